@@ -1,0 +1,1 @@
+//! Membership, admission, stage scheduling, retry and publication.

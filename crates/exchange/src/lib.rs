@@ -1,0 +1,1 @@
+//! Credit-based exchange between workers.

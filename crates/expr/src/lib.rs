@@ -1,0 +1,1 @@
+//! Scalar expression evaluation with bounded output.

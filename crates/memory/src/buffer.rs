@@ -1,0 +1,64 @@
+//! A fixed-capacity byte buffer that owns its reservation.
+
+use std::ops::{Deref, DerefMut};
+
+use crate::Reservation;
+
+/// Returns the resident bytes that the heap spends on an allocation of `size` bytes.
+pub fn get_allocation_bytes(size: usize) -> usize {
+    size
+}
+
+pub struct Buffer {
+    bytes: Vec<u8>,
+    reservation: Reservation,
+}
+
+impl Buffer {
+    /// Allocates an empty buffer and moves its cost out of `source`, growing `source` if it is too small.
+    /// Returns `None` if that growth is refused.
+    pub fn try_allocate(source: &mut Reservation, capacity: usize) -> Option<Self> {
+        let cost = get_allocation_bytes(capacity);
+        source
+            .try_grow(cost.saturating_sub(source.get_bytes()))
+            .then(|| Self { bytes: Vec::with_capacity(capacity), reservation: source.split(cost) })
+    }
+
+    pub fn get_spare_bytes(&self) -> usize {
+        self.bytes.capacity() - self.bytes.len()
+    }
+
+    pub fn get_reserved_bytes(&self) -> usize {
+        self.reservation.get_bytes()
+    }
+
+    /// # Panics
+    /// If `bytes` exceeds the spare capacity.
+    pub fn append(&mut self, bytes: &[u8]) {
+        assert!(bytes.len() <= self.get_spare_bytes(), "append exceeds the buffer's capacity");
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    /// Sets the length, filling new bytes with zero.
+    ///
+    /// # Panics
+    /// If `length` exceeds the capacity.
+    pub fn resize(&mut self, length: usize) {
+        assert!(length <= self.bytes.capacity(), "resize exceeds the buffer's capacity");
+        self.bytes.resize(length, 0);
+    }
+}
+
+impl Deref for Buffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl DerefMut for Buffer {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes
+    }
+}

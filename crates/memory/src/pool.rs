@@ -1,0 +1,333 @@
+//! The per-worker ledger of reserved bytes.
+//!
+//! Each query has an *account* with a `minimum`. The account commits `max(minimum, used)` bytes, and the
+//! sum of all commitments never exceeds the pool's capacity. Bytes above the minimum are *borrowed*.
+//!
+//! - Growth is granted or refused at once. Growth within the minimum is always granted.
+//! - Opening an account is the only wait. Waiters are served in FIFO order. While one waits, all borrowing
+//!   is refused, and [`MemoryPool::revoke_for_waiters`] makes the least urgent queries spill.
+//! - A revocation only tries locks and writes to disk, so it never waits for another task.
+//!
+//! The ledger's lock is a leaf: no other lock is taken, and no destructor runs, while it is held.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use plimsoll_protocol::execution::Priority;
+use tokio::sync::Notify;
+
+use crate::{Reservation, Usage};
+
+/// [`Usage::State`] may not take the last `1 / HEADROOM_DIVISOR` of the pool.
+const HEADROOM_DIVISOR: usize = 16;
+
+thread_local! {
+    static IS_REVOKING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// A holder of memory that can release it by spilling.
+pub trait Revocable: Send + Sync {
+    fn get_revocable_bytes(&self) -> usize;
+
+    /// Tries to release `bytes`. It skips whatever is locked, and reports an I/O error to its own query.
+    fn revoke(&self, bytes: usize);
+}
+
+struct Account {
+    minimum_bytes: usize,
+    expected_bytes: usize,
+    used_bytes: usize,
+    peak_bytes: usize,
+    priority: Priority,
+    holders: Vec<Weak<dyn Revocable>>,
+    /// The refusal probability scaled to `u64::MAX`, and the generator's state.
+    random_refusals: Option<(u64, u64)>,
+}
+
+impl Account {
+    fn get_committed_bytes(&self) -> usize {
+        self.minimum_bytes.max(self.used_bytes)
+    }
+
+    fn draw_refusal(&mut self) -> bool {
+        self.random_refusals.as_mut().is_some_and(|(threshold, state)| {
+            *state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+            *state < *threshold
+        })
+    }
+}
+
+#[derive(Default)]
+struct Ledger {
+    accounts: BTreeMap<u64, Account>,
+    /// The id and minimum of each account that waits to be opened.
+    waiters: VecDeque<(u64, usize)>,
+    committed_bytes: usize,
+    next_id: u64,
+}
+
+impl Ledger {
+    fn get_account(&mut self, id: u64) -> &mut Account {
+        self.accounts.get_mut(&id).expect("an account outlives its handles")
+    }
+
+    /// Returns the holders of the borrowing accounts that satisfy `filter`, least urgent first.
+    fn list_holders(&self, filter: impl Fn(u64, &Account) -> bool) -> Vec<Weak<dyn Revocable>> {
+        let mut accounts: Vec<_> =
+            self.accounts.iter().filter(|(id, account)| filter(**id, account)).collect();
+        accounts.sort_by_key(|(_, account)| std::cmp::Reverse(account.priority));
+        accounts.into_iter().flat_map(|(_, account)| account.holders.iter().cloned()).collect()
+    }
+}
+
+pub struct MemoryPool {
+    capacity_bytes: usize,
+    ledger: Mutex<Ledger>,
+    /// Notifies waiters that bytes were released or that the queue moved.
+    released: Notify,
+    /// Notifies the revoking task that a waiter is queued.
+    pressured: Notify,
+}
+
+impl MemoryPool {
+    pub fn new(capacity_bytes: usize) -> Arc<Self> {
+        Arc::new(Self {
+            capacity_bytes,
+            ledger: Mutex::default(),
+            released: Notify::new(),
+            pressured: Notify::new(),
+        })
+    }
+
+    pub fn get_capacity_bytes(&self) -> usize {
+        self.capacity_bytes
+    }
+
+    /// Returns the bytes that queries hold, unused minimums included.
+    pub fn get_reserved_bytes(&self) -> usize {
+        self.ledger.lock().committed_bytes
+    }
+
+    /// Waits until `minimum_bytes` are free and opens an account that holds them.
+    ///
+    /// The wait ends provided that all minimums together fit in the pool, which admission ensures.
+    /// `expected_bytes` is the query's estimated peak: see [`QueryMemory::get_uncontested_bytes`].
+    pub async fn open_account(
+        self: &Arc<Self>,
+        minimum_bytes: usize,
+        expected_bytes: usize,
+        priority: Priority,
+    ) -> QueryMemory {
+        let memory = self.create_account(expected_bytes, priority);
+        let id = memory.handle.id;
+        self.ledger.lock().waiters.push_back((id, minimum_bytes));
+        loop {
+            let released = self.released.notified();
+            {
+                let mut ledger = self.ledger.lock();
+                if ledger.waiters[0].0 == id && ledger.committed_bytes + minimum_bytes <= self.capacity_bytes
+                {
+                    ledger.waiters.pop_front();
+                    ledger.committed_bytes += minimum_bytes;
+                    ledger.get_account(id).minimum_bytes = minimum_bytes;
+                    break;
+                }
+            }
+            self.pressured.notify_one();
+            released.await;
+        }
+        self.released.notify_waiters();
+        memory
+    }
+
+    /// Opens an account with no minimum, which needs no wait.
+    pub fn create_account(self: &Arc<Self>, expected_bytes: usize, priority: Priority) -> QueryMemory {
+        let mut ledger = self.ledger.lock();
+        ledger.next_id += 1;
+        let id = ledger.next_id;
+        let account = Account {
+            minimum_bytes: 0,
+            expected_bytes,
+            used_bytes: 0,
+            peak_bytes: 0,
+            priority,
+            holders: Vec::new(),
+            random_refusals: None,
+        };
+        ledger.accounts.insert(id, account);
+        QueryMemory { handle: Arc::new(AccountHandle { pool: self.clone(), id }) }
+    }
+
+    /// Completes when an account is waiting for memory.
+    pub async fn wait_for_pressure(&self) {
+        while self.get_shortfall_bytes() == 0 {
+            self.pressured.notified().await;
+        }
+    }
+
+    /// Makes queries spill, on the calling thread, until the waiting accounts fit.
+    pub fn revoke_for_waiters(&self) {
+        let holders =
+            self.ledger.lock().list_holders(|_, account| account.used_bytes > account.minimum_bytes);
+        revoke_from(&holders, 0, || self.get_shortfall_bytes());
+    }
+
+    fn get_shortfall_bytes(&self) -> usize {
+        let ledger = self.ledger.lock();
+        let waiting_bytes = ledger.waiters.front().map_or(0, |(_, bytes)| *bytes);
+        (ledger.committed_bytes + waiting_bytes).saturating_sub(self.capacity_bytes)
+    }
+
+    fn get_limit_bytes(&self, usage: Usage) -> usize {
+        match usage {
+            Usage::State => self.capacity_bytes - self.capacity_bytes / HEADROOM_DIVISOR,
+            Usage::Stream => self.capacity_bytes,
+        }
+    }
+}
+
+/// Revokes from each holder of more than `exempt_bytes` until `get_shortfall_bytes` returns 0.
+fn revoke_from(
+    holders: &[Weak<dyn Revocable>],
+    exempt_bytes: usize,
+    get_shortfall_bytes: impl Fn() -> usize,
+) {
+    // A holder may reserve while it spills, which must not start another revocation.
+    if IS_REVOKING.replace(true) {
+        return;
+    }
+    for holder in holders.iter().filter_map(Weak::upgrade) {
+        let shortfall_bytes = get_shortfall_bytes();
+        if shortfall_bytes > 0 && holder.get_revocable_bytes() > exempt_bytes {
+            holder.revoke(shortfall_bytes);
+        }
+    }
+    IS_REVOKING.set(false);
+}
+
+struct AccountHandle {
+    pool: Arc<MemoryPool>,
+    id: u64,
+}
+
+impl Drop for AccountHandle {
+    fn drop(&mut self) {
+        let mut ledger = self.pool.ledger.lock();
+        ledger.committed_bytes -= ledger.get_account(self.id).get_committed_bytes();
+        ledger.accounts.remove(&self.id);
+        ledger.waiters.retain(|(id, _)| *id != self.id);
+        self.pool.released.notify_waiters();
+    }
+}
+
+/// One query's account. It closes when the last clone and the last reservation are dropped.
+#[derive(Clone)]
+pub struct QueryMemory {
+    handle: Arc<AccountHandle>,
+}
+
+impl QueryMemory {
+    /// Returns an empty reservation of a new consumer.
+    pub fn create_reservation(&self, usage: Usage) -> Reservation {
+        Reservation::new(self.clone(), usage)
+    }
+
+    pub fn register_holder(&self, holder: Weak<dyn Revocable>) {
+        self.update_account(|account| account.holders.push(holder));
+    }
+
+    pub fn set_priority(&self, priority: Priority) {
+        self.update_account(|account| account.priority = priority);
+    }
+
+    /// Refuses growth at random with the given probability, to exercise spilling in tests.
+    pub fn set_random_refusals(&self, probability: f64, seed: u64) {
+        self.update_account(|account| {
+            account.random_refusals = Some(((probability * u64::MAX as f64) as u64, seed))
+        });
+    }
+
+    pub fn get_peak_bytes(&self) -> usize {
+        self.update_account(|account| account.peak_bytes)
+    }
+
+    pub fn get_pool_capacity_bytes(&self) -> usize {
+        self.handle.pool.capacity_bytes
+    }
+
+    /// Returns the free bytes that no more urgent query is still expected to need.
+    pub fn get_uncontested_bytes(&self) -> usize {
+        let pool = &self.handle.pool;
+        let ledger = pool.ledger.lock();
+        let priority = ledger.accounts[&self.handle.id].priority;
+        let more_urgent = ledger.accounts.values().filter(|account| account.priority < priority);
+        let contested_bytes = more_urgent.fold(0usize, |sum, account| {
+            sum.saturating_add(account.expected_bytes.saturating_sub(account.peak_bytes))
+        });
+        pool.get_limit_bytes(Usage::State)
+            .saturating_sub(ledger.committed_bytes)
+            .saturating_sub(contested_bytes)
+    }
+
+    pub(crate) fn try_charge(&self, bytes: usize, usage: Usage, may_refuse_at_random: bool) -> bool {
+        let pool = &self.handle.pool;
+        let mut ledger = pool.ledger.lock();
+        let borrowable_bytes = match ledger.waiters.is_empty() {
+            true => pool.get_limit_bytes(usage).saturating_sub(ledger.committed_bytes),
+            false => 0,
+        };
+        let account = ledger.get_account(self.handle.id);
+        let used_bytes = account.used_bytes.saturating_add(bytes);
+        let borrowed_bytes = used_bytes.saturating_sub(account.get_committed_bytes());
+        if borrowed_bytes > borrowable_bytes || (may_refuse_at_random && account.draw_refusal()) {
+            return false;
+        }
+        account.used_bytes = used_bytes;
+        account.peak_bytes = account.peak_bytes.max(used_bytes);
+        ledger.committed_bytes += borrowed_bytes;
+        true
+    }
+
+    pub(crate) fn release(&self, bytes: usize) {
+        let pool = &self.handle.pool;
+        let mut ledger = pool.ledger.lock();
+        let account = ledger.get_account(self.handle.id);
+        let committed_bytes = account.get_committed_bytes();
+        account.used_bytes = account.used_bytes.checked_sub(bytes).expect("release exceeds the account");
+        let freed_bytes = committed_bytes - account.get_committed_bytes();
+        ledger.committed_bytes -= freed_bytes;
+        if !ledger.waiters.is_empty() {
+            pool.released.notify_waiters();
+        }
+    }
+
+    /// Makes room for `bytes` at the expense of less urgent queries, and then of this query's holders that
+    /// have over twice as much as the requester would. Returns whether there is room now.
+    pub(crate) fn revoke_for(&self, bytes: usize, requester_bytes: usize, usage: Usage) -> bool {
+        let (pool, own_id) = (&self.handle.pool, self.handle.id);
+        let (less_urgent_holders, own_holders) = {
+            let ledger = pool.ledger.lock();
+            let priority = ledger.accounts[&own_id].priority;
+            (
+                ledger.list_holders(|_, other| {
+                    other.priority > priority && other.used_bytes > other.minimum_bytes
+                }),
+                ledger.list_holders(|id, _| id == own_id),
+            )
+        };
+        let limit_bytes = pool.get_limit_bytes(usage);
+        if bytes > limit_bytes {
+            return false;
+        }
+        let get_shortfall_bytes = || (pool.get_reserved_bytes() + bytes).saturating_sub(limit_bytes);
+        revoke_from(&less_urgent_holders, 0, get_shortfall_bytes);
+        revoke_from(&own_holders, 2 * (requester_bytes + bytes), get_shortfall_bytes);
+        get_shortfall_bytes() == 0
+    }
+
+    fn update_account<T>(&self, update: impl FnOnce(&mut Account) -> T) -> T {
+        update(self.handle.pool.ledger.lock().get_account(self.handle.id))
+    }
+}

@@ -1,0 +1,72 @@
+//! The resources and statistics of one plan node.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use plimsoll_memory::{QueryMemory, Reservation, Usage};
+use plimsoll_protocol::execution::NodeMetrics;
+use plimsoll_protocol::{Error, Result};
+use plimsoll_spill::SpillSpace;
+
+/// The live values of [`NodeMetrics`].
+#[derive(Default)]
+pub struct Counters {
+    pub output_row_count: AtomicU64,
+    pub cpu_nanoseconds: AtomicU64,
+    pub credit_wait_microseconds: AtomicU64,
+    pub recursion_depth: AtomicU64,
+    pub stripe_count: AtomicU64,
+    pub role_reversal_count: AtomicU64,
+    pub pair_count: AtomicU64,
+}
+
+pub struct Context {
+    pub memory: QueryMemory,
+    /// An empty reservation. The node's state is reserved through its siblings.
+    pub reservation: Reservation,
+    pub spill_space: SpillSpace,
+    pub lane_count: usize,
+    pub counters: Counters,
+    revocation_error: OnceLock<Error>,
+}
+
+impl Context {
+    pub fn new(memory: &QueryMemory, usage: Usage, spill_space: &SpillSpace, lane_count: usize) -> Arc<Self> {
+        Arc::new(Self {
+            memory: memory.clone(),
+            reservation: memory.create_reservation(usage),
+            spill_space: spill_space.create_sibling(),
+            lane_count,
+            counters: Counters::default(),
+            revocation_error: OnceLock::new(),
+        })
+    }
+
+    /// Records the outcome of a revocation, which may have run in another query's task.
+    /// After a failure the node's state is incomplete, so [`Self::check_revocations`] fails from then on.
+    pub fn record_revocation(&self, result: Result<()>) {
+        if let Err(error) = result {
+            self.revocation_error.get_or_init(|| error);
+        }
+    }
+
+    /// The worker calls this for every node before it reports a stage as finished.
+    pub fn check_revocations(&self) -> Result<()> {
+        self.revocation_error.get().cloned().map_or(Ok(()), Err)
+    }
+
+    pub fn get_metrics(&self) -> NodeMetrics {
+        let counters = &self.counters;
+        NodeMetrics {
+            output_row_count: counters.output_row_count.load(Relaxed),
+            cpu_microseconds: counters.cpu_nanoseconds.load(Relaxed) / 1000,
+            credit_wait_microseconds: counters.credit_wait_microseconds.load(Relaxed),
+            peak_memory_bytes: self.reservation.get_consumer_peak_bytes() as u64,
+            spilled_bytes: self.spill_space.get_written_bytes(),
+            recursion_depth: counters.recursion_depth.load(Relaxed),
+            stripe_count: counters.stripe_count.load(Relaxed),
+            role_reversal_count: counters.role_reversal_count.load(Relaxed),
+            pair_count: counters.pair_count.load(Relaxed),
+        }
+    }
+}

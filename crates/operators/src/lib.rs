@@ -1,0 +1,6 @@
+//! Spilling join, aggregation, sort and window operators. [`pipeline`] states the contract that they share.
+
+mod context;
+pub mod pipeline;
+
+pub use context::{Context, Counters};

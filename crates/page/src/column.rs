@@ -1,0 +1,358 @@
+//! A column reduced to its physical representation, so that kernels specialize by width and not by type.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayData, ArrayRef, AsArray, BinaryViewArray, BooleanArray, NullArray, make_array,
+};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
+use arrow::datatypes::{ArrowNativeType, DataType, Float32Type, Float64Type};
+
+use crate::vectorize;
+
+/// The longest string that an Arrow view holds inline.
+const MAX_INLINE_LENGTH: usize = 12;
+
+/// The signed integer of one physical width.
+pub trait Integer: ArrowNativeType + Ord + Into<i128> + bytemuck::Pod {
+    const MIN: Self;
+    const MAX: Self;
+
+    /// Sign-extends, or for `i128` truncates.
+    fn to_word(self) -> i64;
+    fn from_word(word: i64) -> Self;
+    fn wrap_values(values: Vec<Self>) -> Values;
+}
+
+macro_rules! implement_integer {
+    ($($native:ty => $variant:ident),*) => {$(
+        impl Integer for $native {
+            const MIN: Self = <$native>::MIN;
+            const MAX: Self = <$native>::MAX;
+
+            #[inline(always)]
+            fn to_word(self) -> i64 {
+                self as i64
+            }
+
+            #[inline(always)]
+            fn from_word(word: i64) -> Self {
+                word as Self
+            }
+
+            fn wrap_values(values: Vec<Self>) -> Values {
+                Values::$variant(values.into())
+            }
+        }
+    )*};
+}
+implement_integer!(i8 => I8, i16 => I16, i32 => I32, i64 => I64, i128 => I128);
+
+/// Values as bit patterns. Booleans are `I8`, and floats and unsigned integers are signed integers.
+#[derive(Clone)]
+pub enum Values {
+    I8(ScalarBuffer<i8>),
+    I16(ScalarBuffer<i16>),
+    I32(ScalarBuffer<i32>),
+    I64(ScalarBuffer<i64>),
+    I128(ScalarBuffer<i128>),
+    Strings(Strings),
+}
+
+/// Evaluates one expression for whichever integer buffer a [`Values`] holds, and another for strings.
+#[macro_export]
+macro_rules! match_values {
+    ($values:expr, $integers:ident => $integer_arm:expr, $strings:pat => $string_arm:expr $(,)?) => {
+        match $values {
+            $crate::Values::I8($integers) => $integer_arm,
+            $crate::Values::I16($integers) => $integer_arm,
+            $crate::Values::I32($integers) => $integer_arm,
+            $crate::Values::I64($integers) => $integer_arm,
+            $crate::Values::I128($integers) => $integer_arm,
+            $crate::Values::Strings($strings) => $string_arm,
+        }
+    };
+}
+
+/// Evaluates one expression with `$native` naming the [`Integer`] of a `DataType`, and another for strings.
+#[macro_export]
+macro_rules! match_physical_type {
+    ($data_type:expr, $native:ident => $integer_arm:expr, _ => $string_arm:expr $(,)?) => {
+        match ($crate::Strings::is_string_type($data_type), $crate::get_decoded_width($data_type)) {
+            (true, _) => $string_arm,
+            (_, 1) => {
+                type $native = i8;
+                $integer_arm
+            }
+            (_, 2) => {
+                type $native = i16;
+                $integer_arm
+            }
+            (_, 4) => {
+                type $native = i32;
+                $integer_arm
+            }
+            (_, 8) => {
+                type $native = i64;
+                $integer_arm
+            }
+            (_, 16) => {
+                type $native = i128;
+                $integer_arm
+            }
+            (_, width) => panic!("values of {width} bytes are not supported"),
+        }
+    };
+}
+
+#[derive(Clone)]
+pub struct Column {
+    /// The value of a NULL row is arbitrary.
+    pub values: Values,
+    /// `None` if no row is NULL.
+    pub nulls: Option<NullBuffer>,
+}
+
+impl Column {
+    /// # Panics
+    /// If the array is not of a type that plans may contain.
+    pub fn from_array(array: &dyn Array) -> Self {
+        let values = match array.data_type() {
+            DataType::Null => i8::wrap_values(vec![0; array.len()]),
+            DataType::Boolean => i8::wrap_values(array.as_boolean().values().iter().map(i8::from).collect()),
+            data_type => match_physical_type!(data_type,
+                Native => {
+                    assert!(data_type.is_primitive(), "columns of type {data_type} are not supported");
+                    let data = array.to_data();
+                    ScalarBuffer::<Native>::new(data.buffers()[0].clone(), data.offset(), data.len()).into()
+                },
+                _ => Values::Strings(Strings::try_from_array(array).expect("the type is a string type")),
+            ),
+        };
+        Self { values, nulls: array.logical_nulls().filter(|nulls| nulls.null_count() > 0) }
+    }
+
+    /// Like [`Self::from_array`], but values that SQL considers equal get equal bit patterns:
+    /// both zeros become 0.0, and every NaN becomes the same positive NaN.
+    pub fn from_key_array(array: &dyn Array) -> Self {
+        match array.data_type() {
+            DataType::Float32 => Self::from_array(
+                &array
+                    .as_primitive::<Float32Type>()
+                    .unary::<_, Float32Type>(|x| if x.is_nan() { f32::NAN } else { x + 0.0 }),
+            ),
+            DataType::Float64 => Self::from_array(
+                &array
+                    .as_primitive::<Float64Type>()
+                    .unary::<_, Float64Type>(|x| if x.is_nan() { f64::NAN } else { x + 0.0 }),
+            ),
+            _ => Self::from_array(array),
+        }
+    }
+
+    /// # Panics
+    /// If the values do not have the physical type of `data_type`.
+    pub fn into_array(self, data_type: &DataType) -> ArrayRef {
+        match (data_type, self.values) {
+            (DataType::Null, Values::I8(values)) => Arc::new(NullArray::new(values.len())),
+            (DataType::Boolean, Values::I8(values)) => {
+                let bits = BooleanBuffer::collect_bool(values.len(), |row| values[row] != 0);
+                Arc::new(BooleanArray::new(bits, self.nulls))
+            }
+            (_, values) => match_values!(values,
+                integers => {
+                    let builder = ArrayData::builder(data_type.clone()).len(integers.len()).nulls(self.nulls);
+                    make_array(builder.add_buffer(integers.into_inner()).build().expect("widths match"))
+                },
+                strings => strings.into_array(data_type, self.nulls),
+            ),
+        }
+    }
+
+    #[inline]
+    pub fn is_valid(&self, row: usize) -> bool {
+        self.nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row))
+    }
+
+    pub fn compute_range(&self) -> ValueRange {
+        let nulls = self.nulls.as_ref();
+        let (min, max) = match_values!(&self.values,
+            integers => compute_bounds(integers, nulls),
+            strings => compute_bounds(&strings.iterate_lengths().map(|length| length as i32).collect::<Vec<_>>(), nulls),
+        );
+        ValueRange { min, max, has_nulls: nulls.is_some() }
+    }
+}
+
+fn compute_bounds<T: Integer>(values: &[T], nulls: Option<&NullBuffer>) -> (i128, i128) {
+    let mut bounds = (T::MAX, T::MIN);
+    vectorize! {
+        let mut include = |values: &[T]| {
+            bounds = values.iter().fold(bounds, |(min, max), &value| (min.min(value), max.max(value)));
+        };
+        match nulls {
+            None => include(values),
+            Some(nulls) => for (start, end) in nulls.valid_slices() {
+                include(&values[start..end]);
+            },
+        }
+    }
+    if bounds.0 > bounds.1 { (i128::MAX, i128::MIN) } else { (bounds.0.into(), bounds.1.into()) }
+}
+
+macro_rules! implement_from_buffer {
+    ($($native:ty => $variant:ident),*) => {$(
+        impl From<ScalarBuffer<$native>> for Values {
+            fn from(buffer: ScalarBuffer<$native>) -> Self {
+                Self::$variant(buffer)
+            }
+        }
+    )*};
+}
+implement_from_buffer!(i8 => I8, i16 => I16, i32 => I32, i64 => I64, i128 => I128);
+
+/// The bounds of a column's non-NULL values, or of its string lengths. It is empty if `min > max`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ValueRange {
+    pub min: i128,
+    pub max: i128,
+    pub has_nulls: bool,
+}
+
+impl ValueRange {
+    pub const EMPTY: Self = Self { min: i128::MAX, max: i128::MIN, has_nulls: false };
+
+    pub fn include(&mut self, other: &Self) {
+        self.min = self.min.min(other.min);
+        self.max = self.max.max(other.max);
+        self.has_nulls |= other.has_nulls;
+    }
+
+    /// Returns a base and the bits that an offset from it needs, or `None` if a value exceeds 64 bits.
+    pub fn get_base_and_width(&self) -> Option<(i64, u32)> {
+        if self.min > self.max {
+            return Some((0, 0));
+        }
+        let (min, max) = (i64::try_from(self.min).ok()?, i64::try_from(self.max).ok()?);
+        Some((min, 64 - max.abs_diff(min).leading_zeros()))
+    }
+}
+
+/// Text or binary values as Arrow views.
+#[derive(Clone)]
+pub struct Strings(BinaryViewArray);
+
+impl Strings {
+    pub fn is_string_type(data_type: &DataType) -> bool {
+        matches!(data_type, DataType::Utf8View | DataType::BinaryView)
+    }
+
+    pub fn try_from_array(array: &dyn Array) -> Option<Self> {
+        match array.data_type() {
+            DataType::Utf8View => Some(Self(array.as_string_view().clone().to_binary_view())),
+            DataType::BinaryView => Some(Self(array.as_binary_view().clone())),
+            _ => None,
+        }
+    }
+
+    /// Returns a copy of a string array if its buffers are much larger than its content.
+    pub(crate) fn compact_array(array: &dyn Array) -> Option<ArrayRef> {
+        let strings = Self::try_from_array(array)?;
+        let buffer_bytes: usize = strings.0.data_buffers().iter().map(|buffer| buffer.capacity()).sum();
+        (buffer_bytes > 2 * strings.0.total_buffer_bytes_used())
+            .then(|| Self(strings.0.gc()).into_array(array.data_type(), array.nulls().cloned()))
+    }
+
+    #[inline]
+    pub fn get_bytes(&self, row: usize) -> &[u8] {
+        self.0.value(row)
+    }
+
+    /// Returns the row's view if it holds the whole string: the length, and the bytes padded with zeros.
+    #[inline]
+    pub fn get_inline_view(&self, row: usize) -> Option<u128> {
+        Some(self.0.views()[row]).filter(|&view| view as u32 as usize <= MAX_INLINE_LENGTH)
+    }
+
+    pub fn iterate_lengths(&self) -> impl Iterator<Item = usize> {
+        self.0.views().iter().map(|&view| view as u32 as usize)
+    }
+
+    pub fn get_total_length(&self) -> usize {
+        self.iterate_lengths().sum()
+    }
+
+    fn into_array(self, data_type: &DataType, nulls: Option<NullBuffer>) -> ArrayRef {
+        let (views, buffers, _) = self.0.into_parts();
+        assert!(
+            nulls.as_ref().is_none_or(|nulls| nulls.len() == views.len()),
+            "nulls and views differ in length"
+        );
+        // SAFETY: the views and buffers come from one valid array, and the length of `nulls` matches.
+        let array = unsafe { BinaryViewArray::new_unchecked(views, buffers, nulls) };
+        if data_type == &DataType::BinaryView {
+            return Arc::new(array);
+        }
+        let is_inline_ascii = |view: &u128| {
+            (*view as u32 as usize > MAX_INLINE_LENGTH)
+                | (view & (0x8080_8080_8080_8080_8080_8080 << 32) == 0)
+        };
+        let is_ascii = array.views().iter().fold(true, |all, view| all & is_inline_ascii(view))
+            && array.data_buffers().iter().all(|buffer| buffer.is_ascii());
+        if is_ascii {
+            // SAFETY: every inline and buffered byte is ASCII, so every string is valid UTF-8.
+            Arc::new(unsafe { array.to_string_view_unchecked() })
+        } else {
+            Arc::new(array.to_string_view().expect("text values are valid UTF-8"))
+        }
+    }
+}
+
+/// Builds [`Strings`] by copying each value.
+pub struct StringsBuilder {
+    views: Vec<u128>,
+    data: Vec<u8>,
+}
+
+impl StringsBuilder {
+    pub fn with_capacity(row_count: usize) -> Self {
+        Self { views: Vec::with_capacity(row_count), data: Vec::new() }
+    }
+
+    #[inline]
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.push_prefix(bytes, bytes.len());
+    }
+
+    /// Appends `bytes[..length]`. It is faster if `bytes` continues for at least 16 bytes.
+    #[inline]
+    pub fn push_prefix(&mut self, bytes: &[u8], length: usize) {
+        let value = &bytes[..length];
+        let head = bytes.first_chunk().copied().unwrap_or_else(|| {
+            let mut padded = [0; 16];
+            padded[..bytes.len()].copy_from_slice(bytes);
+            padded
+        });
+        let head = u128::from_le_bytes(head);
+        let content = if length <= MAX_INLINE_LENGTH {
+            head & ((1 << (8 * length)) - 1)
+        } else {
+            let offset = self.data.len();
+            self.data.extend_from_slice(value);
+            u128::from(head as u32) | (offset as u128) << 64
+        };
+        self.views.push(length as u128 | content << 32);
+    }
+
+    /// # Panics
+    /// If the strings total 2 GiB or more.
+    pub fn finish(mut self) -> Values {
+        assert!(i32::try_from(self.data.len()).is_ok(), "strings of one batch exceed 2 GiB");
+        self.data.shrink_to_fit();
+        // SAFETY: `push_prefix` gives each view its length, its zero-padded content or its prefix, and an
+        // offset into buffer 0, which the assertion above keeps within 32 bits.
+        let array =
+            unsafe { BinaryViewArray::new_unchecked(self.views.into(), [Buffer::from_vec(self.data)], None) };
+        Values::Strings(Strings(array))
+    }
+}

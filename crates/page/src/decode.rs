@@ -1,0 +1,205 @@
+//! Pages to batches. Malformed input gives an error, and never allocates more than its headers declare.
+
+use arrow::array::{ArrayRef, BooleanBufferBuilder};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::DataType;
+use plimsoll_protocol::{Result, bail, error};
+
+use crate::format::{HAS_NULLS_TAG, HEADER_BYTES, MAX_SHIFTED_WIDTH, PageHeader, WIDE_TAG, get_bit_mask};
+use crate::{
+    Batch, Column, Integer, MAX_BATCH_BYTES, MAX_BATCH_ROWS, StringsBuilder, Values, get_decoded_width,
+    match_physical_type, vectorize,
+};
+
+/// Decodes the leading pages of `input` that fit in one batch, and advances `input` past them.
+pub fn decode_batch(types: &[DataType], input: &mut &[u8]) -> Result<Batch> {
+    let fixed_row_bytes: usize = types.iter().map(get_decoded_width).sum();
+    let mut pages = Vec::new();
+    let (mut row_count, mut decoded_bytes) = (0, 0);
+    while !input.is_empty() {
+        let header = PageHeader::parse(input)?;
+        let is_full = row_count + header.row_count > MAX_BATCH_ROWS
+            || decoded_bytes + header.decoded_bytes > MAX_BATCH_BYTES;
+        if is_full && row_count > 0 {
+            break;
+        }
+        if header.row_count * fixed_row_bytes > header.decoded_bytes {
+            bail!(DataCorrupted, "{header:?} is too small for rows of {fixed_row_bytes} bytes");
+        }
+        (row_count, decoded_bytes) = (row_count + header.row_count, decoded_bytes + header.decoded_bytes);
+        pages.push(PageReader {
+            bytes: &input[HEADER_BYTES..],
+            remaining_bytes: header.encoded_bytes - HEADER_BYTES,
+            row_count: header.row_count,
+        });
+        *input = &input[header.encoded_bytes..];
+    }
+    let columns = types
+        .iter()
+        .map(|data_type| decode_column(data_type, &mut pages, row_count))
+        .collect::<Result<_>>()?;
+    if let Some(page) = pages.iter().find(|page| page.remaining_bytes > 0) {
+        bail!(DataCorrupted, "page has {} bytes after its last column", page.remaining_bytes);
+    }
+    Ok(Batch::new(columns, row_count))
+}
+
+/// Decodes all pages of `input`, one batch at a time.
+pub fn decode_batches<'a>(
+    types: &'a [DataType],
+    mut input: &'a [u8],
+) -> impl Iterator<Item = Result<Batch>> + 'a {
+    std::iter::from_fn(move || {
+        (!input.is_empty()).then(|| decode_batch(types, &mut input).inspect_err(|_| input = &[]))
+    })
+}
+
+fn decode_column(data_type: &DataType, pages: &mut [PageReader], row_count: usize) -> Result<ArrayRef> {
+    let mut validity = Validity { bits: BooleanBufferBuilder::new(0), row_count: 0 };
+    let values = match_physical_type!(data_type,
+        Native => decode_integers::<Native>(pages, row_count, &mut validity)?,
+        _ => decode_strings(data_type, pages, row_count, &mut validity)?,
+    );
+    Ok(Column { values, nulls: validity.finish() }.into_array(data_type))
+}
+
+fn decode_integers<T: Integer>(
+    pages: &mut [PageReader],
+    row_count: usize,
+    validity: &mut Validity,
+) -> Result<Values> {
+    let mut values = Vec::<T>::with_capacity(row_count);
+    for page in pages {
+        page.read_values(validity, &mut values)?;
+    }
+    Ok(T::wrap_values(values))
+}
+
+fn decode_strings(
+    data_type: &DataType,
+    pages: &mut [PageReader],
+    row_count: usize,
+    validity: &mut Validity,
+) -> Result<Values> {
+    let mut builder = StringsBuilder::with_capacity(row_count);
+    let mut lengths = Vec::<i32>::new();
+    for page in pages {
+        lengths.clear();
+        page.read_values(validity, &mut lengths)?;
+        let mut bytes = page.bytes;
+        let content = page.read_bytes(lengths.iter().map(|&length| length as u32 as usize).sum())?;
+        let needs_validation = data_type == &DataType::Utf8View && !content.is_ascii();
+        for length in lengths.iter().map(|&length| length as usize) {
+            if needs_validation && str::from_utf8(&bytes[..length]).is_err() {
+                bail!(DataCorrupted, "page holds text that is not valid UTF-8");
+            }
+            builder.push_prefix(bytes, length);
+            bytes = &bytes[length..];
+        }
+    }
+    Ok(builder.finish())
+}
+
+/// A validity bitmap that stays empty until a page has one.
+struct Validity {
+    bits: BooleanBufferBuilder,
+    row_count: usize,
+}
+
+impl Validity {
+    fn append(&mut self, bitmap: Option<&[u8]>, row_count: usize) {
+        if let Some(bitmap) = bitmap {
+            self.bits.append_n(self.row_count - self.bits.len(), true);
+            self.bits.append_packed_range(0..row_count, bitmap);
+        }
+        self.row_count += row_count;
+    }
+
+    fn finish(mut self) -> Option<NullBuffer> {
+        if self.bits.is_empty() {
+            return None;
+        }
+        self.bits.append_n(self.row_count - self.bits.len(), true);
+        Some(NullBuffer::new(self.bits.finish())).filter(|nulls| nulls.null_count() > 0)
+    }
+}
+
+struct PageReader<'a> {
+    /// The unread input. It continues past the page, which lets kernels read whole words.
+    bytes: &'a [u8],
+    remaining_bytes: usize,
+    row_count: usize,
+}
+
+impl<'a> PageReader<'a> {
+    fn read_bytes(&mut self, length: usize) -> Result<&'a [u8]> {
+        self.remaining_bytes = (self.remaining_bytes.checked_sub(length))
+            .ok_or_else(|| error!(DataCorrupted, "page ends within a field of {length} bytes"))?;
+        let (field, rest) = self.bytes.split_at(length);
+        self.bytes = rest;
+        Ok(field)
+    }
+
+    fn read_values<T: Integer>(&mut self, validity: &mut Validity, output: &mut Vec<T>) -> Result<()> {
+        let row_count = self.row_count;
+        let tag = self.read_bytes(1)?[0];
+        let bitmap =
+            (tag & HAS_NULLS_TAG != 0).then(|| self.read_bytes(row_count.div_ceil(8))).transpose()?;
+        validity.append(bitmap, row_count);
+        let width = u32::from(tag & !HAS_NULLS_TAG);
+        if width == u32::from(WIDE_TAG) && size_of::<T>() == 16 {
+            output.extend(
+                self.read_bytes(16 * row_count)?.chunks_exact(16).map(bytemuck::pod_read_unaligned::<T>),
+            );
+        } else if width <= MAX_SHIFTED_WIDTH || width == 64 {
+            let base = i64::from_le_bytes(bytemuck::pod_read_unaligned(self.read_bytes(8)?));
+            let packed = self.bytes;
+            self.read_bytes((row_count * width as usize).div_ceil(8))?;
+            unpack(packed, row_count, base, width as usize, output);
+        } else {
+            bail!(DataCorrupted, "page has invalid column tag {tag:#x}");
+        }
+        Ok(())
+    }
+}
+
+/// Appends `row_count` values of `width` bits from the start of `packed`.
+fn unpack<T: Integer>(packed: &[u8], row_count: usize, base: i64, width: usize, output: &mut Vec<T>) {
+    if width == 0 {
+        return output.resize(output.len() + row_count, T::from_word(base));
+    }
+    let mask = get_bit_mask(width as u32);
+    let extract =
+        move |word: u64, bit: usize| T::from_word(base.wrapping_add(((word >> (bit % 8)) & mask) as i64));
+    let whole_word_count = (packed.len().saturating_sub(8) * 8 / width).min(row_count);
+    output.reserve(row_count);
+    let destination = &mut output.spare_capacity_mut()[..whole_word_count];
+    vectorize! {
+        let (source, width, extract) = (packed.as_ptr(), width, extract);
+        // SAFETY: it is called for rows below `whole_word_count`, which start 8 bytes or more before the end.
+        let load = move |offset: usize| u64::from_le(unsafe { source.add(offset).cast::<u64>().read_unaligned() });
+        if width == 64 {
+            for (row, value) in destination.iter_mut().enumerate() {
+                value.write(extract(load(8 * row), 0));
+            }
+        } else {
+            // Each group of 8 values starts at a byte boundary, so offsets and shifts repeat.
+            let (groups, tail) = destination.as_chunks_mut::<8>();
+            for (group_index, group) in groups.iter_mut().enumerate() {
+                for (index, value) in group.iter_mut().enumerate() {
+                    value.write(extract(load(group_index * width + index * width / 8), index * width));
+                }
+            }
+            for (value, row) in tail.iter_mut().zip(8 * groups.len()..) {
+                value.write(extract(load(row * width / 8), row * width));
+            }
+        }
+    }
+    // SAFETY: the loops above initialized `whole_word_count` elements of the spare capacity.
+    unsafe { output.set_len(output.len() + whole_word_count) };
+    output.extend((whole_word_count..row_count).map(|row| {
+        let word =
+            packed[row * width / 8..].iter().take(8).rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
+        extract(word, row * width)
+    }));
+}

@@ -1,0 +1,178 @@
+//! Batches to pages.
+
+use crate::format::{
+    HAS_NULLS_TAG, HEADER_BYTES, MAX_PAGE_BYTES, MAX_SHIFTED_WIDTH, PageHeader, WIDE_TAG, get_bit_mask,
+};
+use crate::{
+    Batch, Column, Integer, MAX_BATCH_ROWS, Partitioning, ValueRange, Values, match_values, vectorize,
+};
+
+/// Zero or more whole pages.
+#[derive(Clone, Copy, Default)]
+pub struct Pages<'a> {
+    pub bytes: &'a [u8],
+    pub row_count: usize,
+}
+
+/// The pages of one batch, ordered by partition.
+pub struct EncodedPages {
+    bytes: Vec<u8>,
+    /// The byte offset and row offset at which each partition starts, followed by the totals.
+    offsets: Vec<(usize, usize)>,
+    /// The range of each column over the whole batch, omitted rows included.
+    pub ranges: Vec<ValueRange>,
+    /// An upper bound on the decoded bytes of one row.
+    pub max_row_bytes: usize,
+}
+
+impl EncodedPages {
+    pub fn get_partition_count(&self) -> usize {
+        self.offsets.len() - 1
+    }
+
+    pub fn get_partition(&self, partition: usize) -> Pages<'_> {
+        let (start, end) = (self.offsets[partition], self.offsets[partition + 1]);
+        Pages { bytes: &self.bytes[start.0..end.0], row_count: end.1 - start.1 }
+    }
+
+    pub fn get_all(&self) -> Pages<'_> {
+        Pages { bytes: &self.bytes, row_count: self.offsets[self.get_partition_count()].1 }
+    }
+}
+
+/// Encodes the batch as one partition.
+pub fn encode_batch(batch: &Batch) -> EncodedPages {
+    encode_partitions(batch, &Partitioning::create_single(batch.row_count))
+}
+
+pub fn encode_partitions(batch: &Batch, partitioning: &Partitioning) -> EncodedPages {
+    let columns: Vec<_> =
+        batch.columns.iter().map(|array| ColumnEncoder::new(Column::from_array(array))).collect();
+    let fixed_row_bytes = batch.get_fixed_row_bytes();
+    let row_bytes =
+        columns.iter().any(|column| !column.lengths.is_empty()).then(|| batch.compute_row_bytes());
+    let partition_count = partitioning.get_partition_count();
+
+    let header_bytes = partition_count.min(batch.row_count) * (HEADER_BYTES + 10 * columns.len());
+    let mut bytes = Vec::with_capacity(batch.get_decoded_bytes() + header_bytes);
+    let mut offsets = Vec::with_capacity(partition_count + 1);
+    for partition in 0..partition_count {
+        let range = partitioning.get_range(partition);
+        offsets.push((bytes.len(), range.start));
+        let mut rows = &partitioning.get_all_rows()[range];
+        while !rows.is_empty() {
+            let (row_count, decoded_bytes) = match &row_bytes {
+                Some(sizes) => {
+                    Batch::count_fitting_rows(rows.iter().map(|&row| sizes[row as usize]), MAX_PAGE_BYTES)
+                }
+                None => {
+                    let row_count =
+                        (MAX_PAGE_BYTES / fixed_row_bytes.max(1)).clamp(1, MAX_BATCH_ROWS).min(rows.len());
+                    (row_count, row_count * fixed_row_bytes)
+                }
+            };
+            let start = bytes.len();
+            bytes.extend_from_slice(&[0; HEADER_BYTES]);
+            columns.iter().for_each(|column| column.encode(&rows[..row_count], &mut bytes));
+            let header = PageHeader { encoded_bytes: bytes.len() - start, row_count, decoded_bytes };
+            bytes[start..][..HEADER_BYTES].copy_from_slice(&header.to_bytes());
+            rows = &rows[row_count..];
+        }
+    }
+    offsets.push((bytes.len(), partitioning.get_all_rows().len()));
+    let max_row_bytes = row_bytes.and_then(|sizes| sizes.into_iter().max()).unwrap_or(fixed_row_bytes);
+    EncodedPages {
+        bytes,
+        offsets,
+        ranges: columns.iter().map(|column| column.range).collect(),
+        max_row_bytes,
+    }
+}
+
+struct ColumnEncoder {
+    column: Column,
+    range: ValueRange,
+    /// The base and bit width, or `None` for the wide encoding.
+    packing: Option<(i64, u32)>,
+    /// For a string column, each row's length, with 0 for NULL.
+    lengths: Vec<i32>,
+}
+
+impl ColumnEncoder {
+    fn new(column: Column) -> Self {
+        let mut range = column.compute_range();
+        let mut lengths = Vec::new();
+        if let Values::Strings(strings) = &column.values {
+            lengths.extend(strings.iterate_lengths().map(|length| length as i32));
+            if let Some(nulls) = &column.nulls {
+                (!nulls.inner()).set_indices().for_each(|row| lengths[row] = 0);
+                range.include(&ValueRange { min: 0, max: 0, has_nulls: true });
+            }
+        }
+        let packing = range
+            .get_base_and_width()
+            .map(|(base, width)| (base, if width > MAX_SHIFTED_WIDTH { 64 } else { width }));
+        Self { column, range, packing, lengths }
+    }
+
+    fn encode(&self, rows: &[u32], output: &mut Vec<u8>) {
+        let tag = self.packing.map_or(WIDE_TAG, |(_, width)| width as u8);
+        output.push(tag | if self.column.nulls.is_some() { HAS_NULLS_TAG } else { 0 });
+        if let Some(nulls) = &self.column.nulls {
+            output.extend(rows.chunks(8).map(|rows| {
+                rows.iter().rev().fold(0, |byte, &row| byte << 1 | u8::from(nulls.is_valid(row as usize)))
+            }));
+        }
+        let Some((base, width)) = self.packing else {
+            let Values::I128(values) = &self.column.values else { unreachable!("only i128 exceeds 64 bits") };
+            return rows
+                .iter()
+                .for_each(|&row| output.extend_from_slice(&values[row as usize].to_le_bytes()));
+        };
+        output.extend_from_slice(&base.to_le_bytes());
+        match_values!(&self.column.values,
+            integers => pack(integers, rows, base, width, output),
+            strings => {
+                pack(&self.lengths, rows, base, width, output);
+                for &row in rows {
+                    output.extend_from_slice(&strings.get_bytes(row as usize)[..self.lengths[row as usize] as usize]);
+                }
+            },
+        )
+    }
+}
+
+/// Appends `values[row] - base` for each of `rows`, in `width` bits each.
+fn pack<T: Integer>(values: &[T], rows: &[u32], base: i64, width: u32, output: &mut Vec<u8>) {
+    if width == 0 {
+        return;
+    }
+    assert!(width <= MAX_SHIFTED_WIDTH || width == 64, "width {width} cannot be packed");
+    let byte_count = (rows.len() * width as usize).div_ceil(8);
+    output.reserve(byte_count + 8);
+    let destination = output.spare_capacity_mut().as_mut_ptr();
+    let mask = get_bit_mask(width);
+    // SAFETY: each offset is below `byte_count`, and `byte_count + 8` bytes are reserved.
+    let store = move |offset: usize, word: u64| unsafe {
+        destination.add(offset).cast::<u64>().write_unaligned(word.to_le())
+    };
+    vectorize! {
+        let (mask, width, store) = (mask, width, store);
+        let deltas = rows.iter().map(move |&row| values[row as usize].to_word().wrapping_sub(base) as u64);
+        if width == 64 {
+            deltas.enumerate().for_each(|(index, delta)| store(8 * index, delta));
+        } else {
+            let (mut offset, mut pending, mut pending_width) = (0, 0u64, 0);
+            for delta in deltas {
+                pending |= (delta & mask) << pending_width;
+                pending_width += width;
+                store(offset, pending);
+                offset += (pending_width / 8) as usize;
+                pending >>= pending_width & !7;
+                pending_width &= 7;
+            }
+        }
+    }
+    // SAFETY: the stores above overlap or adjoin, and the last one covers the final byte.
+    unsafe { output.set_len(output.len() + byte_count) };
+}

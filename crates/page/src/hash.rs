@@ -1,0 +1,89 @@
+//! Row hashes, equal on every worker.
+//!
+//! The hash of a single non-NULL key of at most 64 bits is `mix(key)`, a bijection, so equal hashes imply
+//! equal keys and [`unmix`] recovers the key. Partitioning and hash tables consume a hash from its top bit
+//! down. [`get_destination`] remixes it, so the choice of worker is independent of those bits.
+
+use arrow::array::ArrayRef;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Column, Integer, Values, match_values, vectorize};
+
+const MULTIPLIER: u64 = 0xD6E8_FEB8_6659_FD93;
+const INVERSE_MULTIPLIER: u64 = 0xCFEE_444D_8B59_A89B;
+const GOLDEN_RATIO: u64 = 0x9E37_79B9_7F4A_7C15;
+const NULL_WORD: u64 = 0x5851_F42D_4C95_7F2D;
+const _: () = assert!(MULTIPLIER.wrapping_mul(INVERSE_MULTIPLIER) == 1);
+
+#[inline(always)]
+fn permute(mut word: u64, multiplier: u64) -> u64 {
+    word = (word ^ (word >> 32)).wrapping_mul(multiplier);
+    word = (word ^ (word >> 32)).wrapping_mul(multiplier);
+    word ^ (word >> 32)
+}
+
+#[inline(always)]
+pub fn mix(word: u64) -> u64 {
+    permute(word, MULTIPLIER)
+}
+
+#[inline(always)]
+pub fn unmix(hash: u64) -> u64 {
+    permute(hash, INVERSE_MULTIPLIER)
+}
+
+#[inline(always)]
+pub fn get_destination(hash: u64, destination_count: u32) -> u32 {
+    (((hash.wrapping_mul(GOLDEN_RATIO) >> 32) * u64::from(destination_count)) >> 32) as u32
+}
+
+#[inline(always)]
+fn fold_wide(value: u128) -> u64 {
+    value as u64 ^ mix((value >> 64) as u64)
+}
+
+/// Hashes the rows of `keys`. With no keys, every hash is 0.
+pub fn hash_rows<'a>(keys: impl IntoIterator<Item = &'a ArrayRef>, row_count: usize) -> Vec<u64> {
+    let mut hashes = vec![0; row_count];
+    for key in keys {
+        let column = Column::from_key_array(key);
+        let null_hashes: Vec<_> = column
+            .nulls
+            .iter()
+            .flat_map(|nulls| {
+                (!nulls.inner())
+                    .set_indices()
+                    .map(|row| (row, combine(hashes[row], NULL_WORD)))
+                    .collect::<Vec<_>>()
+            })
+            .collect();
+        match &column.values {
+            Values::I128(values) => {
+                combine_words(&mut hashes, values.iter().map(|&value| fold_wide(value as u128)))
+            }
+            values => match_values!(values,
+                integers => combine_words(&mut hashes, integers.iter().map(|value| value.to_word() as u64)),
+                strings => combine_words(&mut hashes, (0..row_count).map(|row| {
+                    strings.get_inline_view(row).map_or_else(|| xxh3_64(strings.get_bytes(row)), fold_wide)
+                })),
+            ),
+        }
+        for (row, hash) in null_hashes {
+            hashes[row] = hash;
+        }
+    }
+    hashes
+}
+
+#[inline(always)]
+fn combine(hash: u64, word: u64) -> u64 {
+    mix(hash.rotate_left(23) ^ word)
+}
+
+fn combine_words(hashes: &mut [u64], words: impl Iterator<Item = u64>) {
+    vectorize! {
+        for (hash, word) in hashes.iter_mut().zip(words) {
+            *hash = combine(*hash, word);
+        }
+    }
+}

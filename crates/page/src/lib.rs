@@ -1,0 +1,21 @@
+//! Batches, the packed page format and row hashing.
+//!
+//! Operators compute on Arrow [`Batch`]es, which exist only in a task's scratch memory. Whatever is stored,
+//! shipped or spilled is a sequence of *pages*: see [`format`]. This crate does no I/O.
+
+mod batch;
+mod column;
+mod decode;
+mod encode;
+pub mod format;
+mod hash;
+mod partitioning;
+mod simd;
+
+pub use batch::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
+pub use column::{Column, Integer, Strings, StringsBuilder, ValueRange, Values};
+pub use decode::{decode_batch, decode_batches};
+pub use encode::{EncodedPages, Pages, encode_batch, encode_partitions};
+pub use hash::{get_destination, hash_rows, mix, unmix};
+pub use partitioning::Partitioning;
+pub use simd::dispatch_simd;

@@ -1,0 +1,1 @@
+//! A distributed SQL engine with a hard memory cap per worker.

@@ -1,0 +1,112 @@
+//! The error type that crosses every crate and process boundary.
+
+use arrow_schema::ArrowError;
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub kind: ErrorKind,
+    pub message: String,
+}
+
+macro_rules! define_error_kinds {
+    ($($(#[$attribute:meta])* $kind:ident = $sqlstate:literal,)*) => {
+        /// The class of an error. It decides the SQLSTATE, and whether a query is retried.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        pub enum ErrorKind {
+            $($(#[$attribute])* $kind,)*
+        }
+
+        impl ErrorKind {
+            /// Returns the SQLSTATE that PostgreSQL uses for this class of error.
+            pub fn get_sqlstate(self) -> &'static str {
+                match self {
+                    $(Self::$kind => $sqlstate,)*
+                }
+            }
+        }
+    };
+}
+
+define_error_kinds! {
+    ConnectionFailure = "08006",
+    ProtocolViolation = "08P01",
+    Unsupported = "0A000",
+    CardinalityViolation = "21000",
+    InvalidData = "22000",
+    NumericOverflow = "22003",
+    InvalidDatetime = "22007",
+    DatetimeOverflow = "22008",
+    DivisionByZero = "22012",
+    InvalidArgument = "22023",
+    InvalidText = "22P02",
+    InvalidAuthorization = "28000",
+    /// A source file was replaced or removed while the query was reading it.
+    SourceChanged = "40001",
+    CommitOutcomeUnknown = "40003",
+    PermissionDenied = "42501",
+    Syntax = "42601",
+    AmbiguousColumn = "42702",
+    UndefinedColumn = "42703",
+    UndefinedObject = "42704",
+    Grouping = "42803",
+    TypeMismatch = "42804",
+    UndefinedFunction = "42883",
+    UndefinedTable = "42P01",
+    DuplicateTable = "42P07",
+    /// Admission refused the query.
+    InsufficientResources = "53000",
+    DiskFull = "53100",
+    OutOfMemory = "53200",
+    QuotaExceeded = "53400",
+    /// Input is past a stated limit, such as the row size.
+    LimitExceeded = "54000",
+    StatementTooComplex = "54001",
+    Cancelled = "57014",
+    Shutdown = "57P01",
+    Io = "58030",
+    /// A spill file failed, timed out or did not verify. Another worker can redo the work.
+    SpillFailure = "58030",
+    /// Not a failure: a LIMIT downstream needs no more rows. It never leaves the stage that raised it.
+    OutputClosed = "XX000",
+    Internal = "XX000",
+    DataCorrupted = "XX001",
+}
+
+impl Error {
+    pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
+        Self { kind, message: message.into() }
+    }
+}
+
+/// Builds an [`Error`] from an [`ErrorKind`] variant name and format arguments.
+#[macro_export]
+macro_rules! error {
+    ($kind:ident, $($argument:tt)+) => {
+        $crate::Error::new($crate::ErrorKind::$kind, format!($($argument)+))
+    };
+}
+
+/// Returns early with an [`error!`].
+#[macro_export]
+macro_rules! bail {
+    ($($argument:tt)+) => {
+        return Err($crate::error!($($argument)+))
+    };
+}
+
+impl From<ArrowError> for Error {
+    fn from(source: ArrowError) -> Self {
+        match source {
+            ArrowError::DivideByZero => error!(DivisionByZero, "division by zero"),
+            ArrowError::ArithmeticOverflow(message) => Self::new(ErrorKind::NumericOverflow, message),
+            ArrowError::CastError(message) | ArrowError::ParseError(message) => {
+                Self::new(ErrorKind::InvalidText, message)
+            }
+            other => error!(Internal, "{other}"),
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! The messages that drive one attempt of a query on one worker.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+use crate::plan::{QueryPlan, ScanId, StageId};
+use crate::scan::Split;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct QueryId(pub u128);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AttemptId {
+    pub query_id: QueryId,
+    pub attempt: u32,
+}
+
+/// Identifies one worker process. It is drawn at random at start-up, so a restart has a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WorkerId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peer {
+    pub worker_id: WorkerId,
+    pub exchange_address: std::net::SocketAddr,
+}
+
+/// A query's rank for CPU and memory, equal on every worker. The smallest value is served first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Priority {
+    pub class: QueryClass,
+    /// The submission time plus a multiple of the query's cost, in microseconds since the Unix epoch.
+    pub deadline: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum QueryClass {
+    Short,
+    Long,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AttemptSpec {
+    pub attempt_id: AttemptId,
+    pub plan: Arc<QueryPlan>,
+    /// The query's workers, by partition.
+    pub peers: Arc<[Peer]>,
+    /// This worker's index in `peers`.
+    pub partition: u32,
+    pub priority: Priority,
+}
+
+/// From the coordinator to a worker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StageCommand {
+    Start(StageId),
+    /// Answers one [`StageEvent::SplitRequested`]. `None` means that the scan has no more splits.
+    AssignSplit {
+        scan: ScanId,
+        split: Option<Split>,
+    },
+    /// Every partition of `producer` has finished, having sent `row_count` rows to this worker in all.
+    CompleteInput {
+        producer: StageId,
+        row_count: u64,
+    },
+    /// Every consumer has closed the stage's exchange, so the stage stops early and reports `Finished`.
+    CloseOutput(StageId),
+    /// Answers the [`StageEvent::Sampled`] of all partitions: one sort key between each two destinations.
+    SetBoundaries {
+        stage: StageId,
+        boundaries: Vec<Bytes>,
+    },
+    SetPriority(Priority),
+}
+
+/// From a worker to the coordinator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StageEvent {
+    SplitRequested(ScanId),
+    /// This partition now drains the exchange that `producer` fills.
+    InputOpened {
+        producer: StageId,
+    },
+    /// This partition needs no more rows from `producer`. It may come without an `InputOpened`.
+    InputClosed {
+        producer: StageId,
+    },
+    /// Sort keys, comparable as bytes, drawn uniformly from this partition's `row_count` output rows.
+    Sampled {
+        stage: StageId,
+        row_count: u64,
+        keys: Vec<Bytes>,
+    },
+    /// `sent_row_counts` is by destination partition, and is empty unless the stage fills an exchange.
+    Finished {
+        stage: StageId,
+        sent_row_counts: Vec<u64>,
+        nodes: Vec<NodeMetrics>,
+    },
+    /// `peer` is the worker that could not be reached, if that is the cause.
+    Failed {
+        error: Error,
+        peer: Option<WorkerId>,
+    },
+}
+
+/// One node's figures in one partition. A stage reports its nodes in pre-order, and then its output.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeMetrics {
+    pub output_row_count: u64,
+    pub cpu_microseconds: u64,
+    pub credit_wait_microseconds: u64,
+    pub peak_memory_bytes: u64,
+    pub spilled_bytes: u64,
+    /// The deepest level of repartitioning or merging. The first partitioning is level 0.
+    pub recursion_depth: u64,
+    pub stripe_count: u64,
+    pub role_reversal_count: u64,
+    /// The candidate row pairs that a join enumerated.
+    pub pair_count: u64,
+}
+
+/// One attempt's figures on one worker so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttemptMetrics {
+    pub cpu_microseconds: u64,
+    pub peak_memory_bytes: u64,
+    pub spilled_bytes: u64,
+}

@@ -1,0 +1,11 @@
+//! Physical plans, control messages and errors: the vocabulary that coordinators and workers share.
+//!
+//! This crate does no I/O.
+
+pub mod error;
+pub mod execution;
+pub mod expr;
+pub mod plan;
+pub mod scan;
+
+pub use error::{Error, ErrorKind, Result};

@@ -1,0 +1,258 @@
+//! The physical plan: a tree of stages, each a tree of nodes.
+//!
+//! A query runs on an ordered list of workers. A stage of width `w` runs on the first `w` of them, and
+//! the worker at index `i` computes *partition* `i` of the stage.
+//!
+//! Execution is demand-driven. The coordinator runs each [`Output::Spool`] stage to completion in index
+//! order, and then starts the last stage. An [`Output::Exchange`] stage starts once every partition of its
+//! consumer has reached the matching [`NodeKind::Receive`], so its rows can always be drained.
+
+use arrow_schema::DataType;
+use serde::{Deserialize, Serialize};
+
+use crate::expr::{Expr, Scalar};
+use crate::scan::ScanSpec;
+
+/// An index into [`QueryPlan::stages`]. It also identifies the exchange or spool that the stage fills.
+pub type StageId = u32;
+/// An index into [`QueryPlan::scans`].
+pub type ScanId = u32;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct QueryPlan {
+    /// Producers come before their consumers. The last stage, and no other, has [`Output::Result`].
+    pub stages: Vec<Stage>,
+    pub scans: Vec<ScanSpec>,
+    /// The reservation on each worker with which the query can finish.
+    pub minimum_reservation_bytes: u64,
+    /// The peak operator state on one worker if nothing spills. It affects only scheduling.
+    pub estimated_memory_bytes: u64,
+    /// The CPU time summed over all workers. It affects only scheduling.
+    pub estimated_cpu_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stage {
+    pub root: Node,
+    pub output: Output,
+    pub width: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Output {
+    /// Rows go to the one [`NodeKind::Receive`] of this stage, which is in stage `consumer`.
+    Exchange { consumer: StageId, distribution: Distribution },
+    /// Rows stay on the worker that produced them, for any number of [`NodeKind::ReadSpool`] nodes.
+    Spool,
+    /// Rows are saved in the store. The result is the partitions' output in partition order.
+    Result,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Distribution {
+    /// By the hash of these columns. Equal values of equal types, NULLs included, meet in one partition.
+    /// Two exchanges with equal key types and consumer widths are co-partitioned.
+    Hash(Vec<usize>),
+    Broadcast,
+    /// By sampled key ranges, so that partition order is sort order.
+    Range(Vec<SortKey>),
+    /// Each row goes to any one partition. With a consumer of width 1, this gathers.
+    Any,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Node {
+    pub kind: NodeKind,
+    /// The types of the output columns. Every column is nullable, and there may be none.
+    pub types: Vec<DataType>,
+    /// The output rows summed over all partitions. It affects only speed.
+    pub estimated_row_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum NodeKind {
+    /// Reads the splits that the coordinator assigns. Each scan has exactly one node.
+    Scan(ScanId),
+    /// Emits these rows in partition 0, and nothing in the others.
+    Values(Vec<Vec<Scalar>>),
+    Receive(StageId),
+    /// Reads this worker's partition of a spool stage of the same width.
+    ReadSpool(StageId),
+    Filter {
+        input: Box<Node>,
+        predicate: Expr,
+    },
+    Project {
+        input: Box<Node>,
+        expressions: Vec<Expr>,
+    },
+    /// Emits each input row once for each projection, as grouping sets need.
+    Expand {
+        input: Box<Node>,
+        projections: Vec<Vec<Expr>>,
+    },
+    /// Applies within one partition, and keeps the input's order.
+    Limit {
+        input: Box<Node>,
+        offset: u64,
+        count: Option<u64>,
+    },
+    /// Concatenates inputs of equal types.
+    Union(Vec<Node>),
+    Join {
+        build: Box<Node>,
+        probe: Box<Node>,
+        spec: JoinSpec,
+    },
+    Aggregate {
+        input: Box<Node>,
+        spec: AggregateSpec,
+    },
+    /// Sorts one partition, keeping the first `limit` rows. The order survives `Filter`, `Project`,
+    /// `Limit`, `Window` and [`Output::Result`], and nothing else.
+    Sort {
+        input: Box<Node>,
+        keys: Vec<SortKey>,
+        limit: Option<u64>,
+    },
+}
+
+impl Node {
+    pub fn get_inputs(&self) -> Vec<&Node> {
+        match &self.kind {
+            NodeKind::Scan(_) | NodeKind::Values(_) | NodeKind::Receive(_) | NodeKind::ReadSpool(_) => vec![],
+            NodeKind::Filter { input, .. }
+            | NodeKind::Project { input, .. }
+            | NodeKind::Expand { input, .. }
+            | NodeKind::Limit { input, .. }
+            | NodeKind::Aggregate { input, .. }
+            | NodeKind::Sort { input, .. } => vec![input],
+            NodeKind::Union(inputs) => inputs.iter().collect(),
+            NodeKind::Join { build, probe, .. } => vec![build, probe],
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SortKey {
+    pub column: usize,
+    pub is_descending: bool,
+    pub nulls_first: bool,
+}
+
+/// A join, described symmetrically so that its sides can be exchanged.
+///
+/// | SQL, with the left input probing | `emits_pairs` | `probe_rows` | `build_rows` |
+/// |---|---|---|---|
+/// | inner, cross | true | `None` | `None` |
+/// | left | true | `Unmatched` | `None` |
+/// | full | true | `Unmatched` | `Unmatched` |
+/// | left semi, anti, mark | false | `Matched`, `Unmatched`, `Marked` | `None` |
+///
+/// The right-hand forms exchange the last two columns. A side whose rows are emitted must not be broadcast.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JoinSpec {
+    /// With no keys, every pair of rows is a candidate.
+    pub keys: Vec<JoinKey>,
+    /// A further condition on a pair, over the probe columns followed by the build columns.
+    pub residual: Option<Expr>,
+    pub emits_pairs: bool,
+    pub probe_rows: RowOutput,
+    pub build_rows: RowOutput,
+    pub output: Vec<JoinColumn>,
+}
+
+/// An equality between two columns of the same type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JoinKey {
+    pub probe_column: usize,
+    pub build_column: usize,
+    pub nulls_match: bool,
+}
+
+/// The rows of one join input that are emitted once each, with NULL in the other input's columns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RowOutput {
+    None,
+    Matched,
+    Unmatched,
+    /// Every row, with [`JoinColumn::Mark`] telling whether it matched.
+    Marked,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JoinColumn {
+    Probe(usize),
+    Build(usize),
+    /// Never NULL.
+    Mark,
+}
+
+/// A grouping. The output is the key columns followed by one column for each aggregate.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AggregateSpec {
+    pub keys: Vec<usize>,
+    pub aggregates: Vec<Aggregate>,
+    /// A partial aggregation may emit a group any number of times. A complete one emits each group once,
+    /// and, if it has no keys, one row even for empty input.
+    pub is_partial: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Aggregate {
+    pub function: AggregateFunction,
+    /// `None` only for `count(*)`.
+    pub column: Option<usize>,
+}
+
+/// The primitive aggregates, from which the planner composes those of SQL. All ignore NULL input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AggregateFunction {
+    Count,
+    /// Adds `Int64` counts. Gives 0 for no input.
+    SumCounts,
+    /// Adds integers or decimals as a `Decimal128(38, scale)`.
+    Sum,
+    /// Adds floats, or its own output, without rounding. The output is a serialized exact sum.
+    ExactFloatSum,
+    Min,
+    Max,
+}
+
+impl AggregateFunction {
+    /// Returns the function that combines this function's outputs.
+    pub fn get_merge_function(self) -> Self {
+        if self == Self::Count { Self::SumCounts } else { self }
+    }
+}
+
+impl Aggregate {
+    pub fn get_output_type(&self, input_types: &[DataType]) -> DataType {
+        let input_type = self.column.map_or(&DataType::Null, |column| &input_types[column]);
+        match (self.function, input_type) {
+            (AggregateFunction::Count | AggregateFunction::SumCounts, _) => DataType::Int64,
+            (AggregateFunction::Sum, DataType::Decimal128(_, scale)) => DataType::Decimal128(38, *scale),
+            (AggregateFunction::Sum, _) => DataType::Decimal128(38, 0),
+            (AggregateFunction::ExactFloatSum, _) => DataType::BinaryView,
+            (AggregateFunction::Min | AggregateFunction::Max, _) => input_type.clone(),
+        }
+    }
+}
+
+impl AggregateSpec {
+    pub fn get_output_types(&self, input_types: &[DataType]) -> Vec<DataType> {
+        let key_types = self.keys.iter().map(|&column| input_types[column].clone());
+        key_types
+            .chain(self.aggregates.iter().map(|aggregate| aggregate.get_output_type(input_types)))
+            .collect()
+    }
+
+    /// Returns the complete aggregation that combines this aggregation's output rows.
+    pub fn build_merge_spec(&self) -> Self {
+        let aggregates = self.aggregates.iter().zip(self.keys.len()..).map(|(aggregate, column)| Aggregate {
+            function: aggregate.function.get_merge_function(),
+            column: Some(column),
+        });
+        Self { keys: (0..self.keys.len()).collect(), aggregates: aggregates.collect(), is_partial: false }
+    }
+}

@@ -1,0 +1,1 @@
+//! Parquet tables, splits and bounded batches.

@@ -1,0 +1,1 @@
+//! The PostgreSQL protocol, Flight SQL and HTTP.

@@ -1,0 +1,234 @@
+//! Allocation of file space under the worker's and the query's quotas.
+
+use std::collections::BTreeMap;
+use std::fs::{DirBuilder, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak, mpsc};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use plimsoll_protocol::{Error, Result, bail, error};
+
+/// A query's quota is divided into this many files, so that space returns while it runs.
+const SEGMENTS_PER_QUOTA: u64 = 128;
+
+pub struct SpillConfig {
+    pub path: PathBuf,
+    /// The limit on all queries together.
+    pub worker_quota_bytes: u64,
+    pub query_quota_bytes: u64,
+    /// The limit on live extents. Each takes [`crate::Extent::INDEX_BYTES`] of unreserved heap.
+    pub max_extent_count: u64,
+    /// Runs before each disk access, so that the scheduler can give the CPU to another task.
+    pub before_io: fn(),
+}
+
+pub struct SpillDirectory {
+    config: SpillConfig,
+    used_bytes: AtomicU64,
+    extent_count: AtomicU64,
+    /// The start time of each disk access in progress.
+    accesses: Mutex<BTreeMap<u64, Instant>>,
+    next_access_id: AtomicU64,
+    /// Closing a large file takes long, so a background thread does it.
+    closer: mpsc::Sender<(File, DiskCharge)>,
+}
+
+impl SpillDirectory {
+    /// Creates the directory if necessary, and checks that it supports unlinked files with direct I/O.
+    pub fn open(config: SpillConfig) -> Result<Arc<Self>> {
+        let (closer, closed_files) = mpsc::channel();
+        let directory = Self {
+            config,
+            used_bytes: AtomicU64::new(0),
+            extent_count: AtomicU64::new(0),
+            accesses: Mutex::default(),
+            next_access_id: AtomicU64::new(0),
+            closer,
+        };
+        directory.access_disk(|| {
+            DirBuilder::new().recursive(true).mode(0o700).create(&directory.config.path)?;
+            directory.create_file()?;
+            std::thread::Builder::new()
+                .name("spill-closer".into())
+                .spawn(|| closed_files.into_iter().for_each(drop))
+        })?;
+        Ok(Arc::new(directory))
+    }
+
+    /// Returns the bytes on disk now.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.used_bytes.load(Relaxed)
+    }
+
+    /// Returns how long the oldest disk access in progress has taken, which reveals a hung disk.
+    pub fn get_stall_duration(&self) -> Duration {
+        self.accesses.lock().values().next().map_or(Duration::ZERO, Instant::elapsed)
+    }
+
+    /// Creates the space for one query attempt.
+    pub fn create_space(self: &Arc<Self>) -> SpillSpace {
+        let query = QuerySpace {
+            directory: self.clone(),
+            used_bytes: AtomicU64::new(0),
+            written_bytes: AtomicU64::new(0),
+            open_segment: Mutex::default(),
+        };
+        SpillSpace { query: Arc::new(query), written_bytes: Arc::default() }
+    }
+
+    fn create_file(&self) -> io::Result<File> {
+        // Direct I/O keeps spilled data out of the page cache, which a cgroup charges to the worker.
+        let flags = libc::O_TMPFILE | libc::O_DIRECT;
+        OpenOptions::new().read(true).write(true).mode(0o600).custom_flags(flags).open(&self.config.path)
+    }
+
+    fn access_disk<T>(&self, access: impl FnOnce() -> io::Result<T>) -> Result<T> {
+        (self.config.before_io)();
+        let id = self.next_access_id.fetch_add(1, Relaxed);
+        self.accesses.lock().insert(id, Instant::now());
+        let result = access();
+        self.accesses.lock().remove(&id);
+        result.map_err(|source| self.convert_error(source))
+    }
+
+    fn convert_error(&self, source: io::Error) -> Error {
+        let path = self.config.path.display();
+        match source.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+                error!(DiskFull, "spill directory {path} is full")
+            }
+            _ => error!(SpillFailure, "I/O error in spill directory {path}: {source}"),
+        }
+    }
+}
+
+struct QuerySpace {
+    directory: Arc<SpillDirectory>,
+    used_bytes: AtomicU64,
+    written_bytes: AtomicU64,
+    open_segment: Mutex<Weak<Segment>>,
+}
+
+/// One consumer's handle on the spill files of a query attempt. Clones share their statistics.
+#[derive(Clone)]
+pub struct SpillSpace {
+    query: Arc<QuerySpace>,
+    written_bytes: Arc<AtomicU64>,
+}
+
+impl SpillSpace {
+    /// Returns a handle on the same files that counts its own written bytes.
+    pub fn create_sibling(&self) -> Self {
+        Self { query: self.query.clone(), written_bytes: Arc::default() }
+    }
+
+    pub fn get_written_bytes(&self) -> u64 {
+        self.written_bytes.load(Relaxed)
+    }
+
+    /// Returns the bytes that this handle and all its siblings have written.
+    pub fn get_query_written_bytes(&self) -> u64 {
+        self.query.written_bytes.load(Relaxed)
+    }
+
+    /// Allocates `length` bytes at the end of the open segment.
+    pub(crate) fn allocate(&self, length: u64) -> Result<FileRange> {
+        let (query, directory) = (&self.query, &self.query.directory);
+        let config = &directory.config;
+        let mut open_segment = query.open_segment.lock();
+        let segment_bytes = config.query_quota_bytes / SEGMENTS_PER_QUOTA;
+        let segment =
+            match open_segment.upgrade().filter(|segment| segment.length.load(Relaxed) < segment_bytes) {
+                Some(segment) => segment,
+                None => {
+                    let file = Some(directory.access_disk(|| directory.create_file())?);
+                    Arc::new(Segment { query: query.clone(), file, length: AtomicU64::new(0) })
+                }
+            };
+        *open_segment = Arc::downgrade(&segment);
+
+        let range = FileRange { offset: segment.length.fetch_add(length, Relaxed), segment };
+        let extent_count = directory.extent_count.fetch_add(1, Relaxed) + 1;
+        let worker_bytes = directory.used_bytes.fetch_add(length, Relaxed) + length;
+        let query_bytes = query.used_bytes.fetch_add(length, Relaxed) + length;
+        if query_bytes > config.query_quota_bytes {
+            bail!(
+                QuotaExceeded,
+                "query exceeds its spill quota of {} bytes per worker",
+                config.query_quota_bytes
+            );
+        }
+        if worker_bytes > config.worker_quota_bytes {
+            bail!(
+                DiskFull,
+                "queries together exceed the worker's spill quota of {} bytes",
+                config.worker_quota_bytes
+            );
+        }
+        if extent_count > config.max_extent_count {
+            bail!(
+                OutOfMemory,
+                "queries together exceed the worker's limit of {} spill extents",
+                config.max_extent_count
+            );
+        }
+        query.written_bytes.fetch_add(length, Relaxed);
+        self.written_bytes.fetch_add(length, Relaxed);
+        Ok(range)
+    }
+}
+
+/// One spill file.
+struct Segment {
+    query: Arc<QuerySpace>,
+    /// `None` only while the segment is being dropped.
+    file: Option<File>,
+    length: AtomicU64,
+}
+
+impl Drop for Segment {
+    fn drop(&mut self) {
+        let bytes = self.length.load(Relaxed);
+        self.query.used_bytes.fetch_sub(bytes, Relaxed);
+        let charge = DiskCharge { directory: self.query.directory.clone(), bytes };
+        if let Some(file) = self.file.take() {
+            // If the closer has stopped, the failed message is dropped here with the same effect.
+            let _ = self.query.directory.closer.send((file, charge));
+        }
+    }
+}
+
+/// Bytes that count against the worker's quota until their file is closed.
+struct DiskCharge {
+    directory: Arc<SpillDirectory>,
+    bytes: u64,
+}
+
+impl Drop for DiskCharge {
+    fn drop(&mut self) {
+        self.directory.used_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+/// The location of one extent.
+pub(crate) struct FileRange {
+    segment: Arc<Segment>,
+    offset: u64,
+}
+
+impl FileRange {
+    pub(crate) fn access(&self, access: impl FnOnce(&File, u64) -> io::Result<()>) -> Result<()> {
+        let file = self.segment.file.as_ref().expect("a live segment has its file");
+        self.segment.query.directory.access_disk(|| access(file, self.offset))
+    }
+}
+
+impl Drop for FileRange {
+    fn drop(&mut self) {
+        self.segment.query.directory.extent_count.fetch_sub(1, Relaxed);
+    }
+}

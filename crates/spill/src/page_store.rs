@@ -1,0 +1,203 @@
+//! An ordered sequence of pages, held in reserved memory or on disk.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use plimsoll_memory::{Buffer, Reservation};
+use plimsoll_page::Pages;
+use plimsoll_protocol::Result;
+
+use crate::{Extent, SpillSpace};
+
+/// The size up to which appends are combined into one chunk, and so into one disk access.
+pub const CHUNK_BYTES: usize = 1008 << 10;
+const MIN_BUFFER_BYTES: usize = 1 << 10;
+const MAX_BUFFER_BYTES: usize = 64 << 10;
+
+enum Location {
+    Memory(Vec<Buffer>),
+    Disk(Extent),
+}
+
+/// Consecutive whole pages: at most the store's chunk size, or else a single append.
+pub struct Chunk {
+    location: Location,
+    byte_count: usize,
+    row_count: usize,
+}
+
+impl Chunk {
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.row_count
+    }
+
+    pub fn get_resident_bytes(&self) -> usize {
+        self.get_buffers().iter().map(Buffer::get_reserved_bytes).sum()
+    }
+
+    /// Calls `visit` with the pages in order, in one or more parts. A chunk on disk is read into scratch.
+    pub fn read(&self, mut visit: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        match &self.location {
+            Location::Memory(buffers) => buffers.iter().try_for_each(|buffer| visit(buffer)),
+            Location::Disk(extent) => visit(&extent.read()?),
+        }
+    }
+
+    fn get_buffers(&self) -> &[Buffer] {
+        match &self.location {
+            Location::Memory(buffers) => buffers,
+            Location::Disk(_) => &[],
+        }
+    }
+
+    /// Writes this resident chunk, followed by `pages`, as one extent.
+    fn write(&self, space: &SpillSpace, pages: Pages) -> Result<Self> {
+        let parts: Vec<&[u8]> =
+            self.get_buffers().iter().map(|buffer| &**buffer).chain([pages.bytes]).collect();
+        Ok(Self {
+            location: Location::Disk(Extent::write(space, &parts)?),
+            byte_count: self.byte_count + pages.bytes.len(),
+            row_count: self.row_count + pages.row_count,
+        })
+    }
+}
+
+/// Spilling changes neither the order nor the indexes of the chunks. A reader that holds a clone of a chunk
+/// keeps its memory reserved until it drops the clone.
+pub struct PageStore {
+    chunks: VecDeque<Arc<Chunk>>,
+    chunk_bytes: usize,
+    byte_count: u64,
+    row_count: u64,
+    resident_bytes: usize,
+}
+
+impl Default for PageStore {
+    fn default() -> Self {
+        Self::with_chunk_bytes(CHUNK_BYTES)
+    }
+}
+
+impl PageStore {
+    pub fn with_chunk_bytes(chunk_bytes: usize) -> Self {
+        Self { chunks: VecDeque::new(), chunk_bytes, byte_count: 0, row_count: 0, resident_bytes: 0 }
+    }
+
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
+    pub fn get_row_count(&self) -> u64 {
+        self.row_count
+    }
+
+    pub fn get_resident_bytes(&self) -> usize {
+        self.resident_bytes
+    }
+
+    pub fn get_chunks(&self) -> &VecDeque<Arc<Chunk>> {
+        &self.chunks
+    }
+
+    pub fn pop_chunk(&mut self) -> Option<Arc<Chunk>> {
+        let chunk = self.chunks.pop_front()?;
+        self.byte_count -= chunk.byte_count as u64;
+        self.row_count -= chunk.row_count as u64;
+        self.resident_bytes -= chunk.get_resident_bytes();
+        Some(chunk)
+    }
+
+    pub fn push_chunk(&mut self, chunk: Arc<Chunk>) {
+        self.byte_count += chunk.byte_count as u64;
+        self.row_count += chunk.row_count as u64;
+        self.resident_bytes += chunk.get_resident_bytes();
+        self.chunks.push_back(chunk);
+    }
+
+    /// Copies `pages` into memory reserved for the consumer of `reservation`, revoking if necessary.
+    /// Returns false, having appended nothing, if the memory is refused.
+    #[must_use]
+    pub fn try_append(&mut self, pages: Pages, reservation: &Reservation) -> bool {
+        let length = pages.bytes.len();
+        if length == 0 {
+            return true;
+        }
+        let last_buffer = self.get_open_chunk(length).and_then(|chunk| chunk.get_buffers().last());
+        let new_buffer = if last_buffer.is_some_and(|buffer| buffer.get_spare_bytes() >= length) {
+            None
+        } else {
+            let capacity =
+                (self.resident_bytes / 8).clamp(MIN_BUFFER_BYTES, MAX_BUFFER_BYTES).next_power_of_two();
+            let capacity = if length > capacity / 4 { length.max(MIN_BUFFER_BYTES) } else { capacity };
+            let mut grant = reservation.create_sibling();
+            if !grant.try_grow_revoking(plimsoll_memory::get_allocation_bytes(capacity)) {
+                return false;
+            }
+            self.resident_bytes += grant.get_bytes();
+            Buffer::try_allocate(&mut grant, capacity)
+        };
+        if self.get_open_chunk(length).is_none() {
+            self.chunks.push_back(Arc::new(Chunk {
+                location: Location::Memory(Vec::new()),
+                byte_count: 0,
+                row_count: 0,
+            }));
+        }
+        let Some(Chunk { location: Location::Memory(buffers), byte_count, row_count }) =
+            self.get_open_chunk(length)
+        else {
+            unreachable!("the last chunk is open");
+        };
+        buffers.extend(new_buffer);
+        buffers.last_mut().expect("an open chunk has a buffer").append(pages.bytes);
+        *byte_count += length;
+        *row_count += pages.row_count;
+        self.byte_count += length as u64;
+        self.row_count += pages.row_count as u64;
+        true
+    }
+
+    /// Appends to memory or, if that is refused, spills the whole store along with `pages`.
+    pub fn append(&mut self, pages: Pages, reservation: &Reservation, space: &SpillSpace) -> Result<()> {
+        if self.try_append(pages, reservation) {
+            return Ok(());
+        }
+        if self.get_open_chunk(pages.bytes.len()).is_some() {
+            let last = self.chunks.pop_back().expect("an open chunk exists");
+            self.resident_bytes -= last.get_resident_bytes();
+            self.chunks.push_back(Arc::new(last.write(space, pages)?));
+        } else {
+            let empty = Chunk { location: Location::Memory(Vec::new()), byte_count: 0, row_count: 0 };
+            self.chunks.push_back(Arc::new(empty.write(space, pages)?));
+        }
+        self.byte_count += pages.bytes.len() as u64;
+        self.row_count += pages.row_count as u64;
+        self.spill(space, usize::MAX)
+    }
+
+    /// Moves resident chunks to disk, last first, until `bytes` are released or none is left.
+    pub fn spill(&mut self, space: &SpillSpace, bytes: usize) -> Result<()> {
+        let target_bytes = self.resident_bytes.saturating_sub(bytes);
+        for chunk in self.chunks.iter_mut().rev() {
+            if self.resident_bytes <= target_bytes {
+                break;
+            }
+            if let resident_bytes @ 1.. = chunk.get_resident_bytes() {
+                *chunk = Arc::new(chunk.write(space, Pages::default())?);
+                self.resident_bytes -= resident_bytes;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the last chunk if it is resident, unshared, and empty or able to take `length` more bytes.
+    fn get_open_chunk(&mut self, length: usize) -> Option<&mut Chunk> {
+        let chunk = Arc::get_mut(self.chunks.back_mut()?)?;
+        let has_room = chunk.byte_count == 0 || chunk.byte_count + length <= self.chunk_bytes;
+        (has_room && matches!(chunk.location, Location::Memory(_))).then_some(chunk)
+    }
+}

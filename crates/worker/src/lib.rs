@@ -1,0 +1,1 @@
+//! Task scheduling, stage execution and leases.
