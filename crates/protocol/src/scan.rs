@@ -1,5 +1,8 @@
 //! What a scan reads, and the unit in which a coordinator assigns it.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use arrow_schema::DataType;
 use serde::{Deserialize, Serialize};
 
@@ -20,16 +23,73 @@ pub struct ScanSpec {
 pub struct ScanColumn {
     pub name: String,
     pub data_type: DataType,
-    /// For a hive partition column, its index in [`Split::partition_values`].
-    pub partition_index: Option<usize>,
 }
 
-/// The row groups of one file version that start within a byte range.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// Consecutive row groups of a table. A split describes their column chunks, so a worker reads no footer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Split {
-    pub url: String,
-    pub version: String,
-    pub file_bytes: u64,
-    pub byte_range: std::ops::Range<u64>,
-    pub partition_values: Vec<Scalar>,
+    pub row_groups: Vec<RowGroup>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RowGroup {
+    pub url: Arc<str>,
+    /// The file's entity tag. Reading any other version of the file fails.
+    pub version: Arc<str>,
+    pub row_count: u64,
+    /// By index in [`ScanSpec::columns`].
+    pub columns: Vec<ColumnSource>,
+    /// The indexes of the filter's conjuncts that statistics do not prove true for every row.
+    pub conjuncts: Vec<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ColumnSource {
+    /// A partition value, or NULL for a column that the file lacks or that the row group does not need.
+    Constant(Scalar),
+    Chunk(ColumnChunk),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ColumnChunk {
+    pub format: ColumnFormat,
+    pub codec: Codec,
+    pub byte_range: Range<u64>,
+    /// Estimates of the decompressed sizes of one data page and of the dictionary page.
+    pub page_bytes: u32,
+    pub dictionary_bytes: u32,
+}
+
+/// How one file stores a column.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ColumnFormat {
+    pub physical_type: PhysicalType,
+    /// The meaning of the stored values, which a scan converts to [`ScanColumn::data_type`].
+    pub stored_type: DataType,
+    pub is_nullable: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PhysicalType {
+    Boolean,
+    Int32,
+    Int64,
+    Int96,
+    Float,
+    Double,
+    ByteArray,
+    FixedByteArray(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Codec {
+    Uncompressed,
+    Snappy,
+    Gzip,
+    Lzo,
+    Brotli,
+    /// LZ4 with Hadoop's framing, LZ4's own framing or none, depending on the writer.
+    LegacyLz4,
+    Lz4,
+    Zstd,
 }

@@ -1,0 +1,138 @@
+//! Access to directories and S3 buckets by URL.
+//!
+//! A URL is `s3://BUCKET/KEY`, `file:///PATH` or a bare path. Its path is literal: it is not percent-decoded.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
+use parking_lot::Mutex;
+use plimsoll_protocol::{Error, Result, bail, error};
+use tokio::runtime::Handle;
+
+pub(crate) const FILE_SCHEME: &str = "file://";
+const S3_SCHEME: &str = "s3://";
+
+/// No retry starts after `RETRY_TIMEOUT`, so an unresponsive store fails a request within 35 seconds.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(15);
+const CLIENT_DEFAULTS: [(ClientConfigKey, &str); 4] = [
+    (ClientConfigKey::ConnectTimeout, "3s"),
+    (ClientConfigKey::ReadTimeout, "10s"),
+    (ClientConfigKey::Timeout, "20s"),
+    (ClientConfigKey::PoolIdleTimeout, "5s"),
+];
+
+#[derive(Clone)]
+pub struct Storage {
+    runtime: Handle,
+    before_io: fn(),
+    directories: Arc<dyn ObjectStore>,
+    buckets: Arc<Mutex<HashMap<String, Arc<dyn ObjectStore>>>>,
+}
+
+/// A file or directory in an object store.
+#[derive(Clone, Debug)]
+pub struct Location {
+    pub store: Arc<dyn ObjectStore>,
+    pub path: Path,
+}
+
+impl Storage {
+    /// Requests run on `runtime`. Blocking callers invoke `before_io` just before they wait for storage.
+    pub fn new(runtime: Handle, before_io: fn()) -> Self {
+        let directories = Arc::new(LocalFileSystem::new().with_fsync(true));
+        Self { runtime, before_io, directories, buckets: Arc::default() }
+    }
+
+    pub fn resolve_url(&self, url: &str) -> Result<Location> {
+        let url = normalize_url(url)?;
+        let (store, path) = match url.strip_prefix(S3_SCHEME) {
+            Some(rest) => {
+                let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
+                (self.connect_bucket(bucket)?, key)
+            }
+            None => (self.directories.clone(), &url[FILE_SCHEME.len()..]),
+        };
+        let path =
+            Path::parse(path).map_err(|source| error!(InvalidArgument, "invalid location: {source}"))?;
+        Ok(Location { store, path })
+    }
+
+    pub fn get_runtime(&self) -> &Handle {
+        &self.runtime
+    }
+
+    /// Blocks the calling thread, which must not belong to a runtime, until `future` completes.
+    pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        (self.before_io)();
+        self.runtime.block_on(future)
+    }
+
+    fn connect_bucket(&self, bucket: &str) -> Result<Arc<dyn ObjectStore>> {
+        let mut buckets = self.buckets.lock();
+        if let Some(store) = buckets.get(bucket) {
+            return Ok(store.clone());
+        }
+        let builder = configure_s3(AmazonS3Builder::from_env())?.with_bucket_name(bucket);
+        let store: Arc<dyn ObjectStore> = Arc::new(builder.build().map_err(convert_storage_error)?);
+        buckets.insert(bucket.to_owned(), store.clone());
+        Ok(store)
+    }
+}
+
+/// Adds timeouts, and refuses a configuration in which the client would look for instance credentials unasked.
+fn configure_s3(mut builder: AmazonS3Builder) -> Result<AmazonS3Builder> {
+    use AmazonS3ConfigKey as Key;
+    let is_set = |key| builder.get_config_value(&key).is_some_and(|value| value != "false");
+    let has_credential_source = is_set(Key::AccessKeyId)
+        || is_set(Key::WebIdentityTokenFile) && is_set(Key::RoleArn)
+        || is_set(Key::ContainerCredentialsRelativeUri)
+        || is_set(Key::ContainerCredentialsFullUri) && is_set(Key::ContainerAuthorizationTokenFile)
+        || is_set(Key::MetadataEndpoint)
+        || builder.get_config_value(&Key::SkipSignature).as_deref() == Some("true");
+    if !has_credential_source {
+        bail!(
+            InvalidAuthorization,
+            "no S3 credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, AWS_SKIP_SIGNATURE=true for a \
+             public bucket, or AWS_METADATA_ENDPOINT for instance credentials"
+        );
+    }
+    for (key, value) in CLIENT_DEFAULTS {
+        builder = builder.with_config(Key::Client(key), value);
+    }
+    let backoff = BackoffConfig { max_backoff: Duration::from_secs(2), ..BackoffConfig::default() };
+    Ok(builder.with_retry(RetryConfig { backoff, max_retries: 6, retry_timeout: RETRY_TIMEOUT }))
+}
+
+/// Returns `url` as `s3://BUCKET/KEY` or `file:///ABSOLUTE_PATH`, without a trailing slash.
+pub fn normalize_url(url: &str) -> Result<String> {
+    if url.starts_with(S3_SCHEME) {
+        return Ok(url.trim_end_matches('/').to_owned());
+    }
+    let path = url.strip_prefix(FILE_SCHEME).unwrap_or(url);
+    if path.contains("://") {
+        bail!(InvalidArgument, "location \"{url}\" is neither a path nor a file:// or s3:// URL");
+    }
+    let absolute = std::path::absolute(path)
+        .map_err(|source| error!(InvalidArgument, "invalid location \"{url}\": {source}"))?;
+    let mut normalized = std::path::PathBuf::new();
+    for component in absolute.components() {
+        match component {
+            std::path::Component::ParentDir => _ = normalized.pop(),
+            other => normalized.push(other),
+        }
+    }
+    Ok(format!("{FILE_SCHEME}{}", normalized.display()))
+}
+
+pub fn convert_storage_error(source: object_store::Error) -> Error {
+    use object_store::Error::{PermissionDenied, Unauthenticated};
+    match source {
+        PermissionDenied { .. } | Unauthenticated { .. } => error!(PermissionDenied, "{source}"),
+        _ => error!(Io, "{source}"),
+    }
+}
