@@ -1,0 +1,205 @@
+"""Local clusters on free ports.
+
+`Cluster` starts each coordinator and worker as its own process, so a test can kill, pause or add them.
+`SupervisedCluster` goes through `plimsoll cluster`, as a user does. Both are context managers:
+
+    with Cluster(ClusterConfig(data=tables, worker_count=4), tmp_path) as cluster:
+        assert cluster.fetch_rows("SELECT 1") == [(1,)]
+        cluster.workers[0].kill()
+"""
+
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Self
+
+import psycopg
+
+from harness.cgroup import MemoryCgroup
+from harness.process import Process, find_free_port, get_binary_path, read_peak_rss_bytes, wait_until
+
+Row = tuple[Any, ...]
+
+
+@dataclass(frozen=True)
+class ClusterConfig:
+    data: Path | str | None = None
+    worker_count: int = 2
+    thread_count: int = 2
+    memory_cap_bytes: int = 200_000_000
+    store: Path | str | None = None
+    """Defaults to `store/` in the state directory."""
+    cores: Collection[int] | None = None
+    """The CPUs that every process is pinned to."""
+    use_cgroups: bool = False
+    """Whether each worker of a `Cluster` runs in a memory cgroup of its cap."""
+    coordinator_arguments: Sequence[str] = ()
+    worker_arguments: Sequence[str] = ()
+    environment: Mapping[str, str] = field(default_factory=dict)
+
+
+def format_options(**options: object) -> list[str]:
+    """Format keyword arguments as command-line options, omitting those that are None."""
+    return [f"--{name.replace('_', '-')}={value}" for name, value in options.items() if value is not None]
+
+
+class Endpoint:
+    """A coordinator's PostgreSQL port."""
+
+    port: int
+
+    def get_conninfo(self, user: str = "analyst") -> str:
+        return f"host=127.0.0.1 port={self.port} user={user} dbname=plimsoll"
+
+    def connect(self, user: str = "analyst", **options: Any) -> psycopg.Connection[Row]:
+        return psycopg.connect(self.get_conninfo(user), autocommit=True, **options)
+
+    def execute(self, sql: str) -> None:
+        with self.connect() as connection:
+            connection.execute(sql)
+
+    def fetch_rows(self, sql: str) -> list[Row]:
+        with self.connect() as connection:
+            return connection.execute(sql).fetchall()
+
+    def fetch_value(self, sql: str) -> Any:
+        [(value,)] = self.fetch_rows(sql)
+        return value
+
+    def list_worker_pids(self) -> list[int]:
+        return [pid for (pid,) in self.fetch_rows("SELECT pid FROM system.workers WHERE state = 'active'")]
+
+    def wait_until_released(self) -> None:
+        """Wait for the promised 30 s at most until no worker holds a reservation or a spill file."""
+        sql = "SELECT 1 FROM system.workers WHERE state = 'active' AND reserved_bytes + spill_bytes > 0"
+        wait_until(lambda: not self.fetch_rows(sql), "all reservations and spill files are released", 30)
+
+
+class Coordinator(Process, Endpoint):
+    def __init__(self, config: ClusterConfig, state_directory: Path, index: int) -> None:
+        self.port, self.control_port, self.http_port = (find_free_port() for _ in range(3))
+        options = format_options(
+            port=self.port,
+            control_port=self.control_port,
+            http_port=self.http_port,
+            data=config.data,
+            store=config.store or state_directory / "store",
+        )
+        super().__init__(
+            [str(get_binary_path("plimsoll")), "coordinator", *options, *config.coordinator_arguments],
+            state_directory / f"coordinator-{index}.log",
+            environment=config.environment,
+            cores=config.cores,
+        )
+
+
+class Cluster(Endpoint):
+    """Separate processes. Its `Endpoint` methods use the first coordinator."""
+
+    def __init__(self, config: ClusterConfig, state_directory: Path, coordinator_count: int = 1) -> None:
+        self.config = config
+        self.state_directory = state_directory
+        self.coordinators: list[Coordinator] = []
+        self.workers: list[Process] = []
+        state_directory.mkdir(parents=True, exist_ok=True)
+        with ExitStack() as on_failure:
+            on_failure.callback(self.close)
+            for index in range(coordinator_count):
+                self.coordinators.append(coordinator := Coordinator(config, state_directory, index))
+                coordinator.wait_for_port(coordinator.port)
+            self.port = self.coordinators[0].port
+            for _ in range(config.worker_count):
+                self.add_worker()
+            self.wait_for_workers(self.workers)
+            on_failure.pop_all()
+
+    def add_worker(self, *arguments: str, coordinator_ports: Iterable[int] | None = None) -> Process:
+        """Start a worker without waiting for it. `coordinator_ports` can route it through a proxy."""
+        config, name = self.config, f"worker-{len(self.workers)}"
+        ports = coordinator_ports or [coordinator.control_port for coordinator in self.coordinators]
+        options = format_options(
+            coordinator=",".join(f"127.0.0.1:{port}" for port in ports),
+            memory_cap=config.memory_cap_bytes,
+            threads=config.thread_count,
+            spill_dir=self.state_directory / "spill" / name,
+        )
+        worker = Process(
+            [str(get_binary_path("plimsoll-worker")), *options, *config.worker_arguments, *arguments],
+            self.state_directory / f"{name}.log",
+            environment=config.environment,
+            cores=config.cores,
+            cgroup=MemoryCgroup(config.memory_cap_bytes) if config.use_cgroups else None,
+        )
+        self.workers.append(worker)
+        return worker
+
+    def wait_for_workers(self, workers: Sequence[Process]) -> None:
+        """Wait until every running coordinator lists each of `workers` as active."""
+
+        def are_registered() -> bool:
+            for worker in workers:
+                worker.require_running()
+            pids = {worker.pid for worker in workers}
+            running = [coordinator for coordinator in self.coordinators if coordinator.is_running()]
+            return all(pids.issubset(coordinator.list_worker_pids()) for coordinator in running)
+
+        wait_until(are_registered, f"{len(workers)} workers are registered")
+
+    def read_peak_rss_bytes(self) -> list[int]:
+        """Return the VmHWM of each running worker."""
+        return [read_peak_rss_bytes(worker.pid) for worker in self.workers if worker.is_running()]
+
+    def check_memory_cap(self) -> None:
+        """Raise AssertionError if a worker passed its cap, or was killed by its cgroup."""
+        cap_bytes = self.config.memory_cap_bytes
+        if (peak_bytes := max(self.read_peak_rss_bytes(), default=0)) > cap_bytes:
+            raise AssertionError(f"a worker's VmHWM of {peak_bytes} bytes exceeds the cap of {cap_bytes}")
+        for worker in self.workers:
+            if worker.cgroup and worker.cgroup.read_oom_kill_count():
+                raise AssertionError(
+                    f"{worker.log_path.stem} was killed at its cgroup's limit of {cap_bytes}"
+                )
+
+    def close(self) -> None:
+        for process in (*self.workers, *self.coordinators):
+            process.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        self.close()
+
+
+class SupervisedCluster(Process, Endpoint):
+    """One `plimsoll cluster` process. Its workers take further options from `config.environment`."""
+
+    def __init__(self, config: ClusterConfig, state_directory: Path) -> None:
+        self.port = find_free_port()
+        state_directory.mkdir(parents=True, exist_ok=True)
+        options = format_options(
+            port=self.port,
+            state_dir=state_directory,
+            workers=config.worker_count,
+            threads=config.thread_count,
+            memory_cap=config.memory_cap_bytes,
+            data=config.data,
+            store=config.store,
+        )
+        super().__init__(
+            [str(get_binary_path("plimsoll")), "cluster", *options, *config.coordinator_arguments],
+            state_directory / "cluster.log",
+            environment=config.environment,
+            cores=config.cores,
+        )
+
+    def __enter__(self) -> Self:
+        with ExitStack() as on_failure:
+            on_failure.callback(self.close)
+            self.wait_for_port(self.port)
+            on_failure.pop_all()
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        self.close()

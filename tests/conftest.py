@@ -1,0 +1,54 @@
+"""Fixtures for all end-to-end tests."""
+
+import fcntl
+import os
+
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.minio import Minio
+from harness.process import run_plimsoll
+from harness.reference import connect_duckdb
+
+
+@pytest.fixture(scope="session")
+def generate_freight(tmp_path_factory):
+    """A function from a scale to a read-only freight data directory, which all pytest workers share."""
+    root = tmp_path_factory.getbasetemp()
+    if "PYTEST_XDIST_WORKER" in os.environ:
+        root = root.parent
+
+    def generate(scale):
+        directory = root / f"freight-{scale}"
+        with (root / f"freight-{scale}.lock").open("w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            if not directory.exists():
+                run_plimsoll("generate", directory, "--scale", scale)
+        return directory
+
+    return generate
+
+
+@pytest.fixture(scope="session")
+def freight(generate_freight):
+    """6 million scan events and 900,000 parcels."""
+    return generate_freight(0.001)
+
+
+@pytest.fixture(scope="session")
+def freight_reference(freight):
+    return connect_duckdb(freight)
+
+
+@pytest.fixture(scope="module")
+def freight_cluster(freight, tmp_path_factory):
+    """Two workers at 200 MB, shared by the tests of a module. Tests that inject faults start their own."""
+    with Cluster(ClusterConfig(data=freight), tmp_path_factory.mktemp("state")) as cluster:
+        yield cluster
+        cluster.check_memory_cap()
+
+
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory):
+    with Minio(tmp_path_factory.mktemp("minio")) as server:
+        yield server
