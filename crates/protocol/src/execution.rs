@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::plan::{QueryPlan, ScanId, StageId};
+use crate::result::{ResultPart, ResultSpec};
 use crate::scan::Split;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,6 +52,7 @@ pub struct AttemptSpec {
     /// This worker's index in `peers`.
     pub partition: u32,
     pub priority: Priority,
+    pub result: ResultSpec,
 }
 
 /// From the coordinator to a worker.
@@ -100,6 +102,8 @@ pub enum StageEvent {
         stage: StageId,
         sent_row_counts: Vec<u64>,
         nodes: Vec<NodeMetrics>,
+        /// Empty unless this is the last stage.
+        parts: Vec<ResultPart>,
     },
     /// `peer` is the worker that could not be reached, if that is the cause.
     Failed {

@@ -6,6 +6,7 @@ pub mod error;
 pub mod execution;
 pub mod expr;
 pub mod plan;
+pub mod result;
 pub mod scan;
 
 pub use error::{Error, ErrorKind, Result};

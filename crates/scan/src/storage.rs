@@ -66,6 +66,11 @@ impl Storage {
         &self.runtime
     }
 
+    /// Announces that the calling thread is about to wait for a local disk.
+    pub fn notify_before_io(&self) {
+        (self.before_io)();
+    }
+
     /// Blocks the calling thread, which must not belong to a runtime, until `future` completes.
     pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
         (self.before_io)();

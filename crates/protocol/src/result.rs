@@ -1,0 +1,51 @@
+//! How workers save the output of a query's last stage.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::execution::QueryId;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResultSpec {
+    pub target: ResultTarget,
+    pub column_names: Vec<String>,
+    /// The limit on the bytes of all parts together.
+    pub quota_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ResultTarget {
+    /// Arrow IPC streams, kept until the retention period ends.
+    Client,
+    /// Parquet files, kept for as long as the catalog refers to them.
+    Table,
+}
+
+/// One self-contained file of a result. A result is its parts ordered by `(partition, sequence)`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResultPart {
+    pub partition: u32,
+    pub sequence: u32,
+    pub row_count: u64,
+    pub byte_count: u64,
+    /// The CRC-64/NVME of the content.
+    pub checksum: u64,
+    /// The content of a part so small that it is stored in the manifest.
+    pub inline_content: Option<Bytes>,
+}
+
+/// Formats the id as 32 hexadecimal digits, as in SQL and in the store's keys.
+impl std::fmt::Display for QueryId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{:032x}", self.0)
+    }
+}
+
+impl std::str::FromStr for QueryId {
+    type Err = crate::Error;
+
+    fn from_str(text: &str) -> crate::Result<Self> {
+        let parsed = u128::from_str_radix(text, 16).map(Self);
+        parsed.map_err(|_| crate::error!(InvalidArgument, "\"{text}\" is not a query id"))
+    }
+}

@@ -1,0 +1,178 @@
+//! Publication: one conditional create decides whether a query has a result.
+//!
+//! `manifests/<query id>` holds either the manifest of one attempt or a tombstone. Whoever creates the key
+//! first wins, and nothing replaces it, so parts may be deleted once the key is known to exclude them.
+
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use arrow::ipc::convert::{IpcSchemaEncoder, fb_to_schema};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use plimsoll_protocol::execution::{AttemptId, QueryId};
+use plimsoll_protocol::result::{ResultPart, ResultSpec, ResultTarget};
+use plimsoll_protocol::{Result, bail, error};
+use serde::{Deserialize, Serialize};
+
+use crate::Store;
+use crate::document::Document;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Manifest {
+    pub attempt_id: AttemptId,
+    pub user_name: String,
+    pub target: ResultTarget,
+    pub schema: SchemaRef,
+    /// In result order.
+    pub parts: Vec<ResultPart>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Outcome {
+    Published(Arc<Manifest>),
+    Aborted,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "outcome", rename_all = "snake_case")]
+enum StoredOutcome {
+    Published {
+        attempt: u32,
+        user_name: String,
+        target: ResultTarget,
+        schema: String,
+        parts: Vec<StoredPart>,
+    },
+    Aborted,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredPart {
+    partition: u32,
+    sequence: u32,
+    row_count: u64,
+    byte_count: u64,
+    checksum: u64,
+    inline_content: Option<String>,
+}
+
+impl Document for StoredOutcome {
+    const KIND: &'static str = "manifest";
+}
+
+impl Manifest {
+    pub fn get_row_count(&self) -> u64 {
+        self.parts.iter().map(|part| part.row_count).sum()
+    }
+
+    pub fn get_byte_count(&self) -> u64 {
+        self.parts.iter().map(|part| part.byte_count).sum()
+    }
+
+    fn build_stored(&self) -> StoredOutcome {
+        let parts = self.parts.iter().map(|part| StoredPart {
+            partition: part.partition,
+            sequence: part.sequence,
+            row_count: part.row_count,
+            byte_count: part.byte_count,
+            checksum: part.checksum,
+            inline_content: part.inline_content.as_ref().map(|content| BASE64_STANDARD.encode(content)),
+        });
+        StoredOutcome::Published {
+            attempt: self.attempt_id.attempt,
+            user_name: self.user_name.clone(),
+            target: self.target,
+            schema: BASE64_STANDARD
+                .encode(IpcSchemaEncoder::new().schema_to_fb(&self.schema).finished_data()),
+            parts: parts.collect(),
+        }
+    }
+}
+
+impl StoredOutcome {
+    fn parse(self, query_id: QueryId) -> Result<Outcome> {
+        let Self::Published { attempt, user_name, target, schema, parts } = self else {
+            return Ok(Outcome::Aborted);
+        };
+        let build_error = || error!(DataCorrupted, "the manifest of query {query_id} is invalid");
+        let decode_base64 = |text: String| BASE64_STANDARD.decode(text).map_err(|_| build_error());
+        let parts = parts.into_iter().map(|part| {
+            Ok(ResultPart {
+                partition: part.partition,
+                sequence: part.sequence,
+                row_count: part.row_count,
+                byte_count: part.byte_count,
+                checksum: part.checksum,
+                inline_content: part.inline_content.map(decode_base64).transpose()?.map(Into::into),
+            })
+        });
+        let schema = decode_base64(schema)?;
+        let schema = fb_to_schema(arrow::ipc::root_as_schema(&schema).map_err(|_| build_error())?);
+        Ok(Outcome::Published(Arc::new(Manifest {
+            attempt_id: AttemptId { query_id, attempt },
+            user_name,
+            target,
+            schema: Arc::new(schema),
+            parts: parts.collect::<Result<_>>()?,
+        })))
+    }
+}
+
+pub(crate) fn get_manifest_key(query_id: QueryId) -> String {
+    format!("manifests/{query_id}")
+}
+
+pub(crate) fn check_quota(byte_count: u64, quota_bytes: u64) -> Result<()> {
+    if byte_count > quota_bytes {
+        bail!(
+            QuotaExceeded,
+            "the result exceeds the quota of {quota_bytes} bytes; select fewer rows or columns, or raise --result-quota"
+        );
+    }
+    Ok(())
+}
+
+impl Store {
+    /// Publishes the result of one attempt, given the parts of all its partitions in any order.
+    ///
+    /// It fails with `Cancelled` if a tombstone exists, and with `CommitOutcomeUnknown` if the store cannot
+    /// say who won. If another attempt has published, that manifest is returned.
+    pub async fn publish(
+        &self,
+        attempt_id: AttemptId,
+        user_name: &str,
+        spec: &ResultSpec,
+        schema: SchemaRef,
+        mut parts: Vec<ResultPart>,
+    ) -> Result<Arc<Manifest>> {
+        parts.sort_by_key(|part| (part.partition, part.sequence));
+        let manifest =
+            Manifest { attempt_id, user_name: user_name.into(), target: spec.target, schema, parts };
+        check_quota(manifest.get_byte_count(), spec.quota_bytes)?;
+        let query_id = attempt_id.query_id;
+        match self.create_outcome(query_id, manifest.build_stored()).await? {
+            None => Ok(Arc::new(manifest)),
+            Some(Outcome::Published(existing)) => Ok(existing),
+            Some(Outcome::Aborted) => {
+                bail!(Cancelled, "query {query_id} was cancelled before it was published")
+            }
+        }
+    }
+
+    /// Prevents the query from publishing a result, unless it already has.
+    pub async fn tombstone(&self, query_id: QueryId) -> Result<Outcome> {
+        Ok(self.create_outcome(query_id, StoredOutcome::Aborted).await?.unwrap_or(Outcome::Aborted))
+    }
+
+    /// Returns `None` if the query is unknown, undecided or past its retention period.
+    pub async fn read_outcome(&self, query_id: QueryId) -> Result<Option<Outcome>> {
+        let key = get_manifest_key(query_id);
+        let Some(stored) = self.read_document::<StoredOutcome>(&key).await? else { return Ok(None) };
+        self.sync_directory(&key).await?;
+        stored.parse(query_id).map(Some)
+    }
+
+    async fn create_outcome(&self, query_id: QueryId, outcome: StoredOutcome) -> Result<Option<Outcome>> {
+        let existing = self.create_document(&get_manifest_key(query_id), &outcome).await?;
+        existing.map(|stored| stored.parse(query_id)).transpose()
+    }
+}

@@ -1,0 +1,159 @@
+//! Access to the store's objects. Every request has a deadline.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_scan::{Location, Storage, normalize_url};
+use tokio::sync::Semaphore;
+
+use crate::document::{Document, FORMAT_VERSION};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a conditional create is retried while its outcome is unknown.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
+const COMMIT_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// The bytes of verified parts that one process keeps between verification and delivery.
+const PART_CACHE_BYTES: usize = 256 << 20;
+
+#[derive(Clone)]
+pub struct Store {
+    pub(crate) storage: Storage,
+    pub(crate) objects: Arc<dyn ObjectStore>,
+    pub(crate) url: Arc<str>,
+    /// The store's directory, unless it is a bucket.
+    pub(crate) directory: Option<PathBuf>,
+    /// One permit, because a worker's memory budget allows for one upload buffer.
+    pub(crate) upload_permit: Arc<Semaphore>,
+    pub(crate) part_cache_bytes: Arc<Semaphore>,
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Marker {}
+
+impl Document for Marker {
+    const KIND: &'static str = "store";
+}
+
+impl Store {
+    /// Opens the store at `location`, a directory or an S3 URL, without reading or writing it.
+    pub async fn open(storage: &Storage, location: &str) -> Result<Self> {
+        let url = normalize_url(location)?;
+        let Location { store: objects, path: prefix } = storage.resolve_url(&url)?;
+        Ok(Self {
+            storage: storage.clone(),
+            directory: url.strip_prefix("file://").map(PathBuf::from),
+            objects: Arc::new(PrefixStore::new(objects, prefix)),
+            url: url.into(),
+            upload_permit: Arc::new(Semaphore::new(1)),
+            part_cache_bytes: Arc::new(Semaphore::new(PART_CACHE_BYTES)),
+        })
+    }
+
+    pub fn get_url(&self) -> &str {
+        &self.url
+    }
+
+    /// Initializes an empty store, and checks its format version and that it honours conditional create.
+    pub async fn probe(&self) -> Result<()> {
+        let key = "format";
+        self.create_document(key, &Marker {}).await?;
+        self.read_document::<Marker>(key).await?;
+        match self.put_new(key, Marker {}.encode()?).await? {
+            false => Ok(()),
+            true => bail!(
+                Unsupported,
+                "store {} overwrote an object despite If-None-Match; format {FORMAT_VERSION} needs conditional create",
+                self.url
+            ),
+        }
+    }
+
+    pub(crate) async fn read_object(&self, key: &str) -> Result<Option<Bytes>> {
+        self.run_request(key, async {
+            match self.objects.get(&Path::from(key)).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                response => response?.bytes().await.map(Some),
+            }
+        })
+        .await
+    }
+
+    pub(crate) async fn read_document<D: Document>(&self, key: &str) -> Result<Option<D>> {
+        self.read_object(key).await?.map(|content| D::decode(&content, key)).transpose()
+    }
+
+    /// Creates `key` durably unless it exists. Returns the existing document if it differs from `document`.
+    pub(crate) async fn create_document<D: Document>(&self, key: &str, document: &D) -> Result<Option<D>> {
+        let content = document.encode()?;
+        let mut last_error = error!(Io, "store {} did not answer", self.url);
+        let attempts = async {
+            loop {
+                match self.put_new(key, content.clone()).await {
+                    Ok(true) => return content.clone(),
+                    Ok(false) => {}
+                    Err(source) => last_error = source,
+                }
+                // A failed request may have taken effect, or may still do so.
+                if let Ok(Some(existing)) = self.read_object(key).await
+                    && self.sync_directory(key).await.is_ok()
+                {
+                    return existing;
+                }
+                tokio::time::sleep(COMMIT_RETRY_INTERVAL).await;
+            }
+        };
+        match tokio::time::timeout(COMMIT_TIMEOUT, attempts).await {
+            Ok(existing) if existing == content => Ok(None),
+            Ok(existing) => D::decode(&existing, key).map(Some),
+            Err(_) => bail!(CommitOutcomeUnknown, "the outcome of writing {key} is unknown: {last_error}"),
+        }
+    }
+
+    /// Lists the objects under `prefix`, at any depth.
+    pub(crate) async fn list_objects(&self, prefix: &str) -> Result<Vec<ObjectMeta>> {
+        self.run_request(prefix, self.objects.list(Some(&Path::from(prefix))).try_collect()).await
+    }
+
+    pub(crate) async fn run_request<T>(
+        &self,
+        key: &str,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T> {
+        match tokio::time::timeout(REQUEST_TIMEOUT, request).await {
+            Ok(response) => response.map_err(|source| self.build_error(key, source)),
+            Err(_) => Err(self.build_error(key, format_args!("no answer within {REQUEST_TIMEOUT:?}"))),
+        }
+    }
+
+    pub(crate) fn build_error(&self, key: &str, cause: impl std::fmt::Display) -> Error {
+        error!(Io, "cannot access {key} in store {}: {cause}", self.url)
+    }
+
+    /// Returns whether the object was created.
+    async fn put_new(&self, key: &str, content: Bytes) -> Result<bool> {
+        self.run_request(key, async {
+            match self.objects.put_opts(&Path::from(key), content.into(), PutMode::Create.into()).await {
+                Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+                response => response.map(|_| true),
+            }
+        })
+        .await
+    }
+
+    /// Makes the name `key` durable. In a directory, an object is visible before its writer has done so.
+    pub(crate) async fn sync_directory(&self, key: &str) -> Result<()> {
+        let Some(mut path) = self.directory.as_ref().map(|directory| directory.join(key)) else {
+            return Ok(());
+        };
+        path.pop();
+        let result = async { tokio::fs::File::open(path).await?.sync_all().await }.await;
+        result.map_err(|source| self.build_error(key, source))
+    }
+}

@@ -1,0 +1,227 @@
+//! Saves one partition of a result as parts. It runs on a worker's compute threads, and blocks on storage.
+//!
+//! Between calls an Arrow part holds only its file's small buffer. A Parquet part also holds a row group and
+//! a footer, both reserved and revocable: when memory is refused it ends the row group, and then the part.
+
+use std::path::Path;
+use std::sync::{Arc, Weak};
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::ipc::writer::StreamWriter;
+use parking_lot::{Mutex, MutexGuard};
+use parquet::arrow::ArrowWriter;
+use parquet::basic::Compression;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use plimsoll_memory::{QueryMemory, Reservation, Revocable, Usage};
+use plimsoll_page::Batch;
+use plimsoll_protocol::execution::AttemptId;
+use plimsoll_protocol::result::{ResultPart, ResultSpec, ResultTarget};
+use plimsoll_protocol::{Error, Result, error};
+
+use crate::Store;
+use crate::manifest::check_quota;
+use crate::part_file::{Destination, PartFile};
+
+/// A coordinator holds whole Arrow parts in memory while it delivers them.
+const ARROW_PART_BYTES: u64 = 8 << 20;
+const PARQUET_PART_BYTES: u64 = 128 << 20;
+const ROW_GROUP_BYTES: usize = 16 << 20;
+const PARQUET_PAGE_BYTES: usize = 128 << 10;
+/// An upper bound on the heap that a finished column chunk takes until the footer is written.
+const CHUNK_METADATA_BYTES: usize = 1 << 10;
+const UNRESERVED_FOOTER_BYTES: usize = 64 << 10;
+/// Each dictionary starts with a hash table of tens of kilobytes, before anything can be reserved for it.
+const MAX_DICTIONARY_COLUMNS: usize = 24;
+
+pub struct ResultWriter(Arc<SharedState>);
+
+struct SharedState {
+    destination: Destination,
+    schema: SchemaRef,
+    quota_bytes: u64,
+    state: Mutex<State>,
+}
+
+struct State {
+    encoder: Option<Encoder>,
+    row_count: u64,
+    parts: Vec<ResultPart>,
+    reservation: Reservation,
+    /// After a failure the open part is incomplete, so every later call fails too.
+    failure: Option<Error>,
+}
+
+enum Encoder {
+    Arrow(Box<StreamWriter<PartFile>>),
+    Parquet(Box<ArrowWriter<PartFile>>),
+}
+
+impl ResultWriter {
+    /// `staging_directory` is on local disk. It holds a part until it is uploaded, if the store is a bucket.
+    pub fn new(
+        store: Store,
+        attempt_id: AttemptId,
+        partition: u32,
+        spec: &ResultSpec,
+        types: &[DataType],
+        memory: &QueryMemory,
+        staging_directory: &Path,
+    ) -> Self {
+        let fields = types.iter().enumerate().map(|(index, data_type)| {
+            Field::new(spec.column_names.get(index).map_or("", String::as_str), data_type.clone(), true)
+        });
+        let reservation = memory.create_reservation(Usage::State);
+        let staging_directory = staging_directory.into();
+        let shared = Arc::new(SharedState {
+            destination: Destination { store, target: spec.target, attempt_id, partition, staging_directory },
+            schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())),
+            quota_bytes: spec.quota_bytes,
+            state: Mutex::new(State {
+                encoder: None,
+                row_count: 0,
+                parts: vec![],
+                reservation,
+                failure: None,
+            }),
+        });
+        if spec.target == ResultTarget::Table {
+            memory.register_holder(Arc::downgrade(&shared) as Weak<dyn Revocable>);
+        }
+        Self(shared)
+    }
+
+    /// Appends rows. The result keeps the order of the calls.
+    pub fn write(&self, batch: Batch) -> Result<()> {
+        if batch.row_count == 0 {
+            return Ok(());
+        }
+        let options = RecordBatchOptions::new().with_row_count(Some(batch.row_count));
+        let batch =
+            RecordBatch::try_new_with_options(self.0.schema.clone(), batch.compact().columns, &options)?;
+        self.0.lock_state().update(|state| self.0.append(state, &batch))
+    }
+
+    /// Makes all parts durable and returns them.
+    pub fn finish(&self) -> Result<Vec<ResultPart>> {
+        let destination = &self.0.destination;
+        self.0.lock_state().update(|state| {
+            // A table with no rows still needs a file for its schema.
+            if destination.target == ResultTarget::Table
+                && destination.partition == 0
+                && state.parts.is_empty()
+            {
+                self.0.open_part(state)?;
+            }
+            state.close_part()?;
+            Ok(std::mem::take(&mut state.parts))
+        })
+    }
+}
+
+impl SharedState {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.try_lock().unwrap_or_else(|| {
+            self.destination.store.storage.notify_before_io();
+            self.state.lock()
+        })
+    }
+
+    fn open_part<'a>(&self, state: &'a mut State) -> Result<&'a mut Encoder> {
+        if let Some(encoder) = state.encoder.take() {
+            return Ok(state.encoder.insert(encoder));
+        }
+        let file = PartFile::new(self.destination.clone(), state.parts.len() as u32);
+        Ok(state.encoder.insert(match self.destination.target {
+            ResultTarget::Client => Encoder::Arrow(Box::new(
+                StreamWriter::try_new(file, &self.schema).map_err(build_write_error)?,
+            )),
+            ResultTarget::Table => {
+                let properties = WriterProperties::builder()
+                    .set_compression(Compression::SNAPPY)
+                    .set_dictionary_enabled(self.schema.fields().len() <= MAX_DICTIONARY_COLUMNS)
+                    .set_dictionary_page_size_limit(PARQUET_PAGE_BYTES)
+                    .set_data_page_size_limit(PARQUET_PAGE_BYTES)
+                    .set_statistics_enabled(EnabledStatistics::Chunk)
+                    .set_offset_index_disabled(true);
+                let writer = ArrowWriter::try_new(file, self.schema.clone(), Some(properties.build()));
+                Encoder::Parquet(Box::new(writer.map_err(build_write_error)?))
+            }
+        }))
+    }
+
+    fn append(&self, state: &mut State, batch: &RecordBatch) -> Result<()> {
+        let (part_bytes, limit_bytes) = match self.open_part(state)? {
+            Encoder::Arrow(writer) => {
+                writer.write(batch).map_err(build_write_error)?;
+                (writer.get_ref().get_byte_count(), ARROW_PART_BYTES)
+            }
+            Encoder::Parquet(writer) => {
+                writer.write(batch).map_err(build_write_error)?;
+                (writer.inner().get_byte_count(), PARQUET_PART_BYTES)
+            }
+        };
+        state.row_count += batch.num_rows() as u64;
+        check_quota(
+            part_bytes + state.parts.iter().map(|part| part.byte_count).sum::<u64>(),
+            self.quota_bytes,
+        )?;
+        if part_bytes >= limit_bytes { state.close_part() } else { state.reserve_or_flush() }
+    }
+}
+
+impl State {
+    fn update<T>(&mut self, action: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.failure.clone().map_or_else(|| action(self), Err).inspect_err(|source| {
+            self.failure = Some(source.clone());
+            self.encoder = None;
+            self.reservation.shrink_to(0);
+        })
+    }
+
+    fn reserve_or_flush(&mut self) -> Result<()> {
+        let Some(Encoder::Parquet(writer)) = &mut self.encoder else { return Ok(()) };
+        let row_group_bytes = writer.memory_size();
+        if row_group_bytes < ROW_GROUP_BYTES
+            && self.reservation.try_resize(row_group_bytes + estimate_footer_bytes(writer))
+        {
+            return Ok(());
+        }
+        writer.flush().map_err(build_write_error)?;
+        if self.reservation.try_resize(estimate_footer_bytes(writer)) { Ok(()) } else { self.close_part() }
+    }
+
+    fn close_part(&mut self) -> Result<()> {
+        let file = match self.encoder.take() {
+            None => return Ok(()),
+            Some(Encoder::Arrow(writer)) => writer.into_inner().map_err(build_write_error)?,
+            Some(Encoder::Parquet(writer)) => writer.into_inner().map_err(build_write_error)?,
+        };
+        self.reservation.shrink_to(0);
+        self.parts.push(file.finish(std::mem::take(&mut self.row_count))?);
+        Ok(())
+    }
+}
+
+impl Revocable for SharedState {
+    fn get_revocable_bytes(&self) -> usize {
+        self.state.try_lock().map_or(0, |state| state.reservation.get_bytes())
+    }
+
+    fn revoke(&self, _bytes: usize) {
+        if let Some(mut state) = self.state.try_lock() {
+            // The next call of the writer reports a failure.
+            state.update(State::close_part).ok();
+        }
+    }
+}
+
+/// Returns the bytes of the footer so far that need a reservation.
+fn estimate_footer_bytes(writer: &ArrowWriter<PartFile>) -> usize {
+    let chunk_count: usize = writer.flushed_row_groups().iter().map(|group| group.num_columns()).sum();
+    (chunk_count * CHUNK_METADATA_BYTES).saturating_sub(UNRESERVED_FOOTER_BYTES)
+}
+
+fn build_write_error(cause: impl std::fmt::Display) -> Error {
+    error!(Io, "cannot save a result part: {cause}")
+}
