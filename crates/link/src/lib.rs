@@ -1,0 +1,175 @@
+//! Authenticated connections between Plimsoll's processes.
+//!
+//! Both ends first exchange a greeting that names the protocol version and the security mode. The mode follows
+//! from [`LinkConfig`], and must be the same at both ends:
+//!
+//! | Cluster secret | `--allow-plaintext` | Mode |
+//! |---|---|---|
+//! | no | either | no authentication; loopback addresses only |
+//! | yes | no | mutual TLS 1.3, with a key pair derived from the secret |
+//! | yes | yes | mutual challenge and response, and then no encryption |
+
+mod handshake;
+mod secret;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use plimsoll_protocol::{Result, bail, error};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::task::JoinSet;
+use tokio_rustls::TlsStream;
+use tokio_util::either::Either;
+
+use crate::handshake::{Role, Security};
+
+/// Bounds the memory that unauthenticated clients can occupy. Others wait in the listen backlog.
+const MAX_PENDING_HANDSHAKES: usize = 64;
+const LISTEN_BACKLOG: u32 = 4096;
+/// The pause after `accept` fails, which it does repeatedly while the process has no free descriptor.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(300);
+
+/// An authenticated byte stream. With TLS, written bytes are sent only once the stream is flushed.
+pub type Connection = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct LinkConfig {
+    /// File with the secret, of 32 bytes or more, that all coordinators and workers share. It turns on TLS
+    /// between them, and is required off loopback
+    #[arg(long, env = "PLIMSOLL_CLUSTER_SECRET_FILE", value_name = "FILE")]
+    pub cluster_secret_file: Option<PathBuf>,
+
+    /// Allow connections off loopback that are authenticated but not encrypted
+    #[arg(long, env = "PLIMSOLL_ALLOW_PLAINTEXT")]
+    pub allow_plaintext: bool,
+}
+
+#[derive(Clone)]
+pub struct Link {
+    security: Arc<Security>,
+    socket_buffer_bytes: u32,
+    handshake_timeout: Duration,
+}
+
+impl Link {
+    pub fn new(config: &LinkConfig) -> Result<Self> {
+        Ok(Self {
+            security: Arc::new(Security::load(config)?),
+            socket_buffer_bytes: 64 << 10,
+            handshake_timeout: Duration::from_secs(10),
+        })
+    }
+
+    /// Sets `SO_SNDBUF` and `SO_RCVBUF`, which the kernel doubles and does not grow. The default is 64 KiB.
+    pub fn with_socket_buffer_bytes(self, socket_buffer_bytes: u32) -> Self {
+        Self { socket_buffer_bytes, ..self }
+    }
+
+    /// Sets the limit on connecting and authenticating. The default is 10 seconds.
+    pub fn with_handshake_timeout(self, handshake_timeout: Duration) -> Self {
+        Self { handshake_timeout, ..self }
+    }
+
+    /// Must be called within a Tokio runtime.
+    pub fn listen(&self, address: SocketAddr) -> Result<Listener> {
+        self.check_address(address)?;
+        let bind = || {
+            let socket = self.create_socket(address)?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            io::Result::Ok((socket.local_addr()?, socket.listen(LISTEN_BACKLOG)?))
+        };
+        let (address, socket) =
+            bind().map_err(|source| error!(Io, "cannot listen on {address}: {source}"))?;
+        Ok(Listener { link: self.clone(), socket, address, handshakes: JoinSet::new() })
+    }
+
+    /// Fails with `InvalidAuthorization` or `ProtocolViolation` if the two ends are configured differently,
+    /// and otherwise with `ConnectionFailure`.
+    pub async fn connect(&self, address: SocketAddr) -> Result<Connection> {
+        self.check_address(address)?;
+        let connect = async { self.create_socket(address)?.connect(address).await };
+        self.run_handshake(connect, Role::Client).await.map_err(|mut error| {
+            error.message = format!("cannot connect to {address}: {error}");
+            error
+        })
+    }
+
+    async fn run_handshake(
+        &self,
+        connect: impl Future<Output = io::Result<TcpStream>>,
+        role: Role,
+    ) -> Result<Connection> {
+        // The box frees the handshake's large state, which the caller's future would otherwise keep.
+        let handshake = Box::pin(async {
+            let stream = connect.await.map_err(handshake::convert_error)?;
+            self.security.authenticate(stream, role).await
+        });
+        tokio::time::timeout(self.handshake_timeout, handshake)
+            .await
+            .map_err(|_| error!(ConnectionFailure, "no handshake within {:?}", self.handshake_timeout))?
+    }
+
+    fn check_address(&self, address: SocketAddr) -> Result<()> {
+        if matches!(*self.security, Security::None) && !address.ip().is_loopback() {
+            bail!(
+                InvalidArgument,
+                "{address} is not a loopback address, so --cluster-secret-file is required"
+            );
+        }
+        Ok(())
+    }
+
+    /// Accepted sockets inherit these options from the listening socket.
+    fn create_socket(&self, address: SocketAddr) -> io::Result<TcpSocket> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_nodelay(true)?;
+        socket.set_send_buffer_size(self.socket_buffer_bytes)?;
+        socket.set_recv_buffer_size(self.socket_buffer_bytes)?;
+        SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL))?;
+        Ok(socket)
+    }
+}
+
+pub struct Listener {
+    link: Link,
+    socket: TcpListener,
+    address: SocketAddr,
+    handshakes: JoinSet<(Result<Connection>, SocketAddr)>,
+}
+
+impl Listener {
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Returns the next authenticated connection and its remote address. Handshakes run concurrently, and one
+    /// that fails is logged and skipped. This method is cancel safe.
+    pub async fn accept(&mut self) -> (Connection, SocketAddr) {
+        loop {
+            tokio::select! {
+                Some(Ok((result, address))) = self.handshakes.join_next() => match result {
+                    Ok(connection) => return (connection, address),
+                    Err(error) => handshake::log_rejection(&error, address),
+                },
+                accepted = self.socket.accept(), if self.handshakes.len() < MAX_PENDING_HANDSHAKES => match accepted {
+                    Ok((stream, address)) => {
+                        let link = self.link.clone();
+                        self.handshakes
+                            .spawn(async move { (link.run_handshake(async { Ok(stream) }, Role::Server).await, address) });
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, address = %self.address, "cannot accept a connection");
+                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    }
+                },
+                else => {}
+            }
+        }
+    }
+}
