@@ -1,0 +1,61 @@
+//! DataFusion's errors as errors with a SQLSTATE.
+
+use datafusion::common::{DataFusionError, SchemaError};
+use datafusion::sql::sqlparser::parser::ParserError;
+use plimsoll_protocol::{Error, ErrorKind, error};
+
+/// DataFusion reports most semantic errors as `Plan(message)`. The first matching fragment decides the kind.
+const PLAN_ERROR_KINDS: &[(&str, ErrorKind)] = &[
+    ("' not found", ErrorKind::UndefinedTable),
+    ("No table named", ErrorKind::UndefinedTable),
+    ("failed to resolve", ErrorKind::UndefinedTable),
+    ("Invalid function", ErrorKind::UndefinedFunction),
+    ("No function matches", ErrorKind::UndefinedFunction),
+    ("must be in GROUP BY", ErrorKind::Grouping),
+    ("not in grouping columns", ErrorKind::Grouping),
+    ("coerce", ErrorKind::TypeMismatch),
+    ("common argument type", ErrorKind::TypeMismatch),
+    ("Incompatible inputs", ErrorKind::TypeMismatch),
+    ("non-boolean", ErrorKind::TypeMismatch),
+];
+
+/// Classifies `source`. An [`Error`] that DataFusion only carried is returned unchanged.
+pub fn convert_error(source: DataFusionError) -> Error {
+    let root = source.find_root();
+    let kind = match root {
+        DataFusionError::External(inner) => match inner.downcast_ref::<Error>() {
+            Some(error) => return error.clone(),
+            None => ErrorKind::Internal,
+        },
+        DataFusionError::SQL(inner, _) => return convert_parser_error(inner),
+        DataFusionError::NotImplemented(message) => return error!(Unsupported, "not supported: {message}"),
+        DataFusionError::SchemaError(inner, _) => match **inner {
+            SchemaError::FieldNotFound { .. } => ErrorKind::UndefinedColumn,
+            _ => ErrorKind::AmbiguousColumn,
+        },
+        DataFusionError::Plan(message) => PLAN_ERROR_KINDS
+            .iter()
+            .find(|(fragment, _)| message.contains(fragment))
+            .map_or(ErrorKind::Syntax, |(_, kind)| *kind),
+        DataFusionError::ArrowError(..) | DataFusionError::Execution(_) => ErrorKind::InvalidData,
+        DataFusionError::Configuration(_) => ErrorKind::InvalidArgument,
+        DataFusionError::ResourcesExhausted(_) => ErrorKind::OutOfMemory,
+        _ => ErrorKind::Internal,
+    };
+    Error::new(kind, root.message())
+}
+
+pub(crate) fn convert_parser_error(source: &ParserError) -> Error {
+    match source {
+        ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
+            error!(Syntax, "syntax error: {message}")
+        }
+        ParserError::RecursionLimitExceeded => {
+            error!(
+                StatementTooComplex,
+                "the statement's nesting exceeds the limit of {}",
+                crate::sql::MAX_NESTING
+            )
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! A stage plan as text, for EXPLAIN.
+
+use std::fmt::Write;
+
+use bytesize::ByteSize;
+use plimsoll_protocol::execution::NodeMetrics;
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::plan::{
+    AggregateSpec, Distribution, JoinColumn, JoinSpec, Node, NodeKind, Output, QueryPlan, RowOutput, SortKey,
+};
+use plimsoll_protocol::scan::ScanSpec;
+
+use crate::expression::get_call;
+
+/// A larger expression is shown under its column position, so that names cannot grow exponentially.
+const MAX_NAME_BYTES: usize = 80;
+
+/// Returns one line for each stage and node, the last stage first.
+///
+/// `metrics` is indexed by stage, and then as in `StageEvent::Finished`, with the partitions combined.
+pub fn format_plan(plan: &QueryPlan, metrics: Option<&[Vec<NodeMetrics>]>) -> String {
+    let mut formatter = Formatter { plan, stage_names: vec![], lines: vec![] };
+    let mut sections = Vec::new();
+    for (index, stage) in plan.stages.iter().enumerate() {
+        let names = formatter.format_node(&stage.root, 1);
+        let plural = if stage.width == 1 { "" } else { "s" };
+        let output = format_output(&stage.output, &names);
+        let mut lines = std::mem::take(&mut formatter.lines);
+        lines.push(format!("Stage {index} on {} worker{plural}: {output}", stage.width));
+        let stage_metrics = metrics.and_then(|stages| stages.get(index)).into_iter().flatten();
+        lines.iter_mut().zip(stage_metrics).for_each(|(line, node)| line.push_str(&format_metrics(node)));
+        lines.rotate_right(1);
+        sections.push(lines.join("\n"));
+        formatter.stage_names.push(names);
+    }
+    sections.push(format!(
+        "Memory on each worker: {} minimum, {} estimated. Estimated CPU time: {} ms",
+        ByteSize(plan.minimum_reservation_bytes),
+        ByteSize(plan.estimated_memory_bytes),
+        plan.estimated_cpu_ms
+    ));
+    sections.reverse();
+    sections.join("\n")
+}
+
+struct Formatter<'a> {
+    plan: &'a QueryPlan,
+    /// The names of each earlier stage's output columns.
+    stage_names: Vec<Vec<String>>,
+    lines: Vec<String>,
+}
+
+impl Formatter<'_> {
+    /// Appends the lines of `node` in pre-order, and returns the names of its columns.
+    fn format_node(&mut self, node: &Node, depth: usize) -> Vec<String> {
+        let line_index = self.lines.len();
+        self.lines.push(String::new());
+        let inputs: Vec<_> =
+            node.get_inputs().iter().map(|input| self.format_node(input, depth + 1)).collect();
+        let (text, mut names) = self.describe_node(node, inputs);
+        self.lines[line_index] =
+            format!("{}{text}  (estimated rows: {})", "  ".repeat(depth), node.estimated_row_count);
+        names.resize(node.types.len(), String::new());
+        for (position, name) in names.iter_mut().enumerate() {
+            if name.is_empty() || name.len() > MAX_NAME_BYTES {
+                *name = format!("#{position}");
+            }
+        }
+        names
+    }
+
+    fn describe_node(&self, node: &Node, mut inputs: Vec<Vec<String>>) -> (String, Vec<String>) {
+        let names = inputs.pop().unwrap_or_default();
+        let format_exprs =
+            |exprs: &[Expr]| exprs.iter().map(|expr| format_expr(expr, &names)).collect::<Vec<_>>();
+        match &node.kind {
+            NodeKind::Scan(scan) => describe_scan(&self.plan.scans[*scan as usize]),
+            NodeKind::Values(_) => ("Values".into(), vec![]),
+            NodeKind::Receive(stage) => {
+                (format!("Receive stage {stage}"), self.stage_names[*stage as usize].clone())
+            }
+            NodeKind::ReadSpool(stage) => {
+                (format!("Read spool of stage {stage}"), self.stage_names[*stage as usize].clone())
+            }
+            NodeKind::Filter { predicate, .. } => {
+                (format!("Filter {}", format_expr(predicate, &names)), names)
+            }
+            NodeKind::Project { expressions, .. } => {
+                let names = format_exprs(expressions);
+                (format!("Project {}", names.join(", ")), names)
+            }
+            NodeKind::Expand { projections, .. } => {
+                (format!("Expand {} times", projections.len()), format_exprs(&projections[0]))
+            }
+            NodeKind::Limit { offset, count, .. } => (
+                format!("Limit {} offset {offset}", count.map_or("all".into(), |count| count.to_string())),
+                names,
+            ),
+            NodeKind::Union(_) => ("Union".into(), names),
+            NodeKind::Join { spec, .. } => describe_join(spec, &inputs[0], &names),
+            NodeKind::Aggregate { spec, .. } => describe_aggregate(spec, &names),
+            NodeKind::Sort { keys, limit, .. } => {
+                let limit = limit.map(|limit| format!(", keeping {limit} rows")).unwrap_or_default();
+                (format!("Sort by {}{limit}", format_sort_keys(keys, &names)), names)
+            }
+        }
+    }
+}
+
+fn select_names(positions: &[usize], names: &[String]) -> Vec<String> {
+    positions.iter().map(|&position| names[position].clone()).collect()
+}
+
+fn describe_scan(scan: &ScanSpec) -> (String, Vec<String>) {
+    let names: Vec<_> = scan.columns.iter().map(|column| column.name.clone()).collect();
+    let filter = scan.filter.as_ref().map(|filter| format!(" where {}", format_expr(filter, &names)));
+    let output = select_names(&scan.output, &names);
+    (format!("Scan {} [{}]{}", scan.table_name, output.join(", "), filter.unwrap_or_default()), output)
+}
+
+fn describe_join(spec: &JoinSpec, build: &[String], probe: &[String]) -> (String, Vec<String>) {
+    let mut outputs: Vec<_> = spec.emits_pairs.then(|| "pairs".to_string()).into_iter().collect();
+    for (rows, side) in [(spec.build_rows, "build"), (spec.probe_rows, "probe")] {
+        if rows != RowOutput::None {
+            outputs.push(format!("{rows:?} {side} rows").to_lowercase());
+        }
+    }
+    let keys = spec.keys.iter().map(|key| {
+        let operator = if key.nulls_match { "IS NOT DISTINCT FROM" } else { "=" };
+        format!("{} {operator} {}", build[key.build_column], probe[key.probe_column])
+    });
+    let residual = spec.residual.iter().map(|residual| format_expr(residual, &[probe, build].concat()));
+    let conditions: Vec<_> = keys.chain(residual).collect();
+    let condition = if conditions.is_empty() { "true".into() } else { conditions.join(" AND ") };
+    let names = spec.output.iter().map(|column| match *column {
+        JoinColumn::Probe(position) => probe[position].clone(),
+        JoinColumn::Build(position) => build[position].clone(),
+        JoinColumn::Mark => "is_matched".into(),
+    });
+    (format!("Join on {condition}, emitting {}", outputs.join(" and ")), names.collect())
+}
+
+fn describe_aggregate(spec: &AggregateSpec, names: &[String]) -> (String, Vec<String>) {
+    let keys = select_names(&spec.keys, names);
+    let calls = spec.aggregates.iter().map(|aggregate| {
+        format!("{:?}({})", aggregate.function, aggregate.column.map_or("*", |column| &names[column]))
+    });
+    let calls: Vec<_> = calls.collect();
+    let title = if spec.is_partial { "Partial aggregate" } else { "Aggregate" };
+    (format!("{title} [{}] by [{}]", calls.join(", "), keys.join(", ")), [keys, calls].concat())
+}
+
+fn format_sort_keys(keys: &[SortKey], names: &[String]) -> String {
+    let keys = keys.iter().map(|key| {
+        let suffix = match (key.is_descending, key.nulls_first) {
+            (false, false) => "",
+            (false, true) => " NULLS FIRST",
+            (true, false) => " DESC NULLS LAST",
+            (true, true) => " DESC",
+        };
+        format!("{}{suffix}", names[key.column])
+    });
+    keys.collect::<Vec<_>>().join(", ")
+}
+
+fn format_output(output: &Output, names: &[String]) -> String {
+    match output {
+        Output::Result => "save the result".into(),
+        Output::Spool => "spool".into(),
+        Output::Exchange { consumer, distribution } => match distribution {
+            Distribution::Hash(keys) => {
+                format!("send to stage {consumer} by hash of {}", select_names(keys, names).join(", "))
+            }
+            Distribution::Range(keys) => {
+                format!("send to stage {consumer} by range of {}", format_sort_keys(keys, names))
+            }
+            Distribution::Broadcast => format!("broadcast to stage {consumer}"),
+            Distribution::Any => format!("send to stage {consumer}"),
+        },
+    }
+}
+
+fn format_metrics(metrics: &NodeMetrics) -> String {
+    let mut text =
+        format!("  (rows: {}, CPU: {} ms", metrics.output_row_count, metrics.cpu_microseconds / 1000);
+    let format_bytes = |bytes| ByteSize(bytes).to_string();
+    let figures: [(_, _, fn(u64) -> String); 6] = [
+        ("credit wait", metrics.credit_wait_microseconds / 1000, |milliseconds| format!("{milliseconds} ms")),
+        ("peak memory", metrics.peak_memory_bytes, format_bytes),
+        ("spilled", metrics.spilled_bytes, format_bytes),
+        ("recursion depth", metrics.recursion_depth, |count| count.to_string()),
+        ("stripes", metrics.stripe_count, |count| count.to_string()),
+        ("role reversals", metrics.role_reversal_count, |count| count.to_string()),
+    ];
+    for (label, value, format_value) in figures.into_iter().filter(|(_, value, _)| *value > 0) {
+        _ = write!(text, ", {label}: {}", format_value(value));
+    }
+    text + ")"
+}
+
+fn get_infix_operator(function: &Function) -> Option<&'static str> {
+    Some(match function {
+        Function::Equal => " = ",
+        Function::NotEqual => " <> ",
+        Function::Less => " < ",
+        Function::LessOrEqual => " <= ",
+        Function::Greater => " > ",
+        Function::GreaterOrEqual => " >= ",
+        Function::And => " AND ",
+        Function::Or => " OR ",
+        Function::Add => " + ",
+        Function::Subtract => " - ",
+        Function::Multiply => " * ",
+        Function::Divide => " / ",
+        Function::Remainder => " % ",
+        _ => return None,
+    })
+}
+
+fn format_expr(expr: &Expr, names: &[String]) -> String {
+    let (function, arguments, data_type) = match expr {
+        Expr::Column(position) => return names[*position].clone(),
+        Expr::Literal(Scalar::Null, _) => return "NULL".into(),
+        Expr::Literal(Scalar::Text(text), _) => return format!("'{}'", text.escape_debug()),
+        Expr::Literal(value, data_type) => {
+            let array = plimsoll_expr::build_array(std::slice::from_ref(value), data_type).ok();
+            let text = array.and_then(|array| arrow::util::display::array_value_to_string(&array, 0).ok());
+            return text.unwrap_or_else(|| format!("{value:?}"));
+        }
+        Expr::Call { function, arguments, data_type } => (function, arguments, data_type),
+    };
+    let infix = get_infix_operator(function);
+    let format_argument = |argument: &Expr| match format_expr(argument, names) {
+        text if infix
+            .and(get_call(argument))
+            .is_some_and(|(inner, _)| get_infix_operator(inner).is_some()) =>
+        {
+            format!("({text})")
+        }
+        text => text,
+    };
+    let arguments = arguments.iter().map(format_argument).collect::<Vec<_>>().join(infix.unwrap_or(", "));
+    match function {
+        _ if infix.is_some() => arguments,
+        Function::Cast => format!("CAST({arguments} AS {data_type})"),
+        Function::Named(name) => format!("{name}({arguments})"),
+        _ => format!("{function:?}({arguments})"),
+    }
+}

@@ -1,0 +1,160 @@
+//! Constructors and accessors for expressions.
+
+use arrow::datatypes::DataType;
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
+
+use crate::relation::{ColumnId, ColumnMap, ColumnSet};
+
+pub fn build_boolean(value: bool) -> Expr {
+    Expr::Literal(Scalar::Boolean(value), DataType::Boolean)
+}
+
+pub fn build_bigint(value: i64) -> Expr {
+    Expr::Literal(Scalar::Integer(value.into()), DataType::Int64)
+}
+
+pub fn build_null(data_type: &DataType) -> Expr {
+    Expr::Literal(Scalar::Null, data_type.clone())
+}
+
+pub fn build_predicate(function: Function, arguments: impl Into<Vec<Expr>>) -> Expr {
+    Expr::build_call(function, arguments.into(), DataType::Boolean)
+}
+
+pub fn build_comparison(function: Function, left: ColumnId, right: ColumnId) -> Expr {
+    build_predicate(function, [Expr::Column(left), Expr::Column(right)])
+}
+
+pub fn build_named_call(name: &str, arguments: impl Into<Vec<Expr>>, data_type: DataType) -> Expr {
+    Expr::build_call(Function::Named(name.into()), arguments.into(), data_type)
+}
+
+pub fn build_cast(expr: Expr, data_type: &DataType, types: &[DataType]) -> Expr {
+    if expr.get_type(types) == *data_type {
+        return expr;
+    }
+    Expr::build_call(Function::Cast, vec![expr], data_type.clone())
+}
+
+/// Returns `CASE WHEN condition THEN value END`.
+pub fn build_conditional(condition: Expr, value: Expr, types: &[DataType]) -> Expr {
+    let data_type = value.get_type(types);
+    Expr::build_call(Function::Case, vec![condition, value, build_null(&data_type)], data_type)
+}
+
+pub fn build_conjunction(terms: Vec<Expr>) -> Expr {
+    build_connective(Function::And, terms)
+}
+
+/// Combines any number of `terms` with `function`, which is `And` or `Or`.
+pub fn build_connective(function: Function, mut terms: Vec<Expr>) -> Expr {
+    match terms.len() {
+        0 => build_boolean(function == Function::And),
+        1 => terms.swap_remove(0),
+        _ => build_predicate(function, terms),
+    }
+}
+
+/// The inverse of [`build_connective`].
+pub fn split_terms(connective: &Function, expr: Expr) -> Vec<Expr> {
+    match expr {
+        Expr::Call { function, arguments, .. } if function == *connective => {
+            arguments.into_iter().flat_map(|argument| split_terms(connective, argument)).collect()
+        }
+        _ if expr == build_boolean(*connective == Function::And) => vec![],
+        _ => vec![expr],
+    }
+}
+
+pub fn split_conjuncts(expr: Expr) -> Vec<Expr> {
+    split_terms(&Function::And, expr)
+}
+
+pub fn get_call(expr: &Expr) -> Option<(&Function, &[Expr])> {
+    match expr {
+        Expr::Call { function, arguments, .. } => Some((function, arguments)),
+        _ => None,
+    }
+}
+
+/// Returns the operands of `=` or `IS NOT DISTINCT FROM`, and whether NULLs match.
+pub fn get_equality(expr: &Expr) -> Option<(&Expr, &Expr, bool)> {
+    match get_call(expr)? {
+        (Function::Equal, [left, right]) => Some((left, right, false)),
+        (Function::IsNotDistinctFrom, [left, right]) => Some((left, right, true)),
+        _ => None,
+    }
+}
+
+/// Returns the operands of `left = right` if they are columns that can replace each other where it is true.
+pub fn get_equivalent_columns(expr: &Expr, types: &[DataType]) -> Option<(ColumnId, ColumnId)> {
+    match get_equality(expr)? {
+        (&Expr::Column(left), &Expr::Column(right), false)
+            if left != right && types[left] == types[right] && has_identical_equals(&types[left]) =>
+        {
+            Some((left, right))
+        }
+        _ => None,
+    }
+}
+
+/// Whether equal values of `data_type` are indistinguishable, unlike `0.0` and `-0.0`, or 1 day and 24 hours.
+pub fn has_identical_equals(data_type: &DataType) -> bool {
+    !data_type.is_floating() && !matches!(data_type, DataType::Interval(_))
+}
+
+/// Returns the comparison that gives the same result with its operands exchanged.
+pub fn mirror_comparison(function: &Function) -> Option<Function> {
+    Some(match function {
+        Function::Less => Function::Greater,
+        Function::LessOrEqual => Function::GreaterOrEqual,
+        Function::Greater => Function::Less,
+        Function::GreaterOrEqual => Function::LessOrEqual,
+        Function::Equal | Function::NotEqual => function.clone(),
+        _ => return None,
+    })
+}
+
+/// Returns the predicate function that gives the opposite result.
+pub fn negate_function(function: &Function) -> Option<Function> {
+    const OPPOSITES: [(Function, Function); 5] = [
+        (Function::Equal, Function::NotEqual),
+        (Function::Less, Function::GreaterOrEqual),
+        (Function::Greater, Function::LessOrEqual),
+        (Function::IsNull, Function::IsNotNull),
+        (Function::IsDistinctFrom, Function::IsNotDistinctFrom),
+    ];
+    let mut pairs =
+        OPPOSITES.into_iter().flat_map(|(left, right)| [(left.clone(), right.clone()), (right, left)]);
+    pairs.find(|(left, _)| left == function).map(|(_, right)| right)
+}
+
+pub fn collect_columns<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> ColumnSet {
+    let mut columns = ColumnSet::new();
+    for expr in exprs {
+        expr.visit_columns(&mut |column| _ = columns.insert(column));
+    }
+    columns
+}
+
+pub fn reads_only(expr: &Expr, columns: &ColumnSet) -> bool {
+    collect_columns([expr]).is_subset(columns)
+}
+
+pub fn reads_any(expr: &Expr, columns: &ColumnSet) -> bool {
+    !collect_columns([expr]).is_disjoint(columns)
+}
+
+/// Renames the columns that are in `renames`, and keeps the others.
+pub fn rename_columns(expr: &Expr, renames: &ColumnMap) -> Expr {
+    expr.replace_columns(&|column| Expr::Column(*renames.get(&column).unwrap_or(&column)))
+}
+
+pub fn count_nodes(expr: &Expr) -> usize {
+    1 + get_call(expr).map_or(0, |(_, arguments)| arguments.iter().map(count_nodes).sum())
+}
+
+/// Whether evaluating `expr` more often, or on more rows, cannot change a query's outcome.
+pub fn is_speculatable(expr: &Expr, types: &[DataType]) -> bool {
+    plimsoll_expr::is_deterministic(expr) && plimsoll_expr::is_infallible(expr, types)
+}

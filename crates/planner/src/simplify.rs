@@ -1,0 +1,187 @@
+//! Constant folding and Boolean algebra.
+//!
+//! Constants are evaluated by the workers' own kernels, so folding changes neither results nor bounds. A
+//! constant that fails is left in place, and fails the query only if a row needs its value.
+
+use arrow::datatypes::DataType;
+use plimsoll_expr::{CompiledExpr, get_scalar, is_deterministic};
+use plimsoll_page::Batch;
+use plimsoll_protocol::Result;
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
+
+use crate::expression::{
+    build_boolean, build_conjunction, build_connective, build_null, build_predicate, get_call,
+    mirror_comparison, negate_function, split_conjuncts, split_terms,
+};
+
+/// A longer computed string stays an expression, because every worker holds a copy of the plan.
+const MAX_FOLDED_BYTES: usize = 4096;
+
+pub fn simplify_expr(expr: Expr, types: &[DataType]) -> Expr {
+    let Expr::Call { function, arguments, data_type } = expr else { return expr };
+    let arguments = arguments.into_iter().map(|argument| simplify_expr(argument, types)).collect();
+    simplify_call(function, arguments, data_type, types)
+}
+
+/// Evaluates an expression that reads no column.
+pub fn evaluate_constant(expr: &Expr) -> Result<Scalar> {
+    match expr {
+        Expr::Literal(value, _) => Ok(value.clone()),
+        _ => Ok(get_scalar(&CompiledExpr::compile(expr, &[])?.evaluate(&Batch::new(vec![], 1))?, 0)),
+    }
+}
+
+/// Whether `predicate` is the constant false or NULL.
+pub fn is_never_true(predicate: &Expr) -> bool {
+    matches!(predicate, Expr::Literal(Scalar::Null | Scalar::Boolean(false), _))
+}
+
+fn is_literal(expr: &Expr) -> bool {
+    matches!(expr, Expr::Literal(..))
+}
+
+fn is_null(expr: &Expr) -> bool {
+    matches!(expr, Expr::Literal(Scalar::Null, _))
+}
+
+fn simplify_call(
+    function: Function,
+    mut arguments: Vec<Expr>,
+    data_type: DataType,
+    types: &[DataType],
+) -> Expr {
+    use Function::{Add, Cast, Divide, Multiply, Negate, Not, Remainder, Subtract};
+    let mirrored = mirror_comparison(&function);
+    let is_strict = matches!(function, Add | Subtract | Multiply | Divide | Remainder | Negate | Cast | Not);
+    if (is_strict || mirrored.is_some()) && arguments.iter().any(is_null) {
+        return build_null(&data_type);
+    }
+    if arguments.iter().all(is_literal) {
+        return fold_call(Expr::build_call(function, arguments, data_type));
+    }
+    match (function, mirrored) {
+        (function @ (Function::And | Function::Or), _) => simplify_connective(function, arguments),
+        (Not, _) => negate_predicate(arguments.swap_remove(0)),
+        (Cast, _) if arguments[0].get_type(types) == data_type => arguments.swap_remove(0),
+        (Function::Case, _) => simplify_case(arguments, data_type),
+        (Function::In, _) if is_null(&arguments[0]) => build_null(&data_type),
+        (_, Some(mirrored)) if is_literal(&arguments[0]) => {
+            arguments.reverse();
+            build_predicate(mirrored, narrow_operands(arguments, types))
+        }
+        (function @ Function::In, _) | (function, Some(_)) => {
+            build_predicate(function, narrow_operands(arguments, types))
+        }
+        (function, None) => Expr::build_call(function, arguments, data_type),
+    }
+}
+
+fn fold_call(call: Expr) -> Expr {
+    match is_deterministic(&call).then(|| evaluate_constant(&call)) {
+        Some(Ok(Scalar::Text(text))) if text.len() > MAX_FOLDED_BYTES => call,
+        Some(Ok(Scalar::Binary(bytes))) if bytes.len() > MAX_FOLDED_BYTES => call,
+        Some(Ok(value)) => Expr::Literal(value, call.get_type(&[])),
+        _ => call,
+    }
+}
+
+fn negate_predicate(predicate: Expr) -> Expr {
+    match get_call(&predicate) {
+        Some((Function::Not, [operand])) => operand.clone(),
+        Some((function, operands)) if let Some(opposite) = negate_function(function) => {
+            build_predicate(opposite, operands)
+        }
+        _ => build_predicate(Function::Not, [predicate]),
+    }
+}
+
+fn simplify_connective(function: Function, arguments: Vec<Expr>) -> Expr {
+    let dominant = build_boolean(function == Function::Or);
+    let terms = split_terms(&function, build_predicate(function.clone(), arguments));
+    if terms.contains(&dominant) {
+        return dominant;
+    }
+    if function == Function::And || terms.len() < 2 {
+        return build_connective(function, terms);
+    }
+    // (a AND b) OR (a AND c) = a AND (b OR c), which exposes join keys.
+    let branches: Vec<_> = terms.into_iter().map(split_conjuncts).collect();
+    let is_common =
+        |term: &&Expr| is_deterministic(term) && branches.iter().all(|branch| branch.contains(term));
+    let mut common: Vec<_> = branches[0].iter().filter(is_common).cloned().collect();
+    let remainders: Vec<_> = branches
+        .into_iter()
+        .map(|branch| build_conjunction(branch.into_iter().filter(|term| !common.contains(term)).collect()))
+        .collect();
+    if !remainders.contains(&dominant) {
+        common.push(build_connective(function, remainders));
+    }
+    build_conjunction(common)
+}
+
+fn simplify_case(mut arguments: Vec<Expr>, data_type: DataType) -> Expr {
+    let mut otherwise = arguments.pop().expect("CASE has an ELSE argument");
+    let mut branches = Vec::new();
+    for branch in arguments.chunks(2).filter(|branch| !is_never_true(&branch[0])) {
+        if is_literal(&branch[0]) {
+            otherwise = branch[1].clone();
+            break;
+        }
+        branches.extend_from_slice(branch);
+    }
+    if branches.is_empty() {
+        return otherwise;
+    }
+    branches.push(otherwise);
+    Expr::build_call(Function::Case, branches, data_type)
+}
+
+/// Returns the integer digits and the scale that every value of an integer or decimal type fits in.
+pub fn get_digits(data_type: &DataType) -> Option<(i32, i32)> {
+    match data_type {
+        DataType::Int8 | DataType::UInt8 => Some((3, 0)),
+        DataType::Int16 | DataType::UInt16 => Some((5, 0)),
+        DataType::Int32 | DataType::UInt32 => Some((10, 0)),
+        DataType::Int64 => Some((19, 0)),
+        DataType::UInt64 => Some((20, 0)),
+        &DataType::Decimal128(precision, scale) => {
+            Some((i32::from(precision) - i32::from(scale), scale.into()))
+        }
+        _ => None,
+    }
+}
+
+/// Returns the operand of `expr` if it is a cast that preserves every number, and otherwise `expr`.
+pub fn remove_widening_cast<'a>(expr: &'a Expr, types: &[DataType]) -> &'a Expr {
+    let Some((Function::Cast, [operand])) = get_call(expr) else { return expr };
+    let (source, target) = (operand.get_type(types), expr.get_type(types));
+    match (get_digits(&source), get_digits(&target)) {
+        (Some(from), Some(to))
+            if from.1 <= to.1
+                && (from.0 < to.0 || from.0 == to.0 && !target.is_integer())
+                && !target.is_unsigned_integer() =>
+        {
+            remove_widening_cast(operand, types)
+        }
+        _ => expr,
+    }
+}
+
+/// Turns a comparison of a widened value with literals into one in the value's own type, if the literals
+/// survive the round trip. That saves a cast for each row, and lets Parquet statistics prune.
+fn narrow_operands(operands: Vec<Expr>, types: &[DataType]) -> Vec<Expr> {
+    let value = remove_widening_cast(&operands[0], types);
+    let (narrow_type, wide_type) = (value.get_type(types), operands[0].get_type(types));
+    let convert = |literal: &Expr, data_type: &DataType| {
+        fold_call(Expr::build_call(Function::Cast, vec![literal.clone()], data_type.clone()))
+    };
+    let narrow = |literal: &Expr| {
+        let narrowed = is_literal(literal).then(|| convert(literal, &narrow_type))?;
+        (is_literal(&narrowed) && convert(&narrowed, &wide_type) == *literal).then_some(narrowed)
+    };
+    if narrow_type == wide_type {
+        return operands;
+    }
+    let narrowed = std::iter::once(Some(value.clone())).chain(operands[1..].iter().map(narrow));
+    narrowed.collect::<Option<_>>().unwrap_or(operands)
+}
