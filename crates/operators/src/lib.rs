@@ -2,5 +2,6 @@
 
 mod context;
 pub mod pipeline;
+pub mod sort;
 
 pub use context::{Context, Counters};

@@ -274,6 +274,12 @@ impl Strings {
         Some(self.0.views()[row]).filter(|&view| view as u32 as usize <= MAX_INLINE_LENGTH)
     }
 
+    /// Returns the first 4 bytes, padded with zeros, as an integer that never contradicts the strings' order.
+    #[inline]
+    pub fn get_sort_prefix(&self, row: usize) -> u32 {
+        ((self.0.views()[row] >> 32) as u32).swap_bytes()
+    }
+
     pub fn iterate_lengths(&self) -> impl Iterator<Item = usize> {
         self.0.views().iter().map(|&view| view as u32 as usize)
     }

@@ -1,0 +1,282 @@
+//! External sort and top-N.
+//!
+//! Batches collect in one reserved buffer. The lane that fills it, or is refused memory, sorts it into a
+//! *run* of pages while the other lanes fill the next. Runs stay in memory until it is needed. The source
+//! then merges them, in several passes if their cursors do not all fit.
+//!
+//! A revocation spills runs first, then drops the merge's cursors, and sorts the buffer last.
+
+mod cutoff;
+pub(crate) mod keys;
+mod merge;
+mod order;
+mod range;
+mod run;
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use arrow::datatypes::DataType;
+use parking_lot::Mutex;
+use plimsoll_memory::{Reservation, Revocable};
+use plimsoll_page::format::MAX_PAGE_BYTES;
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Strings};
+use plimsoll_protocol::Result;
+use plimsoll_protocol::plan::SortKey;
+
+use self::cutoff::Cutoff;
+use self::merge::Merger;
+use self::order::{ENTRY_BYTES, SortedRows};
+pub use self::range::{KeySampler, MAX_RANGE_KEY_BYTES, RangePartitioner};
+use self::run::{Run, RunWriter};
+use crate::Context;
+use crate::pipeline::{Operator, Output, Source, Step};
+
+const MIN_RUN_BYTES: usize = 1 << 20;
+/// Bounds the time for which one lane sorts without yielding.
+const MAX_RUN_BYTES: usize = 32 << 20;
+/// A step merges at least this much, which amortizes reloading cursors that have no reservation.
+const STEP_BYTES: usize = 2 << 20;
+/// The heap bytes of an array besides those that Arrow reports.
+const ARRAY_OVERHEAD_BYTES: usize = 256;
+
+struct Layout {
+    types: Vec<DataType>,
+    keys: Vec<SortKey>,
+    /// The bytes a row that sorting needs besides the row.
+    extra_row_bytes: usize,
+}
+
+/// Unsorted rows, with a reservation that also covers sorting them.
+struct Buffer {
+    batches: Vec<Batch>,
+    row_count: usize,
+    reservation: Reservation,
+}
+
+struct State {
+    buffer: Buffer,
+    merger: Merger,
+    /// The rows that remain to be emitted.
+    limit: u64,
+    cutoff: Option<Arc<Cutoff>>,
+}
+
+pub struct Sort {
+    context: Arc<Context>,
+    layout: Layout,
+    limit: usize,
+    run_bytes: usize,
+    max_row_bytes: AtomicUsize,
+    state: Mutex<State>,
+}
+
+impl Buffer {
+    fn new(context: &Context) -> Self {
+        Self { batches: Vec::new(), row_count: 0, reservation: context.reservation.create_sibling() }
+    }
+
+    fn push(&mut self, batch: Batch, reservation: Reservation) {
+        self.row_count += batch.row_count;
+        self.batches.push(batch);
+        self.reservation.merge(reservation);
+    }
+}
+
+impl Sort {
+    /// Creates a sort that keeps the first `limit` rows. The order of rows with equal keys is unspecified.
+    pub fn new(
+        context: Arc<Context>,
+        types: Vec<DataType>,
+        keys: Vec<SortKey>,
+        limit: Option<u64>,
+    ) -> Arc<Self> {
+        let limit = limit.unwrap_or(u64::MAX);
+        let extra_row_bytes = ENTRY_BYTES + keys::get_normalized_row_bytes(&types, &keys);
+        let run_bytes = context.memory.get_pool_capacity_bytes() / (4 * (context.lane_count + 1));
+        let state = State { buffer: Buffer::new(&context), merger: Merger::default(), limit, cutoff: None };
+        let sort = Arc::new(Self {
+            context,
+            layout: Layout { types, keys, extra_row_bytes },
+            limit: usize::try_from(limit).unwrap_or(usize::MAX),
+            run_bytes: run_bytes.clamp(MIN_RUN_BYTES, MAX_RUN_BYTES),
+            max_row_bytes: AtomicUsize::new(0),
+            state: Mutex::new(state),
+        });
+        sort.context.memory.register_holder(Arc::downgrade(&sort) as Weak<dyn Revocable>);
+        sort
+    }
+
+    /// Returns the sorted rows, which lane 0 emits. Every `push` must have returned.
+    pub fn finish(self: &Arc<Self>) -> Arc<dyn Source> {
+        self.clone()
+    }
+
+    /// Advances the merge, whatever the lane. Calls must not overlap.
+    pub(crate) fn merge_step(&self, output: &mut dyn Output) -> Result<Step> {
+        let mut state = self.state.lock();
+        self.context.check_revocations()?;
+        self.flush_buffer(&mut state)?;
+        let mut limit = state.limit;
+        if limit == 0 || !state.merger.begin_step(&self.context, limit)? {
+            state.merger = Merger::default();
+            return Ok(Step::Finished);
+        }
+        drop(state);
+
+        let mut writer = RunWriter::new(&self.context);
+        let mut merged_bytes = 0;
+        while merged_bytes < STEP_BYTES && limit > 0 {
+            let Some(round) = self.state.lock().merger.read_round(&self.layout)? else { break };
+            let mut rows = SortedRows::sort(round.batches, &self.layout.keys)?;
+            merged_bytes += rows.batch.get_decoded_bytes().max(rows.order.len());
+            if round.is_final {
+                rows.order.truncate(usize::try_from(limit).unwrap_or(usize::MAX));
+                limit -= rows.order.len() as u64;
+                rows.iterate_batches(MAX_BATCH_BYTES, 0).try_for_each(|batch| output.emit(batch?))?;
+            } else {
+                self.iterate_pages(&rows).try_for_each(|page| writer.write(&page?))?;
+                output.yield_cpu()?;
+            }
+        }
+        let written = writer.finish()?;
+        let mut state = self.state.lock();
+        state.limit = limit;
+        state.merger.end_step(written);
+        Ok(Step::Continue)
+    }
+
+    /// Reserves what a batch costs in the buffer, spilling runs if necessary. `None` is a refusal.
+    fn try_reserve(&self, batch: &Batch, max_row_bytes: usize) -> Result<Option<Reservation>> {
+        let array_bytes =
+            batch.columns.iter().map(|array| array.get_array_memory_size() + ARRAY_OVERHEAD_BYTES);
+        // A revocation has no scratch for the copies that writing an oversize row makes.
+        let copy_bytes = if max_row_bytes > MAX_PAGE_BYTES { 2 * max_row_bytes } else { 0 };
+        let bytes = array_bytes.sum::<usize>() + batch.row_count * self.layout.extra_row_bytes + copy_bytes;
+        let mut reservation = self.context.reservation.create_sibling();
+        let is_granted = reservation.try_grow_revoking(bytes)
+            || (self.state.lock().merger.spill_runs(&self.context, bytes)? < bytes
+                && reservation.try_grow(bytes));
+        Ok(is_granted.then_some(reservation))
+    }
+
+    /// Sorts a full buffer into a run or, if the limit leaves few rows, back into the next buffer.
+    fn sort_buffer(&self, buffer: Buffer, output: &mut dyn Output) -> Result<()> {
+        let mut rows = SortedRows::sort(buffer.batches, &self.layout.keys)?;
+        rows.order.truncate(self.limit);
+        if rows.order.len() == self.limit
+            && let Some(cutoff) =
+                Cutoff::try_from_row(&rows.batch, rows.order[self.limit - 1], &self.layout.keys)?
+        {
+            let mut state = self.state.lock();
+            if state.cutoff.as_ref().is_none_or(|current| cutoff.precedes(current)) {
+                state.cutoff = Some(Arc::new(cutoff));
+            }
+        }
+        let mut writer = RunWriter::new(&self.context);
+        for page in self.iterate_pages(&rows) {
+            let mut page = page?;
+            if self.limit <= buffer.row_count / 2 {
+                page = page.compact();
+                if let Some(reservation) = self.try_reserve(&page, get_max_row_bytes(&page))? {
+                    self.state.lock().buffer.push(page, reservation);
+                    continue;
+                }
+            }
+            writer.write(&page)?;
+            output.yield_cpu()?;
+        }
+        let run = writer.finish()?;
+        self.state.lock().merger.add_run(run, 0);
+        Ok(())
+    }
+
+    /// Turns the buffer into a run without releasing the lock, so that the merge cannot miss its rows.
+    fn flush_buffer(&self, state: &mut State) -> Result<()> {
+        if state.buffer.row_count > 0 {
+            let buffer = std::mem::replace(&mut state.buffer, Buffer::new(&self.context));
+            state.merger.add_run(self.write_run(buffer.batches)?, 0);
+        }
+        Ok(())
+    }
+
+    fn write_run(&self, batches: Vec<Batch>) -> Result<Run> {
+        let mut rows = SortedRows::sort(batches, &self.layout.keys)?;
+        rows.order.truncate(self.limit);
+        let mut writer = RunWriter::new(&self.context);
+        self.iterate_pages(&rows).try_for_each(|page| writer.write(&page?))?;
+        writer.finish()
+    }
+
+    /// Pages are sized so that decoding and sorting one takes at most [`MAX_PAGE_BYTES`].
+    fn iterate_pages(&self, rows: &SortedRows) -> impl Iterator<Item = Result<Batch>> {
+        rows.iterate_batches(MAX_PAGE_BYTES, self.layout.extra_row_bytes)
+    }
+
+    fn release_memory(&self, state: &mut State, bytes: usize) -> Result<()> {
+        if state.merger.spill_runs(&self.context, bytes)? > 0 {
+            state.merger.release_cursors();
+            self.flush_buffer(state)?;
+            state.merger.spill_runs(&self.context, usize::MAX)?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the decoded bytes of the batch's largest row.
+pub(crate) fn get_max_row_bytes(batch: &Batch) -> usize {
+    match batch.columns.iter().any(|column| Strings::is_string_type(column.data_type())) {
+        true => batch.compute_row_bytes().into_iter().max().unwrap_or(0),
+        false => batch.get_fixed_row_bytes(),
+    }
+}
+
+impl Operator for Sort {
+    fn push(&self, mut batch: Batch, output: &mut dyn Output) -> Result<()> {
+        let cutoff = self.state.lock().cutoff.clone();
+        if let Some(cutoff) = cutoff {
+            batch = cutoff.filter_batch(&batch, &self.layout.keys)?;
+        }
+        if batch.row_count == 0 || self.limit == 0 {
+            return Ok(());
+        }
+        let batch = batch.compact();
+        let max_row_bytes = get_max_row_bytes(&batch);
+        self.max_row_bytes.fetch_max(max_row_bytes, Relaxed);
+        let reservation = self.try_reserve(&batch, max_row_bytes)?;
+        let is_refused = reservation.is_none();
+
+        let mut state = self.state.lock();
+        state.buffer.push(batch, reservation.unwrap_or_else(|| self.context.reservation.create_sibling()));
+        let is_full = state.buffer.reservation.get_bytes() >= self.run_bytes
+            || state.buffer.row_count / 2 >= self.limit.max(MAX_BATCH_ROWS / 8);
+        if is_refused || is_full {
+            let buffer = std::mem::replace(&mut state.buffer, Buffer::new(&self.context));
+            drop(state);
+            self.sort_buffer(buffer, output)?;
+        }
+        Ok(())
+    }
+}
+
+impl Source for Sort {
+    fn step(&self, output: &mut dyn Output) -> Result<Step> {
+        if output.get_lane() == 0 { self.merge_step(output) } else { Ok(Step::Finished) }
+    }
+
+    fn get_max_row_bytes(&self) -> usize {
+        self.max_row_bytes.load(Relaxed)
+    }
+}
+
+impl Revocable for Sort {
+    fn get_revocable_bytes(&self) -> usize {
+        self.context.reservation.get_consumer_bytes()
+    }
+
+    fn revoke(&self, bytes: usize) {
+        if let Some(mut state) = self.state.try_lock() {
+            self.context.record_revocation(self.release_memory(&mut state, bytes));
+        }
+    }
+}
