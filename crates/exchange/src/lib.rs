@@ -1,1 +1,51 @@
 //! Credit-based exchange between workers.
+//!
+//! An *exchange* carries the pages of one stage from each of its [`Outbox`]es to each of its [`Inbox`]es, in no
+//! particular order. A *channel* is one such pair. All channels between two workers share one connection.
+//!
+//! ```text
+//!  push ─> staging ─> channel queue ──Announce──> requests ─┐ reserve
+//!            │  ^          │       <───Grant───────────────┘
+//!            v  │          │       ────Frame────> ready frames ─> try_take
+//!          overflow <──────┘ revoke                   │ revoke
+//!           (disk)                                   disk
+//! ```
+//!
+//! Invariants:
+//!
+//! - No frame is sent without a grant, and no grant without reserved memory. Readers therefore always drain.
+//! - A channel has at most one message in flight. An announcement is answered by a grant or a close, and a
+//!   grant by one frame, which also announces the remaining backlog. An idle channel costs a receiver nothing.
+//! - Each outbox and inbox can move its largest indivisible unit, a *segment*, within its own guaranteed memory.
+//!   Whatever else it holds is revocable, or is on its way through a socket or a consumer.
+//!
+//! A channel waits for credit, which returns when the consumer drops a frame; for the receiver's socket budget,
+//! which returns when a granted frame arrives; and for the sender's socket budget, which returns when a reader
+//! acknowledges. The last depends on no query, so these waits form no cycle. A silent peer is disconnected.
+
+mod allowance;
+mod connection;
+mod endpoint;
+mod fragments;
+mod inbox;
+mod outbox;
+mod overflow;
+mod segment;
+mod staging;
+mod transport;
+mod wire;
+
+use plimsoll_protocol::execution::AttemptId;
+use plimsoll_protocol::plan::StageId;
+use serde::{Deserialize, Serialize};
+
+pub use endpoint::TransportMetrics;
+pub use inbox::{Frame, Inbox, get_inbox_minimum_bytes};
+pub use outbox::{Outbox, get_outbox_minimum_bytes};
+pub use transport::{Transport, TransportConfig};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ExchangeId {
+    pub attempt_id: AttemptId,
+    pub producer: StageId,
+}

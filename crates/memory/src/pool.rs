@@ -238,6 +238,10 @@ impl QueryMemory {
         self.update_account(|account| account.holders.push(holder));
     }
 
+    pub fn get_priority(&self) -> Priority {
+        self.update_account(|account| account.priority)
+    }
+
     pub fn set_priority(&self, priority: Priority) {
         self.update_account(|account| account.priority = priority);
     }

@@ -1,0 +1,97 @@
+//! The memory of one outbox or inbox: a guaranteed part that it always keeps, and whatever it can borrow.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use parking_lot::Mutex;
+use plimsoll_memory::{QueryMemory, Reservation, Usage};
+use plimsoll_protocol::{Result, bail};
+use tokio::sync::Notify;
+
+pub(crate) struct Allowance {
+    guaranteed_bytes: usize,
+    /// Holds the larger of `guaranteed_bytes` and `leased_bytes`.
+    reservation: Mutex<Reservation>,
+    leased_bytes: AtomicUsize,
+    _bookkeeping: Reservation,
+    /// Notified whenever a lease ends.
+    pub(crate) changed: Arc<Notify>,
+}
+
+impl Allowance {
+    /// Reserves `guaranteed_bytes` for leases, and `bookkeeping_bytes` for the owner's state per peer.
+    pub(crate) fn reserve(
+        memory: &QueryMemory,
+        guaranteed_bytes: usize,
+        bookkeeping_bytes: usize,
+    ) -> Result<Arc<Self>> {
+        let mut reservation = memory.create_reservation(Usage::Stream);
+        let bytes = guaranteed_bytes + bookkeeping_bytes;
+        // The last attempt succeeds if only a random refusal defeated the revoking one.
+        if !(reservation.try_grow_guaranteed(bytes)
+            || reservation.try_grow_revoking(bytes)
+            || reservation.try_grow_guaranteed(bytes))
+        {
+            bail!(OutOfMemory, "cannot reserve the minimum of {bytes} bytes for an exchange");
+        }
+        Ok(Arc::new(Self {
+            guaranteed_bytes,
+            _bookkeeping: reservation.split(bookkeeping_bytes),
+            reservation: Mutex::new(reservation),
+            leased_bytes: AtomicUsize::new(0),
+            changed: Arc::default(),
+        }))
+    }
+
+    pub(crate) fn get_leased_bytes(&self) -> usize {
+        self.leased_bytes.load(SeqCst)
+    }
+
+    pub(crate) fn get_borrowed_bytes(&self) -> usize {
+        self.get_leased_bytes().saturating_sub(self.guaranteed_bytes)
+    }
+
+    /// Grants or refuses at once, without I/O.
+    pub(crate) fn try_lease(self: &Arc<Self>, bytes: usize) -> Option<Lease> {
+        let mut reservation = self.reservation.lock();
+        let missing_bytes = (self.get_leased_bytes() + bytes).saturating_sub(reservation.get_bytes());
+        reservation.try_grow(missing_bytes).then(|| {
+            self.leased_bytes.fetch_add(bytes, SeqCst);
+            Lease { allowance: self.clone(), bytes }
+        })
+    }
+
+    /// Makes less deserving holders spill, on the calling thread. Returns whether `bytes` became free.
+    pub(crate) fn revoke_others(&self, bytes: usize) -> bool {
+        let mut probe = self.reservation.lock().create_sibling();
+        probe.try_grow_revoking(bytes)
+    }
+}
+
+/// Bytes of an [`Allowance`], returned on drop.
+pub(crate) struct Lease {
+    allowance: Arc<Allowance>,
+    bytes: usize,
+}
+
+impl Lease {
+    pub(crate) fn get_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub(crate) fn shrink_to(&mut self, bytes: usize) {
+        let Some(excess_bytes @ 1..) = self.bytes.checked_sub(bytes) else { return };
+        self.bytes = bytes;
+        let allowance = &self.allowance;
+        let mut reservation = allowance.reservation.lock();
+        let leased_bytes = allowance.leased_bytes.fetch_sub(excess_bytes, SeqCst) - excess_bytes;
+        reservation.shrink_to(leased_bytes.max(allowance.guaranteed_bytes));
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.shrink_to(0);
+        self.allowance.changed.notify_waiters();
+    }
+}

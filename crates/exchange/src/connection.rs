@@ -1,0 +1,117 @@
+//! Moves messages between the endpoint and one established socket.
+
+use std::convert::Infallible;
+use std::io::{self, IoSlice};
+
+use bytes::BufMut;
+use plimsoll_protocol::{Error, Result, bail, error};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::endpoint::ConnectionHandle;
+use crate::segment::{Piece, Segment};
+use crate::transport::Hub;
+use crate::wire::{Decoder, Encoder, MAX_ENVELOPE_BYTES, Message, Outgoing};
+
+/// Runs until the connection fails. The reader waits for nothing but the socket.
+pub(crate) async fn serve_connection(
+    hub: &Hub,
+    handle: &ConnectionHandle,
+    stream: impl AsyncRead + AsyncWrite,
+) -> Result<Infallible> {
+    let (reader, writer) = tokio::io::split(stream);
+    tokio::select! {
+        biased;
+        result = read_messages(hub, handle, reader) => result,
+        result = write_messages(hub, handle, writer) => result,
+    }
+}
+
+pub(crate) fn convert_error(source: io::Error) -> Error {
+    error!(ConnectionFailure, "{source}")
+}
+
+fn check_read(result: io::Result<usize>) -> Result<usize> {
+    match result.map_err(convert_error)? {
+        0 => bail!(ConnectionFailure, "the peer closed the connection"),
+        byte_count => Ok(byte_count),
+    }
+}
+
+async fn read_messages(
+    hub: &Hub,
+    handle: &ConnectionHandle,
+    mut reader: impl AsyncRead + Unpin,
+) -> Result<Infallible> {
+    let mut decoder = Decoder::default();
+    // Payloads bypass this buffer, except for the bytes that arrive along with their header.
+    let mut buffer = [0; 2 * MAX_ENVELOPE_BYTES];
+    let mut length = 0;
+    loop {
+        length += check_read(reader.read(&mut buffer[length..]).await)?;
+        let mut input = &buffer[..length];
+        while let Some(message) = decoder.decode(&mut input)? {
+            let lease = hub.update(|endpoint| endpoint.handle_message(handle, message))?;
+            let (Message::Frame(header), Some(lease)) = (message, lease) else { continue };
+            let byte_count = header.byte_count as usize;
+            let mut bytes = Vec::with_capacity(byte_count);
+            bytes.extend_from_slice(input.split_off(..byte_count.min(input.len())).unwrap_or_default());
+            while let missing_bytes @ 1.. = byte_count - bytes.len() {
+                check_read(reader.read_buf(&mut (&mut bytes).limit(missing_bytes)).await)?;
+            }
+            decoder.verify_payload(&bytes)?;
+            let Piece { row_count, fragment, .. } = Piece::parse(&bytes, header.fragment)?;
+            let segment = Segment { bytes, row_count, fragment, lease };
+            hub.update(|endpoint| endpoint.finish_frame(handle, &header, segment))?;
+        }
+        let unread_bytes = input.len();
+        buffer.copy_within(length - unread_bytes..length, 0);
+        length = unread_bytes;
+    }
+}
+
+async fn write_messages(
+    hub: &Hub,
+    handle: &ConnectionHandle,
+    mut writer: impl AsyncWrite + Unpin,
+) -> Result<Infallible> {
+    let mut encoder = Encoder::default();
+    loop {
+        let has_output = handle.has_output.notified();
+        let output = hub.update(|endpoint| endpoint.take_output(handle))?;
+        match output.is_empty() {
+            true => has_output.await,
+            false => write_output(&mut writer, &mut encoder, output).await.map_err(convert_error)?,
+        }
+    }
+}
+
+/// Writes envelopes and payloads with one vectored call, if the socket has room.
+async fn write_output(
+    writer: &mut (impl AsyncWrite + Unpin),
+    encoder: &mut Encoder,
+    output: Vec<Outgoing>,
+) -> io::Result<()> {
+    let runs = output.split_inclusive(|outgoing| !outgoing.segments.is_empty());
+    let envelopes: Vec<Vec<u8>> = (runs.clone())
+        .map(|run| {
+            let mut bytes = Vec::with_capacity(64 * run.len());
+            run.iter().for_each(|outgoing| encoder.encode(outgoing, &mut bytes));
+            bytes
+        })
+        .collect();
+    let mut slices = Vec::new();
+    for (run, bytes) in runs.zip(&envelopes) {
+        slices.push(IoSlice::new(bytes));
+        slices.extend(
+            run.iter().flat_map(|outgoing| &outgoing.segments).map(|segment| IoSlice::new(&segment.bytes)),
+        );
+    }
+    let mut unwritten = &mut slices[..];
+    while !unwritten.is_empty() {
+        match writer.write_vectored(unwritten).await? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            byte_count => IoSlice::advance_slices(&mut unwritten, byte_count),
+        }
+    }
+    writer.flush().await
+}

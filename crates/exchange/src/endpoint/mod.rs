@@ -1,0 +1,362 @@
+//! One worker's protocol state. It does no I/O and reads no clock.
+//!
+//! The driver passes in messages, disconnections and ticks. After each call it performs the [`Effects`], and a
+//! connection's writer that is woken collects its messages with [`Endpoint::take_output`].
+//!
+//! This file tracks connections. [`sending`] and [`receiving`] hold the two ends of a channel.
+
+mod receiving;
+mod sending;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, OnceLock};
+
+use plimsoll_protocol::execution::{Peer, QueryClass, WorkerId};
+use plimsoll_protocol::{Error, Result, bail, error};
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+
+use crate::ExchangeId;
+use crate::wire::{Message, Outgoing};
+pub(crate) use receiving::InboxPoll;
+use receiving::{InboxState, IssuedGrant, Request};
+use sending::{OutboxState, ReceivedGrant};
+
+pub(crate) const MAX_FRAME_BYTES: usize = 256 << 10;
+/// The ticks that a peer may stay silent while it owes a reply.
+pub(crate) const TIMEOUT_TICK_COUNT: u32 = 10;
+const PING_TICK_COUNT: u32 = 3;
+/// The kernel memory that a frame occupies beyond its payload.
+const FRAME_OVERHEAD_BYTES: usize = 1 << 10;
+/// Bounds the queues that a faulty peer can fill. A correct peer has one entry for each exchange.
+const MAX_QUEUE_LENGTH: usize = 1 << 14;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TransportMetrics {
+    pub connection_count: usize,
+    pub sent_frame_count: u64,
+    pub sent_payload_bytes: u64,
+    pub sent_message_count: u64,
+}
+
+/// Why an outbox or inbox failed, and which peer is the cause.
+pub(crate) type Failure = OnceLock<(Error, Option<WorkerId>)>;
+
+/// The part of an outbox's or inbox's state that its handle reads without the endpoint's lock.
+pub(crate) struct Status {
+    pub(crate) failure: Failure,
+    pub(crate) changed: Arc<Notify>,
+}
+
+impl Status {
+    pub(crate) fn check_failure(&self) -> Result<()> {
+        self.failure.get().map_or(Ok(()), |(error, _)| Err(error.clone()))
+    }
+
+    pub(crate) fn get_failed_peer(&self) -> Option<WorkerId> {
+        self.failure.get()?.1
+    }
+
+    /// Records the first failure only.
+    pub(crate) fn set_failure(&self, error: Error, peer: Option<WorkerId>) {
+        self.failure.get_or_init(|| (error, peer));
+        self.changed.notify_waiters();
+    }
+}
+
+/// Ties one socket's task to a [`Connection`]. Once `closed` is cancelled, the endpoint ignores the task.
+#[derive(Clone)]
+pub(crate) struct ConnectionHandle {
+    pub(crate) worker_id: WorkerId,
+    pub(crate) has_output: Arc<Notify>,
+    pub(crate) closed: CancellationToken,
+}
+
+impl ConnectionHandle {
+    fn new(worker_id: WorkerId) -> Self {
+        Self { worker_id, has_output: Arc::default(), closed: CancellationToken::new() }
+    }
+}
+
+/// What the driver must do once it has released the endpoint's lock.
+#[derive(Default)]
+pub(crate) struct Effects {
+    pub(crate) wakeups: Vec<Arc<Notify>>,
+    pub(crate) dials: Vec<(Peer, ConnectionHandle)>,
+}
+
+/// One value for short queries and one for long queries.
+#[derive(Default)]
+struct ByClass<T>([T; 2]);
+
+impl<T> ByClass<T> {
+    const CLASSES: [QueryClass; 2] = [QueryClass::Short, QueryClass::Long];
+
+    fn get(&mut self, class: QueryClass) -> &mut T {
+        &mut self.0[class as usize]
+    }
+}
+
+/// Bytes that may be in kernel buffers. Long queries leave a quarter of the limit to short ones.
+#[derive(Clone, Copy)]
+struct Budget {
+    used_bytes: usize,
+    limit_bytes: usize,
+}
+
+impl Budget {
+    fn has_room(&self, class: QueryClass) -> bool {
+        match class {
+            QueryClass::Short => self.used_bytes < self.limit_bytes,
+            QueryClass::Long => self.used_bytes < self.limit_bytes / 4 * 3,
+        }
+    }
+
+    fn is_half_used(&self) -> bool {
+        self.used_bytes > self.limit_bytes / 2
+    }
+
+    /// Returns the share of one peer, so that a paused peer cannot absorb the whole budget.
+    fn create_peer_share(&self) -> Self {
+        Self { used_bytes: 0, limit_bytes: (self.limit_bytes / 8).min(4 * MAX_FRAME_BYTES) }
+    }
+}
+
+fn compute_frame_cost(byte_count: u32) -> usize {
+    byte_count as usize + FRAME_OVERHEAD_BYTES
+}
+
+struct Connection {
+    handle: ConnectionHandle,
+    is_established: bool,
+    /// Everything but the frames of long queries counts as short.
+    output: ByClass<VecDeque<Outgoing>>,
+    silent_tick_count: u32,
+
+    /// Announcements that the peer has yet to answer.
+    open_announcement_count: usize,
+    /// Frames that the peer has yet to acknowledge.
+    send_budget: Budget,
+    /// Grants from the peer that wait for `send_budget`.
+    deferred_grants: Vec<ReceivedGrant>,
+
+    /// Grants that the peer has yet to answer, and their cost.
+    issued_grants: Vec<IssuedGrant>,
+    grant_budget: Budget,
+    /// Announcements from the peer that wait for `grant_budget`.
+    deferred_requests: Vec<(ExchangeId, Request)>,
+    /// Announcements from the peer that wait for anything.
+    pending_request_count: usize,
+    unacknowledged_bytes: usize,
+    is_acknowledgement_due: bool,
+}
+
+impl Connection {
+    fn send(&mut self, class: QueryClass, outgoing: Outgoing, effects: &mut Effects) {
+        self.wake_writer(effects);
+        self.output.get(class).push_back(outgoing);
+    }
+
+    fn send_control(&mut self, message: Message, effects: &mut Effects) {
+        self.send(QueryClass::Short, message.into(), effects);
+    }
+
+    fn request_acknowledgement(&mut self, effects: &mut Effects) {
+        self.wake_writer(effects);
+        self.is_acknowledgement_due = true;
+    }
+
+    /// A writer sleeps only after it has found no output, so only the first output needs to wake it.
+    fn wake_writer(&self, effects: &mut Effects) {
+        if !self.has_output() {
+            effects.wakeups.push(self.handle.has_output.clone());
+        }
+    }
+
+    fn has_output(&self) -> bool {
+        self.is_acknowledgement_due || self.output.0.iter().any(|queue| !queue.is_empty())
+    }
+
+    fn is_awaiting_reply(&self) -> bool {
+        self.open_announcement_count + self.send_budget.used_bytes + self.issued_grants.len() > 0
+    }
+}
+
+pub(crate) struct Endpoint {
+    worker_id: WorkerId,
+    connections: BTreeMap<WorkerId, Box<Connection>>,
+    outboxes: BTreeMap<ExchangeId, OutboxState>,
+    inboxes: BTreeMap<ExchangeId, InboxState>,
+    /// The sums of the connections' budgets of the same names.
+    send_budget: Budget,
+    grant_budget: Budget,
+    /// Grants that wait for `send_budget`, and inboxes that wait for `grant_budget`.
+    blocked_grants: ByClass<VecDeque<ReceivedGrant>>,
+    blocked_inboxes: ByClass<VecDeque<ExchangeId>>,
+    metrics: TransportMetrics,
+    effects: Effects,
+}
+
+impl Endpoint {
+    /// `in_flight_bytes` bounds the frames in this worker's kernel buffers, both directions together.
+    pub(crate) fn new(worker_id: WorkerId, in_flight_bytes: usize) -> Self {
+        let budget = Budget { used_bytes: 0, limit_bytes: in_flight_bytes / 2 };
+        Self {
+            worker_id,
+            connections: BTreeMap::new(),
+            outboxes: BTreeMap::new(),
+            inboxes: BTreeMap::new(),
+            send_budget: budget,
+            grant_budget: budget,
+            blocked_grants: ByClass::default(),
+            blocked_inboxes: ByClass::default(),
+            metrics: TransportMetrics::default(),
+            effects: Effects::default(),
+        }
+    }
+
+    pub(crate) fn take_effects(&mut self) -> Effects {
+        std::mem::take(&mut self.effects)
+    }
+
+    pub(crate) fn get_metrics(&self) -> TransportMetrics {
+        TransportMetrics { connection_count: self.connections.len(), ..self.metrics }
+    }
+
+    /// Decides on a socket that `worker_id` has dialed. If two workers dial each other, the socket of the
+    /// smaller id wins. A rejected worker dials again unless the winning socket reaches it first.
+    pub(crate) fn accept_connection(&mut self, worker_id: WorkerId) -> Option<ConnectionHandle> {
+        let Some(connection) = self.connections.get_mut(&worker_id) else {
+            return Some(self.add_connection(worker_id, true));
+        };
+        if connection.is_established {
+            // If the peer has lost this connection, its kernel answers the ping with a reset.
+            connection.send_control(Message::Ping, &mut self.effects);
+            return None;
+        }
+        (worker_id < self.worker_id).then(|| {
+            std::mem::replace(&mut connection.handle, ConnectionHandle::new(worker_id)).closed.cancel();
+            connection.is_established = true;
+            connection.handle.clone()
+        })
+    }
+
+    /// Records that the peer has accepted a dialed socket.
+    pub(crate) fn establish_connection(&mut self, handle: &ConnectionHandle) -> Result<()> {
+        self.get_connection(handle)?.0.is_established = true;
+        Ok(())
+    }
+
+    /// Returns the next messages to write, with at most one frame of a long query after the others.
+    pub(crate) fn take_output(&mut self, handle: &ConnectionHandle) -> Result<Vec<Outgoing>> {
+        let (connection, _) = self.get_connection(handle)?;
+        if !connection.has_output() {
+            // An idle connection holds no buffer.
+            connection.output = ByClass::default();
+            return Ok(Vec::new());
+        }
+        let mut output = Vec::from(std::mem::take(connection.output.get(QueryClass::Short)));
+        if std::mem::take(&mut connection.is_acknowledgement_due) || connection.unacknowledged_bytes > 0 {
+            let cost_bytes = std::mem::take(&mut connection.unacknowledged_bytes);
+            output.insert(0, Message::Acknowledge { cost_bytes }.into());
+        }
+        output.extend(connection.output.get(QueryClass::Long).pop_front());
+        self.metrics.sent_message_count += output.len() as u64;
+        Ok(output)
+    }
+
+    /// For a frame, returns an empty buffer's lease: the driver reads the payload and calls
+    /// [`Self::finish_frame`]. After an error the driver must call [`Self::close_connection`].
+    pub(crate) fn handle_message(
+        &mut self,
+        handle: &ConnectionHandle,
+        message: Message,
+    ) -> Result<Option<crate::allowance::Lease>> {
+        let (connection, effects) = self.get_connection(handle)?;
+        connection.silent_tick_count = 0;
+        let queue_length = connection.output.get(QueryClass::Short).len() + connection.pending_request_count;
+        if queue_length > MAX_QUEUE_LENGTH {
+            bail!(ProtocolViolation, "the peer has more than {MAX_QUEUE_LENGTH} open requests");
+        }
+        let worker_id = handle.worker_id;
+        match message {
+            Message::Announce { channel_id, backlog_bytes } => {
+                self.handle_announcement(worker_id, channel_id, backlog_bytes)
+            }
+            Message::Grant { channel_id, byte_count } => {
+                self.handle_grant(worker_id, channel_id, byte_count)?
+            }
+            Message::Close { channel_id } => self.handle_close(worker_id, channel_id)?,
+            Message::Frame(header) => return self.begin_frame(worker_id, &header).map(Some),
+            Message::Ping => connection.request_acknowledgement(effects),
+            Message::Acknowledge { cost_bytes } => self.handle_acknowledgement(worker_id, cost_bytes)?,
+        }
+        Ok(None)
+    }
+
+    /// Fails every outbox and inbox that has work outstanding on the connection.
+    pub(crate) fn close_connection(&mut self, handle: &ConnectionHandle, cause: &Error) {
+        if handle.closed.is_cancelled() {
+            return;
+        }
+        handle.closed.cancel();
+        let worker_id = handle.worker_id;
+        let connection = self.connections.remove(&worker_id).expect("an open handle has its connection");
+        let error = error!(ConnectionFailure, "exchange with worker {:016x} failed: {cause}", worker_id.0);
+        self.fail_outboxes(worker_id, &connection, &error);
+        self.fail_inboxes(worker_id, *connection, &error);
+    }
+
+    /// Advances the timeouts. They count ticks and not time, so a worker that was paused blames no peer.
+    pub(crate) fn handle_tick(&mut self) {
+        let mut silent_handles = Vec::new();
+        for connection in self.connections.values_mut() {
+            let is_waiting = connection.is_established && connection.is_awaiting_reply();
+            connection.silent_tick_count = if is_waiting { connection.silent_tick_count + 1 } else { 0 };
+            match connection.silent_tick_count {
+                PING_TICK_COUNT => connection.send_control(Message::Ping, &mut self.effects),
+                TIMEOUT_TICK_COUNT => silent_handles.push(connection.handle.clone()),
+                _ => {}
+            }
+        }
+        for handle in silent_handles {
+            self.close_connection(&handle, &error!(ConnectionFailure, "the peer does not respond"));
+        }
+    }
+
+    fn add_connection(&mut self, worker_id: WorkerId, is_established: bool) -> ConnectionHandle {
+        let handle = ConnectionHandle::new(worker_id);
+        let connection = Connection {
+            handle: handle.clone(),
+            is_established,
+            output: ByClass::default(),
+            silent_tick_count: 0,
+            open_announcement_count: 0,
+            send_budget: self.send_budget.create_peer_share(),
+            deferred_grants: Vec::new(),
+            issued_grants: Vec::new(),
+            grant_budget: self.grant_budget.create_peer_share(),
+            deferred_requests: Vec::new(),
+            pending_request_count: 0,
+            unacknowledged_bytes: 0,
+            is_acknowledgement_due: false,
+        };
+        self.connections.insert(worker_id, Box::new(connection));
+        handle
+    }
+
+    fn get_connection(&mut self, handle: &ConnectionHandle) -> Result<(&mut Connection, &mut Effects)> {
+        if handle.closed.is_cancelled() {
+            bail!(ConnectionFailure, "the connection is closed");
+        }
+        Ok((get_open_connection(&mut self.connections, handle.worker_id), &mut self.effects))
+    }
+}
+
+/// Closing a connection removes every reference to it from the endpoint's queues.
+fn get_open_connection(
+    connections: &mut BTreeMap<WorkerId, Box<Connection>>,
+    worker_id: WorkerId,
+) -> &mut Connection {
+    connections.get_mut(&worker_id).expect("the connection is open")
+}

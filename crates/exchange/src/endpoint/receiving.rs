@@ -1,0 +1,352 @@
+//! The receiving end of channels: one pool of credit for each inbox, granted in order of announcement.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use plimsoll_protocol::execution::{QueryClass, WorkerId};
+use plimsoll_protocol::{Error, Result, bail, error};
+
+use super::{
+    ByClass, Connection, ConnectionHandle, Effects, Endpoint, MAX_FRAME_BYTES, Status, compute_frame_cost,
+    get_open_connection,
+};
+use crate::ExchangeId;
+use crate::allowance::{Allowance, Lease};
+use crate::segment::{Fragment, MAX_SEGMENT_BYTES, Payload, Segment};
+use crate::wire::{ChannelId, FrameHeader, Message};
+
+/// An inbox grants no more credit while it holds this much, in memory or on disk.
+const WINDOW_BYTES: usize = 6 * MAX_FRAME_BYTES;
+
+/// An announcement that waits for credit.
+#[derive(Clone, Copy)]
+pub(super) struct Request {
+    worker_id: WorkerId,
+    destination: u32,
+    backlog_bytes: u32,
+}
+
+pub(super) struct IssuedGrant {
+    channel_id: ChannelId,
+    byte_count: u32,
+    /// `None` while the frame's payload is being read.
+    lease: Option<Lease>,
+}
+
+pub(crate) struct ReadyFrame {
+    pub(crate) sender: WorkerId,
+    pub(crate) fragment: Option<Fragment>,
+    pub(crate) payload: Payload,
+}
+
+pub(crate) enum InboxPoll {
+    Pending,
+    /// A frame is ready. The value is the size of its row if that is oversize, and otherwise 0.
+    Ready(usize),
+    Ended,
+}
+
+pub(super) struct InboxState {
+    class: QueryClass,
+    status: Arc<Status>,
+    allowance: Arc<Allowance>,
+    requests: VecDeque<Request>,
+    /// Whether the inbox is in [`Endpoint::blocked_inboxes`].
+    is_blocked: bool,
+    /// The channels that have announced a backlog and not yet delivered its frame.
+    active_channel_count: usize,
+    ready_frames: VecDeque<ReadyFrame>,
+    spilled_bytes: usize,
+    /// Alternates, so that neither the local channel nor the remote ones starve.
+    prefers_local: bool,
+    received_row_count: u64,
+    /// The sizes of the fragmented pages whose first fragment has arrived, less all fragments that have arrived.
+    missing_fragment_bytes: i64,
+    expected_row_count: Option<u64>,
+}
+
+impl InboxState {
+    pub(super) fn wake_consumer(&self, effects: &mut Effects) {
+        effects.wakeups.push(self.status.changed.clone());
+    }
+
+    /// Reserves memory for the request's next frame. Returns the size to grant, with its lease.
+    fn try_reserve(&self, request: &Request) -> Option<(u32, Lease)> {
+        let held_bytes = self.allowance.get_leased_bytes() + self.spilled_bytes;
+        if held_bytes >= WINDOW_BYTES {
+            return None;
+        }
+        // Even the smaller size covers the sender's next segment, and fits in the guaranteed memory.
+        [MAX_FRAME_BYTES, MAX_SEGMENT_BYTES].into_iter().find_map(|limit_bytes| {
+            let byte_count = request.backlog_bytes.min(limit_bytes as u32);
+            Some((byte_count, self.allowance.try_lease(Segment::compute_cost(byte_count as usize, 1))?))
+        })
+    }
+
+    fn record_arrival(&mut self, sender: WorkerId, segment: Arc<Segment>) -> ReadyFrame {
+        self.received_row_count += segment.row_count as u64;
+        if let Some(fragment) = segment.fragment {
+            let page_bytes = if fragment.index == 0 { fragment.encoded_bytes } else { 0 };
+            self.missing_fragment_bytes += page_bytes as i64 - segment.bytes.len() as i64;
+        }
+        ReadyFrame { sender, fragment: segment.fragment, payload: Payload::Resident(segment) }
+    }
+
+    fn end_request(&mut self, effects: &mut Effects) {
+        self.active_channel_count -= 1;
+        self.wake_consumer(effects);
+    }
+}
+
+fn get_oversize_bytes(fragment: Option<Fragment>) -> usize {
+    fragment.map_or(0, |fragment| fragment.decoded_bytes.max(fragment.encoded_bytes))
+}
+
+impl Endpoint {
+    /// A queue's capacity is up to twice its length.
+    pub(crate) const REQUEST_STATE_BYTES: usize = 2 * size_of::<Request>();
+
+    pub(crate) fn add_inbox(
+        &mut self,
+        exchange_id: ExchangeId,
+        class: QueryClass,
+        status: Arc<Status>,
+        allowance: Arc<Allowance>,
+    ) -> Result<()> {
+        if self.inboxes.contains_key(&exchange_id) {
+            bail!(Internal, "the inbox of {exchange_id:?} is already open");
+        }
+        let inbox = InboxState {
+            class,
+            status,
+            allowance,
+            requests: VecDeque::new(),
+            is_blocked: false,
+            active_channel_count: 0,
+            ready_frames: VecDeque::new(),
+            spilled_bytes: 0,
+            prefers_local: false,
+            received_row_count: 0,
+            missing_fragment_bytes: 0,
+            expected_row_count: None,
+        };
+        self.inboxes.insert(exchange_id, inbox);
+        Ok(())
+    }
+
+    /// Frames that were already granted are still read, and then dropped.
+    pub(crate) fn remove_inbox(&mut self, exchange_id: ExchangeId) {
+        let Some(inbox) = self.inboxes.remove(&exchange_id) else { return };
+        inbox.requests.into_iter().for_each(|request| self.queue_request(exchange_id, request));
+        if let Some(channel) =
+            self.outboxes.get_mut(&exchange_id).and_then(|outbox| outbox.get_local_channel())
+        {
+            channel.close();
+        }
+    }
+
+    /// Records that every sender has finished, having sent `expected_row_count` rows to this inbox.
+    pub(crate) fn complete_inbox(&mut self, exchange_id: ExchangeId, expected_row_count: u64) {
+        let inbox = self.inboxes.get_mut(&exchange_id).expect("the inbox is open");
+        inbox.expected_row_count = Some(expected_row_count);
+        inbox.wake_consumer(&mut self.effects);
+    }
+
+    pub(crate) fn poll_inbox(&mut self, exchange_id: ExchangeId) -> Result<InboxPoll> {
+        let inbox = self.inboxes.get(&exchange_id).expect("the inbox is open");
+        inbox.status.check_failure()?;
+        let local_channel = self.outboxes.get_mut(&exchange_id).and_then(|outbox| outbox.get_local_channel());
+        let next_fragment = (inbox.ready_frames.front().map(|frame| frame.fragment))
+            .or_else(|| Some(local_channel?.peek_segment()?.fragment));
+        if let Some(fragment) = next_fragment {
+            return Ok(InboxPoll::Ready(get_oversize_bytes(fragment)));
+        }
+        // A sender finishes only when its last frame has a grant, which keeps that channel active.
+        let Some(expected_row_count) = inbox.expected_row_count.filter(|_| inbox.active_channel_count == 0)
+        else {
+            return Ok(InboxPoll::Pending);
+        };
+        if inbox.received_row_count != expected_row_count || inbox.missing_fragment_bytes != 0 {
+            bail!(
+                DataCorrupted,
+                "the exchange of stage {} delivered {} rows, expected {expected_row_count}; {} bytes of \
+                 fragments are missing",
+                exchange_id.producer,
+                inbox.received_row_count,
+                inbox.missing_fragment_bytes
+            );
+        }
+        Ok(InboxPoll::Ended)
+    }
+
+    /// Removes a frame whose rows are ordinary, or no larger than `max_row_bytes`.
+    pub(crate) fn take_frame(&mut self, exchange_id: ExchangeId, max_row_bytes: usize) -> Option<ReadyFrame> {
+        let inbox = self.inboxes.get_mut(&exchange_id).expect("the inbox is open");
+        let fits = |fragment| get_oversize_bytes(fragment) <= max_row_bytes;
+        let has_remote_frame = inbox.ready_frames.front().is_some_and(|frame| fits(frame.fragment));
+        inbox.prefers_local = !inbox.prefers_local;
+        if (inbox.prefers_local || !has_remote_frame)
+            && let Some(channel) =
+                self.outboxes.get_mut(&exchange_id).and_then(|outbox| outbox.get_local_channel())
+            && channel.peek_segment().is_some_and(|segment| fits(segment.fragment))
+        {
+            return Some(inbox.record_arrival(self.worker_id, channel.pop_segment()?));
+        }
+        let frame = inbox.ready_frames.pop_front_if(|_| has_remote_frame)?;
+        if let Payload::Spilled(extent) = &frame.payload {
+            inbox.spilled_bytes -= extent.get_length();
+        }
+        Some(frame)
+    }
+
+    /// Returns the last ready frame that is in memory.
+    pub(crate) fn find_resident_frame(&self, exchange_id: ExchangeId) -> Option<Arc<Segment>> {
+        self.inboxes.get(&exchange_id)?.ready_frames.iter().rev().find_map(|frame| match &frame.payload {
+            Payload::Resident(segment) => Some(segment.clone()),
+            Payload::Spilled(_) => None,
+        })
+    }
+
+    /// Replaces a ready frame by its copy on disk, unless the consumer has taken it meanwhile.
+    pub(crate) fn replace_frame(&mut self, exchange_id: ExchangeId, segment: &Arc<Segment>, copy: Payload) {
+        let Some(inbox) = self.inboxes.get_mut(&exchange_id) else { return };
+        let mut payloads = inbox.ready_frames.iter_mut().map(|frame| &mut frame.payload);
+        if let Some(payload) = payloads
+            .find(|payload| matches!(payload, Payload::Resident(other) if Arc::ptr_eq(other, segment)))
+        {
+            *payload = copy;
+            inbox.spilled_bytes += segment.bytes.len();
+        }
+    }
+
+    /// Answers the inbox's requests while its memory and the grant budgets allow. It must be called whenever
+    /// the inbox has released memory.
+    pub(crate) fn grant_credit(&mut self, exchange_id: ExchangeId) {
+        let Some(inbox) = self.inboxes.get_mut(&exchange_id) else { return };
+        while let Some(&request) = inbox.requests.front() {
+            if !self.grant_budget.has_room(inbox.class) {
+                if !std::mem::replace(&mut inbox.is_blocked, true) {
+                    self.blocked_inboxes.get(inbox.class).push_back(exchange_id);
+                }
+                return;
+            }
+            let connection = get_open_connection(&mut self.connections, request.worker_id);
+            if connection.grant_budget.has_room(inbox.class) {
+                let Some((byte_count, lease)) = inbox.try_reserve(&request) else { return };
+                let channel_id = ChannelId { exchange_id, destination: request.destination };
+                connection.pending_request_count -= 1;
+                connection.issued_grants.push(IssuedGrant { channel_id, byte_count, lease: Some(lease) });
+                connection.grant_budget.used_bytes += compute_frame_cost(byte_count);
+                self.grant_budget.used_bytes += compute_frame_cost(byte_count);
+                connection.send_control(Message::Grant { channel_id, byte_count }, &mut self.effects);
+            } else {
+                connection.deferred_requests.push((exchange_id, request));
+            }
+            inbox.requests.pop_front();
+        }
+    }
+
+    pub(super) fn handle_announcement(
+        &mut self,
+        worker_id: WorkerId,
+        channel_id: ChannelId,
+        backlog_bytes: u32,
+    ) {
+        let ChannelId { exchange_id, destination } = channel_id;
+        get_open_connection(&mut self.connections, worker_id).pending_request_count += 1;
+        if let Some(inbox) = self.inboxes.get_mut(&exchange_id) {
+            inbox.active_channel_count += 1;
+        }
+        self.queue_request(exchange_id, Request { worker_id, destination, backlog_bytes });
+    }
+
+    /// Checks that a frame was granted, and returns the memory for its payload.
+    pub(super) fn begin_frame(&mut self, worker_id: WorkerId, header: &FrameHeader) -> Result<Lease> {
+        let grants = &mut get_open_connection(&mut self.connections, worker_id).issued_grants;
+        let mut lease = (grants.iter_mut().find(|grant| grant.channel_id == header.channel_id))
+            .filter(|grant| header.byte_count <= grant.byte_count)
+            .and_then(|grant| grant.lease.take())
+            .ok_or_else(|| error!(ProtocolViolation, "the peer sent {header:?} without credit"))?;
+        lease.shrink_to(Segment::compute_cost(header.byte_count as usize, 1));
+        Ok(lease)
+    }
+
+    /// Delivers the verified payload of the frame that [`Self::handle_message`] began.
+    pub(crate) fn finish_frame(
+        &mut self,
+        handle: &ConnectionHandle,
+        header: &FrameHeader,
+        segment: Segment,
+    ) -> Result<()> {
+        let (worker_id, exchange_id) = (handle.worker_id, header.channel_id.exchange_id);
+        let (connection, effects) = self.get_connection(handle)?;
+        let index = connection.issued_grants.iter().position(|grant| grant.lease.is_none());
+        let grant = connection.issued_grants.swap_remove(index.expect("the frame has begun"));
+        if connection.issued_grants.is_empty() {
+            connection.issued_grants = Vec::new();
+        }
+        connection.unacknowledged_bytes += compute_frame_cost(header.byte_count);
+        if header.requests_acknowledgement {
+            connection.request_acknowledgement(effects);
+        }
+        let deferred_requests = std::mem::take(&mut connection.deferred_requests);
+        connection.grant_budget.used_bytes -= compute_frame_cost(grant.byte_count);
+        self.grant_budget.used_bytes -= compute_frame_cost(grant.byte_count);
+
+        let segment = Some(segment).filter(|segment| !segment.bytes.is_empty());
+        if let Some(inbox) = self.inboxes.get_mut(&exchange_id) {
+            let frame = segment.map(|segment| inbox.record_arrival(worker_id, Arc::new(segment)));
+            inbox.ready_frames.extend(frame);
+            inbox.end_request(&mut self.effects);
+        }
+        self.resume_blocked_inboxes();
+        deferred_requests
+            .into_iter()
+            .for_each(|(exchange_id, request)| self.queue_request(exchange_id, request));
+        match header.backlog_bytes {
+            0 => self.grant_credit(exchange_id),
+            backlog_bytes => self.handle_announcement(worker_id, header.channel_id, backlog_bytes),
+        }
+        Ok(())
+    }
+
+    pub(super) fn fail_inboxes(&mut self, worker_id: WorkerId, connection: Connection, error: &Error) {
+        let granted_ids = connection.issued_grants.iter().map(|grant| grant.channel_id.exchange_id);
+        let deferred_ids = connection.deferred_requests.iter().map(|(exchange_id, _)| *exchange_id);
+        let waiting_ids: Vec<_> = granted_ids.chain(deferred_ids).collect();
+        for (exchange_id, inbox) in &mut self.inboxes {
+            let request_count = inbox.requests.len();
+            inbox.requests.retain(|request| request.worker_id != worker_id);
+            if inbox.requests.len() < request_count || waiting_ids.contains(exchange_id) {
+                inbox.status.set_failure(error.clone(), Some(worker_id));
+            }
+        }
+        self.grant_budget.used_bytes -= connection.grant_budget.used_bytes;
+        self.resume_blocked_inboxes();
+    }
+
+    /// Queues a request at its inbox, or closes the channel if there is none.
+    fn queue_request(&mut self, exchange_id: ExchangeId, request: Request) {
+        if let Some(inbox) = self.inboxes.get_mut(&exchange_id) {
+            inbox.requests.push_back(request);
+            return self.grant_credit(exchange_id);
+        }
+        let connection = get_open_connection(&mut self.connections, request.worker_id);
+        connection.pending_request_count -= 1;
+        let channel_id = ChannelId { exchange_id, destination: request.destination };
+        connection.send_control(Message::Close { channel_id }, &mut self.effects);
+    }
+
+    fn resume_blocked_inboxes(&mut self) {
+        for class in ByClass::<()>::CLASSES {
+            while self.grant_budget.has_room(class)
+                && let Some(exchange_id) = self.blocked_inboxes.get(class).pop_front()
+            {
+                if let Some(inbox) = self.inboxes.get_mut(&exchange_id) {
+                    inbox.is_blocked = false;
+                }
+                self.grant_credit(exchange_id);
+            }
+        }
+    }
+}

@@ -1,0 +1,286 @@
+//! The sending end of channels: queues of sealed segments, which leave only in answer to a grant.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use plimsoll_protocol::execution::{Peer, QueryClass, WorkerId};
+use plimsoll_protocol::{Error, Result, bail, error};
+
+use super::{ByClass, Connection, Endpoint, Status, compute_frame_cost, get_open_connection};
+use crate::ExchangeId;
+use crate::segment::Segment;
+use crate::wire::{ChannelId, FrameHeader, Message, Outgoing};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Idle,
+    /// An announcement awaits its answer.
+    Announced,
+    /// A grant awaits the send budget.
+    Granted,
+    /// The receiver is gone, and segments are discarded.
+    Closed,
+}
+
+pub(super) struct Channel {
+    peer: Peer,
+    phase: Phase,
+    queue: VecDeque<Arc<Segment>>,
+    queued_bytes: usize,
+}
+
+impl Channel {
+    fn get_backlog_bytes(&self) -> u32 {
+        self.queued_bytes.try_into().unwrap_or(u32::MAX)
+    }
+
+    pub(super) fn peek_segment(&self) -> Option<&Arc<Segment>> {
+        self.queue.front()
+    }
+
+    pub(super) fn pop_segment(&mut self) -> Option<Arc<Segment>> {
+        let segment = self.queue.pop_front()?;
+        self.queued_bytes -= segment.bytes.len();
+        if self.queue.is_empty() {
+            self.queue = VecDeque::new();
+        }
+        Some(segment)
+    }
+
+    /// Removes the leading segments that fit in `limit_bytes`. A fragment travels alone.
+    fn pop_frame(&mut self, mut limit_bytes: usize) -> Vec<Arc<Segment>> {
+        let mut segments: Vec<Arc<Segment>> = Vec::new();
+        while let Some(next) = self.queue.front()
+            && next.bytes.len() <= limit_bytes
+            && segments.first().is_none_or(|first| first.fragment.is_none() && next.fragment.is_none())
+        {
+            limit_bytes -= next.bytes.len();
+            segments.extend(self.pop_segment());
+        }
+        segments
+    }
+
+    fn take_queue(&mut self) -> VecDeque<Arc<Segment>> {
+        self.queued_bytes = 0;
+        std::mem::take(&mut self.queue)
+    }
+
+    pub(super) fn close(&mut self) {
+        self.phase = Phase::Closed;
+        self.take_queue();
+    }
+}
+
+pub(super) struct OutboxState {
+    class: QueryClass,
+    status: Arc<Status>,
+    channels: Vec<Channel>,
+    /// The index of this worker's own channel. Its inbox takes segments straight from the queue.
+    local_destination: Option<usize>,
+}
+
+impl OutboxState {
+    pub(super) fn get_local_channel(&mut self) -> Option<&mut Channel> {
+        Some(&mut self.channels[self.local_destination?])
+    }
+}
+
+pub(super) struct ReceivedGrant {
+    worker_id: WorkerId,
+    channel_id: ChannelId,
+    class: QueryClass,
+    byte_count: u32,
+}
+
+impl Endpoint {
+    pub(crate) const CHANNEL_STATE_BYTES: usize = size_of::<Channel>();
+
+    pub(crate) fn add_outbox(
+        &mut self,
+        exchange_id: ExchangeId,
+        destinations: &[Peer],
+        class: QueryClass,
+        status: Arc<Status>,
+    ) -> Result<()> {
+        if self.outboxes.contains_key(&exchange_id) {
+            bail!(Internal, "the outbox of {exchange_id:?} is already open");
+        }
+        let channels = destinations.iter().map(|peer| Channel {
+            peer: peer.clone(),
+            phase: Phase::Idle,
+            queue: VecDeque::new(),
+            queued_bytes: 0,
+        });
+        let local_destination = destinations.iter().position(|peer| peer.worker_id == self.worker_id);
+        self.outboxes.insert(
+            exchange_id,
+            OutboxState { class, status, channels: channels.collect(), local_destination },
+        );
+        Ok(())
+    }
+
+    /// Grants that are still to come are answered with empty frames.
+    pub(crate) fn remove_outbox(&mut self, exchange_id: ExchangeId) {
+        self.outboxes.remove(&exchange_id);
+    }
+
+    /// Queues `segments` on a channel, and announces them unless the channel has a message in flight.
+    pub(crate) fn enqueue_segments(
+        &mut self,
+        channel_id: ChannelId,
+        segments: impl IntoIterator<Item = Arc<Segment>>,
+    ) {
+        let Some(outbox) = self.outboxes.get_mut(&channel_id.exchange_id) else { return };
+        let channel = &mut outbox.channels[channel_id.destination as usize];
+        if channel.phase == Phase::Closed {
+            return;
+        }
+        for segment in segments {
+            channel.queued_bytes += segment.bytes.len();
+            channel.queue.push_back(segment);
+        }
+        if channel.peer.worker_id == self.worker_id {
+            match self.inboxes.get(&channel_id.exchange_id) {
+                Some(inbox) => inbox.wake_consumer(&mut self.effects),
+                None => channel.close(),
+            }
+        } else if channel.phase == Phase::Idle && !channel.queue.is_empty() {
+            channel.phase = Phase::Announced;
+            let message = Message::Announce { channel_id, backlog_bytes: channel.get_backlog_bytes() };
+            let peer = channel.peer.clone();
+            if !self.connections.contains_key(&peer.worker_id) {
+                let handle = self.add_connection(peer.worker_id, false);
+                self.effects.dials.push((peer.clone(), handle));
+            }
+            let connection = get_open_connection(&mut self.connections, peer.worker_id);
+            connection.open_announcement_count += 1;
+            connection.send_control(message, &mut self.effects);
+        }
+    }
+
+    /// Removes all queued segments of an outbox so that they can be spilled, each with its destination.
+    pub(crate) fn retract_segments(&mut self, exchange_id: ExchangeId) -> Vec<(u32, VecDeque<Arc<Segment>>)> {
+        let channels =
+            self.outboxes.get_mut(&exchange_id).into_iter().flat_map(|outbox| &mut outbox.channels);
+        (0..).zip(channels.map(Channel::take_queue)).filter(|(_, queue)| !queue.is_empty()).collect()
+    }
+
+    pub(super) fn handle_grant(
+        &mut self,
+        worker_id: WorkerId,
+        channel_id: ChannelId,
+        byte_count: u32,
+    ) -> Result<()> {
+        let class =
+            self.answer_announcement(worker_id, channel_id, |channel| channel.phase = Phase::Granted)?;
+        self.blocked_grants.get(class).push_back(ReceivedGrant { worker_id, channel_id, class, byte_count });
+        self.send_frames();
+        Ok(())
+    }
+
+    pub(super) fn handle_close(&mut self, worker_id: WorkerId, channel_id: ChannelId) -> Result<()> {
+        self.answer_announcement(worker_id, channel_id, Channel::close).map(drop)
+    }
+
+    pub(super) fn handle_acknowledgement(&mut self, worker_id: WorkerId, cost_bytes: usize) -> Result<()> {
+        let connection = get_open_connection(&mut self.connections, worker_id);
+        let unacknowledged_bytes = connection.send_budget.used_bytes;
+        connection.send_budget.used_bytes =
+            unacknowledged_bytes.checked_sub(cost_bytes).ok_or_else(|| {
+                error!(
+                    ProtocolViolation,
+                    "the peer acknowledged {cost_bytes} of {unacknowledged_bytes} bytes"
+                )
+            })?;
+        self.send_budget.used_bytes -= cost_bytes;
+        for grant in std::mem::take(&mut connection.deferred_grants).into_iter().rev() {
+            self.blocked_grants.get(grant.class).push_front(grant);
+        }
+        self.send_frames();
+        Ok(())
+    }
+
+    /// A frame that is lost after it has left its queue is missed by the receiver, which holds its grant.
+    pub(super) fn fail_outboxes(&mut self, worker_id: WorkerId, connection: &Connection, error: &Error) {
+        for outbox in self.outboxes.values_mut() {
+            let channels = outbox.channels.iter_mut().filter(|channel| channel.peer.worker_id == worker_id);
+            for channel in
+                channels.filter(|channel| matches!(channel.phase, Phase::Announced | Phase::Granted))
+            {
+                outbox.status.set_failure(error.clone(), Some(worker_id));
+                channel.close();
+            }
+        }
+        self.blocked_grants
+            .0
+            .iter_mut()
+            .for_each(|grants| grants.retain(|grant| grant.worker_id != worker_id));
+        self.send_budget.used_bytes -= connection.send_budget.used_bytes;
+        self.send_frames();
+    }
+
+    /// Checks that the channel has an open announcement, applies `update` to it, and returns its class.
+    fn answer_announcement(
+        &mut self,
+        worker_id: WorkerId,
+        channel_id: ChannelId,
+        update: impl FnOnce(&mut Channel),
+    ) -> Result<QueryClass> {
+        let create_error =
+            || error!(ProtocolViolation, "the peer answered no announcement on {channel_id:?}");
+        let count = &mut get_open_connection(&mut self.connections, worker_id).open_announcement_count;
+        *count = count.checked_sub(1).ok_or_else(create_error)?;
+        let Some(outbox) = self.outboxes.get_mut(&channel_id.exchange_id) else {
+            return Ok(QueryClass::Short);
+        };
+        let channel = (outbox.channels.get_mut(channel_id.destination as usize))
+            .filter(|channel| channel.peer.worker_id == worker_id && channel.phase == Phase::Announced);
+        update(channel.ok_or_else(create_error)?);
+        Ok(outbox.class)
+    }
+
+    /// Answers grants, in arrival order within each class, while the send budgets allow.
+    fn send_frames(&mut self) {
+        for class in ByClass::<()>::CLASSES {
+            while self.send_budget.has_room(class)
+                && let Some(grant) = self.blocked_grants.get(class).pop_front()
+            {
+                let connection = get_open_connection(&mut self.connections, grant.worker_id);
+                match connection.send_budget.has_room(class) {
+                    true => self.send_frame(grant),
+                    false => connection.deferred_grants.push(grant),
+                }
+            }
+        }
+    }
+
+    fn send_frame(&mut self, grant: ReceivedGrant) {
+        let ReceivedGrant { worker_id, channel_id, class, byte_count: granted_bytes } = grant;
+        let channel = (self.outboxes.get_mut(&channel_id.exchange_id))
+            .and_then(|outbox| outbox.channels.get_mut(channel_id.destination as usize))
+            .filter(|channel| channel.peer.worker_id == worker_id && channel.phase == Phase::Granted);
+        let (segments, backlog_bytes) = channel.map_or_else(Default::default, |channel| {
+            let segments = channel.pop_frame(granted_bytes as usize);
+            channel.phase = if channel.queue.is_empty() { Phase::Idle } else { Phase::Announced };
+            (segments, channel.get_backlog_bytes())
+        });
+        let byte_count = segments.iter().map(|segment| segment.bytes.len() as u32).sum();
+
+        let connection = get_open_connection(&mut self.connections, worker_id);
+        connection.open_announcement_count += usize::from(backlog_bytes > 0);
+        connection.send_budget.used_bytes += compute_frame_cost(byte_count);
+        self.send_budget.used_bytes += compute_frame_cost(byte_count);
+        self.metrics.sent_frame_count += 1;
+        self.metrics.sent_payload_bytes += u64::from(byte_count);
+        let header = FrameHeader {
+            channel_id,
+            byte_count,
+            fragment: segments.first().and_then(|segment| segment.fragment),
+            backlog_bytes,
+            // Other frames are acknowledged only along with other messages, and hold at most half a budget.
+            requests_acknowledgement: connection.send_budget.is_half_used()
+                || self.send_budget.is_half_used(),
+        };
+        connection.send(class, Outgoing { message: Message::Frame(header), segments }, &mut self.effects);
+    }
+}

@@ -1,0 +1,179 @@
+//! One worker's input from an exchange.
+
+use std::ops::Deref;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use plimsoll_memory::{QueryMemory, Revocable};
+use plimsoll_protocol::Result;
+use plimsoll_protocol::execution::WorkerId;
+use plimsoll_spill::{ExtentBytes, SpillSpace};
+
+use crate::ExchangeId;
+use crate::allowance::Allowance;
+use crate::endpoint::{Endpoint, InboxPoll, Status};
+use crate::fragments::Assembler;
+use crate::segment::{MAX_SEGMENT_BYTES, Payload, Segment};
+use crate::transport::Hub;
+
+/// Returns the reservation that an inbox takes when it opens, and with which it can always finish.
+pub fn get_inbox_minimum_bytes(sender_count: usize) -> usize {
+    get_guaranteed_bytes() + sender_count * Endpoint::REQUEST_STATE_BYTES
+}
+
+fn get_guaranteed_bytes() -> usize {
+    Segment::compute_cost(MAX_SEGMENT_BYTES, 1).max(128 << 10)
+}
+
+/// Dropping it closes the exchange on this worker, and senders discard their pages for it.
+pub struct Inbox {
+    state: Arc<InboxCore>,
+}
+
+struct InboxCore {
+    exchange_id: ExchangeId,
+    hub: Arc<Hub>,
+    allowance: Arc<Allowance>,
+    status: Arc<Status>,
+    space: SpillSpace,
+    assembler: Mutex<Assembler>,
+}
+
+impl Inbox {
+    pub(crate) fn open(
+        hub: Arc<Hub>,
+        exchange_id: ExchangeId,
+        sender_count: usize,
+        memory: &QueryMemory,
+        space: &SpillSpace,
+    ) -> Result<Self> {
+        let bookkeeping_bytes = sender_count * Endpoint::REQUEST_STATE_BYTES;
+        let allowance = Allowance::reserve(memory, get_guaranteed_bytes(), bookkeeping_bytes)?;
+        let assembler = Mutex::new(Assembler::new(Allowance::reserve(memory, 0, 0)?, space.clone()));
+        let status = Arc::new(Status { failure: Default::default(), changed: Arc::default() });
+        let class = memory.get_priority().class;
+        hub.update(|endpoint| endpoint.add_inbox(exchange_id, class, status.clone(), allowance.clone()))?;
+        let state =
+            Arc::new(InboxCore { exchange_id, hub, allowance, status, space: space.clone(), assembler });
+        memory.register_holder(Arc::downgrade(&state) as Weak<dyn Revocable>);
+        Ok(Self { state })
+    }
+
+    /// Waits until a frame is ready, and returns the least `max_row_bytes` with which [`Self::try_take`] accepts
+    /// it: 0, unless it belongs to a row of more than `MAX_PAGE_BYTES`. Returns `None` once the inbox is
+    /// complete, every frame has been taken and the row count is verified.
+    pub async fn wait_for_frame(&self) -> Result<Option<usize>> {
+        let state = &self.state;
+        loop {
+            let changed = state.status.changed.notified();
+            match state.hub.update(|endpoint| endpoint.poll_inbox(state.exchange_id))? {
+                InboxPoll::Ready(row_bytes) => return Ok(Some(row_bytes)),
+                InboxPoll::Ended => return Ok(None),
+                InboxPoll::Pending => changed.await,
+            }
+        }
+    }
+
+    /// Takes a frame, unless none is ready or the next has a row of more than `max_row_bytes`. It may block on
+    /// the disk. A spilled frame, or a page reassembled from fragments, occupies the caller's scratch memory.
+    pub fn try_take(&self, max_row_bytes: usize) -> Result<Option<Frame>> {
+        let state = &self.state;
+        state.status.check_failure()?;
+        while let Some(ready) =
+            state.hub.update(|endpoint| endpoint.take_frame(state.exchange_id, max_row_bytes))
+        {
+            let content = match ready.payload {
+                Payload::Resident(segment) => Content::Resident(segment),
+                Payload::Spilled(extent) => Content::Reloaded(state.record_failure(extent.read())?),
+            };
+            let mut frame = Frame { content, hub: state.hub.clone(), exchange_id: state.exchange_id };
+            let Some(fragment) = ready.fragment else { return Ok(Some(frame)) };
+            let page = state.assembler.lock().add(ready.sender, fragment, &frame);
+            if let Some(page) = state.record_failure(page)? {
+                frame.content = Content::Assembled(page);
+                return Ok(Some(frame));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Declares that every sender has finished, having sent `expected_row_count` rows to this inbox in all.
+    pub fn complete(&self, expected_row_count: u64) {
+        self.state.hub.update(|endpoint| endpoint.complete_inbox(self.state.exchange_id, expected_row_count));
+    }
+
+    /// Returns the worker whose failure failed this inbox.
+    pub fn get_failed_peer(&self) -> Option<WorkerId> {
+        self.state.status.get_failed_peer()
+    }
+}
+
+impl Drop for Inbox {
+    fn drop(&mut self) {
+        self.state.hub.update(|endpoint| endpoint.remove_inbox(self.state.exchange_id));
+    }
+}
+
+impl InboxCore {
+    fn record_failure<T>(&self, result: Result<T>) -> Result<T> {
+        result.inspect_err(|error| self.status.set_failure(error.clone(), None))
+    }
+
+    fn spill(&self) -> Result<()> {
+        self.assembler.try_lock().map_or(Ok(()), |mut assembler| assembler.spill())?;
+        while self.allowance.get_borrowed_bytes() > 0
+            && let Some(segment) = self.hub.update(|endpoint| endpoint.find_resident_frame(self.exchange_id))
+        {
+            let copy = Payload::spill(&self.space, &segment.bytes)?;
+            self.hub.update(|endpoint| endpoint.replace_frame(self.exchange_id, &segment, copy));
+        }
+        // The consumer may have dropped a frame while this thread still held its memory.
+        self.hub.update(|endpoint| endpoint.grant_credit(self.exchange_id));
+        Ok(())
+    }
+}
+
+impl Revocable for InboxCore {
+    fn get_revocable_bytes(&self) -> usize {
+        let fragment_bytes =
+            self.assembler.try_lock().map_or(0, |assembler| assembler.allowance.get_leased_bytes());
+        self.allowance.get_borrowed_bytes() + fragment_bytes
+    }
+
+    fn revoke(&self, _bytes: usize) {
+        // The failure is recorded in the status, where the consumer finds it.
+        let _ = self.record_failure(self.spill());
+    }
+}
+
+enum Content {
+    Resident(Arc<Segment>),
+    Reloaded(ExtentBytes),
+    Assembled(Vec<u8>),
+}
+
+/// One or more whole pages. Dropping the frame returns its credit.
+pub struct Frame {
+    content: Content,
+    hub: Arc<Hub>,
+    exchange_id: ExchangeId,
+}
+
+impl Deref for Frame {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match &self.content {
+            Content::Resident(segment) => &segment.bytes,
+            Content::Reloaded(bytes) => bytes,
+            Content::Assembled(page) => page,
+        }
+    }
+}
+
+impl Drop for Frame {
+    fn drop(&mut self) {
+        self.content = Content::Assembled(Vec::new());
+        self.hub.update(|endpoint| endpoint.grant_credit(self.exchange_id));
+    }
+}

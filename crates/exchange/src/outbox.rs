@@ -1,0 +1,347 @@
+//! One worker's output to an exchange.
+//!
+//! Compute threads copy pages into [`Staging`], and sealed segments move to the endpoint's channel queues. What
+//! memory cannot hold goes to the [`Overflow`], from which a background task reloads it as the queues drain.
+//! Every unsent page is at all times in leased memory, in the overflow, or in a `push` that has not returned.
+//!
+//! Lock order: staging, then the endpoint. No lock is held during disk I/O.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use plimsoll_memory::{QueryMemory, Revocable};
+use plimsoll_page::{EncodedPages, Pages};
+use plimsoll_protocol::execution::{Peer, WorkerId};
+use plimsoll_protocol::{Result, bail};
+use plimsoll_spill::SpillSpace;
+use tokio::sync::Notify;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::ExchangeId;
+use crate::allowance::Allowance;
+use crate::endpoint::{Endpoint, MAX_FRAME_BYTES, Status};
+use crate::overflow::Overflow;
+use crate::segment::{MAX_SEGMENT_BYTES, Piece, Segment};
+use crate::staging::{Recipients, Sealed, Staging};
+use crate::transport::Hub;
+use crate::wire::ChannelId;
+
+/// The sealed bytes above which an outbox is congested.
+const MAX_BACKLOG_BYTES: usize = 6 * MAX_FRAME_BYTES;
+/// The overflow is reloaded while the sealed bytes are below this.
+const RELOAD_BACKLOG_BYTES: usize = 2 * MAX_FRAME_BYTES;
+/// Staged pages are sealed once no frame has filled up for this long, plus `LINGER_PER_DESTINATION`.
+const LINGER: Duration = Duration::from_millis(50);
+const LINGER_PER_DESTINATION: Duration = Duration::from_millis(2);
+const DESTINATION_STATE_BYTES: usize = Endpoint::CHANNEL_STATE_BYTES + Staging::SLOT_BYTES + size_of::<u64>();
+
+/// Returns the reservation that an outbox takes when it opens, and with which it can always finish.
+pub fn get_outbox_minimum_bytes(destination_count: usize) -> usize {
+    get_guaranteed_bytes(destination_count) + destination_count * DESTINATION_STATE_BYTES
+}
+
+fn get_guaranteed_bytes(destination_count: usize) -> usize {
+    Segment::compute_cost(MAX_SEGMENT_BYTES, destination_count).max(128 << 10)
+}
+
+/// Dropping it discards whatever has not been shipped.
+pub struct Outbox {
+    pub(crate) state: Arc<OutboxCore>,
+    pub(crate) background_task: Option<AbortOnDropHandle<()>>,
+}
+
+pub(crate) struct OutboxCore {
+    exchange_id: ExchangeId,
+    hub: Arc<Hub>,
+    allowance: Arc<Allowance>,
+    status: Arc<Status>,
+    staging: Mutex<Staging>,
+    /// A copy of [`Staging::get_leased_bytes`] that needs no lock.
+    staged_bytes: AtomicUsize,
+    overflow: Overflow,
+    row_counts: Box<[AtomicU64]>,
+    next_page_id: AtomicU64,
+    has_sealed_recently: AtomicBool,
+    /// Set if the last reload ran out of memory, in which case the next waits for the backlog to drain.
+    was_reload_refused: AtomicBool,
+    /// Wakes the background task when staging or the overflow stops being empty.
+    has_work: Notify,
+}
+
+impl Outbox {
+    pub(crate) fn open(
+        hub: Arc<Hub>,
+        exchange_id: ExchangeId,
+        destinations: &[Peer],
+        memory: &QueryMemory,
+        space: &SpillSpace,
+    ) -> Result<Self> {
+        let count = destinations.len();
+        let allowance =
+            Allowance::reserve(memory, get_guaranteed_bytes(count), count * DESTINATION_STATE_BYTES)?;
+        let status = Arc::new(Status { failure: Default::default(), changed: allowance.changed.clone() });
+        let class = memory.get_priority().class;
+        hub.update(|endpoint| endpoint.add_outbox(exchange_id, destinations, class, status.clone()))?;
+        let state = Arc::new(OutboxCore {
+            exchange_id,
+            staging: Mutex::new(Staging::new(allowance.clone(), count, hub.worker_id.0 as usize)),
+            hub,
+            allowance,
+            status,
+            staged_bytes: AtomicUsize::new(0),
+            overflow: Overflow::new(space.clone()),
+            row_counts: destinations.iter().map(|_| AtomicU64::new(0)).collect(),
+            next_page_id: AtomicU64::new(0),
+            has_sealed_recently: AtomicBool::new(false),
+            was_reload_refused: AtomicBool::new(false),
+            has_work: Notify::new(),
+        });
+        memory.register_holder(Arc::downgrade(&state) as Weak<dyn Revocable>);
+        Ok(Self { state, background_task: None })
+    }
+
+    /// Sends partition `i` of `pages` to destination `i`. It never waits for the network, but writes to disk if
+    /// memory is refused.
+    pub fn push(&self, pages: &EncodedPages) -> Result<()> {
+        let (partition_count, row_counts) = (pages.get_partition_count(), &self.state.row_counts);
+        if partition_count != row_counts.len() {
+            bail!(Internal, "pushed {partition_count} partitions to {} destinations", row_counts.len());
+        }
+        self.state.add_pages((0..partition_count).map(|destination| {
+            let partition = pages.get_partition(destination);
+            row_counts[destination].fetch_add(partition.row_count as u64, SeqCst);
+            (Recipients::One(destination as u32), partition)
+        }))
+    }
+
+    /// Like [`Self::push`], but sends `pages` to one destination.
+    pub fn send(&self, destination: usize, pages: Pages) -> Result<()> {
+        self.state.row_counts[destination].fetch_add(pages.row_count as u64, SeqCst);
+        self.state.add_pages([(Recipients::One(destination as u32), pages)].into_iter())
+    }
+
+    /// Like [`Self::push`], but sends `pages` to every destination, storing them once.
+    pub fn broadcast(&self, pages: Pages) -> Result<()> {
+        for row_count in &self.state.row_counts {
+            row_count.fetch_add(pages.row_count as u64, SeqCst);
+        }
+        self.state.add_pages([(Recipients::All, pages)].into_iter())
+    }
+
+    /// Returns whether the producer should call [`Self::wait_until_ready`] before it pushes more.
+    pub fn is_congested(&self) -> bool {
+        let state = &self.state;
+        state.get_backlog_bytes() > MAX_BACKLOG_BYTES
+            || !state.overflow.is_empty()
+            || state.status.failure.get().is_some()
+    }
+
+    pub async fn wait_until_ready(&self) -> Result<()> {
+        self.state.wait_until(|| !self.is_congested()).await
+    }
+
+    /// Waits until everything is shipped or discarded, and returns the rows pushed for each destination.
+    /// No push may overlap or follow it.
+    pub async fn finish(&self) -> Result<Vec<u64>> {
+        let state = &self.state;
+        state.seal_all();
+        state.wait_until(|| state.is_drained()).await?;
+        Ok(state.row_counts.iter().map(|row_count| row_count.load(SeqCst)).collect())
+    }
+
+    /// Returns the worker whose failure failed this outbox.
+    pub fn get_failed_peer(&self) -> Option<WorkerId> {
+        self.state.status.get_failed_peer()
+    }
+}
+
+impl Drop for Outbox {
+    fn drop(&mut self) {
+        self.state.hub.update(|endpoint| endpoint.remove_outbox(self.state.exchange_id));
+        self.state.seal_all();
+        self.state.overflow.clear();
+    }
+}
+
+impl OutboxCore {
+    /// Returns the memory of the segments that are sealed and not yet shipped.
+    fn get_backlog_bytes(&self) -> usize {
+        self.allowance.get_leased_bytes().saturating_sub(self.staged_bytes.load(SeqCst))
+    }
+
+    pub(crate) fn is_drained(&self) -> bool {
+        self.overflow.is_empty_while(|| self.allowance.get_leased_bytes() == 0)
+    }
+
+    async fn wait_until(&self, condition: impl Fn() -> bool) -> Result<()> {
+        loop {
+            let changed = self.status.changed.notified();
+            // A failure is recorded before its segments are discarded, so it is read after the condition.
+            let is_met = condition();
+            self.status.check_failure()?;
+            if is_met {
+                return Ok(());
+            }
+            changed.await;
+        }
+    }
+
+    fn add_pages<'a>(&self, partitions: impl Iterator<Item = (Recipients, Pages<'a>)>) -> Result<()> {
+        self.status.check_failure()?;
+        let mut refused = Vec::new();
+        self.update_staging(|staging, sealed| {
+            partitions.into_iter().try_for_each(|(recipients, pages)| {
+                let create_page_id = || self.next_page_id.fetch_add(1, SeqCst);
+                Piece::split_pages(pages, create_page_id, |piece| {
+                    if !refused.is_empty() || !staging.try_add(&recipients, piece, sealed) {
+                        refused.push((recipients.clone(), piece));
+                    }
+                })
+            })
+        })?;
+        if refused.is_empty() {
+            return Ok(());
+        }
+        // Other holders spill only for an outbox that its receivers keep up with.
+        let refused_bytes = refused.iter().map(|(_, piece)| piece.bytes.len()).sum::<usize>();
+        let has_room = self.get_backlog_bytes() + refused_bytes <= MAX_BACKLOG_BYTES
+            && self.overflow.is_empty()
+            && self.allowance.revoke_others(refused_bytes.max(MAX_FRAME_BYTES));
+        self.update_staging(|staging, sealed| {
+            refused.retain(|(recipients, piece)| !(has_room && staging.try_add(recipients, *piece, sealed)));
+            if !refused.is_empty() {
+                staging.seal_all(sealed);
+            }
+        });
+        self.spill(refused.iter().map(|(recipients, piece)| (recipients, *piece)))
+    }
+
+    /// Runs `update` under the staging lock, and queues what it seals.
+    fn update_staging<T>(&self, update: impl FnOnce(&mut Staging, &mut Sealed) -> T) -> T {
+        let mut sealed = Sealed::new();
+        let mut staging = self.staging.lock();
+        let result = update(&mut staging, &mut sealed);
+        let staged_bytes = staging.get_leased_bytes();
+        let previous_bytes = self.staged_bytes.swap(staged_bytes, SeqCst);
+        drop(staging);
+        if previous_bytes == 0 && staged_bytes > 0 {
+            self.has_work.notify_one();
+        }
+        if staged_bytes > previous_bytes {
+            // Until the swap, a waiter counted the new segments as backlog.
+            self.status.changed.notify_waiters();
+        }
+        if !sealed.is_empty() {
+            self.has_sealed_recently.store(true, SeqCst);
+            self.hub.update(|endpoint| self.enqueue(endpoint, sealed));
+        }
+        result
+    }
+
+    fn enqueue(&self, endpoint: &mut Endpoint, sealed: Sealed) {
+        for (recipients, segments) in sealed {
+            let enqueue = |destination| {
+                let channel_id = ChannelId { exchange_id: self.exchange_id, destination };
+                endpoint.enqueue_segments(channel_id, segments.iter().cloned());
+            };
+            match recipients {
+                Recipients::One(destination) => [destination].into_iter().for_each(enqueue),
+                Recipients::All => (0..self.row_counts.len() as u32).for_each(enqueue),
+                Recipients::Some(destinations) => destinations.into_iter().for_each(enqueue),
+            }
+        }
+    }
+
+    pub(crate) fn seal_all(&self) {
+        self.update_staging(Staging::seal_all);
+    }
+
+    /// Pages that were taken out of the queues are lost if the write fails, so that fails the outbox.
+    fn spill<'a>(&self, records: impl Iterator<Item = (&'a Recipients, Piece<'a>)>) -> Result<()> {
+        let result = self.overflow.append(records);
+        self.has_work.notify_one();
+        result.inspect_err(|error| self.status.set_failure(error.clone(), None))
+    }
+
+    pub(crate) fn can_reload(&self) -> bool {
+        let limit_bytes = if self.was_reload_refused.load(SeqCst) { 0 } else { RELOAD_BACKLOG_BYTES };
+        !self.overflow.is_empty() && self.get_backlog_bytes() <= limit_bytes
+    }
+
+    /// Moves the oldest extent back to the queues, as far as memory allows. It blocks on the disk.
+    pub(crate) fn reload(&self) {
+        let result = self.overflow.reload(|recipients, piece| {
+            self.update_staging(|staging, sealed| staging.try_add(recipients, piece, sealed))
+        });
+        match result {
+            Ok(is_complete) => self.was_reload_refused.store(!is_complete, SeqCst),
+            Err(error) => self.status.set_failure(error, None),
+        }
+        if self.was_reload_refused.load(SeqCst) || self.overflow.is_empty() {
+            self.seal_all();
+        }
+        self.status.changed.notify_waiters();
+    }
+
+    /// Reloads the overflow, and seals pages that have lingered, until the outbox fails.
+    pub(crate) async fn run_background_task(self: Arc<Self>) {
+        let linger = LINGER + LINGER_PER_DESTINATION * self.row_counts.len() as u32;
+        loop {
+            if !self.overflow.is_empty() {
+                if self.wait_until(|| self.can_reload()).await.is_err() {
+                    return;
+                }
+                let outbox = self.clone();
+                self.hub.run_blocking(move || outbox.reload()).await;
+            } else if self.staged_bytes.load(SeqCst) == 0 {
+                self.has_work.notified().await;
+            } else {
+                self.has_sealed_recently.store(false, SeqCst);
+                let is_expired = tokio::time::timeout(linger, self.has_work.notified()).await.is_err();
+                if is_expired && !self.has_sealed_recently.load(SeqCst) {
+                    self.seal_all();
+                }
+            }
+        }
+    }
+}
+
+impl Revocable for OutboxCore {
+    fn get_revocable_bytes(&self) -> usize {
+        self.allowance.get_borrowed_bytes()
+    }
+
+    /// Spills the whole backlog.
+    fn revoke(&self, _bytes: usize) {
+        let mut sealed = Sealed::new();
+        let mut staging = self.staging.lock();
+        staging.seal_all(&mut sealed);
+        self.staged_bytes.store(0, SeqCst);
+        drop(staging);
+
+        // A broadcast segment is in several queues, and is written once.
+        let mut indexes = HashMap::new();
+        let mut queued: Vec<(Vec<u32>, Arc<Segment>)> = Vec::new();
+        for (destination, queue) in self.hub.update(|endpoint| endpoint.retract_segments(self.exchange_id)) {
+            for segment in queue {
+                let index = *indexes.entry(Arc::as_ptr(&segment)).or_insert_with(|| {
+                    queued.push((Vec::new(), segment));
+                    queued.len() - 1
+                });
+                queued[index].0.push(destination);
+            }
+        }
+        sealed.extend(queued.into_iter().map(|(destinations, segment)| match destinations[..] {
+            [destination] => (Recipients::One(destination), vec![segment]),
+            _ => (Recipients::Some(destinations), vec![segment]),
+        }));
+        let records = sealed.iter().flat_map(|(recipients, segments)| {
+            segments.iter().map(move |segment| (recipients, segment.get_piece()))
+        });
+        // The failure is recorded in the status, where the producer finds it.
+        let _ = self.spill(records);
+    }
+}

@@ -1,0 +1,89 @@
+//! The part of an outbox's backlog that is on disk: a queue of extents, each a run of addressed pieces.
+//!
+//! One extent holds pieces for many destinations, so disk accesses stay large however finely a batch is cut.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use plimsoll_protocol::{Result, error};
+use plimsoll_spill::{Extent, SpillSpace};
+
+use crate::segment::Piece;
+use crate::staging::Recipients;
+
+/// An extent ends with the first record that reaches this size.
+const EXTENT_BYTES: usize = 192 << 10;
+
+pub(crate) struct Overflow {
+    space: SpillSpace,
+    /// Each extent, with the offset of its first record that has not been reloaded.
+    extents: Mutex<VecDeque<(Arc<Extent>, usize)>>,
+}
+
+impl Overflow {
+    pub(crate) fn new(space: SpillSpace) -> Self {
+        Self { space, extents: Mutex::default() }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.extents.lock().is_empty()
+    }
+
+    /// Evaluates `condition` while no extent can be added or removed. Pages move between memory and disk by being
+    /// copied first, so they cannot evade both this check and a `condition` on memory.
+    pub(crate) fn is_empty_while(&self, condition: impl FnOnce() -> bool) -> bool {
+        let extents = self.extents.lock();
+        extents.is_empty() && condition()
+    }
+
+    pub(crate) fn clear(&self) {
+        self.extents.lock().clear();
+    }
+
+    /// Writes the records to disk, on the calling thread.
+    pub(crate) fn append<'a>(
+        &self,
+        records: impl Iterator<Item = (&'a Recipients, Piece<'a>)>,
+    ) -> Result<()> {
+        let mut records = records.peekable();
+        while records.peek().is_some() {
+            let (mut headers, mut byte_count) = (Vec::new(), 0);
+            while let Some((recipients, piece)) = records.next_if(|_| byte_count < EXTENT_BYTES) {
+                let header =
+                    postcard::to_stdvec(&(recipients, piece.row_count, piece.fragment, piece.bytes.len()))
+                        .expect("a record header is serializable");
+                byte_count += header.len() + piece.bytes.len();
+                headers.push((header, piece.bytes));
+            }
+            let parts: Vec<&[u8]> = headers.iter().flat_map(|(header, bytes)| [header, *bytes]).collect();
+            let extent = Arc::new(Extent::write(&self.space, &parts)?);
+            self.extents.lock().push_back((extent, 0));
+        }
+        Ok(())
+    }
+
+    /// Reads the oldest extent, and passes its records to `try_add` until that refuses one. Returns whether the
+    /// whole extent was accepted. It leaves the queue only then. Calls must not overlap.
+    pub(crate) fn reload(&self, mut try_add: impl FnMut(&Recipients, Piece) -> bool) -> Result<bool> {
+        let Some((extent, offset)) = self.extents.lock().front().cloned() else { return Ok(true) };
+        let content = extent.read()?;
+        let mut unread = &content[offset..];
+        while !unread.is_empty() {
+            let ((recipients, row_count, fragment, length), rest) = postcard::take_from_bytes(unread)
+                .map_err(|source| {
+                    error!(SpillFailure, "malformed record in an exchange's spill file: {source}")
+                })?;
+            let (bytes, rest) = rest.split_at(length);
+            if !try_add(&recipients, Piece { bytes, row_count, fragment }) {
+                break;
+            }
+            unread = rest;
+        }
+        let mut extents = self.extents.lock();
+        if extents.pop_front().is_some() && !unread.is_empty() {
+            extents.push_front((extent, content.len() - unread.len()));
+        }
+        Ok(unread.is_empty())
+    }
+}

@@ -1,0 +1,284 @@
+//! Drives the endpoint with sockets and a timer.
+//!
+//! A worker that dials sends its own id and the id that it expects, and the other answers with a [`Verdict`].
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use plimsoll_link::{Connection, Link, Listener};
+use plimsoll_memory::QueryMemory;
+use plimsoll_protocol::execution::{Peer, WorkerId};
+use plimsoll_protocol::{Result, bail, error};
+use plimsoll_spill::SpillSpace;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::{MissedTickBehavior, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::connection::{convert_error, serve_connection};
+use crate::endpoint::{ConnectionHandle, Endpoint, MAX_FRAME_BYTES, TIMEOUT_TICK_COUNT};
+use crate::{ExchangeId, Inbox, Outbox, TransportMetrics};
+
+/// Bounds the memory of handshakes, and the burst when every worker dials every other.
+const MAX_CONCURRENT_DIALS: usize = 32;
+const REDIAL_DELAY: Duration = Duration::from_millis(100);
+/// Bounds the unreserved memory of reloading overflows: one extent for each.
+const MAX_CONCURRENT_RELOADS: usize = 2;
+
+pub struct TransportConfig {
+    pub worker_id: WorkerId,
+    pub listen_address: SocketAddr,
+    pub link: Link,
+    /// The worker's allowance for sockets and TLS. Frames in kernel buffers may fill half of it, and the other
+    /// half is for the fixed cost of connections.
+    pub socket_bytes: usize,
+    /// How long a peer may take to accept a connection, or stay silent while it owes a reply.
+    pub peer_timeout: Duration,
+}
+
+impl TransportConfig {
+    pub fn new(worker_id: WorkerId, listen_address: SocketAddr, link: Link) -> Self {
+        Self {
+            worker_id,
+            listen_address,
+            link,
+            socket_bytes: 20 << 20,
+            peer_timeout: Duration::from_secs(10),
+        }
+    }
+}
+
+type DialFunction = Box<dyn Fn(Peer, ConnectionHandle) + Send + Sync>;
+
+/// The endpoint behind its lock, shared by outboxes, inboxes and connections.
+pub(crate) struct Hub {
+    pub(crate) worker_id: WorkerId,
+    endpoint: Mutex<Endpoint>,
+    dial: DialFunction,
+    reload_permits: Arc<Semaphore>,
+}
+
+impl Hub {
+    pub(crate) fn new(worker_id: WorkerId, in_flight_bytes: usize, dial: DialFunction) -> Self {
+        Self {
+            worker_id,
+            endpoint: Mutex::new(Endpoint::new(worker_id, in_flight_bytes)),
+            dial,
+            reload_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_RELOADS)),
+        }
+    }
+
+    /// Runs `update` under the lock, and then performs its effects.
+    pub(crate) fn update<T>(&self, update: impl FnOnce(&mut Endpoint) -> T) -> T {
+        let mut endpoint = self.endpoint.lock();
+        let result = update(&mut endpoint);
+        let effects = endpoint.take_effects();
+        drop(endpoint);
+        effects.wakeups.iter().for_each(|wakeup| wakeup.notify_waiters());
+        effects.dials.into_iter().for_each(|(peer, handle)| (self.dial)(peer, handle));
+        result
+    }
+
+    /// Runs disk I/O off the network threads.
+    pub(crate) async fn run_blocking(&self, work: impl FnOnce() + Send + 'static) {
+        let permit = self.reload_permits.clone().acquire_owned().await;
+        let task = tokio::task::spawn_blocking(move || {
+            work();
+            drop(permit);
+        });
+        if let Err(error) = task.await
+            && error.is_panic()
+        {
+            std::panic::resume_unwind(error.into_panic());
+        }
+    }
+}
+
+/// One worker's end of all exchanges. Dropping it closes the listener and every connection.
+pub struct Transport {
+    network: Arc<Network>,
+    address: SocketAddr,
+}
+
+impl Transport {
+    /// Starts listening. All network tasks run on the Tokio runtime within which this is called.
+    pub fn bind(config: TransportConfig) -> Result<Arc<Self>> {
+        let TransportConfig { worker_id, listen_address, link, socket_bytes, peer_timeout } = config;
+        let link =
+            link.with_socket_buffer_bytes(2 * MAX_FRAME_BYTES as u32).with_handshake_timeout(peer_timeout);
+        let listener = link.listen(listen_address)?;
+        let address = listener.get_address();
+        let network = Arc::new_cyclic(|network: &Weak<Network>| {
+            let network = network.clone();
+            let dial = Box::new(move |peer, handle| {
+                if let Some(network) = network.upgrade() {
+                    network.spawn(network.clone().run_dialed_connection(peer, handle));
+                }
+            });
+            Network {
+                hub: Arc::new(Hub::new(worker_id, socket_bytes / 2, dial)),
+                link,
+                peer_timeout,
+                dial_permits: Semaphore::new(MAX_CONCURRENT_DIALS),
+                runtime: Handle::current(),
+                stopped: CancellationToken::new(),
+            }
+        });
+        network.spawn(network.clone().accept_connections(listener));
+        network.spawn(network.clone().run_timer());
+        Ok(Arc::new(Self { network, address }))
+    }
+
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn get_metrics(&self) -> TransportMetrics {
+        self.network.hub.update(|endpoint| endpoint.get_metrics())
+    }
+
+    /// Must be called before any sender of the exchange pushes. It reserves [`crate::get_inbox_minimum_bytes`],
+    /// and if the pool is full, makes others spill on the calling thread.
+    pub fn open_inbox(
+        &self,
+        exchange_id: ExchangeId,
+        sender_count: usize,
+        memory: &QueryMemory,
+        space: &SpillSpace,
+    ) -> Result<Inbox> {
+        Inbox::open(self.network.hub.clone(), exchange_id, sender_count, memory, space)
+    }
+
+    /// `destinations` must be distinct workers. It reserves [`crate::get_outbox_minimum_bytes`], and if the pool
+    /// is full, makes others spill on the calling thread.
+    pub fn open_outbox(
+        &self,
+        exchange_id: ExchangeId,
+        destinations: &[Peer],
+        memory: &QueryMemory,
+        space: &SpillSpace,
+    ) -> Result<Outbox> {
+        let mut outbox = Outbox::open(self.network.hub.clone(), exchange_id, destinations, memory, space)?;
+        let task = self.network.runtime.spawn(outbox.state.clone().run_background_task());
+        outbox.background_task = Some(AbortOnDropHandle::new(task));
+        Ok(outbox)
+    }
+}
+
+impl Drop for Transport {
+    fn drop(&mut self) {
+        self.network.stopped.cancel();
+    }
+}
+
+#[derive(Clone, Copy)]
+#[repr(u8)]
+enum Verdict {
+    Accepted,
+    /// The two workers already have a connection, or are about to.
+    Duplicate,
+    WrongWorker,
+}
+
+struct Network {
+    hub: Arc<Hub>,
+    link: Link,
+    peer_timeout: Duration,
+    dial_permits: Semaphore,
+    runtime: Handle,
+    stopped: CancellationToken,
+}
+
+impl Network {
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        // The box keeps the wrapper from holding a second copy of the task's state.
+        self.runtime.spawn(self.stopped.clone().run_until_cancelled_owned(Box::pin(task)));
+    }
+
+    async fn run_timer(self: Arc<Self>) {
+        let mut interval = tokio::time::interval(self.peer_timeout / TIMEOUT_TICK_COUNT);
+        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            interval.tick().await;
+            self.hub.update(Endpoint::handle_tick);
+        }
+    }
+
+    async fn accept_connections(self: Arc<Self>, mut listener: Listener) {
+        loop {
+            let (stream, _) = listener.accept().await;
+            self.spawn(self.clone().run_accepted_connection(stream));
+        }
+    }
+
+    async fn run_accepted_connection(self: Arc<Self>, mut stream: Connection) {
+        let Ok(Ok(ids)) = timeout(self.peer_timeout, stream.read_u128()).await else { return };
+        let (dialer_id, expected_id) = (WorkerId((ids >> 64) as u64), WorkerId(ids as u64));
+        let decision = match expected_id == self.hub.worker_id && dialer_id != expected_id {
+            true => {
+                self.hub.update(|endpoint| endpoint.accept_connection(dialer_id)).ok_or(Verdict::Duplicate)
+            }
+            false => Err(Verdict::WrongWorker),
+        };
+        let verdict = decision.as_ref().err().copied().unwrap_or(Verdict::Accepted);
+        let result = write_and_flush(&mut stream, &[verdict as u8]).await;
+        if let Ok(handle) = decision {
+            self.run_connection(&handle, async { result.map(|()| stream) }).await;
+        }
+    }
+
+    async fn run_dialed_connection(self: Arc<Self>, peer: Peer, handle: ConnectionHandle) {
+        let connect = Box::pin(async {
+            let _permit = self.dial_permits.acquire().await;
+            let stream = timeout(self.peer_timeout, self.dial(&peer)).await.map_err(|_| {
+                error!(
+                    ConnectionFailure,
+                    "no connection to {} within {:?}", peer.exchange_address, self.peer_timeout
+                )
+            })??;
+            self.hub.update(|endpoint| endpoint.establish_connection(&handle))?;
+            Ok(stream)
+        });
+        self.run_connection(&handle, connect).await;
+    }
+
+    async fn dial(&self, peer: &Peer) -> Result<Connection> {
+        let ids = u128::from(self.hub.worker_id.0) << 64 | u128::from(peer.worker_id.0);
+        loop {
+            let mut stream = self.link.connect(peer.exchange_address).await?;
+            write_and_flush(&mut stream, &ids.to_be_bytes()).await?;
+            match stream.read_u8().await.map_err(convert_error)? {
+                verdict if verdict == Verdict::Accepted as u8 => return Ok(stream),
+                verdict if verdict == Verdict::Duplicate as u8 => tokio::time::sleep(REDIAL_DELAY).await,
+                _ => bail!(ConnectionFailure, "another process listens on {}", peer.exchange_address),
+            }
+        }
+    }
+
+    async fn run_connection(
+        &self,
+        handle: &ConnectionHandle,
+        connect: impl Future<Output = Result<Connection>>,
+    ) {
+        let serve = async { serve_connection(&self.hub, handle, connect.await?).await };
+        let result: Option<Result<Infallible>> = tokio::select! {
+            biased;
+            () = handle.closed.cancelled() => None,
+            result = serve => Some(result),
+        };
+        if let Some(Err(error)) = result {
+            tracing::debug!(%error, worker_id = handle.worker_id.0, "exchange connection ended");
+            self.hub.update(|endpoint| endpoint.close_connection(handle, &error));
+        }
+    }
+}
+
+async fn write_and_flush(stream: &mut Connection, bytes: &[u8]) -> Result<()> {
+    stream.write_all(bytes).await.map_err(convert_error)?;
+    stream.flush().await.map_err(convert_error)
+}

@@ -1,0 +1,4 @@
+//! Tests of the exchange over real sockets and spill files.
+
+mod cluster;
+mod delivery;
