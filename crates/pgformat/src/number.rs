@@ -1,0 +1,120 @@
+//! Integers, decimals and floats.
+
+use std::fmt::LowerExp;
+
+/// The base of the digits of a binary `numeric`.
+pub(crate) const NUMERIC_BASE: u128 = 10_000;
+pub(crate) const NUMERIC_NEGATIVE: u16 = 0x4000;
+const TEN_TO_THE_EIGHTH: u64 = 100_000_000;
+
+/// Returns the eight decimal digits of `value`, which is below 10^8, with the first in the lowest byte.
+fn split_digits(value: u64) -> u64 {
+    let halves = (value / 10_000) | (value % 10_000) << 32;
+    let hundreds = ((halves * 10_486) >> 20) & 0x0000_007f_0000_007f;
+    let pairs = hundreds | (halves - hundreds * 100) << 16;
+    let tens = ((pairs * 103) >> 10) & 0x000f_000f_000f_000f;
+    tens | (pairs - tens * 10) << 8
+}
+
+/// Writes `value`, which is below 10^8, with at least `width` digits. `width` is from 1 to 8.
+#[inline]
+pub(crate) fn write_padded(output: &mut Vec<u8>, value: u64, width: u32) {
+    let digits = split_digits(value);
+    let skipped_count = (digits.trailing_zeros() / 8).min(8 - width);
+    // A copy of a fixed size is one store, and one of a variable size is a call.
+    output.extend_from_slice(&((digits | 0x3030_3030_3030_3030) >> (skipped_count * 8)).to_le_bytes());
+    output.truncate(output.len() - skipped_count as usize);
+}
+
+#[inline]
+pub(crate) fn write_unsigned(output: &mut Vec<u8>, value: u64) {
+    if value < TEN_TO_THE_EIGHTH {
+        return write_padded(output, value, 1);
+    }
+    write_unsigned(output, value / TEN_TO_THE_EIGHTH);
+    write_padded(output, value % TEN_TO_THE_EIGHTH, 8);
+}
+
+#[inline]
+pub(crate) fn write_integer(output: &mut Vec<u8>, value: i64) {
+    if value < 0 {
+        output.push(b'-');
+    }
+    write_unsigned(output, value.unsigned_abs());
+}
+
+#[inline]
+pub(crate) fn write_decimal(output: &mut Vec<u8>, value: i128, scale: u32) {
+    if value < 0 {
+        output.push(b'-');
+    }
+    match (u64::try_from(value.unsigned_abs()), scale) {
+        (Ok(magnitude), 0) => write_unsigned(output, magnitude),
+        (Ok(magnitude), 1..=8) => {
+            let unit = 10u64.pow(scale);
+            write_unsigned(output, magnitude / unit);
+            output.push(b'.');
+            write_padded(output, magnitude % unit, scale);
+        }
+        _ => {
+            let mut buffer = itoa::Buffer::new();
+            let digits = buffer.format(value.unsigned_abs()).as_bytes();
+            let (whole, fraction) = digits.split_at(digits.len().saturating_sub(scale as usize));
+            output.extend_from_slice(if whole.is_empty() { b"0" } else { whole });
+            if scale > 0 {
+                output.push(b'.');
+                output.resize(output.len() + scale as usize - fraction.len(), b'0');
+                output.extend_from_slice(fraction);
+            }
+        }
+    }
+}
+
+/// Writes a binary `numeric`: digit count, weight of the first digit, sign, scale, and then the digits.
+pub(crate) fn write_binary_decimal(output: &mut Vec<u8>, value: i128, scale: u32) {
+    // Least significant first. The lowest digit is padded on the right, to align the decimal point.
+    let mut digits = [0u16; 11];
+    let low_unit = [1, 10, 100, 1000][scale as usize % 4];
+    let (mut rest, low_digit) = divide(value.unsigned_abs(), low_unit);
+    digits[0] = low_digit * (NUMERIC_BASE as u64 / low_unit) as u16;
+    let mut end = 1;
+    while rest > 0 {
+        (rest, digits[end]) = divide(rest, NUMERIC_BASE as u64);
+        end += 1;
+    }
+    let start = digits[..end].iter().take_while(|&&digit| digit == 0).count();
+    let weight = if value == 0 { 0 } else { end as i16 - 2 - (scale / 4) as i16 };
+    let sign = if value < 0 { NUMERIC_NEGATIVE } else { 0 };
+    let header = [(end - start) as u16, weight as u16, sign, scale as u16];
+    for word in header.iter().chain(digits[start..end].iter().rev()) {
+        output.extend_from_slice(&word.to_be_bytes());
+    }
+}
+
+/// Returns the quotient and remainder, without a 128-bit division if `value` allows.
+#[inline]
+fn divide(value: u128, divisor: u64) -> (u128, u16) {
+    match u64::try_from(value) {
+        Ok(value) => (u128::from(value / divisor), (value % divisor) as u16),
+        Err(_) => (value / u128::from(divisor), (value % u128::from(divisor)) as u16),
+    }
+}
+
+/// Writes the shortest digits that identify `value`, with an exponent unless it is in `plain_range`.
+pub(crate) fn write_float<F>(output: &mut Vec<u8>, value: F, plain_range: std::ops::Range<F>)
+where
+    F: ryu::Float + LowerExp + Into<f64>,
+{
+    let wide: f64 = value.into();
+    if wide == 0.0 || (plain_range.start.into()..plain_range.end.into()).contains(&wide.abs()) {
+        let mut buffer = ryu::Buffer::new();
+        let text = buffer.format_finite(value);
+        return output.extend_from_slice(text.strip_suffix(".0").unwrap_or(text).as_bytes());
+    }
+    let text = format!("{value:e}");
+    let Some((mantissa, exponent)) = text.split_once('e') else {
+        return output.extend_from_slice(text.replace("inf", "Infinity").as_bytes());
+    };
+    let (sign, exponent) = exponent.strip_prefix('-').map_or(('+', exponent), |digits| ('-', digits));
+    output.extend_from_slice(format!("{mantissa}e{sign}{exponent:0>2}").as_bytes());
+}

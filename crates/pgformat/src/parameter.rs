@@ -1,0 +1,178 @@
+//! Statement parameters, decoded to the text that a SQL literal would have.
+
+use plimsoll_protocol::{Result, bail, error};
+use postgres_types::{Kind, Type};
+
+use crate::column::write_hexadecimal;
+use crate::datetime::{self, MICROSECONDS_PER_DAY, POSTGRES_EPOCH_DAYS};
+use crate::number::NUMERIC_NEGATIVE;
+use crate::{ValueFormat, number};
+
+/// Bounds the text that a binary `numeric` of a few bytes may expand to.
+const MAX_NUMERIC_DIGITS: i32 = 100;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Parameter {
+    /// `Type::UNKNOWN` if the client left the type to the server.
+    pub value_type: Type,
+    /// `None` for NULL.
+    pub text: Option<String>,
+}
+
+impl Parameter {
+    pub fn decode(value_type: Type, format: ValueFormat, content: Option<&[u8]>) -> Result<Self> {
+        let decode_content = |content: &[u8]| {
+            let text = match format {
+                ValueFormat::Text => Some(content.to_vec()),
+                ValueFormat::Binary => convert_binary_to_text(&value_type, content),
+            };
+            let text =
+                text.ok_or_else(|| error!(InvalidBinary, "invalid binary parameter of type {value_type}"))?;
+            String::from_utf8(text).map_err(|_| error!(InvalidEncoding, "a parameter is not valid UTF-8"))
+        };
+        Ok(Self { text: content.map(decode_content).transpose()?, value_type })
+    }
+
+    /// Parses the parameter as a one-dimensional array. A NULL array has no elements.
+    pub fn list_elements(&self) -> Result<Option<Vec<Self>>> {
+        let Some(text) = &self.text else { return Ok(None) };
+        let value_type = match self.value_type.kind() {
+            Kind::Array(element_type) => element_type.clone(),
+            _ => Type::UNKNOWN,
+        };
+        let build_error = || error!(InvalidText, "malformed array literal: \"{text}\"");
+        let body = text.trim().strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
+        let mut rest = body.ok_or_else(build_error)?.trim();
+        let mut elements = Vec::new();
+        while !rest.is_empty() {
+            let (text, tail) = parse_element(rest).ok_or_else(build_error)?;
+            elements.push(Self { value_type: value_type.clone(), text });
+            rest = match tail.trim_start().strip_prefix(',').map(str::trim_start) {
+                Some(next) if !next.is_empty() => next,
+                None if tail.trim().is_empty() => "",
+                _ => bail!(InvalidText, "{}", build_error()),
+            };
+        }
+        Ok(Some(elements))
+    }
+}
+
+/// Returns the array element at the start of `text`, and what follows it.
+fn parse_element(text: &str) -> Option<(Option<String>, &str)> {
+    let Some(quoted) = text.strip_prefix('"') else {
+        let (word, rest) = text.split_at(text.find(',').unwrap_or(text.len()));
+        let word =
+            Some(word.trim()).filter(|word| !word.is_empty() && !word.contains(['{', '}', '"', '\\']))?;
+        return Some(((!word.eq_ignore_ascii_case("null")).then(|| word.to_owned()), rest));
+    };
+    let (mut value, mut characters) = (String::new(), quoted.chars());
+    loop {
+        match characters.next()? {
+            '"' => return Some((Some(value), characters.as_str())),
+            '\\' => value.push(characters.next()?),
+            character => value.push(character),
+        }
+    }
+}
+
+fn take_bytes<const N: usize>(content: &mut &[u8]) -> Option<[u8; N]> {
+    content.split_off(..N)?.try_into().ok()
+}
+
+fn take_i16(content: &mut &[u8]) -> Option<i16> {
+    take_bytes(content).map(i16::from_be_bytes)
+}
+
+fn take_i32(content: &mut &[u8]) -> Option<i32> {
+    take_bytes(content).map(i32::from_be_bytes)
+}
+
+fn take_i64(content: &mut &[u8]) -> Option<i64> {
+    take_bytes(content).map(i64::from_be_bytes)
+}
+
+fn convert_binary_to_text(value_type: &Type, mut content: &[u8]) -> Option<Vec<u8>> {
+    let (mut text, content) = (Vec::new(), &mut content);
+    let output = &mut text;
+    match *value_type {
+        Type::BOOL => output.extend(if take_bytes(content)? == [0] { "false" } else { "true" }.bytes()),
+        Type::INT2 => number::write_integer(output, take_i16(content)?.into()),
+        Type::INT4 => number::write_integer(output, take_i32(content)?.into()),
+        Type::OID => number::write_integer(output, u32::from_be_bytes(take_bytes(content)?).into()),
+        Type::INT8 => number::write_integer(output, take_i64(content)?),
+        Type::FLOAT4 => number::write_float(output, f32::from_be_bytes(take_bytes(content)?), 1e-4..1e6),
+        Type::FLOAT8 => number::write_float(output, f64::from_be_bytes(take_bytes(content)?), 1e-4..1e15),
+        Type::NUMERIC => convert_numeric(output, content)?,
+        Type::DATE => datetime::write_date(output, i64::from(take_i32(content)?) + POSTGRES_EPOCH_DAYS),
+        Type::TIME => datetime::write_time(output, take_i64(content)?.try_into().ok()?),
+        Type::TIMESTAMP | Type::TIMESTAMPTZ => {
+            let microseconds = take_i64(content)?.checked_add(POSTGRES_EPOCH_DAYS * MICROSECONDS_PER_DAY)?;
+            let time_zone = (*value_type == Type::TIMESTAMPTZ).then(|| "+00".parse().ok()).flatten();
+            datetime::write_timestamp(output, microseconds, time_zone.as_ref());
+        }
+        Type::INTERVAL => {
+            let (microseconds, days, months) = (take_i64(content)?, take_i32(content)?, take_i32(content)?);
+            datetime::write_interval(output, months, days, microseconds);
+        }
+        Type::BYTEA => write_hexadecimal(output, std::mem::take(content)),
+        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR | Type::UNKNOWN => {
+            output.extend_from_slice(std::mem::take(content))
+        }
+        _ => match value_type.kind() {
+            Kind::Array(element_type) => convert_array(output, element_type, content)?,
+            _ => return None,
+        },
+    }
+    content.is_empty().then_some(text)
+}
+
+fn convert_numeric(output: &mut Vec<u8>, content: &mut &[u8]) -> Option<()> {
+    let (digit_count, weight) = (take_i16(content)?, i32::from(take_i16(content)?));
+    let (sign, scale) = (take_i16(content)? as u16, i32::from(take_i16(content)?));
+    let digits = (0..digit_count).map(|_| take_i16(content).filter(|digit| (0..10_000).contains(digit)));
+    let digits = digits.collect::<Option<Vec<_>>>()?;
+    if sign & !NUMERIC_NEGATIVE != 0
+        || weight * 4 > MAX_NUMERIC_DIGITS
+        || !(0..=MAX_NUMERIC_DIGITS).contains(&scale)
+    {
+        return None;
+    }
+    let get_digit = |exponent: i32| {
+        usize::try_from(weight - exponent)
+            .ok()
+            .and_then(|index| digits.get(index))
+            .map_or(0, |&digit| digit as u64)
+    };
+    output.extend((sign == NUMERIC_NEGATIVE).then_some(b'-'));
+    for exponent in (0..=weight.max(0)).rev() {
+        number::write_padded(output, get_digit(exponent), if exponent < weight { 4 } else { 1 });
+    }
+    output.extend((scale > 0).then_some(b'.'));
+    let end = output.len() + scale as usize;
+    (1..=scale / 4 + 1).for_each(|position| number::write_padded(output, get_digit(-position), 4));
+    output.truncate(end);
+    Some(())
+}
+
+fn convert_array(output: &mut Vec<u8>, element_type: &Type, content: &mut &[u8]) -> Option<()> {
+    let (dimension_count, _flags, _element_oid) =
+        (take_i32(content)?, take_i32(content)?, take_i32(content)?);
+    let (element_count, _lower_bound) = match dimension_count {
+        0 => (0, 1),
+        1 => (take_i32(content)?, take_i32(content)?),
+        _ => return None,
+    };
+    output.push(b'{');
+    for index in 0..element_count {
+        output.extend((index > 0).then_some(b','));
+        let Ok(length) = usize::try_from(take_i32(content)?) else {
+            output.extend_from_slice(b"NULL");
+            continue;
+        };
+        let start = output.len();
+        output.extend(convert_binary_to_text(element_type, content.split_off(..length)?)?);
+        crate::column::quote_tail(output, start, b'"', b'\\');
+    }
+    output.push(b'}');
+    Some(())
+}

@@ -1,0 +1,61 @@
+//! The PostgreSQL type that stands for each Arrow type.
+
+use arrow::datatypes::DataType;
+use postgres_types::Type;
+
+/// The size of the length header that PostgreSQL includes in a type modifier.
+const MODIFIER_OFFSET: i32 = 4;
+
+/// Returns `text` for a type with no counterpart.
+pub fn get_postgres_type(data_type: &DataType) -> Type {
+    use DataType::*;
+    match data_type {
+        Boolean => Type::BOOL,
+        Int8 | UInt8 | Int16 => Type::INT2,
+        UInt16 | Int32 => Type::INT4,
+        UInt32 | Int64 => Type::INT8,
+        UInt64 | Decimal32(..) | Decimal64(..) | Decimal128(..) => Type::NUMERIC,
+        Float16 | Float32 => Type::FLOAT4,
+        Float64 => Type::FLOAT8,
+        Date32 | Date64 => Type::DATE,
+        Time32(_) | Time64(_) => Type::TIME,
+        Timestamp(_, None) => Type::TIMESTAMP,
+        Timestamp(_, Some(_)) => Type::TIMESTAMPTZ,
+        Duration(_) | Interval(_) => Type::INTERVAL,
+        Binary | LargeBinary | BinaryView | FixedSizeBinary(_) => Type::BYTEA,
+        Dictionary(_, values) => get_postgres_type(values),
+        List(element) => match get_postgres_type(element.data_type()) {
+            Type::BOOL => Type::BOOL_ARRAY,
+            Type::INT2 => Type::INT2_ARRAY,
+            Type::INT4 => Type::INT4_ARRAY,
+            Type::INT8 => Type::INT8_ARRAY,
+            Type::FLOAT4 => Type::FLOAT4_ARRAY,
+            Type::FLOAT8 => Type::FLOAT8_ARRAY,
+            Type::TEXT => Type::TEXT_ARRAY,
+            _ => Type::TEXT,
+        },
+        _ => Type::TEXT,
+    }
+}
+
+/// Returns `atttypmod`: a decimal's precision and scale, or -1.
+pub fn get_type_modifier(data_type: &DataType) -> i32 {
+    match *data_type {
+        DataType::Decimal128(precision, scale @ 0..) => {
+            (i32::from(precision) << 16 | i32::from(scale)) + MODIFIER_OFFSET
+        }
+        _ => -1,
+    }
+}
+
+/// Returns `typlen`: the bytes of a fixed-size type, or -1.
+pub fn get_type_size(postgres_type: &Type) -> i16 {
+    match *postgres_type {
+        Type::BOOL => 1,
+        Type::INT2 => 2,
+        Type::INT4 | Type::FLOAT4 | Type::DATE => 4,
+        Type::INT8 | Type::FLOAT8 | Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ => 8,
+        Type::INTERVAL => 16,
+        _ => -1,
+    }
+}
