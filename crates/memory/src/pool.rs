@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use plimsoll_protocol::execution::Priority;
+use plimsoll_protocol::execution::{Priority, QueryClass};
 use tokio::sync::Notify;
 
 use crate::{Reservation, Usage};
@@ -160,6 +160,10 @@ impl MemoryPool {
         QueryMemory { handle: Arc::new(AccountHandle { pool: self.clone(), id }) }
     }
 
+    pub fn has_waiters(&self) -> bool {
+        !self.ledger.lock().waiters.is_empty()
+    }
+
     /// Completes when an account is waiting for memory.
     pub async fn wait_for_pressure(&self) {
         while self.get_shortfall_bytes() == 0 {
@@ -235,7 +239,10 @@ impl QueryMemory {
     }
 
     pub fn register_holder(&self, holder: Weak<dyn Revocable>) {
-        self.update_account(|account| account.holders.push(holder));
+        self.update_account(|account| {
+            account.holders.retain(|other| other.strong_count() > 0);
+            account.holders.push(holder);
+        });
     }
 
     pub fn get_priority(&self) -> Priority {
@@ -273,6 +280,19 @@ impl QueryMemory {
         pool.get_limit_bytes(Usage::State)
             .saturating_sub(ledger.committed_bytes)
             .saturating_sub(contested_bytes)
+    }
+
+    /// Whether the query should read more input now. A long query waits while a more urgent long one is
+    /// expected to need all free memory, since what it built meanwhile would only be spilled.
+    pub fn is_favoured(&self) -> bool {
+        let is_most_urgent = {
+            let ledger = self.handle.pool.ledger.lock();
+            let priority = ledger.accounts[&self.handle.id].priority;
+            let is_ahead = |other: Priority| other.class == priority.class && other < priority;
+            priority.class == QueryClass::Short
+                || !ledger.accounts.values().any(|other| is_ahead(other.priority))
+        };
+        is_most_urgent || self.get_uncontested_bytes() > 0
     }
 
     pub(crate) fn try_charge(&self, bytes: usize, usage: Usage, may_refuse_at_random: bool) -> bool {

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use plimsoll_memory::{QueryMemory, Reservation, Usage};
+use plimsoll_memory::{QueryMemory, Reservation, Revocable, Usage};
 use plimsoll_protocol::execution::NodeMetrics;
 use plimsoll_protocol::{Error, Result};
 use plimsoll_spill::SpillSpace;
@@ -40,6 +40,23 @@ impl Context {
             counters: Counters::default(),
             revocation_error: OnceLock::new(),
         })
+    }
+
+    /// Makes `holder` subject to revocation for as long as it lives.
+    pub fn register_holder<T: Revocable + 'static>(&self, holder: T) -> Arc<T> {
+        let holder = Arc::new(holder);
+        self.memory.register_holder(Arc::<T>::downgrade(&holder));
+        holder
+    }
+
+    /// Serves a revocation by calling `release` until it has released `bytes` in all, or returns 0.
+    pub fn revoke_until(&self, mut bytes: usize, mut release: impl FnMut() -> Result<usize>) {
+        while bytes > 0 {
+            match release() {
+                Ok(released_bytes @ 1..) => bytes = bytes.saturating_sub(released_bytes),
+                result => return self.record_revocation(result.map(drop)),
+            }
+        }
     }
 
     /// Records the outcome of a revocation, which may have run in another query's task.

@@ -1,7 +1,12 @@
 //! Spilling join, aggregation, sort and window operators. [`pipeline`] states the contract that they share.
 
+pub mod aggregate;
 mod context;
+pub mod join;
+mod partitioner;
 pub mod pipeline;
 pub mod sort;
+pub mod spool;
+pub mod streaming;
 
 pub use context::{Context, Counters};

@@ -88,6 +88,13 @@ impl Batch {
         self.row_count * self.get_fixed_row_bytes() + string_bytes
     }
 
+    /// Returns an upper bound on the decoded bytes of one row.
+    pub fn bound_row_bytes(&self) -> usize {
+        let max_lengths =
+            self.list_strings().into_iter().map(|strings| strings.iterate_lengths().max().unwrap_or(0));
+        self.get_fixed_row_bytes() + max_lengths.sum::<usize>()
+    }
+
     /// Returns the decoded bytes of each row.
     pub fn compute_row_bytes(&self) -> Vec<usize> {
         let mut row_bytes = vec![self.get_fixed_row_bytes(); self.row_count];

@@ -1,5 +1,6 @@
 //! A column reduced to its physical representation, so that kernels specialize by width and not by type.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -11,7 +12,7 @@ use arrow::datatypes::{ArrowNativeType, DataType, Float32Type, Float64Type};
 use crate::vectorize;
 
 /// The longest string that an Arrow view holds inline.
-const MAX_INLINE_LENGTH: usize = 12;
+pub const MAX_INLINE_LENGTH: usize = 12;
 
 /// The signed integer of one physical width.
 pub trait Integer: ArrowNativeType + Ord + Into<i128> + bytemuck::Pod {
@@ -22,6 +23,7 @@ pub trait Integer: ArrowNativeType + Ord + Into<i128> + bytemuck::Pod {
     fn to_word(self) -> i64;
     fn from_word(word: i64) -> Self;
     fn wrap_values(values: Vec<Self>) -> Values;
+    fn unwrap_values(values: &Values) -> Option<&[Self]>;
 }
 
 macro_rules! implement_integer {
@@ -42,6 +44,10 @@ macro_rules! implement_integer {
 
             fn wrap_values(values: Vec<Self>) -> Values {
                 Values::$variant(values.into())
+            }
+
+            fn unwrap_values(values: &Values) -> Option<&[Self]> {
+                if let Values::$variant(values) = values { Some(values) } else { None }
             }
         }
     )*};
@@ -174,6 +180,12 @@ impl Column {
         self.nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row))
     }
 
+    pub fn has_nulls_in(&self, rows: Range<usize>) -> bool {
+        self.nulls.as_ref().is_some_and(|nulls| {
+            nulls.buffer().count_set_bits_offset(nulls.offset() + rows.start, rows.len()) < rows.len()
+        })
+    }
+
     pub fn compute_range(&self) -> ValueRange {
         let nulls = self.nulls.as_ref();
         let (min, max) = match_values!(&self.values,
@@ -281,7 +293,11 @@ impl Strings {
     }
 
     pub fn iterate_lengths(&self) -> impl Iterator<Item = usize> {
-        self.0.views().iter().map(|&view| view as u32 as usize)
+        self.iterate_lengths_in(0..self.0.len())
+    }
+
+    pub fn iterate_lengths_in(&self, rows: Range<usize>) -> impl Iterator<Item = usize> {
+        self.0.views()[rows].iter().map(|&view| view as u32 as usize)
     }
 
     pub fn get_total_length(&self) -> usize {

@@ -18,3 +18,15 @@ macro_rules! vectorize {
         $crate::dispatch_simd(#[inline(always)] || { $($body)* })
     };
 }
+
+/// Hints that the cache line at `address` will soon be read. The address need not be valid.
+#[inline(always)]
+pub fn prefetch<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch never faults, and SSE is part of the x86-64 baseline.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0)
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{DirBuilder, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak, mpsc};
 use std::time::{Duration, Instant};
@@ -57,6 +57,10 @@ impl SpillDirectory {
                 .spawn(|| closed_files.into_iter().for_each(drop))
         })?;
         Ok(Arc::new(directory))
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.config.path
     }
 
     /// Returns the bytes on disk now.

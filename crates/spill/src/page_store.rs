@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use arrow_schema::DataType;
 use plimsoll_memory::{Buffer, Reservation};
-use plimsoll_page::Pages;
+use plimsoll_page::{Batch, Pages, decode_batches};
 use plimsoll_protocol::Result;
 
 use crate::{Extent, SpillSpace};
@@ -45,6 +46,11 @@ impl Chunk {
             Location::Memory(buffers) => buffers.iter().try_for_each(|buffer| visit(buffer)),
             Location::Disk(extent) => visit(&extent.read()?),
         }
+    }
+
+    /// Calls `visit` with the chunk's rows in order.
+    pub fn decode(&self, types: &[DataType], mut visit: impl FnMut(Batch) -> Result<()>) -> Result<()> {
+        self.read(|pages| decode_batches(types, pages).try_for_each(|batch| visit(batch?)))
     }
 
     fn get_buffers(&self) -> &[Buffer] {
@@ -166,10 +172,10 @@ impl PageStore {
         if self.try_append(pages, reservation) {
             return Ok(());
         }
-        if self.get_open_chunk(pages.bytes.len()).is_some() {
-            let last = self.chunks.pop_back().expect("an open chunk exists");
-            self.resident_bytes -= last.get_resident_bytes();
-            self.chunks.push_back(Arc::new(last.write(space, pages)?));
+        if let Some(last) = self.get_open_chunk(pages.bytes.len()) {
+            let resident_bytes = last.get_resident_bytes();
+            *last = last.write(space, pages)?;
+            self.resident_bytes -= resident_bytes;
         } else {
             let empty = Chunk { location: Location::Memory(Vec::new()), byte_count: 0, row_count: 0 };
             self.chunks.push_back(Arc::new(empty.write(space, pages)?));

@@ -1,0 +1,265 @@
+//! Aggregation that emits each group once, whatever the number of groups.
+//!
+//! Input rows are partitioned by hash, and each partition has one table that all lanes share. A table that
+//! cannot grow is flushed to the partition's packed pages, which are several times smaller and can spill.
+//! When the input ends, a partition that never flushed is emitted as it is. Any other is merged in a new
+//! table, and is repartitioned with further hash bits if that table does not fit.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use arrow::array::{ArrayRef, AsArray, Int64Array, new_null_array};
+use arrow::datatypes::{DataType, Decimal128Type};
+use parking_lot::Mutex;
+use plimsoll_memory::Revocable;
+use plimsoll_page::{Batch, Partitioning};
+use plimsoll_protocol::plan::{AggregateFunction, AggregateSpec};
+use plimsoll_protocol::{Result, bail, error};
+
+use super::Grouping;
+use super::table::{GroupTable, GrowthLimits, convert_to_state_rows};
+use crate::Context;
+use crate::partitioner::{PartitionedPages, Radix};
+use crate::pipeline::{OPERATOR_SCRATCH_BYTES, Operator, Output, Source, Step};
+
+/// Pages spill to make room for tables once they hold this many times the tables' memory.
+const MAX_PAGES_TO_TABLES_RATIO: usize = 5;
+
+pub struct CompleteAggregate {
+    context: Arc<Context>,
+    grouping: Arc<Grouping>,
+    merging: Arc<Grouping>,
+    radix: Radix,
+    tables: Vec<Mutex<GroupTable>>,
+    pages: Arc<PartitionedPages>,
+    has_input: AtomicBool,
+    max_row_bytes: AtomicUsize,
+    /// After the input has ended, the next table to emit or flush.
+    next_table: AtomicUsize,
+    pending_merges: Mutex<Vec<Merge>>,
+}
+
+/// One partition of state rows that may repeat a group.
+struct Merge {
+    pages: Arc<PartitionedPages>,
+    partition: usize,
+    radix: Radix,
+}
+
+impl CompleteAggregate {
+    pub fn new(
+        context: &Arc<Context>,
+        spec: &AggregateSpec,
+        input_types: &[DataType],
+        estimated_group_count: u64,
+    ) -> Arc<Self> {
+        let grouping = Arc::new(Grouping::new(spec.clone(), input_types.to_vec()));
+        let radix = Radix::for_row_count(estimated_group_count);
+        // The margin leaves room for the pages that a flush writes before it frees its table.
+        let limits =
+            GrowthLimits { scratch_bytes: 0, margin_bytes: context.memory.get_pool_capacity_bytes() / 32 };
+        let create_table = |_| Mutex::new(GroupTable::new(&grouping, &context.reservation, limits));
+        context.register_holder(Self {
+            context: context.clone(),
+            merging: Arc::new(Grouping::new(spec.build_merge_spec(), grouping.output_types.clone())),
+            radix,
+            tables: (0..radix.get_partition_count()).map(create_table).collect(),
+            grouping,
+            pages: PartitionedPages::new(context, radix.get_partition_count()),
+            has_input: AtomicBool::new(false),
+            max_row_bytes: AtomicUsize::new(0),
+            next_table: AtomicUsize::new(0),
+            pending_merges: Mutex::default(),
+        })
+    }
+
+    fn flush_table(&self, partition: usize, table: &mut GroupTable) -> Result<()> {
+        table.flush(|batch| self.pages.append_batch(partition, &batch))
+    }
+
+    /// Aggregates a batch whose rows are in the order of `partitioning`.
+    fn update_tables(&self, batch: &Batch, partitioning: &Partitioning, lane: usize) -> Result<()> {
+        let input = self.grouping.prepare_input(batch);
+        let partition_count = self.tables.len();
+        let first_partition = lane * partition_count / self.context.lane_count;
+        for partition in (first_partition..partition_count).chain(0..first_partition) {
+            let mut rows = partitioning.get_range(partition);
+            if rows.is_empty() {
+                continue;
+            }
+            let table = &mut *self.tables[partition].lock();
+            table.update(&input, &mut rows, usize::MAX)?;
+            while !rows.is_empty() && self.make_room(partition, table)? {
+                table.update(&input, &mut rows, usize::MAX)?;
+            }
+            if !rows.is_empty() {
+                convert_to_state_rows(&self.grouping, &batch.slice(rows), |batch| {
+                    self.pages.append_batch(partition, &batch)
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Releases memory after `table` was refused it. Returns false if there is nothing to release.
+    fn make_room(&self, partition: usize, table: &mut GroupTable) -> Result<bool> {
+        let page_bytes = self.pages.get_revocable_bytes();
+        if page_bytes > MAX_PAGES_TO_TABLES_RATIO * self.get_revocable_bytes()
+            && self.pages.spill_victim()? > 0
+        {
+            return Ok(true);
+        }
+        let has_groups = table.get_group_count() > 0;
+        self.flush_table(partition, table)?;
+        Ok(has_groups)
+    }
+
+    /// Emits a table that holds its whole partition, or else flushes it and queues the partition's merge.
+    fn finish_table(&self, partition: usize, output: &mut dyn Output) -> Result<()> {
+        // Only revocation, which never blocks, contends for this lock now.
+        let table = &mut *self.tables[partition].lock();
+        if self.pages.get_size(partition).0 == 0 {
+            return table.flush(|batch| self.emit_groups(batch, output));
+        }
+        self.flush_table(partition, table)?;
+        self.pending_merges.lock().push(Merge { pages: self.pages.clone(), partition, radix: self.radix });
+        Ok(())
+    }
+
+    fn merge_partition(&self, merge: Merge, output: &mut dyn Output) -> Result<()> {
+        let scratch_bytes = 2 * OPERATOR_SCRATCH_BYTES + 4 * merge.pages.get_max_row_bytes();
+        let mut table = GroupTable::new(
+            &self.merging,
+            &self.context.reservation,
+            GrowthLimits { scratch_bytes, margin_bytes: 0 },
+        );
+        let row_count = merge.pages.get_size(merge.partition).0;
+        let mut children: Option<(Arc<PartitionedPages>, Radix)> = None;
+        let repartition = |(pages, radix): &(Arc<PartitionedPages>, Radix), batch: Batch| {
+            pages.append_partitioned(&batch, &radix.partition_rows(&self.merging.hash_keys(&batch)))
+        };
+        merge.pages.drain_batches(merge.partition, &self.merging.input_types, |batch| {
+            let input = self.merging.prepare_input(&batch);
+            let mut rows = 0..batch.row_count;
+            let mut row_limit = rows.len();
+            while !rows.is_empty() {
+                let mut block = rows.start..rows.end.min(rows.start + row_limit);
+                table.update(&input, &mut block, usize::MAX)?;
+                rows.start = block.start;
+                if block.is_empty() {
+                    continue;
+                }
+                // The worst case of many wide rows may exceed scratch although their groups fit.
+                if block.len() > 1 {
+                    row_limit = block.len() / 2;
+                } else if children.is_none() && merge.pages.spill_victim()? > 0 {
+                    row_limit = rows.len();
+                } else {
+                    if table.get_group_count() == 0 {
+                        bail!(
+                            OutOfMemory,
+                            "the aggregation state of one group exceeds {scratch_bytes} bytes"
+                        );
+                    }
+                    let children = match &children {
+                        Some(children) => children,
+                        None => children.insert(self.create_children(merge.radix, row_count)?),
+                    };
+                    table.flush(|batch| repartition(children, batch))?;
+                    row_limit = rows.len();
+                }
+            }
+            output.yield_cpu()
+        })?;
+        let Some(children) = children else { return table.flush(|batch| self.emit_groups(batch, output)) };
+        table.flush(|batch| repartition(&children, batch))?;
+        let (pages, radix) = children;
+        let merges = (0..radix.get_partition_count()).map(|partition| Merge {
+            pages: pages.clone(),
+            partition,
+            radix,
+        });
+        self.pending_merges.lock().extend(merges);
+        Ok(())
+    }
+
+    fn create_children(&self, parent: Radix, row_count: u64) -> Result<(Arc<PartitionedPages>, Radix)> {
+        let radix = parent.get_child(row_count).ok_or_else(|| {
+            error!(
+                OutOfMemory,
+                "groups with equal hashes exceed the available memory after {} repartitionings", parent.depth
+            )
+        })?;
+        self.context.counters.recursion_depth.fetch_max(radix.depth, Relaxed);
+        Ok((PartitionedPages::new(&self.context, radix.get_partition_count()), radix))
+    }
+
+    fn emit_groups(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
+        let spec = &self.grouping.spec;
+        for (aggregate, column) in spec.aggregates.iter().zip(&batch.columns[spec.keys.len()..]) {
+            if aggregate.function == AggregateFunction::Sum
+                && column.as_primitive::<Decimal128Type>().validate_decimal_precision(38).is_err()
+            {
+                bail!(NumericOverflow, "sum exceeds 38 decimal digits");
+            }
+        }
+        output.emit(batch)
+    }
+
+    fn build_empty_input_row(&self) -> Batch {
+        let aggregates = self.merging.spec.aggregates.iter().zip(&self.merging.output_types);
+        let columns = aggregates.map(|(aggregate, data_type)| match aggregate.function {
+            AggregateFunction::SumCounts => Arc::new(Int64Array::from(vec![0])) as ArrayRef,
+            _ => new_null_array(data_type, 1),
+        });
+        Batch::new(columns.collect(), 1)
+    }
+}
+
+impl Operator for CompleteAggregate {
+    fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
+        self.has_input.store(true, Relaxed);
+        self.max_row_bytes.fetch_max(batch.bound_row_bytes(), Relaxed);
+        let partitioning = self.radix.partition_rows(&self.grouping.hash_keys(&batch));
+        self.update_tables(&batch.take_rows(partitioning.get_all_rows())?, &partitioning, output.get_lane())
+    }
+}
+
+/// Emits the groups once the input has ended.
+impl Source for CompleteAggregate {
+    fn step(&self, output: &mut dyn Output) -> Result<Step> {
+        if self.grouping.spec.keys.is_empty() && !self.has_input.swap(true, Relaxed) {
+            output.emit(self.build_empty_input_row())?;
+        }
+        let partition = self.next_table.fetch_add(1, Relaxed);
+        if partition < self.tables.len() {
+            return self.finish_table(partition, output).map(|()| Step::Continue);
+        }
+        let merge = self.pending_merges.lock().pop();
+        merge.map_or(Ok(Step::Finished), |merge| self.merge_partition(merge, output).map(|()| Step::Continue))
+    }
+
+    fn get_max_row_bytes(&self) -> usize {
+        self.max_row_bytes.load(Relaxed).max(self.pages.get_max_row_bytes())
+    }
+}
+
+impl Revocable for CompleteAggregate {
+    fn get_revocable_bytes(&self) -> usize {
+        self.context.reservation.get_consumer_bytes().saturating_sub(self.pages.get_revocable_bytes())
+    }
+
+    fn revoke(&self, bytes: usize) {
+        let mut tables = self
+            .tables
+            .iter()
+            .enumerate()
+            .filter_map(|(partition, table)| Some((partition, table.try_lock()?)))
+            .filter(|(_, table)| table.get_reserved_bytes() > 0);
+        self.context.revoke_until(bytes, || {
+            let Some((partition, mut table)) = tables.next() else { return Ok(0) };
+            let bytes = table.get_reserved_bytes();
+            self.flush_table(partition, &mut table).map(|()| bytes)
+        });
+    }
+}

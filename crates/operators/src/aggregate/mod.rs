@@ -1,0 +1,64 @@
+//! Hybrid hash aggregation.
+//!
+//! The output of an aggregation, its *state rows*, can be aggregated again with
+//! [`AggregateSpec::build_merge_spec`]. That one property gives partial aggregation before an exchange,
+//! spilling (a table is flushed as packed state rows) and recursion.
+
+mod accumulator;
+mod complete;
+mod group_index;
+mod interner;
+mod partial;
+mod table;
+
+use arrow::datatypes::DataType;
+pub use complete::CompleteAggregate;
+pub use partial::PartialAggregate;
+use plimsoll_page::{Batch, Column};
+use plimsoll_protocol::plan::{AggregateFunction, AggregateSpec};
+
+/// An aggregation and the types that it reads and writes.
+struct Grouping {
+    spec: AggregateSpec,
+    input_types: Vec<DataType>,
+    output_types: Vec<DataType>,
+}
+
+/// The columns of one batch that a table reads.
+struct Input {
+    keys: Vec<Column>,
+    /// By aggregate. `None` for `count(*)`.
+    arguments: Vec<Option<Column>>,
+}
+
+impl Grouping {
+    fn new(spec: AggregateSpec, input_types: Vec<DataType>) -> Self {
+        Self { output_types: spec.get_output_types(&input_types), spec, input_types }
+    }
+
+    fn get_key_types(&self) -> &[DataType] {
+        &self.output_types[..self.spec.keys.len()]
+    }
+
+    fn hash_keys(&self, batch: &Batch) -> Vec<u64> {
+        plimsoll_page::hash_rows(self.spec.keys.iter().map(|&column| &batch.columns[column]), batch.row_count)
+    }
+
+    fn prepare_input(&self, batch: &Batch) -> Input {
+        let arguments = self.spec.aggregates.iter().map(|aggregate| {
+            let array = &batch.columns[aggregate.column?];
+            Some(match aggregate.function {
+                AggregateFunction::Min | AggregateFunction::Max => Column::from_key_array(array),
+                _ => Column::from_array(array),
+            })
+        });
+        let keys = self.spec.keys.iter().map(|&column| Column::from_key_array(&batch.columns[column]));
+        Input { keys: keys.collect(), arguments: arguments.collect() }
+    }
+}
+
+/// Returns the bytes that `vector` newly allocates if it reserves `additional` more elements.
+fn bound_growth_bytes<T>(vector: &Vec<T>, additional: usize) -> usize {
+    let length = vector.len() + additional;
+    if length <= vector.capacity() { 0 } else { size_of::<T>() * length.max(2 * vector.capacity()) }
+}

@@ -1,0 +1,201 @@
+//! Aggregation before an exchange, which is worthwhile only while it removes rows.
+//!
+//! Each lane has a table that starts cache-sized. When it fills, the lane doubles it if rows are collapsing
+//! moderately, flushes it if they are collapsing well, and otherwise bypasses it for a while. During a bypass
+//! a sketch counts distinct keys, which reveals a group count that a larger table could hold.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use arrow::datatypes::DataType;
+use parking_lot::Mutex;
+use plimsoll_memory::Revocable;
+use plimsoll_page::Batch;
+use plimsoll_protocol::Result;
+use plimsoll_protocol::plan::AggregateSpec;
+
+use super::Grouping;
+use super::table::{GroupTable, GrowthLimits, convert_to_state_rows};
+use crate::Context;
+use crate::partitioner::PartitionedPages;
+use crate::pipeline::{Operator, Output, Source, Step};
+
+const INITIAL_GROUP_LIMIT: usize = 1 << 16;
+/// Below this many rows a group, a full table is not worth its lookups.
+const MIN_REDUCTION: f64 = 2.0;
+/// Above this many rows a group, a larger table would save little.
+const AMPLE_REDUCTION: f64 = 16.0;
+const INITIAL_BYPASS_ROWS: usize = 1 << 21;
+const MAX_BYPASS_ROWS: usize = 1 << 25;
+
+pub struct PartialAggregate {
+    context: Arc<Context>,
+    grouping: Arc<Grouping>,
+    lanes: Vec<Mutex<Lane>>,
+    /// The groups of revoked tables, by lane. They are emitted when the input ends.
+    revoked: Arc<PartitionedPages>,
+    max_row_bytes: AtomicUsize,
+}
+
+struct Lane {
+    table: GroupTable,
+    group_limit: usize,
+    /// The rows that the table or the bypass has taken since it started.
+    row_count: usize,
+    /// `Some` during a bypass.
+    sketch: Option<DistinctSketch>,
+    bypass_row_count: usize,
+    bytes_per_group: usize,
+}
+
+impl PartialAggregate {
+    pub fn new(context: &Arc<Context>, spec: &AggregateSpec, input_types: &[DataType]) -> Arc<Self> {
+        let grouping = Arc::new(Grouping::new(spec.clone(), input_types.to_vec()));
+        let create_lane = |_| {
+            Mutex::new(Lane {
+                table: GroupTable::new(&grouping, &context.reservation, GrowthLimits::default()),
+                group_limit: INITIAL_GROUP_LIMIT,
+                row_count: 0,
+                sketch: None,
+                bypass_row_count: INITIAL_BYPASS_ROWS,
+                bytes_per_group: 1,
+            })
+        };
+        let lanes = (0..context.lane_count).map(create_lane).collect();
+        let revoked = PartitionedPages::new(context, context.lane_count);
+        context.register_holder(Self {
+            context: context.clone(),
+            grouping,
+            lanes,
+            revoked,
+            max_row_bytes: AtomicUsize::new(0),
+        })
+    }
+
+    /// Returns the most groups that one lane should hold.
+    fn get_max_group_limit(&self, lane: &Lane) -> usize {
+        self.context.memory.get_pool_capacity_bytes() / (2 * self.lanes.len() * lane.bytes_per_group)
+    }
+
+    fn bypass_table(&self, lane: &mut Lane, batch: &Batch, output: &mut dyn Output) -> Result<()> {
+        lane.row_count += batch.row_count;
+        if let Some(sketch) = &mut lane.sketch {
+            sketch.insert(&self.grouping.hash_keys(batch));
+        }
+        if let Some(sketch) = lane.sketch.take_if(|_| lane.row_count >= lane.bypass_row_count) {
+            let group_count = sketch.estimate_count();
+            let group_limit = (1.1 * group_count) as usize;
+            let is_worthwhile = lane.row_count as f64 >= MIN_REDUCTION * group_count
+                && group_limit <= self.get_max_group_limit(lane);
+            lane.group_limit = if is_worthwhile {
+                group_limit.next_power_of_two().max(INITIAL_GROUP_LIMIT)
+            } else {
+                INITIAL_GROUP_LIMIT
+            };
+            lane.bypass_row_count = (2 * lane.bypass_row_count).min(MAX_BYPASS_ROWS);
+            lane.row_count = 0;
+        }
+        convert_to_state_rows(&self.grouping, batch, |batch| output.emit(batch))
+    }
+
+    /// Decides what follows a table that is at its limit or was refused memory.
+    fn handle_full_table(&self, lane: &mut Lane, output: &mut dyn Output) -> Result<()> {
+        let group_count = lane.table.get_group_count();
+        let reduction = lane.row_count as f64 / group_count as f64;
+        lane.bytes_per_group = (lane.table.get_reserved_bytes() / group_count).max(1);
+        let can_double =
+            2 * group_count > lane.group_limit && 2 * lane.group_limit <= self.get_max_group_limit(lane);
+        if can_double && (MIN_REDUCTION..AMPLE_REDUCTION).contains(&reduction) {
+            lane.group_limit *= 2;
+            return Ok(());
+        }
+        lane.row_count = 0;
+        lane.sketch = (reduction < MIN_REDUCTION).then(DistinctSketch::default);
+        lane.table.flush(|batch| output.emit(batch))
+    }
+}
+
+impl Operator for PartialAggregate {
+    fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
+        let lane = &mut *self.lanes[output.get_lane()].lock();
+        self.max_row_bytes.fetch_max(batch.bound_row_bytes(), Relaxed);
+        let input = self.grouping.prepare_input(&batch);
+        let mut rows = 0..batch.row_count;
+        while lane.sketch.is_none() {
+            let start = rows.start;
+            lane.table.update(&input, &mut rows, lane.group_limit)?;
+            lane.row_count += rows.start - start;
+            if rows.is_empty() {
+                return Ok(());
+            }
+            if lane.table.get_group_count() == 0 {
+                break;
+            }
+            self.handle_full_table(lane, output)?;
+        }
+        self.bypass_table(lane, &batch.slice(rows), output)
+    }
+}
+
+/// Once the input has ended, each lane emits what it still holds.
+impl Source for PartialAggregate {
+    fn step(&self, output: &mut dyn Output) -> Result<Step> {
+        let index = output.get_lane();
+        self.lanes[index].lock().table.flush(|batch| output.emit(batch))?;
+        self.revoked.drain_batches(index, &self.grouping.output_types, |batch| output.emit(batch))?;
+        Ok(Step::Finished)
+    }
+
+    fn get_max_row_bytes(&self) -> usize {
+        self.max_row_bytes.load(Relaxed)
+    }
+}
+
+impl Revocable for PartialAggregate {
+    fn get_revocable_bytes(&self) -> usize {
+        self.lanes.iter().filter_map(Mutex::try_lock).map(|lane| lane.table.get_reserved_bytes()).sum()
+    }
+
+    fn revoke(&self, bytes: usize) {
+        let mut lanes = self
+            .lanes
+            .iter()
+            .enumerate()
+            .filter_map(|(index, lane)| Some((index, lane.try_lock()?)))
+            .filter(|(_, lane)| lane.table.get_reserved_bytes() > 0);
+        self.context.revoke_until(bytes, || {
+            let Some((index, mut lane)) = lanes.next() else { return Ok(0) };
+            let bytes = lane.table.get_reserved_bytes();
+            lane.row_count = 0;
+            lane.table.flush(|batch| self.revoked.append_batch(index, &batch))?;
+            Ok(bytes)
+        });
+    }
+}
+
+/// Linear counting over a fixed fraction of the hash space.
+struct DistinctSketch(Vec<u64>);
+
+impl DistinctSketch {
+    const BIT_COUNT: u64 = 1 << 16;
+    const SAMPLING_DIVISOR: u64 = 256;
+
+    fn insert(&mut self, hashes: &[u64]) {
+        for hash in hashes.iter().filter(|&hash| hash % Self::SAMPLING_DIVISOR == 0) {
+            let bit = hash / Self::SAMPLING_DIVISOR % Self::BIT_COUNT;
+            self.0[bit as usize / 64] |= 1 << (bit % 64);
+        }
+    }
+
+    fn estimate_count(&self) -> f64 {
+        let zero_count: u32 = self.0.iter().map(|word| word.count_zeros()).sum();
+        (Self::SAMPLING_DIVISOR * Self::BIT_COUNT) as f64
+            * (Self::BIT_COUNT as f64 / f64::from(zero_count.max(1))).ln()
+    }
+}
+
+impl Default for DistinctSketch {
+    fn default() -> Self {
+        Self(vec![0; Self::BIT_COUNT as usize / 64])
+    }
+}

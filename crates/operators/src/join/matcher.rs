@@ -1,0 +1,240 @@
+//! Joins one batch with a set of tables: enumerates candidate pairs, tests them, emits them and tracks matches.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use arrow::array::{ArrayRef, Int8Array, UInt32Array};
+use arrow::compute::take;
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
+use plimsoll_protocol::Result;
+
+use super::layout::Row;
+use super::plan::{JoinPlan, SideColumn, get_match_flags};
+use super::table::{Flag, Matches, TableSet, get_run_row};
+use crate::Counters;
+use crate::pipeline::Output;
+
+pub struct Matcher<'a> {
+    pub plan: &'a JoinPlan,
+    /// The side whose rows are in the tables. The other side is *streamed*.
+    pub hashed_side: usize,
+    pub tables: TableSet<'a>,
+    /// An upper bound on the decoded bytes of a hashed row.
+    pub max_hashed_row_bytes: usize,
+    pub counters: &'a Counters,
+}
+
+/// The state of matching one streamed batch.
+struct Probe<'a, 'b> {
+    matcher: &'b Matcher<'a>,
+    batch: &'b Batch,
+    hashes: &'b [u64],
+    /// The match flags of the batch. It is empty unless the streamed side is tracked.
+    flags: Vec<i8>,
+    /// The decoded bytes of each streamed row, if pairs vary too much in size to be limited by count.
+    row_bytes: Option<Vec<usize>>,
+    max_pair_count: usize,
+    output: &'b mut dyn Output,
+}
+
+impl<'a> Matcher<'a> {
+    /// Matches stored rows of the streamed side, and returns them with their match flags updated.
+    pub fn match_batch(&self, mut batch: Batch, hashes: &[u64], output: &mut dyn Output) -> Result<Batch> {
+        let side = &self.plan.sides[1 - self.hashed_side];
+        let matches = self.tables.find_matches(hashes, side.get_key_validity(&batch).as_ref());
+        let max_pair_bytes = batch.bound_row_bytes() + self.max_hashed_row_bytes;
+        let fixed_pair_bytes = batch.get_fixed_row_bytes() + self.get_fixed_hashed_bytes();
+        let has_outliers = max_pair_bytes > 4 * fixed_pair_bytes;
+        let mut probe = Probe {
+            matcher: self,
+            batch: &batch,
+            hashes,
+            flags: batch
+                .columns
+                .last()
+                .filter(|_| side.is_tracked())
+                .map_or(Vec::new(), |column| get_match_flags(column).to_vec()),
+            row_bytes: has_outliers.then(|| batch.compute_row_bytes()),
+            max_pair_count: (MAX_BATCH_BYTES
+                / if has_outliers { fixed_pair_bytes } else { max_pair_bytes }.max(1))
+            .clamp(1, MAX_BATCH_ROWS),
+            output,
+        };
+        match &matches.run_lengths {
+            _ if !self.plan.emits_pairs && self.plan.condition.is_none() => probe.flag_runs(&matches),
+            None => probe.process_pairs(&matches.probe_rows, &matches.first_rows)?,
+            Some(run_lengths) => probe.enumerate_runs(&matches, run_lengths)?,
+        }
+        let flags = probe.flags;
+        if let Some(column) = batch.columns.last_mut().filter(|_| side.is_tracked()) {
+            *column = Arc::new(Int8Array::from(flags));
+        }
+        Ok(batch)
+    }
+
+    fn is_hashed_side_tracked(&self) -> bool {
+        self.plan.sides[self.hashed_side].is_tracked()
+    }
+
+    fn get_fixed_hashed_bytes(&self) -> usize {
+        self.plan.sides[self.hashed_side].types.iter().map(get_decoded_width).sum()
+    }
+}
+
+impl<'a> Probe<'a, '_> {
+    /// Records matches that hashes alone prove, visiting each hashed row at most once.
+    fn flag_runs(&mut self, matches: &Matches<'a>) {
+        let tables = &self.matcher.tables;
+        if !self.flags.is_empty() {
+            matches.probe_rows.iter().for_each(|&row| self.flags[row as usize] = 1);
+        }
+        if !self.matcher.is_hashed_side_tracked() {
+            return;
+        }
+        for (index, (&probe_row, &first_row)) in
+            matches.probe_rows.iter().zip(&matches.first_rows).enumerate()
+        {
+            let table = tables.get_table(self.hashes[probe_row as usize]);
+            if !table.has_flag(tables.layout, first_row, Flag::RowMatched) {
+                for offset in 0..matches.run_lengths.as_ref().map_or(1, |lengths| lengths[index]) {
+                    table.set_flag(
+                        tables.layout,
+                        get_run_row(tables.layout, first_row, offset),
+                        Flag::RowMatched,
+                    );
+                }
+            }
+        }
+    }
+
+    /// Processes the pairs of each run, skipping those that can no longer change the result.
+    fn enumerate_runs(&mut self, matches: &Matches<'a>, run_lengths: &[u32]) -> Result<()> {
+        let (plan, layout) = (self.matcher.plan, self.matcher.tables.layout);
+        // If one match settles a streamed row, runs are tried in rounds of growing length.
+        let stops_at_first_match = !plan.emits_pairs && !self.matcher.is_hashed_side_tracked();
+        let (mut start, mut end) = (0, if stops_at_first_match { 1 } else { u32::MAX });
+        let mut pending: Vec<usize> = (0..run_lengths.len()).collect();
+        let (mut probe_rows, mut rows) = (Vec::new(), Vec::new());
+        while !pending.is_empty() {
+            for &index in &pending {
+                let (probe_row, first_row) = (matches.probe_rows[index], matches.first_rows[index]);
+                if !plan.emits_pairs && self.is_settled(probe_row, first_row, run_lengths[index]) {
+                    continue;
+                }
+                let mut offsets = start..end.min(run_lengths[index]);
+                while !offsets.is_empty() {
+                    let room = self.max_pair_count - rows.len();
+                    rows.extend(
+                        offsets.by_ref().take(room).map(|offset| get_run_row(layout, first_row, offset)),
+                    );
+                    probe_rows.resize(rows.len(), probe_row);
+                    if rows.len() == self.max_pair_count {
+                        self.process_pairs(&probe_rows, &rows)?;
+                        probe_rows.clear();
+                        rows.clear();
+                    }
+                }
+            }
+            self.process_pairs(&std::mem::take(&mut probe_rows), &std::mem::take(&mut rows))?;
+            pending.retain(|&index| run_lengths[index] > end);
+            (start, end) = (end, end.saturating_mul(4));
+        }
+        Ok(())
+    }
+
+    /// Whether the streamed row and every row of the run have matched, as far as they are tracked.
+    fn is_settled(&self, probe_row: u32, first_row: Row<'a>, run_length: u32) -> bool {
+        if self.flags.get(probe_row as usize) == Some(&0) {
+            return false;
+        }
+        let (table, layout) =
+            (self.matcher.tables.get_table(self.hashes[probe_row as usize]), self.matcher.tables.layout);
+        if !self.matcher.is_hashed_side_tracked() || table.has_flag(layout, first_row, Flag::RunMatched) {
+            return true;
+        }
+        let is_matched = (0..run_length)
+            .all(|offset| table.has_flag(layout, get_run_row(layout, first_row, offset), Flag::RowMatched));
+        if is_matched {
+            table.set_flag(layout, first_row, Flag::RunMatched);
+        }
+        is_matched
+    }
+
+    /// Processes candidate pairs in slices that fit in a batch.
+    fn process_pairs(&mut self, mut probe_rows: &[u32], mut rows: &[Row<'a>]) -> Result<()> {
+        self.matcher.counters.pair_count.fetch_add(rows.len() as u64, Relaxed);
+        while !rows.is_empty() {
+            let count = match &self.row_bytes {
+                None => rows.len().min(self.max_pair_count),
+                Some(row_bytes) => {
+                    let (layout, fixed_bytes) =
+                        (self.matcher.tables.layout, self.matcher.get_fixed_hashed_bytes());
+                    let pairs = probe_rows.iter().zip(rows);
+                    let pair_bytes = pairs.map(|(&probe_row, &row)| {
+                        row_bytes[probe_row as usize] + fixed_bytes + layout.get_string_bytes(row)
+                    });
+                    Batch::count_fitting_rows(pair_bytes, MAX_BATCH_BYTES).0
+                }
+            };
+            self.test_pairs(&probe_rows[..count], &rows[..count])?;
+            (probe_rows, rows) = (&probe_rows[count..], &rows[count..]);
+        }
+        Ok(())
+    }
+
+    fn test_pairs(&mut self, probe_rows: &[u32], rows: &[Row<'a>]) -> Result<()> {
+        let Some(condition) = &self.matcher.plan.condition else {
+            return self.accept_pairs(probe_rows, rows);
+        };
+        let mask = condition.predicate.evaluate_predicate(&self.gather_pairs(
+            condition.inputs.iter(),
+            probe_rows,
+            rows,
+        )?)?;
+        if mask.true_count() == rows.len() {
+            return self.accept_pairs(probe_rows, rows);
+        }
+        let (probe_rows, rows): (Vec<_>, Vec<_>) =
+            mask.values().set_indices().map(|index| (probe_rows[index], rows[index])).unzip();
+        self.accept_pairs(&probe_rows, &rows)
+    }
+
+    fn accept_pairs(&mut self, probe_rows: &[u32], rows: &[Row<'a>]) -> Result<()> {
+        let (plan, tables) = (self.matcher.plan, &self.matcher.tables);
+        if !self.flags.is_empty() {
+            probe_rows.iter().for_each(|&row| self.flags[row as usize] = 1);
+        }
+        if self.matcher.is_hashed_side_tracked() {
+            for (&probe_row, &row) in probe_rows.iter().zip(rows) {
+                tables.get_table(self.hashes[probe_row as usize]).set_flag(
+                    tables.layout,
+                    row,
+                    Flag::RowMatched,
+                );
+            }
+        }
+        if !plan.emits_pairs || rows.is_empty() {
+            return self.output.yield_cpu();
+        }
+        let batch = self.gather_pairs(plan.output.iter().flatten(), probe_rows, rows)?;
+        batch.split_to_limits().into_iter().try_for_each(|batch| self.output.emit(batch))
+    }
+
+    fn gather_pairs<'c>(
+        &self,
+        columns: impl Iterator<Item = &'c SideColumn>,
+        probe_rows: &[u32],
+        rows: &[Row<'a>],
+    ) -> Result<Batch> {
+        let (matcher, layout) = (self.matcher, self.matcher.tables.layout);
+        let indexes = UInt32Array::from(probe_rows.to_vec());
+        let take_streamed =
+            |column: usize| Result::<ArrayRef>::Ok(take(&self.batch.columns[column], &indexes, None)?);
+        let columns = columns.map(|&SideColumn { side, column }| match side == matcher.hashed_side {
+            false => take_streamed(column),
+            true if layout.is_column_in_hash(column) => take_streamed(matcher.plan.sides[1 - side].keys[0]),
+            true => Ok(layout.gather_column(column, rows)),
+        });
+        Ok(Batch::new(columns.collect::<Result<_>>()?, rows.len()))
+    }
+}

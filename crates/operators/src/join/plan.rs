@@ -1,0 +1,220 @@
+//! A join specification in a form that does not depend on which side is hashed.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int8Array, new_null_array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::datatypes::{DataType, Int8Type};
+use plimsoll_expr::CompiledExpr;
+use plimsoll_page::{Batch, Strings, ValueRange, get_decoded_width, hash_rows};
+use plimsoll_protocol::Result;
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::plan::{JoinColumn, JoinSpec, RowOutput};
+
+use super::layout::RowLayout;
+use crate::pipeline::Output;
+
+/// Indexes of [`JoinPlan::sides`], named after their roles in the query plan.
+pub const PROBE: usize = 0;
+pub const BUILD: usize = 1;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct SideColumn {
+    pub side: usize,
+    pub column: usize,
+}
+
+pub struct Side {
+    /// The types of stored rows, which for a tracked side end with the `Int8` match column.
+    pub types: Vec<DataType>,
+    pub keys: Vec<usize>,
+    /// The keys for which NULL matches nothing.
+    strict_keys: Vec<usize>,
+    pub rows: RowOutput,
+}
+
+/// The condition that a candidate pair must still pass.
+pub struct Condition {
+    pub predicate: CompiledExpr,
+    pub inputs: Vec<SideColumn>,
+}
+
+pub struct JoinPlan {
+    pub sides: [Side; 2],
+    /// Whether the key is one integer of at most 64 bits, so that equal hashes imply equal keys.
+    pub is_hash_exact: bool,
+    pub condition: Option<Condition>,
+    pub emits_pairs: bool,
+    /// `None` is the mark.
+    pub output: Vec<Option<SideColumn>>,
+}
+
+impl Side {
+    pub fn is_tracked(&self) -> bool {
+        self.rows != RowOutput::None
+    }
+
+    pub fn hash_keys(&self, batch: &Batch) -> Vec<u64> {
+        hash_rows(self.keys.iter().map(|&column| &batch.columns[column]), batch.row_count)
+    }
+
+    /// Returns which rows have a key that can match, unless all do.
+    pub fn get_key_validity(&self, batch: &Batch) -> Option<NullBuffer> {
+        let nulls = self.strict_keys.iter().map(|&column| batch.columns[column].logical_nulls());
+        nulls
+            .fold(None, |all, nulls| NullBuffer::union(all.as_ref(), nulls.as_ref()))
+            .filter(|nulls| nulls.null_count() > 0)
+    }
+
+    /// Converts input rows to stored rows.
+    pub fn add_match_column(&self, mut batch: Batch) -> Batch {
+        if self.is_tracked() {
+            batch.columns.push(Arc::new(Int8Array::from(vec![0; batch.row_count])));
+        }
+        batch
+    }
+}
+
+/// Returns the values of a match column: 1 for a row that has matched, and otherwise 0.
+pub fn get_match_flags(column: &ArrayRef) -> &[i8] {
+    column.as_primitive::<Int8Type>().values()
+}
+
+impl JoinPlan {
+    pub fn new(spec: &JoinSpec, probe_types: &[DataType], build_types: &[DataType]) -> Result<Self> {
+        let sides = [(PROBE, probe_types, spec.probe_rows), (BUILD, build_types, spec.build_rows)].map(
+            |(side, types, rows)| {
+                let keys =
+                    spec.keys.iter().map(|key| ([key.probe_column, key.build_column][side], key.nulls_match));
+                Side {
+                    types: types
+                        .iter()
+                        .cloned()
+                        .chain((rows != RowOutput::None).then_some(DataType::Int8))
+                        .collect(),
+                    keys: keys.clone().map(|(column, _)| column).collect(),
+                    strict_keys: keys
+                        .filter(|(_, nulls_match)| !nulls_match)
+                        .map(|(column, _)| column)
+                        .collect(),
+                    rows,
+                }
+            },
+        );
+        let is_hash_exact = matches!(spec.keys[..], [key] if {
+            let data_type = &probe_types[key.probe_column];
+            !key.nulls_match && !data_type.is_floating() && !Strings::is_string_type(data_type) && get_decoded_width(data_type) <= 8
+        });
+        let output = spec.output.iter().map(|column| match *column {
+            JoinColumn::Probe(column) => Some(SideColumn { side: PROBE, column }),
+            JoinColumn::Build(column) => Some(SideColumn { side: BUILD, column }),
+            JoinColumn::Mark => None,
+        });
+        Ok(Self {
+            condition: compile_condition(
+                spec,
+                is_hash_exact,
+                &[probe_types, build_types].concat(),
+                probe_types.len(),
+            )?,
+            sides,
+            is_hash_exact,
+            emits_pairs: spec.emits_pairs,
+            output: output.collect(),
+        })
+    }
+
+    pub fn emits_unmatched_rows(&self, side: usize) -> bool {
+        matches!(self.sides[side].rows, RowOutput::Unmatched | RowOutput::Marked)
+    }
+
+    /// Returns whether a row of a tracked side is emitted, given its final match flag.
+    pub fn is_row_emitted(&self, side: usize, is_matched: bool) -> bool {
+        let rows = self.sides[side].rows;
+        rows == RowOutput::Marked || is_matched == (rows == RowOutput::Matched)
+    }
+
+    pub fn create_layout(
+        &self,
+        side: usize,
+        ranges: &[ValueRange],
+        partition_bits: u32,
+        row_count: u64,
+    ) -> RowLayout {
+        let side = &self.sides[side];
+        RowLayout::new(
+            &side.types,
+            ranges,
+            self.is_hash_exact.then(|| side.keys[0]),
+            partition_bits,
+            row_count,
+        )
+    }
+
+    /// Emits what the join owes for stored rows of `side` whose match flags are final.
+    pub fn emit_rows(&self, side: usize, batch: &Batch, output: &mut dyn Output) -> Result<()> {
+        if !self.sides[side].is_tracked() {
+            return Ok(());
+        }
+        let flags = get_match_flags(&batch.columns[batch.columns.len() - 1]);
+        let mask = BooleanBuffer::collect_bool(flags.len(), |row| self.is_row_emitted(side, flags[row] != 0));
+        let batch = batch.filter_rows(&BooleanArray::new(mask, None))?;
+        let columns = self.output.iter().map(|column| match column {
+            Some(column) if column.side == side => batch.columns[column.column].clone(),
+            Some(column) => new_null_array(&self.sides[column.side].types[column.column], batch.row_count),
+            None => {
+                let flags = get_match_flags(&batch.columns[batch.columns.len() - 1]);
+                Arc::new(BooleanArray::new(
+                    BooleanBuffer::collect_bool(flags.len(), |row| flags[row] != 0),
+                    None,
+                ))
+            }
+        });
+        Batch::new(columns.collect(), batch.row_count)
+            .split_to_limits()
+            .into_iter()
+            .try_for_each(|batch| output.emit(batch))
+    }
+}
+
+/// Combines the key equalities that hashes do not prove with the residual, over only the columns they use.
+fn compile_condition(
+    spec: &JoinSpec,
+    is_hash_exact: bool,
+    types: &[DataType],
+    probe_column_count: usize,
+) -> Result<Option<Condition>> {
+    let build_boolean = |function, arguments| Expr::build_call(function, arguments, DataType::Boolean);
+    let equalities = spec.keys.iter().filter(|_| !is_hash_exact).map(|key| {
+        let function = if key.nulls_match { Function::IsNotDistinctFrom } else { Function::Equal };
+        build_boolean(
+            function,
+            vec![Expr::Column(key.probe_column), Expr::Column(probe_column_count + key.build_column)],
+        )
+    });
+    let equality = equalities.reduce(|left, right| build_boolean(Function::And, vec![left, right]));
+    let predicate = match (equality, spec.residual.clone()) {
+        // The residual may fail, so it must not see a pair that only shares a hash.
+        (Some(equality), Some(residual)) => {
+            let otherwise = Expr::Literal(Scalar::Boolean(false), DataType::Boolean);
+            build_boolean(Function::Case, vec![equality, residual, otherwise])
+        }
+        (Some(predicate), None) | (None, Some(predicate)) => predicate,
+        (None, None) => return Ok(None),
+    };
+    let mut columns = Vec::new();
+    predicate.visit_columns(&mut |column| columns.push(column));
+    columns.sort_unstable();
+    columns.dedup();
+    let predicate =
+        predicate.replace_columns(&|column| Expr::Column(columns.partition_point(|&other| other < column)));
+    let input_types: Vec<_> = columns.iter().map(|&column| types[column].clone()).collect();
+    let inputs = columns.iter().map(|&column| match column.checked_sub(probe_column_count) {
+        Some(column) => SideColumn { side: BUILD, column },
+        None => SideColumn { side: PROBE, column },
+    });
+    Ok(Some(Condition {
+        predicate: CompiledExpr::compile(&predicate, &input_types)?,
+        inputs: inputs.collect(),
+    }))
+}

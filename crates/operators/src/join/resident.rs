@@ -1,0 +1,285 @@
+//! The tables of the resident partitions: building, probing, evicting and finishing them.
+//!
+//! A probe holds the tables that were resident when its batch began. An evicted table is therefore written
+//! out only once no probe holds it, which is also when its match flags are complete.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use arrow::array::BooleanArray;
+use arrow::buffer::BooleanBuffer;
+use parking_lot::Mutex;
+use plimsoll_memory::{Reservation, Revocable, Usage};
+use plimsoll_page::{Batch, Partitioning};
+use plimsoll_protocol::Result;
+
+use super::HashJoin;
+use super::layout::RowLayout;
+use super::matcher::Matcher;
+use super::pairs::{Pair, PairJoiner};
+use super::plan::{BUILD, PROBE};
+use super::table::{Table, TableSet};
+use super::table_builder::{MAX_TABLE_ROWS, TableBuilder, TableCost};
+use crate::partitioner::PartitionedPages;
+use crate::pipeline::{Operator, Output, Source, Step};
+
+struct ResidentTable {
+    table: Table,
+    reservation: Reservation,
+}
+
+/// A join whose build input has ended.
+pub struct ProbePhase {
+    join: Arc<HashJoin>,
+    layout: RowLayout,
+    max_build_row_bytes: usize,
+    /// By partition. `None` for a cold one.
+    tables: Mutex<Vec<Option<Arc<ResidentTable>>>>,
+    /// Stands in for the tables of cold partitions.
+    empty_table: Table,
+    /// Held while a table changes hands, so that each is either written out or finished, exactly once.
+    handover: Mutex<Handover>,
+    probe_pages: Arc<PartitionedPages>,
+    pairs: PairJoiner,
+}
+
+#[derive(Default)]
+struct Handover {
+    /// Evicted tables that are not yet written out, with their partitions.
+    evicted: Vec<(usize, Arc<ResidentTable>)>,
+    are_pairs_queued: bool,
+}
+
+/// The source that converts resident partitions to tables. It emits nothing.
+pub struct TablePhase {
+    pub probe_phase: Arc<ProbePhase>,
+    /// The partitions, resident ones first.
+    order: Vec<usize>,
+    next_index: AtomicUsize,
+}
+
+impl TablePhase {
+    pub fn new(join: Arc<HashJoin>) -> Arc<Self> {
+        let (context, pages, partition_count) =
+            (&join.context, &join.build_pages, join.radix.get_partition_count());
+        let statistics = pages.get_statistics();
+        let mut row_counts: Vec<_> = (0..partition_count).map(|index| pages.get_size(index).0).collect();
+        let (_, &mut median_row_count, _) = row_counts.select_nth_unstable(partition_count / 2);
+        let layout =
+            join.plan.create_layout(BUILD, &statistics.ranges, join.radix.get_used_bits(), median_row_count);
+        let mut order: Vec<_> = (0..partition_count).collect();
+        order.sort_by_key(|&partition| pages.is_cold(partition));
+
+        // Write buffers are a consumer of their own, so that they can displace tables.
+        let probe_pages = PartitionedPages::with_reservation(
+            context,
+            partition_count,
+            context.memory.create_reservation(Usage::State),
+        );
+        probe_pages.make_all_cold();
+        let probe_phase = context.register_holder(ProbePhase {
+            empty_table: TableBuilder::with_capacity(&layout, 0).finish(false),
+            layout,
+            max_build_row_bytes: statistics.max_row_bytes,
+            tables: Mutex::new(vec![None; partition_count]),
+            handover: Mutex::default(),
+            probe_pages,
+            pairs: PairJoiner::new(join.clone()),
+            join: join.clone(),
+        });
+        Arc::new(Self { probe_phase, order, next_index: AtomicUsize::new(0) })
+    }
+
+    /// Reserves a partition's table and the temporary memory to build it, spilling later partitions for them.
+    fn reserve_table(&self, index: usize, cost: TableCost) -> Result<Option<(Reservation, Reservation)>> {
+        let (context, pages) = (&self.probe_phase.join.context, &self.probe_phase.join.build_pages);
+        loop {
+            let (mut table, mut temporary) =
+                (context.reservation.create_sibling(), context.memory.create_reservation(Usage::Stream));
+            if table.try_grow_revoking(cost.table_bytes) && temporary.try_grow(cost.temporary_bytes) {
+                return Ok(Some((table, temporary)));
+            }
+            let unclaimed = &self.order[self.next_index.load(Relaxed).clamp(index + 1, self.order.len())..];
+            match unclaimed.iter().rfind(|&&partition| pages.get_resident_bytes(partition) > 0) {
+                Some(&victim) => pages.spill_partition(victim)?,
+                None => return Ok(None),
+            }
+        }
+    }
+}
+
+impl Source for TablePhase {
+    fn step(&self, output: &mut dyn Output) -> Result<Step> {
+        let index = self.next_index.fetch_add(1, Relaxed);
+        let Some(&partition) = self.order.get(index) else { return Ok(Step::Finished) };
+        let (join, layout) = (&self.probe_phase.join, &self.probe_phase.layout);
+        let (side, pages) = (&join.plan.sides[BUILD], &join.build_pages);
+        let (row_count, byte_count) = pages.get_size(partition);
+        let cost = TableCost::compute(layout, row_count as usize, byte_count as usize);
+        let is_possible = row_count <= MAX_TABLE_ROWS
+            && cost.get_total_bytes() < join.context.memory.get_pool_capacity_bytes();
+        // A cold partition is worth loading only if the memory is spare.
+        let is_worthwhile = !pages.is_cold(partition)
+            || 2 * cost.get_total_bytes() < join.context.memory.get_uncontested_bytes();
+        let reservations = if is_possible && is_worthwhile { self.reserve_table(index, cost)? } else { None };
+        let Some((mut reservation, _temporary)) = reservations else {
+            return pages.spill_partition(partition).map(|()| Step::Continue);
+        };
+        let mut builder = TableBuilder::with_capacity(layout, row_count as usize);
+        pages.drain_batches(partition, &side.types, |batch| {
+            builder.push(&batch, &side.hash_keys(&batch));
+            output.yield_cpu()
+        })?;
+        let table = builder.finish(side.is_tracked());
+        reservation.shrink_to(table.get_allocated_bytes());
+        self.probe_phase.tables.lock()[partition] = Some(Arc::new(ResidentTable { table, reservation }));
+        Ok(Step::Continue)
+    }
+
+    fn get_max_row_bytes(&self) -> usize {
+        self.probe_phase.max_build_row_bytes
+    }
+}
+
+impl ProbePhase {
+    /// Writes out the evicted tables that no probe holds any longer.
+    fn write_evicted_tables(&self, handover: &mut Handover) -> Result<()> {
+        let pages = &self.join.build_pages;
+        for (partition, resident) in
+            handover.evicted.extract_if(.., |(_, resident)| Arc::get_mut(resident).is_some())
+        {
+            pages.spill_partition(partition)?;
+            resident.table.scan(
+                &self.layout,
+                &self.join.plan.sides[BUILD],
+                |_| true,
+                |batch| pages.append_batch(partition, &batch),
+            )?;
+            pages.spill_partition(partition)?;
+        }
+        Ok(())
+    }
+
+    /// Stores the rows of cold partitions, and returns the others unless they are all the rows.
+    fn store_cold_rows(
+        &self,
+        batch: &Batch,
+        hashes: &[u64],
+        is_cold: &[bool],
+    ) -> Result<Option<BooleanArray>> {
+        if !is_cold.contains(&true) {
+            return Ok(None);
+        }
+        let omitted = is_cold.len() as u32;
+        let mut partitions = self.join.radix.list_partitions(hashes);
+        partitions.iter_mut().for_each(|partition| {
+            *partition = if is_cold[*partition as usize] { *partition } else { omitted }
+        });
+        if let Some(validity) = self.join.plan.sides[PROBE].get_key_validity(batch) {
+            (!validity.inner()).set_indices().for_each(|row| partitions[row] = omitted);
+        }
+        self.probe_pages.append_partitioned(batch, &Partitioning::new(&partitions, is_cold.len()))?;
+        Ok(Some(BooleanArray::new(
+            BooleanBuffer::collect_bool(batch.row_count, |row| partitions[row] == omitted),
+            None,
+        )))
+    }
+
+    /// Removes any one resident table. When none is left, queues the cold pairs instead.
+    fn take_table(&self) -> Result<Option<Arc<ResidentTable>>> {
+        let handover = &mut *self.handover.lock();
+        self.write_evicted_tables(handover)?;
+        assert!(handover.evicted.is_empty(), "a probe outlived the probe input");
+        let resident = self.tables.lock().iter_mut().find_map(Option::take);
+        if resident.is_none() && !std::mem::replace(&mut handover.are_pairs_queued, true) {
+            let pages = [self.probe_pages.clone(), self.join.build_pages.clone()];
+            self.pairs.queue_pairs(Pair::list_partitions(pages, self.join.radix, u64::MAX));
+        }
+        Ok(resident)
+    }
+}
+
+impl Operator for ProbePhase {
+    fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
+        let (plan, side) = (&self.join.plan, &self.join.plan.sides[PROBE]);
+        let batch = side.add_match_column(batch);
+        let hashes = side.hash_keys(&batch);
+        let resident = self.tables.lock().clone();
+        let tables: Vec<_> = resident
+            .iter()
+            .map(|resident| resident.as_ref().map_or(&self.empty_table, |resident| &resident.table))
+            .collect();
+        let matcher = Matcher {
+            plan,
+            hashed_side: BUILD,
+            tables: TableSet { layout: &self.layout, tables: &tables },
+            max_hashed_row_bytes: self.max_build_row_bytes,
+            counters: &self.join.context.counters,
+        };
+        let batch = matcher.match_batch(batch, &hashes, output)?;
+        let is_cold: Vec<_> = resident.into_iter().map(|resident| resident.is_none()).collect();
+        if let Some(mut handover) = self.handover.try_lock() {
+            self.write_evicted_tables(&mut handover)?;
+        }
+        match self.store_cold_rows(&batch, &hashes, &is_cold)? {
+            Some(is_finished) if side.is_tracked() => {
+                plan.emit_rows(PROBE, &batch.filter_rows(&is_finished)?, output)
+            }
+            _ => plan.emit_rows(PROBE, &batch, output),
+        }
+    }
+
+    fn get_max_row_bytes(&self) -> usize {
+        self.max_build_row_bytes
+    }
+}
+
+/// Emits the rest of the join once the probe input has ended.
+impl Source for ProbePhase {
+    fn step(&self, output: &mut dyn Output) -> Result<Step> {
+        let (plan, side) = (&self.join.plan, &self.join.plan.sides[BUILD]);
+        if let Some(resident) = self.take_table()? {
+            if side.is_tracked() {
+                let select = |is_matched| plan.is_row_emitted(BUILD, is_matched);
+                resident
+                    .table
+                    .scan(&self.layout, side, select, |batch| plan.emit_rows(BUILD, &batch, output))?;
+            }
+            return Ok(Step::Continue);
+        }
+        let null_key_partition = self.join.radix.get_partition_count();
+        self.join
+            .build_pages
+            .drain_batches(null_key_partition, &side.types, |batch| plan.emit_rows(BUILD, &batch, output))?;
+        self.pairs.join_next_pair(output)
+    }
+
+    fn get_max_row_bytes(&self) -> usize {
+        self.max_build_row_bytes + self.probe_pages.get_max_row_bytes()
+    }
+}
+
+impl Revocable for ProbePhase {
+    fn get_revocable_bytes(&self) -> usize {
+        self.tables.lock().iter().flatten().map(|resident| resident.reservation.get_bytes()).sum()
+    }
+
+    fn revoke(&self, bytes: usize) {
+        let Some(mut handover) = self.handover.try_lock() else { return };
+        let get_evicted_bytes = |handover: &Handover| {
+            handover.evicted.iter().map(|(_, resident)| resident.reservation.get_bytes()).sum::<usize>()
+        };
+        while get_evicted_bytes(&handover) < bytes {
+            let victim = self
+                .tables
+                .lock()
+                .iter_mut()
+                .enumerate()
+                .rev()
+                .find_map(|(partition, table)| Some((partition, table.take()?)));
+            let Some(victim) = victim else { break };
+            handover.evicted.push(victim);
+        }
+        self.join.context.record_revocation(self.write_evicted_tables(&mut handover));
+    }
+}

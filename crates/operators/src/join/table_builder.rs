@@ -1,0 +1,179 @@
+//! Builds a [`Table`] from batches, by a counting sort on their hashes.
+
+use std::sync::atomic::AtomicU8;
+
+use plimsoll_memory::get_allocation_bytes;
+use plimsoll_page::Batch;
+
+use super::layout::{ROW_PADDING_BYTES, RowLayout};
+use super::table::Table;
+
+/// The most rows in one table, whose directory holds 32-bit positions.
+pub const MAX_TABLE_ROWS: u64 = 1 << 30;
+/// The sort uses this many hash bits beyond the bucket's, which leaves few rows in each cell.
+const CELL_BITS: u32 = 3;
+const MAX_INSERTION_SORT_ROWS: u32 = 16;
+/// Rows are copied in whole blocks of this size.
+const COPY_BYTES: usize = 16;
+
+/// Upper bounds on the memory that building one table takes.
+#[derive(Clone, Copy)]
+pub struct TableCost {
+    pub table_bytes: usize,
+    pub temporary_bytes: usize,
+}
+
+impl TableCost {
+    /// `string_bytes` bounds the total length of the rows' strings.
+    pub fn compute(layout: &RowLayout, row_count: usize, string_bytes: usize) -> Self {
+        let bucket_count = 1usize << layout.split.bucket_bits;
+        let string_bytes = if layout.has_strings() { string_bytes + string_bytes / 8 } else { 0 };
+        let row_bytes = get_allocation_bytes(row_count * layout.stride + COPY_BYTES);
+        Self {
+            // Each row may also have a run start and match flags.
+            table_bytes: row_bytes
+                + get_allocation_bytes(8 * (bucket_count + 1))
+                + string_bytes
+                + 5 * row_count
+                + 64,
+            temporary_bytes: row_bytes + 20 * row_count + 4 * (bucket_count << CELL_BITS),
+        }
+    }
+
+    pub fn get_total_bytes(self) -> usize {
+        self.table_bytes + self.temporary_bytes
+    }
+}
+
+pub struct TableBuilder<'a> {
+    layout: &'a RowLayout,
+    /// Rows in arrival order, followed by padding.
+    rows: Vec<u8>,
+    sort_keys: Vec<u64>,
+    strings: Vec<Vec<u8>>,
+    /// The hash of any row, for its partition bits.
+    sample_hash: u64,
+}
+
+impl<'a> TableBuilder<'a> {
+    pub fn with_capacity(layout: &'a RowLayout, row_count: usize) -> Self {
+        Self {
+            layout,
+            rows: Vec::with_capacity(row_count * layout.stride + COPY_BYTES),
+            sort_keys: Vec::with_capacity(row_count),
+            strings: Vec::new(),
+            sample_hash: 0,
+        }
+    }
+
+    pub fn get_layout(&self) -> &'a RowLayout {
+        self.layout
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.sort_keys.len()
+    }
+
+    pub fn get_string_bytes(&self) -> usize {
+        self.strings.iter().map(Vec::len).sum()
+    }
+
+    pub fn push(&mut self, batch: &Batch, hashes: &[u64]) {
+        let (start, stride, split) = (self.get_row_count(), self.layout.stride, self.layout.split);
+        self.sample_hash = hashes.first().copied().unwrap_or(self.sample_hash);
+        self.sort_keys.extend(hashes.iter().map(|&hash| split.get_sort_key(hash)));
+        self.rows.resize(self.sort_keys.len() * stride + COPY_BYTES, 0);
+        self.layout.write_rows(
+            &mut self.rows[start * stride..],
+            &self.sort_keys[start..],
+            &batch.columns,
+            &mut self.strings,
+        );
+    }
+
+    pub fn finish(self, is_tracked: bool) -> Table {
+        const _: () = assert!(COPY_BYTES >= ROW_PADDING_BYTES);
+        let (stride, split, row_count) = (self.layout.stride, self.layout.split, self.get_row_count());
+        assert!(row_count as u64 <= MAX_TABLE_ROWS, "{row_count} rows exceed one table");
+        let sorted = sort_rows(&self.sort_keys, split.bucket_bits + CELL_BITS);
+
+        let mut rows = vec![0; row_count * stride + COPY_BYTES];
+        for (position, entry) in sorted.iter().enumerate() {
+            // A block may overrun its row. The next row then overwrites the excess.
+            for offset in (0..stride).step_by(COPY_BYTES) {
+                rows[position * stride + offset..][..COPY_BYTES]
+                    .copy_from_slice(&self.rows[entry.index as usize * stride + offset..][..COPY_BYTES]);
+            }
+        }
+
+        let is_run_start =
+            |position: usize| position == 0 || { sorted[position].key } != { sorted[position - 1].key };
+        let mut directory = vec![0u64; (1 << split.bucket_bits) + 1];
+        for (position, entry) in sorted.iter().enumerate() {
+            let word = &mut directory[split.get_bucket(entry.key)];
+            *word = (*word | 1 << split.get_slot(entry.key)) + (u64::from(is_run_start(position)) << 32);
+        }
+        let mut run_count = 0;
+        for word in &mut directory {
+            let bucket_run_count = *word >> 32;
+            *word = u64::from(*word as u32) | run_count << 32;
+            run_count += bucket_run_count;
+        }
+        let mut run_starts = Vec::new();
+        if run_count < row_count as u64 {
+            run_starts.reserve_exact(run_count as usize + 1);
+            run_starts.extend(
+                (0..row_count)
+                    .filter(|&position| is_run_start(position))
+                    .chain([row_count])
+                    .map(|position| position as u32),
+            );
+        }
+        let flag_bytes = if is_tracked { (rows.len() >> stride.ilog2()).div_ceil(4) } else { 0 };
+        Table {
+            directory,
+            run_starts,
+            rows,
+            strings: self.strings,
+            flags: std::iter::repeat_with(AtomicU8::default).take(flag_bytes).collect(),
+            partition_prefix: self.sample_hash & !(u64::MAX >> split.partition_bits),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+#[repr(C, packed(4))]
+struct SortEntry {
+    key: u64,
+    index: u32,
+}
+
+/// Sorts by counting the leading `cell_bits` of each key, and then by comparison within each cell.
+fn sort_rows(keys: &[u64], cell_bits: u32) -> Vec<SortEntry> {
+    let get_cell = |key: u64| (key >> (64 - cell_bits)) as usize;
+    let mut cursors = vec![0u32; 1 << cell_bits];
+    keys.iter().for_each(|&key| cursors[get_cell(key)] += 1);
+    let (mut total, mut large_cells) = (0, Vec::new());
+    for cursor in &mut cursors {
+        if *cursor > MAX_INSERTION_SORT_ROWS {
+            large_cells.push(total as usize..(total + *cursor) as usize);
+        }
+        total += std::mem::replace(cursor, total);
+    }
+    let mut sorted = vec![SortEntry::default(); keys.len()];
+    for (&key, index) in keys.iter().zip(0..) {
+        let cursor = &mut cursors[get_cell(key)];
+        sorted[*cursor as usize] = SortEntry { key, index };
+        *cursor += 1;
+    }
+    large_cells.into_iter().for_each(|cell| sorted[cell].sort_unstable_by_key(|entry| entry.key));
+    for end in 1..sorted.len() {
+        let (entry, mut position) = (sorted[end], end);
+        while position > 0 && sorted[position - 1].key > entry.key {
+            sorted[position] = sorted[position - 1];
+            position -= 1;
+        }
+        sorted[position] = entry;
+    }
+    sorted
+}

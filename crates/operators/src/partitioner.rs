@@ -1,0 +1,254 @@
+//! Hash partitions of pages, some resident and some on disk.
+//!
+//! A partition becomes *cold* when it first spills. From then on it keeps only a write buffer in memory, so
+//! that the other partitions stay whole.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use arrow::datatypes::DataType;
+use parking_lot::Mutex;
+use plimsoll_memory::{Reservation, Revocable};
+use plimsoll_page::{Batch, EncodedPages, Pages, Partitioning, ValueRange, encode_batch, encode_partitions};
+use plimsoll_protocol::Result;
+use plimsoll_spill::{CHUNK_BYTES, Chunk, PageStore};
+
+use crate::Context;
+
+/// The rows of one partition at which its hash table still builds mostly in cache.
+const TARGET_PARTITION_ROWS: u64 = 200_000;
+const MIN_PARTITION_BITS: u32 = 4;
+const MAX_PARTITION_BITS: u32 = 8;
+
+/// The hash bits that select a partition. Each level of recursion uses the bits below its parent's.
+#[derive(Clone, Copy, Debug)]
+pub struct Radix {
+    /// The leading bits that earlier levels used.
+    pub skipped_bits: u32,
+    pub bits: u32,
+    pub depth: u64,
+}
+
+impl Radix {
+    pub fn for_row_count(row_count: u64) -> Self {
+        let bits = (row_count / TARGET_PARTITION_ROWS).next_power_of_two().ilog2();
+        Self { skipped_bits: 0, bits: bits.clamp(MIN_PARTITION_BITS, MAX_PARTITION_BITS), depth: 0 }
+    }
+
+    /// Returns the radix that splits one partition of `row_count` rows, unless the hash is used up.
+    pub fn get_child(self, row_count: u64) -> Option<Self> {
+        let child = Self {
+            skipped_bits: self.get_used_bits(),
+            depth: self.depth + 1,
+            ..Self::for_row_count(row_count)
+        };
+        (child.get_used_bits() <= 40).then_some(child)
+    }
+
+    pub fn get_used_bits(self) -> u32 {
+        self.skipped_bits + self.bits
+    }
+
+    pub fn get_partition_count(self) -> usize {
+        1 << self.bits
+    }
+
+    pub fn list_partitions(self, hashes: &[u64]) -> Vec<u32> {
+        hashes.iter().map(move |&hash| (hash << self.skipped_bits >> (64 - self.bits)) as u32).collect()
+    }
+
+    pub fn partition_rows(self, hashes: &[u64]) -> Partitioning {
+        Partitioning::new(&self.list_partitions(hashes), self.get_partition_count())
+    }
+}
+
+/// Bounds on all rows ever appended.
+#[derive(Clone, Default)]
+pub struct RowStatistics {
+    /// Empty until the first append.
+    pub ranges: Vec<ValueRange>,
+    pub max_row_bytes: usize,
+    pub row_count: u64,
+}
+
+#[derive(Default)]
+struct Partition {
+    store: Mutex<PageStore>,
+    /// A copy of the store's figure that is readable without its lock.
+    resident_bytes: AtomicUsize,
+    is_cold: AtomicBool,
+}
+
+pub struct PartitionedPages {
+    context: Arc<Context>,
+    reservation: Reservation,
+    partitions: Vec<Partition>,
+    write_buffer_bytes: usize,
+    statistics: Mutex<RowStatistics>,
+}
+
+impl PartitionedPages {
+    pub fn new(context: &Arc<Context>, partition_count: usize) -> Arc<Self> {
+        Self::with_reservation(context, partition_count, context.reservation.create_sibling())
+    }
+
+    /// Creates partitions whose memory is reserved through siblings of `reservation`.
+    pub fn with_reservation(
+        context: &Arc<Context>,
+        partition_count: usize,
+        reservation: Reservation,
+    ) -> Arc<Self> {
+        let write_buffer_bytes =
+            (context.memory.get_pool_capacity_bytes() / 512).clamp(64 << 10, CHUNK_BYTES);
+        let create_partition = |_| Partition {
+            store: Mutex::new(PageStore::with_chunk_bytes(write_buffer_bytes)),
+            ..Partition::default()
+        };
+        context.register_holder(Self {
+            context: context.clone(),
+            reservation,
+            partitions: (0..partition_count).map(create_partition).collect(),
+            write_buffer_bytes,
+            statistics: Mutex::default(),
+        })
+    }
+
+    pub fn get_statistics(&self) -> RowStatistics {
+        self.statistics.lock().clone()
+    }
+
+    pub fn get_max_row_bytes(&self) -> usize {
+        self.statistics.lock().max_row_bytes
+    }
+
+    pub fn is_cold(&self, partition: usize) -> bool {
+        self.partitions[partition].is_cold.load(Relaxed)
+    }
+
+    pub fn make_all_cold(&self) {
+        self.partitions.iter().for_each(|partition| partition.is_cold.store(true, Relaxed));
+    }
+
+    /// Returns the partition's row count and encoded bytes.
+    pub fn get_size(&self, partition: usize) -> (u64, u64) {
+        self.access_store(partition, |store| (store.get_row_count(), store.get_byte_count()))
+    }
+
+    pub fn get_resident_bytes(&self, partition: usize) -> usize {
+        self.partitions[partition].resident_bytes.load(Relaxed)
+    }
+
+    pub fn get_chunk(&self, partition: usize, index: usize) -> Option<Arc<Chunk>> {
+        self.access_store(partition, |store| store.get_chunks().get(index).cloned())
+    }
+
+    pub fn discard(&self, partition: usize) {
+        self.access_store(partition, std::mem::take);
+    }
+
+    pub fn append_partitioned(&self, batch: &Batch, partitioning: &Partitioning) -> Result<()> {
+        let pages = encode_partitions(batch, partitioning);
+        self.record_statistics(&pages);
+        (0..pages.get_partition_count())
+            .try_for_each(|index| self.append_pages(index, pages.get_partition(index)))
+    }
+
+    pub fn append_batch(&self, partition: usize, batch: &Batch) -> Result<()> {
+        let pages = encode_batch(batch);
+        self.record_statistics(&pages);
+        self.append_pages(partition, pages.get_all())
+    }
+
+    /// Calls `access` with the locked store of one partition.
+    fn access_store<T>(&self, partition: usize, access: impl FnOnce(&mut PageStore) -> T) -> T {
+        let partition = &self.partitions[partition];
+        let mut store = partition.store.lock();
+        let result = access(&mut store);
+        partition.resident_bytes.store(store.get_resident_bytes(), Relaxed);
+        result
+    }
+
+    /// Removes the partition's batches in order. Those not yet removed remain revocable.
+    pub fn drain_batches(
+        &self,
+        partition: usize,
+        types: &[DataType],
+        mut visit: impl FnMut(Batch) -> Result<()>,
+    ) -> Result<()> {
+        while let Some(chunk) = self.access_store(partition, PageStore::pop_chunk) {
+            chunk.decode(types, &mut visit)?;
+        }
+        Ok(())
+    }
+
+    /// Makes the partition cold, and writes all that it has in memory.
+    pub fn spill_partition(&self, partition: usize) -> Result<()> {
+        self.partitions[partition].is_cold.store(true, Relaxed);
+        self.access_store(partition, |store| store.spill(&self.context.spill_space, usize::MAX))
+    }
+
+    /// Spills the partition that costs least to lose, skipping locked ones. Returns the bytes released.
+    pub fn spill_victim(&self) -> Result<usize> {
+        let mut candidates: Vec<_> = self
+            .partitions
+            .iter()
+            .filter_map(|partition| {
+                let bytes = partition.resident_bytes.load(Relaxed);
+                let is_full_buffer = partition.is_cold.load(Relaxed) && bytes >= self.write_buffer_bytes / 2;
+                (bytes > 0).then_some(((is_full_buffer, bytes), partition))
+            })
+            .collect();
+        candidates.sort_unstable_by_key(|(rank, _)| std::cmp::Reverse(*rank));
+        for ((_, bytes), partition) in candidates {
+            if let Some(mut store) = partition.store.try_lock() {
+                partition.is_cold.store(true, Relaxed);
+                store.spill(&self.context.spill_space, usize::MAX)?;
+                partition.resident_bytes.store(0, Relaxed);
+                return Ok(bytes);
+            }
+        }
+        Ok(0)
+    }
+
+    fn record_statistics(&self, pages: &EncodedPages) {
+        let mut statistics = self.statistics.lock();
+        statistics.ranges.resize(pages.ranges.len(), ValueRange::EMPTY);
+        statistics.ranges.iter_mut().zip(&pages.ranges).for_each(|(range, other)| range.include(other));
+        statistics.row_count += pages.get_all().row_count as u64;
+        statistics.max_row_bytes = statistics.max_row_bytes.max(pages.max_row_bytes);
+    }
+
+    fn append_pages(&self, partition: usize, pages: Pages) -> Result<()> {
+        if pages.row_count == 0 {
+            return Ok(());
+        }
+        let space = &self.context.spill_space;
+        let is_appended = self.access_store(partition, |store| {
+            if self.is_cold(partition)
+                && store.get_resident_bytes() + pages.bytes.len() > self.write_buffer_bytes
+            {
+                store.spill(space, usize::MAX)?;
+            }
+            Result::<_>::Ok(store.try_append(pages, &self.reservation))
+        })?;
+        if is_appended {
+            return Ok(());
+        }
+        self.spill_victim()?;
+        self.access_store(partition, |store| {
+            store.append(pages, &self.reservation, space)?;
+            self.partitions[partition].is_cold.fetch_or(store.get_resident_bytes() == 0, Relaxed);
+            Ok(())
+        })
+    }
+}
+
+impl Revocable for PartitionedPages {
+    fn get_revocable_bytes(&self) -> usize {
+        self.partitions.iter().map(|partition| partition.resident_bytes.load(Relaxed)).sum()
+    }
+
+    fn revoke(&self, bytes: usize) {
+        self.context.revoke_until(bytes, || self.spill_victim());
+    }
+}

@@ -1,0 +1,199 @@
+//! Feeds a pipeline from a scan, an exchange or an operator's state, on several lanes at once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::datatypes::DataType;
+use futures::FutureExt;
+use futures::future::try_join_all;
+use plimsoll_exchange::Inbox;
+use plimsoll_operators::Context;
+use plimsoll_operators::pipeline::{OPERATOR_SCRATCH_BYTES, Output, SOURCE_SCRATCH_BYTES, Source, Step};
+use plimsoll_page::decode_batches;
+use plimsoll_protocol::execution::StageEvent;
+use plimsoll_protocol::plan::{ScanId, StageId};
+use plimsoll_protocol::{Result, bail};
+use plimsoll_scan::{ScanOutcome, Scanner, SplitProgress};
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+use super::AttemptState;
+use super::pipeline::{Lane, Pipeline, ignore_closed_output};
+use crate::scheduler::{TaskKind, TaskSpec};
+
+/// A task that could go on ends after this much CPU time, so that its scratch can go to a more urgent one.
+const TASK_DURATION: Duration = Duration::from_millis(10);
+/// How often a query that is not favoured checks whether it has become so.
+const FAVOUR_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// One run of a pipeline.
+pub struct Lanes {
+    attempt: Arc<AttemptState>,
+    stage: StageId,
+    source_context: Arc<Context>,
+    pipeline: Pipeline,
+    stopped: CancellationToken,
+    runtime: Handle,
+}
+
+impl Lanes {
+    pub fn new(
+        attempt: &Arc<AttemptState>,
+        stage: StageId,
+        source_context: &Arc<Context>,
+        pipeline: &Pipeline,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            attempt: attempt.clone(),
+            stage,
+            source_context: source_context.clone(),
+            pipeline: pipeline.clone(),
+            stopped: attempt.get_stage(stage).closed.child_token(),
+            runtime: Handle::current(),
+        })
+    }
+
+    pub async fn run_source(self: Arc<Self>, source: Arc<dyn Source>) -> Result<()> {
+        self.run_lanes(self.source_context.lane_count, |lane| self.run_source_lane(lane, &source)).await
+    }
+
+    async fn run_source_lane(self: &Arc<Self>, lane: usize, source: &Arc<dyn Source>) -> Result<()> {
+        loop {
+            let (lanes, source) = (self.clone(), source.clone());
+            let scratch_bytes =
+                SOURCE_SCRATCH_BYTES + self.pipeline.get_scratch_bytes(source.get_max_row_bytes());
+            let produce = move |lane: &Lane, output: &mut dyn Output| loop {
+                let step = source.step(output)?;
+                if step == Step::Finished || lanes.should_end_task(lane) {
+                    return Ok(step);
+                }
+                output.yield_cpu()?;
+            };
+            if self.run_task(lane, TaskKind::Produce, scratch_bytes, produce).await? == Step::Finished {
+                return Ok(());
+            }
+        }
+    }
+
+    pub async fn run_inbox(self: Arc<Self>, inbox: Arc<Inbox>, types: Arc<[DataType]>) -> Result<()> {
+        self.run_lanes(self.source_context.lane_count, |lane| self.run_inbox_lane(lane, &inbox, &types)).await
+    }
+
+    async fn run_inbox_lane(
+        self: &Arc<Self>,
+        lane: usize,
+        inbox: &Arc<Inbox>,
+        types: &Arc<[DataType]>,
+    ) -> Result<()> {
+        while let Some(row_bytes) = self.wait_unless_stopped(inbox.wait_for_frame()).await?? {
+            let (lanes, inbox, types) = (self.clone(), inbox.clone(), types.clone());
+            let scratch_bytes = 2 * OPERATOR_SCRATCH_BYTES + self.pipeline.get_scratch_bytes(row_bytes);
+            let produce = move |lane: &Lane, output: &mut dyn Output| {
+                while let Some(frame) = inbox.try_take(row_bytes)? {
+                    decode_batches(&types, &frame).try_for_each(|batch| output.emit(batch?))?;
+                    if lanes.should_end_task(lane) {
+                        break;
+                    }
+                }
+                Ok(())
+            };
+            self.run_task(lane, TaskKind::Drain, scratch_bytes, produce).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn run_scan(self: Arc<Self>, scan: ScanId) -> Result<()> {
+        let attempt = &self.attempt;
+        let scanner =
+            Arc::new(Scanner::new(&attempt.spec.plan.scans[scan as usize], attempt.config.storage.clone())?);
+        self.run_lanes(attempt.config.thread_count, |lane| self.run_scan_lane(lane, scan, &scanner)).await
+    }
+
+    async fn run_scan_lane(
+        self: &Arc<Self>,
+        lane: usize,
+        scan: ScanId,
+        scanner: &Arc<Scanner>,
+    ) -> Result<()> {
+        let attempt = &self.attempt;
+        loop {
+            while !attempt.client.memory.is_favoured() {
+                self.wait_unless_stopped(tokio::time::sleep(FAVOUR_POLL_INTERVAL)).await?;
+            }
+            self.wait_for_credit().await?;
+            (attempt.report)(StageEvent::SplitRequested(scan));
+            let assignment = self.wait_unless_stopped(attempt.splits[scan as usize].1.recv()).await?;
+            let Some(split) = assignment.expect("the attempt holds the sender") else { return Ok(()) };
+            let mut outcome = ScanOutcome::NeedsScratch(scanner.estimate_scratch_bytes(&split));
+            let (split, mut progress) = (Arc::new(split), SplitProgress::default());
+            while let ScanOutcome::NeedsScratch(scan_bytes) = outcome {
+                let (scanner, split) = (scanner.clone(), split.clone());
+                let produce = move |_: &Lane, output: &mut dyn Output| {
+                    let outcome = scanner
+                        .read_split(&split, &mut progress, scan_bytes, &mut |batch| output.emit(batch))?;
+                    Ok((outcome, progress))
+                };
+                let kind = TaskKind::Scan(attempt.client.get_priority().class);
+                (outcome, progress) = self
+                    .run_task(lane, kind, scan_bytes + self.pipeline.get_scratch_bytes(0), produce)
+                    .await?;
+            }
+        }
+    }
+
+    /// Runs every lane to its end. If one finds the output closed, the others stop, and so does the result.
+    async fn run_lanes<F: Future<Output = Result<()>>>(
+        &self,
+        lane_count: usize,
+        run_lane: impl Fn(usize) -> F,
+    ) -> Result<()> {
+        let stop_if_closed =
+            |result: Result<()>| ignore_closed_output(result.inspect_err(|_| self.stopped.cancel()));
+        let lanes: Vec<_> = (0..lane_count).map(|lane| run_lane(lane).map(stop_if_closed)).collect();
+        try_join_all(lanes).await?;
+        if self.stopped.is_cancelled() {
+            bail!(OutputClosed, "the pipeline needs no more rows");
+        }
+        Ok(())
+    }
+
+    async fn run_task<T: Send + 'static>(
+        self: &Arc<Self>,
+        index: usize,
+        kind: TaskKind,
+        scratch_bytes: usize,
+        produce: impl FnOnce(&Lane, &mut dyn Output) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.wait_for_credit().await?;
+        let spec = TaskSpec { client: self.attempt.client.clone(), kind, stage: self.stage, scratch_bytes };
+        let lanes = self.clone();
+        self.attempt
+            .scheduler
+            .run(spec, move |task| {
+                let lane = Lane { task, index, stopped: &lanes.stopped, runtime: &lanes.runtime };
+                lanes.pipeline.execute(&lane, &lanes.source_context, |output| produce(&lane, output))
+            })
+            .await
+    }
+
+    fn should_end_task(&self, lane: &Lane) -> bool {
+        lane.task.get_cpu_time() >= TASK_DURATION || self.pipeline.is_congested()
+    }
+
+    async fn wait_for_credit(&self) -> Result<()> {
+        self.wait_unless_stopped(async {
+            match &self.pipeline.outbox {
+                Some(outbox) => outbox.wait_until_ready().await,
+                None => Ok(()),
+            }
+        })
+        .await?
+    }
+
+    async fn wait_unless_stopped<T>(&self, future: impl Future<Output = T>) -> Result<T> {
+        match self.stopped.run_until_cancelled(future).await {
+            Some(value) => Ok(value),
+            None => bail!(OutputClosed, "the pipeline needs no more rows"),
+        }
+    }
+}

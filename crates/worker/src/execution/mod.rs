@@ -1,0 +1,211 @@
+//! Executes the stages of query attempts, as a coordinator commands.
+//!
+//! Each stage is an asynchronous [`stage::StageRunner`] that walks its node tree and runs one [`pipeline`]
+//! after another. The runner and its [`lanes`] wait for input, splits and credit while holding no thread and
+//! no scratch. All computation happens in the tasks that they submit to the scheduler.
+
+mod coalescer;
+mod lanes;
+mod pipeline;
+mod sinks;
+mod stage;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use plimsoll_exchange::{ExchangeId, Inbox, Outbox, Transport};
+use plimsoll_memory::{MemoryPool, QueryMemory};
+use plimsoll_operators::pipeline::OPERATOR_SCRATCH_BYTES;
+use plimsoll_operators::spool::Spool;
+use plimsoll_protocol::execution::{AttemptMetrics, AttemptSpec, StageCommand, StageEvent};
+use plimsoll_protocol::plan::{Output, StageId};
+use plimsoll_protocol::scan::Split;
+use plimsoll_protocol::{Error, Result};
+use plimsoll_scan::Storage;
+use plimsoll_spill::{SpillDirectory, SpillSpace};
+use plimsoll_store::Store;
+use tokio::sync::SetOnce;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use self::stage::StageRunner;
+use crate::scheduler::{Client, Scheduler};
+
+/// How often a revocation is repeated while what it needs is locked or in use.
+const REVOCATION_INTERVAL: Duration = Duration::from_millis(2);
+
+pub struct ExecutorConfig {
+    pub thread_count: usize,
+    pub scratch_bytes: usize,
+    pub pool: Arc<MemoryPool>,
+    pub spill_directory: Arc<SpillDirectory>,
+    pub transport: Arc<Transport>,
+    pub storage: Storage,
+    pub store: Store,
+}
+
+pub struct Executor {
+    config: Arc<ExecutorConfig>,
+    scheduler: Arc<Scheduler>,
+    _revoker: AbortOnDropHandle<()>,
+}
+
+impl Executor {
+    /// Must be called within the worker's Tokio runtime.
+    pub fn new(config: ExecutorConfig) -> Self {
+        // The revoker runs outside the scheduler, with scratch of its own, so nothing can delay it.
+        let scratch_bytes = config.scratch_bytes - OPERATOR_SCRATCH_BYTES;
+        Self {
+            scheduler: Scheduler::new(config.thread_count, scratch_bytes, config.pool.clone()),
+            _revoker: AbortOnDropHandle::new(tokio::spawn(serve_revocations(config.pool.clone()))),
+            config: Arc::new(config),
+        }
+    }
+
+    /// `memory` must hold the plan's minimum reservation, unused.
+    pub fn start_attempt(
+        &self,
+        spec: AttemptSpec,
+        memory: QueryMemory,
+        report: impl Fn(StageEvent) + Send + Sync + 'static,
+    ) -> Attempt {
+        let state = Arc::new(AttemptState {
+            config: self.config.clone(),
+            scheduler: self.scheduler.clone(),
+            client: Client::new(memory, spec.priority),
+            spill_space: self.config.spill_directory.create_space(),
+            report: Box::new(report),
+            stages: spec.plan.stages.iter().map(|_| StageState::default()).collect(),
+            splits: spec.plan.scans.iter().map(|_| async_channel::unbounded()).collect(),
+            spools: Mutex::default(),
+            spec,
+        });
+        if let Err(error) = state.open_exchanges() {
+            state.report_failure(error);
+        }
+        Attempt { state, runners: Mutex::default() }
+    }
+}
+
+async fn serve_revocations(pool: Arc<MemoryPool>) {
+    loop {
+        pool.wait_for_pressure().await;
+        let pool = pool.clone();
+        tokio::task::spawn_blocking(move || pool.revoke_for_waiters()).await.expect("a revocation panicked");
+        tokio::time::sleep(REVOCATION_INTERVAL).await;
+    }
+}
+
+/// One attempt on this worker. Dropping it cancels the attempt and releases all that it holds.
+pub struct Attempt {
+    state: Arc<AttemptState>,
+    runners: Mutex<Vec<AbortOnDropHandle<()>>>,
+}
+
+impl Attempt {
+    pub fn handle_command(&self, command: StageCommand) {
+        let state = &self.state;
+        match command {
+            StageCommand::Start(stage) => {
+                self.runners
+                    .lock()
+                    .push(AbortOnDropHandle::new(tokio::spawn(StageRunner::run_stage(state.clone(), stage))));
+            }
+            StageCommand::AssignSplit { scan, split } => {
+                state.splits[scan as usize].0.try_send(split).expect("the attempt holds the receiver");
+            }
+            StageCommand::CompleteInput { producer, row_count } => {
+                if let Some(inbox) = &*state.get_stage(producer).inbox.lock() {
+                    inbox.complete(row_count);
+                }
+            }
+            StageCommand::CloseOutput(stage) => state.get_stage(stage).closed.cancel(),
+            StageCommand::SetBoundaries { stage, boundaries } => {
+                drop(state.get_stage(stage).boundaries.set(boundaries))
+            }
+            StageCommand::SetPriority(priority) => state.client.set_priority(priority),
+        }
+    }
+
+    pub fn get_metrics(&self) -> AttemptMetrics {
+        AttemptMetrics {
+            cpu_microseconds: self.state.client.get_cpu_time().as_micros() as u64,
+            peak_memory_bytes: self.state.client.memory.get_peak_bytes() as u64,
+            spilled_bytes: self.state.spill_space.get_query_written_bytes(),
+        }
+    }
+}
+
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        self.state.scheduler.cancel(&self.state.client);
+    }
+}
+
+/// What this worker knows of one stage and of the exchange that the stage fills.
+#[derive(Default)]
+struct StageState {
+    /// `Some` until this worker has received all that it needs from the stage.
+    inbox: Mutex<Option<Arc<Inbox>>>,
+    /// `Some` until this worker's partition of the stage has finished.
+    outbox: Mutex<Option<Arc<Outbox>>>,
+    /// Fires when no consumer needs more of the stage's rows.
+    closed: CancellationToken,
+    boundaries: SetOnce<Vec<Bytes>>,
+}
+
+type SplitChannel = (async_channel::Sender<Option<Split>>, async_channel::Receiver<Option<Split>>);
+
+struct AttemptState {
+    config: Arc<ExecutorConfig>,
+    scheduler: Arc<Scheduler>,
+    spec: AttemptSpec,
+    client: Arc<Client>,
+    spill_space: SpillSpace,
+    report: Box<dyn Fn(StageEvent) + Send + Sync>,
+    stages: Vec<StageState>,
+    splits: Vec<SplitChannel>,
+    /// The spools of the stages that have finished.
+    spools: Mutex<HashMap<StageId, Arc<Spool>>>,
+}
+
+impl AttemptState {
+    fn get_stage(&self, stage: StageId) -> &StageState {
+        &self.stages[stage as usize]
+    }
+
+    /// Opens every exchange before any operator runs, so that each gets its share of the minimum reservation.
+    fn open_exchanges(&self) -> Result<()> {
+        let (spec, transport, memory) = (&self.spec, &self.config.transport, &self.client.memory);
+        for ((stage, state), producer) in spec.plan.stages.iter().zip(&self.stages).zip(0..) {
+            let Output::Exchange { consumer, .. } = stage.output else { continue };
+            let id = ExchangeId { attempt_id: spec.attempt_id, producer };
+            let consumer_width = spec.plan.stages[consumer as usize].width;
+            if spec.partition < consumer_width {
+                *state.inbox.lock() = Some(Arc::new(transport.open_inbox(
+                    id,
+                    stage.width as usize,
+                    memory,
+                    &self.spill_space,
+                )?));
+            }
+            if spec.partition < stage.width {
+                let destinations = &spec.peers[..consumer_width as usize];
+                *state.outbox.lock() =
+                    Some(Arc::new(transport.open_outbox(id, destinations, memory, &self.spill_space)?));
+            }
+        }
+        Ok(())
+    }
+
+    fn report_failure(&self, error: Error) {
+        let peer = self.stages.iter().find_map(|stage| {
+            let inbox_peer = stage.inbox.lock().as_ref().and_then(|inbox| inbox.get_failed_peer());
+            inbox_peer.or_else(|| stage.outbox.lock().as_ref().and_then(|outbox| outbox.get_failed_peer()))
+        });
+        (self.report)(StageEvent::Failed { error, peer });
+    }
+}

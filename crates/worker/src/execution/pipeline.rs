@@ -1,0 +1,223 @@
+//! A chain of operators, and its execution within one task.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use plimsoll_exchange::Outbox;
+use plimsoll_operators::Context;
+use plimsoll_operators::pipeline::{OPERATOR_SCRATCH_BYTES, OVERSIZE_ROW_COPIES, Operator, Output};
+use plimsoll_page::format::MAX_PAGE_BYTES;
+use plimsoll_page::{Batch, MAX_BATCH_ROWS};
+use plimsoll_protocol::{ErrorKind, Result, bail};
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+use super::coalescer::Coalescer;
+use crate::scheduler::Task;
+
+/// How long a task waits for credit while it keeps another from starting. After that it spills its output.
+const CREDIT_TIMEOUT: Duration = Duration::from_millis(250);
+const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Treats the end of a pipeline whose rows are no longer needed as a success.
+pub fn ignore_closed_output(result: Result<()>) -> Result<()> {
+    result.or_else(|error| if error.kind == ErrorKind::OutputClosed { Ok(()) } else { Err(error) })
+}
+
+#[derive(Clone)]
+pub struct Link {
+    pub operator: Arc<dyn Operator>,
+    pub context: Arc<Context>,
+    /// Smaller batches are combined before they reach the operator.
+    pub min_batch_rows: usize,
+}
+
+impl Link {
+    /// Links an operator whose cost for each batch is worth amortizing.
+    pub fn new(operator: Arc<dyn Operator>, context: &Arc<Context>) -> Self {
+        Self { operator, context: context.clone(), min_batch_rows: MAX_BATCH_ROWS / 2 }
+    }
+
+    pub fn new_streaming(operator: impl Operator + 'static, context: &Arc<Context>) -> Self {
+        Self { operator: Arc::new(operator), context: context.clone(), min_batch_rows: 0 }
+    }
+}
+
+/// The operators that follow a source.
+#[derive(Clone)]
+pub struct Pipeline {
+    links: Vec<Link>,
+    /// The exchange that the last operator fills.
+    pub outbox: Option<Arc<Outbox>>,
+}
+
+impl Pipeline {
+    pub fn new(sink: Link, outbox: Option<Arc<Outbox>>) -> Self {
+        Self { links: vec![sink], outbox }
+    }
+
+    pub fn prepend(&self, link: Link) -> Self {
+        Self { links: [&[link], &self.links[..]].concat(), outbox: self.outbox.clone() }
+    }
+
+    /// Returns the operators' scratch for source rows of up to `source_row_bytes`.
+    pub fn get_scratch_bytes(&self, source_row_bytes: usize) -> usize {
+        let row_bytes =
+            source_row_bytes + self.links.iter().map(|link| link.operator.get_max_row_bytes()).sum::<usize>();
+        let oversize_bytes = OVERSIZE_ROW_COPIES * row_bytes.saturating_sub(MAX_PAGE_BYTES);
+        let operator_bytes = self.links.iter().map(|link| {
+            if link.min_batch_rows > 0 { OPERATOR_SCRATCH_BYTES } else { OPERATOR_SCRATCH_BYTES / 2 }
+        });
+        oversize_bytes + operator_bytes.sum::<usize>()
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.outbox.as_ref().is_some_and(|outbox| outbox.is_congested())
+    }
+
+    /// Runs `produce` as the source, whose figures go to `source`, and then flushes the small batches.
+    pub fn execute<T>(
+        &self,
+        lane: &Lane,
+        source: &Context,
+        produce: impl FnOnce(&mut dyn Output) -> Result<T>,
+    ) -> Result<T> {
+        let mut coalescers: Vec<_> = self.links.iter().map(|_| Coalescer::default()).collect();
+        let mut state = TaskState {
+            lane,
+            outbox: self.outbox.as_deref(),
+            waits_for_credit: true,
+            charged_time: lane.task.get_cpu_time(),
+        };
+        let mut output = ChainOutput {
+            producer: source,
+            links: &self.links,
+            coalescers: &mut coalescers,
+            is_source: true,
+            state: &mut state,
+        };
+        let mut result = produce(&mut output);
+        output.state.charge_cpu_time(source);
+        // Rows that have passed a LIMIT must still arrive after it closes.
+        for (index, link) in self.links.iter().enumerate() {
+            if result.as_ref().is_err_and(|error| error.kind != ErrorKind::OutputClosed) {
+                break;
+            }
+            if let Some(batch) = coalescers[index].flush()? {
+                let pushed = push_batch(
+                    link,
+                    &self.links[index + 1..],
+                    &mut coalescers[index + 1..],
+                    &mut state,
+                    batch,
+                );
+                result = pushed.and(result);
+            }
+        }
+        result
+    }
+}
+
+/// The task in which a lane currently runs.
+pub struct Lane<'a> {
+    pub task: &'a Task,
+    pub index: usize,
+    /// Fires when the pipeline needs no more rows from its source.
+    pub stopped: &'a CancellationToken,
+    pub runtime: &'a Handle,
+}
+
+struct TaskState<'a> {
+    lane: &'a Lane<'a>,
+    outbox: Option<&'a Outbox>,
+    waits_for_credit: bool,
+    /// The task's CPU time that has been attributed to nodes.
+    charged_time: Duration,
+}
+
+impl TaskState<'_> {
+    fn charge_cpu_time(&mut self, context: &Context) {
+        let time = self.lane.task.get_cpu_time();
+        context.counters.cpu_nanoseconds.fetch_add((time - self.charged_time).as_nanos() as u64, Relaxed);
+        self.charged_time = time;
+    }
+
+    /// Waits for the outbox to drain, but not for long if another task needs this task's scratch.
+    fn wait_for_credit(&mut self, context: &Context) -> Result<()> {
+        let Some(outbox) = self.outbox.filter(|outbox| self.waits_for_credit && outbox.is_congested()) else {
+            return Ok(());
+        };
+        let Lane { task, stopped, runtime, .. } = self.lane;
+        task.release_cpu();
+        let start = Instant::now();
+        while self.waits_for_credit && !stopped.is_cancelled() {
+            if let Ok(result) = runtime.block_on(async {
+                tokio::time::timeout(CREDIT_POLL_INTERVAL, outbox.wait_until_ready()).await
+            }) {
+                result?;
+                break;
+            }
+            task.check_cancellation()?;
+            self.waits_for_credit = start.elapsed() < CREDIT_TIMEOUT || !task.is_blocking_others();
+        }
+        context.counters.credit_wait_microseconds.fetch_add(start.elapsed().as_micros() as u64, Relaxed);
+        task.yield_cpu()
+    }
+}
+
+struct ChainOutput<'a, 'task> {
+    producer: &'a Context,
+    links: &'a [Link],
+    coalescers: &'a mut [Coalescer],
+    is_source: bool,
+    state: &'a mut TaskState<'task>,
+}
+
+fn push_batch(
+    link: &Link,
+    links: &[Link],
+    coalescers: &mut [Coalescer],
+    state: &mut TaskState,
+    batch: Batch,
+) -> Result<()> {
+    if links.is_empty() {
+        state.wait_for_credit(&link.context)?;
+    }
+    let result = link.operator.push(
+        batch,
+        &mut ChainOutput { producer: &link.context, links, coalescers, is_source: false, state },
+    );
+    state.charge_cpu_time(&link.context);
+    result
+}
+
+impl Output for ChainOutput<'_, '_> {
+    fn emit(&mut self, batch: Batch) -> Result<()> {
+        self.state.charge_cpu_time(self.producer);
+        self.producer.counters.output_row_count.fetch_add(batch.row_count as u64, Relaxed);
+        self.yield_cpu()?;
+        if batch.row_count == 0 {
+            return Ok(());
+        }
+        let (link, links) = self.links.split_first().expect("a sink emits nothing");
+        let (coalescer, coalescers) = self.coalescers.split_first_mut().expect("each link has a coalescer");
+        let batches = coalescer.push(batch, link.min_batch_rows)?;
+        batches
+            .into_iter()
+            .flatten()
+            .try_for_each(|batch| push_batch(link, links, coalescers, self.state, batch))
+    }
+
+    fn yield_cpu(&mut self) -> Result<()> {
+        // Only the source is interrupted: it precedes whichever LIMIT has closed.
+        if self.is_source && self.state.lane.stopped.is_cancelled() {
+            bail!(OutputClosed, "the pipeline needs no more rows");
+        }
+        self.state.lane.task.yield_cpu()
+    }
+
+    fn get_lane(&self) -> usize {
+        self.state.lane.index
+    }
+}

@@ -1,0 +1,65 @@
+//! The operators that end a stage.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use plimsoll_exchange::Outbox;
+use plimsoll_operators::pipeline::{Operator, Output};
+use plimsoll_operators::sort::{KeySampler, RangePartitioner};
+use plimsoll_page::{Batch, Partitioning, encode_batch, encode_partitions, get_destination, hash_rows};
+use plimsoll_protocol::Result;
+use plimsoll_store::ResultWriter;
+
+pub enum Routing {
+    Hash(Vec<usize>),
+    Broadcast,
+    Range(RangePartitioner),
+    /// Batches go to the destinations in turn, starting with this one.
+    RoundRobin(AtomicUsize),
+}
+
+pub struct ExchangeSink {
+    pub outbox: Arc<Outbox>,
+    pub routing: Routing,
+    pub destination_count: usize,
+}
+
+impl Operator for ExchangeSink {
+    fn push(&self, batch: Batch, _output: &mut dyn Output) -> Result<()> {
+        let destination_count = self.destination_count;
+        let partitioning = match &self.routing {
+            Routing::Broadcast => return self.outbox.broadcast(encode_batch(&batch).get_all()),
+            Routing::RoundRobin(next) => {
+                return self
+                    .outbox
+                    .send(next.fetch_add(1, Relaxed) % destination_count, encode_batch(&batch).get_all());
+            }
+            Routing::Hash(keys) => {
+                let hashes = hash_rows(keys.iter().map(|&column| &batch.columns[column]), batch.row_count);
+                Partitioning::from_hashes(&hashes, destination_count, move |hash| {
+                    get_destination(hash, destination_count as u32)
+                })
+            }
+            Routing::Range(partitioner) => partitioner.partition(&batch)?,
+        };
+        self.outbox.push(&encode_partitions(&batch, &partitioning))
+    }
+}
+
+/// Passes rows on while sampling their sort keys.
+pub struct Sampling(pub Arc<KeySampler>);
+
+impl Operator for Sampling {
+    fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
+        self.0.add_batch(&batch)?;
+        output.emit(batch)
+    }
+}
+
+pub struct ResultSink(pub ResultWriter);
+
+impl Operator for ResultSink {
+    fn push(&self, batch: Batch, _output: &mut dyn Output) -> Result<()> {
+        self.0.write(batch)
+    }
+}

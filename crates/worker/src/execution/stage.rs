@@ -1,0 +1,331 @@
+//! Runs this worker's partition of one stage: turns its node tree into pipelines, and runs them in turn.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use plimsoll_exchange::Outbox;
+use plimsoll_memory::Usage;
+use plimsoll_operators::Context;
+use plimsoll_operators::aggregate::{CompleteAggregate, PartialAggregate};
+use plimsoll_operators::join::{HashJoin, TablePhase};
+use plimsoll_operators::pipeline::{Operator, SOURCE_SCRATCH_BYTES, Source};
+use plimsoll_operators::sort::{KeySampler, RangePartitioner, Sort};
+use plimsoll_operators::spool::Spool;
+use plimsoll_operators::streaming::{Filter, Limit, Project, Values};
+use plimsoll_protocol::execution::StageEvent;
+use plimsoll_protocol::plan::{Distribution, JoinSpec, Node, NodeKind, Output, SortKey, Stage, StageId};
+use plimsoll_protocol::result::ResultPart;
+use plimsoll_protocol::{Result, error};
+use plimsoll_store::ResultWriter;
+
+use super::AttemptState;
+use super::lanes::Lanes;
+use super::pipeline::{Link, Pipeline, ignore_closed_output};
+use super::sinks::{ExchangeSink, ResultSink, Routing, Sampling};
+use crate::scheduler::{TaskKind, TaskSpec};
+
+/// The rows for each destination that make a page's header negligible.
+const MIN_ROWS_PER_DESTINATION: usize = 32;
+/// The sort keys that all partitions together sample for each destination of a range exchange.
+const SAMPLES_PER_DESTINATION: usize = 128;
+
+/// A plan node with its context.
+struct NodeRun<'a> {
+    node: &'a Node,
+    context: Arc<Context>,
+    inputs: Vec<NodeRun<'a>>,
+}
+
+impl<'a> NodeRun<'a> {
+    fn list_pre_order(&self) -> Vec<&NodeRun<'a>> {
+        std::iter::once(self).chain(self.inputs.iter().flat_map(Self::list_pre_order)).collect()
+    }
+}
+
+pub struct StageRunner<'a> {
+    attempt: &'a Arc<AttemptState>,
+    id: StageId,
+    stage: &'a Stage,
+}
+
+impl<'a> StageRunner<'a> {
+    /// Runs the stage and reports its outcome.
+    pub async fn run_stage(attempt: Arc<AttemptState>, id: StageId) {
+        let runner = StageRunner { attempt: &attempt, id, stage: &attempt.spec.plan.stages[id as usize] };
+        let outcome = std::panic::AssertUnwindSafe(runner.run()).catch_unwind().await;
+        match outcome.unwrap_or_else(|_| Err(error!(Internal, "stage {id} panicked"))) {
+            Ok(event) => (attempt.report)(event),
+            Err(error) => attempt.report_failure(error),
+        }
+    }
+
+    async fn run(&self) -> Result<StageEvent> {
+        let (root, context) = (self.create_node_run(&self.stage.root), self.create_context(Usage::State));
+        let (mut sent_row_counts, mut parts) = (Vec::new(), Vec::new());
+        match &self.stage.output {
+            Output::Exchange { consumer, distribution } => {
+                let destination_count = self.attempt.spec.plan.stages[*consumer as usize].width as usize;
+                sent_row_counts =
+                    self.fill_exchange(&root, &context, distribution, destination_count).await?;
+            }
+            Output::Spool => {
+                let spool = Spool::new(&context, root.node.types.clone());
+                self.run_into(&root, spool.clone(), &context).await?;
+                self.attempt.spools.lock().insert(self.id, spool);
+            }
+            Output::Result => parts = self.write_result(&root, &context).await?,
+        }
+        let contexts: Vec<_> =
+            root.list_pre_order().into_iter().map(|run| &run.context).chain([&context]).collect();
+        contexts.iter().try_for_each(|context| context.check_revocations())?;
+        let nodes = contexts.iter().map(|context| context.get_metrics()).collect();
+        Ok(StageEvent::Finished { stage: self.id, sent_row_counts, nodes, parts })
+    }
+
+    fn create_context(&self, usage: Usage) -> Arc<Context> {
+        // The extra lane computes while another waits for the disk.
+        Context::new(
+            &self.attempt.client.memory,
+            usage,
+            &self.attempt.spill_space,
+            self.attempt.config.thread_count + 1,
+        )
+    }
+
+    fn create_node_run(&self, node: &'a Node) -> NodeRun<'a> {
+        let is_stream = matches!(&node.kind, NodeKind::Aggregate { spec, .. } if spec.is_partial);
+        let context = self.create_context(if is_stream { Usage::Stream } else { Usage::State });
+        NodeRun {
+            node,
+            context,
+            inputs: node.get_inputs().into_iter().map(|input| self.create_node_run(input)).collect(),
+        }
+    }
+
+    fn create_lanes(&self, source_context: &Arc<Context>, pipeline: &Pipeline) -> Arc<Lanes> {
+        Lanes::new(self.attempt, self.id, source_context, pipeline)
+    }
+
+    fn estimate_partition_rows(&self, node: &Node) -> u64 {
+        node.estimated_row_count / u64::from(self.stage.width)
+    }
+
+    async fn fill_exchange(
+        &self,
+        root: &NodeRun<'a>,
+        context: &Arc<Context>,
+        distribution: &Distribution,
+        destination_count: usize,
+    ) -> Result<Vec<u64>> {
+        let state = self.attempt.get_stage(self.id);
+        let outbox =
+            state.outbox.lock().clone().ok_or_else(|| error!(Internal, "stage {} has no outbox", self.id))?;
+        let create_pipeline = |routing, outbox: &Arc<Outbox>| {
+            let mut sink = Link::new(
+                Arc::new(ExchangeSink { outbox: outbox.clone(), routing, destination_count }),
+                context,
+            );
+            sink.min_batch_rows = sink.min_batch_rows.max(MIN_ROWS_PER_DESTINATION * destination_count);
+            Pipeline::new(sink, Some(outbox.clone()))
+        };
+        let result = match distribution {
+            Distribution::Range(keys) => {
+                self.send_ranges(root, context, keys, destination_count, |routing| {
+                    create_pipeline(routing, &outbox)
+                })
+                .await
+            }
+            Distribution::Broadcast => {
+                self.run_node(root, &create_pipeline(Routing::Broadcast, &outbox)).await
+            }
+            Distribution::Hash(keys) if destination_count > 1 => {
+                self.run_node(root, &create_pipeline(Routing::Hash(keys.clone()), &outbox)).await
+            }
+            Distribution::Hash(_) | Distribution::Any => {
+                let routing = Routing::RoundRobin((self.attempt.spec.partition as usize).into());
+                self.run_node(root, &create_pipeline(routing, &outbox)).await
+            }
+        };
+        ignore_closed_output(result)?;
+        self.close_inputs(root);
+        let sent_row_counts = state.closed.run_until_cancelled(outbox.finish()).await.transpose()?;
+        *state.outbox.lock() = None;
+        Ok(sent_row_counts.unwrap_or_else(|| vec![0; destination_count]))
+    }
+
+    /// Spools the stage's rows while sampling them, and sends them once the coordinator has chosen the ranges.
+    async fn send_ranges(
+        &self,
+        root: &NodeRun<'a>,
+        context: &Arc<Context>,
+        keys: &[SortKey],
+        destination_count: usize,
+        create_pipeline: impl FnOnce(Routing) -> Pipeline,
+    ) -> Result<()> {
+        let spool = Spool::new(context, root.node.types.clone());
+        let sample_count = (SAMPLES_PER_DESTINATION * destination_count)
+            .div_ceil(self.stage.width as usize)
+            .clamp(SAMPLES_PER_DESTINATION, 1024);
+        let sampler = Arc::new(KeySampler::new(keys, sample_count));
+        let pipeline = Pipeline::new(Link::new(spool.clone(), context), None)
+            .prepend(Link::new(Arc::new(Sampling(sampler.clone())), context));
+        self.run_node(root, &pipeline).await?;
+        let (row_count, sampled_keys) = sampler.finish();
+        (self.attempt.report)(StageEvent::Sampled { stage: self.id, row_count, keys: sampled_keys });
+        let state = self.attempt.get_stage(self.id);
+        let Some(boundaries) = state.closed.run_until_cancelled(state.boundaries.wait()).await else {
+            return Ok(());
+        };
+        let pipeline = create_pipeline(Routing::Range(RangePartitioner::new(keys, boundaries.clone())));
+        self.create_lanes(context, &pipeline).run_source(spool.create_reader()).await
+    }
+
+    async fn write_result(&self, root: &NodeRun<'a>, context: &Arc<Context>) -> Result<Vec<ResultPart>> {
+        let AttemptState { config, spec, client, scheduler, .. } = &**self.attempt;
+        let staging_directory = config.spill_directory.get_path();
+        let writer = ResultWriter::new(
+            config.store.clone(),
+            spec.attempt_id,
+            spec.partition,
+            &spec.result,
+            &root.node.types,
+            &client.memory,
+            staging_directory,
+        );
+        let sink = Arc::new(ResultSink(writer));
+        self.run_into(root, sink.clone(), context).await?;
+        let task = TaskSpec {
+            client: client.clone(),
+            kind: TaskKind::Drain,
+            stage: self.id,
+            scratch_bytes: SOURCE_SCRATCH_BYTES,
+        };
+        scheduler.run(task, move |_| sink.0.finish()).await
+    }
+
+    /// Tells the coordinator that the exchanges below `run` that are still open are not needed.
+    fn close_inputs(&self, run: &NodeRun) {
+        for run in run.list_pre_order() {
+            if let NodeKind::Receive(producer) = run.node.kind
+                && self.attempt.get_stage(producer).inbox.lock().take().is_some()
+            {
+                (self.attempt.report)(StageEvent::InputClosed { producer });
+            }
+        }
+    }
+
+    async fn run_into(
+        &self,
+        run: &NodeRun<'a>,
+        sink: Arc<dyn Operator>,
+        context: &Arc<Context>,
+    ) -> Result<()> {
+        self.run_node(run, &Pipeline::new(Link::new(sink, context), None)).await
+    }
+
+    /// Pushes all rows of a node through `output`.
+    fn run_node<'b>(&'b self, run: &'b NodeRun<'a>, output: &'b Pipeline) -> BoxFuture<'b, Result<()>> {
+        async move {
+            let (context, types) = (&run.context, &run.node.types);
+            let run_input = |link| async move { self.run_node(&run.inputs[0], &output.prepend(link)).await };
+            let run_source = |source: Arc<dyn Source>| self.create_lanes(context, output).run_source(source);
+            match &run.node.kind {
+                NodeKind::Scan(scan) => self.create_lanes(context, output).run_scan(*scan).await,
+                NodeKind::Values(_) if self.attempt.spec.partition > 0 => Ok(()),
+                NodeKind::Values(rows) => run_source(Arc::new(Values::new(rows, types)?)).await,
+                NodeKind::Receive(producer) => self.receive(run, *producer, output).await,
+                NodeKind::ReadSpool(stage) => {
+                    let spool = self
+                        .attempt
+                        .spools
+                        .lock()
+                        .get(stage)
+                        .cloned()
+                        .ok_or_else(|| error!(Internal, "spool {stage} is missing"))?;
+                    run_source(spool.create_reader()).await
+                }
+                NodeKind::Filter { input, predicate } => {
+                    run_input(Link::new_streaming(Filter::new(predicate, &input.types)?, context)).await
+                }
+                NodeKind::Project { input, expressions } => {
+                    run_input(Link::new_streaming(
+                        Project::new(std::slice::from_ref(expressions), &input.types)?,
+                        context,
+                    ))
+                    .await
+                }
+                NodeKind::Expand { input, projections } => {
+                    run_input(Link::new_streaming(Project::new(projections, &input.types)?, context)).await
+                }
+                NodeKind::Limit { offset, count, .. } => {
+                    if *count != Some(0) {
+                        ignore_closed_output(
+                            run_input(Link::new_streaming(Limit::new(*offset, *count), context)).await,
+                        )?;
+                    }
+                    self.close_inputs(run);
+                    Ok(())
+                }
+                NodeKind::Union(_) => {
+                    for input in &run.inputs {
+                        self.run_node(input, output).await?;
+                    }
+                    Ok(())
+                }
+                NodeKind::Join { spec, .. } => self.run_join(run, spec, output).await,
+                NodeKind::Aggregate { input, spec } if spec.is_partial => {
+                    let aggregate = PartialAggregate::new(context, spec, &input.types);
+                    run_input(Link::new(aggregate.clone(), context)).await?;
+                    run_source(aggregate).await
+                }
+                NodeKind::Aggregate { input, spec } => {
+                    let aggregate = CompleteAggregate::new(
+                        context,
+                        spec,
+                        &input.types,
+                        self.estimate_partition_rows(run.node),
+                    );
+                    self.run_into(&run.inputs[0], aggregate.clone(), context).await?;
+                    run_source(aggregate).await
+                }
+                NodeKind::Sort { keys, limit, .. } => {
+                    let sort = Sort::new(context.clone(), types.clone(), keys.clone(), *limit);
+                    self.run_into(&run.inputs[0], sort.clone(), context).await?;
+                    run_source(sort.finish()).await
+                }
+            }
+        }
+        .boxed()
+    }
+
+    async fn receive(&self, run: &NodeRun<'a>, producer: StageId, output: &Pipeline) -> Result<()> {
+        let slot = &self.attempt.get_stage(producer).inbox;
+        let inbox = slot.lock().clone().ok_or_else(|| error!(Internal, "stage {producer} has no inbox"))?;
+        (self.attempt.report)(StageEvent::InputOpened { producer });
+        self.create_lanes(&run.context, output).run_inbox(inbox, run.node.types.as_slice().into()).await?;
+        *slot.lock() = None;
+        Ok(())
+    }
+
+    async fn run_join(&self, run: &NodeRun<'a>, spec: &JoinSpec, output: &Pipeline) -> Result<()> {
+        let (context, build, probe) = (&run.context, &run.inputs[0], &run.inputs[1]);
+        let join = HashJoin::new(
+            context,
+            spec,
+            &probe.node.types,
+            &build.node.types,
+            self.estimate_partition_rows(build.node),
+        )?;
+        let build_pipeline = Pipeline::new(Link::new(join.clone(), context), None);
+        self.run_node(build, &build_pipeline).await?;
+        if join.is_output_empty() {
+            self.close_inputs(probe);
+            return Ok(());
+        }
+        let table_phase = TablePhase::new(join);
+        self.create_lanes(context, &build_pipeline).run_source(table_phase.clone()).await?;
+        self.run_node(probe, &output.prepend(Link::new(table_phase.probe_phase.clone(), context))).await?;
+        self.create_lanes(context, output).run_source(table_phase.probe_phase.clone()).await
+    }
+}

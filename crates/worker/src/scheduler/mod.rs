@@ -1,0 +1,304 @@
+//! Runs compute tasks by priority, within the worker's CPU and scratch limits.
+//!
+//! A *task* is a closure on a thread of its own. It starts when it gets both a CPU and its scratch, so a
+//! queued task holds nothing. It keeps the scratch until it returns. It gives up the CPU when it blocks on
+//! storage ([`release_cpu`]), and between batches if a better task waits ([`Task::yield_cpu`]). After blocking
+//! it carries on without a CPU until its next yield, so it never waits for one while it holds a lock.
+//!
+//! Scratch comes from a static budget that operators cannot borrow, or else from free pool memory. A task
+//! that needs more than the static budget can ever give queues for the pool, which revokes to make room.
+
+mod queue;
+
+use std::cell::{Cell, RefCell};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, MutexGuard};
+use plimsoll_memory::{MemoryPool, QueryMemory};
+use plimsoll_protocol::execution::{Priority, QueryClass};
+use plimsoll_protocol::plan::StageId;
+use plimsoll_protocol::{Result, bail, error};
+use tokio::sync::oneshot;
+
+use self::queue::{DRAIN_SCRATCH_BYTES, Queue, Scratch, Waiter};
+
+/// The time that a task runs before it considers yielding, which amortizes the switch and the cold caches.
+const TIME_SLICE: Duration = Duration::from_millis(1);
+/// A draining task loses its boost after this long, so that an exploding join cannot abuse it.
+const MAX_BOOST_TIME: Duration = Duration::from_millis(20);
+const POOL_SCRATCH_TIMEOUT: Duration = Duration::from_secs(30);
+
+thread_local! {
+    static CURRENT_TASK: RefCell<Option<Rc<Task>>> = const { RefCell::new(None) };
+}
+
+/// Lets another task use the calling task's CPU. Call it just before blocking on storage.
+pub fn release_cpu() {
+    if let Some(task) = CURRENT_TASK.with_borrow(Clone::clone) {
+        task.release_cpu();
+    }
+}
+
+/// The scheduler's view of one query attempt.
+pub struct Client {
+    pub memory: QueryMemory,
+    priority: Mutex<Priority>,
+    is_cancelled: AtomicBool,
+    cpu_nanoseconds: AtomicU64,
+}
+
+impl Client {
+    pub fn new(memory: QueryMemory, priority: Priority) -> Arc<Self> {
+        Arc::new(Self {
+            memory,
+            priority: Mutex::new(priority),
+            is_cancelled: false.into(),
+            cpu_nanoseconds: 0.into(),
+        })
+    }
+
+    pub fn get_priority(&self) -> Priority {
+        *self.priority.lock()
+    }
+
+    pub fn set_priority(&self, priority: Priority) {
+        *self.priority.lock() = priority;
+        self.memory.set_priority(priority);
+    }
+
+    pub fn get_cpu_time(&self) -> Duration {
+        Duration::from_nanos(self.cpu_nanoseconds.load(Relaxed))
+    }
+
+    fn is_cancelled(&self) -> bool {
+        self.is_cancelled.load(Relaxed)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum TaskKind {
+    /// Reads a split, for a query that was of this class when it was submitted.
+    Scan(QueryClass),
+    /// Consumes an exchange, which lets the tasks of other workers release their scratch.
+    Drain,
+    /// Emits an operator's state.
+    Produce,
+}
+
+pub struct TaskSpec {
+    pub client: Arc<Client>,
+    pub kind: TaskKind,
+    /// Later stages run first.
+    pub stage: StageId,
+    pub scratch_bytes: usize,
+}
+
+/// A task's work. It returns the notification of its submitter, which runs once the scratch is released.
+type Job = Box<dyn FnOnce(&Task) -> Box<dyn FnOnce()> + Send>;
+type Launch = (Job, Task, Scratch);
+
+enum Action {
+    Start(Job),
+    Resume(mpsc::Sender<()>),
+}
+
+struct State {
+    queue: Queue<Action>,
+    /// The most recently used thread is last.
+    idle_threads: Vec<mpsc::Sender<Launch>>,
+}
+
+pub struct Scheduler {
+    state: Mutex<State>,
+    pool: Arc<MemoryPool>,
+    max_static_scratch_bytes: usize,
+    next_sequence: AtomicU64,
+}
+
+impl Scheduler {
+    pub fn new(thread_count: usize, scratch_bytes: usize, pool: Arc<MemoryPool>) -> Arc<Self> {
+        Arc::new(Self {
+            state: Mutex::new(State {
+                queue: Queue::new(thread_count, scratch_bytes),
+                idle_threads: Vec::new(),
+            }),
+            pool,
+            max_static_scratch_bytes: scratch_bytes.saturating_sub(DRAIN_SCRATCH_BYTES),
+            next_sequence: 0.into(),
+        })
+    }
+
+    /// Runs `work` as a task. Dropping the future does not stop the task: cancelling its client does.
+    pub async fn run<T: Send + 'static>(
+        self: &Arc<Self>,
+        mut spec: TaskSpec,
+        work: impl FnOnce(&Task) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let mut pool_scratch = None;
+        if spec.scratch_bytes > self.max_static_scratch_bytes {
+            pool_scratch = Some(self.claim_pool_scratch(&spec).await?);
+            spec.scratch_bytes = 0;
+        }
+        let (sender, receiver) = oneshot::channel();
+        let job: Job = Box::new(move |task| {
+            let outcome =
+                catch_unwind(AssertUnwindSafe(|| task.check_cancellation().and_then(|()| work(task))));
+            drop(pool_scratch);
+            let result = outcome.unwrap_or_else(|panic| {
+                let message =
+                    panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+                Err(error!(Internal, "task failed: {}", message.unwrap_or("unknown panic")))
+            });
+            Box::new(move || drop(sender.send(result)))
+        });
+        let (is_boosted, sequence) = (spec.kind == TaskKind::Drain, self.next_sequence.fetch_add(1, Relaxed));
+        {
+            let mut state = self.state.lock();
+            state.queue.push(Waiter {
+                spec: Arc::new(spec),
+                sequence,
+                is_started: false,
+                is_boosted,
+                action: Action::Start(job),
+            });
+            self.dispatch(state);
+        }
+        receiver.await.expect("every task reports its result")
+    }
+
+    /// Makes the client's tasks fail at their next yield, and runs them ahead of all others until they do.
+    pub fn cancel(self: &Arc<Self>, client: &Client) {
+        client.is_cancelled.store(true, Relaxed);
+        self.dispatch(self.state.lock());
+    }
+
+    async fn claim_pool_scratch(&self, spec: &TaskSpec) -> Result<QueryMemory> {
+        let (bytes, capacity_bytes) = (spec.scratch_bytes, self.pool.get_capacity_bytes());
+        if bytes > capacity_bytes {
+            bail!(
+                OutOfMemory,
+                "a row or Parquet page needs {bytes} bytes to process, but the worker has {capacity_bytes}"
+            );
+        }
+        let claim = self.pool.open_account(bytes, 0, spec.client.get_priority());
+        tokio::time::timeout(POOL_SCRATCH_TIMEOUT, claim).await.map_err(|_| {
+            error!(OutOfMemory, "a row or Parquet page needs {bytes} bytes to process, which were not free within {POOL_SCRATCH_TIMEOUT:?}")
+        })
+    }
+
+    fn dispatch(self: &Arc<Self>, mut state: MutexGuard<State>) {
+        while let Some((waiter, scratch)) = state.queue.pop() {
+            match waiter.action {
+                Action::Resume(signal) => signal.send(()).expect("a suspended task waits for its signal"),
+                Action::Start(job) => {
+                    let task = Task {
+                        scheduler: self.clone(),
+                        spec: waiter.spec,
+                        sequence: waiter.sequence,
+                        slice_start: Cell::new(Some(Instant::now())),
+                        completed_time: Cell::default(),
+                    };
+                    let thread = state.idle_threads.pop().unwrap_or_else(spawn_thread);
+                    thread
+                        .send((job, task, scratch.expect("a new task gets scratch")))
+                        .expect("compute threads never exit");
+                }
+            }
+        }
+    }
+}
+
+fn spawn_thread() -> mpsc::Sender<Launch> {
+    let (sender, launches) = mpsc::channel::<Launch>();
+    let own_sender = sender.clone();
+    let run_tasks = move || {
+        for (job, task, scratch) in launches {
+            let task = Rc::new(task);
+            CURRENT_TASK.set(Some(task.clone()));
+            let notify = job(&task);
+            CURRENT_TASK.set(None);
+            let mut state = task.scheduler.state.lock();
+            task.end_slice(&mut state);
+            state.queue.finish_task(&task.spec, scratch);
+            state.idle_threads.push(own_sender.clone());
+            task.scheduler.dispatch(state);
+            notify();
+        }
+    };
+    std::thread::Builder::new()
+        .name("compute".into())
+        .spawn(run_tasks)
+        .expect("cannot start a compute thread");
+    sender
+}
+
+/// A running task's handle on the scheduler.
+pub struct Task {
+    scheduler: Arc<Scheduler>,
+    spec: Arc<TaskSpec>,
+    sequence: u64,
+    /// `None` while the task has no CPU.
+    slice_start: Cell<Option<Instant>>,
+    completed_time: Cell<Duration>,
+}
+
+impl Task {
+    /// Returns how long the task has held a CPU.
+    pub fn get_cpu_time(&self) -> Duration {
+        self.completed_time.get() + self.slice_start.get().map_or(Duration::ZERO, |start| start.elapsed())
+    }
+
+    /// Whether another task cannot start until this or some other live task ends.
+    pub fn is_blocking_others(&self) -> bool {
+        self.scheduler.state.lock().queue.is_starved() || self.scheduler.pool.has_waiters()
+    }
+
+    pub fn check_cancellation(&self) -> Result<()> {
+        if self.spec.client.is_cancelled() {
+            bail!(Cancelled, "the query attempt was cancelled");
+        }
+        Ok(())
+    }
+
+    /// Returns holding a CPU, after any better task has had its turn.
+    pub fn yield_cpu(&self) -> Result<()> {
+        if self.slice_start.get().is_none_or(|start| start.elapsed() >= TIME_SLICE) {
+            let (signal, resumed) = mpsc::channel();
+            let mut state = self.scheduler.state.lock();
+            self.end_slice(&mut state);
+            let is_boosted = self.spec.kind == TaskKind::Drain && self.get_cpu_time() < MAX_BOOST_TIME;
+            let action = Action::Resume(signal);
+            state.queue.push(Waiter {
+                spec: self.spec.clone(),
+                sequence: self.sequence,
+                is_started: true,
+                is_boosted,
+                action,
+            });
+            self.scheduler.dispatch(state);
+            resumed.recv().expect("the scheduler resumes every suspended task");
+            self.slice_start.set(Some(Instant::now()));
+        }
+        self.check_cancellation()
+    }
+
+    pub fn release_cpu(&self) {
+        if self.slice_start.get().is_some() {
+            let mut state = self.scheduler.state.lock();
+            self.end_slice(&mut state);
+            self.scheduler.dispatch(state);
+        }
+    }
+
+    fn end_slice(&self, state: &mut State) {
+        if let Some(elapsed) = self.slice_start.take().map(|start| start.elapsed()) {
+            self.completed_time.set(self.completed_time.get() + elapsed);
+            self.spec.client.cpu_nanoseconds.fetch_add(elapsed.as_nanos() as u64, Relaxed);
+            state.queue.release_cpu(self.spec.client.get_priority().class, elapsed);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The choice of which task runs next. It does no I/O and starts no thread.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::Duration;
+
+use plimsoll_memory::{Reservation, Usage};
+use plimsoll_protocol::execution::QueryClass;
+
+use super::{TaskKind, TaskSpec};
+
+/// By [`QueryClass`], the virtual time that one unit of CPU time costs. Short queries thus get a quarter of
+/// the CPU while both classes have work, so that a stream of them cannot starve the long ones.
+const CLASS_COSTS: [u32; 2] = [3, 1];
+/// The most virtual time that an idle class saves up. It lets an occasional short query run at full speed.
+const MAX_SAVED_TIME: Duration = Duration::from_millis(90);
+/// The static scratch that scans leave for the tasks that drain their output.
+pub const DRAIN_SCRATCH_BYTES: usize = 4 << 20;
+
+/// Where a live task's scratch comes from.
+pub enum Scratch {
+    Static(usize),
+    Pool(#[expect(dead_code, reason = "held for its release on drop")] Reservation),
+}
+
+pub struct Waiter<T> {
+    pub spec: Arc<TaskSpec>,
+    /// The order of submission, which a task keeps when it yields.
+    pub sequence: u64,
+    /// Whether the task already holds its scratch.
+    pub is_started: bool,
+    /// Whether it runs ahead of the more urgent queries of its class.
+    pub is_boosted: bool,
+    pub action: T,
+}
+
+pub struct Queue<T> {
+    thread_count: usize,
+    free_cpu_count: usize,
+    free_scratch_bytes: usize,
+    live_task_count: usize,
+    /// By [`QueryClass`].
+    live_scan_counts: [usize; 2],
+    virtual_times: [Duration; 2],
+    waiters: Vec<Waiter<T>>,
+    is_starved: bool,
+}
+
+impl<T> Queue<T> {
+    pub fn new(thread_count: usize, scratch_bytes: usize) -> Self {
+        Self {
+            thread_count,
+            free_cpu_count: thread_count,
+            free_scratch_bytes: scratch_bytes,
+            live_task_count: 0,
+            live_scan_counts: [0; 2],
+            virtual_times: [Duration::ZERO; 2],
+            waiters: Vec::new(),
+            is_starved: false,
+        }
+    }
+
+    pub fn push(&mut self, waiter: Waiter<T>) {
+        self.waiters.push(waiter);
+    }
+
+    /// Whether a CPU is idle because live tasks hold the scratch or threads that a waiting task needs.
+    pub fn is_starved(&self) -> bool {
+        self.is_starved
+    }
+
+    pub fn release_cpu(&mut self, class: QueryClass, elapsed: Duration) {
+        self.free_cpu_count += 1;
+        self.virtual_times[class as usize] += elapsed * CLASS_COSTS[class as usize];
+        let floor = self.virtual_times[class as usize].saturating_sub(MAX_SAVED_TIME);
+        self.virtual_times = self.virtual_times.map(|time| time.max(floor));
+    }
+
+    pub fn finish_task(&mut self, spec: &TaskSpec, scratch: Scratch) {
+        self.live_task_count -= 1;
+        if let TaskKind::Scan(class) = spec.kind {
+            self.live_scan_counts[class as usize] -= 1;
+        }
+        if let Scratch::Static(bytes) = scratch {
+            self.free_scratch_bytes += bytes;
+        }
+    }
+
+    /// Gives a free CPU to the best waiter that can run, with scratch if it has not started yet.
+    pub fn pop(&mut self) -> Option<(Waiter<T>, Option<Scratch>)> {
+        self.is_starved = false;
+        if self.free_cpu_count == 0 {
+            return None;
+        }
+        let virtual_times = self.virtual_times;
+        self.waiters.sort_by_cached_key(|waiter| {
+            let (client, priority) = (&waiter.spec.client, waiter.spec.client.get_priority());
+            let class_rank = (virtual_times[priority.class as usize], priority.class);
+            (
+                !client.is_cancelled(),
+                class_rank,
+                !waiter.is_boosted,
+                priority.deadline,
+                Reverse(waiter.spec.stage),
+                waiter.sequence,
+            )
+        });
+        for index in 0..self.waiters.len() {
+            let scratch = match self.waiters[index].is_started {
+                true => None,
+                false => match self.try_start(&self.waiters[index].spec.clone()) {
+                    None => continue,
+                    scratch => scratch,
+                },
+            };
+            self.free_cpu_count -= 1;
+            return Some((self.waiters.remove(index), scratch));
+        }
+        self.is_starved = !self.waiters.is_empty();
+        None
+    }
+
+    fn try_start(&mut self, spec: &TaskSpec) -> Option<Scratch> {
+        let scan_class = if let TaskKind::Scan(class) = spec.kind { Some(class) } else { None };
+        // A suspended scan holds its decoders, so only one set of long scans may wait behind the running set.
+        let is_at_scan_limit = scan_class.is_some_and(|class| {
+            self.live_scan_counts[class as usize]
+                >= self.thread_count * if class == QueryClass::Long { 2 } else { 1 }
+        });
+        let is_cancelled = spec.client.is_cancelled();
+        if self.live_task_count >= 4 * self.thread_count + 4 || (is_at_scan_limit && !is_cancelled) {
+            return None;
+        }
+        let bytes = if is_cancelled { 0 } else { spec.scratch_bytes };
+        let kept_bytes = if scan_class.is_some() && bytes > 0 { DRAIN_SCRATCH_BYTES } else { 0 };
+        let scratch = if bytes + kept_bytes <= self.free_scratch_bytes {
+            self.free_scratch_bytes -= bytes;
+            Scratch::Static(bytes)
+        } else {
+            let mut reservation = spec.client.memory.create_reservation(Usage::Stream);
+            reservation.try_grow(bytes).then_some(Scratch::Pool(reservation))?
+        };
+        self.live_task_count += 1;
+        if let Some(class) = scan_class {
+            self.live_scan_counts[class as usize] += 1;
+        }
+        Some(scratch)
+    }
+}
