@@ -1,4 +1,4 @@
-"""A MinIO server on loopback with one bucket. `scripts/setup` installs the binary."""
+"""A MinIO server on loopback with one bucket. `scripts/test` installs the binary."""
 
 import os
 import secrets

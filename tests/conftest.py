@@ -8,6 +8,7 @@ import pytest
 from harness.cluster import Cluster, ClusterConfig
 from harness.minio import Minio
 from harness.process import run_plimsoll
+from harness.programs import require_program
 from harness.reference import connect_duckdb
 
 
@@ -50,5 +51,6 @@ def freight_cluster(freight, tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def minio(tmp_path_factory):
+    require_program("minio")
     with Minio(tmp_path_factory.mktemp("minio")) as server:
         yield server
