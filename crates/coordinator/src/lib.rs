@@ -1,1 +1,11 @@
 //! Membership, admission, stage scheduling, retry and publication.
+
+mod cluster;
+mod execution;
+mod registry;
+pub mod scheduler;
+
+pub use cluster::{Cluster, ClusterConfig};
+pub use execution::QueryOutcome;
+pub use registry::{QueryHandle, QueryInfo, QueryState};
+pub use scheduler::{QueryStatistics, QueueLimits, WorkerInfo, WorkerState};

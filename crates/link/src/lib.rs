@@ -9,6 +9,7 @@
 //! | yes | no | mutual TLS 1.3, with a key pair derived from the secret |
 //! | yes | yes | mutual challenge and response, and then no encryption |
 
+mod channel;
 mod handshake;
 mod secret;
 
@@ -25,6 +26,7 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 
+pub use crate::channel::{Channel, decode_message, encode_message};
 use crate::handshake::{Role, Security};
 
 /// Bounds the memory that unauthenticated clients can occupy. Others wait in the listen backlog.

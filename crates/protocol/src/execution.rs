@@ -128,6 +128,23 @@ pub struct NodeMetrics {
     pub pair_count: u64,
 }
 
+impl NodeMetrics {
+    /// Adds another partition's figures. The peak memory and the depth are those of the worst partition.
+    pub fn merge(&mut self, other: &Self) {
+        *self = Self {
+            output_row_count: self.output_row_count + other.output_row_count,
+            cpu_microseconds: self.cpu_microseconds + other.cpu_microseconds,
+            credit_wait_microseconds: self.credit_wait_microseconds + other.credit_wait_microseconds,
+            peak_memory_bytes: self.peak_memory_bytes.max(other.peak_memory_bytes),
+            spilled_bytes: self.spilled_bytes + other.spilled_bytes,
+            recursion_depth: self.recursion_depth.max(other.recursion_depth),
+            stripe_count: self.stripe_count + other.stripe_count,
+            role_reversal_count: self.role_reversal_count + other.role_reversal_count,
+            pair_count: self.pair_count + other.pair_count,
+        };
+    }
+}
+
 /// One attempt's figures on one worker so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttemptMetrics {

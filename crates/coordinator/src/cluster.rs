@@ -1,0 +1,187 @@
+//! The coordinator's handle on its workers: it connects the [`Scheduler`] to sockets and timers.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use plimsoll_link::{Channel, Link, Listener, encode_message};
+use plimsoll_planner::ClusterShape;
+use plimsoll_protocol::Result;
+use plimsoll_protocol::control::{ConnectionId, Greeting, LEASE_TICK_COUNT, Registration, TICK_INTERVAL};
+use plimsoll_protocol::execution::QueryId;
+use plimsoll_store::Store;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, MissedTickBehavior, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::registry::Registry;
+use crate::scheduler::{
+    Directive, Effect, QueueLimits, Scheduler, WORKER_WAIT_TIMEOUT, WorkerInfo, build_no_worker_error,
+};
+
+pub struct ClusterConfig {
+    /// The address to which workers connect.
+    pub address: SocketAddr,
+    pub link: Link,
+    pub limits: QueueLimits,
+}
+
+pub(crate) struct State {
+    pub scheduler: Scheduler,
+    pub registry: Registry,
+    /// The task of each query that the scheduler knows.
+    pub directives: HashMap<QueryId, mpsc::UnboundedSender<Directive>>,
+    /// Removing an entry closes its connection.
+    connections: HashMap<ConnectionId, (mpsc::UnboundedSender<Bytes>, DropGuard)>,
+}
+
+impl State {
+    /// Queues every effect. A channel that is closed belongs to a task that has already reported its end.
+    fn apply_effects(&mut self) {
+        for effect in self.scheduler.take_effects() {
+            match effect {
+                Effect::Send(connections, message) => {
+                    let frame = encode_message(&message);
+                    for (sender, _) in connections.iter().filter_map(|id| self.connections.get(id)) {
+                        _ = sender.send(frame.clone());
+                    }
+                }
+                Effect::Close(connection) => _ = self.connections.remove(&connection),
+                Effect::Direct(query_id, directive) => {
+                    if let Directive::End(_, statistics) = &directive {
+                        self.registry.set_statistics(query_id, statistics.clone());
+                    }
+                    if let Some(sender) = self.directives.get(&query_id) {
+                        _ = sender.send(directive);
+                    }
+                }
+            }
+        }
+    }
+}
+
+pub(crate) struct Shared {
+    state: Mutex<State>,
+    pub store: Store,
+    address: SocketAddr,
+    /// One instant, and the time since the Unix epoch at that instant.
+    clock_origin: (Instant, Duration),
+    worker_registered: Notify,
+}
+
+impl Shared {
+    /// Runs `update` with the time since the Unix epoch, and applies the scheduler's effects.
+    pub fn update_state<T>(&self, update: impl FnOnce(&mut State, Duration) -> T) -> T {
+        let mut state = self.state.lock();
+        let value = update(&mut state, self.clock_origin.1 + self.clock_origin.0.elapsed());
+        state.apply_effects();
+        value
+    }
+}
+
+/// Dropping the last clone, and the last [`crate::QueryHandle`], disconnects the workers.
+#[derive(Clone)]
+pub struct Cluster {
+    pub(crate) shared: Arc<Shared>,
+}
+
+impl Cluster {
+    /// Listens for workers. Must be called within a Tokio runtime.
+    pub fn start(config: ClusterConfig, store: Store) -> Result<Self> {
+        let listener = config.link.listen(config.address)?;
+        let state = State {
+            scheduler: Scheduler::new(config.limits),
+            registry: Registry::default(),
+            directives: HashMap::new(),
+            connections: HashMap::new(),
+        };
+        let shared = Arc::new(Shared {
+            state: Mutex::new(state),
+            store,
+            address: listener.get_address(),
+            clock_origin: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
+            worker_registered: Notify::new(),
+        });
+        tokio::spawn(serve_workers(Arc::downgrade(&shared), listener));
+        Ok(Self { shared })
+    }
+
+    pub fn get_address(&self) -> SocketAddr {
+        self.shared.address
+    }
+
+    pub fn list_workers(&self) -> Vec<WorkerInfo> {
+        self.shared.update_state(|state, _| state.scheduler.list_workers())
+    }
+
+    /// Returns the shape that a new query would be planned for. It waits briefly if no worker is usable.
+    pub async fn get_shape(&self) -> Result<ClusterShape> {
+        let wait_for_shape = async {
+            loop {
+                let registered = self.shared.worker_registered.notified();
+                if let Some(shape) = self.shared.update_state(|state, _| state.scheduler.get_shape()) {
+                    return shape;
+                }
+                registered.await;
+            }
+        };
+        timeout(WORKER_WAIT_TIMEOUT, wait_for_shape).await.map_err(|_| build_no_worker_error())
+    }
+}
+
+async fn serve_workers(cluster: Weak<Shared>, mut listener: Listener) {
+    let mut ticks = tokio::time::interval(TICK_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut connection_count = 0;
+    loop {
+        tokio::select! {
+            _ = ticks.tick() => match cluster.upgrade() {
+                Some(shared) => shared.update_state(|state, now| state.scheduler.handle_tick(now)),
+                None => return,
+            },
+            (connection, address) = listener.accept() => {
+                connection_count += 1;
+                let id = ConnectionId(connection_count);
+                tokio::spawn(serve_worker(cluster.clone(), id, Channel::new(connection), address));
+            }
+        }
+    }
+}
+
+async fn serve_worker(
+    cluster: Weak<Shared>,
+    connection: ConnectionId,
+    mut channel: Channel,
+    remote_address: SocketAddr,
+) -> Option<()> {
+    let greeting = Greeting { store_url: cluster.upgrade()?.store.get_url().into() };
+    let handshake = async {
+        channel.send(&greeting).await?;
+        channel.receive::<Registration>().await
+    };
+    let mut registration = timeout(TICK_INTERVAL * LEASE_TICK_COUNT, handshake).await.ok()?.ok()?;
+    if registration.peer.exchange_address.ip().is_unspecified() {
+        registration.peer.exchange_address.set_ip(remote_address.ip());
+    }
+
+    let (sender, frames) = mpsc::unbounded_channel();
+    let closed = CancellationToken::new();
+    cluster.upgrade()?.update_state(|state, now| {
+        state.connections.insert(connection, (sender, closed.clone().drop_guard()));
+        state.scheduler.add_worker(connection, registration, now);
+    });
+    cluster.upgrade()?.worker_registered.notify_waiters();
+    let exchange = channel.run(frames, |message| {
+        if let Some(shared) = cluster.upgrade() {
+            shared.update_state(|state, now| state.scheduler.handle_message(connection, message, now));
+        }
+    });
+    let error = closed.run_until_cancelled(exchange).await?;
+    cluster
+        .upgrade()?
+        .update_state(|state, now| state.scheduler.remove_worker(connection, &error.message, now));
+    Some(())
+}

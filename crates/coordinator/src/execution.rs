@@ -1,0 +1,161 @@
+//! The task of one query: it plans and lists splits as the scheduler directs, and publishes the result.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use futures::future::BoxFuture;
+use futures::stream::{BoxStream, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
+use plimsoll_planner::{ClusterShape, PlannedQuery, format_plan};
+use plimsoll_protocol::execution::{AttemptId, NodeMetrics, QueryId};
+use plimsoll_protocol::plan::{QueryPlan, ScanId};
+use plimsoll_protocol::result::ResultSpec;
+use plimsoll_protocol::scan::Split;
+use plimsoll_protocol::{Result, error};
+use plimsoll_scan::Table;
+use plimsoll_store::Manifest;
+use tokio::sync::mpsc;
+
+use crate::cluster::Shared;
+use crate::scheduler::{Completion, Directive, SPLIT_BATCH_LENGTH, SPREAD_DURATION};
+use crate::{Cluster, QueryHandle};
+
+pub struct QueryOutcome {
+    pub manifest: Arc<Manifest>,
+    pub plan: Arc<QueryPlan>,
+    /// By stage, over all partitions.
+    pub node_metrics: Vec<Vec<NodeMetrics>>,
+}
+
+type SplitBatches = BoxStream<'static, Vec<Result<Split>>>;
+
+/// The outcome of an operation that a directive started.
+enum Progress {
+    Planned(Result<PlannedQuery>),
+    Listed(AttemptId, ScanId, Vec<Result<Split>>, SplitBatches),
+    SpreadTimerExpired(AttemptId, ScanId),
+}
+
+/// Dropping it ends the query in the scheduler, and makes sure that no unpublished result can appear later.
+struct Execution<'a> {
+    shared: &'a Arc<Shared>,
+    query_id: QueryId,
+    planned: Option<(Arc<QueryPlan>, Vec<Arc<Table>>, SchemaRef)>,
+    listings: HashMap<(AttemptId, ScanId), SplitBatches>,
+    is_published: bool,
+}
+
+impl Cluster {
+    /// Queues the query, runs it with retries, and publishes its result. Dropping the future cancels it.
+    ///
+    /// `replan` is called again, and must then use the same tables, if a plan no longer fits on the workers.
+    pub async fn run_query<Planning: Future<Output = Result<PlannedQuery>> + Send>(
+        &self,
+        handle: &QueryHandle,
+        replan: impl Fn(ClusterShape) -> Planning,
+        result: ResultSpec,
+    ) -> Result<QueryOutcome> {
+        let query_id = handle.get_id();
+        let (sender, directives) = mpsc::unbounded_channel();
+        self.shared.update_state(|state, now| match handle.cancellation.get() {
+            Some(error) => Err(error.clone()),
+            None => {
+                state.directives.insert(query_id, sender);
+                state.scheduler.submit_query(query_id, handle.user_name.clone(), result.clone(), now);
+                Ok(())
+            }
+        })?;
+        let (shared, listings) = (&self.shared, HashMap::new());
+        let mut execution = Execution { shared, query_id, planned: None, listings, is_published: false };
+        let Completion { attempt_id, parts, node_metrics } = execution.follow(directives, replan).await?;
+
+        let (plan, _, schema) = execution.planned.clone().expect("a completed query has a plan");
+        execution.set_plan_text(&plan, Some(&node_metrics));
+        let manifest = shared.store.publish(attempt_id, &handle.user_name, &result, schema, parts).await?;
+        execution.is_published = true;
+        Ok(QueryOutcome { manifest, plan, node_metrics })
+    }
+}
+
+impl Execution<'_> {
+    /// Follows the scheduler's directives until it ends the query.
+    async fn follow<Planning: Future<Output = Result<PlannedQuery>> + Send>(
+        &mut self,
+        mut directives: mpsc::UnboundedReceiver<Directive>,
+        replan: impl Fn(ClusterShape) -> Planning,
+    ) -> Result<Completion> {
+        let mut operations = FuturesUnordered::<BoxFuture<Progress>>::new();
+        loop {
+            tokio::select! {
+                Some(progress) = operations.next() => self.report_progress(progress)?,
+                Some(directive) = directives.recv() => operations.push(match directive {
+                    Directive::Plan(shape) => replan(shape).map(Progress::Planned).boxed(),
+                    Directive::ListSplits(attempt_id, scan) => self.list_splits(attempt_id, scan),
+                    Directive::StartSpreadTimer(attempt_id, scan) => tokio::time::sleep(SPREAD_DURATION)
+                        .map(move |()| Progress::SpreadTimerExpired(attempt_id, scan))
+                        .boxed(),
+                    Directive::End(outcome, _) => return outcome,
+                }),
+            }
+        }
+    }
+
+    fn list_splits(&mut self, attempt_id: AttemptId, scan: ScanId) -> BoxFuture<'static, Progress> {
+        let (plan, tables, _) = self.planned.as_ref().expect("a running query has a plan");
+        let mut batches = self.listings.remove(&(attempt_id, scan)).unwrap_or_else(|| {
+            let splits = tables[scan as usize].list_splits(&plan.scans[scan as usize]);
+            splits.ready_chunks(SPLIT_BATCH_LENGTH).boxed()
+        });
+        Box::pin(async move {
+            let batch = batches.next().await.unwrap_or_default();
+            Progress::Listed(attempt_id, scan, batch, batches)
+        })
+    }
+
+    fn report_progress(&mut self, progress: Progress) -> Result<()> {
+        match progress {
+            Progress::Planned(planned) => {
+                let PlannedQuery { plan, tables, schema } = planned?;
+                let plan = Arc::new(plan);
+                self.planned = Some((plan.clone(), tables, schema));
+                self.shared
+                    .update_state(|state, now| state.scheduler.submit_plan(self.query_id, plan.clone(), now));
+                self.set_plan_text(&plan, None);
+            }
+            Progress::Listed(attempt_id, scan, batch, batches) => {
+                self.listings.insert((attempt_id, scan), batches);
+                let splits = batch.into_iter().collect();
+                self.shared
+                    .update_state(|state, now| state.scheduler.add_splits(attempt_id, scan, splits, now));
+            }
+            Progress::SpreadTimerExpired(attempt_id, scan) => {
+                self.shared.update_state(|state, now| state.scheduler.end_spreading(attempt_id, scan, now));
+            }
+        }
+        Ok(())
+    }
+
+    fn set_plan_text(&self, plan: &QueryPlan, metrics: Option<&[Vec<NodeMetrics>]>) {
+        let text = format_plan(plan, metrics).into();
+        self.shared.update_state(|state, _| state.registry.set_plan_text(self.query_id, text));
+    }
+}
+
+impl Drop for Execution<'_> {
+    fn drop(&mut self) {
+        let query_id = self.query_id;
+        self.shared.update_state(|state, now| {
+            state.directives.remove(&query_id);
+            state.scheduler.abort_query(query_id, error!(Cancelled, "the query was abandoned"), now);
+        });
+        if !self.is_published && self.planned.is_some() {
+            let store = self.shared.store.clone();
+            tokio::spawn(async move {
+                if let Err(error) = store.tombstone(query_id).await {
+                    tracing::warn!(%query_id, %error, "cannot record that a query has no result");
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! The coordinator's decisions: membership, admission, stage driving and retry. It does no I/O.
+//!
+//! The caller passes in messages and the time, calls [`Scheduler::handle_tick`] once a tick, and carries out
+//! the [`Effect`]s in order. Times are durations since the Unix epoch, and never decrease.
+//!
+//! ```text
+//! AwaitingWorkers ─▶ Planning ─▶ Queued ─▶ Requesting ─▶ Running ─▶ end
+//!        ▲                                     │            │
+//!        └──────── a worker is lost or fails ──┴────────────┘
+//! ```
+//!
+//! A query that goes back keeps its ticket and priority, skips the queue, and is planned again only if it no
+//! longer fits on the usable workers. Invariants:
+//!
+//! - Only the latest attempt's messages count, and only from the connections on which it was requested.
+//! - Every request is followed by a release, or by the loss of its connection.
+//! - Each query gets exactly one [`Directive::End`].
+
+mod admission;
+mod attempt;
+mod membership;
+mod priority;
+mod query;
+mod queue;
+mod splits;
+mod stages;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use plimsoll_planner::ClusterShape;
+use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, Registration, WorkerMessage};
+use plimsoll_protocol::execution::{AttemptId, QueryId};
+use plimsoll_protocol::plan::ScanId;
+use plimsoll_protocol::result::ResultSpec;
+use plimsoll_protocol::{Result, error};
+
+pub(crate) use admission::{WORKER_WAIT_TIMEOUT, build_no_worker_error};
+use membership::Membership;
+pub use membership::{WorkerInfo, WorkerState};
+pub use query::{Completion, QueryStatistics};
+use query::{Phase, Query};
+use queue::FairQueue;
+pub use queue::QueueLimits;
+pub use splits::{SPLIT_BATCH_LENGTH, SPREAD_DURATION};
+
+#[derive(Debug)]
+pub enum Effect {
+    Send(Vec<ConnectionId>, CoordinatorMessage),
+    Close(ConnectionId),
+    Direct(QueryId, Directive),
+}
+
+/// Work that the scheduler needs done for one query.
+#[derive(Debug)]
+pub enum Directive {
+    /// Plan the query, and call [`Scheduler::submit_plan`].
+    Plan(ClusterShape),
+    /// List the scan's next splits, and call [`Scheduler::add_splits`]. Each attempt lists from the start.
+    ListSplits(AttemptId, ScanId),
+    /// Call [`Scheduler::end_spreading`] after [`SPREAD_DURATION`].
+    StartSpreadTimer(AttemptId, ScanId),
+    /// The scheduler has released and forgotten the query.
+    End(Result<Completion>, QueryStatistics),
+}
+
+pub struct Scheduler {
+    membership: Membership,
+    queue: FairQueue,
+    queries: BTreeMap<QueryId, Query>,
+    effects: Vec<Effect>,
+}
+
+impl Scheduler {
+    pub fn new(limits: QueueLimits) -> Self {
+        let (membership, queue) = (Membership::default(), FairQueue::new(limits));
+        Self { membership, queue, queries: BTreeMap::new(), effects: Vec::new() }
+    }
+
+    pub fn take_effects(&mut self) -> Vec<Effect> {
+        std::mem::take(&mut self.effects)
+    }
+
+    pub fn list_workers(&self) -> Vec<WorkerInfo> {
+        self.membership.list_workers()
+    }
+
+    /// Returns the shape that a new query would be planned for, or `None` if no worker is usable.
+    pub fn get_shape(&self) -> Option<ClusterShape> {
+        self.membership.get_shape(&self.membership.list_usable())
+    }
+
+    pub fn get_statistics(&self, query_id: QueryId, now: Duration) -> Option<QueryStatistics> {
+        let query = self.queries.get(&query_id)?;
+        Some(QueryStatistics { wait_reason: self.describe_wait(query), ..query.build_statistics(now) })
+    }
+
+    pub fn submit_query(&mut self, query_id: QueryId, user_name: String, result: ResultSpec, now: Duration) {
+        self.queries.insert(query_id, Query::new(user_name, result, now));
+        self.place_query(query_id, now);
+    }
+
+    /// Ends a query with `error`, unless it has already ended.
+    pub fn abort_query(&mut self, query_id: QueryId, error: plimsoll_protocol::Error, now: Duration) {
+        self.end_query(query_id, Err(error), now);
+        self.dispatch_queued(now);
+    }
+
+    pub fn add_worker(&mut self, connection: ConnectionId, registration: Registration, now: Duration) {
+        if let Some(previous) = self.membership.find_connection(registration.peer.worker_id) {
+            self.remove_worker(previous, "it reconnected", now);
+        }
+        tracing::info!(address = %registration.peer.exchange_address, registration.pid, "worker registered");
+        self.membership.add_worker(connection, registration);
+        self.revisit_waiting(now);
+    }
+
+    /// Closes the connection, and retries the attempts that used it.
+    pub fn remove_worker(&mut self, connection: ConnectionId, reason: &str, now: Duration) {
+        let Some(peer) = self.membership.remove_worker(connection, now) else { return };
+        let error = error!(ConnectionFailure, "worker {} was lost: {reason}", peer.exchange_address);
+        tracing::info!("{error}");
+        self.effects.push(Effect::Close(connection));
+        let is_affected = |query: &Query| {
+            matches!(query.phase, Phase::Running { .. })
+                && query.get_live_placement().is_some_and(|live| live.partitions.contains_key(&connection))
+        };
+        for query_id in self.find_queries(is_affected) {
+            self.fail_attempt(query_id, error.clone(), now);
+        }
+        self.revisit_waiting(now);
+    }
+
+    pub fn handle_message(&mut self, connection: ConnectionId, message: WorkerMessage, now: Duration) {
+        if !self.membership.renew_lease(connection) {
+            return;
+        }
+        match message {
+            WorkerMessage::Heartbeat(status) => {
+                self.membership.set_status(connection, status);
+                if !self.membership.is_healthy(connection) {
+                    self.revisit_waiting(now);
+                }
+            }
+            WorkerMessage::Granted(attempt_id) => self.set_granted(attempt_id, connection, true, now),
+            WorkerMessage::Recalled(attempt_id) => self.set_granted(attempt_id, connection, false, now),
+            WorkerMessage::Event(attempt_id, event) => self.handle_event(attempt_id, connection, event, now),
+            WorkerMessage::Metrics(attempt_id, metrics) => {
+                self.handle_metrics(attempt_id, connection, metrics, now);
+            }
+        }
+    }
+
+    pub fn handle_tick(&mut self, now: Duration) {
+        for connection in self.membership.advance_tick(now) {
+            self.remove_worker(connection, "its lease expired", now);
+        }
+        self.effects.push(Effect::Send(self.membership.list_connections(), CoordinatorMessage::Heartbeat));
+        self.revisit_waiting(now);
+    }
+
+    /// Returns the matching queries, oldest ticket first.
+    fn find_queries(&self, predicate: impl Fn(&Query) -> bool) -> Vec<QueryId> {
+        let mut matches: Vec<_> = self.queries.iter().filter(|(_, query)| predicate(query)).collect();
+        matches.sort_by_key(|(_, query)| (query.ticket.is_none(), query.ticket, query.submitted_at));
+        matches.into_iter().map(|(query_id, _)| *query_id).collect()
+    }
+
+    /// The caller then calls [`Self::dispatch_queued`].
+    fn end_query(&mut self, query_id: QueryId, outcome: Result<Completion>, now: Duration) {
+        let Some(mut query) = self.queries.remove(&query_id) else { return };
+        self.effects.extend(query.placement.take().map(attempt::build_release));
+        if query.urgency.is_some() {
+            self.queue.remove(&query.user_name, query_id);
+        }
+        self.effects.push(Effect::Direct(query_id, Directive::End(outcome, query.build_statistics(now))));
+    }
+}

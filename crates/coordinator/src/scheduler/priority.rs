@@ -1,0 +1,50 @@
+//! A query's rank for CPU and memory: from its estimated cost at first, and then from its measured cost.
+
+use std::time::Duration;
+
+use plimsoll_protocol::execution::{Priority, QueryClass};
+
+/// A query is short if it is estimated to occupy all of the cluster's threads for less than this.
+const SHORT_QUERY_DURATION: Duration = Duration::from_millis(40);
+/// The deadline is this multiple of the query's duration on an idle cluster.
+const DEADLINE_FACTOR: u32 = 3;
+/// A query is first demoted when it has used this multiple of its estimated CPU time...
+const OVERRUN_FACTOR: u32 = 8;
+/// ...and at least this much.
+const MIN_OVERRUN_CPU_TIME: Duration = Duration::from_millis(500);
+
+pub struct Urgency {
+    pub priority: Priority,
+    thread_count: u32,
+    estimated_cpu_time: Duration,
+    /// The CPU time at which the query is next demoted.
+    cpu_time_limit: Duration,
+}
+
+impl Urgency {
+    pub fn new(estimated_cpu_ms: u64, thread_count: u32) -> Self {
+        let estimated_cpu_time = Duration::from_millis(estimated_cpu_ms.min(u32::MAX.into()));
+        let is_short = estimated_cpu_time / thread_count < SHORT_QUERY_DURATION;
+        let class = if is_short { QueryClass::Short } else { QueryClass::Long };
+        let cpu_time_limit = (estimated_cpu_time * OVERRUN_FACTOR).max(MIN_OVERRUN_CPU_TIME);
+        Self { priority: Priority { class, deadline: 0 }, thread_count, estimated_cpu_time, cpu_time_limit }
+    }
+
+    /// Counts the deadline from `now`.
+    pub fn set_deadline(&mut self, now: Duration) {
+        let deadline = now + self.estimated_cpu_time * DEADLINE_FACTOR / self.thread_count;
+        self.priority.deadline = deadline.as_micros() as u64;
+    }
+
+    /// Ranks a query that has overrun its estimate like a new one that costs `cpu_time`, and again each time
+    /// that its CPU time doubles. Returns the new priority, if there is one.
+    pub fn demote_on_overrun(&mut self, cpu_time: Duration, now: Duration) -> Option<Priority> {
+        (cpu_time > self.cpu_time_limit).then(|| {
+            self.estimated_cpu_time = cpu_time;
+            self.cpu_time_limit = cpu_time * 2;
+            self.priority.class = QueryClass::Long;
+            self.set_deadline(now);
+            self.priority
+        })
+    }
+}

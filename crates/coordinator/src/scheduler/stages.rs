@@ -1,0 +1,262 @@
+//! Drives the stages of one attempt, from the events of its partitions.
+//!
+//! - Spool stages run one at a time in index order, and then the last stage.
+//! - An exchange stage starts when every partition of its consumer has opened or closed the exchange, and at
+//!   least one still has it open. If all close it first, it never starts, and so neither do its producers.
+//! - When all partitions of an exchange stage have finished, each consumer that is still open learns how many
+//!   rows it must have received.
+//! - The attempt is complete when the last stage, and every other stage that started, has finished.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use plimsoll_protocol::execution::{NodeMetrics, StageCommand, StageEvent};
+use plimsoll_protocol::plan::{Node, NodeKind, Output, QueryPlan, ScanId, StageId};
+use plimsoll_protocol::result::ResultPart;
+use plimsoll_protocol::scan::Split;
+
+use super::splits::SplitQueue;
+
+/// The part of a scanning stage's progress that the assignment of its splits accounts for.
+const SCAN_PROGRESS_SHARE: f64 = 0.9;
+
+pub enum StageAction {
+    Send(Range<u32>, StageCommand),
+    ListSplits(ScanId),
+    StartSpreadTimer(ScanId),
+}
+
+/// The state of an exchange at one consumer partition.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum InputState {
+    Unreached,
+    Open,
+    Closed,
+}
+
+#[derive(Default)]
+struct StageState {
+    is_started: bool,
+    unfinished_count: u32,
+    /// By consumer partition, as is `sent_row_counts`.
+    inputs: Vec<InputState>,
+    sent_row_counts: Vec<u64>,
+    reached_count: usize,
+    closed_count: usize,
+    /// Each sampled sort key, with the number of rows that it stands for.
+    samples: Vec<(Bytes, f64)>,
+    sampled_count: u32,
+    producers: Vec<StageId>,
+    scans: Vec<ScanId>,
+    /// The estimated rows of all nodes, which is the stage's weight in the attempt's progress.
+    weight: f64,
+    metrics: Vec<NodeMetrics>,
+}
+
+impl StageState {
+    fn add_node(&mut self, node: &Node) {
+        self.weight += node.estimated_row_count.max(1) as f64;
+        match node.kind {
+            NodeKind::Scan(scan) => self.scans.push(scan),
+            NodeKind::Receive(producer) => self.producers.push(producer),
+            _ => node.get_inputs().into_iter().for_each(|input| self.add_node(input)),
+        }
+    }
+}
+
+pub struct StageDriver {
+    plan: Arc<QueryPlan>,
+    stages: Vec<StageState>,
+    scans: Vec<SplitQueue>,
+    parts: Vec<ResultPart>,
+    actions: Vec<StageAction>,
+}
+
+impl StageDriver {
+    pub fn start(plan: Arc<QueryPlan>) -> Self {
+        let mut stages = Vec::new();
+        let mut scan_widths = vec![1; plan.scans.len()];
+        for stage in &plan.stages {
+            let consumer_width = match stage.output {
+                Output::Exchange { consumer, .. } => plan.stages[consumer as usize].width as usize,
+                Output::Spool | Output::Result => 0,
+            };
+            let mut state = StageState {
+                unfinished_count: stage.width,
+                inputs: vec![InputState::Unreached; consumer_width],
+                sent_row_counts: vec![0; consumer_width],
+                ..StageState::default()
+            };
+            state.add_node(&stage.root);
+            state.scans.iter().for_each(|&scan| scan_widths[scan as usize] = stage.width as usize);
+            stages.push(state);
+        }
+        let scans = scan_widths.into_iter().map(SplitQueue::new).collect();
+        let mut driver = Self { plan, stages, scans, parts: Vec::new(), actions: Vec::new() };
+        driver.start_next_root();
+        driver
+    }
+
+    pub fn take_actions(&mut self) -> Vec<StageAction> {
+        std::mem::take(&mut self.actions)
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.stages.last().is_some_and(|stage| stage.is_started)
+            && self.stages.iter().all(|stage| !stage.is_started || stage.unfinished_count == 0)
+    }
+
+    /// Returns the result's parts, and each stage's metrics over all its partitions.
+    pub fn take_output(&mut self) -> (Vec<ResultPart>, Vec<Vec<NodeMetrics>>) {
+        let metrics = self.stages.iter_mut().map(|stage| std::mem::take(&mut stage.metrics)).collect();
+        (std::mem::take(&mut self.parts), metrics)
+    }
+
+    /// Estimates the fraction of the work that is done.
+    pub fn get_progress(&self) -> f64 {
+        let done_weights = self.stages.iter().zip(&self.plan.stages).map(|(state, stage)| {
+            let finished = 1.0 - f64::from(state.unfinished_count) / f64::from(stage.width);
+            let scanned: f64 = state.scans.iter().map(|&scan| self.scans[scan as usize].get_progress()).sum();
+            state.weight * finished.max(SCAN_PROGRESS_SHARE * scanned / state.scans.len().max(1) as f64)
+        });
+        done_weights.sum::<f64>() / self.stages.iter().map(|stage| stage.weight).sum::<f64>()
+    }
+
+    /// Handles any event but [`StageEvent::Failed`], which ends the attempt instead.
+    pub fn handle_event(&mut self, partition: u32, event: StageEvent) {
+        match event {
+            StageEvent::SplitRequested(scan) => {
+                if self.scans[scan as usize].add_request(partition) {
+                    self.actions.push(StageAction::StartSpreadTimer(scan));
+                }
+                self.assign_splits(scan);
+            }
+            StageEvent::InputOpened { producer } => self.advance_input(producer, partition, InputState::Open),
+            StageEvent::InputClosed { producer } => {
+                self.advance_input(producer, partition, InputState::Closed);
+            }
+            StageEvent::Sampled { stage, row_count, keys } => self.add_sample(stage, row_count, keys),
+            StageEvent::Finished { stage, sent_row_counts, nodes, parts } => {
+                self.parts.extend(parts);
+                self.finish_partition(stage, partition, &sent_row_counts, &nodes);
+            }
+            StageEvent::Failed { .. } => unreachable!("the scheduler handles failures"),
+        }
+    }
+
+    pub fn add_splits(&mut self, scan: ScanId, splits: Vec<Split>) {
+        self.scans[scan as usize].add_splits(splits);
+        self.assign_splits(scan);
+    }
+
+    pub fn end_spreading(&mut self, scan: ScanId) {
+        self.scans[scan as usize].end_spreading();
+        self.assign_splits(scan);
+    }
+
+    fn assign_splits(&mut self, scan: ScanId) {
+        let queue = &mut self.scans[scan as usize];
+        queue.answer_requests(|partition, split| {
+            let command = StageCommand::AssignSplit { scan, split };
+            self.actions.push(StageAction::Send(partition..partition + 1, command));
+        });
+        if queue.begin_listing() {
+            self.actions.push(StageAction::ListSplits(scan));
+        }
+    }
+
+    fn send_to_stage(&mut self, stage: StageId, command: StageCommand) {
+        self.actions.push(StageAction::Send(0..self.plan.stages[stage as usize].width, command));
+    }
+
+    /// Starts the first stage that is waiting and that no consumer will ask for.
+    fn start_next_root(&mut self) {
+        if let Some(index) = self.stages.iter().position(|stage| !stage.is_started && stage.inputs.is_empty())
+        {
+            self.start_stage(index as StageId);
+        }
+    }
+
+    fn start_stage(&mut self, stage: StageId) {
+        self.stages[stage as usize].is_started = true;
+        self.send_to_stage(stage, StageCommand::Start(stage));
+        for scan in self.stages[stage as usize].scans.clone() {
+            self.assign_splits(scan);
+        }
+    }
+
+    fn advance_input(&mut self, producer: StageId, partition: u32, new_state: InputState) {
+        let state = &mut self.stages[producer as usize];
+        let input = &mut state.inputs[partition as usize];
+        if new_state <= *input {
+            return;
+        }
+        state.reached_count += usize::from(*input == InputState::Unreached);
+        state.closed_count += usize::from(new_state == InputState::Closed);
+        *input = new_state;
+        if state.closed_count == state.inputs.len() {
+            if state.is_started && state.unfinished_count > 0 {
+                self.send_to_stage(producer, StageCommand::CloseOutput(producer));
+            }
+        } else if state.reached_count == state.inputs.len() && !state.is_started {
+            self.start_stage(producer);
+        }
+    }
+
+    fn add_sample(&mut self, stage: StageId, row_count: u64, keys: Vec<Bytes>) {
+        let state = &mut self.stages[stage as usize];
+        let weight = row_count as f64 / keys.len() as f64;
+        state.samples.extend(keys.into_iter().map(|key| (key, weight)));
+        state.sampled_count += 1;
+        if state.sampled_count == self.plan.stages[stage as usize].width {
+            let boundaries = compute_boundaries(std::mem::take(&mut state.samples), state.inputs.len());
+            self.send_to_stage(stage, StageCommand::SetBoundaries { stage, boundaries });
+        }
+    }
+
+    fn finish_partition(
+        &mut self,
+        stage: StageId,
+        partition: u32,
+        row_counts: &[u64],
+        nodes: &[NodeMetrics],
+    ) {
+        for producer in self.stages[stage as usize].producers.clone() {
+            self.advance_input(producer, partition, InputState::Closed);
+        }
+        let state = &mut self.stages[stage as usize];
+        state.metrics.resize(nodes.len().max(state.metrics.len()), NodeMetrics::default());
+        state.metrics.iter_mut().zip(nodes).for_each(|(total, node)| total.merge(node));
+        state.sent_row_counts.iter_mut().zip(row_counts).for_each(|(total, count)| *total += count);
+        state.unfinished_count -= 1;
+        if state.unfinished_count > 0 {
+            return;
+        }
+        for ((destination, input), &row_count) in (0..).zip(&state.inputs).zip(&state.sent_row_counts) {
+            if *input == InputState::Open {
+                let command = StageCommand::CompleteInput { producer: stage, row_count };
+                self.actions.push(StageAction::Send(destination..destination + 1, command));
+            }
+        }
+        if state.inputs.is_empty() {
+            self.start_next_root();
+        }
+    }
+}
+
+/// Returns the `range_count - 1` keys that divide weighted samples into ranges of equal weight.
+fn compute_boundaries(mut samples: Vec<(Bytes, f64)>, range_count: usize) -> Vec<Bytes> {
+    samples.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+    let range_weight = samples.iter().map(|(_, weight)| weight).sum::<f64>() / range_count as f64;
+    let mut boundaries = Vec::new();
+    let mut cumulative_weight = 0.0;
+    for (key, weight) in &samples {
+        cumulative_weight += weight;
+        while cumulative_weight > range_weight * (boundaries.len() + 1) as f64 {
+            boundaries.push(key.clone());
+        }
+    }
+    boundaries.resize(range_count - 1, samples.pop().map(|(key, _)| key).unwrap_or_default());
+    boundaries
+}

@@ -1,0 +1,91 @@
+//! The task that owns one attempt. Aborting the task cancels the attempt and closes its account.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use plimsoll_link::{decode_message, encode_message};
+use plimsoll_memory::Usage;
+use plimsoll_protocol::control::{AttemptStart, WorkerMessage};
+use plimsoll_protocol::execution::{AttemptSpec, StageCommand, StageEvent};
+use plimsoll_protocol::plan::QueryPlan;
+use plimsoll_protocol::{Result, bail};
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::worker::Worker;
+
+pub struct AttemptTask {
+    /// `None` asks for the attempt's metrics.
+    commands: mpsc::UnboundedSender<Option<StageCommand>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl AttemptTask {
+    /// `frames` leads to the attempt's coordinator.
+    pub fn spawn(
+        worker: Arc<Worker>,
+        start: AttemptStart,
+        minimum_bytes: usize,
+        frames: mpsc::UnboundedSender<Bytes>,
+    ) -> Self {
+        let (sender, commands) = mpsc::unbounded_channel();
+        let task = tokio::spawn(async move {
+            let attempt_id = start.attempt_id;
+            // The connection may have closed, in which case this task is about to be aborted.
+            let send = |message| _ = frames.send(encode_message(&message));
+            if let Err(error) = run_attempt(&worker, start, minimum_bytes, commands, send).await {
+                send(WorkerMessage::Event(attempt_id, StageEvent::Failed { error, peer: None }));
+            }
+        });
+        Self { commands: sender, _task: AbortOnDropHandle::new(task) }
+    }
+
+    pub fn send_command(&self, command: StageCommand) {
+        _ = self.commands.send(Some(command));
+    }
+
+    pub fn report_metrics(&self) {
+        _ = self.commands.send(None);
+    }
+}
+
+async fn run_attempt(
+    worker: &Worker,
+    start: AttemptStart,
+    minimum_bytes: usize,
+    mut commands: mpsc::UnboundedReceiver<Option<StageCommand>>,
+    send: impl Fn(WorkerMessage),
+) -> Result<()> {
+    let AttemptStart { attempt_id, plan, peers, priority, result, estimated_memory_bytes } = start;
+    let Some(partition) = peers.iter().position(|peer| peer.worker_id == worker.peer.worker_id) else {
+        bail!(ProtocolViolation, "worker {} is not among the attempt's workers", worker.peer.exchange_address);
+    };
+    let memory = worker.pool.open_account(minimum_bytes, estimated_memory_bytes as usize, priority).await;
+    let plan: Arc<QueryPlan> = Arc::new(decode_message(&{ plan })?);
+    let plan_bytes = minimum_bytes.saturating_sub(plan.minimum_reservation_bytes as usize);
+    let mut plan_reservation = memory.create_reservation(Usage::State);
+    assert!(plan_reservation.try_grow_guaranteed(plan_bytes), "growth within the minimum is always granted");
+    if let Some(probability) = worker.config.refusal_probability {
+        memory.set_random_refusals(probability, rand::random());
+    }
+
+    let (event_sender, mut events) = mpsc::unbounded_channel();
+    let spec = AttemptSpec { attempt_id, plan, peers, partition: partition as u32, priority, result };
+    let attempt = worker.get_executor().start_attempt(spec, memory, move |event| _ = event_sender.send(event));
+    loop {
+        tokio::select! {
+            biased;
+            command = commands.recv() => match command {
+                Some(Some(command)) => attempt.handle_command(command),
+                Some(None) => send(WorkerMessage::Metrics(attempt_id, attempt.get_metrics())),
+                None => return Ok(()),
+            },
+            Some(event) = events.recv() => {
+                if matches!(event, StageEvent::Finished { .. } | StageEvent::Failed { .. }) {
+                    send(WorkerMessage::Metrics(attempt_id, attempt.get_metrics()));
+                }
+                send(WorkerMessage::Event(attempt_id, event));
+            }
+        }
+    }
+}

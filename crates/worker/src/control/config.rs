@@ -1,0 +1,100 @@
+//! The worker's options.
+
+use std::net::IpAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use bytesize::ByteSize;
+use plimsoll_link::LinkConfig;
+use plimsoll_memory::CapBudget;
+use plimsoll_protocol::{Result, error};
+use plimsoll_spill::{Extent, SpillConfig};
+
+/// By default one query may spill this fraction of the worker's quota...
+const QUERY_QUOTA_DIVISOR: u64 = 4;
+/// ...and at most this multiple of the memory cap, in case several workers share the disk.
+const QUERY_QUOTA_CAP_FACTOR: u64 = 64;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct WorkerConfig {
+    /// The control address of every coordinator
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT", value_parser = parse_address)]
+    pub coordinator: Vec<String>,
+
+    /// The limit on the whole process's memory, such as 200MB, 256MiB or 48GB
+    #[arg(long, value_name = "SIZE")]
+    pub memory_cap: ByteSize,
+
+    /// Compute threads [default: the number of CPUs]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
+
+    /// A directory on a local disk for spill files
+    #[arg(long, value_name = "DIRECTORY")]
+    pub spill_dir: PathBuf,
+
+    /// The limit on all spill files [default: 90% of the disk's free space]
+    #[arg(long, value_name = "SIZE")]
+    pub spill_quota: Option<ByteSize>,
+
+    /// The limit on one query's spill files [default: a quarter of --spill-quota, and at most 64 x --memory-cap]
+    #[arg(long, value_name = "SIZE")]
+    pub query_spill_quota: Option<ByteSize>,
+
+    /// The address on which other workers reach this one
+    #[arg(long, value_name = "IP", default_value = "127.0.0.1")]
+    pub listen: IpAddr,
+
+    /// The port on which other workers reach this one; 0 picks a free port
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub exchange_port: u16,
+
+    /// How long running queries may continue after SIGTERM, before they are left to be retried elsewhere
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    pub drain_timeout: u32,
+
+    /// Refuse memory growth at random with this probability. It only makes queries spill, so it is for tests
+    #[arg(long, hide = true, value_name = "P")]
+    pub refusal_probability: Option<f64>,
+
+    #[command(flatten)]
+    pub link: LinkConfig,
+}
+
+fn parse_address(text: &str) -> Result<String, &'static str> {
+    match text.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
+        _ => Err("expected HOST:PORT"),
+    }
+}
+
+impl WorkerConfig {
+    pub(super) fn get_thread_count(&self) -> usize {
+        self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get)
+    }
+
+    pub(super) fn build_spill_config(&self, budget: &CapBudget) -> Result<SpillConfig> {
+        let worker_quota_bytes = match self.spill_quota {
+            Some(quota) => quota.as_u64(),
+            None => self.measure_free_disk_bytes()? / 10 * 9,
+        };
+        let default_query_quota_bytes =
+            (worker_quota_bytes / QUERY_QUOTA_DIVISOR).min(self.memory_cap.as_u64() * QUERY_QUOTA_CAP_FACTOR);
+        Ok(SpillConfig {
+            path: self.spill_dir.clone(),
+            worker_quota_bytes,
+            query_quota_bytes: self.query_spill_quota.map_or(default_query_quota_bytes, |quota| quota.as_u64()),
+            max_extent_count: (budget.extent_index_bytes / Extent::INDEX_BYTES) as u64,
+            before_io: crate::release_cpu,
+        })
+    }
+
+    /// Measures the nearest directory that exists, because the spill directory may not have been created yet.
+    fn measure_free_disk_bytes(&self) -> Result<u64> {
+        let path = std::path::absolute(&self.spill_dir).unwrap_or_default();
+        let statistics = path.ancestors().find_map(|directory| rustix::fs::statvfs(directory).ok());
+        statistics
+            .map(|statistics| statistics.f_bavail * statistics.f_frsize)
+            .ok_or_else(|| error!(InvalidArgument, "invalid --spill-dir \"{}\"", self.spill_dir.display()))
+    }
+}

@@ -1,0 +1,81 @@
+//! The worker's start-up, and its side of the control protocol.
+
+mod admission;
+mod attempt;
+mod config;
+mod connection;
+pub mod state;
+mod worker;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use plimsoll_memory::{BoundedHeap, CapBudget};
+use plimsoll_protocol::control::TICK_INTERVAL;
+use plimsoll_protocol::{Result, error};
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::MissedTickBehavior;
+
+pub use config::WorkerConfig;
+use worker::Worker;
+
+/// The runtime has one networking thread for this many compute threads.
+const COMPUTE_THREADS_PER_NETWORK_THREAD: usize = 8;
+
+/// Runs a worker until it has drained after SIGTERM. The process must allocate from [`BoundedHeap`].
+pub fn run_worker(config: WorkerConfig) -> Result<()> {
+    let convert_error = |source: std::io::Error| error!(Io, "cannot start the worker: {source}");
+    let thread_count = config.get_thread_count();
+    let budget = CapBudget::compute(config.memory_cap.as_u64() as usize, thread_count)?;
+    BoundedHeap.set_limit(budget.heap_limit_bytes);
+    // Each peer takes a socket, and each spill segment a file.
+    let mut file_limit = getrlimit(Resource::Nofile);
+    file_limit.current = file_limit.maximum;
+    setrlimit(Resource::Nofile, file_limit).map_err(|errno| convert_error(errno.into()))?;
+
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .thread_name("network")
+        .worker_threads(thread_count.div_ceil(COMPUTE_THREADS_PER_NETWORK_THREAD))
+        .max_blocking_threads(2 * thread_count + 2)
+        .enable_all()
+        .build()
+        .map_err(convert_error)?;
+    let outcome = runtime.block_on(async {
+        let mut termination = signal(SignalKind::terminate()).map_err(convert_error)?;
+        let worker = Worker::new(config, budget)?;
+        for address in &worker.config.coordinator {
+            tokio::spawn(connection::maintain_connection(worker.clone(), address.clone()));
+        }
+        // On a networking thread, so that heartbeats stop if that thread is stuck.
+        tokio::spawn(run_ticks(worker.clone()));
+        termination.recv().await;
+        drain(&worker).await;
+        Ok(())
+    });
+    // A thread that is stuck on a disk must not delay the exit.
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn run_ticks(worker: Arc<Worker>) {
+    let mut ticks = tokio::time::interval(TICK_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        ticks.tick().await;
+        let status = worker.measure_status();
+        worker.update_state(|state| state.handle_tick(status));
+        worker.report_metrics();
+    }
+}
+
+async fn drain(worker: &Arc<Worker>) {
+    let timeout = Duration::from_secs(worker.config.drain_timeout.into());
+    tracing::info!(?timeout, "draining");
+    worker.draining.cancel();
+    let status = worker.measure_status();
+    worker.update_state(|state| state.report_status(status));
+    if tokio::time::timeout(timeout, worker.drained.cancelled()).await.is_err() {
+        tracing::warn!("--drain-timeout has passed; the remaining queries will be retried on other workers");
+    }
+}

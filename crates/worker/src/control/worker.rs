@@ -1,0 +1,180 @@
+//! The worker's resources, and the connection of its [`ControlState`] to sockets and attempts.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use plimsoll_exchange::{Transport, TransportConfig};
+use plimsoll_link::{Link, encode_message};
+use plimsoll_memory::{CapBudget, MemoryPool};
+use plimsoll_protocol::control::{ConnectionId, Registration, WorkerStatus};
+use plimsoll_protocol::execution::{AttemptId, Peer, WorkerId};
+use plimsoll_protocol::{Result, bail};
+use plimsoll_scan::Storage;
+use plimsoll_spill::SpillDirectory;
+use plimsoll_store::Store;
+use tokio::runtime::Handle;
+use tokio::sync::{OnceCell, mpsc};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use super::WorkerConfig;
+use super::attempt::AttemptTask;
+use super::state::{ControlState, Effect};
+use crate::execution::{Executor, ExecutorConfig};
+
+/// A spill disk counts as stalled while one access has taken longer than this.
+const DISK_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+struct Control {
+    state: ControlState,
+    /// Removing an entry closes its connection.
+    connections: HashMap<ConnectionId, (mpsc::UnboundedSender<Bytes>, DropGuard)>,
+    connection_count: u64,
+    attempts: HashMap<AttemptId, AttemptTask>,
+}
+
+pub struct Worker {
+    pub config: WorkerConfig,
+    pub peer: Peer,
+    pub link: Link,
+    pub pool: Arc<MemoryPool>,
+    /// Cancelled by SIGTERM.
+    pub draining: CancellationToken,
+    /// Cancelled once a draining worker has no attempts.
+    pub drained: CancellationToken,
+    budget: CapBudget,
+    spill_directory: Arc<SpillDirectory>,
+    transport: Arc<Transport>,
+    /// The store's URL comes from the first coordinator that answers.
+    executor: OnceCell<(String, Executor)>,
+    control: Mutex<Control>,
+}
+
+impl Worker {
+    /// Must be called within a Tokio runtime.
+    pub fn new(config: WorkerConfig, budget: CapBudget) -> Result<Arc<Self>> {
+        let worker_id = WorkerId(rand::random());
+        let link = Link::new(&config.link)?;
+        let address = SocketAddr::new(config.listen, config.exchange_port);
+        let transport = Transport::bind(TransportConfig {
+            socket_bytes: budget.socket_bytes,
+            ..TransportConfig::new(worker_id, address, link.clone())
+        })?;
+        let control = Control {
+            state: ControlState::new(budget.pool_bytes as u64),
+            connections: HashMap::new(),
+            connection_count: 0,
+            attempts: HashMap::new(),
+        };
+        Ok(Arc::new(Self {
+            peer: Peer { worker_id, exchange_address: transport.get_address() },
+            link,
+            pool: MemoryPool::new(budget.pool_bytes),
+            draining: CancellationToken::new(),
+            drained: CancellationToken::new(),
+            spill_directory: SpillDirectory::open(config.build_spill_config(&budget)?)?,
+            transport,
+            executor: OnceCell::new(),
+            control: Mutex::new(control),
+            budget,
+            config,
+        }))
+    }
+
+    /// Starts the executor on the store at `url`, or checks that it already uses that store.
+    pub async fn attach_store(&self, url: &str) -> Result<()> {
+        let create_executor = async || {
+            let storage = Storage::new(Handle::current(), crate::release_cpu);
+            let executor = Executor::new(ExecutorConfig {
+                thread_count: self.config.get_thread_count(),
+                scratch_bytes: self.budget.scratch_bytes,
+                pool: self.pool.clone(),
+                spill_directory: self.spill_directory.clone(),
+                transport: self.transport.clone(),
+                store: Store::open(&storage, url).await?,
+                storage,
+            });
+            Result::Ok((url.to_owned(), executor))
+        };
+        let (own_url, _) = self.executor.get_or_try_init(create_executor).await?;
+        if own_url != url {
+            bail!(InvalidArgument, "the coordinator uses store {url}, but this worker already uses {own_url}");
+        }
+        Ok(())
+    }
+
+    pub fn get_executor(&self) -> &Executor {
+        &self.executor.get().expect("a worker registers after it has attached the store").1
+    }
+
+    pub fn build_registration(&self) -> Registration {
+        Registration {
+            peer: self.peer.clone(),
+            pid: std::process::id(),
+            thread_count: self.config.get_thread_count() as u32,
+            memory_cap_bytes: self.budget.cap_bytes as u64,
+            pool_bytes: self.budget.pool_bytes as u64,
+            admission_bytes: self.control.lock().state.get_admission_bytes(),
+            status: self.measure_status(),
+        }
+    }
+
+    pub fn measure_status(&self) -> WorkerStatus {
+        let process_status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let parse_bytes = |name| {
+            let value = process_status.lines().find_map(|line| line.strip_prefix(name))?;
+            Some(value.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
+        };
+        WorkerStatus {
+            rss_bytes: parse_bytes("VmRSS:").unwrap_or(0),
+            peak_rss_bytes: parse_bytes("VmHWM:").unwrap_or(0),
+            reserved_bytes: self.pool.get_reserved_bytes() as u64,
+            spill_bytes: self.spill_directory.get_used_bytes(),
+            is_draining: self.draining.is_cancelled(),
+            is_disk_stalled: self.spill_directory.get_stall_duration() > DISK_STALL_TIMEOUT,
+        }
+    }
+
+    /// Starts the lease of a connection. Dropping `guard` must close it.
+    pub fn add_connection(&self, frames: mpsc::UnboundedSender<Bytes>, guard: DropGuard) -> ConnectionId {
+        let mut control = self.control.lock();
+        control.connection_count += 1;
+        let connection = ConnectionId(control.connection_count);
+        control.connections.insert(connection, (frames, guard));
+        control.state.add_connection(connection);
+        connection
+    }
+
+    pub fn report_metrics(&self) {
+        self.control.lock().attempts.values().for_each(AttemptTask::report_metrics);
+    }
+
+    /// Runs `update`, and applies its effects.
+    pub fn update_state(self: &Arc<Self>, update: impl FnOnce(&mut ControlState)) {
+        let Control { state, connections, attempts, .. } = &mut *self.control.lock();
+        update(state);
+        for effect in state.take_effects() {
+            match effect {
+                // If the connection's task has ended, it is about to report that.
+                Effect::Send(connection, message) => _ = connections[&connection].0.send(encode_message(&message)),
+                Effect::Close(connection) => _ = connections.remove(&connection),
+                Effect::Start { connection, start, minimum_bytes } => {
+                    let (attempt_id, frames) = (start.attempt_id, connections[&connection].0.clone());
+                    attempts.insert(attempt_id, AttemptTask::spawn(self.clone(), start, minimum_bytes as usize, frames));
+                }
+                Effect::Command(attempt_id, command) => {
+                    if let Some(attempt) = attempts.get(&attempt_id) {
+                        attempt.send_command(command);
+                    }
+                }
+                Effect::Drop(attempt_id) => _ = attempts.remove(&attempt_id),
+            }
+        }
+        if state.is_idle() && self.draining.is_cancelled() {
+            self.drained.cancel();
+        }
+    }
+}
