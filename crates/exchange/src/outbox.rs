@@ -7,7 +7,10 @@
 //! Lock order: staging, then the endpoint. No lock is held during disk I/O.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{
+    AtomicBool, AtomicU32, AtomicU64, AtomicUsize,
+    Ordering::{Relaxed, SeqCst},
+};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -29,14 +32,12 @@ use crate::staging::{Recipients, Sealed, Staging};
 use crate::transport::Hub;
 use crate::wire::ChannelId;
 
-/// The sealed bytes above which an outbox is congested.
+/// The sealed bytes above which an outbox is congested. It halves along with the frame size.
 const MAX_BACKLOG_BYTES: usize = 6 * MAX_FRAME_BYTES;
-/// The overflow is reloaded while the sealed bytes are below this.
-const RELOAD_BACKLOG_BYTES: usize = 2 * MAX_FRAME_BYTES;
 /// Staged pages are sealed once no frame has filled up for this long, plus `LINGER_PER_DESTINATION`.
 const LINGER: Duration = Duration::from_millis(50);
 const LINGER_PER_DESTINATION: Duration = Duration::from_millis(2);
-const DESTINATION_STATE_BYTES: usize = Endpoint::CHANNEL_STATE_BYTES + Staging::SLOT_BYTES + size_of::<u64>();
+const DESTINATION_STATE_BYTES: usize = Endpoint::CHANNEL_STATE_BYTES + Staging::SLOT_BYTES;
 
 /// Returns the reservation that an outbox takes when it opens, and with which it can always finish.
 pub fn get_outbox_minimum_bytes(destination_count: usize) -> usize {
@@ -59,10 +60,11 @@ pub(crate) struct OutboxCore {
     allowance: Arc<Allowance>,
     status: Arc<Status>,
     staging: Mutex<Staging>,
-    /// A copy of [`Staging::get_leased_bytes`] that needs no lock.
+    /// Copies of the staging's figures that need no lock.
     staged_bytes: AtomicUsize,
+    halving_count: AtomicU32,
     overflow: Overflow,
-    row_counts: Box<[AtomicU64]>,
+    destination_count: usize,
     next_page_id: AtomicU64,
     has_sealed_recently: AtomicBool,
     /// Set if the last reload ran out of memory, in which case the next waits for the backlog to drain.
@@ -93,7 +95,8 @@ impl Outbox {
             status,
             staged_bytes: AtomicUsize::new(0),
             overflow: Overflow::new(space.clone()),
-            row_counts: destinations.iter().map(|_| AtomicU64::new(0)).collect(),
+            destination_count: count,
+            halving_count: AtomicU32::new(0),
             next_page_id: AtomicU64::new(0),
             has_sealed_recently: AtomicBool::new(false),
             was_reload_refused: AtomicBool::new(false),
@@ -106,35 +109,31 @@ impl Outbox {
     /// Sends partition `i` of `pages` to destination `i`. It never waits for the network, but writes to disk if
     /// memory is refused.
     pub fn push(&self, pages: &EncodedPages) -> Result<()> {
-        let (partition_count, row_counts) = (pages.get_partition_count(), &self.state.row_counts);
-        if partition_count != row_counts.len() {
-            bail!(Internal, "pushed {partition_count} partitions to {} destinations", row_counts.len());
+        let (partition_count, destination_count) =
+            (pages.get_partition_count(), self.state.destination_count);
+        if partition_count != destination_count {
+            bail!(Internal, "pushed {partition_count} partitions to {destination_count} destinations");
         }
-        self.state.add_pages((0..partition_count).map(|destination| {
-            let partition = pages.get_partition(destination);
-            row_counts[destination].fetch_add(partition.row_count as u64, SeqCst);
-            (Recipients::One(destination as u32), partition)
-        }))
+        let partitions = 0..partition_count;
+        self.state
+            .add_pages(partitions.map(|index| (Recipients::One(index as u32), pages.get_partition(index))))
     }
 
     /// Like [`Self::push`], but sends `pages` to one destination.
     pub fn send(&self, destination: usize, pages: Pages) -> Result<()> {
-        self.state.row_counts[destination].fetch_add(pages.row_count as u64, SeqCst);
+        assert!(destination < self.state.destination_count, "destination {destination} is out of range");
         self.state.add_pages([(Recipients::One(destination as u32), pages)].into_iter())
     }
 
     /// Like [`Self::push`], but sends `pages` to every destination, storing them once.
     pub fn broadcast(&self, pages: Pages) -> Result<()> {
-        for row_count in &self.state.row_counts {
-            row_count.fetch_add(pages.row_count as u64, SeqCst);
-        }
         self.state.add_pages([(Recipients::All, pages)].into_iter())
     }
 
     /// Returns whether the producer should call [`Self::wait_until_ready`] before it pushes more.
     pub fn is_congested(&self) -> bool {
         let state = &self.state;
-        state.get_backlog_bytes() > MAX_BACKLOG_BYTES
+        state.get_backlog_bytes() > state.get_backlog_limit_bytes()
             || !state.overflow.is_empty()
             || state.status.failure.get().is_some()
     }
@@ -149,7 +148,7 @@ impl Outbox {
         let state = &self.state;
         state.seal_all();
         state.wait_until(|| state.is_drained()).await?;
-        Ok(state.row_counts.iter().map(|row_count| row_count.load(SeqCst)).collect())
+        Ok(state.staging.lock().list_row_counts())
     }
 
     /// Returns the worker whose failure failed this outbox.
@@ -170,6 +169,10 @@ impl OutboxCore {
     /// Returns the memory of the segments that are sealed and not yet shipped.
     fn get_backlog_bytes(&self) -> usize {
         self.allowance.get_leased_bytes().saturating_sub(self.staged_bytes.load(SeqCst))
+    }
+
+    fn get_backlog_limit_bytes(&self) -> usize {
+        MAX_BACKLOG_BYTES >> self.halving_count.load(Relaxed)
     }
 
     pub(crate) fn is_drained(&self) -> bool {
@@ -194,6 +197,7 @@ impl OutboxCore {
         let mut refused = Vec::new();
         self.update_staging(|staging, sealed| {
             partitions.into_iter().try_for_each(|(recipients, pages)| {
+                staging.count_rows(&recipients, pages.row_count);
                 let create_page_id = || self.next_page_id.fetch_add(1, SeqCst);
                 Piece::split_pages(pages, create_page_id, |piece| {
                     if !refused.is_empty() || !staging.try_add(&recipients, piece, sealed) {
@@ -213,7 +217,7 @@ impl OutboxCore {
         self.update_staging(|staging, sealed| {
             refused.retain(|(recipients, piece)| !(has_room && staging.try_add(recipients, *piece, sealed)));
             if !refused.is_empty() {
-                staging.seal_all(sealed);
+                staging.yield_memory(sealed);
             }
         });
         self.spill(refused.iter().map(|(recipients, piece)| (recipients, *piece)))
@@ -225,6 +229,7 @@ impl OutboxCore {
         let mut staging = self.staging.lock();
         let result = update(&mut staging, &mut sealed);
         let staged_bytes = staging.get_leased_bytes();
+        self.halving_count.store(staging.get_halving_count(), Relaxed);
         let previous_bytes = self.staged_bytes.swap(staged_bytes, SeqCst);
         drop(staging);
         if previous_bytes == 0 && staged_bytes > 0 {
@@ -249,7 +254,7 @@ impl OutboxCore {
             };
             match recipients {
                 Recipients::One(destination) => [destination].into_iter().for_each(enqueue),
-                Recipients::All => (0..self.row_counts.len() as u32).for_each(enqueue),
+                Recipients::All => (0..self.destination_count as u32).for_each(enqueue),
                 Recipients::Some(destinations) => destinations.into_iter().for_each(enqueue),
             }
         }
@@ -267,7 +272,8 @@ impl OutboxCore {
     }
 
     pub(crate) fn can_reload(&self) -> bool {
-        let limit_bytes = if self.was_reload_refused.load(SeqCst) { 0 } else { RELOAD_BACKLOG_BYTES };
+        let limit_bytes =
+            if self.was_reload_refused.load(SeqCst) { 0 } else { self.get_backlog_limit_bytes() / 2 };
         !self.overflow.is_empty() && self.get_backlog_bytes() <= limit_bytes
     }
 
@@ -288,7 +294,7 @@ impl OutboxCore {
 
     /// Reloads the overflow, and seals pages that have lingered, until the outbox fails.
     pub(crate) async fn run_background_task(self: Arc<Self>) {
-        let linger = LINGER + LINGER_PER_DESTINATION * self.row_counts.len() as u32;
+        let linger = LINGER + LINGER_PER_DESTINATION * self.destination_count as u32;
         loop {
             if !self.overflow.is_empty() {
                 if self.wait_until(|| self.can_reload()).await.is_err() {
@@ -317,10 +323,7 @@ impl Revocable for OutboxCore {
     /// Spills the whole backlog.
     fn revoke(&self, _bytes: usize) {
         let mut sealed = Sealed::new();
-        let mut staging = self.staging.lock();
-        staging.seal_all(&mut sealed);
-        self.staged_bytes.store(0, SeqCst);
-        drop(staging);
+        self.update_staging(|staging, _| staging.yield_memory(&mut sealed));
 
         // A broadcast segment is in several queues, and is written once.
         let mut indexes = HashMap::new();

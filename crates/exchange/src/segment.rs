@@ -17,7 +17,7 @@ pub(crate) const MAX_SEGMENT_BYTES: usize = 80 << 10;
 pub(crate) const FRAGMENT_BYTES: usize = 64 << 10;
 const MAX_FRAGMENTED_PAGE_BYTES: usize = 256 << 20;
 /// The heap bytes of a shared [`Segment`] itself and of its entry in a queue.
-const SEGMENT_OVERHEAD_BYTES: usize = 192;
+const SEGMENT_OVERHEAD_BYTES: usize = 224;
 
 /// Describes one piece of a page that is too large for a segment, or that decodes to an oversize row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

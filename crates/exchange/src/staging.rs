@@ -1,4 +1,7 @@
 //! Collects an outbox's pages by destination until they are worth a frame.
+//!
+//! Frames halve whenever memory is refused or revoked, and double again after a quiet period. Under pressure
+//! an outbox therefore sends smaller frames, instead of passing large ones through the disk.
 
 use std::sync::Arc;
 
@@ -8,11 +11,14 @@ use crate::allowance::Allowance;
 use crate::endpoint::MAX_FRAME_BYTES;
 use crate::segment::{Piece, Segment};
 
-/// The frame size is this divided by the destination count, within `MIN_FRAME_BYTES..=MAX_FRAME_BYTES`. On
-/// average a destination has half a frame staged.
+/// The full frame size is this divided by the destination count, within `MIN_FRAME_BYTES..=MAX_FRAME_BYTES`.
+/// On average a destination has half a frame staged.
 const TOTAL_FRAME_BYTES: usize = 2 << 20;
 const MIN_FRAME_BYTES: usize = 24 << 10;
 const MAX_BUFFER_BYTES: usize = 64 << 10;
+const MAX_HALVING_COUNT: u32 = 5;
+/// The frames for each destination after which one halving is undone.
+const RECOVERY_FRAME_COUNT: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Recipients {
@@ -25,18 +31,25 @@ pub(crate) enum Recipients {
 /// Segments that are ready to be queued.
 pub(crate) type Sealed = Vec<(Recipients, Vec<Arc<Segment>>)>;
 
+#[derive(Default)]
 struct Slot {
-    segments: Vec<Segment>,
+    open_segment: Option<Segment>,
+    full_segments: Vec<Arc<Segment>>,
     byte_count: u32,
     /// The size at which the slot is sealed.
     limit_bytes: u32,
+    /// The rows pushed so far, staged or not.
+    row_count: u64,
 }
 
 pub(crate) struct Staging {
     allowance: Arc<Allowance>,
     /// One for each destination, and a last one for broadcasts.
     slots: Vec<Slot>,
-    frame_bytes: usize,
+    seed: usize,
+    halving_count: u32,
+    /// The frames that have filled up since `halving_count` changed.
+    filled_frame_count: usize,
     leased_bytes: usize,
 }
 
@@ -45,24 +58,36 @@ impl Staging {
 
     /// `seed` should differ between the senders of an exchange.
     pub(crate) fn new(allowance: Arc<Allowance>, destination_count: usize, seed: usize) -> Self {
-        let slot_count = destination_count + 1;
-        let frame_bytes =
-            (TOTAL_FRAME_BYTES / destination_count.max(1)).clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES);
-        // Slots fill at equal rates. Staggering their first frames halves the peak memory, and avoids bursts.
-        let slots = (0..slot_count).map(|index| Slot {
-            segments: Vec::new(),
-            byte_count: 0,
-            limit_bytes: (frame_bytes * ((index + seed % slot_count) % slot_count + 1) / slot_count) as u32,
-        });
-        Self { allowance, slots: slots.collect(), frame_bytes, leased_bytes: 0 }
+        let slots = (0..=destination_count).map(|_| Slot::default()).collect();
+        let mut staging =
+            Self { allowance, slots, seed, halving_count: 0, filled_frame_count: 0, leased_bytes: 0 };
+        staging.stagger_limits();
+        staging
     }
 
     pub(crate) fn get_leased_bytes(&self) -> usize {
         self.leased_bytes
     }
 
+    pub(crate) fn get_halving_count(&self) -> u32 {
+        self.halving_count
+    }
+
+    pub(crate) fn count_rows(&mut self, recipients: &Recipients, row_count: usize) {
+        let index =
+            if let Recipients::One(index) = recipients { *index as usize } else { self.slots.len() - 1 };
+        self.slots[index].row_count += row_count as u64;
+    }
+
+    /// Returns the rows counted for each destination.
+    pub(crate) fn list_row_counts(&self) -> Vec<u64> {
+        let (broadcast, slots) = self.slots.split_last().expect("there is a broadcast slot");
+        slots.iter().map(|slot| slot.row_count + broadcast.row_count).collect()
+    }
+
     /// Copies `piece`, and adds what that completes to `sealed`. Returns false if the memory is refused.
     #[must_use]
+    #[inline]
     pub(crate) fn try_add(&mut self, recipients: &Recipients, piece: Piece, sealed: &mut Sealed) -> bool {
         let (length, destination_count) = (piece.bytes.len(), self.slots.len() - 1);
         let (index, reference_count) = match recipients {
@@ -76,37 +101,72 @@ impl Staging {
             }
         };
         if self.slots[index].byte_count as usize + length > self.slots[index].limit_bytes as usize {
-            self.seal_slot(index, sealed);
-            self.slots[index].limit_bytes = self.frame_bytes as u32;
+            self.seal_full_slot(index, sealed);
         }
-        let slot = &mut self.slots[index];
-        if !slot.segments.last_mut().is_some_and(|segment| segment.try_append(piece)) {
-            // Buffers grow with the slot, and are large enough for several pieces like this one.
-            let max_bytes = (self.frame_bytes / 4).next_power_of_two().min(MAX_BUFFER_BYTES);
-            let roomy_bytes = (8 * length).max(slot.byte_count as usize).next_power_of_two().min(max_bytes);
-            let capacity =
-                if piece.fragment.is_none() && length <= roomy_bytes / 2 { roomy_bytes } else { length };
-            let create = |capacity| Segment::try_create(&self.allowance, piece, capacity, reference_count);
-            let Some(segment) = create(capacity).or_else(|| create(length)) else { return false };
-            self.leased_bytes += segment.lease.get_bytes();
-            slot.segments.push(segment);
-        }
-        slot.byte_count += length as u32;
-        true
+        let is_added =
+            self.slots[index].open_segment.as_mut().is_some_and(|segment| segment.try_append(piece))
+                || self.try_open_segment(index, piece, reference_count);
+        self.slots[index].byte_count += if is_added { length as u32 } else { 0 };
+        is_added
     }
 
     pub(crate) fn seal_all(&mut self, sealed: &mut Sealed) {
         (0..self.slots.len()).for_each(|index| self.seal_slot(index, sealed));
     }
 
+    /// Seals everything and halves the frame size.
+    pub(crate) fn yield_memory(&mut self, sealed: &mut Sealed) {
+        self.seal_all(sealed);
+        self.halving_count = MAX_HALVING_COUNT.min(self.halving_count + 1);
+        self.filled_frame_count = 0;
+        self.stagger_limits();
+    }
+
+    fn get_frame_bytes(&self) -> usize {
+        let destination_count = (self.slots.len() - 1).max(1);
+        (TOTAL_FRAME_BYTES / destination_count).clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES) >> self.halving_count
+    }
+
+    /// Slots fill at equal rates. Staggering their first frames halves the peak memory, and avoids bursts.
+    fn stagger_limits(&mut self) {
+        let (frame_bytes, slot_count) = (self.get_frame_bytes(), self.slots.len());
+        for (slot, rank) in self.slots.iter_mut().zip(self.seed % slot_count..) {
+            slot.limit_bytes = (frame_bytes * (rank % slot_count + 1) / slot_count) as u32;
+        }
+    }
+
+    fn try_open_segment(&mut self, index: usize, piece: Piece, reference_count: usize) -> bool {
+        // Buffers grow with the slot, and are large enough for several pieces like this one.
+        let max_bytes = (self.get_frame_bytes() / 4).next_power_of_two().min(MAX_BUFFER_BYTES);
+        let (slot, length) = (&mut self.slots[index], piece.bytes.len());
+        let roomy_bytes = (8 * length).max(2 * slot.byte_count as usize).next_power_of_two().min(max_bytes);
+        let capacity =
+            if piece.fragment.is_none() && length <= roomy_bytes / 2 { roomy_bytes } else { length };
+        let create = |capacity| Segment::try_create(&self.allowance, piece, capacity, reference_count);
+        let Some(segment) = create(capacity).or_else(|| create(length)) else { return false };
+        self.leased_bytes += segment.lease.get_bytes();
+        slot.full_segments.extend(slot.open_segment.replace(segment).map(Arc::new));
+        true
+    }
+
+    fn seal_full_slot(&mut self, index: usize, sealed: &mut Sealed) {
+        self.seal_slot(index, sealed);
+        self.filled_frame_count += 1;
+        if self.filled_frame_count >= RECOVERY_FRAME_COUNT * self.slots.len() {
+            (self.halving_count, self.filled_frame_count) = (self.halving_count.saturating_sub(1), 0);
+        }
+        self.slots[index].limit_bytes = self.get_frame_bytes() as u32;
+    }
+
     fn seal_slot(&mut self, index: usize, sealed: &mut Sealed) {
         let recipients =
             if index + 1 == self.slots.len() { Recipients::All } else { Recipients::One(index as u32) };
         let slot = &mut self.slots[index];
-        if std::mem::take(&mut slot.byte_count) > 0 {
-            let segments = std::mem::take(&mut slot.segments);
-            self.leased_bytes -= segments.iter().map(|segment| segment.lease.get_bytes()).sum::<usize>();
-            sealed.push((recipients, segments.into_iter().map(Arc::new).collect()));
-        }
+        let Some(last_segment) = slot.open_segment.take() else { return };
+        let mut segments = std::mem::take(&mut slot.full_segments);
+        segments.push(Arc::new(last_segment));
+        slot.byte_count = 0;
+        self.leased_bytes -= segments.iter().map(|segment| segment.lease.get_bytes()).sum::<usize>();
+        sealed.push((recipients, segments));
     }
 }

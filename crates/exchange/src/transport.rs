@@ -34,8 +34,7 @@ pub struct TransportConfig {
     pub worker_id: WorkerId,
     pub listen_address: SocketAddr,
     pub link: Link,
-    /// The worker's allowance for sockets and TLS. Frames in kernel buffers may fill half of it, and the other
-    /// half is for the fixed cost of connections.
+    /// The limit on the kernel memory of exchange sockets and the frames in their buffers.
     pub socket_bytes: usize,
     /// How long a peer may take to accept a connection, or stay silent while it owes a reply.
     pub peer_timeout: Duration,
@@ -43,13 +42,7 @@ pub struct TransportConfig {
 
 impl TransportConfig {
     pub fn new(worker_id: WorkerId, listen_address: SocketAddr, link: Link) -> Self {
-        Self {
-            worker_id,
-            listen_address,
-            link,
-            socket_bytes: 20 << 20,
-            peer_timeout: Duration::from_secs(10),
-        }
+        Self { worker_id, listen_address, link, socket_bytes: 8 << 20, peer_timeout: Duration::from_secs(10) }
     }
 }
 
@@ -64,10 +57,10 @@ pub(crate) struct Hub {
 }
 
 impl Hub {
-    pub(crate) fn new(worker_id: WorkerId, in_flight_bytes: usize, dial: DialFunction) -> Self {
+    pub(crate) fn new(worker_id: WorkerId, socket_bytes: usize, dial: DialFunction) -> Self {
         Self {
             worker_id,
-            endpoint: Mutex::new(Endpoint::new(worker_id, in_flight_bytes)),
+            endpoint: Mutex::new(Endpoint::new(worker_id, socket_bytes)),
             dial,
             reload_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_RELOADS)),
         }
@@ -121,7 +114,7 @@ impl Transport {
                 }
             });
             Network {
-                hub: Arc::new(Hub::new(worker_id, socket_bytes / 2, dial)),
+                hub: Arc::new(Hub::new(worker_id, socket_bytes, dial)),
                 link,
                 peer_timeout,
                 dial_permits: Semaphore::new(MAX_CONCURRENT_DIALS),

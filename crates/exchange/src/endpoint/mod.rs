@@ -28,6 +28,8 @@ pub(crate) const TIMEOUT_TICK_COUNT: u32 = 10;
 const PING_TICK_COUNT: u32 = 3;
 /// The kernel memory that a frame occupies beyond its payload.
 const FRAME_OVERHEAD_BYTES: usize = 1 << 10;
+/// The kernel memory of an idle socket.
+const SOCKET_OVERHEAD_BYTES: usize = 4 << 10;
 /// Bounds the queues that a faulty peer can fill. A correct peer has one entry for each exchange.
 const MAX_QUEUE_LENGTH: usize = 1 << 14;
 
@@ -118,7 +120,7 @@ impl Budget {
 
     /// Returns the share of one peer, so that a paused peer cannot absorb the whole budget.
     fn create_peer_share(&self) -> Self {
-        Self { used_bytes: 0, limit_bytes: (self.limit_bytes / 8).min(4 * MAX_FRAME_BYTES) }
+        Self { used_bytes: 0, limit_bytes: (self.limit_bytes / 4).min(4 * MAX_FRAME_BYTES) }
     }
 }
 
@@ -129,7 +131,7 @@ fn compute_frame_cost(byte_count: u32) -> usize {
 struct Connection {
     handle: ConnectionHandle,
     is_established: bool,
-    /// Everything but the frames of long queries counts as short.
+    /// Everything but the frames and announcements of long queries counts as short.
     output: ByClass<VecDeque<Outgoing>>,
     silent_tick_count: u32,
 
@@ -184,6 +186,7 @@ impl Connection {
 
 pub(crate) struct Endpoint {
     worker_id: WorkerId,
+    socket_bytes: usize,
     connections: BTreeMap<WorkerId, Box<Connection>>,
     outboxes: BTreeMap<ExchangeId, OutboxState>,
     inboxes: BTreeMap<ExchangeId, InboxState>,
@@ -198,11 +201,12 @@ pub(crate) struct Endpoint {
 }
 
 impl Endpoint {
-    /// `in_flight_bytes` bounds the frames in this worker's kernel buffers, both directions together.
-    pub(crate) fn new(worker_id: WorkerId, in_flight_bytes: usize) -> Self {
-        let budget = Budget { used_bytes: 0, limit_bytes: in_flight_bytes / 2 };
+    /// `socket_bytes` bounds the kernel memory of all connections and of the frames in their buffers.
+    pub(crate) fn new(worker_id: WorkerId, socket_bytes: usize) -> Self {
+        let budget = Budget { used_bytes: 0, limit_bytes: socket_bytes / 2 };
         Self {
             worker_id,
+            socket_bytes,
             connections: BTreeMap::new(),
             outboxes: BTreeMap::new(),
             inboxes: BTreeMap::new(),
@@ -247,7 +251,7 @@ impl Endpoint {
         Ok(())
     }
 
-    /// Returns the next messages to write, with at most one frame of a long query after the others.
+    /// Returns the next messages to write, ending with at most one full frame's worth for long queries.
     pub(crate) fn take_output(&mut self, handle: &ConnectionHandle) -> Result<Vec<Outgoing>> {
         let (connection, _) = self.get_connection(handle)?;
         if !connection.has_output() {
@@ -260,7 +264,13 @@ impl Endpoint {
             let cost_bytes = std::mem::take(&mut connection.unacknowledged_bytes);
             output.insert(0, Message::Acknowledge { cost_bytes }.into());
         }
-        output.extend(connection.output.get(QueryClass::Long).pop_front());
+        let (queue, mut byte_count) = (connection.output.get(QueryClass::Long), 0);
+        while let Some(outgoing) = queue.pop_front_if(|next| {
+            byte_count += next.segments.iter().map(|segment| segment.bytes.len()).sum::<usize>();
+            byte_count <= MAX_FRAME_BYTES
+        }) {
+            output.push(outgoing);
+        }
         self.metrics.sent_message_count += output.len() as u64;
         Ok(output)
     }
@@ -303,6 +313,7 @@ impl Endpoint {
         let worker_id = handle.worker_id;
         let connection = self.connections.remove(&worker_id).expect("an open handle has its connection");
         let error = error!(ConnectionFailure, "exchange with worker {:016x} failed: {cause}", worker_id.0);
+        self.resize_budgets();
         self.fail_outboxes(worker_id, &connection, &error);
         self.fail_inboxes(worker_id, *connection, &error);
     }
@@ -342,7 +353,15 @@ impl Endpoint {
             is_acknowledgement_due: false,
         };
         self.connections.insert(worker_id, Box::new(connection));
+        self.resize_budgets();
         handle
+    }
+
+    /// Divides what the sockets themselves leave between the two directions.
+    fn resize_budgets(&mut self) {
+        let overhead_bytes = (self.connections.len() * SOCKET_OVERHEAD_BYTES).min(self.socket_bytes / 4 * 3);
+        self.send_budget.limit_bytes = (self.socket_bytes - overhead_bytes) / 2;
+        self.grant_budget.limit_bytes = self.send_budget.limit_bytes;
     }
 
     fn get_connection(&mut self, handle: &ConnectionHandle) -> Result<(&mut Connection, &mut Effects)> {

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use plimsoll_protocol::execution::{Peer, QueryClass, WorkerId};
 use plimsoll_protocol::{Error, Result, bail, error};
 
-use super::{ByClass, Connection, Endpoint, Status, compute_frame_cost, get_open_connection};
+use super::{
+    ByClass, Connection, Endpoint, MAX_FRAME_BYTES, Status, compute_frame_cost, get_open_connection,
+};
 use crate::ExchangeId;
 use crate::segment::Segment;
 use crate::wire::{ChannelId, FrameHeader, Message, Outgoing};
@@ -147,14 +149,15 @@ impl Endpoint {
         } else if channel.phase == Phase::Idle && !channel.queue.is_empty() {
             channel.phase = Phase::Announced;
             let message = Message::Announce { channel_id, backlog_bytes: channel.get_backlog_bytes() };
-            let peer = channel.peer.clone();
+            let (peer, class) = (channel.peer.clone(), outbox.class);
             if !self.connections.contains_key(&peer.worker_id) {
                 let handle = self.add_connection(peer.worker_id, false);
                 self.effects.dials.push((peer.clone(), handle));
             }
             let connection = get_open_connection(&mut self.connections, peer.worker_id);
             connection.open_announcement_count += 1;
-            connection.send_control(message, &mut self.effects);
+            // The announcement must not overtake the channel's previous frame, so it joins the same queue.
+            connection.send(class, message.into(), &mut self.effects);
         }
     }
 
@@ -260,7 +263,7 @@ impl Endpoint {
             .and_then(|outbox| outbox.channels.get_mut(channel_id.destination as usize))
             .filter(|channel| channel.peer.worker_id == worker_id && channel.phase == Phase::Granted);
         let (segments, backlog_bytes) = channel.map_or_else(Default::default, |channel| {
-            let segments = channel.pop_frame(granted_bytes as usize);
+            let segments = channel.pop_frame(MAX_FRAME_BYTES.min(granted_bytes as usize));
             channel.phase = if channel.queue.is_empty() { Phase::Idle } else { Phase::Announced };
             (segments, channel.get_backlog_bytes())
         });
