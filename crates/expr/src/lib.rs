@@ -60,3 +60,7 @@ impl ExactSum {
         todo!()
     }
 }
+
+pub fn get_common_type(left: &DataType, right: &DataType) -> Option<DataType> {
+    todo!()
+}

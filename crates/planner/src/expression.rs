@@ -158,3 +158,22 @@ pub fn count_nodes(expr: &Expr) -> usize {
 pub fn is_speculatable(expr: &Expr, types: &[DataType]) -> bool {
     plimsoll_expr::is_deterministic(expr) && plimsoll_expr::is_infallible(expr, types)
 }
+
+/// If `condition` can be a hash join's key, returns its left and right operands, and whether NULLs match.
+pub fn split_key<'a>(
+    condition: &'a Expr,
+    is_left: &impl Fn(ColumnId) -> bool,
+) -> Option<(&'a Expr, &'a Expr, bool)> {
+    let (first, second, nulls_match) = get_equality(condition)?;
+    let find_sides = |operand: &Expr| {
+        let mut sides = [false; 2];
+        operand.visit_columns(&mut |column| sides[usize::from(!is_left(column))] = true);
+        sides
+    };
+    match (find_sides(first), find_sides(second)) {
+        _ if !plimsoll_expr::is_deterministic(condition) => None,
+        ([true, false], [false, true]) => Some((first, second, nulls_match)),
+        ([false, true], [true, false]) => Some((second, first, nulls_match)),
+        _ => None,
+    }
+}

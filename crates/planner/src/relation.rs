@@ -27,7 +27,15 @@ pub struct Query {
     pub order: Vec<SortKey>,
     /// The relations that are computed once. Each reads only those at lower indexes.
     pub shared: Vec<Relation>,
+    /// The columns that are read from each shared relation. Optimization sets them.
+    pub shared_columns: Vec<ColumnSet>,
     pub types: ColumnTypes,
+}
+
+impl Query {
+    pub fn collect_result_columns(&self) -> ColumnSet {
+        self.output.iter().copied().chain(self.order.iter().map(|key| key.column)).collect()
+    }
 }
 
 /// The type of each column, by [`ColumnId`].
@@ -48,8 +56,12 @@ impl ColumnTypes {
     /// Extends `relation` with the values of `exprs`, and returns their columns.
     pub fn compute_columns(&mut self, relation: &mut Relation, exprs: Vec<Expr>) -> Vec<ColumnId> {
         let mut definitions: Vec<(ColumnId, Expr)> = Vec::new();
+        let own_columns = relation.collect_columns();
         let define = |expr: Expr| {
-            if let Expr::Column(column) = expr {
+            // An outer query's column gets a copy, which can be grouped by, or set to NULL by an outer join.
+            if let Expr::Column(column) = expr
+                && own_columns.contains(&column)
+            {
                 return column;
             }
             let known = definitions.iter().find(|(_, other)| *other == expr);
@@ -225,6 +237,12 @@ impl Operator {
         }
     }
 
+    /// Whether the operator emits the same rows each time it runs on the same input.
+    pub fn is_deterministic(&self) -> bool {
+        !matches!(self, Self::Limit { .. })
+            && self.list_exprs().into_iter().all(plimsoll_expr::is_deterministic)
+    }
+
     /// Returns the columns that this operator reads.
     pub fn collect_references(&self) -> ColumnSet {
         match self {
@@ -235,6 +253,11 @@ impl Operator {
             Self::Limit { order, .. } => order.iter().map(|key| key.column).collect(),
             _ => collect_columns(self.list_exprs()),
         }
+    }
+
+    /// Returns the columns that the inputs must emit, if they have them, for this operator to emit `required`.
+    pub fn collect_input_columns(&self, required: &ColumnSet) -> ColumnSet {
+        required | &self.collect_references()
     }
 
     /// Renames the columns that this operator creates or reads.

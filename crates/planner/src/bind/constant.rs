@@ -1,0 +1,96 @@
+//! Relations and counts whose values are known at planning time.
+
+use std::sync::Arc;
+
+use arrow::compute::cast;
+use datafusion::common::DFSchema;
+use datafusion::logical_expr::{self as logical, LogicalPlan};
+use datafusion::physical_plan::execute_stream;
+use futures::StreamExt;
+use plimsoll_expr::get_scalar;
+use plimsoll_protocol::expr::{Expr, Scalar};
+use plimsoll_protocol::{Result, bail};
+
+use super::{Binder, Bound, Scope};
+use crate::convert_error;
+use crate::expression::{build_cast, collect_columns};
+use crate::relation::Relation;
+use crate::simplify::{evaluate_constant, simplify_expr};
+
+/// The most values that a relation may have if the plan carries them to the workers.
+const MAX_INLINED_VALUES: usize = 1 << 15;
+
+impl Binder<'_> {
+    /// Binds `exprs`, which read no input, and returns them with the single row that they apply to.
+    fn bind_row(&mut self, exprs: &[logical::Expr]) -> Result<(Vec<Expr>, Relation)> {
+        let scope = Scope { schema: Arc::new(DFSchema::empty()), columns: vec![] };
+        let mut relation = Relation::build_values(vec![], vec![vec![]]);
+        Ok((self.bind_exprs(exprs, &scope, &mut relation)?, relation))
+    }
+
+    pub(super) fn bind_values(&mut self, values: &logical::Values) -> Result<Bound> {
+        let columns = self.add_columns(&values.schema)?;
+        let (mut literal_rows, mut inputs) = (Vec::new(), Vec::new());
+        for row in &values.values {
+            let (exprs, mut relation) = self.bind_row(row)?;
+            let types = &self.types;
+            let convert = |(expr, &column)| simplify_expr(build_cast(expr, &types[column], types), types);
+            let exprs: Vec<_> = exprs.into_iter().zip(&columns).map(convert).collect();
+            if exprs.iter().all(|expr| matches!(expr, Expr::Literal(..))) {
+                literal_rows.push(exprs.iter().map(evaluate_constant).collect::<Result<_>>()?);
+            } else {
+                let row_columns = self.types.compute_columns(&mut relation, exprs);
+                inputs.push(Bound::new(relation, row_columns));
+            }
+        }
+        let literals = Bound::new(Relation::build_values(columns.clone(), literal_rows), columns);
+        if inputs.is_empty() {
+            return Ok(literals);
+        }
+        inputs.push(literals);
+        Ok(self.build_union(inputs))
+    }
+
+    /// Reads a relation that exists only on the coordinator, such as a system table.
+    pub(super) fn inline_scan(&mut self, plan: &LogicalPlan, name: &str) -> Result<Bound> {
+        let columns = self.add_columns(plan.schema())?;
+        let physical_plan =
+            self.runtime.block_on(self.state.create_physical_plan(plan)).map_err(convert_error)?;
+        let mut batches = execute_stream(physical_plan, self.state.task_ctx()).map_err(convert_error)?;
+        let mut rows = Vec::new();
+        while let Some(batch) = self.runtime.block_on(batches.next()) {
+            let batch = batch.map_err(convert_error)?;
+            if (rows.len() + batch.num_rows()) * columns.len().max(1) > MAX_INLINED_VALUES {
+                bail!(
+                    LimitExceeded,
+                    "{name} is not a Parquet table and exceeds the limit of {MAX_INLINED_VALUES} values"
+                );
+            }
+            let arrays =
+                batch.columns().iter().zip(&columns).map(|(array, &column)| cast(array, &self.types[column]));
+            let arrays = arrays.collect::<Result<Vec<_>, _>>()?;
+            rows.extend(
+                (0..batch.num_rows()).map(|row| arrays.iter().map(|array| get_scalar(array, row)).collect()),
+            );
+        }
+        Ok(Bound::new(Relation::build_values(columns.clone(), rows), columns))
+    }
+
+    /// Evaluates the argument of `clause`, which is LIMIT or OFFSET. NULL is the same as no argument.
+    pub(super) fn evaluate_row_count(
+        &mut self,
+        clause: &str,
+        argument: Option<&logical::Expr>,
+    ) -> Result<Option<u64>> {
+        let Some(argument) = argument else { return Ok(None) };
+        let (exprs, _) = self.bind_row(std::slice::from_ref(argument))?;
+        if !collect_columns(&exprs).is_empty() {
+            bail!(Unsupported, "a column or subquery in {clause} is not supported");
+        }
+        match evaluate_constant(&exprs[0])? {
+            Scalar::Null => Ok(None),
+            Scalar::Integer(count) if let Ok(count) = u64::try_from(count) => Ok(Some(count)),
+            _ => bail!(InvalidArgument, "{clause} must not be negative"),
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! Turns a join whose right side reads the left side's columns into an ordinary join.
+//!
+//! Predicates that can move up to the join become its conditions. If correlation remains, the subquery is
+//! evaluated for all parameter values at once (Neumann and Kemper, "Unnesting Arbitrary Queries"): it gains
+//! one column for each parameter, every operator treats these as a grouping key, and the join matches them
+//! with the outer row. The values come from a predicate `parameter = expression` if there is one, and
+//! otherwise from the *domain*, the distinct parameter values of the outer rows.
+
+use plimsoll_protocol::expr::{Expr, Function};
+use plimsoll_protocol::plan::AggregateFunction;
+use plimsoll_protocol::{Result, bail};
+
+use super::Binder;
+use crate::expression::{
+    build_bigint, build_comparison, build_predicate, collect_columns, get_call, get_equality,
+    is_speculatable, reads_any, reads_only,
+};
+use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
+
+impl Binder<'_> {
+    /// Joins `outer` with `subquery`, which may read its columns.
+    pub(super) fn join_subquery(
+        &mut self,
+        outer: &mut Relation,
+        kind: JoinKind,
+        mut subquery: Relation,
+        mut conditions: Vec<Expr>,
+    ) -> Result<()> {
+        pull_predicates(&mut subquery, &outer.collect_columns(), &mut conditions);
+        if let Some(mut decorrelator) = Decorrelator::start(self, outer, &mut subquery) {
+            let columns = decorrelator.add_parameters(&mut subquery)?;
+            conditions.extend(decorrelator.build_conditions(&columns));
+        }
+        outer.add_join(kind, subquery, conditions);
+        Ok(())
+    }
+
+    /// Adds to `outer` the columns of `subquery`: any `Map`s over one row of values or aggregates.
+    pub(super) fn join_single_row(&mut self, outer: &mut Relation, mut subquery: Relation) -> Result<()> {
+        if subquery.collect_outer_columns().is_disjoint(&outer.collect_columns()) {
+            outer.add_join(JoinKind::Inner, subquery, vec![]);
+        } else if let Operator::Map(_) = subquery.operator {
+            self.join_single_row(outer, subquery.inputs.swap_remove(0))?;
+            outer.add_operator(subquery.operator);
+        } else if let Some(mut decorrelator) = Decorrelator::start(self, outer, &mut subquery) {
+            let columns = decorrelator.group_by_parameters(&mut subquery)?;
+            let conditions = decorrelator.build_conditions(&columns);
+            self.join_groups(outer, subquery, conditions);
+        }
+        Ok(())
+    }
+
+    /// Joins each row of `outer` with its group in `groups`, or with the aggregates of no rows.
+    fn join_groups(&mut self, outer: &mut Relation, mut groups: Relation, conditions: Vec<Expr>) {
+        let mut counts = Vec::new();
+        if let Operator::Aggregate { aggregates, .. } = &mut groups.operator {
+            for (column, aggregate) in aggregates {
+                if matches!(aggregate.function, AggregateFunction::Count | AggregateFunction::SumCounts) {
+                    let count = std::mem::replace(column, self.types.copy_column(*column));
+                    let arguments = vec![Expr::Column(*column), build_bigint(0)];
+                    counts.push((
+                        count,
+                        Expr::build_call(Function::Coalesce, arguments, self.types[count].clone()),
+                    ));
+                }
+            }
+        }
+        outer.add_join(JoinKind::Left, groups, conditions);
+        outer.add_map(counts);
+    }
+}
+
+/// Moves to `conditions` the predicates on `outer_columns` that commute with the operators above them.
+fn pull_predicates(relation: &mut Relation, outer_columns: &ColumnSet, conditions: &mut Vec<Expr>) {
+    let input_count = match &mut relation.operator {
+        Operator::Filter(predicates) | Operator::Join { kind: JoinKind::Inner, conditions: predicates } => {
+            conditions.extend(predicates.extract_if(.., |predicate| reads_any(predicate, outer_columns)));
+            relation.inputs.len()
+        }
+        Operator::Join { kind: JoinKind::Full, .. } => 0,
+        Operator::Map(_) | Operator::Join { .. } => 1,
+        _ => 0,
+    };
+    for input in &mut relation.inputs[..input_count] {
+        pull_predicates(input, outer_columns, conditions);
+    }
+}
+
+fn match_parameters(function: &Function, left: &[ColumnId], right: &[ColumnId]) -> Vec<Expr> {
+    left.iter().zip(right).map(|(&left, &right)| build_comparison(function.clone(), left, right)).collect()
+}
+
+struct Decorrelator<'a, 'b> {
+    binder: &'a mut Binder<'b>,
+    outer: &'a mut Relation,
+    /// The columns of `outer` that the subquery reads.
+    parameters: ColumnSet,
+    has_read_domain: bool,
+}
+
+impl<'a, 'b> Decorrelator<'a, 'b> {
+    /// Returns `None` if `subquery` reads no column of `outer`.
+    fn start(binder: &'a mut Binder<'b>, outer: &'a mut Relation, subquery: &mut Relation) -> Option<Self> {
+        let outer_columns = outer.collect_columns();
+        // An operand such as `CAST(outer.key AS bigint)` becomes a parameter itself.
+        subquery.visit_mut(&mut |relation| {
+            let Operator::Filter(predicates) = &mut relation.operator else { return };
+            for predicate in predicates {
+                let Expr::Call { function: Function::Equal, arguments, .. } = predicate else { continue };
+                for operand in arguments.iter_mut().filter(|operand| get_call(operand).is_some()) {
+                    if reads_only(operand, &outer_columns) && is_speculatable(operand, &binder.types) {
+                        *operand = Expr::Column(binder.types.compute_column(outer, operand.clone()));
+                    }
+                }
+            }
+        });
+        let parameters = &subquery.collect_outer_columns() & &outer.collect_columns();
+        (!parameters.is_empty()).then_some(Self { binder, outer, parameters, has_read_domain: false })
+    }
+
+    fn build_conditions(&self, columns: &[ColumnId]) -> Vec<Expr> {
+        // Without the domain, the subquery has rows only for parameters that are not NULL.
+        let function = if self.has_read_domain { Function::IsNotDistinctFrom } else { Function::Equal };
+        match_parameters(&function, &Vec::from_iter(self.parameters.iter().copied()), columns)
+    }
+
+    fn is_correlated(&self, relation: &Relation) -> bool {
+        !relation.collect_outer_columns().is_disjoint(&self.parameters)
+    }
+
+    fn read_domain(&mut self) -> Result<(Relation, Vec<ColumnId>)> {
+        self.has_read_domain = true;
+        let (mut domain, renames) = self.binder.duplicate_relation(self.outer)?;
+        let columns: Vec<_> = self.parameters.iter().map(|parameter| renames[parameter]).collect();
+        domain.add_distinct(&columns);
+        Ok((domain, columns))
+    }
+
+    fn replace_parameters(&self, operator: &mut Operator, columns: &[ColumnId]) {
+        operator.rename_columns(&self.parameters.iter().copied().zip(columns.iter().copied()).collect());
+    }
+
+    /// Rewrites `relation` to emit its rows for every value in the domain, and perhaps for other values.
+    /// Returns the column that holds each parameter.
+    fn add_parameters(&mut self, relation: &mut Relation) -> Result<Vec<ColumnId>> {
+        if !self.is_correlated(relation) {
+            let (domain, columns) = self.read_domain()?;
+            relation.add_join(JoinKind::Inner, domain, vec![]);
+            return Ok(columns);
+        }
+        let columns = match &relation.operator {
+            Operator::Aggregate { keys, .. } if keys.is_empty() => {
+                let keys = self.group_by_parameters(relation)?;
+                let (domain, columns) = self.read_domain()?;
+                let groups = std::mem::replace(relation, domain);
+                self.binder.join_groups(
+                    relation,
+                    groups,
+                    match_parameters(&Function::IsNotDistinctFrom, &columns, &keys),
+                );
+                return Ok(columns);
+            }
+            Operator::Aggregate { .. } => return self.group_by_parameters(relation),
+            Operator::Join { .. } => return self.add_to_join(relation),
+            Operator::Union(_) => return self.add_to_union(relation),
+            Operator::Limit { .. } => bail!(Unsupported, "LIMIT in a correlated subquery is not supported"),
+            _ => match self.derive_parameters(relation) {
+                Some(columns) => columns,
+                None => self.add_parameters(&mut relation.inputs[0])?,
+            },
+        };
+        self.replace_parameters(&mut relation.operator, &columns);
+        Ok(columns)
+    }
+
+    /// Takes the parameters from the equalities of a `filter` over uncorrelated input, if it has one for each.
+    fn derive_parameters(&mut self, filter: &mut Relation) -> Option<Vec<ColumnId>> {
+        if self.is_correlated(&filter.inputs[0]) {
+            return None;
+        }
+        let Operator::Filter(predicates) = &mut filter.operator else { return None };
+        let types = &mut self.binder.types;
+        let find_value = |&parameter: &ColumnId| {
+            predicates.iter().enumerate().find_map(|(index, predicate)| {
+                let (left, right, false) = get_equality(predicate)? else { return None };
+                let value = [(left, right), (right, left)]
+                    .into_iter()
+                    .find(|pair| *pair.0 == Expr::Column(parameter))?
+                    .1;
+                let is_usable = collect_columns([value]).is_disjoint(&self.parameters)
+                    && value.get_type(types) == types[parameter];
+                is_usable.then(|| (index, value.clone()))
+            })
+        };
+        let (indexes, values): (Vec<_>, Vec<_>) =
+            self.parameters.iter().map(find_value).collect::<Option<_>>()?;
+        let columns = types.compute_columns(&mut filter.inputs[0], values);
+        for (index, &column) in indexes.into_iter().zip(&columns) {
+            predicates[index] = build_predicate(Function::IsNotNull, [Expr::Column(column)]);
+        }
+        Some(columns)
+    }
+
+    fn group_by_parameters(&mut self, aggregate: &mut Relation) -> Result<Vec<ColumnId>> {
+        let columns = self.add_parameters(&mut aggregate.inputs[0])?;
+        self.replace_parameters(&mut aggregate.operator, &columns);
+        if let Operator::Aggregate { keys, .. } = &mut aggregate.operator {
+            *keys = keys.iter().chain(&columns).copied().collect::<ColumnSet>().into_iter().collect();
+        }
+        Ok(columns)
+    }
+
+    fn add_to_join(&mut self, join: &mut Relation) -> Result<Vec<ColumnId>> {
+        let Operator::Join { kind, .. } = join.operator else { unreachable!("the caller matched a join") };
+        let needs_right = kind == JoinKind::Full || self.is_correlated(&join.inputs[1]);
+        let needs_left = !needs_right || kind != JoinKind::Inner || self.is_correlated(&join.inputs[0]);
+        let mut columns = self.add_parameters(&mut join.inputs[usize::from(!needs_left)])?;
+        self.replace_parameters(&mut join.operator, &columns);
+        if needs_left && needs_right {
+            let right_columns = self.add_parameters(&mut join.inputs[1])?;
+            if let Operator::Join { conditions, .. } = &mut join.operator {
+                conditions.extend(match_parameters(&Function::IsNotDistinctFrom, &columns, &right_columns));
+            }
+            if kind == JoinKind::Full {
+                let types = &mut self.binder.types;
+                let merged = columns.iter().zip(right_columns).map(|(&left, right)| {
+                    Expr::build_call(
+                        Function::Coalesce,
+                        vec![Expr::Column(left), Expr::Column(right)],
+                        types[left].clone(),
+                    )
+                });
+                let merged = merged.collect();
+                columns = types.compute_columns(join, merged);
+            }
+        }
+        Ok(columns)
+    }
+
+    fn add_to_union(&mut self, union: &mut Relation) -> Result<Vec<ColumnId>> {
+        let sources =
+            union.inputs.iter_mut().map(|input| self.add_parameters(input)).collect::<Result<Vec<_>>>()?;
+        let columns: Vec<_> =
+            self.parameters.iter().map(|&parameter| self.binder.types.copy_column(parameter)).collect();
+        if let Operator::Union(definitions) = &mut union.operator {
+            let list_sources = |index: usize| sources.iter().map(|source| source[index]).collect();
+            definitions
+                .extend(columns.iter().enumerate().map(|(index, &column)| (column, list_sources(index))));
+        }
+        Ok(columns)
+    }
+}

@@ -1,0 +1,293 @@
+//! GROUP BY, with DISTINCT aggregates and grouping sets, as at most two plain groupings.
+//!
+//! For DISTINCT, the first grouping adds the argument to the keys, and the second aggregates it while it
+//! merges the other aggregates. Several DISTINCT arguments each get a copy of the row, in which the others
+//! are NULL. For grouping sets, each set gets a copy in which the absent keys are NULL; without DISTINCT,
+//! it is the first grouping's groups that are copied, not the input rows.
+
+use arrow::datatypes::DataType;
+use datafusion::logical_expr::utils::{grouping_set_to_exprlist, powerset};
+use datafusion::logical_expr::{self as logical, GroupingSet};
+use plimsoll_protocol::expr::Expr;
+use plimsoll_protocol::plan::{Aggregate, AggregateFunction};
+use plimsoll_protocol::{Result, bail};
+
+use super::aggregate::{compose_aggregate, ignores_duplicates};
+use super::{Binder, Bound};
+use crate::convert_error;
+use crate::expression::{build_bigint, build_boolean, build_null, rename_columns};
+use crate::relation::{ColumnId, ColumnMap, ColumnSet, ColumnTypes, Operator, Relation};
+use crate::scalar::get_engine_type;
+use crate::simplify::evaluate_constant;
+
+const MAX_GROUPING_SETS: usize = 4096;
+
+/// Primitive aggregates whose arguments are not computed yet, each with its output column.
+#[derive(Default)]
+struct Accumulators(Vec<(ColumnId, AggregateFunction, Option<Expr>)>);
+
+impl Accumulators {
+    fn add(&mut self, types: &mut ColumnTypes, function: AggregateFunction, argument: Option<Expr>) -> Expr {
+        if let Some(known) = self.0.iter().find(|known| (known.1, &known.2) == (function, &argument)) {
+            return Expr::Column(known.0);
+        }
+        let argument_types = Vec::from_iter(argument.iter().map(|argument| argument.get_type(types)));
+        let aggregate = Aggregate { function, column: argument.as_ref().map(|_| 0) };
+        let column = types.add_column(aggregate.get_output_type(&argument_types));
+        self.0.push((column, function, argument));
+        Expr::Column(column)
+    }
+
+    /// Extends `input` with the arguments.
+    fn compute_arguments(self, types: &mut ColumnTypes, input: &mut Relation) -> Vec<(ColumnId, Aggregate)> {
+        let arguments = self.0.iter().filter_map(|(.., argument)| argument.clone()).collect();
+        let mut columns = types.compute_columns(input, arguments).into_iter();
+        let build = |(output, function, argument): (_, _, Option<Expr>)| {
+            (output, Aggregate { function, column: argument.and_then(|_| columns.next()) })
+        };
+        self.0.into_iter().map(build).collect()
+    }
+}
+
+/// A grouping under construction.
+struct Grouping {
+    input: Relation,
+    keys: Vec<ColumnId>,
+    aggregates: Vec<(ColumnId, Aggregate)>,
+}
+
+/// Returns, for each grouping set, whether it has each of `keys`. Returns `None` for a plain GROUP BY.
+fn list_grouping_sets(group_by: &[logical::Expr], keys: &[&logical::Expr]) -> Result<Option<Vec<Vec<bool>>>> {
+    let [logical::Expr::GroupingSet(clause)] = group_by else { return Ok(None) };
+    let sets: Vec<Vec<&logical::Expr>> = match clause {
+        GroupingSet::Cube(exprs) if exprs.len() > MAX_GROUPING_SETS.ilog2() as usize => {
+            bail!(StatementTooComplex, "CUBE exceeds the limit of {MAX_GROUPING_SETS} grouping sets")
+        }
+        GroupingSet::Cube(exprs) => powerset(exprs).map_err(convert_error)?,
+        GroupingSet::Rollup(exprs) => {
+            (0..=exprs.len()).map(|count| exprs[..count].iter().collect()).collect()
+        }
+        GroupingSet::GroupingSets(sets) => sets.iter().map(|set| set.iter().collect()).collect(),
+    };
+    Ok(Some(sets.iter().map(|set| keys.iter().map(|key| set.contains(key)).collect()).collect()))
+}
+
+/// Returns the value of `GROUPING(arguments)` in each of `sets`, given the index of the current set.
+fn compose_grouping_call(
+    arguments: &[logical::Expr],
+    keys: &[&logical::Expr],
+    sets: &[Vec<bool>],
+    set_index: ColumnId,
+) -> Result<Expr> {
+    use plimsoll_protocol::expr::Function;
+    let mut masks = vec![0; sets.len()];
+    for argument in arguments {
+        let Some(position) = keys.iter().position(|key| *key == argument).filter(|_| arguments.len() < 32)
+        else {
+            bail!(
+                Grouping,
+                "GROUPING takes at most 31 arguments, and {argument} must be a grouping expression"
+            );
+        };
+        masks.iter_mut().zip(sets).for_each(|(mask, set)| *mask = *mask << 1 | i64::from(!set[position]));
+    }
+    let last = build_bigint(masks.pop().unwrap_or(0));
+    let branches = masks.into_iter().zip(0..).flat_map(|(mask, index)| {
+        let is_current = crate::expression::build_predicate(
+            Function::Equal,
+            [Expr::Column(set_index), build_bigint(index)],
+        );
+        [is_current, build_bigint(mask)]
+    });
+    Ok(Expr::build_call(Function::Case, branches.chain([last]).collect(), DataType::Int64))
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_aggregate(&mut self, plan: &logical::Aggregate) -> Result<Bound> {
+        let (Bound { relation: mut input, .. }, scope) = self.bind_input(&plan.input)?;
+        let key_exprs = grouping_set_to_exprlist(&plan.group_expr).map_err(convert_error)?;
+        let sets = list_grouping_sets(&plan.group_expr, &key_exprs)?;
+        let keys = self.bind_columns(key_exprs.iter().copied(), &scope, &mut input)?;
+        let set_index = self.types.add_column(DataType::Int64);
+        let (mut plain, mut distinct) = (Accumulators::default(), Accumulators::default());
+        let mut distinct_values: Vec<(Expr, ColumnId)> = Vec::new();
+        let mut results = Vec::new();
+        for (expr, field) in plan
+            .aggr_expr
+            .iter()
+            .zip(&plan.schema.fields()[plan.schema.fields().len() - plan.aggr_expr.len()..])
+        {
+            let logical::Expr::AggregateFunction(call) = expr.clone().unalias_nested().data else {
+                bail!(Unsupported, "{expr} is not supported as an aggregate");
+            };
+            let name = call.func.name();
+            if name == "grouping" {
+                let plain_set = [vec![true; keys.len()]];
+                results.push(compose_grouping_call(
+                    &call.params.args,
+                    &key_exprs,
+                    sets.as_deref().unwrap_or(&plain_set),
+                    set_index,
+                )?);
+                continue;
+            }
+            let mut argument = self.bind_aggregate_argument(name, &call.params, &scope, &mut input)?;
+            let mut accumulators = &mut plain;
+            if let Some(value) =
+                argument.as_mut().filter(|_| call.params.distinct && !ignores_duplicates(name))
+            {
+                if !distinct_values.iter().any(|known| known.0 == *value) {
+                    distinct_values
+                        .push((value.clone(), self.types.compute_column(&mut input, value.clone())));
+                }
+                *value = Expr::Column(
+                    distinct_values.iter().find(|known| known.0 == *value).map_or(0, |known| known.1),
+                );
+                accumulators = &mut distinct;
+            }
+            let accumulate =
+                &mut |types: &mut _, function, argument| accumulators.add(types, function, argument);
+            results.push(compose_aggregate(
+                name,
+                argument,
+                &get_engine_type(field.data_type())?,
+                &mut self.types,
+                accumulate,
+            )?);
+        }
+        let aggregates = plain.compute_arguments(&mut self.types, &mut input);
+        let mut grouping = Grouping { input, keys, aggregates };
+        let distinct_columns = distinct_values.into_iter().map(|(_, column)| column).collect();
+        self.apply_grouping(&mut grouping, sets.as_deref(), distinct, distinct_columns)?;
+        let Grouping { input: mut relation, keys: mut columns, .. } = grouping;
+        let renames = ColumnMap::from_iter(columns.last().map(|&column| (set_index, column)));
+        let results = results
+            .iter()
+            .map(|result| crate::simplify::simplify_expr(rename_columns(result, &renames), &self.types))
+            .collect();
+        columns.extend(self.types.compute_columns(&mut relation, results));
+        Ok(Bound::new(relation, columns))
+    }
+
+    /// Replaces `grouping.input` by the groups. With `sets`, the keys end with the index of the set.
+    fn apply_grouping(
+        &mut self,
+        grouping: &mut Grouping,
+        sets: Option<&[Vec<bool>]>,
+        mut distinct: Accumulators,
+        mut distinct_columns: Vec<ColumnId>,
+    ) -> Result<()> {
+        if distinct_columns.len() > 1 {
+            let renames = grouping.expand_distinct_arguments(&mut self.types, &distinct_columns);
+            distinct_columns = renames.values().copied().collect();
+            distinct
+                .0
+                .iter_mut()
+                .flat_map(|(.., argument)| argument)
+                .for_each(|argument| *argument = rename_columns(argument, &renames));
+        }
+        match sets {
+            None if distinct_columns.is_empty() => {}
+            None => grouping.group_in_advance(&mut self.types, &distinct_columns),
+            Some(sets) if distinct_columns.is_empty() => {
+                grouping.group_in_advance(&mut self.types, &[]);
+                grouping.expand_sets(&mut self.types, sets);
+            }
+            Some(sets) => {
+                grouping.expand_sets(&mut self.types, sets);
+                grouping.group_in_advance(&mut self.types, &distinct_columns);
+            }
+        }
+        grouping.aggregates.extend(distinct.compute_arguments(&mut self.types, &mut grouping.input));
+        self.add_empty_sets(grouping, sets.unwrap_or_default())?;
+        let aggregates = std::mem::take(&mut grouping.aggregates);
+        grouping.add_aggregate(&[], aggregates);
+        Ok(())
+    }
+
+    /// Adds a row of NULLs for each empty grouping set, which has a group even if there is no input.
+    fn add_empty_sets(&mut self, grouping: &mut Grouping, sets: &[Vec<bool>]) -> Result<()> {
+        let arguments = grouping.aggregates.iter().filter_map(|(_, aggregate)| aggregate.column);
+        let columns: Vec<_> = grouping.keys.iter().copied().chain(arguments).collect();
+        let mut rows = Vec::new();
+        for (_, index) in sets.iter().zip(0..).filter(|(set, _)| !set.contains(&true)) {
+            let mut row = vec![plimsoll_protocol::expr::Scalar::Null; columns.len()];
+            row[grouping.keys.len() - 1] = evaluate_constant(&build_bigint(index))?;
+            rows.push(row);
+        }
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let row_columns: Vec<_> = columns.iter().map(|&column| self.types.copy_column(column)).collect();
+        let null_rows = Bound::new(Relation::build_values(row_columns.clone(), rows), row_columns);
+        let union =
+            self.build_union(vec![Bound::new(std::mem::take(&mut grouping.input), columns), null_rows]);
+        let arguments = grouping.aggregates.iter_mut().filter_map(|(_, aggregate)| aggregate.column.as_mut());
+        grouping
+            .keys
+            .iter_mut()
+            .chain(arguments)
+            .zip(union.columns)
+            .for_each(|(column, merged)| *column = merged);
+        grouping.input = union.relation;
+        Ok(())
+    }
+}
+
+impl Grouping {
+    fn add_aggregate(&mut self, extra_keys: &[ColumnId], aggregates: Vec<(ColumnId, Aggregate)>) {
+        let keys = self.keys.iter().chain(extra_keys).copied().collect::<ColumnSet>().into_iter().collect();
+        self.input.add_operator(Operator::Aggregate { keys, aggregates });
+    }
+
+    /// Groups by the keys and `extra_keys`, so that the aggregates only have to be merged.
+    fn group_in_advance(&mut self, types: &mut ColumnTypes, extra_keys: &[ColumnId]) {
+        let partials = self.aggregates.iter_mut().map(|(output, aggregate)| {
+            let partial = types.copy_column(*output);
+            let merge =
+                Aggregate { function: aggregate.function.get_merge_function(), column: Some(partial) };
+            (partial, std::mem::replace(aggregate, merge))
+        });
+        let partials = partials.collect();
+        self.add_aggregate(extra_keys, partials);
+    }
+
+    /// Copies each row for each of `columns`, and returns their replacements. The other aggregates see
+    /// only the first copy.
+    fn expand_distinct_arguments(&mut self, types: &mut ColumnTypes, columns: &[ColumnId]) -> ColumnMap {
+        let mut definitions = Vec::new();
+        let mut define = |value: Expr, copy_index: usize| {
+            let data_type = value.get_type(types);
+            let mut exprs = vec![build_null(&data_type); columns.len()];
+            exprs[copy_index] = value;
+            let column = types.add_column(data_type);
+            definitions.push((column, exprs));
+            column
+        };
+        for (_, aggregate) in &mut self.aggregates {
+            aggregate.column = Some(define(aggregate.column.map_or(build_boolean(true), Expr::Column), 0));
+        }
+        let renames = columns
+            .iter()
+            .zip(0..)
+            .map(|(&column, index)| (column, define(Expr::Column(column), index)))
+            .collect();
+        self.input.add_operator(Operator::Expand { copy_count: columns.len(), definitions });
+        renames
+    }
+
+    fn expand_sets(&mut self, types: &mut ColumnTypes, sets: &[Vec<bool>]) {
+        let mut definitions = Vec::new();
+        for (position, &key) in self.keys.iter().enumerate() {
+            let values = sets
+                .iter()
+                .map(|set| if set[position] { Expr::Column(key) } else { build_null(&types[key]) });
+            let values = values.collect();
+            definitions.push((types.copy_column(key), values));
+        }
+        definitions
+            .push((types.add_column(DataType::Int64), (0..sets.len() as i64).map(build_bigint).collect()));
+        self.keys = definitions.iter().map(|(column, _)| *column).collect();
+        self.input.add_operator(Operator::Expand { copy_count: sets.len(), definitions });
+    }
+}

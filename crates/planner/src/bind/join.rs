@@ -1,0 +1,76 @@
+//! Joins, and the set operations that DataFusion expresses as joins.
+
+use datafusion::common::NullEquality;
+use datafusion::logical_expr::{Join, JoinType, LogicalPlan};
+use plimsoll_protocol::expr::Function;
+use plimsoll_protocol::{Result, bail};
+
+use super::{Binder, Bound, Scope};
+use crate::expression::{build_predicate, split_conjuncts};
+use crate::relation::JoinKind;
+
+/// DataFusion wraps the correlated operand of LATERAL in a `Subquery`.
+fn is_lateral(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::SubqueryAlias(alias) => is_lateral(&alias.input),
+        _ => matches!(plan, LogicalPlan::Subquery(_)),
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_join(&mut self, join: &Join) -> Result<Bound> {
+        let (mut left, left_scope) = self.bind_input(&join.left)?;
+        let depth = self.outer_scopes.len();
+        if is_lateral(&join.right) {
+            self.outer_scopes.push(left_scope.clone());
+        }
+        let (mut right, right_scope) = self.bind_input(&join.right)?;
+        let is_lateral = self.outer_scopes.drain(depth..).len() > 0;
+        let kind = match join.join_type {
+            JoinType::Inner => JoinKind::Inner,
+            JoinType::Left => JoinKind::Left,
+            JoinType::Right if !is_lateral => JoinKind::Left,
+            JoinType::Full if !is_lateral => JoinKind::Full,
+            JoinType::LeftSemi if join.filter.is_none() => JoinKind::Semi,
+            JoinType::LeftAnti if join.filter.is_none() => JoinKind::Anti,
+            other => bail!(
+                Unsupported,
+                "{other} join{} is not supported",
+                if is_lateral { " with LATERAL" } else { "" }
+            ),
+        };
+        let equality = match join.null_equality {
+            NullEquality::NullEqualsNothing => Function::Equal,
+            NullEquality::NullEqualsNull => Function::IsNotDistinctFrom,
+        };
+        let mut conditions = Vec::new();
+        for (left_key, right_key) in &join.on {
+            let left_key = self.bind_expr(left_key, &left_scope, &mut [&mut left.relation])?;
+            let right_key = self.bind_expr(right_key, &right_scope, &mut [&mut right.relation])?;
+            conditions.push(build_predicate(equality.clone(), [left_key, right_key]));
+        }
+        let columns =
+            if kind.emits_pairs() { [&left.columns[..], &right.columns].concat() } else { left.columns };
+        let scope = Scope { schema: join.schema.clone(), columns: columns.clone() };
+        let (mut left, mut right) = (left.relation, right.relation);
+        if let Some(filter) = join.filter.as_ref().filter(|_| kind != JoinKind::Inner) {
+            conditions.extend(split_conjuncts(self.bind_predicate(
+                filter,
+                &scope,
+                &mut [&mut left, &mut right],
+            )?));
+        }
+        if join.join_type == JoinType::Right {
+            std::mem::swap(&mut left, &mut right);
+        }
+        if is_lateral {
+            self.join_subquery(&mut left, kind, right, conditions)?;
+        } else {
+            left.add_join(kind, right, conditions);
+        }
+        if let Some(filter) = join.filter.as_ref().filter(|_| kind == JoinKind::Inner) {
+            self.bind_filter(filter, &scope, &mut left)?;
+        }
+        Ok(Bound::new(left, columns))
+    }
+}

@@ -1,0 +1,251 @@
+//! DataFusion's analyzed logical plan to a [`Query`] without subqueries.
+
+mod aggregate;
+mod constant;
+mod decorrelate;
+mod expression;
+mod grouping;
+mod join;
+mod subquery;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use datafusion::common::DFSchemaRef;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::datasource::source_as_provider;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{self as logical, Distinct, LogicalPlan, SubqueryAlias, TableScan};
+use plimsoll_protocol::expr::Expr;
+use plimsoll_protocol::plan::SortKey;
+use plimsoll_protocol::{Result, bail};
+use tokio::runtime::Handle;
+
+use crate::expression::build_cast;
+use crate::relation::{ColumnId, ColumnMap, ColumnTypes, Operator, Query, Relation, Scan};
+use crate::scalar::get_engine_type;
+use crate::{ParquetTable, convert_error};
+
+pub fn bind_query(state: &SessionState, runtime: &Handle, plan: &LogicalPlan) -> Result<Query> {
+    let mut binder = Binder {
+        state,
+        runtime,
+        types: ColumnTypes::default(),
+        shared: vec![],
+        outer_scopes: vec![],
+        named_subqueries: HashMap::new(),
+    };
+    let mut bound = binder.bind_plan(plan)?;
+    let output = binder.convert_columns(&mut bound, plan.schema())?;
+    Ok(Query {
+        root: bound.relation,
+        output,
+        order: bound.order,
+        shared: binder.shared,
+        shared_columns: vec![],
+        types: binder.types,
+    })
+}
+
+/// A logical plan's counterpart.
+#[derive(Clone)]
+struct Bound {
+    relation: Relation,
+    /// By field of the logical plan's schema.
+    columns: Vec<ColumnId>,
+    /// An ORDER BY that no operator has used yet.
+    order: Vec<SortKey>,
+}
+
+impl Bound {
+    fn new(relation: Relation, columns: Vec<ColumnId>) -> Self {
+        Self { relation, columns, order: vec![] }
+    }
+}
+
+/// The names that an expression can use.
+#[derive(Clone)]
+struct Scope {
+    schema: DFSchemaRef,
+    columns: Vec<ColumnId>,
+}
+
+/// A logical plan, and the addresses of its table sources, which equality of plans ignores.
+type PlanIdentity = (Arc<LogicalPlan>, Vec<usize>);
+
+struct Binder<'a> {
+    state: &'a SessionState,
+    runtime: &'a Handle,
+    types: ColumnTypes,
+    shared: Vec<Relation>,
+    /// The scopes of the enclosing queries, innermost last.
+    outer_scopes: Vec<Scope>,
+    /// DataFusion copies a CTE's plan to each reference. This finds the copies again.
+    named_subqueries: HashMap<PlanIdentity, Bound>,
+}
+
+impl Binder<'_> {
+    fn bind_plan(&mut self, plan: &LogicalPlan) -> Result<Bound> {
+        match plan {
+            LogicalPlan::TableScan(scan) => self.bind_scan(plan, scan),
+            LogicalPlan::EmptyRelation(empty) => {
+                let columns = self.add_columns(&empty.schema)?;
+                let rows = vec![vec![]; usize::from(empty.produce_one_row)];
+                Ok(Bound::new(Relation::build_values(columns.clone(), rows), columns))
+            }
+            LogicalPlan::Values(values) => self.bind_values(values),
+            LogicalPlan::Projection(projection) => {
+                let (mut bound, scope) = self.bind_input(&projection.input)?;
+                bound.columns = self.bind_columns(&projection.expr, &scope, &mut bound.relation)?;
+                Ok(bound)
+            }
+            LogicalPlan::Filter(filter) => {
+                let (mut bound, scope) = self.bind_input(&filter.input)?;
+                self.bind_filter(&filter.predicate, &scope, &mut bound.relation)?;
+                Ok(bound)
+            }
+            LogicalPlan::Sort(sort) => {
+                let (mut bound, scope) = self.bind_input(&sort.input)?;
+                bound.order = self.bind_order(&sort.expr, &scope, &mut bound.relation)?;
+                Ok(apply_limit(bound, 0, sort.fetch.map(|count| count as u64)))
+            }
+            LogicalPlan::Limit(limit) => {
+                let offset = self.evaluate_row_count("OFFSET", limit.skip.as_deref())?;
+                let count = self.evaluate_row_count("LIMIT", limit.fetch.as_deref())?;
+                Ok(apply_limit(self.bind_plan(&limit.input)?, offset.unwrap_or(0), count))
+            }
+            LogicalPlan::Distinct(Distinct::All(input)) => {
+                let Bound { mut relation, columns, .. } = self.bind_plan(input)?;
+                relation.add_distinct(&columns);
+                Ok(Bound::new(relation, columns))
+            }
+            LogicalPlan::Aggregate(aggregate) => self.bind_aggregate(aggregate),
+            LogicalPlan::Join(join) => self.bind_join(join),
+            LogicalPlan::Union(union) => self.bind_union(union),
+            LogicalPlan::SubqueryAlias(alias) => self.bind_named_subquery(alias),
+            LogicalPlan::Subquery(subquery) => self.bind_plan(&subquery.subquery),
+            LogicalPlan::RecursiveQuery(_) => bail!(Unsupported, "WITH RECURSIVE is not supported"),
+            LogicalPlan::Unnest(_) => bail!(Unsupported, "unnest is not supported"),
+            _ => bail!(Unsupported, "{} is not supported in a query", plan.display()),
+        }
+    }
+
+    fn bind_input(&mut self, input: &LogicalPlan) -> Result<(Bound, Scope)> {
+        let bound = self.bind_plan(input)?;
+        let scope = Scope { schema: input.schema().clone(), columns: bound.columns.clone() };
+        Ok((bound, scope))
+    }
+
+    fn add_columns(&mut self, schema: &DFSchemaRef) -> Result<Vec<ColumnId>> {
+        schema
+            .fields()
+            .iter()
+            .map(|field| Ok(self.types.add_column(get_engine_type(field.data_type())?)))
+            .collect()
+    }
+
+    /// Returns the columns of `bound`, cast to the types of `schema`.
+    fn convert_columns(&mut self, bound: &mut Bound, schema: &DFSchemaRef) -> Result<Vec<ColumnId>> {
+        let casts = bound.columns.iter().zip(schema.fields()).map(|(&column, field)| {
+            Ok(build_cast(Expr::Column(column), &get_engine_type(field.data_type())?, &self.types))
+        });
+        let casts = casts.collect::<Result<_>>()?;
+        Ok(self.types.compute_columns(&mut bound.relation, casts))
+    }
+
+    fn bind_scan(&mut self, plan: &LogicalPlan, scan: &TableScan) -> Result<Bound> {
+        let provider = source_as_provider(&scan.source).map_err(convert_error)?;
+        let Some(table) = provider.downcast_ref::<ParquetTable>() else {
+            return self.inline_scan(plan, scan.table_name.table());
+        };
+        let columns = self.add_columns(&scan.projected_schema)?;
+        let indexes = scan.projection.clone().unwrap_or_else(|| (0..columns.len()).collect());
+        let scan = Scan {
+            table: table.get_table().clone(),
+            table_name: scan.table_name.table().into(),
+            columns: columns.iter().copied().zip(indexes).collect(),
+            predicates: vec![],
+            size: Default::default(),
+        };
+        Ok(Bound::new(Relation::new(Operator::Scan(scan), vec![]), columns))
+    }
+
+    fn bind_union(&mut self, union: &logical::Union) -> Result<Bound> {
+        let mut inputs = Vec::new();
+        for input in &union.inputs {
+            let mut bound = self.bind_plan(input)?;
+            let columns = self.convert_columns(&mut bound, &union.schema)?;
+            inputs.push(Bound::new(bound.relation, columns));
+        }
+        Ok(self.build_union(inputs))
+    }
+
+    /// Concatenates `inputs`, whose columns have equal types.
+    fn build_union(&mut self, inputs: Vec<Bound>) -> Bound {
+        let columns: Vec<_> =
+            inputs[0].columns.iter().map(|&column| self.types.copy_column(column)).collect();
+        let sources =
+            (0..columns.len()).map(|index| inputs.iter().map(|input| input.columns[index]).collect());
+        let operator = Operator::Union(columns.iter().copied().zip(sources).collect());
+        Bound::new(Relation::new(operator, inputs.into_iter().map(|input| input.relation).collect()), columns)
+    }
+
+    fn bind_named_subquery(&mut self, alias: &SubqueryAlias) -> Result<Bound> {
+        if matches!(*alias.input, LogicalPlan::TableScan(_) | LogicalPlan::SubqueryAlias(_)) {
+            return self.bind_plan(&alias.input);
+        }
+        let mut sources = Vec::new();
+        let visit = |plan: &LogicalPlan| {
+            if let LogicalPlan::TableScan(scan) = plan {
+                sources.push(Arc::as_ptr(&scan.source).addr());
+            }
+            Ok(TreeNodeRecursion::Continue)
+        };
+        alias.input.apply_with_subqueries(visit).map_err(convert_error)?;
+        let identity = (Arc::new(LogicalPlan::SubqueryAlias(alias.clone())), sources);
+        if let Some(known) = self.named_subqueries.get(&identity) {
+            let (relation, renames) = self.types.copy_relation(&known.relation);
+            let columns = known.columns.iter().map(|column| renames[column]).collect();
+            let order =
+                known.order.iter().map(|key| SortKey { column: renames[&key.column], ..*key }).collect();
+            return Ok(Bound { relation, columns, order });
+        }
+        let mut bound = self.bind_plan(&alias.input)?;
+        if self.share_relation(&mut bound.relation) {
+            self.named_subqueries.insert(identity, bound.clone());
+        }
+        Ok(bound)
+    }
+
+    /// Replaces `relation` by a read of a new shared relation, unless it is correlated.
+    fn share_relation(&mut self, relation: &mut Relation) -> bool {
+        if !relation.collect_outer_columns().is_empty() {
+            return false;
+        }
+        let (body, renames) = self.types.copy_relation(relation);
+        let columns =
+            relation.collect_columns().into_iter().map(|column| (column, renames[&column])).collect();
+        *relation = Relation::new(Operator::ReadShared { index: self.shared.len(), columns }, vec![]);
+        self.shared.push(body);
+        true
+    }
+
+    /// Returns a relation with the same rows as `relation`, and its column for each of `relation`'s.
+    fn duplicate_relation(&mut self, relation: &mut Relation) -> Result<(Relation, ColumnMap)> {
+        if !self.share_relation(relation) && !relation.has_only(&Operator::is_deterministic) {
+            bail!(
+                Unsupported,
+                "a correlated subquery with LIMIT, a window function or a volatile function is not supported \
+                 as the operand of IN, ANY or ALL, or as the input of another correlated subquery"
+            );
+        }
+        Ok(self.types.copy_relation(relation))
+    }
+}
+
+fn apply_limit(mut bound: Bound, offset: u64, count: Option<u64>) -> Bound {
+    if offset > 0 || count.is_some() {
+        bound.relation.add_operator(Operator::Limit { order: bound.order.clone(), offset, count });
+    }
+    bound
+}

@@ -1,0 +1,279 @@
+//! EXISTS, IN, ANY, ALL and scalar subqueries, as joins.
+//!
+//! Joins tell only whether a row matched. SQL's third truth value comes from counting: if no element makes
+//! `x = ANY (S)` true, it is false when `S` is empty or neither side has a NULL, and NULL otherwise.
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::logical_expr::expr::SetQuantifier;
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{self as logical, Subquery};
+use plimsoll_protocol::expr::{Expr, Function};
+use plimsoll_protocol::plan::{Aggregate, AggregateFunction};
+use plimsoll_protocol::{Result, bail, error};
+
+use super::{Binder, Scope};
+use crate::expression::{
+    build_bigint, build_boolean, build_cast, build_comparison, build_conditional, build_named_call,
+    build_null, build_predicate, collect_columns, negate_function, split_conjuncts,
+};
+use crate::relation::{ColumnId, JoinKind, Operator, Relation};
+
+/// `[NOT] EXISTS (relation)`, or `[NOT] (operand function ANY (relation))`.
+struct Quantified {
+    relation: Relation,
+    comparison: Option<Comparison>,
+    is_negated: bool,
+}
+
+struct Comparison {
+    operand: Expr,
+    function: Function,
+    element: ColumnId,
+}
+
+impl Comparison {
+    fn build_condition(&self, element: ColumnId) -> Expr {
+        build_predicate(self.function.clone(), [self.operand.clone(), Expr::Column(element)])
+    }
+}
+
+fn has_subquery(expr: &logical::Expr) -> bool {
+    use logical::Expr::{Exists, InSubquery, ScalarSubquery, SetComparison};
+    let is_subquery =
+        |expr: &_| Ok(matches!(expr, Exists(_) | InSubquery(_) | SetComparison(_) | ScalarSubquery(_)));
+    expr.exists(is_subquery).unwrap_or(true)
+}
+
+fn convert_comparison(operator: logical::Operator) -> Result<Function> {
+    Ok(match operator {
+        logical::Operator::Eq => Function::Equal,
+        logical::Operator::NotEq => Function::NotEqual,
+        logical::Operator::Lt => Function::Less,
+        logical::Operator::LtEq => Function::LessOrEqual,
+        logical::Operator::Gt => Function::Greater,
+        logical::Operator::GtEq => Function::GreaterOrEqual,
+        _ => bail!(Unsupported, "operator {operator} with ANY or ALL is not supported"),
+    })
+}
+
+/// Returns the input that has every column which `subquery` and `operand` read from `inputs`.
+fn choose_input<'r>(
+    inputs: &'r mut [&mut Relation],
+    subquery: &Relation,
+    operand: Option<&Expr>,
+) -> Result<&'r mut Relation> {
+    let references = &subquery.collect_outer_columns() | &collect_columns(operand);
+    let is_read = |input: &Relation| !input.collect_columns().is_disjoint(&references);
+    match &*inputs {
+        [left, right] if is_read(left) && is_read(right) => {
+            bail!(
+                Unsupported,
+                "a subquery that reads both sides of an outer join is not supported in its ON clause"
+            )
+        }
+        [_, right] if is_read(right) => Ok(inputs[1]),
+        _ => Ok(inputs[0]),
+    }
+}
+
+fn is_single_row(relation: &Relation) -> bool {
+    match &relation.operator {
+        Operator::Map(_) => is_single_row(&relation.inputs[0]),
+        Operator::Aggregate { keys, .. } => keys.is_empty(),
+        Operator::Values { rows, .. } => rows.len() == 1,
+        _ => false,
+    }
+}
+
+impl Binder<'_> {
+    /// Filters `input`. A conjunct that is a quantified subquery becomes a semi or anti join.
+    pub(super) fn bind_filter(
+        &mut self,
+        predicate: &logical::Expr,
+        scope: &Scope,
+        input: &mut Relation,
+    ) -> Result<()> {
+        let (nested, plain): (Vec<_>, Vec<_>) =
+            split_conjunction(predicate).into_iter().partition(|term| has_subquery(term));
+        let mut predicates = Vec::new();
+        for term in plain {
+            predicates.extend(split_conjuncts(self.bind_predicate(term, scope, &mut [input])?));
+        }
+        input.add_filter(predicates);
+        for term in nested {
+            let Some(mut quantified) = self.bind_quantified(term, scope, &mut [input])? else {
+                let predicate = self.bind_predicate(term, scope, &mut [input])?;
+                input.add_filter(split_conjuncts(predicate));
+                continue;
+            };
+            if let Some(comparison) = quantified.comparison.as_ref().filter(|_| quantified.is_negated) {
+                let is_known = self.join_null_check(input, &mut quantified.relation, comparison)?;
+                input.add_filter(vec![is_known]);
+            }
+            self.join_matches(
+                input,
+                if quantified.is_negated { JoinKind::Anti } else { JoinKind::Semi },
+                quantified,
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Binds `expr` if it is a subquery, joining it to one of `inputs`.
+    pub(super) fn bind_subquery_value(
+        &mut self,
+        expr: &logical::Expr,
+        scope: &Scope,
+        inputs: &mut [&mut Relation],
+    ) -> Result<Option<Expr>> {
+        if let logical::Expr::ScalarSubquery(subquery) = expr {
+            let (relation, value) = self.bind_subquery(subquery, scope)?;
+            let input = choose_input(inputs, &relation, None)?;
+            return self.join_scalar_subquery(input, relation, value).map(Some);
+        }
+        let Some(mut quantified) = self.bind_quantified(expr, scope, inputs)? else { return Ok(None) };
+        let operand = quantified.comparison.as_ref().map(|comparison| &comparison.operand);
+        let input = choose_input(inputs, &quantified.relation, operand)?;
+        let mark = self.types.add_column(DataType::Boolean);
+        let mut value = Expr::Column(mark);
+        if let Some(comparison) = &quantified.comparison {
+            let is_known = self.join_null_check(input, &mut quantified.relation, comparison)?;
+            let branches =
+                [value, build_boolean(true), is_known, build_boolean(false), build_null(&DataType::Boolean)];
+            value = build_predicate(Function::Case, branches);
+        }
+        if quantified.is_negated {
+            value = build_predicate(Function::Not, [value]);
+        }
+        self.join_matches(input, JoinKind::Mark(mark), quantified)?;
+        Ok(Some(value))
+    }
+
+    /// Returns the subquery's relation and its first column.
+    fn bind_subquery(&mut self, subquery: &Subquery, scope: &Scope) -> Result<(Relation, Expr)> {
+        self.outer_scopes.push(scope.clone());
+        let bound = self.bind_plan(&subquery.subquery)?;
+        self.outer_scopes.pop();
+        let value = bound.columns.first().map_or(build_null(&DataType::Null), |&column| Expr::Column(column));
+        Ok((bound.relation, value))
+    }
+
+    fn bind_quantified(
+        &mut self,
+        expr: &logical::Expr,
+        scope: &Scope,
+        inputs: &mut [&mut Relation],
+    ) -> Result<Option<Quantified>> {
+        let (subquery, operand, function, is_negated) = match expr {
+            logical::Expr::Not(operand) => {
+                let quantified = self.bind_quantified(operand, scope, inputs)?;
+                return Ok(quantified.map(|inner| Quantified { is_negated: !inner.is_negated, ..inner }));
+            }
+            logical::Expr::Exists(exists) => {
+                let (mut relation, _) = self.bind_subquery(&exists.subquery, scope)?;
+                while matches!(
+                    relation.operator,
+                    Operator::Map(_) | Operator::Limit { offset: 0, count: Some(1..), .. }
+                ) {
+                    relation.remove_operator();
+                }
+                return Ok(Some(Quantified { relation, comparison: None, is_negated: exists.negated }));
+            }
+            logical::Expr::InSubquery(test) => (&test.subquery, &test.expr, Function::Equal, test.negated),
+            logical::Expr::SetComparison(test) => {
+                let (function, is_all) =
+                    (convert_comparison(test.op)?, test.quantifier == SetQuantifier::All);
+                let function = negate_function(&function).filter(|_| is_all).unwrap_or(function);
+                (&test.subquery, &test.expr, function, is_all)
+            }
+            _ => return Ok(None),
+        };
+        let operand = self.bind_expr(operand, scope, inputs)?;
+        let (mut relation, element) = self.bind_subquery(subquery, scope)?;
+        let (left, right) = (operand.get_type(&self.types), element.get_type(&self.types));
+        let data_type = plimsoll_expr::get_common_type(&left, &right)
+            .ok_or_else(|| error!(TypeMismatch, "cannot compare {left} with a subquery of {right}"))?;
+        let [mut operand, element] = [operand, element].map(|expr| build_cast(expr, &data_type, &self.types));
+        if !plimsoll_expr::is_deterministic(&operand) {
+            operand = Expr::Column(
+                self.types.compute_column(choose_input(inputs, &relation, Some(&operand))?, operand),
+            );
+        }
+        let element = self.types.compute_column(&mut relation, element);
+        Ok(Some(Quantified {
+            relation,
+            comparison: Some(Comparison { operand, function, element }),
+            is_negated,
+        }))
+    }
+
+    /// Joins `outer` with the rows of the subquery that satisfy its comparison.
+    fn join_matches(&mut self, outer: &mut Relation, kind: JoinKind, quantified: Quantified) -> Result<()> {
+        let Quantified { mut relation, comparison, .. } = quantified;
+        let Some(comparison) = comparison else { return self.join_subquery(outer, kind, relation, vec![]) };
+        let extreme = match comparison.function {
+            Function::Less | Function::LessOrEqual => Some(AggregateFunction::Max),
+            Function::Greater | Function::GreaterOrEqual => Some(AggregateFunction::Min),
+            _ => None,
+        };
+        let mut element = comparison.element;
+        // An inequality holds for some element if it holds for the extreme one, which saves a nested loop.
+        if let Some(function) = extreme.filter(|_| relation.collect_outer_columns().is_empty()) {
+            [element] = self.aggregate_all_rows(&mut relation, [(function, Some(element))]);
+        }
+        self.join_subquery(outer, kind, relation, vec![comparison.build_condition(element)])
+    }
+
+    /// Returns the predicate that tells whether no comparison with an element of `subquery` is NULL.
+    fn join_null_check(
+        &mut self,
+        outer: &mut Relation,
+        subquery: &mut Relation,
+        comparison: &Comparison,
+    ) -> Result<Expr> {
+        let (mut counts, renames) = self.duplicate_relation(subquery)?;
+        let calls =
+            [None, Some(renames[&comparison.element])].map(|column| (AggregateFunction::Count, column));
+        let [row_count, value_count] = self.aggregate_all_rows(&mut counts, calls);
+        self.join_single_row(outer, counts)?;
+        let is_empty = build_predicate(Function::Equal, [Expr::Column(row_count), build_bigint(0)]);
+        let has_operand = build_predicate(Function::IsNotNull, [comparison.operand.clone()]);
+        let has_no_null = build_comparison(Function::Equal, row_count, value_count);
+        Ok(build_predicate(
+            Function::Or,
+            [is_empty, build_predicate(Function::And, [has_operand, has_no_null])],
+        ))
+    }
+
+    fn join_scalar_subquery(
+        &mut self,
+        outer: &mut Relation,
+        mut subquery: Relation,
+        mut value: Expr,
+    ) -> Result<Expr> {
+        if !is_single_row(&subquery) {
+            let column = self.types.compute_column(&mut subquery, value);
+            let calls = [(AggregateFunction::Count, None), (AggregateFunction::Min, Some(column))];
+            let [row_count, only_value] = self.aggregate_all_rows(&mut subquery, calls).map(Expr::Column);
+            // The check is part of the value, so it fails only where the value is needed.
+            let check = build_named_call("check_single_row", [row_count], DataType::Boolean);
+            value = build_conditional(check, only_value, &self.types);
+        }
+        self.join_single_row(outer, subquery)?;
+        Ok(value)
+    }
+
+    fn aggregate_all_rows<const N: usize>(
+        &mut self,
+        relation: &mut Relation,
+        calls: [(AggregateFunction, Option<ColumnId>); N],
+    ) -> [ColumnId; N] {
+        let aggregates = calls.map(|(function, column)| {
+            let aggregate = Aggregate { function, column };
+            (self.types.add_column(aggregate.get_output_type(&self.types)), aggregate)
+        });
+        relation.add_operator(Operator::Aggregate { keys: vec![], aggregates: aggregates.to_vec() });
+        aggregates.map(|(column, _)| column)
+    }
+}

@@ -1,0 +1,146 @@
+//! What operators cost, in nanoseconds of CPU summed over all workers. Costs affect only speed.
+
+use crate::ClusterShape;
+use crate::relation::JoinKind;
+
+/// A thread is worth starting for about this much work.
+const MIN_THREAD_COST: f64 = 1e6;
+/// One operator is planned to use at most this part of a worker's pool, which other queries share.
+const POOL_FRACTION: f64 = 0.25;
+/// A larger hash table does not stay in a core's cache.
+const CACHE_BYTES: f64 = (1 << 20) as f64;
+
+/// The estimated size of a relation, with rows bit-packed as in pages and hash tables.
+#[derive(Clone, Copy, Debug)]
+pub struct Size {
+    pub row_count: f64,
+    pub row_bytes: f64,
+}
+
+impl Size {
+    /// Returns the memory that a join, aggregation or sort needs to hold these rows.
+    pub fn get_state_bytes(self) -> f64 {
+        self.row_count * (self.row_bytes + 1.0)
+    }
+
+    fn get_cost(self, row_cost: f64, byte_cost: f64) -> f64 {
+        self.row_count * (row_cost + self.row_bytes * byte_cost)
+    }
+
+    pub fn get_scan_cost(self) -> f64 {
+        self.get_cost(1.0, 1.0)
+    }
+
+    /// Returns the cost of sending these rows to other workers, or of spilling them.
+    pub fn get_exchange_cost(self) -> f64 {
+        self.get_cost(5.0, 1.0)
+    }
+
+    /// Returns the cost of inserting these rows in a hash table.
+    pub fn get_build_cost(self) -> f64 {
+        self.get_cost(8.0, 2.0)
+    }
+
+    pub fn get_sort_cost(self) -> f64 {
+        self.get_cost(40.0, 2.0)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct JoinMethod {
+    /// 0 for the left input, and 1 for the right.
+    pub build_index: usize,
+    pub distribution: JoinDistribution,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JoinDistribution {
+    /// Every worker of the probe side gets all build rows.
+    Broadcast,
+    /// Both inputs are partitioned by key. Without keys, they meet on one worker.
+    Partitioned,
+}
+
+pub struct CostModel(pub ClusterShape);
+
+impl CostModel {
+    /// Returns the number of workers for an operator of this cost and state.
+    pub fn choose_width(&self, cost: f64, state_bytes: f64) -> u32 {
+        let for_cpu = cost / (MIN_THREAD_COST * f64::from(self.0.thread_count));
+        let for_memory = state_bytes / self.get_operator_bytes();
+        (for_cpu.max(for_memory).ceil() as u32).clamp(1, self.0.worker_count)
+    }
+
+    /// Returns the number of workers that gives each split a thread.
+    pub fn choose_scan_width(&self, split_count: u64) -> u32 {
+        split_count.div_ceil(self.0.thread_count.into()).clamp(1, self.0.worker_count.into()) as u32
+    }
+
+    fn get_operator_bytes(&self) -> f64 {
+        self.0.pool_bytes as f64 * POOL_FRACTION
+    }
+
+    pub fn get_output_cost(&self, output: Size) -> f64 {
+        output.get_cost(2.0, 0.25)
+    }
+
+    /// Returns the cost of a join, apart from exchanges, if each of `width` workers builds `1 / share` of `build`.
+    pub fn get_local_join_cost(
+        &self,
+        has_keys: bool,
+        build: Size,
+        probe: Size,
+        share: f64,
+        width: f64,
+    ) -> f64 {
+        let (table_bytes, copy_count) = (build.get_state_bytes() / share, width / share);
+        let match_cost = match has_keys {
+            true if table_bytes <= CACHE_BYTES => 3.0,
+            true => 8.0,
+            false => build.row_count * 2.0,
+        };
+        let spilled_fraction = (1.0 - self.get_operator_bytes() / table_bytes).max(0.0);
+        let spill_cost =
+            spilled_fraction * (build.get_exchange_cost() * copy_count + probe.get_exchange_cost());
+        build.get_build_cost() * copy_count + probe.row_count * match_cost + spill_cost
+    }
+
+    /// Returns the cheapest way to join `inputs`, and its cost.
+    pub fn choose_join_method(
+        &self,
+        kind: JoinKind,
+        has_keys: bool,
+        inputs: [Size; 2],
+        is_partitioned: [bool; 2],
+    ) -> (JoinMethod, f64) {
+        let width =
+            f64::from(self.choose_width(inputs[0].get_exchange_cost() + inputs[1].get_exchange_cost(), 0.0));
+        let shuffle_cost: f64 = (0..2)
+            .filter(|&index| !is_partitioned[index])
+            .map(|index| inputs[index].get_exchange_cost())
+            .sum();
+        let mut methods = Vec::new();
+        for build_index in [1, 0] {
+            let (build, probe) = (inputs[build_index], inputs[1 - build_index]);
+            // An input whose unmatched or matched rows are emitted would emit them once for each copy.
+            if kind == JoinKind::Inner || kind != JoinKind::Full && build_index == 1 {
+                let cost = build.get_exchange_cost() * width
+                    + self.get_local_join_cost(has_keys, build, probe, 1.0, width);
+                methods.push((JoinMethod { build_index, distribution: JoinDistribution::Broadcast }, cost));
+            }
+            let cost = match has_keys {
+                true => self.get_local_join_cost(true, build, probe, width, width),
+                // One worker does all the work while the others idle.
+                false => self.get_local_join_cost(false, build, probe, 1.0, 1.0) * width,
+            };
+            methods.push((
+                JoinMethod { build_index, distribution: JoinDistribution::Partitioned },
+                shuffle_cost + cost,
+            ));
+        }
+        methods
+            .into_iter()
+            .min_by(|left, right| left.1.total_cmp(&right.1))
+            .expect("a partitioned join is always possible")
+    }
+}

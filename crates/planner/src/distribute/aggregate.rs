@@ -1,0 +1,62 @@
+//! Aggregation: in place if each group's rows are on one worker, and otherwise partial and then complete.
+
+use plimsoll_protocol::plan::{Aggregate, AggregateSpec, NodeKind};
+
+use super::Distributor;
+use super::fragment::Fragment;
+use crate::cost::Size;
+use crate::relation::{ColumnId, ColumnSet};
+
+impl Distributor<'_> {
+    pub(super) fn lower_aggregate(
+        &mut self,
+        input: Fragment,
+        keys: &[ColumnId],
+        aggregates: &[(ColumnId, Aggregate)],
+        group_count: f64,
+    ) -> Fragment {
+        let layout = &input.layout;
+        let key_positions = ColumnSet::from_iter(layout.list_positions(keys));
+        let mut columns: Vec<_> =
+            key_positions.iter().map(|&position| layout.columns[position].clone()).collect();
+        let keys: Vec<_> = columns.iter().filter_map(|columns| columns.first().copied()).collect();
+        columns.extend(aggregates.iter().map(|(column, _)| ColumnSet::from([*column])));
+        let resolve = |(_, aggregate): &(_, Aggregate)| Aggregate {
+            column: aggregate.column.map(|column| layout.get_position(column)),
+            ..*aggregate
+        };
+        let mut spec = AggregateSpec {
+            keys: key_positions.into_iter().collect(),
+            aggregates: aggregates.iter().map(resolve).collect(),
+            is_partial: false,
+        };
+        let groups = Size {
+            row_count: group_count,
+            row_bytes: self
+                .estimator
+                .get_row_bytes(columns.iter().filter_map(|columns| columns.first().copied())),
+        };
+        self.total_cost += self.get_size(&input).get_build_cost();
+
+        let partial =
+            Size { row_count: input.get_row_count().min(group_count * f64::from(layout.width)), ..groups };
+        let width = self.cost_model.choose_width(partial.get_build_cost(), groups.get_state_bytes());
+        let is_local = layout.match_partitioning(&keys).is_some()
+            || layout.width == 1 && (width <= 2 || keys.is_empty());
+        let mut fragment = input;
+        if is_local {
+            fragment.layout.is_width_fixed |= fragment.layout.width == 1;
+        } else {
+            let partial_spec = AggregateSpec { is_partial: true, ..spec };
+            spec = partial_spec.build_merge_spec();
+            fragment = fragment
+                .add_node(partial.row_count, |input| NodeKind::Aggregate { input, spec: partial_spec });
+            fragment = self.partition(fragment.set_columns(columns.clone(), &self.types), &keys, width);
+        }
+        self.add_cost(groups.get_build_cost(), groups.get_state_bytes(), fragment.layout.width);
+        fragment.layout.order.clear();
+        fragment
+            .add_node(group_count, |input| NodeKind::Aggregate { input, spec })
+            .set_columns(columns, &self.types)
+    }
+}

@@ -1,0 +1,274 @@
+//! Hash joins: keys and residual, build side, and how the inputs reach the same worker.
+
+use arrow::datatypes::DataType;
+use plimsoll_protocol::expr::{Expr, Function};
+use plimsoll_protocol::plan::{Distribution, JoinColumn, JoinKey, JoinSpec, NodeKind, RowOutput};
+
+use super::Distributor;
+use super::fragment::{Fragment, Layout};
+use crate::cost::{JoinDistribution, Size};
+use crate::expression::{
+    build_conjunction, build_predicate, collect_columns, has_identical_equals, split_key,
+};
+use crate::relation::{ColumnId, ColumnSet, JoinKind};
+
+/// NULL keys all hash to one worker. They are dropped first if they would add this part to its share.
+const MAX_NULL_SKEW: f64 = 0.25;
+
+/// One input of a join.
+struct Side {
+    fragment: Fragment,
+    keys: Vec<ColumnId>,
+    rows: RowOutput,
+}
+
+impl Side {
+    fn is_partitioned(&self) -> bool {
+        self.fragment.layout.match_partitioning(&self.keys).is_some()
+    }
+}
+
+fn get_row_outputs(kind: JoinKind) -> [RowOutput; 2] {
+    match kind {
+        JoinKind::Inner => [RowOutput::None, RowOutput::None],
+        JoinKind::Left | JoinKind::Anti => [RowOutput::Unmatched, RowOutput::None],
+        JoinKind::Full => [RowOutput::Unmatched, RowOutput::Unmatched],
+        JoinKind::Semi => [RowOutput::Matched, RowOutput::None],
+        JoinKind::Mark(_) => [RowOutput::Marked, RowOutput::None],
+    }
+}
+
+impl Distributor<'_> {
+    pub(super) fn lower_join(
+        &mut self,
+        inputs: [Fragment; 2],
+        kind: JoinKind,
+        conditions: &[Expr],
+        required: &ColumnSet,
+        row_count: f64,
+    ) -> Fragment {
+        let (mut operands, mut nulls_match, mut residual) = ([vec![], vec![]], vec![], vec![]);
+        for condition in conditions {
+            match split_key(condition, &|column| inputs[0].layout.find_position(column).is_some())
+                .and_then(|(left, right, nulls_match)| Some((self.unify_types(left, right)?, nulls_match)))
+            {
+                Some((pair, is_null_matched)) => {
+                    operands.iter_mut().zip(pair).for_each(|(operands, operand)| operands.push(operand));
+                    nulls_match.push(is_null_matched);
+                }
+                None => residual.push(condition.clone()),
+            }
+        }
+        let kept = required | &collect_columns(&residual);
+        let [left, right] = inputs;
+        let [left_rows, right_rows] = get_row_outputs(kind);
+        let left = self.compute_keys(left, &operands[0], &kept, left_rows);
+        let right = self.compute_keys(right, &operands[1], &kept, right_rows);
+        let sizes = [&left, &right].map(|side| self.get_size(&side.fragment));
+        let has_keys = !nulls_match.is_empty();
+        let (method, _) = self.cost_model.choose_join_method(
+            kind,
+            has_keys,
+            sizes,
+            [left.is_partitioned(), right.is_partitioned()],
+        );
+        let (build, probe) = if method.build_index == 0 { (left, right) } else { (right, left) };
+        let (build_size, probe_size) = (sizes[method.build_index], sizes[1 - method.build_index]);
+        let cost = self.cost_model.get_local_join_cost(has_keys, build_size, probe_size, 1.0, 1.0)
+            + self.cost_model.get_output_cost(Size { row_count, ..probe_size });
+        let width = self.cost_model.choose_width(cost, build_size.get_state_bytes());
+        let is_broadcast = method.distribution == JoinDistribution::Broadcast;
+        let [build, probe] = match is_broadcast {
+            true => self.broadcast_build(build, probe, width),
+            false => self.partition_sides([build, probe], &nulls_match, width),
+        };
+        self.add_cost(
+            cost,
+            build_size.get_state_bytes(),
+            if is_broadcast { 1 } else { probe.fragment.layout.width },
+        );
+        let join = Join { build, probe, kind, nulls_match, residual };
+        join.build_fragment(required, row_count, &self.types)
+    }
+
+    /// Returns the operands of an equality in one type, which hashing needs.
+    fn unify_types(&self, left: &Expr, right: &Expr) -> Option<[Expr; 2]> {
+        let data_type =
+            plimsoll_expr::get_common_type(&left.get_type(&self.types), &right.get_type(&self.types))?;
+        Some(
+            [left, right]
+                .map(|operand| crate::expression::build_cast(operand.clone(), &data_type, &self.types)),
+        )
+    }
+
+    fn compute_keys(
+        &mut self,
+        fragment: Fragment,
+        operands: &[Expr],
+        kept: &ColumnSet,
+        rows: RowOutput,
+    ) -> Side {
+        let mut definitions = Vec::new();
+        let define = |operand: &Expr| {
+            if let Expr::Column(column) = operand {
+                return *column;
+            }
+            let column = self.types.add_column(operand.get_type(&self.types));
+            self.estimator.define_column(column, operand, &self.types);
+            definitions.push((column, operand.clone()));
+            column
+        };
+        let keys: Vec<_> = operands.iter().map(define).collect();
+        let kept = kept.iter().chain(&keys).copied().collect();
+        Side { fragment: fragment.extend(&kept, &definitions, &self.types), keys, rows }
+    }
+
+    fn broadcast_build(&mut self, mut build: Side, mut probe: Side, width: u32) -> [Side; 2] {
+        if probe.fragment.layout.width * 4 <= width {
+            probe.fragment = self.exchange(probe.fragment, Distribution::Any, width);
+        }
+        if probe.fragment.layout.width == 1 {
+            build.fragment = self.gather(build.fragment);
+            probe.fragment = self.gather(probe.fragment);
+        } else {
+            build.fragment =
+                self.exchange(build.fragment, Distribution::Broadcast, probe.fragment.layout.width);
+            build.fragment.layout.width = probe.fragment.layout.width;
+        }
+        [build, probe]
+    }
+
+    /// Co-partitions `sides`, leaving the larger one in place if it is already partitioned by some keys.
+    fn partition_sides(&mut self, sides: [Side; 2], nulls_match: &[bool], mut width: u32) -> [Side; 2] {
+        let is_reusable = |side: &&Side| {
+            let layout = &side.fragment.layout;
+            side.is_partitioned() && (!layout.is_width_fixed || layout.width * 2 >= width)
+        };
+        let anchor =
+            sides.iter().filter(is_reusable).max_by_key(|side| side.fragment.node.estimated_row_count);
+        let indexes = anchor.and_then(|side| side.fragment.layout.match_partitioning(&side.keys));
+        if let Some(layout) = anchor.map(|side| &side.fragment.layout) {
+            width = if layout.is_width_fixed { layout.width } else { width.max(layout.width) };
+        }
+        let indexes = indexes.unwrap_or_else(|| (0..nulls_match.len()).collect());
+        sides.map(|mut side| {
+            let layout = &mut side.fragment.layout;
+            if layout.match_partitioning(&side.keys).as_ref() == Some(&indexes)
+                && width > 1
+                && (!layout.is_width_fixed || layout.width == width)
+            {
+                layout.width = width;
+                return side;
+            }
+            let keys: Vec<_> = indexes.iter().map(|&index| side.keys[index]).collect();
+            if let [key] = keys[..]
+                && !nulls_match[indexes[0]]
+                && matches!(side.rows, RowOutput::None | RowOutput::Matched)
+                && self.estimator.get_null_fraction(key) * f64::from(width - 1) > MAX_NULL_SKEW
+            {
+                let row_count = side.fragment.get_row_count();
+                side.fragment = side
+                    .fragment
+                    .add_filter(&build_predicate(Function::IsNotNull, [Expr::Column(key)]), row_count);
+            }
+            Side { fragment: self.partition(side.fragment, &keys, width), ..side }
+        })
+    }
+}
+
+/// A join whose inputs are in one stage.
+struct Join {
+    build: Side,
+    probe: Side,
+    kind: JoinKind,
+    nulls_match: Vec<bool>,
+    residual: Vec<Expr>,
+}
+
+impl Join {
+    fn build_fragment(self, required: &ColumnSet, row_count: f64, types: &[DataType]) -> Fragment {
+        let (build, probe) = (&self.build.fragment.layout, &self.probe.fragment.layout);
+        let keys = self.probe.keys.iter().zip(&self.build.keys).zip(&self.nulls_match).map(
+            |((&probe_key, &build_key), &nulls_match)| JoinKey {
+                probe_column: probe.get_position(probe_key),
+                build_column: build.get_position(build_key),
+                nulls_match,
+            },
+        );
+        let keys: Vec<_> = keys.collect();
+        let pair =
+            Layout { columns: [probe.columns.as_slice(), &build.columns].concat(), ..Layout::default() };
+        let residual =
+            (!self.residual.is_empty()).then(|| pair.resolve_expr(&build_conjunction(self.residual.clone())));
+        let (columns, output) = self.list_outputs(&keys, required, types).into_iter().unzip();
+        let layout = Layout {
+            columns,
+            width: probe.width,
+            is_width_fixed: probe.is_width_fixed || build.is_width_fixed,
+            partitioning: self.derive_partitioning(),
+            order: vec![],
+        };
+        let spec = JoinSpec {
+            keys,
+            residual,
+            emits_pairs: self.kind.emits_pairs(),
+            probe_rows: self.probe.rows,
+            build_rows: self.build.rows,
+            output,
+        };
+        let (build, probe) = (self.build.fragment, self.probe.fragment);
+        let kind = NodeKind::Join { build: Box::new(build.node), probe: Box::new(probe.node), spec };
+        Fragment {
+            producers: [build.producers, probe.producers].concat(),
+            ..Fragment::new(kind, layout, row_count, types)
+        }
+    }
+
+    fn list_outputs(
+        &self,
+        keys: &[JoinKey],
+        required: &ColumnSet,
+        types: &[DataType],
+    ) -> Vec<(ColumnSet, JoinColumn)> {
+        let [mut probe, mut build] =
+            [&self.probe, &self.build].map(|side| side.fragment.layout.columns.clone());
+        // An inner join emits two equal keys as one column.
+        for (key, &column) in keys.iter().zip(&self.probe.keys) {
+            if self.kind == JoinKind::Inner && has_identical_equals(&types[column]) {
+                probe[key.probe_column].append(&mut build[key.build_column]);
+            }
+        }
+        let mark = if let JoinKind::Mark(mark) = self.kind {
+            Some((ColumnSet::from([mark]), JoinColumn::Mark))
+        } else {
+            None
+        };
+        let outputs = probe
+            .into_iter()
+            .zip((0..).map(JoinColumn::Probe))
+            .chain(build.into_iter().zip((0..).map(JoinColumn::Build)));
+        outputs.chain(mark).filter(|(columns, _)| !columns.is_disjoint(required)).collect()
+    }
+
+    /// A side that can be NULL-extended no longer tells where a row is.
+    fn derive_partitioning(&self) -> Vec<ColumnSet> {
+        let [build, probe] = [&self.build, &self.probe].map(|side| side.fragment.layout.partitioning.clone());
+        match (self.build.rows, self.probe.rows) {
+            (RowOutput::None, RowOutput::None) => {
+                let add_equal_keys = |mut columns: ColumnSet| {
+                    for (&build_key, &probe_key) in self.build.keys.iter().zip(&self.probe.keys) {
+                        let layout = &self.build.fragment.layout;
+                        if columns.contains(&probe_key) {
+                            columns.extend(&layout.columns[layout.get_position(build_key)]);
+                        }
+                    }
+                    columns
+                };
+                probe.into_iter().map(add_equal_keys).collect()
+            }
+            (RowOutput::None, _) => probe,
+            (_, RowOutput::None) => build,
+            _ => vec![],
+        }
+    }
+}

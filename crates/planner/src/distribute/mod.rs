@@ -1,0 +1,271 @@
+//! Cuts an optimized [`Query`] into stages, and chooses their exchanges and widths.
+
+mod aggregate;
+mod fragment;
+mod join;
+mod order;
+mod resources;
+
+use std::sync::Arc;
+
+use plimsoll_protocol::expr::Expr;
+use plimsoll_protocol::plan::{Distribution, NodeKind, Output, QueryPlan, Stage, StageId};
+use plimsoll_protocol::scan::ScanSpec;
+use plimsoll_scan::Table;
+
+use self::fragment::{Fragment, Layout};
+use crate::cost::{CostModel, Size};
+use crate::estimate::Estimator;
+use crate::expression::build_conjunction;
+use crate::relation::{ColumnId, ColumnSet, ColumnTypes, Operator, Query, Relation, Scan};
+
+/// Returns the plan, and the table of each of its scans.
+pub fn distribute_query(
+    query: Query,
+    estimator: Estimator,
+    cost_model: &CostModel,
+) -> (QueryPlan, Vec<Arc<Table>>) {
+    let required = query.collect_result_columns();
+    let mut distributor = Distributor {
+        types: query.types,
+        estimator,
+        cost_model,
+        stages: vec![],
+        scans: vec![],
+        tables: vec![],
+        shared: query
+            .shared
+            .into_iter()
+            .zip(query.shared_columns)
+            .map(|(body, columns)| Shared::Pending(body, columns))
+            .collect(),
+        total_cost: 0.0,
+        state_bytes: 0.0,
+    };
+    let fragment = distributor.lower_relation(&query.root, &required);
+    let fragment = distributor.sort_result(fragment, &query.order).select(&query.output, &distributor.types);
+    distributor.add_stage(fragment, Output::Result);
+    let plan = QueryPlan {
+        minimum_reservation_bytes: resources::compute_minimum_reservation(&distributor.stages),
+        estimated_memory_bytes: distributor.state_bytes as u64,
+        estimated_cpu_ms: (distributor.total_cost / 1e6).ceil() as u64,
+        stages: distributor.stages,
+        scans: distributor.scans,
+    };
+    (plan, distributor.tables)
+}
+
+#[derive(Clone)]
+enum Shared {
+    /// The relation, and the columns that are read from it.
+    Pending(Relation, ColumnSet),
+    Spooled(StageId, Layout),
+}
+
+struct Distributor<'a> {
+    types: ColumnTypes,
+    estimator: Estimator,
+    cost_model: &'a CostModel,
+    stages: Vec<Stage>,
+    scans: Vec<ScanSpec>,
+    tables: Vec<Arc<Table>>,
+    shared: Vec<Shared>,
+    total_cost: f64,
+    /// The state of all operators on one worker.
+    state_bytes: f64,
+}
+
+impl Distributor<'_> {
+    /// Returns a fragment that emits those columns of `relation` that are in `required`.
+    fn lower_relation(&mut self, relation: &Relation, required: &ColumnSet) -> Fragment {
+        let row_count = relation.row_count;
+        let input_columns = relation.operator.collect_input_columns(required);
+        let mut inputs: Vec<_> =
+            relation.inputs.iter().map(|input| self.lower_relation(input, &input_columns)).collect();
+        let mut take_input = || inputs.remove(0);
+        let fragment = match &relation.operator {
+            Operator::Scan(scan) => self.lower_scan(scan, required, row_count),
+            Operator::Values { columns, rows } => Fragment::new(
+                NodeKind::Values(rows.clone()),
+                Layout::new(columns.iter().copied(), 1),
+                row_count,
+                &self.types,
+            ),
+            Operator::ReadShared { index, columns } => self.read_shared(*index, columns, row_count),
+            Operator::Filter(predicates) => {
+                take_input().add_filter(&build_conjunction(predicates.clone()), row_count)
+            }
+            Operator::Map(definitions) => take_input().extend(required, definitions, &self.types),
+            Operator::Expand { copy_count, definitions } => {
+                self.lower_expand(take_input(), required, *copy_count, definitions)
+            }
+            Operator::Union(columns) => self.lower_union(inputs, columns, row_count),
+            Operator::Join { kind, conditions } => {
+                self.lower_join([take_input(), take_input()], *kind, conditions, required, row_count)
+            }
+            Operator::Aggregate { keys, aggregates } => {
+                self.lower_aggregate(take_input(), keys, aggregates, row_count)
+            }
+            Operator::Limit { order, offset, count } => {
+                self.lower_limit(take_input(), order, *offset, *count, row_count)
+            }
+        };
+        fragment.extend(required, &[], &self.types)
+    }
+
+    fn get_size(&self, fragment: &Fragment) -> Size {
+        Size {
+            row_count: fragment.get_row_count(),
+            row_bytes: self.estimator.get_row_bytes(fragment.layout.list_columns()),
+        }
+    }
+
+    fn add_cost(&mut self, cost: f64, state_bytes: f64, width: u32) {
+        self.total_cost += cost;
+        self.state_bytes += state_bytes / f64::from(width);
+    }
+
+    fn add_stage(&mut self, fragment: Fragment, output: Output) -> StageId {
+        let stage = self.stages.len() as StageId;
+        for producer in fragment.producers {
+            if let Output::Exchange { consumer, .. } = &mut self.stages[producer as usize].output {
+                *consumer = stage;
+            }
+        }
+        self.stages.push(Stage { root: fragment.node, output, width: fragment.layout.width });
+        stage
+    }
+
+    /// Ends the stage of `fragment`, and starts one of `width` that receives its rows.
+    fn exchange(&mut self, fragment: Fragment, distribution: Distribution, width: u32) -> Fragment {
+        let size = self.get_size(&fragment);
+        let copy_count = if distribution == Distribution::Broadcast { f64::from(width) } else { 1.0 };
+        self.total_cost += size.get_exchange_cost() * copy_count;
+        let columns = fragment.layout.columns.clone();
+        let partitioning = match &distribution {
+            Distribution::Hash(positions) => {
+                positions.iter().map(|&position| columns[position].clone()).collect()
+            }
+            _ => vec![],
+        };
+        // The consumer is set when its own stage is added.
+        let stage = self.add_stage(fragment, Output::Exchange { consumer: 0, distribution });
+        let layout = Layout { columns, width, partitioning, ..Layout::default() };
+        Fragment {
+            producers: vec![stage],
+            ..Fragment::new(NodeKind::Receive(stage), layout, size.row_count * copy_count, &self.types)
+        }
+    }
+
+    /// Brings all rows to one worker.
+    fn gather(&mut self, mut fragment: Fragment) -> Fragment {
+        if fragment.layout.width > 1 {
+            fragment = self.exchange(fragment, Distribution::Any, 1);
+        }
+        fragment.layout.is_width_fixed = true;
+        fragment
+    }
+
+    /// Brings rows that agree on `keys` to the same one of `width` workers.
+    fn partition(&mut self, fragment: Fragment, keys: &[ColumnId], width: u32) -> Fragment {
+        if width == 1 || keys.is_empty() {
+            return self.gather(fragment);
+        }
+        let positions = fragment.layout.list_positions(keys);
+        self.exchange(fragment, Distribution::Hash(positions), width)
+    }
+
+    fn lower_scan(&mut self, scan: &Scan, required: &ColumnSet, row_count: f64) -> Fragment {
+        let columns = scan.columns.iter().map(|(column, _)| *column);
+        let size =
+            Size { row_count: scan.size.row_count, row_bytes: self.estimator.get_row_bytes(columns.clone()) };
+        self.total_cost += size.get_scan_cost();
+        let width = self.cost_model.choose_scan_width(scan.size.split_count);
+        let kind = NodeKind::Scan(self.scans.len() as u32);
+        self.scans.push(scan.build_spec(required));
+        self.tables.push(scan.table.clone());
+        Fragment::new(
+            kind,
+            Layout::new(columns.filter(|column| required.contains(column)), width),
+            row_count,
+            &self.types,
+        )
+    }
+
+    fn read_shared(&mut self, index: usize, columns: &[(ColumnId, ColumnId)], row_count: f64) -> Fragment {
+        let (stage, mut layout) = match self.shared[index].clone() {
+            Shared::Spooled(stage, layout) => (stage, layout),
+            Shared::Pending(body, required) => {
+                let fragment = self.lower_relation(&body, &required);
+                let (layout, size) = (fragment.layout.clone(), self.get_size(&fragment));
+                self.add_cost(size.get_exchange_cost(), size.get_state_bytes(), layout.width);
+                (self.add_stage(fragment, Output::Spool), layout)
+            }
+        };
+        self.shared[index] = Shared::Spooled(stage, layout.clone());
+        // The sources' names stay only as placeholders for the positions that this reader does not use.
+        for sources in layout.columns.iter_mut().chain(&mut layout.partitioning) {
+            let own: ColumnSet = columns
+                .iter()
+                .filter(|(_, source)| sources.contains(source))
+                .map(|(column, _)| *column)
+                .collect();
+            *sources = if own.is_empty() {
+                sources.iter().map(|&source| self.types.copy_column(source)).collect()
+            } else {
+                own
+            };
+        }
+        Fragment::new(
+            NodeKind::ReadSpool(stage),
+            Layout { is_width_fixed: true, order: vec![], ..layout },
+            row_count,
+            &self.types,
+        )
+    }
+
+    fn lower_expand(
+        &mut self,
+        input: Fragment,
+        required: &ColumnSet,
+        copy_count: usize,
+        definitions: &[(ColumnId, Vec<Expr>)],
+    ) -> Fragment {
+        let (mut columns, kept): (Vec<_>, Vec<_>) = input.list_kept_outputs(required).into_iter().unzip();
+        columns.extend(definitions.iter().map(|(column, _)| ColumnSet::from([*column])));
+        let build_projection = |index: usize| {
+            let exprs = kept.iter().chain(definitions.iter().map(|(_, exprs)| &exprs[index]));
+            exprs.map(|expr| input.layout.resolve_expr(expr)).collect()
+        };
+        let projections = (0..copy_count).map(build_projection).collect();
+        let row_count = input.get_row_count() * copy_count as f64;
+        let mut fragment = input.add_node(row_count, |input| NodeKind::Expand { input, projections });
+        fragment.layout.order.clear();
+        fragment.set_columns(columns, &self.types)
+    }
+
+    fn lower_union(
+        &mut self,
+        inputs: Vec<Fragment>,
+        columns: &[(ColumnId, Vec<ColumnId>)],
+        row_count: f64,
+    ) -> Fragment {
+        let width = inputs.iter().map(|input| input.layout.width).max().unwrap_or(1);
+        let mut layout = Layout::new(columns.iter().map(|(column, _)| *column), width);
+        let (mut nodes, mut producers) = (Vec::new(), Vec::new());
+        for (index, input) in inputs.into_iter().enumerate() {
+            let mut input =
+                input.select(&Vec::from_iter(columns.iter().map(|(_, sources)| sources[index])), &self.types);
+            if input.layout.is_width_fixed && input.layout.width != width {
+                input = self.exchange(input, Distribution::Any, width);
+            }
+            layout.is_width_fixed |= input.layout.is_width_fixed;
+            producers.extend(input.producers);
+            match input.node.kind {
+                NodeKind::Union(nested) => nodes.extend(nested),
+                _ => nodes.push(input.node),
+            }
+        }
+        Fragment { producers, ..Fragment::new(NodeKind::Union(nodes), layout, row_count, &self.types) }
+    }
+}

@@ -1,0 +1,33 @@
+//! The reservation with which a plan can finish on each worker.
+
+use plimsoll_exchange::{get_inbox_minimum_bytes, get_outbox_minimum_bytes};
+use plimsoll_protocol::plan::{Node, NodeKind, Output, Stage};
+
+/// What lets an operator spill in extents of a useful size. It also finishes with nothing, but slowly.
+const OPERATOR_BYTES: u64 = 256 << 10;
+
+/// A worker opens all exchanges of a query at once, but only a chain of operators holds state at once.
+pub fn compute_minimum_reservation(stages: &[Stage]) -> u64 {
+    let mut exchange_bytes = 0;
+    let mut chain_lengths: Vec<u64> = Vec::new();
+    for stage in stages {
+        if let Output::Exchange { consumer, .. } = stage.output {
+            let destination_count = stages[consumer as usize].width as usize;
+            exchange_bytes +=
+                get_inbox_minimum_bytes(stage.width as usize) + get_outbox_minimum_bytes(destination_count);
+        }
+        chain_lengths.push(count_chained_operators(&stage.root, &chain_lengths));
+    }
+    exchange_bytes as u64 + chain_lengths.into_iter().max().unwrap_or(0).max(1) * OPERATOR_BYTES
+}
+
+fn count_chained_operators(node: &Node, stage_counts: &[u64]) -> u64 {
+    let inputs =
+        node.get_inputs().into_iter().map(|input| count_chained_operators(input, stage_counts)).max();
+    match &node.kind {
+        NodeKind::Receive(stage) => stage_counts[*stage as usize],
+        NodeKind::Aggregate { spec, .. } => inputs.unwrap_or(0) + u64::from(!spec.is_partial),
+        NodeKind::Join { .. } | NodeKind::Sort { .. } => inputs.unwrap_or(0) + 1,
+        _ => inputs.unwrap_or(0),
+    }
+}

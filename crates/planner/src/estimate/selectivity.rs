@@ -1,0 +1,140 @@
+//! The part of its input that a predicate or a join keeps.
+
+use std::collections::BTreeMap;
+
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
+
+use super::{ColumnEstimate, Estimator, MAX_ROW_COUNT, convert_to_number};
+use crate::expression::{collect_columns, get_call, split_key};
+use crate::relation::{ColumnId, JoinKind};
+
+const DEFAULT_SELECTIVITY: f64 = 0.3;
+const DEFAULT_EQUALITY_SELECTIVITY: f64 = 0.05;
+/// An anti join is rarely written if it can be expected to leave nothing.
+const MIN_ANTI_JOIN_SELECTIVITY: f64 = 0.1;
+
+/// Returns the column that `expr` is, or is a cast of.
+fn find_column(expr: &Expr) -> Option<ColumnId> {
+    match (expr, get_call(expr)) {
+        (Expr::Column(column), _) => Some(*column),
+        (_, Some((Function::Cast, [operand]))) => find_column(operand),
+        _ => None,
+    }
+}
+
+impl Estimator {
+    /// Returns the selectivity of the conjunction of `predicates`.
+    pub fn estimate_selectivity(&self, predicates: &[Expr]) -> f64 {
+        let mut selectivity = 1.0;
+        // A lower and an upper bound on one column are not independent.
+        let mut ranges = BTreeMap::<ColumnId, (f64, f64)>::new();
+        for predicate in predicates {
+            match self.locate_bound(predicate) {
+                Some((column, low, high)) => {
+                    let range = ranges.entry(column).or_insert((0.0, 1.0));
+                    *range = (range.0.max(low), range.1.min(high));
+                }
+                None => selectivity *= self.estimate_predicate(predicate).clamp(0.0, 1.0),
+            }
+        }
+        let ranges = ranges.into_iter().map(|(column, (low, high))| {
+            (high - low + 1.0 / self.get_distinct_count(column)).clamp(1e-6, 1.0)
+        });
+        selectivity * ranges.product::<f64>()
+    }
+
+    /// If `predicate` bounds a column, returns the column and the accepted part of its range, within 0 to 1.
+    fn locate_bound(&self, predicate: &Expr) -> Option<(ColumnId, f64, f64)> {
+        let (function, [Expr::Column(column), Expr::Literal(value, _)]) = get_call(predicate)? else {
+            return None;
+        };
+        let (low, high) = self.get_column(*column).bounds.filter(|(low, high)| low < high)?;
+        let position = ((convert_to_number(value)? - low) / (high - low)).clamp(0.0, 1.0);
+        match function {
+            Function::Less | Function::LessOrEqual => Some((*column, 0.0, position)),
+            Function::Greater | Function::GreaterOrEqual => Some((*column, position, 1.0)),
+            _ => None,
+        }
+    }
+
+    fn estimate_predicate(&self, predicate: &Expr) -> f64 {
+        let Some((function, arguments)) = get_call(predicate) else {
+            return if matches!(predicate, Expr::Literal(Scalar::Boolean(true), _)) { 1.0 } else { 0.5 };
+        };
+        let estimate_term = |term: &Expr| self.estimate_selectivity(std::slice::from_ref(term));
+        let columns = || arguments.iter().filter_map(find_column).map(|column| self.get_column(column));
+        let equality = || {
+            columns()
+                .map(|column| 1.0 / column.distinct_count)
+                .reduce(f64::min)
+                .unwrap_or(DEFAULT_EQUALITY_SELECTIVITY)
+        };
+        let null_fraction = || columns().next().map_or(0.0, |column| column.null_fraction);
+        match function {
+            Function::And => self.estimate_selectivity(arguments),
+            Function::Or => 1.0 - arguments.iter().map(|term| 1.0 - estimate_term(term)).product::<f64>(),
+            Function::Not => (1.0 - estimate_term(&arguments[0])).max(DEFAULT_EQUALITY_SELECTIVITY),
+            Function::Equal | Function::IsNotDistinctFrom => equality(),
+            Function::NotEqual | Function::IsDistinctFrom => (1.0 - equality()).max(0.5),
+            Function::In => equality() * (arguments.len() - 1) as f64,
+            Function::IsNull => null_fraction().max(DEFAULT_EQUALITY_SELECTIVITY),
+            Function::IsNotNull => 1.0 - null_fraction(),
+            Function::Named(_) => 0.1,
+            _ => DEFAULT_SELECTIVITY,
+        }
+    }
+
+    /// Returns the output rows of a join of inputs with `row_counts`.
+    pub fn estimate_join(
+        &self,
+        kind: JoinKind,
+        conditions: &[Expr],
+        row_counts: [f64; 2],
+        is_left: &impl Fn(ColumnId) -> bool,
+    ) -> f64 {
+        let (mut residual, mut keys) = (Vec::new(), BTreeMap::<[u64; 2], [ColumnEstimate; 2]>::new());
+        for condition in conditions {
+            let Some((left, right, _)) = split_key(condition, is_left) else {
+                residual.push(condition.clone());
+                continue;
+            };
+            let sides = [left, right].map(|operand| {
+                let columns = collect_columns([operand]).into_iter().map(|column| self.get_column(column));
+                columns
+                    .max_by(|a, b| a.distinct_count.total_cmp(&b.distinct_count))
+                    .expect("a key reads a column")
+            });
+            // The keys between the same two sources form one composite key.
+            let combine = |known: &mut [ColumnEstimate; 2]| {
+                for (known, side) in known.iter_mut().zip(sides) {
+                    known.distinct_count =
+                        side.source_row_count.min(known.distinct_count * side.distinct_count);
+                }
+            };
+            keys.entry(sides.map(|side| side.source_row_count as u64)).and_modify(combine).or_insert(sides);
+        }
+        // The smaller source is taken to hold the primary key, and the other to use only values that it has.
+        let count_values = |sides: &[ColumnEstimate; 2]| {
+            let primary = usize::from(sides[1].source_row_count < sides[0].source_row_count);
+            let shared_count = sides[0].distinct_count.min(sides[1].distinct_count);
+            shared_count.max(sides[primary].distinct_count.min(row_counts[primary]))
+        };
+        let match_count = row_counts[1] / keys.values().map(count_values).product::<f64>()
+            * self.estimate_selectivity(&residual);
+        let coverage: f64 = keys
+            .values()
+            .map(|sides| (sides[1].distinct_count / sides[0].distinct_count).max(0.01).min(1.0))
+            .product();
+        let matched_fraction = match_count.min(coverage);
+        let row_count = row_counts[0]
+            * match kind {
+                JoinKind::Inner => match_count,
+                JoinKind::Left => match_count.max(1.0),
+                JoinKind::Full => match_count.max(1.0).max(row_counts[1] / row_counts[0]),
+                JoinKind::Semi => matched_fraction,
+                JoinKind::Anti => (1.0 - matched_fraction).max(MIN_ANTI_JOIN_SELECTIVITY),
+                JoinKind::Mark(_) => 1.0,
+            };
+        row_count.clamp(1.0, MAX_ROW_COUNT)
+    }
+}

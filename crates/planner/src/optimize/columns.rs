@@ -1,0 +1,67 @@
+//! Removes the columns that nothing reads.
+
+use crate::expression::collect_columns;
+use crate::relation::{ColumnSet, JoinKind, Operator, Query, Relation};
+
+/// Returns the columns that are read from each shared relation.
+pub fn prune_columns(query: &mut Query) -> Vec<ColumnSet> {
+    let mut shared_columns = vec![ColumnSet::new(); query.shared.len()];
+    let mut required = query.collect_result_columns();
+    prune_relation(&mut query.root, &mut required, &mut shared_columns);
+    for (index, relation) in query.shared.iter_mut().enumerate().rev() {
+        prune_relation(relation, &mut shared_columns[index].clone(), &mut shared_columns);
+    }
+    shared_columns
+}
+
+/// `required` only grows. That is precise, because only the operators above a column can read it.
+fn prune_relation(relation: &mut Relation, required: &mut ColumnSet, shared_columns: &mut [ColumnSet]) {
+    let is_redundant = match &mut relation.operator {
+        Operator::Scan(scan) => {
+            let filtered = collect_columns(&scan.predicates);
+            scan.columns.retain(|(column, _)| required.contains(column) || filtered.contains(column));
+            false
+        }
+        Operator::Values { columns, rows } => {
+            for row in rows {
+                let mut columns = columns.iter();
+                row.retain(|_| columns.next().is_some_and(|column| required.contains(column)));
+            }
+            columns.retain(|column| required.contains(column));
+            false
+        }
+        Operator::ReadShared { index, columns } => {
+            columns.retain(|(column, _)| required.contains(column));
+            shared_columns[*index].extend(columns.iter().map(|(_, source)| source));
+            false
+        }
+        Operator::Map(definitions) => {
+            definitions.retain(|(column, _)| required.contains(column));
+            definitions.is_empty()
+        }
+        Operator::Expand { definitions, .. } => {
+            definitions.retain(|(column, _)| required.contains(column));
+            false
+        }
+        Operator::Union(columns) => {
+            columns.retain(|(column, _)| required.contains(column));
+            false
+        }
+        Operator::Aggregate { keys, aggregates } => {
+            aggregates.retain(|(column, _)| required.contains(column));
+            if keys.is_empty() && aggregates.is_empty() {
+                *relation = Relation::build_values(vec![], vec![vec![]]);
+            }
+            false
+        }
+        Operator::Join { kind: JoinKind::Mark(mark), .. } => !required.contains(mark),
+        Operator::Filter(predicates) => predicates.is_empty(),
+        Operator::Join { .. } | Operator::Limit { .. } => false,
+    };
+    if is_redundant {
+        relation.remove_operator();
+        return prune_relation(relation, required, shared_columns);
+    }
+    required.extend(relation.operator.collect_references());
+    relation.inputs.iter_mut().for_each(|input| prune_relation(input, required, shared_columns));
+}

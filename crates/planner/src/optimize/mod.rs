@@ -1,0 +1,34 @@
+//! Rewrites of a [`Query`] that keep its result.
+
+mod columns;
+mod join_graph;
+mod join_order;
+mod narrowing;
+mod predicates;
+mod sharing;
+
+use plimsoll_protocol::Result;
+use tokio::runtime::Handle;
+
+use crate::cost::CostModel;
+use crate::estimate::Estimator;
+use crate::relation::Query;
+
+/// Optimizes `query`, sets each relation's row count, and returns the estimates for its columns.
+pub fn optimize_query(query: &mut Query, cost_model: &CostModel, runtime: &Handle) -> Result<Estimator> {
+    columns::prune_columns(query);
+    sharing::inline_shared_relations(query);
+    predicates::push_predicates(query);
+    let shared_columns = columns::prune_columns(query);
+    let mut estimator = Estimator::new(runtime.clone());
+    let root_columns = query.collect_result_columns();
+    for (relation, required) in
+        query.shared.iter_mut().zip(&shared_columns).chain([(&mut query.root, &root_columns)])
+    {
+        join_order::order_joins(relation, required, &query.types, &mut estimator, cost_model)?;
+        narrowing::push_narrowing_exprs(relation, required, &mut query.types, &mut estimator);
+        estimator.add_shared_relation(relation.row_count);
+    }
+    query.shared_columns = shared_columns;
+    Ok(estimator)
+}
