@@ -1,6 +1,8 @@
 //! Task scheduling, stage execution and leases.
 
+pub mod control;
 pub mod execution;
 mod scheduler;
 
+pub use control::{WorkerConfig, run_worker};
 pub use scheduler::release_cpu;

@@ -58,7 +58,11 @@ async fn run_attempt(
 ) -> Result<()> {
     let AttemptStart { attempt_id, plan, peers, priority, result, estimated_memory_bytes } = start;
     let Some(partition) = peers.iter().position(|peer| peer.worker_id == worker.peer.worker_id) else {
-        bail!(ProtocolViolation, "worker {} is not among the attempt's workers", worker.peer.exchange_address);
+        bail!(
+            ProtocolViolation,
+            "worker {} is not among the attempt's workers",
+            worker.peer.exchange_address
+        );
     };
     let memory = worker.pool.open_account(minimum_bytes, estimated_memory_bytes as usize, priority).await;
     let plan: Arc<QueryPlan> = Arc::new(decode_message(&{ plan })?);
@@ -71,7 +75,8 @@ async fn run_attempt(
 
     let (event_sender, mut events) = mpsc::unbounded_channel();
     let spec = AttemptSpec { attempt_id, plan, peers, partition: partition as u32, priority, result };
-    let attempt = worker.get_executor().start_attempt(spec, memory, move |event| _ = event_sender.send(event));
+    let attempt =
+        worker.get_executor().start_attempt(spec, memory, move |event| _ = event_sender.send(event));
     loop {
         tokio::select! {
             biased;

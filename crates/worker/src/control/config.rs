@@ -83,7 +83,9 @@ impl WorkerConfig {
         Ok(SpillConfig {
             path: self.spill_dir.clone(),
             worker_quota_bytes,
-            query_quota_bytes: self.query_spill_quota.map_or(default_query_quota_bytes, |quota| quota.as_u64()),
+            query_quota_bytes: self
+                .query_spill_quota
+                .map_or(default_query_quota_bytes, |quota| quota.as_u64()),
             max_extent_count: (budget.extent_index_bytes / Extent::INDEX_BYTES) as u64,
             before_io: crate::release_cpu,
         })

@@ -18,7 +18,8 @@ pub async fn maintain_connection(worker: Arc<Worker>, address: String) {
     let mut delay = MIN_RECONNECT_DELAY;
     let mut last_error = None;
     loop {
-        let registered = tokio::time::timeout(TICK_INTERVAL * LEASE_TICK_COUNT, register(&worker, &address)).await;
+        let registered =
+            tokio::time::timeout(TICK_INTERVAL * LEASE_TICK_COUNT, register(&worker, &address)).await;
         let error = match registered.unwrap_or_else(|_| Err(error!(ConnectionFailure, "no answer"))) {
             Ok(channel) => {
                 tracing::info!(coordinator = address, "registered");

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use plimsoll_protocol::control::{
     AttemptStart, ConnectionId, CoordinatorMessage, LEASE_TICK_COUNT, WorkerMessage, WorkerStatus,
 };
-use plimsoll_protocol::execution::{AttemptId, StageCommand, StageEvent};
 use plimsoll_protocol::error;
+use plimsoll_protocol::execution::{AttemptId, StageCommand, StageEvent};
 
 use super::admission::Admission;
 
@@ -16,7 +16,11 @@ use super::admission::Admission;
 pub enum Effect {
     Send(ConnectionId, WorkerMessage),
     Close(ConnectionId),
-    Start { connection: ConnectionId, start: AttemptStart, minimum_bytes: u64 },
+    Start {
+        connection: ConnectionId,
+        start: AttemptStart,
+        minimum_bytes: u64,
+    },
     Command(AttemptId, StageCommand),
     /// Drop the attempt, if it has started.
     Drop(AttemptId),
@@ -31,7 +35,11 @@ pub struct ControlState {
 
 impl ControlState {
     pub fn new(pool_bytes: u64) -> Self {
-        Self { admission: Admission::new(pool_bytes), silent_tick_counts: BTreeMap::new(), effects: Vec::new() }
+        Self {
+            admission: Admission::new(pool_bytes),
+            silent_tick_counts: BTreeMap::new(),
+            effects: Vec::new(),
+        }
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {
@@ -65,7 +73,9 @@ impl ControlState {
         *silent_tick_count = 0;
         match message {
             CoordinatorMessage::Heartbeat => return,
-            CoordinatorMessage::Command(id, command) => return self.effects.push(Effect::Command(id, command)),
+            CoordinatorMessage::Command(id, command) => {
+                return self.effects.push(Effect::Command(id, command));
+            }
             CoordinatorMessage::Request(request) => self.admission.add_request(connection, request),
             CoordinatorMessage::Yield(attempt_id) => self.admission.yield_grant(attempt_id),
             CoordinatorMessage::Release(attempt_id) => self.drop_attempt(attempt_id),

@@ -97,11 +97,14 @@ impl Worker {
                 store: Store::open(&storage, url).await?,
                 storage,
             });
-            Result::Ok((url.to_owned(), executor))
+            Result::<_>::Ok((url.to_owned(), executor))
         };
         let (own_url, _) = self.executor.get_or_try_init(create_executor).await?;
         if own_url != url {
-            bail!(InvalidArgument, "the coordinator uses store {url}, but this worker already uses {own_url}");
+            bail!(
+                InvalidArgument,
+                "the coordinator uses store {url}, but this worker already uses {own_url}"
+            );
         }
         Ok(())
     }
@@ -159,11 +162,16 @@ impl Worker {
         for effect in state.take_effects() {
             match effect {
                 // If the connection's task has ended, it is about to report that.
-                Effect::Send(connection, message) => _ = connections[&connection].0.send(encode_message(&message)),
+                Effect::Send(connection, message) => {
+                    _ = connections[&connection].0.send(encode_message(&message))
+                }
                 Effect::Close(connection) => _ = connections.remove(&connection),
                 Effect::Start { connection, start, minimum_bytes } => {
                     let (attempt_id, frames) = (start.attempt_id, connections[&connection].0.clone());
-                    attempts.insert(attempt_id, AttemptTask::spawn(self.clone(), start, minimum_bytes as usize, frames));
+                    attempts.insert(
+                        attempt_id,
+                        AttemptTask::spawn(self.clone(), start, minimum_bytes as usize, frames),
+                    );
                 }
                 Effect::Command(attempt_id, command) => {
                     if let Some(attempt) = attempts.get(&attempt_id) {
