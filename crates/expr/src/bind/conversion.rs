@@ -1,0 +1,164 @@
+//! Explicit and implicit casts.
+
+use arrow::datatypes::DataType::{self, *};
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::{Result, bail, error};
+
+use super::{Binder, build_named_call, build_text_literal};
+use crate::kernels::cast;
+use crate::projection::evaluate_constant;
+use crate::types::{
+    MAX_PRECISION, TIMESTAMP, build_decimal_type, build_timestamptz_type, get_common_type, get_engine_type,
+    get_exact_digits, get_type_name, is_lossless_cast,
+};
+use crate::values::decimal::DecimalLiteral;
+use crate::values::zone::Zone;
+
+/// The scale of `numeric` with no precision, for a value whose own scale is not known when planning.
+const DEFAULT_SCALE: i8 = 16;
+
+impl Binder<'_> {
+    /// Binds `CAST(expr AS target)`. A quoted literal is parsed now.
+    pub fn cast(&self, expr: Expr, target: &DataType) -> Result<Expr> {
+        let source = expr.get_type(self.input_types);
+        match expr {
+            _ if &source == target => Ok(expr),
+            Expr::Literal(Scalar::Null, _) => Ok(Expr::Literal(Scalar::Null, target.clone())),
+            Expr::Literal(scalar, Utf8) if target == &Utf8View => Ok(Expr::Literal(scalar, Utf8View)),
+            Expr::Literal(scalar, Utf8) => {
+                let call = self.build_cast(Expr::Literal(scalar, Utf8View), &Utf8View, target)?;
+                Ok(Expr::Literal(evaluate_constant(&call)?, target.clone()))
+            }
+            Expr::Literal(..) => {
+                // A failure is left for run time, since the cast may be in a CASE branch that is never taken.
+                let call = self.build_cast(expr, &source, target)?;
+                Ok(evaluate_constant(&call).map_or(call, |scalar| Expr::Literal(scalar, target.clone())))
+            }
+            _ => self.build_cast(expr, &source, target),
+        }
+    }
+
+    fn build_cast(&self, expr: Expr, source: &DataType, target: &DataType) -> Result<Expr> {
+        let source = get_engine_type(source)?;
+        if !source.is_null() && &source != target {
+            drop(cast::build_kernel(&source, target)?);
+        }
+        let [from_instant, to_instant] =
+            [&source, target].map(|data_type| matches!(data_type, Timestamp(_, Some(_))));
+        if from_instant == to_instant || source.is_null() || Zone::parse(self.time_zone)? == Zone::UTC {
+            return Ok(Expr::build_call(Function::Cast, vec![expr], target.clone()));
+        }
+        let (name, argument, data_type) = match (&source, target) {
+            (Utf8View, _) => ("timestamptz_in", expr, build_timestamptz_type()),
+            (_, Utf8View) => ("timestamptz_out", expr, Utf8View),
+            _ if from_instant => ("timezone", expr, TIMESTAMP),
+            _ => ("timezone", self.cast(expr, &TIMESTAMP)?, build_timestamptz_type()),
+        };
+        self.cast(
+            build_named_call(name, vec![build_text_literal(self.time_zone), argument], data_type),
+            target,
+        )
+    }
+
+    /// Binds a cast to `numeric` with no precision, which keeps the value's own scale.
+    pub fn cast_to_numeric(&self, expr: Expr) -> Result<Expr> {
+        let (digits, scale) = match &expr {
+            Expr::Literal(Scalar::Text(text), _) => {
+                let literal = DecimalLiteral::parse(text)?;
+                let digits = literal.count_integer_digits().clamp(0, MAX_PRECISION.into());
+                (digits as i32, literal.get_scale().min(i64::from(MAX_PRECISION) - digits) as i8)
+            }
+            _ => get_exact_digits(&self.get_known_type(&expr)?)
+                .unwrap_or((MAX_PRECISION.into(), DEFAULT_SCALE)),
+        };
+        self.cast(expr, &build_decimal_type(digits, scale))
+    }
+
+    /// Converts `expr` implicitly. Where `target` is a decimal, a quoted literal keeps its own digits.
+    pub(super) fn coerce(&self, expr: Expr, target: &DataType) -> Result<Expr> {
+        match (&expr, target) {
+            (Expr::Literal(_, Utf8), Decimal128(..)) => self.cast_to_numeric(expr),
+            _ => self.cast(expr, target),
+        }
+    }
+
+    pub(super) fn convert_all(&self, exprs: Vec<Expr>, target: &DataType) -> Result<Vec<Expr>> {
+        exprs.into_iter().map(|expr| self.cast(expr, target)).collect()
+    }
+
+    /// Requires a boolean, as the argument of `construct`.
+    pub fn coerce_to_boolean(&self, expr: Expr, construct: &str) -> Result<Expr> {
+        match self.get_known_type(&expr)? {
+            Boolean | Null => self.cast(expr, &Boolean),
+            other => bail!(
+                TypeMismatch,
+                "argument of {construct} must be type boolean, not type {}",
+                get_type_name(&other)
+            ),
+        }
+    }
+
+    /// Returns the type that holds the values of all `exprs`, as the branches of CASE or UNION need.
+    pub fn find_common_type(&self, exprs: &[Expr], construct: &str) -> Result<DataType> {
+        let types = self.list_known_types(exprs)?;
+        let common_type = self.combine_types(exprs, &types, |left, right| {
+            error!(TypeMismatch, "{construct} types {left} and {right} cannot be matched")
+        })?;
+        Ok(if common_type == Float64 && !types.contains(&Float64) { Float32 } else { common_type })
+    }
+
+    fn combine_types(
+        &self,
+        exprs: &[Expr],
+        types: &[DataType],
+        build_error: impl Fn(&str, &str) -> plimsoll_protocol::Error,
+    ) -> Result<DataType> {
+        let combine = |left: DataType, right: &DataType| {
+            get_common_type(&left, right)
+                .ok_or_else(|| build_error(get_type_name(&left), get_type_name(right)))
+        };
+        match types.iter().try_fold(Null, combine)? {
+            Null => Ok(Utf8View),
+            decimal @ Decimal128(..) => {
+                let mut literals = exprs.iter().filter(|expr| matches!(expr, Expr::Literal(_, Utf8)));
+                literals.try_fold(decimal, |common_type, literal| {
+                    combine(common_type, &self.cast_to_numeric(literal.clone())?.get_type(&[]))
+                })
+            }
+            other => Ok(other),
+        }
+    }
+
+    /// Converts the operands of a comparison to one type. Where the literals fit the type of the other
+    /// operands, those operands get no cast, which is faster and lets scans prune by them.
+    pub(super) fn unify_operands(&self, operands: Vec<Expr>, operator: &str) -> Result<Vec<Expr>> {
+        let types = self.list_known_types(&operands)?;
+        let common_type = self.combine_types(&operands, &types, |left, right| {
+            error!(UndefinedFunction, "operator does not exist: {left} {operator} {right}")
+        })?;
+        let mut variable_types =
+            operands.iter().zip(&types).filter(|(operand, _)| !matches!(operand, Expr::Literal(..)));
+        let narrow_type = variable_types.next().map(|(_, first)| first).filter(|&first| {
+            first != &common_type && !first.is_null() && variable_types.all(|(_, other)| other == first)
+        });
+        let narrowed = narrow_type.and_then(|narrow_type| {
+            operands.iter().map(|operand| self.narrow_operand(operand, narrow_type, &common_type)).collect()
+        });
+        narrowed.map_or_else(|| self.convert_all(operands, &common_type), Ok)
+    }
+
+    /// Returns `operand` in `narrow_type`, if comparing in that type gives the same answers.
+    fn narrow_operand(&self, operand: &Expr, narrow_type: &DataType, common_type: &DataType) -> Option<Expr> {
+        if !matches!(operand, Expr::Literal(..)) {
+            let is_injective = match (narrow_type, common_type) {
+                (Timestamp(..), _) => Zone::parse(self.time_zone).ok()? == Zone::UTC,
+                (Date32, _) | (_, Decimal128(..)) => true,
+                _ => is_lossless_cast(narrow_type, common_type),
+            };
+            return self.cast(operand.clone(), narrow_type).ok().filter(|_| is_injective);
+        }
+        let wide = self.cast(operand.clone(), common_type).ok()?;
+        let narrow = self.cast(wide.clone(), narrow_type).ok()?;
+        (self.cast(narrow.clone(), common_type).ok()? == wide).then_some(narrow)
+    }
+}

@@ -1,0 +1,157 @@
+//! Type resolution by PostgreSQL's rules.
+//!
+//! A quoted literal has no type until its context gives it one. The binder takes such a literal as
+//! `Literal(Text, Utf8)`, and a NULL as an expression of type `Null`. Its output has only engine types, and
+//! does not depend on the session: each use of the session's time zone has become an argument.
+
+mod conversion;
+mod operators;
+
+use arrow::datatypes::DataType;
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::{Result, bail};
+
+use crate::functions::datetime::get_field_scale;
+use crate::functions::{Type, list_public_names, select_overload};
+use crate::types::{
+    TIMESTAMP, build_decimal_type, build_timestamptz_type, get_engine_type, get_exact_digits,
+};
+use crate::values::unit::Unit;
+
+/// Other names for functions of the allowlist.
+const ALIASES: &[(&str, &str)] = &[
+    ("ceiling", "ceil"),
+    ("char_length", "length"),
+    ("character_length", "length"),
+    ("log10", "log"),
+    ("mod", "%"),
+    ("pow", "power"),
+    ("^", "power"),
+    ("|/", "sqrt"),
+    ("||/", "cbrt"),
+    ("@", "abs"),
+    ("^@", "starts_with"),
+    ("~~", "like"),
+    ("~~*", "ilike"),
+];
+
+/// The functions that the binder composes from others.
+const COMPOSED_NAMES: &[&str] = &["coalesce", "date_part", "greatest", "least", "nullif"];
+
+/// Lists the names by which SQL can call functions.
+pub fn list_function_names() -> Vec<&'static str> {
+    let aliases = ALIASES.iter().map(|(alias, _)| *alias);
+    list_public_names().chain(aliases).chain(COMPOSED_NAMES.iter().copied()).collect()
+}
+
+/// Builds typed expressions over columns of `input_types`.
+pub struct Binder<'a> {
+    pub input_types: &'a [DataType],
+    /// The session's time zone.
+    pub time_zone: &'a str,
+}
+
+fn build_text_literal(text: &str) -> Expr {
+    Expr::Literal(Scalar::Text(text.to_owned()), DataType::Utf8View)
+}
+
+fn build_named_call(name: &str, arguments: Vec<Expr>, data_type: DataType) -> Expr {
+    Expr::build_call(Function::Named(name.to_owned()), arguments, data_type)
+}
+
+impl Binder<'_> {
+    /// Binds a function, an operator such as `+`, or a keyword construct such as `case` or `between`.
+    pub fn bind_call(&self, name: &str, arguments: Vec<Expr>) -> Result<Expr> {
+        let name = ALIASES.iter().find(|(alias, _)| *alias == name).map_or(name, |(_, name)| name);
+        match (name, arguments.len()) {
+            ("extract", 2) => self.bind_extract(arguments),
+            ("date_part", 2) => self.bind_date_part(arguments),
+            ("date_trunc", 2) => self.bind_date_trunc(arguments),
+            ("concat" | "concat_ws" | "format", _) => {
+                self.bind_overload(name, self.convert_all(arguments, &DataType::Utf8View)?)
+            }
+            _ => self.bind_operator(name, arguments),
+        }
+    }
+
+    /// Returns the engine type of `expr`, or `Null` if its context decides its type.
+    fn get_known_type(&self, expr: &Expr) -> Result<DataType> {
+        match expr {
+            Expr::Literal(_, DataType::Utf8) => Ok(DataType::Null),
+            _ => get_engine_type(&expr.get_type(self.input_types)),
+        }
+    }
+
+    fn list_known_types(&self, exprs: &[Expr]) -> Result<Vec<DataType>> {
+        exprs.iter().map(|expr| self.get_known_type(expr)).collect()
+    }
+
+    fn bind_overload(&self, name: &str, arguments: Vec<Expr>) -> Result<Expr> {
+        let (overload, types) = select_overload(name, &self.list_known_types(&arguments)?, true)?;
+        let arguments =
+            arguments.into_iter().zip(&types).map(|(argument, target)| self.coerce(argument, target));
+        let mut arguments = arguments.collect::<Result<Vec<_>>>()?;
+        let first_type = arguments.first().map_or(DataType::Null, |first| first.get_type(self.input_types));
+        let data_type = match (overload.result, get_exact_digits(&first_type)) {
+            (Type::Rounded, Some((digits, scale))) => match arguments.get(1) {
+                None => build_decimal_type(digits + 1, 0),
+                Some(Expr::Literal(Scalar::Integer(scale), _)) => {
+                    build_decimal_type(digits + 1, (*scale).clamp(0, 37) as i8)
+                }
+                Some(_) => build_decimal_type(digits + 1, scale),
+            },
+            (Type::Numeric, _) => DataType::Decimal128(38, 0),
+            (result, _) => result.resolve(&first_type),
+        };
+        if overload.uses_session_zone() {
+            arguments.insert(0, build_text_literal(self.time_zone));
+        }
+        Ok(build_named_call(name, arguments, data_type))
+    }
+
+    fn bind_extract(&self, mut arguments: Vec<Expr>) -> Result<Expr> {
+        let unit = match &arguments[0] {
+            Expr::Literal(Scalar::Text(name), _) => Some(Unit::parse(name)?),
+            _ => None,
+        };
+        let source_type = self.get_known_type(&arguments[1])?;
+        if source_type == build_timestamptz_type() {
+            let instant = arguments.remove(1);
+            let in_utc = Expr::build_call(Function::Cast, vec![instant.clone()], TIMESTAMP);
+            let local = self.cast(instant, &TIMESTAMP)?;
+            let source = match unit {
+                Some(Unit::Epoch) => in_utc,
+                Some(unit @ (Unit::Timezone | Unit::TimezoneHour | Unit::TimezoneMinute)) => {
+                    let field = ["epoch", "hour", "minute"][unit as usize - Unit::Timezone as usize];
+                    let offset = self.bind_call("-", vec![local, in_utc])?;
+                    return self.cast(
+                        self.bind_extract(vec![build_text_literal(field), offset])?,
+                        &DataType::Decimal128(6, 0),
+                    );
+                }
+                _ => local,
+            };
+            arguments.push(source);
+        }
+        let Expr::Call { function, arguments, .. } = self.bind_overload("extract", arguments)? else {
+            bail!(Internal, "extract is not bound to a call");
+        };
+        let scale = unit.map_or(6, |unit| get_field_scale(unit, &source_type));
+        let digits = if unit.is_none_or(|unit| unit == Unit::Epoch) { 18 } else { 10 };
+        Ok(Expr::build_call(function, arguments, build_decimal_type(digits, scale)))
+    }
+
+    fn bind_date_part(&self, mut arguments: Vec<Expr>) -> Result<Expr> {
+        if self.get_known_type(&arguments[1])? == DataType::Date32 {
+            arguments[1] = self.cast(arguments[1].clone(), &TIMESTAMP)?;
+        }
+        self.cast(self.bind_extract(arguments)?, &DataType::Float64)
+    }
+
+    fn bind_date_trunc(&self, mut arguments: Vec<Expr>) -> Result<Expr> {
+        if matches!(self.get_known_type(&arguments[1])?, DataType::Date32 | DataType::Timestamp(_, Some(_))) {
+            arguments.push(build_text_literal(self.time_zone));
+        }
+        self.bind_overload("date_trunc", arguments)
+    }
+}

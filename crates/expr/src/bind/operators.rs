@@ -1,0 +1,230 @@
+//! Operators, and the constructs that SQL writes with keywords.
+
+use arrow::datatypes::DataType::{self, *};
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::{Result, bail};
+
+use super::{Binder, build_named_call};
+use crate::types::{
+    INTERVAL, MAX_PRECISION, TIMESTAMP, build_decimal_type, get_common_type, get_exact_digits, get_type_name,
+};
+use crate::values::zone::Zone;
+
+/// The scale of a decimal quotient, and of a product whose exact scale would leave too few integer digits.
+const QUOTIENT_SCALE: i8 = 20;
+
+const COMPARISONS: &[(&str, Function)] = &[
+    ("=", Function::Equal),
+    ("<>", Function::NotEqual),
+    ("<", Function::Less),
+    ("<=", Function::LessOrEqual),
+    (">", Function::Greater),
+    (">=", Function::GreaterOrEqual),
+    ("is distinct from", Function::IsDistinctFrom),
+    ("is not distinct from", Function::IsNotDistinctFrom),
+    ("in", Function::In),
+];
+const ARITHMETIC: &[(&str, Function)] = &[
+    ("+", Function::Add),
+    ("-", Function::Subtract),
+    ("*", Function::Multiply),
+    ("/", Function::Divide),
+    ("%", Function::Remainder),
+];
+
+fn find_function(table: &[(&str, Function)], name: &str) -> Option<Function> {
+    table.iter().find(|(symbol, _)| *symbol == name).map(|(_, function)| function.clone())
+}
+
+fn build_predicate(function: Function, arguments: Vec<Expr>) -> Expr {
+    Expr::build_call(function, arguments, Boolean)
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_operator(&self, name: &str, mut arguments: Vec<Expr>) -> Result<Expr> {
+        if let (Some(function), 2..) = (find_function(COMPARISONS, name), arguments.len()) {
+            return Ok(build_predicate(
+                function,
+                self.unify_operands(arguments, if name == "in" { "=" } else { name })?,
+            ));
+        }
+        if let (Some(function), 2) = (find_function(ARITHMETIC, name), arguments.len()) {
+            return self.bind_arithmetic(function, name, arguments);
+        }
+        match (name, arguments.as_slice()) {
+            ("+" | "-", [_]) => self.bind_sign(name, arguments.remove(0)),
+            ("and", [_, _, ..]) => self.bind_logic(Function::And, "AND", arguments),
+            ("or", [_, _, ..]) => self.bind_logic(Function::Or, "OR", arguments),
+            ("not", [_]) => self.bind_logic(Function::Not, "NOT", arguments),
+            ("is null", [_]) => Ok(build_predicate(Function::IsNull, self.resolve_literals(arguments)?)),
+            ("is not null", [_]) => {
+                Ok(build_predicate(Function::IsNotNull, self.resolve_literals(arguments)?))
+            }
+            ("between", [value, low, high]) => {
+                let bounds = [(">=", low), ("<=", high)];
+                let tests = bounds.map(|(operator, bound)| {
+                    self.bind_operator(operator, vec![value.clone(), bound.clone()])
+                });
+                Ok(build_predicate(Function::And, tests.into_iter().collect::<Result<_>>()?))
+            }
+            ("case", _) if arguments.len() % 2 == 1 => self.bind_case(arguments),
+            ("simple case", [value, branches @ .., otherwise]) if branches.len() % 2 == 0 => {
+                let mut cases = Vec::new();
+                for [candidate, result] in branches.as_chunks().0 {
+                    cases.extend([
+                        self.bind_operator("=", vec![value.clone(), candidate.clone()])?,
+                        result.clone(),
+                    ]);
+                }
+                cases.push(otherwise.clone());
+                self.bind_case(cases)
+            }
+            ("coalesce", [_, ..]) => {
+                let data_type = self.find_common_type(&arguments, "COALESCE")?;
+                Ok(Expr::build_call(Function::Coalesce, self.convert_all(arguments, &data_type)?, data_type))
+            }
+            ("greatest" | "least", [_, ..]) => {
+                let data_type = self.find_common_type(&arguments, &name.to_uppercase())?;
+                Ok(build_named_call(name, self.convert_all(arguments, &data_type)?, data_type))
+            }
+            ("nullif", [value, _]) => {
+                let null = Expr::Literal(Scalar::Null, Null);
+                self.bind_case(vec![self.bind_operator("=", arguments.clone())?, null, value.clone()])
+            }
+            ("||", [_, _]) => self.bind_concatenation(arguments),
+            ("!~~" | "!~~*" | "!~" | "!~*", [_, _]) => {
+                Ok(build_predicate(Function::Not, vec![self.bind_call(&name[1..], arguments)?]))
+            }
+            _ => self.bind_overload(name, arguments),
+        }
+    }
+
+    /// Gives quoted literals the type text, where nothing else decides.
+    fn resolve_literals(&self, arguments: Vec<Expr>) -> Result<Vec<Expr>> {
+        let resolve = |argument| match argument {
+            Expr::Literal(_, Utf8) => self.cast(argument, &Utf8View),
+            _ => Ok(argument),
+        };
+        arguments.into_iter().map(resolve).collect()
+    }
+
+    fn bind_logic(&self, function: Function, construct: &str, arguments: Vec<Expr>) -> Result<Expr> {
+        let arguments = arguments.into_iter().map(|argument| self.coerce_to_boolean(argument, construct));
+        Ok(build_predicate(function, arguments.collect::<Result<_>>()?))
+    }
+
+    /// `arguments` are (condition, value) pairs and then the ELSE value.
+    fn bind_case(&self, arguments: Vec<Expr>) -> Result<Expr> {
+        let last_index = arguments.len() - 1;
+        let is_value = |index: usize| index % 2 == 1 || index == last_index;
+        let values: Vec<_> = (0..arguments.len())
+            .filter(|&index| is_value(index))
+            .map(|index| arguments[index].clone())
+            .collect();
+        let data_type = self.find_common_type(&values, "CASE")?;
+        let arguments = arguments.into_iter().enumerate().map(|(index, argument)| match is_value(index) {
+            true => self.cast(argument, &data_type),
+            false => self.coerce_to_boolean(argument, "CASE/WHEN"),
+        });
+        Ok(Expr::build_call(Function::Case, arguments.collect::<Result<_>>()?, data_type))
+    }
+
+    fn bind_concatenation(&self, arguments: Vec<Expr>) -> Result<Expr> {
+        match self.list_known_types(&arguments)?.as_slice() {
+            [BinaryView, BinaryView | Null] | [Null, BinaryView] => self.bind_overload("||", arguments),
+            [Utf8View | Null, _] | [_, Utf8View | Null] => {
+                self.bind_overload("||", self.convert_all(arguments, &Utf8View)?)
+            }
+            _ => self.bind_overload("||", arguments),
+        }
+    }
+
+    fn bind_sign(&self, sign: &str, operand: Expr) -> Result<Expr> {
+        let data_type = match self.get_known_type(&operand)? {
+            Null => Int32,
+            data_type if data_type.is_numeric() || data_type == INTERVAL => data_type,
+            other => bail!(UndefinedFunction, "operator does not exist: {sign} {}", get_type_name(&other)),
+        };
+        let operand = self.cast(operand, &data_type)?;
+        Ok(if sign == "+" { operand } else { Expr::build_call(Function::Negate, vec![operand], data_type) })
+    }
+
+    fn bind_arithmetic(&self, function: Function, operator: &str, mut operands: Vec<Expr>) -> Result<Expr> {
+        let known_types = self.list_known_types(&operands)?;
+        for index in (0..2).filter(|&index| known_types[index].is_null()) {
+            let target = match (&function, &known_types[1 - index]) {
+                (Function::Add, Timestamp(..) | Time64(_)) => INTERVAL,
+                (Function::Add, Date32) | (_, Null) => Int32,
+                (Function::Multiply | Function::Divide, Interval(_)) => Float64,
+                (_, other) => other.clone(),
+            };
+            operands[index] = self.coerce(operands[index].clone(), &target)?;
+        }
+        let mut types = self.list_known_types(&operands)?;
+        let rank_temporal = |data_type: &DataType| match data_type {
+            Date32 | Timestamp(..) => 3,
+            Time64(_) => 2,
+            other => u8::from(other == &INTERVAL),
+        };
+        if matches!(function, Function::Add | Function::Multiply)
+            && rank_temporal(&types[0]) < rank_temporal(&types[1])
+        {
+            operands.swap(0, 1);
+            types.swap(0, 1);
+        }
+        let Some([left_type, right_type, data_type]) = resolve_arithmetic(&function, &types[0], &types[1])
+        else {
+            let [left, right] = [&known_types[0], &known_types[1]].map(get_type_name);
+            bail!(UndefinedFunction, "operator does not exist: {left} {operator} {right}");
+        };
+        let (right, left) =
+            (self.cast(operands.remove(1), &right_type)?, self.cast(operands.remove(0), &left_type)?);
+        if matches!(data_type, Timestamp(_, Some(_))) && Zone::parse(self.time_zone)? != Zone::UTC {
+            return self
+                .bind_overload("timestamptz_pl_interval", vec![left, self.bind_sign(operator, right)?]);
+        }
+        Ok(Expr::build_call(function, vec![left, right], data_type))
+    }
+}
+
+/// Returns the types of the two operands and of the result.
+fn resolve_arithmetic(function: &Function, left: &DataType, right: &DataType) -> Option<[DataType; 3]> {
+    use Function::{Add, Divide, Multiply, Subtract};
+    let keep_operands = |result: DataType| Some([left.clone(), right.clone(), result]);
+    match (function, left, right) {
+        (Add | Subtract, Date32, Int16 | Int32 | Int64) => keep_operands(Date32),
+        (Subtract, Date32, Date32) => keep_operands(Int32),
+        (Add, Date32, Time64(_)) => keep_operands(TIMESTAMP),
+        (Add | Subtract, Date32, Interval(_)) => Some([TIMESTAMP, INTERVAL, TIMESTAMP]),
+        (Add | Subtract, Timestamp(..) | Interval(_), Interval(_) | Time64(_))
+        | (Add | Subtract, Time64(_), Interval(_)) => Some([left.clone(), INTERVAL, left.clone()]),
+        (Subtract, Date32 | Timestamp(..) | Time64(_), _) => {
+            get_common_type(left, right).map(|common_type| [common_type.clone(), common_type, INTERVAL])
+        }
+        (Multiply | Divide, Interval(_), _) if right.is_numeric() => Some([INTERVAL, Float64, INTERVAL]),
+        _ => match get_common_type(left, right).filter(DataType::is_numeric)? {
+            Decimal128(..) => {
+                let (left, right) = (get_exact_digits(left)?, get_exact_digits(right)?);
+                let result = resolve_decimal_result(function, left, right);
+                Some([left, right, result].map(|(digits, scale)| build_decimal_type(digits, scale)))
+            }
+            common_type => Some([common_type.clone(), common_type.clone(), common_type]),
+        },
+    }
+}
+
+/// Each pair is the digits before and after the point.
+fn resolve_decimal_result(function: &Function, left: (i32, i8), right: (i32, i8)) -> (i32, i8) {
+    let larger_scale = left.1.max(right.1);
+    match function {
+        Function::Multiply => {
+            let digits = left.0 + right.0;
+            let available_scale =
+                (i32::from(MAX_PRECISION) - digits).max(larger_scale.max(QUOTIENT_SCALE).into());
+            (digits, (left.1 + right.1).min(available_scale as i8))
+        }
+        Function::Divide => (left.0 + i32::from(right.1), larger_scale.max(QUOTIENT_SCALE)),
+        Function::Remainder => (left.0.min(right.0), larger_scale),
+        _ => (left.0.max(right.0) + 1, larger_scale),
+    }
+}

@@ -1,0 +1,142 @@
+//! Compiles an expression to a tree of kernels, and evaluates the tree on one slice of a batch.
+
+use arrow::array::{ArrayRef, new_null_array};
+use arrow::datatypes::DataType;
+use plimsoll_page::get_decoded_width;
+use plimsoll_protocol::expr::{Expr, Function};
+use plimsoll_protocol::{Result, bail};
+
+use crate::conditional::Conditional;
+use crate::kernels::{Plan, cast, plan_call};
+use crate::operand::{Call, Kernel, Operand};
+use crate::properties::is_volatile_function;
+use crate::scalar::build_array;
+use crate::text_writer::TextBudget;
+
+/// One or more rows. A column that the expression does not read may have another length.
+pub(crate) struct Input<'a> {
+    pub columns: &'a [ArrayRef],
+    pub row_count: usize,
+    pub budget: &'a TextBudget,
+}
+
+pub(crate) struct Node {
+    kind: NodeKind,
+    pub data_type: DataType,
+    /// The most bytes for each row that evaluation holds at once, apart from the content of strings.
+    pub peak_row_bytes: usize,
+}
+
+enum NodeKind {
+    Column(usize),
+    Literal(ArrayRef),
+    Call { kernel: Kernel, arguments: Vec<Node>, is_volatile: bool },
+    Conditional(Conditional),
+}
+
+impl Node {
+    pub fn compile(expr: &Expr, input_types: &[DataType]) -> Result<Self> {
+        match expr {
+            Expr::Column(index) => {
+                let Some(data_type) = input_types.get(*index).cloned() else {
+                    bail!(Internal, "column {index} is not among {} input columns", input_types.len());
+                };
+                Ok(Self { kind: NodeKind::Column(*index), data_type, peak_row_bytes: 0 })
+            }
+            Expr::Literal(scalar, data_type) => {
+                Ok(Self::from_literal(build_array(std::slice::from_ref(scalar), data_type)?))
+            }
+            Expr::Call {
+                function: function @ (Function::And | Function::Or | Function::Case | Function::Coalesce),
+                arguments,
+                data_type,
+            } => {
+                let conditional = Conditional::compile(function, arguments, data_type, input_types)?;
+                let peak_row_bytes = conditional.count_peak_row_bytes() + get_decoded_width(data_type);
+                Ok(Self {
+                    kind: NodeKind::Conditional(conditional),
+                    data_type: data_type.clone(),
+                    peak_row_bytes,
+                })
+            }
+            Expr::Call { function, arguments, data_type } => {
+                let Plan { kernel, arguments } = plan_call(function, arguments, data_type, input_types)?;
+                let mut nodes = Vec::with_capacity(arguments.len());
+                for (argument, argument_type) in arguments {
+                    nodes.push(Self::compile(argument, input_types)?.convert(&argument_type)?);
+                }
+                match kernel {
+                    Some(kernel) => {
+                        Ok(Self::from_call(kernel, nodes, data_type, is_volatile_function(function)))
+                    }
+                    None => {
+                        Ok(nodes.pop().unwrap_or_else(|| Self::from_literal(new_null_array(data_type, 1))))
+                    }
+                }
+            }
+        }
+    }
+
+    /// Adds a cast to `data_type`, if the node has another type.
+    pub fn convert(self, data_type: &DataType) -> Result<Self> {
+        if &self.data_type == data_type {
+            return Ok(self);
+        }
+        if self.data_type.is_null() || data_type.is_null() {
+            return Ok(Self::from_literal(new_null_array(data_type, 1)));
+        }
+        let (kernel, source_type) = cast::build_kernel(&self.data_type, data_type)?;
+        Ok(Self::from_call(kernel, vec![self.convert(&source_type)?], data_type, false))
+    }
+
+    fn from_literal(array: ArrayRef) -> Self {
+        Self { data_type: array.data_type().clone(), kind: NodeKind::Literal(array), peak_row_bytes: 0 }
+    }
+
+    fn from_call(kernel: Kernel, arguments: Vec<Self>, data_type: &DataType, is_volatile: bool) -> Self {
+        let peak_row_bytes = count_peak_row_bytes(&arguments) + get_decoded_width(data_type);
+        Self {
+            kind: NodeKind::Call { kernel, arguments, is_volatile },
+            data_type: data_type.clone(),
+            peak_row_bytes,
+        }
+    }
+
+    pub fn evaluate(&self, input: &Input) -> Result<Operand> {
+        let remaining_bytes = input.budget.get_remaining_bytes();
+        let result = match &self.kind {
+            NodeKind::Column(index) => Operand::from_array(input.columns[*index].clone()),
+            NodeKind::Literal(array) => Operand { array: array.clone(), is_scalar: true },
+            NodeKind::Conditional(conditional) => {
+                Operand::from_array(conditional.evaluate(input, &self.data_type)?)
+            }
+            NodeKind::Call { kernel, arguments, is_volatile } => {
+                let mut operands = Vec::with_capacity(arguments.len());
+                for argument in arguments {
+                    operands.push(argument.evaluate(input)?);
+                }
+                let is_scalar = !is_volatile && operands.iter().all(|operand| operand.is_scalar);
+                let row_count = if is_scalar { 1 } else { input.row_count };
+                let call = Call {
+                    arguments: &operands,
+                    row_count,
+                    data_type: &self.data_type,
+                    budget: input.budget,
+                };
+                Operand { array: kernel(&call)?, is_scalar }
+            }
+        };
+        input.budget.release_intermediates(remaining_bytes, &result.array);
+        Ok(result)
+    }
+}
+
+/// Returns the peak for evaluating `nodes` in turn and keeping each result.
+pub(crate) fn count_peak_row_bytes<'a>(nodes: impl IntoIterator<Item = &'a Node>) -> usize {
+    let (mut held_bytes, mut peak_bytes) = (0, 0);
+    for node in nodes {
+        peak_bytes = peak_bytes.max(held_bytes + node.peak_row_bytes);
+        held_bytes += node.peak_row_bytes.min(get_decoded_width(&node.data_type));
+    }
+    peak_bytes
+}

@@ -1,0 +1,266 @@
+//! The allowlist of named functions, and the choice between a function's overloads.
+
+mod aggregate;
+pub(crate) mod datetime;
+mod like;
+
+use std::sync::LazyLock;
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::DataType;
+use hashbrown::HashMap;
+use plimsoll_protocol::expr::Expr;
+use plimsoll_protocol::{Result, error};
+
+use crate::kernels::Plan;
+use crate::operand::Call;
+use crate::row::RowFunction;
+use crate::types::{
+    INTERVAL, TIME, TIMESTAMP, build_decimal_type, build_timestamptz_type, get_conversion_rank,
+    get_exact_digits, get_type_name,
+};
+
+/// The type of a parameter or a result.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Type {
+    Boolean,
+    /// As a parameter, this and `Bigint` accept an integer of any width.
+    Integer,
+    Bigint,
+    /// As a parameter, a decimal of any scale. As a result, a decimal of scale 0.
+    Numeric,
+    Float,
+    /// A float parameter to which integers and decimals do not convert.
+    OnlyFloat,
+    Text,
+    Bytes,
+    Date,
+    Time,
+    Timestamp,
+    TimestampTz,
+    Interval,
+    /// A first parameter that SQL does not show: the binder passes the name of the session's time zone.
+    SessionZone,
+    /// A result of the first argument's type.
+    FirstArgument,
+    /// A decimal result whose scale is the second argument.
+    Rounded,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Behavior {
+    Fallible,
+    Infallible,
+    Volatile,
+}
+
+#[derive(Clone, Copy)]
+enum Implementation {
+    Row(RowFunction),
+    Vector(fn(&Call) -> Result<ArrayRef>),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Overload {
+    name: &'static str,
+    pub parameters: &'static [Type],
+    pub result: Type,
+    implementation: Implementation,
+    optional_count: usize,
+    /// Whether the last parameter repeats. Such a function also sees its NULL arguments.
+    is_variadic: bool,
+    behavior: Behavior,
+}
+
+/// Defines a constructor for the overloads of one kind of [`RowFunction`].
+macro_rules! define_constructor {
+    ($constructor:ident, $variant:ident, $function:ty $(, $result:ident)?) => {
+        const fn $constructor(
+            name: &'static str,
+            parameters: &'static [Type],
+            function: $function,
+        ) -> Overload {
+            Overload::new(name, parameters, $(Type::$result)?, Implementation::Row(RowFunction::$variant(function)))
+        }
+    };
+}
+define_constructor!(define_boolean, Boolean, fn(&Row) -> Result<bool>, Boolean);
+define_constructor!(define_integer, Integer, fn(&Row) -> Result<i64>, Integer);
+define_constructor!(define_decimal, Decimal, fn(&Row) -> Result<Decimal>, Numeric);
+define_constructor!(define_float, Float, fn(&Row) -> Result<f64>, Float);
+define_constructor!(define_interval, Interval, fn(&Row) -> Result<Interval>, Interval);
+define_constructor!(define_text, Text, fn(&Row, &mut TextWriter) -> Result<()>, Text);
+use crate::row::Row;
+use crate::text_writer::TextWriter;
+use crate::values::decimal::Decimal;
+use crate::values::interval::Interval;
+
+const fn define_vectorized(
+    name: &'static str,
+    parameters: &'static [Type],
+    result: Type,
+    function: fn(&Call) -> Result<ArrayRef>,
+) -> Overload {
+    Overload::new(name, parameters, result, Implementation::Vector(function))
+}
+
+impl Overload {
+    const fn new(
+        name: &'static str,
+        parameters: &'static [Type],
+        result: Type,
+        implementation: Implementation,
+    ) -> Self {
+        Self {
+            name,
+            parameters,
+            result,
+            implementation,
+            optional_count: 0,
+            is_variadic: false,
+            behavior: Behavior::Fallible,
+        }
+    }
+
+    const fn with_result(self, result: Type) -> Self {
+        Self { result, ..self }
+    }
+
+    /// Lets a call omit the last `optional_count` arguments.
+    const fn with_optional(self, optional_count: usize) -> Self {
+        Self { optional_count, ..self }
+    }
+
+    const fn mark_variadic(self) -> Self {
+        Self { is_variadic: true, ..self }
+    }
+
+    const fn mark_infallible(self) -> Self {
+        Self { behavior: Behavior::Infallible, ..self }
+    }
+
+    const fn mark_volatile(self) -> Self {
+        Self { behavior: Behavior::Volatile, ..self }
+    }
+
+    pub fn uses_session_zone(&self) -> bool {
+        self.parameters.first() == Some(&Type::SessionZone)
+    }
+
+    /// Returns the parameter for each of `argument_count` arguments, if the overload takes that many.
+    fn list_parameters(&self, argument_count: usize, hides_zone: bool) -> Option<Vec<Type>> {
+        let parameters = &self.parameters[usize::from(hides_zone && self.uses_session_zone())..];
+        let repeated = parameters.last().filter(|_| self.is_variadic).into_iter().cycle();
+        let listed: Vec<_> = parameters.iter().chain(repeated).take(argument_count).copied().collect();
+        (listed.len() == argument_count && argument_count + self.optional_count >= parameters.len())
+            .then_some(listed)
+    }
+}
+
+impl Type {
+    /// Returns the Arrow type for this parameter or result, given the type of the (first) argument.
+    pub fn resolve(self, argument_type: &DataType) -> DataType {
+        match self {
+            Self::Boolean => DataType::Boolean,
+            Self::Integer => DataType::Int32,
+            Self::Bigint => DataType::Int64,
+            Self::Numeric | Self::Rounded => {
+                let (digits, scale) = get_exact_digits(argument_type).unwrap_or((38, 0));
+                build_decimal_type(digits, scale)
+            }
+            Self::Float | Self::OnlyFloat => DataType::Float64,
+            Self::Text | Self::SessionZone => DataType::Utf8View,
+            Self::Bytes => DataType::BinaryView,
+            Self::Date => DataType::Date32,
+            Self::Time => TIME,
+            Self::Timestamp => TIMESTAMP,
+            Self::TimestampTz => build_timestamptz_type(),
+            Self::Interval => INTERVAL,
+            Self::FirstArgument => argument_type.clone(),
+        }
+    }
+
+    /// Returns the type to which an argument is converted, and how strongly that conversion is avoided.
+    /// `Null` stands for a NULL or a quoted literal, whose type is not yet known.
+    fn match_argument(self, argument_type: &DataType) -> Option<(DataType, usize)> {
+        let target = self.resolve(argument_type);
+        if &target == argument_type {
+            return Some((target, 0));
+        }
+        if matches!(self, Self::Integer | Self::Bigint) && argument_type.is_integer() {
+            return Some((argument_type.clone(), 1));
+        }
+        let cost = match self {
+            Self::Text => 1,
+            Self::Float | Self::TimestampTz => 2,
+            _ => 3,
+        };
+        let is_implicit = get_conversion_rank(argument_type).zip(get_conversion_rank(&target)).is_some_and(
+            |(source, target)| {
+                source.0 == target.0
+                    && source < target
+                    && (self != Self::OnlyFloat || argument_type.is_floating())
+            },
+        );
+        (is_implicit || argument_type.is_null()).then_some((target, cost))
+    }
+}
+
+static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
+    let mut overloads = HashMap::<_, Vec<_>>::new();
+    for overload in [aggregate::OVERLOADS, datetime::OVERLOADS, like::OVERLOADS].into_iter().flatten() {
+        overloads.entry(overload.name).or_default().push(overload);
+    }
+    overloads
+});
+
+/// Lists the functions that SQL may call.
+pub(crate) fn list_public_names() -> impl Iterator<Item = &'static str> {
+    OVERLOADS
+        .keys()
+        .copied()
+        .filter(|&name| !aggregate::OVERLOADS.iter().any(|overload| overload.name == name))
+}
+
+/// Returns the weakest guarantee among the overloads of `name`.
+pub(crate) fn get_behavior(name: &str) -> Behavior {
+    let Some(overloads) = OVERLOADS.get(name) else { return Behavior::Fallible };
+    let mut behaviors = overloads.iter().map(|overload| overload.behavior);
+    behaviors.find(|&behavior| behavior != Behavior::Infallible).unwrap_or(Behavior::Infallible)
+}
+
+/// Returns the first overload that needs the cheapest conversions, and the converted argument types.
+pub(crate) fn select_overload(
+    name: &str,
+    argument_types: &[DataType],
+    hides_zone: bool,
+) -> Result<(&'static Overload, Vec<DataType>)> {
+    let match_overload = |&overload: &&'static Overload| {
+        let parameters = overload.list_parameters(argument_types.len(), hides_zone)?;
+        let matches = parameters
+            .iter()
+            .zip(argument_types)
+            .map(|(parameter, argument)| parameter.match_argument(argument));
+        let (types, costs): (Vec<_>, Vec<_>) = matches.collect::<Option<_>>()?;
+        Some((overload, types, costs.iter().sum::<usize>()))
+    };
+    let best =
+        OVERLOADS.get(name).into_iter().flatten().filter_map(match_overload).min_by_key(|(_, _, cost)| *cost);
+    best.map(|(overload, types, _)| (overload, types)).ok_or_else(|| {
+        let type_names: Vec<_> = argument_types.iter().map(get_type_name).collect();
+        error!(UndefinedFunction, "function {name}({}) does not exist", type_names.join(", "))
+    })
+}
+
+pub(crate) fn plan_call<'a>(
+    name: &str,
+    arguments: &'a [Expr],
+    argument_types: &[DataType],
+) -> Result<Plan<'a>> {
+    let (overload, types) = select_overload(name, argument_types, false)?;
+    let kernel = match overload.implementation {
+        Implementation::Row(function) => function.build_kernel(!overload.is_variadic),
+        Implementation::Vector(function) => Box::new(function),
+    };
+    Ok(Plan::new(kernel, arguments, types))
+}

@@ -1,0 +1,276 @@
+//! Casts. A conversion to fewer digits rounds, and a value that does not fit is an error.
+//!
+//! These casts treat `timestamp with time zone` as UTC. The binder adds the session's time zone.
+
+use arrow::array::{ArrayRef, make_array};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::DataType::{self, *};
+use arrow::datatypes::{ArrowNativeType, TimeUnit};
+use num_traits::{AsPrimitive, Bounded};
+use plimsoll_protocol::{Result, bail};
+
+use super::arithmetic::{check_float, narrow_to_word};
+use crate::operand::{Call, Kernel};
+use crate::row::{RowFunction, build_range_error};
+use crate::types::{get_engine_type, get_scale, get_type_name};
+use crate::values::calendar::{
+    MICROSECONDS_PER_DAY, check_timestamp, convert_timestamp_to_date, is_valid_date,
+};
+use crate::values::decimal::{Decimal, get_power_of_ten};
+use crate::values::interval::Interval;
+use crate::values::zone::Zone;
+use crate::values::{datetime_input, datetime_output, interval_input, text};
+
+type Convert = fn(&Call) -> Result<ArrayRef>;
+
+/// Returns the kernel of the last step of a cast, and the type that the step starts from.
+pub(crate) fn build_kernel(source: &DataType, target: &DataType) -> Result<(Kernel, DataType)> {
+    let (engine_source, engine_target) = (get_engine_type(source)?, get_engine_type(target)?);
+    if &engine_target != target {
+        return Ok((Box::new(convert_representation), engine_target));
+    }
+    if &engine_source == target {
+        return Ok((Box::new(convert_representation), source.clone()));
+    }
+    let vectorized =
+        select_numeric_cast(&engine_source, target).or(select_temporal_cast(&engine_source, target));
+    let kernel: Kernel = match (vectorized, select_row_cast(&engine_source, target)) {
+        (Some(convert), _) => Box::new(convert),
+        (_, Some(function)) => function.build_kernel(true),
+        _ => bail!(
+            CannotCoerce,
+            "cannot cast type {} to {}",
+            get_type_name(&engine_source),
+            get_type_name(target)
+        ),
+    };
+    Ok((kernel, engine_source))
+}
+
+/// Converts between an engine type and another Arrow type for the same values.
+fn convert_representation(call: &Call) -> Result<ArrayRef> {
+    let array = &call.arguments[0].array;
+    match (array.data_type(), call.data_type) {
+        (Timestamp(TimeUnit::Nanosecond, _), Timestamp(TimeUnit::Microsecond, _)) => {
+            call.map_total(|nanoseconds: i64| nanoseconds.div_euclid(1000))
+        }
+        _ => {
+            Ok(cast_with_options(array, call.data_type, &CastOptions { safe: false, ..Default::default() })?)
+        }
+    }
+}
+
+fn select_numeric_cast(source: &DataType, target: &DataType) -> Option<Convert> {
+    macro_rules! select_by_target {
+        ($to_integer:ident, $to_decimal:ident, $to_float:ident, $source:ty) => {
+            match target {
+                Int16 => $to_integer::<$source, i16>,
+                Int32 => $to_integer::<$source, i32>,
+                Int64 => $to_integer::<$source, i64>,
+                Decimal128(..) => $to_decimal::<$source>,
+                Float32 => $to_float::<$source, f32>,
+                Float64 => $to_float::<$source, f64>,
+                _ => return None,
+            }
+        };
+    }
+    Some(match source {
+        Int16 => select_by_target!(cast_exact_to_integer, cast_exact_to_decimal, cast_exact_to_float, i16),
+        Int32 => select_by_target!(cast_exact_to_integer, cast_exact_to_decimal, cast_exact_to_float, i32),
+        Int64 => select_by_target!(cast_exact_to_integer, cast_exact_to_decimal, cast_exact_to_float, i64),
+        Decimal128(..) => {
+            select_by_target!(cast_exact_to_integer, cast_exact_to_decimal, cast_exact_to_float, i128)
+        }
+        Float32 => select_by_target!(cast_float_to_integer, cast_float_to_decimal, cast_float_to_float, f32),
+        Float64 => select_by_target!(cast_float_to_integer, cast_float_to_decimal, cast_float_to_float, f64),
+        _ => return None,
+    })
+}
+
+fn get_source_scale(call: &Call) -> i8 {
+    get_scale(call.arguments[0].get_type())
+}
+
+fn cast_exact_to_integer<S, T>(call: &Call) -> Result<ArrayRef>
+where
+    S: ArrowNativeType + Into<i128>,
+    T: ArrowNativeType + Into<i64> + TryFrom<i128>,
+    i64: AsPrimitive<T>,
+{
+    let scale = get_source_scale(call);
+    let exact = |value: S| {
+        T::try_from(Decimal::new(value.into(), scale).rescale(0)?)
+            .map_err(|_| build_range_error(call.data_type))
+    };
+    if scale != 0 {
+        return call.map_unary_exact(exact);
+    }
+    let fast = |value: S| {
+        let (word, fits) = narrow_to_word(value.into());
+        let result: T = word.as_();
+        (result, fits & (result.into() == word))
+    };
+    call.map_unary(fast, exact)
+}
+
+fn cast_exact_to_decimal<S: ArrowNativeType + Into<i128>>(call: &Call) -> Result<ArrayRef> {
+    let (source_scale, scale) = (get_source_scale(call), get_scale(call.data_type));
+    let exact = |value: S| Decimal::new(value.into(), source_scale).fit_type(call.data_type);
+    let (Decimal128(precision, _), Some(factor)) =
+        (call.data_type, get_power_of_ten((scale - source_scale).into()))
+    else {
+        return call.map_unary_exact(exact);
+    };
+    let max_source = (get_power_of_ten((*precision).into()).unwrap_or(i128::MAX) - 1) / factor;
+    let max_word = u64::try_from(max_source).unwrap_or(u64::MAX);
+    let fits = |value: S| {
+        let (word, is_whole) = narrow_to_word(value.into());
+        is_whole & (word.unsigned_abs() <= max_word)
+    };
+    match factor {
+        1 => call.map_unary(|value: S| (value.into(), fits(value)), exact),
+        _ => call.map_unary(|value: S| (value.into().wrapping_mul(factor), fits(value)), exact),
+    }
+}
+
+fn cast_exact_to_float<S, T>(call: &Call) -> Result<ArrayRef>
+where
+    S: ArrowNativeType + Into<i128>,
+    T: ArrowNativeType,
+    f64: AsPrimitive<T>,
+{
+    let scale = get_source_scale(call);
+    // A quotient of two exactly represented numbers is correctly rounded.
+    let divisor = get_power_of_ten(scale.into()).filter(|_| scale <= 22).map(|power| power as f64);
+    let fast = |value: S| {
+        let (word, fits) = narrow_to_word(value.into());
+        let is_exact = fits & divisor.is_some() & ((scale == 0) | (word.unsigned_abs() < 1 << 53));
+        ((word as f64 / divisor.unwrap_or(1.0)).as_(), is_exact)
+    };
+    call.map_unary(fast, |value| Ok(Decimal::new(value.into(), scale).to_float().as_()))
+}
+
+fn cast_float_to_integer<S, T>(call: &Call) -> Result<ArrayRef>
+where
+    S: ArrowNativeType + Into<f64>,
+    T: ArrowNativeType + Bounded + AsPrimitive<f64>,
+    f64: AsPrimitive<T>,
+{
+    let limit: f64 = -T::min_value().as_();
+    let fast = |value: S| {
+        let rounded = value.into().round_ties_even();
+        (rounded.as_(), (rounded >= -limit) & (rounded < limit))
+    };
+    call.map_unary(fast, |value| match fast(value) {
+        (result, true) => Ok(result),
+        _ => Err(build_range_error(call.data_type)),
+    })
+}
+
+fn cast_float_to_decimal<S: ArrowNativeType + Into<f64>>(call: &Call) -> Result<ArrayRef> {
+    let digit_count = if size_of::<S>() == 4 { f32::DIGITS } else { f64::DIGITS };
+    let scale = get_scale(call.data_type);
+    call.map_unary_exact(|value: S| {
+        Decimal::from_float(value.into(), digit_count, scale)?.fit_type(call.data_type)
+    })
+}
+
+fn cast_float_to_float<S, T>(call: &Call) -> Result<ArrayRef>
+where
+    S: ArrowNativeType + num_traits::Float + AsPrimitive<T>,
+    T: ArrowNativeType + num_traits::Float,
+{
+    call.map_unary(
+        |value: S| (value.as_(), value.as_().is_normal() | value.is_zero()),
+        |value| check_float(value.as_(), value.is_infinite(), value.is_zero()),
+    )
+}
+
+fn select_temporal_cast(source: &DataType, target: &DataType) -> Option<Convert> {
+    Some(match (source, target) {
+        (Timestamp(..), Date32) => |call| call.map_total(convert_timestamp_to_date),
+        (Timestamp(..), Time64(_)) => {
+            |call| call.map_total(|value: i64| value.rem_euclid(MICROSECONDS_PER_DAY))
+        }
+        (Timestamp(..), Timestamp(..)) => |call| {
+            let builder = call.arguments[0].array.to_data().into_builder();
+            Ok(make_array(builder.data_type(call.data_type.clone()).build()?))
+        },
+        (Date32, Timestamp(..)) => |call| {
+            call.map_unary(
+                |date: i32| (i64::from(date).wrapping_mul(MICROSECONDS_PER_DAY), is_valid_date(date.into())),
+                |date| check_timestamp(i128::from(date) * i128::from(MICROSECONDS_PER_DAY)),
+            )
+        },
+        _ => return None,
+    })
+}
+
+fn select_row_cast(source: &DataType, target: &DataType) -> Option<RowFunction> {
+    Some(match (source, target) {
+        (Utf8View, _) => return select_parser(target),
+        (_, Utf8View) => return select_formatter(source),
+        (Boolean, Int16 | Int32 | Int64) => RowFunction::Integer(|row| Ok(row.get_boolean(0).into())),
+        (Int16 | Int32 | Int64, Boolean) => RowFunction::Boolean(|row| Ok(row.get_integer(0) != 0)),
+        (Time64(_), DataType::Interval(_)) => {
+            RowFunction::Interval(|row| Ok(Interval::new(0, 0, row.get_integer(0))))
+        }
+        (DataType::Interval(_), Time64(_)) => {
+            RowFunction::Integer(|row| Ok(row.get_interval(0).microseconds.rem_euclid(MICROSECONDS_PER_DAY)))
+        }
+        _ => return None,
+    })
+}
+
+fn select_parser(target: &DataType) -> Option<RowFunction> {
+    Some(match target {
+        Boolean => RowFunction::Boolean(|row| text::parse_boolean(row.get_text(0))),
+        Int16 | Int32 | Int64 => {
+            RowFunction::Integer(|row| text::parse_integer(row.get_text(0), row.result_type))
+        }
+        Float32 => {
+            RowFunction::Float(|row| Ok(text::parse_float::<f32>(row.get_text(0), row.result_type)?.into()))
+        }
+        Float64 => RowFunction::Float(|row| text::parse_float(row.get_text(0), row.result_type)),
+        Decimal128(..) => RowFunction::Decimal(|row| {
+            let value = Decimal::parse(row.get_text(0), get_scale(row.result_type))?;
+            value.fit_type(row.result_type).map(|_| value)
+        }),
+        Date32 => RowFunction::Integer(|row| datetime_input::parse_date(row.get_text(0))),
+        Time64(_) => RowFunction::Integer(|row| datetime_input::parse_time(row.get_text(0))),
+        Timestamp(_, None) => {
+            RowFunction::Integer(|row| datetime_input::parse_timestamp(row.get_text(0), None))
+        }
+        Timestamp(..) => {
+            RowFunction::Integer(|row| datetime_input::parse_timestamp(row.get_text(0), Some(Zone::UTC)))
+        }
+        DataType::Interval(_) => RowFunction::Interval(|row| interval_input::parse_interval(row.get_text(0))),
+        BinaryView => RowFunction::Text(|row, output| text::parse_bytes(row.get_text(0), output)),
+        _ => return None,
+    })
+}
+
+fn select_formatter(source: &DataType) -> Option<RowFunction> {
+    Some(RowFunction::Text(match source {
+        Boolean => |row, output| write!(output, "{}", row.get_boolean(0)),
+        Int16 | Int32 | Int64 => |row, output| write!(output, "{}", row.get_integer(0)),
+        Float32 => |row, output| text::write_float(row.get_float(0) as f32, f32::DIGITS, output),
+        Float64 => |row, output| text::write_float(row.get_float(0), f64::DIGITS, output),
+        Decimal128(..) => |row, output| write!(output, "{}", row.get_decimal(0)),
+        Date32 => |row, output| datetime_output::write_date(row.get_integer(0), output),
+        Time64(_) => {
+            |row, output| write!(output, "{}", datetime_output::Clock(row.get_integer(0).unsigned_abs()))
+        }
+        Timestamp(_, None) => {
+            |row, output| datetime_output::write_timestamp(row.get_integer(0), None, output)
+        }
+        Timestamp(..) => {
+            |row, output| datetime_output::write_timestamp(row.get_integer(0), Some(Zone::UTC), output)
+        }
+        DataType::Interval(_) => |row, output| datetime_output::write_interval(row.get_interval(0), output),
+        BinaryView => {
+            |row, output| output.push_str("\\x").and_then(|()| text::write_hex(row.get_bytes(0), output))
+        }
+        _ => return None,
+    }))
+}

@@ -1,0 +1,131 @@
+//! Evaluation of whole batches within bounded memory.
+//!
+//! A batch is evaluated in slices. The compiled tree gives the fixed-width bytes that a row needs, which
+//! decides the first slice size. The size of computed strings is not known in advance: a slice whose strings
+//! pass their budget is abandoned before the allocation, and retried at half the size. Only a single row
+//! that passes its own budget is an error.
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, new_empty_array};
+use arrow::compute::concat;
+use arrow::datatypes::DataType;
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
+use plimsoll_protocol::expr::{Expr, Scalar};
+use plimsoll_protocol::{ErrorKind, Result, bail};
+
+use crate::MAX_ROW_BYTES;
+use crate::evaluator::{Input, Node, count_peak_row_bytes};
+use crate::scalar::get_scalar;
+use crate::text_writer::{TextBudget, count_buffer_bytes};
+
+/// Several expressions over the same input.
+pub struct Projection {
+    nodes: Vec<Node>,
+    slice_row_count: usize,
+}
+
+impl Projection {
+    pub fn compile(exprs: &[Expr], input_types: &[DataType]) -> Result<Self> {
+        let nodes = exprs.iter().map(|expr| Node::compile(expr, input_types)).collect::<Result<Vec<_>>>()?;
+        let output_bytes: usize = nodes.iter().map(|node| get_decoded_width(&node.data_type)).sum();
+        let row_bytes = count_peak_row_bytes(&nodes).max(output_bytes).max(1);
+        Ok(Self { nodes, slice_row_count: (MAX_BATCH_BYTES / row_bytes).clamp(1, MAX_BATCH_ROWS) })
+    }
+
+    /// Emits the projected rows in order, as non-empty batches within the batch limits.
+    pub fn evaluate(&self, batch: Batch, emit: &mut dyn FnMut(Batch) -> Result<()>) -> Result<()> {
+        self.evaluate_slices(&batch, &mut |output| {
+            for slice in output.split_to_limits() {
+                if slice.row_count == 1
+                    && let row_bytes = slice.get_decoded_bytes()
+                    && row_bytes > MAX_ROW_BYTES
+                {
+                    bail!(
+                        LimitExceeded,
+                        "a row of {row_bytes} bytes exceeds the row size limit of {MAX_ROW_BYTES} bytes"
+                    );
+                }
+                emit(slice)?;
+            }
+            Ok(())
+        })
+    }
+
+    fn evaluate_slices(&self, batch: &Batch, emit: &mut dyn FnMut(Batch) -> Result<()>) -> Result<()> {
+        let (mut start, mut max_row_count) = (0, self.slice_row_count);
+        while start < batch.row_count {
+            let remaining_count = batch.row_count - start;
+            let row_count = remaining_count.div_ceil(remaining_count.div_ceil(max_row_count));
+            let result = match row_count == batch.row_count {
+                true => self.evaluate_slice(batch),
+                false => self.evaluate_slice(&batch.slice(start..start + row_count)),
+            };
+            match result {
+                Err(error) if error.kind == ErrorKind::LimitExceeded && row_count > 1 => {
+                    max_row_count = row_count / 2;
+                }
+                result => {
+                    emit(result?)?;
+                    start += row_count;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn evaluate_slice(&self, batch: &Batch) -> Result<Batch> {
+        let budget = TextBudget::new(batch.row_count);
+        let input = Input { columns: &batch.columns, row_count: batch.row_count, budget: &budget };
+        let columns = self.nodes.iter().map(|node| node.evaluate(&input)?.into_array(batch.row_count));
+        Ok(Batch::new(columns.collect::<Result<_>>()?, batch.row_count))
+    }
+}
+
+/// One expression, evaluated to one array.
+pub struct CompiledExpr(Projection);
+
+impl CompiledExpr {
+    pub fn compile(expr: &Expr, input_types: &[DataType]) -> Result<Self> {
+        Projection::compile(std::slice::from_ref(expr), input_types).map(Self)
+    }
+
+    /// Fails if the strings computed for the whole batch exceed [`MAX_ROW_BYTES`]. [`Projection`] has no
+    /// such limit.
+    pub fn evaluate(&self, batch: &Batch) -> Result<ArrayRef> {
+        let input_bytes: usize = batch.columns.iter().map(|column| count_buffer_bytes(column)).sum();
+        let (mut slices, mut computed_bytes) = (Vec::new(), 0);
+        self.0.evaluate_slices(batch, &mut |mut output| {
+            computed_bytes += count_buffer_bytes(&output.columns[0]).saturating_sub(input_bytes);
+            if computed_bytes > MAX_ROW_BYTES {
+                bail!(
+                    LimitExceeded,
+                    "the strings computed for one batch exceed the limit of {MAX_ROW_BYTES} bytes"
+                );
+            }
+            slices.append(&mut output.columns);
+            Ok(())
+        })?;
+        Ok(match slices.len() {
+            0 => new_empty_array(&self.0.nodes[0].data_type),
+            1 => slices.remove(0),
+            _ => concat(&slices.iter().map(AsRef::as_ref).collect::<Vec<_>>())?,
+        })
+    }
+
+    /// Returns whether the expression is true in each row. The result has no NULL.
+    pub fn evaluate_predicate(&self, batch: &Batch) -> Result<BooleanArray> {
+        let array = self.evaluate(batch)?;
+        let Some(booleans) = array.as_boolean_opt() else {
+            if !array.data_type().is_null() {
+                bail!(TypeMismatch, "a predicate must be of type boolean, not {}", array.data_type());
+            }
+            return Ok(vec![false; batch.row_count].into());
+        };
+        let values = booleans.values();
+        Ok(BooleanArray::new(booleans.nulls().map_or(values.clone(), |nulls| values & nulls.inner()), None))
+    }
+}
+
+/// Evaluates an expression that reads no column.
+pub fn evaluate_constant(expr: &Expr) -> Result<Scalar> {
+    Ok(get_scalar(&CompiledExpr::compile(expr, &[])?.evaluate(&Batch::new(Vec::new(), 1))?, 0))
+}

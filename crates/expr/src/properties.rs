@@ -1,0 +1,68 @@
+//! What an optimizer may assume about an expression.
+
+use arrow::datatypes::DataType;
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
+
+use crate::functions::{Behavior, get_behavior};
+use crate::types::{get_exact_digits, is_lossless_cast};
+
+/// Returns whether no input can make `expr` fail, so that it may run on rows that a filter would drop.
+pub fn is_infallible(expr: &Expr, input_types: &[DataType]) -> bool {
+    check_calls(expr, &|function, arguments, data_type| {
+        is_infallible_call(function, arguments, data_type, input_types)
+    })
+}
+
+/// Returns whether `expr` always gives the same value for the same input.
+pub fn is_deterministic(expr: &Expr) -> bool {
+    check_calls(expr, &|function, _, _| !is_volatile_function(function))
+}
+
+/// Returns whether `expr` is infallible, and costs about as little as selecting its input rows would.
+pub(crate) fn is_cheap_and_infallible(expr: &Expr, input_types: &[DataType]) -> bool {
+    check_calls(expr, &|function, arguments, data_type| {
+        !matches!(function, Function::Named(_))
+            && is_infallible_call(function, arguments, data_type, input_types)
+    })
+}
+
+pub(crate) fn is_volatile_function(function: &Function) -> bool {
+    matches!(function, Function::Named(name) if get_behavior(name) == Behavior::Volatile)
+}
+
+fn check_calls(expr: &Expr, check: &dyn Fn(&Function, &[Expr], &DataType) -> bool) -> bool {
+    let Expr::Call { function, arguments, data_type } = expr else { return true };
+    check(function, arguments, data_type) && arguments.iter().all(|argument| check_calls(argument, check))
+}
+
+fn is_infallible_call(
+    function: &Function,
+    arguments: &[Expr],
+    data_type: &DataType,
+    input_types: &[DataType],
+) -> bool {
+    let get_type = |index: usize| arguments[index].get_type(input_types);
+    match function {
+        Function::Cast => match (get_type(0), data_type) {
+            (DataType::Timestamp(..), DataType::Date32) => true,
+            (source, _) if get_exact_digits(&source).is_some() && data_type.is_floating() => true,
+            (source, _) => is_lossless_cast(&source, data_type),
+        },
+        Function::Add | Function::Subtract | Function::Multiply => {
+            let digits = [&get_type(0), &get_type(1), data_type].map(get_exact_digits);
+            let [Some(left), Some(right), Some(result)] = digits else { return false };
+            let required =
+                if function == &Function::Multiply { left.0 + right.0 } else { left.0.max(right.0) + 1 };
+            matches!(data_type, DataType::Decimal128(..)) && required <= result.0
+        }
+        Function::Divide | Function::Remainder => {
+            data_type.is_integer() && matches!(arguments[1], Expr::Literal(Scalar::Integer(1..), _))
+        }
+        Function::Negate => !data_type.is_integer() && !data_type.is_temporal(),
+        Function::Named(name) if name == "like" || name == "ilike" => {
+            matches!(&arguments[1..], [Expr::Literal(Scalar::Text(pattern), _)] if !pattern.ends_with('\\'))
+        }
+        Function::Named(name) => get_behavior(name) == Behavior::Infallible,
+        _ => true,
+    }
+}

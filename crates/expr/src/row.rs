@@ -1,0 +1,226 @@
+//! Kernels for the functions that are written for one row: strings, transcendentals and calendar rules.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, StringViewArray};
+use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
+use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use plimsoll_page::match_physical_type;
+use plimsoll_protocol::{Result, error};
+
+use crate::operand::{Call, Kernel, Operand, build_primitive_array};
+use crate::text_writer::TextWriter;
+use crate::types::{get_scale, get_type_name};
+use crate::values::decimal::Decimal;
+use crate::values::interval::Interval;
+use crate::values::zone::Zone;
+
+/// A function of one row, classified by the representation of its result.
+#[derive(Clone, Copy)]
+pub(crate) enum RowFunction {
+    Boolean(fn(&Row) -> Result<bool>),
+    /// Gives an integer, date, time or timestamp. A value too large for the result type is an error.
+    Integer(fn(&Row) -> Result<i64>),
+    /// The value is rounded to the scale of the result type.
+    Decimal(fn(&Row) -> Result<Decimal>),
+    Float(fn(&Row) -> Result<f64>),
+    Interval(fn(&Row) -> Result<Interval>),
+    Text(fn(&Row, &mut TextWriter) -> Result<()>),
+}
+
+enum Values<'a> {
+    Boolean(&'a BooleanArray),
+    I16(ScalarBuffer<i16>),
+    I32(ScalarBuffer<i32>),
+    I64(ScalarBuffer<i64>),
+    Decimal(ScalarBuffer<i128>, i8),
+    F32(ScalarBuffer<f32>),
+    F64(ScalarBuffer<f64>),
+    Interval(ScalarBuffer<IntervalMonthDayNano>),
+    Text(&'a StringViewArray),
+    Binary(&'a BinaryViewArray),
+}
+
+/// The arguments of one row. Each getter panics if its argument has another type, which compilation rules out.
+pub(crate) struct Row<'a> {
+    columns: Vec<(Values<'a>, &'a Operand)>,
+    index: usize,
+    pub result_type: &'a DataType,
+    is_result_null: Cell<bool>,
+    last_zone: Cell<Option<(&'a str, Zone)>>,
+}
+
+macro_rules! define_getter {
+    ($name:ident($index:ident) -> $result:ty { $($pattern:pat => $value:expr),* $(,)? }) => {
+        #[inline]
+        pub fn $name(&self, argument: usize) -> $result {
+            let (values, operand) = &self.columns[argument];
+            let $index = operand.get_index(self.index);
+            match values {
+                $($pattern => $value,)*
+                _ => panic!("{} was called for an argument of type {}", stringify!($name), operand.get_type()),
+            }
+        }
+    };
+}
+
+impl<'a> Row<'a> {
+    fn new(call: &'a Call) -> Self {
+        let read_values = |operand: &'a Operand| match operand.get_type() {
+            DataType::Boolean => Values::Boolean(operand.array.as_boolean()),
+            DataType::Int16 => Values::I16(operand.get_values()),
+            DataType::Int32 | DataType::Date32 => Values::I32(operand.get_values()),
+            DataType::Decimal128(_, scale) => Values::Decimal(operand.get_values(), *scale),
+            DataType::Float32 => Values::F32(operand.get_values()),
+            DataType::Float64 => Values::F64(operand.get_values()),
+            DataType::Interval(_) => Values::Interval(operand.get_values()),
+            DataType::Utf8View => Values::Text(operand.array.as_string_view()),
+            DataType::BinaryView => Values::Binary(operand.array.as_binary_view()),
+            _ => Values::I64(operand.get_values()),
+        };
+        Self {
+            columns: call.arguments.iter().map(|operand| (read_values(operand), operand)).collect(),
+            index: 0,
+            result_type: call.data_type,
+            is_result_null: Cell::new(false),
+            last_zone: Cell::new(None),
+        }
+    }
+
+    define_getter!(get_boolean(index) -> bool { Values::Boolean(values) => values.value(index) });
+    define_getter!(get_integer(index) -> i64 {
+        Values::I16(values) => values[index].into(),
+        Values::I32(values) => values[index].into(),
+        Values::I64(values) => values[index],
+    });
+    define_getter!(get_decimal(index) -> Decimal {
+        Values::Decimal(values, scale) => Decimal::new(values[index], *scale),
+    });
+    define_getter!(get_float(index) -> f64 {
+        Values::F32(values) => values[index].into(),
+        Values::F64(values) => values[index],
+    });
+    define_getter!(get_interval(index) -> Interval { Values::Interval(values) => values[index].into() });
+    define_getter!(get_text(index) -> &'a str { Values::Text(values) => values.value(index) });
+    define_getter!(get_bytes(index) -> &'a [u8] {
+        Values::Text(values) => values.value(index).as_bytes(),
+        Values::Binary(values) => values.value(index),
+    });
+
+    /// Parses a text argument as a time zone.
+    pub fn get_zone(&self, argument: usize) -> Result<Zone> {
+        let name = self.get_text(argument);
+        let zone = match self.last_zone.get() {
+            Some((last_name, zone)) if last_name == name => zone,
+            _ => Zone::parse(name)?,
+        };
+        self.last_zone.set(Some((name, zone)));
+        Ok(zone)
+    }
+
+    /// Returns `get(argument)`, or `default` if the call has no such argument.
+    pub fn get_or<T>(&self, argument: usize, get: fn(&Self, usize) -> T, default: T) -> T {
+        if argument < self.columns.len() { get(self, argument) } else { default }
+    }
+
+    pub fn get_argument_count(&self) -> usize {
+        self.columns.len()
+    }
+
+    pub fn is_null(&self, argument: usize) -> bool {
+        let operand = self.columns[argument].1;
+        operand.array.is_null(operand.get_index(self.index))
+    }
+
+    /// Makes this row's result NULL. The function returns the placeholder that this gives it.
+    pub fn return_null<T: Default>(&self) -> Result<T> {
+        self.is_result_null.set(true);
+        Ok(T::default())
+    }
+}
+
+impl RowFunction {
+    /// With `is_strict`, a row with a NULL argument gives NULL, and the function does not see it.
+    pub fn build_kernel(self, is_strict: bool) -> Kernel {
+        Box::new(move |call| self.evaluate(call, if is_strict { call.combine_nulls() } else { None }))
+    }
+
+    fn evaluate(self, call: &Call, skipped: Option<NullBuffer>) -> Result<ArrayRef> {
+        macro_rules! build_values {
+            ($compute:expr) => {{
+                let (values, nulls) = collect_rows(call, skipped, $compute)?;
+                Ok(build_primitive_array(values, nulls, call.data_type))
+            }};
+        }
+        match self {
+            Self::Boolean(function) => {
+                let (values, nulls) = collect_rows(call, skipped, function)?;
+                let bits = BooleanBuffer::collect_bool(values.len(), |row| values[row]);
+                Ok(Arc::new(BooleanArray::new(bits, nulls)))
+            }
+            Self::Integer(function) => match_physical_type!(call.data_type,
+                Native => build_values!(|row| {
+                    Native::try_from(function(row)?).map_err(|_| build_range_error(call.data_type))
+                }),
+                _ => unreachable!("an integer function has a primitive result"),
+            ),
+            Self::Decimal(function) => {
+                let scale = get_scale(call.data_type);
+                build_values!(|row| function(row)?.rescale(scale))
+            }
+            Self::Float(function) if call.data_type == &DataType::Float32 => {
+                build_values!(|row| Ok(function(row)? as f32))
+            }
+            Self::Float(function) => build_values!(function),
+            Self::Interval(function) => build_values!(|row| function(row)?.to_arrow()),
+            Self::Text(function) => {
+                let mut writer = TextWriter::new(call.row_count, call.budget);
+                let nulls = visit_rows(call, skipped, |row| {
+                    row.map_or(Ok(()), |row| function(row, &mut writer))?;
+                    writer.finish_value();
+                    Ok(())
+                })?;
+                writer.finish(nulls, call.data_type)
+            }
+        }
+    }
+}
+
+pub(crate) fn build_range_error(data_type: &DataType) -> plimsoll_protocol::Error {
+    match data_type.is_temporal() {
+        true => error!(DatetimeOverflow, "{} out of range", get_type_name(data_type)),
+        false => error!(NumericOverflow, "{} out of range", get_type_name(data_type)),
+    }
+}
+
+fn collect_rows<T: Default>(
+    call: &Call,
+    skipped: Option<NullBuffer>,
+    compute: impl Fn(&Row) -> Result<T>,
+) -> Result<(Vec<T>, Option<NullBuffer>)> {
+    let mut values = Vec::with_capacity(call.row_count);
+    let nulls = visit_rows(call, skipped, |row| {
+        values.push(row.map_or(Ok(T::default()), &compute)?);
+        Ok(())
+    })?;
+    Ok((values, nulls))
+}
+
+/// Calls `visit` for each row, with `None` for a skipped row. Returns the rows whose result is NULL.
+fn visit_rows(
+    call: &Call,
+    skipped: Option<NullBuffer>,
+    mut visit: impl FnMut(Option<&Row>) -> Result<()>,
+) -> Result<Option<NullBuffer>> {
+    let mut row = Row::new(call);
+    let mut validity: Option<Vec<bool>> = None;
+    for index in 0..call.row_count {
+        row.index = index;
+        visit(skipped.as_ref().is_none_or(|skipped| skipped.is_valid(index)).then_some(&row))?;
+        if row.is_result_null.take() {
+            validity.get_or_insert_with(|| vec![true; call.row_count])[index] = false;
+        }
+    }
+    Ok(NullBuffer::union(skipped.as_ref(), validity.map(NullBuffer::from).as_ref()))
+}

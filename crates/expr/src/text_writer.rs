@@ -1,0 +1,182 @@
+//! The only way for a kernel to create strings. Each write is checked before it allocates.
+
+use std::cell::Cell;
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, make_view};
+use arrow::buffer::{Buffer, NullBuffer};
+use arrow::datatypes::DataType;
+use plimsoll_protocol::{Result, bail};
+
+use crate::MAX_ROW_BYTES;
+
+const MAX_INLINE_LENGTH: usize = 12;
+/// The bytes of computed strings that may exist at once while several rows are evaluated together.
+const BATCH_BUDGET_BYTES: usize = 1 << 20;
+/// The same for a single row: one argument and one result of the largest size.
+const ROW_BUDGET_BYTES: usize = 2 * MAX_ROW_BYTES;
+
+/// The bytes of computed strings that one evaluation may still hold.
+pub(crate) struct TextBudget {
+    remaining_bytes: Cell<usize>,
+}
+
+impl TextBudget {
+    pub fn new(row_count: usize) -> Self {
+        Self { remaining_bytes: Cell::new(if row_count > 1 { BATCH_BUDGET_BYTES } else { ROW_BUDGET_BYTES }) }
+    }
+
+    pub fn get_remaining_bytes(&self) -> usize {
+        self.remaining_bytes.get()
+    }
+
+    /// Credits what was charged since `previous_remaining_bytes`, except what `result` may still hold.
+    pub fn release_intermediates(&self, previous_remaining_bytes: usize, result: &dyn Array) {
+        let charged_bytes = previous_remaining_bytes - self.remaining_bytes.get();
+        if charged_bytes > 0 {
+            let held_bytes = charged_bytes.min(count_buffer_bytes(result));
+            self.remaining_bytes.set(previous_remaining_bytes - held_bytes);
+        }
+    }
+}
+
+/// Returns the size of the buffers that a string array refers to, or 0 for another array.
+pub(crate) fn count_buffer_bytes(array: &dyn Array) -> usize {
+    let sum_lengths = |buffers: &[Buffer]| buffers.iter().map(Buffer::len).sum();
+    match array.data_type() {
+        DataType::Utf8View => sum_lengths(array.as_string_view().data_buffers()),
+        DataType::BinaryView => sum_lengths(array.as_binary_view().data_buffers()),
+        _ => 0,
+    }
+}
+
+/// Builds an array of strings, one value at a time.
+pub(crate) struct TextWriter<'a> {
+    views: Vec<u128>,
+    data: Vec<u8>,
+    value_start: usize,
+    /// Whether every write was a `str`.
+    is_text: bool,
+    budget: &'a TextBudget,
+}
+
+impl<'a> TextWriter<'a> {
+    pub fn new(row_count: usize, budget: &'a TextBudget) -> Self {
+        Self { views: Vec::with_capacity(row_count), data: Vec::new(), value_start: 0, is_text: true, budget }
+    }
+
+    /// Makes room for `additional_bytes` in the current value, or fails if that would pass a limit.
+    #[inline]
+    pub fn reserve(&mut self, additional_bytes: usize) -> Result<()> {
+        if additional_bytes <= self.data.capacity() - self.data.len() {
+            return Ok(());
+        }
+        self.grow(additional_bytes)
+    }
+
+    #[cold]
+    fn grow(&mut self, additional_bytes: usize) -> Result<()> {
+        let required_bytes = self.data.len().saturating_add(additional_bytes);
+        let value_bytes = required_bytes - self.value_start;
+        if value_bytes > MAX_ROW_BYTES {
+            bail!(
+                LimitExceeded,
+                "a computed string of at least {value_bytes} bytes exceeds the row size limit of \
+                 {MAX_ROW_BYTES} bytes"
+            );
+        }
+        let limit_bytes = self.budget.get_remaining_bytes().min(MAX_ROW_BYTES);
+        if required_bytes > limit_bytes {
+            bail!(
+                LimitExceeded,
+                "the strings computed for one row exceed the limit of {ROW_BUDGET_BYTES} bytes"
+            );
+        }
+        let capacity = (2 * self.data.capacity()).max(1024).clamp(required_bytes, limit_bytes);
+        self.data.reserve_exact(capacity - self.data.len());
+        Ok(())
+    }
+
+    #[inline]
+    pub fn push_str(&mut self, text: &str) -> Result<()> {
+        self.reserve(text.len())?;
+        self.data.extend_from_slice(text.as_bytes());
+        Ok(())
+    }
+
+    #[inline]
+    pub fn push_char(&mut self, character: char) -> Result<()> {
+        self.push_str(character.encode_utf8(&mut [0; 4]))
+    }
+
+    pub fn push_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        self.reserve(bytes.len())?;
+        self.data.extend_from_slice(bytes);
+        self.is_text = false;
+        Ok(())
+    }
+
+    pub fn push_repeated(&mut self, text: &str, count: usize) -> Result<()> {
+        let total_bytes = text.len().saturating_mul(count);
+        self.reserve(total_bytes)?;
+        let start = self.data.len();
+        self.data.extend_from_slice(&text.as_bytes()[..text.len().min(total_bytes)]);
+        while let written_bytes = self.data.len() - start
+            && written_bytes < total_bytes
+        {
+            self.data.extend_from_within(start..start + written_bytes.min(total_bytes - written_bytes));
+        }
+        Ok(())
+    }
+
+    /// Appends `text` with its ASCII letters converted to one case.
+    pub fn push_ascii_case(&mut self, text: &str, is_upper: bool) -> Result<()> {
+        self.push_str(text)?;
+        let start = self.data.len() - text.len();
+        match is_upper {
+            true => self.data[start..].make_ascii_uppercase(),
+            false => self.data[start..].make_ascii_lowercase(),
+        }
+        Ok(())
+    }
+
+    /// Makes `write!` available, with this crate's error type.
+    pub fn write_fmt(&mut self, arguments: fmt::Arguments) -> Result<()> {
+        struct Adapter<'w, 'a>(&'w mut TextWriter<'a>, Result<()>);
+        impl fmt::Write for Adapter<'_, '_> {
+            fn write_str(&mut self, text: &str) -> fmt::Result {
+                self.1 = self.0.push_str(text);
+                self.1.as_ref().copied().map_err(|_| fmt::Error)
+            }
+        }
+        let mut adapter = Adapter(self, Ok(()));
+        fmt::write(&mut adapter, arguments).or(adapter.1)
+    }
+
+    /// Ends the current value.
+    #[inline]
+    pub fn finish_value(&mut self) {
+        let value = &self.data[self.value_start..];
+        self.views.push(make_view(value, 0, self.value_start as u32));
+        if value.len() <= MAX_INLINE_LENGTH {
+            self.data.truncate(self.value_start);
+        }
+        self.value_start = self.data.len();
+    }
+
+    pub fn finish(mut self, nulls: Option<NullBuffer>, data_type: &DataType) -> Result<ArrayRef> {
+        assert!(nulls.as_ref().is_none_or(|nulls| nulls.len() == self.views.len()), "a value is unfinished");
+        self.data.shrink_to_fit();
+        self.budget.remaining_bytes.update(|bytes| bytes.saturating_sub(self.data.len()));
+        let buffers = [Buffer::from_vec(self.data)];
+        // SAFETY: `make_view` built each view from its range of buffer 0, and the length of `nulls` matches.
+        let array = unsafe { BinaryViewArray::new_unchecked(self.views.into(), buffers, nulls) };
+        Ok(match data_type {
+            DataType::BinaryView => Arc::new(array),
+            // SAFETY: each value is a concatenation of `str`s.
+            _ if self.is_text => Arc::new(unsafe { array.to_string_view_unchecked() }),
+            _ => Arc::new(array.to_string_view()?),
+        })
+    }
+}

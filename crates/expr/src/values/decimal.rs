@@ -1,0 +1,280 @@
+//! Decimal numbers of up to 38 digits. Every rounding is half away from zero.
+
+use std::fmt;
+
+use arrow::datatypes::{DataType, i256};
+use plimsoll_protocol::{Error, Result, bail, error};
+
+use super::text::build_syntax_error;
+use crate::kernels::arithmetic::build_division_error;
+use crate::types::MAX_PRECISION;
+
+const POWERS_OF_TEN: [i128; 39] = {
+    let mut powers = [1; 39];
+    let mut exponent = 1;
+    while exponent < powers.len() {
+        powers[exponent] = 10 * powers[exponent - 1];
+        exponent += 1;
+    }
+    powers
+};
+
+#[inline]
+pub(crate) fn get_power_of_ten(exponent: i32) -> Option<i128> {
+    POWERS_OF_TEN.get(usize::try_from(exponent).ok()?).copied()
+}
+
+pub(crate) fn build_overflow_error() -> Error {
+    error!(NumericOverflow, "numeric value out of range: the result needs more than {MAX_PRECISION} digits")
+}
+
+/// The number `unscaled / 10^scale`.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Decimal {
+    pub unscaled: i128,
+    pub scale: i8,
+}
+
+/// Returns `value * 10^exponent` for a non-negative `exponent`.
+#[inline]
+fn shift_left(value: i256, mut exponent: i32) -> Result<i256> {
+    let mut shifted = value;
+    while exponent > 0 && shifted != i256::ZERO {
+        let step = exponent.min(MAX_PRECISION.into());
+        let power = POWERS_OF_TEN[step as usize];
+        shifted = multiply_wide(shifted, power).ok_or_else(build_overflow_error)?;
+        exponent -= step;
+    }
+    Ok(shifted)
+}
+
+#[inline]
+fn multiply_wide(left: i256, right: i128) -> Option<i256> {
+    match left.to_i128().and_then(|left| left.checked_mul(right)) {
+        Some(product) => Some(i256::from_i128(product)),
+        None => left.checked_mul(i256::from_i128(right)),
+    }
+}
+
+/// Returns the rounded value of `dividend * 10^exponent / divisor`, which must fit in 38 digits.
+#[inline]
+fn divide_scaled(dividend: i256, divisor: i128, exponent: i32) -> Result<i128> {
+    let dividend = shift_left(dividend, exponent)?;
+    let Ok(divisor) = shift_left(i256::from_i128(divisor), -exponent) else { return Ok(0) };
+    let is_negative = dividend.is_negative() != divisor.is_negative();
+    let magnitude = match (dividend.to_i128(), divisor.to_i128()) {
+        (Some(dividend), Some(1)) => Some(dividend.unsigned_abs()),
+        (Some(dividend), Some(divisor)) => {
+            Some((dividend.unsigned_abs() + divisor.unsigned_abs() / 2) / divisor.unsigned_abs())
+        }
+        _ => {
+            let (dividend, divisor) = (dividend.wrapping_abs(), divisor.wrapping_abs());
+            let quotient = dividend.checked_add(divisor >> 1u8).and_then(|sum| sum.checked_div(divisor));
+            quotient.and_then(i256::to_i128).map(i128::unsigned_abs)
+        }
+    };
+    match magnitude.filter(|&magnitude| magnitude < POWERS_OF_TEN[38] as u128) {
+        Some(magnitude) => Ok(if is_negative { -(magnitude as i128) } else { magnitude as i128 }),
+        None => Err(build_overflow_error()),
+    }
+}
+
+impl Decimal {
+    #[inline]
+    pub fn new(unscaled: i128, scale: i8) -> Self {
+        Self { unscaled, scale }
+    }
+
+    /// Returns the unscaled value at `scale`.
+    #[inline]
+    pub fn rescale(self, scale: i8) -> Result<i128> {
+        divide_scaled(i256::from_i128(self.unscaled), 1, i32::from(scale) - i32::from(self.scale))
+    }
+
+    /// Returns the unscaled value in the decimal type `data_type`.
+    pub fn fit_type(self, data_type: &DataType) -> Result<i128> {
+        let &DataType::Decimal128(precision, scale) = data_type else {
+            bail!(Internal, "{data_type} is not a decimal type");
+        };
+        match self.rescale(scale) {
+            Ok(unscaled) if unscaled.abs() < POWERS_OF_TEN[usize::from(precision)] => Ok(unscaled),
+            _ => bail!(
+                NumericOverflow,
+                "numeric field overflow: {self} does not fit numeric({precision},{scale})"
+            ),
+        }
+    }
+
+    /// Returns both unscaled values at the larger scale, and that scale.
+    fn align(self, other: Self) -> Result<(i256, i256, i32)> {
+        let scale = i32::from(self.scale.max(other.scale));
+        let widen = |value: Self| shift_left(i256::from_i128(value.unscaled), scale - i32::from(value.scale));
+        Ok((widen(self)?, widen(other)?, scale))
+    }
+
+    /// Like the other operations, returns the unscaled result at `scale`.
+    pub fn add(self, other: Self, scale: i8) -> Result<i128> {
+        let (left, right, common_scale) = self.align(other)?;
+        divide_scaled(left.wrapping_add(right), 1, i32::from(scale) - common_scale)
+    }
+
+    pub fn subtract(self, other: Self, scale: i8) -> Result<i128> {
+        self.add(Self::new(other.unscaled.wrapping_neg(), other.scale), scale)
+    }
+
+    pub fn multiply(self, other: Self, scale: i8) -> Result<i128> {
+        let product = multiply_wide(i256::from_i128(self.unscaled), other.unscaled);
+        let exponent = i32::from(scale) - i32::from(self.scale) - i32::from(other.scale);
+        divide_scaled(product.ok_or_else(build_overflow_error)?, 1, exponent)
+    }
+
+    /// Rounds at the digit where PostgreSQL does, which leaves at least 16 significant digits, or at
+    /// `scale` if that comes first.
+    pub fn divide(self, divisor: Self, scale: i8) -> Result<i128> {
+        if divisor.unscaled == 0 {
+            return Err(build_division_error());
+        }
+        let (dividend_group, divisor_group) = (self.get_leading_group(), divisor.get_leading_group());
+        let weight = dividend_group.0 - divisor_group.0 - i32::from(dividend_group.1 <= divisor_group.1);
+        let rounding_scale = (16 - 4 * weight).max(self.scale.max(divisor.scale).into()).min(scale.into());
+        let exponent = rounding_scale - i32::from(self.scale) + i32::from(divisor.scale);
+        let quotient = divide_scaled(i256::from_i128(self.unscaled), divisor.unscaled, exponent)?;
+        Self::new(quotient, rounding_scale as i8).rescale(scale)
+    }
+
+    /// Returns the exponent and value of the leading digit in base 10,000.
+    fn get_leading_group(self) -> (i32, u128) {
+        let magnitude = self.unscaled.unsigned_abs();
+        let Some(exponent) = magnitude.checked_ilog10() else { return (0, 0) };
+        let weight = (exponent as i32 - i32::from(self.scale)).div_euclid(4);
+        let shift = 4 * weight + i32::from(self.scale);
+        let power = POWERS_OF_TEN[shift.unsigned_abs() as usize] as u128;
+        (weight, if shift >= 0 { magnitude / power } else { magnitude * power })
+    }
+
+    pub fn compute_remainder(self, divisor: Self, scale: i8) -> Result<i128> {
+        let (left, right, common_scale) = self.align(divisor)?;
+        let remainder = left.checked_rem(right).ok_or_else(build_division_error)?;
+        divide_scaled(remainder, 1, i32::from(scale) - common_scale)
+    }
+
+    /// Returns the quotient, truncated to an integer.
+    pub fn divide_to_integer(self, divisor: Self) -> Result<Self> {
+        let (left, right, _) = self.align(divisor)?;
+        let quotient = left.checked_div(right).ok_or_else(build_division_error)?;
+        Ok(Self::new(divide_scaled(quotient, 1, 0)?, 0))
+    }
+
+    /// Rounds to `scale` digits after the point. `scale` may be negative.
+    pub fn round(self, scale: i64) -> Result<Self> {
+        let scale = scale.clamp(-40, self.scale.into()) as i8;
+        Ok(Self::new(self.rescale(scale)?, scale))
+    }
+
+    /// Like [`Self::round`], but toward zero.
+    pub fn truncate(self, scale: i64) -> Self {
+        let scale = scale.clamp(-40, self.scale.into()) as i8;
+        let divisor = get_power_of_ten((self.scale - scale).into());
+        Self::new(divisor.map_or(0, |divisor| self.unscaled / divisor), scale)
+    }
+
+    pub fn round_down(self) -> Self {
+        Self::new(self.unscaled.div_euclid(POWERS_OF_TEN[self.scale as usize]), 0)
+    }
+
+    /// Returns the nearest float.
+    pub fn to_float(self) -> f64 {
+        if self.scale == 0 {
+            return self.unscaled as f64;
+        }
+        // A quotient of at least 64 bits, with a sticky low bit, rounds as the exact ratio does.
+        let magnitude = self.unscaled.unsigned_abs();
+        let divisor = 5u128.pow(self.scale as u32);
+        let shift = (64 + magnitude.leading_zeros()).saturating_sub(divisor.leading_zeros());
+        let (dividend, divisor) =
+            (i256::from_parts(magnitude, 0) << shift as u8, i256::from_parts(divisor, 0));
+        let quotient = dividend.wrapping_div(divisor);
+        let sticky = quotient.as_i128() | i128::from(quotient.wrapping_mul(divisor) != dividend);
+        (self.unscaled.signum() * sticky) as f64 * 0.5f64.powi(shift as i32 + i32::from(self.scale))
+    }
+
+    /// Converts the first `digit_count` significant digits of `value`.
+    pub fn from_float(value: f64, digit_count: u32, scale: i8) -> Result<Self> {
+        Self::parse(&format!("{value:.*e}", digit_count as usize - 1), scale)
+    }
+
+    /// Parses `text` and rounds it to `scale`.
+    pub fn parse(text: &str, scale: i8) -> Result<Self> {
+        let literal = DecimalLiteral::parse(text)?;
+        let kept_count = literal.count_integer_digits() + i64::from(scale);
+        let mut digits = literal.iterate_significant_digits().peekable();
+        let mut magnitude = 0;
+        if digits.peek().is_some() && kept_count >= 0 {
+            if kept_count > MAX_PRECISION.into() {
+                return Err(build_overflow_error());
+            }
+            magnitude =
+                (0..kept_count).fold(0, |value, _| 10 * value + i128::from(digits.next().unwrap_or(0)));
+            magnitude += i128::from(digits.next().unwrap_or(0) >= 5);
+        }
+        Ok(Self::new(if literal.is_negative { -magnitude } else { magnitude }, scale))
+    }
+}
+
+impl fmt::Display for Decimal {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Some(divisor) = get_power_of_ten(self.scale.into()).filter(|_| self.scale > 0) else {
+            return write!(formatter, "{}", self.unscaled);
+        };
+        let sign = if self.unscaled < 0 { "-" } else { "" };
+        let (integer, fraction) = ((self.unscaled / divisor).abs(), (self.unscaled % divisor).abs());
+        write!(formatter, "{sign}{integer}.{fraction:0width$}", width = self.scale as usize)
+    }
+}
+
+/// The parts of a number's text, of any length.
+pub(crate) struct DecimalLiteral<'a> {
+    is_negative: bool,
+    integer: &'a str,
+    fraction: &'a str,
+    exponent: i64,
+}
+
+impl<'a> DecimalLiteral<'a> {
+    pub fn parse(text: &'a str) -> Result<Self> {
+        let trimmed = text.trim_ascii();
+        let unsigned = trimmed.strip_prefix(['-', '+']).unwrap_or(trimmed);
+        if ["nan", "inf", "infinity"].iter().any(|name| unsigned.eq_ignore_ascii_case(name)) {
+            bail!(Unsupported, "type numeric cannot hold {trimmed}; use double precision");
+        }
+        let (mantissa, exponent) = unsigned.split_once(['e', 'E']).unwrap_or((unsigned, "0"));
+        let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+        let has_only_digits = integer.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());
+        match exponent.parse::<i32>() {
+            Ok(exponent) if has_only_digits && integer.len() + fraction.len() > 0 => Ok(Self {
+                is_negative: trimmed.starts_with('-'),
+                integer,
+                fraction,
+                exponent: exponent.into(),
+            }),
+            _ => Err(build_syntax_error("numeric", text)),
+        }
+    }
+
+    fn iterate_significant_digits(&self) -> impl Iterator<Item = u8> {
+        self.integer
+            .bytes()
+            .chain(self.fraction.bytes())
+            .map(|byte| byte - b'0')
+            .skip_while(|&digit| digit == 0)
+    }
+
+    /// Returns the significant digits before the point. It is negative if zeros follow the point.
+    pub fn count_integer_digits(&self) -> i64 {
+        self.iterate_significant_digits().count() as i64 - self.fraction.len() as i64 + self.exponent
+    }
+
+    pub fn get_scale(&self) -> i64 {
+        (self.fraction.len() as i64 - self.exponent).max(0)
+    }
+}

@@ -1,0 +1,126 @@
+//! Time zones.
+
+use chrono::{DateTime, Offset, TimeZone};
+use chrono_tz::{OffsetName, TZ_VARIANTS, Tz, TzOffset};
+use plimsoll_protocol::{Result, error};
+
+use super::calendar::{MICROSECONDS_PER_DAY, MICROSECONDS_PER_SECOND, check_timestamp};
+use super::text::quote_input;
+
+/// Abbreviations name fixed offsets, in minutes east of UTC. They take precedence over zones of the same name.
+const ABBREVIATIONS: &[(&str, i32)] = &[
+    ("UTC", 0),
+    ("GMT", 0),
+    ("Z", 0),
+    ("Etc/UTC", 0),
+    ("WET", 0),
+    ("BST", 60),
+    ("CET", 60),
+    ("CEST", 120),
+    ("EET", 120),
+    ("EEST", 180),
+    ("MSK", 180),
+    ("HKT", 480),
+    ("SGT", 480),
+    ("JST", 540),
+    ("KST", 540),
+    ("AEST", 600),
+    ("AEDT", 660),
+    ("NZST", 720),
+    ("NZDT", 780),
+    ("HST", -600),
+    ("AKST", -540),
+    ("AKDT", -480),
+    ("PST", -480),
+    ("PDT", -420),
+    ("MST", -420),
+    ("MDT", -360),
+    ("CST", -360),
+    ("CDT", -300),
+    ("EST", -300),
+    ("EDT", -240),
+];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Zone {
+    /// Seconds east of UTC.
+    Fixed(i32),
+    Named(Tz),
+}
+
+impl Zone {
+    pub const UTC: Self = Self::Fixed(0);
+
+    /// Parses a zone's name, an abbreviation, or a POSIX offset such as `UTC+3`, which is *west* of UTC.
+    pub fn parse(name: &str) -> Result<Self> {
+        let abbreviation =
+            ABBREVIATIONS.iter().find(|(abbreviation, _)| abbreviation.eq_ignore_ascii_case(name));
+        let fixed = abbreviation.map(|(_, minutes)| Self::Fixed(60 * minutes));
+        let find_named = || TZ_VARIANTS.iter().find(|zone| zone.name().eq_ignore_ascii_case(name)).copied();
+        let parse_posix = || {
+            let after_brackets = name.rsplit_once('>').map_or(name, |(_, offset)| offset);
+            parse_offset(after_brackets.trim_start_matches(|character: char| character.is_ascii_alphabetic()))
+        };
+        fixed
+            .or_else(|| name.parse().ok().or_else(find_named).map(Self::Named))
+            .or_else(|| parse_posix().map(|seconds| Self::Fixed(-seconds)))
+            .ok_or_else(|| error!(InvalidArgument, "time zone {} not recognized", quote_input(name)))
+    }
+
+    /// Returns the seconds east of UTC at an instant.
+    pub fn get_offset_seconds(self, timestamp: i64) -> i32 {
+        match self {
+            Self::Fixed(seconds) => seconds,
+            Self::Named(zone) => find_offset(zone, timestamp).fix().local_minus_utc(),
+        }
+    }
+
+    pub(crate) fn get_abbreviation(self, timestamp: i64) -> Option<String> {
+        match self {
+            Self::Fixed(seconds) => (seconds == 0).then(|| "UTC".to_owned()),
+            Self::Named(zone) => find_offset(zone, timestamp).abbreviation().map(str::to_owned),
+        }
+    }
+
+    fn get_offset_microseconds(self, timestamp: i64) -> i64 {
+        i64::from(self.get_offset_seconds(timestamp)) * MICROSECONDS_PER_SECOND
+    }
+
+    pub(crate) fn convert_to_local(self, timestamp: i64) -> Result<i64> {
+        check_timestamp(i128::from(timestamp) + i128::from(self.get_offset_microseconds(timestamp)))
+    }
+
+    /// A skipped local time takes the offset before the transition, and a repeated one the offset after it.
+    pub(crate) fn convert_to_utc(self, local: i64) -> Result<i64> {
+        let local = check_timestamp(local.into())?;
+        let before = self.get_offset_microseconds(local - MICROSECONDS_PER_DAY);
+        let after = self.get_offset_microseconds(local + MICROSECONDS_PER_DAY);
+        let is_after = before == after || self.get_offset_microseconds(local - after) == after;
+        check_timestamp((local - if is_after { after } else { before }).into())
+    }
+}
+
+fn find_offset(zone: Tz, timestamp: i64) -> TzOffset {
+    // The zone database lists transitions up to a fixed year. Later years repeat its last 28-year cycle.
+    const LAST_LISTED_SECOND: i64 = 4_070_908_800;
+    const CYCLE_SECONDS: i64 = (28 * 365 + 7) * 86_400;
+    let mut seconds = timestamp.div_euclid(MICROSECONDS_PER_SECOND);
+    if seconds > LAST_LISTED_SECOND {
+        seconds = LAST_LISTED_SECOND - (LAST_LISTED_SECOND - seconds).rem_euclid(CYCLE_SECONDS);
+    }
+    let instant = DateTime::from_timestamp(seconds, 0).unwrap_or(DateTime::<chrono::Utc>::MIN_UTC);
+    zone.offset_from_utc_datetime(&instant.naive_utc())
+}
+
+/// Parses `[+-]H[H][[:]MM[:SS]]` as signed seconds.
+pub(crate) fn parse_offset(text: &str) -> Option<i32> {
+    let unsigned = text.strip_prefix(['-', '+']).unwrap_or(text);
+    let mut fields = unsigned.split(':').map(|field| field.parse::<u16>().ok().map(i32::from));
+    let (mut hours, mut minutes) = (fields.next()??, fields.next().unwrap_or(Some(0))?);
+    if !unsigned.contains(':') && unsigned.len() > 2 {
+        (hours, minutes) = (hours / 100, hours % 100);
+    }
+    let seconds = fields.next().unwrap_or(Some(0))?;
+    let is_valid = hours <= 15 && minutes < 60 && seconds < 60 && fields.next().is_none();
+    is_valid.then(|| (3600 * hours + 60 * minutes + seconds) * if text.starts_with('-') { -1 } else { 1 })
+}
