@@ -49,8 +49,14 @@ pub fn encode_partitions(batch: &Batch, partitioning: &Partitioning) -> EncodedP
     let columns: Vec<_> =
         batch.columns.iter().map(|array| ColumnEncoder::new(Column::from_array(array))).collect();
     let fixed_row_bytes = batch.get_fixed_row_bytes();
-    let row_bytes =
-        columns.iter().any(|column| !column.lengths.is_empty()).then(|| batch.compute_row_bytes());
+    // The lengths omit whatever text a NULL row still refers to, as the pages do.
+    let row_bytes = columns.iter().any(|column| !column.lengths.is_empty()).then(|| {
+        let mut sizes = vec![fixed_row_bytes; batch.row_count];
+        for column in &columns {
+            sizes.iter_mut().zip(&column.lengths).for_each(|(size, &length)| *size += length as usize);
+        }
+        sizes
+    });
     let partition_count = partitioning.get_partition_count();
 
     let header_bytes = partition_count.min(batch.row_count) * (HEADER_BYTES + 10 * columns.len());

@@ -1,0 +1,166 @@
+//! Spill files detect damage, respect their quotas and disappear with their last extent.
+
+use std::fs::{File, OpenOptions};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use plimsoll_memory::{MemoryPool, Usage};
+use plimsoll_page::Pages;
+use plimsoll_protocol::ErrorKind;
+use plimsoll_protocol::execution::{Priority, QueryClass};
+use plimsoll_spill::{Extent, PageStore, SpillConfig, SpillDirectory, SpillSpace};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+
+const BLOCK: [u8; 4096] = [7; 4096];
+
+struct Fixture {
+    root: TempDir,
+    directory: Arc<SpillDirectory>,
+    space: SpillSpace,
+}
+
+impl Fixture {
+    fn new(configure: impl FnOnce(&mut SpillConfig)) -> Self {
+        let root = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let mut config = SpillConfig {
+            path: root.path().into(),
+            worker_quota_bytes: 1 << 30,
+            query_quota_bytes: 1 << 30,
+            max_extent_count: 1 << 20,
+            before_io: || {},
+        };
+        configure(&mut config);
+        let directory = SpillDirectory::open(config).unwrap();
+        Self { root, space: directory.create_space(), directory }
+    }
+
+    /// Spill files have no names, so they are found through the process's descriptors.
+    fn list_open_files(&self) -> Vec<PathBuf> {
+        let root = self.root.path().canonicalize().unwrap();
+        let descriptors = std::fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().path());
+        descriptors.filter(|path| path.read_link().is_ok_and(|target| target.starts_with(&root))).collect()
+    }
+
+    fn open_only_file(&self) -> File {
+        let [path] = &self.list_open_files()[..] else { panic!("expected one spill file") };
+        OpenOptions::new().write(true).open(path).unwrap()
+    }
+
+    fn wait_until_released(&self) {
+        let start = Instant::now();
+        while self.directory.get_used_bytes() > 0 || !self.list_open_files().is_empty() {
+            assert!(start.elapsed() < Duration::from_secs(30), "spill files are still open");
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    }
+}
+
+fn write_blocks(space: &SpillSpace, count: usize) -> Vec<Extent> {
+    (0..count).map(|_| Extent::write(space, &[&BLOCK]).unwrap()).collect()
+}
+
+#[test]
+fn extents_of_any_length_round_trip_and_leave_no_trace() {
+    let fixture = Fixture::new(|_| {});
+    let bytes: Vec<u8> = StdRng::seed_from_u64(0).random_iter().take(1 << 20).collect();
+    let lengths = [0, 1, 4095, 4096, 4097, 1 << 20];
+    let write = |length: usize| {
+        Extent::write(&fixture.space, &[&bytes[..length / 3], &[], &bytes[length / 3..length]])
+    };
+    let extents = lengths.map(|length| write(length).unwrap());
+    assert_eq!(std::fs::read_dir(&fixture.root).unwrap().count(), 0);
+    assert_eq!(fixture.directory.get_used_bytes(), 5 * 4096 + (1 << 20));
+    for (extent, length) in extents.into_iter().zip(lengths) {
+        assert!(*extent.read().unwrap() == bytes[..length], "length {length}");
+    }
+    fixture.wait_until_released();
+}
+
+#[test]
+fn damaged_misdirected_or_truncated_extent_is_a_spill_failure() {
+    let damages: [fn(&File) -> std::io::Result<()>; 3] = [
+        |file| file.write_all_at(&[9], 5000),
+        |file| file.write_all_at(&BLOCK, 4096),
+        |file| file.set_len(4096),
+    ];
+    for damage in damages {
+        let fixture = Fixture::new(|_| {});
+        let [intact, damaged] =
+            [BLOCK, [8; 4096]].map(|block| Extent::write(&fixture.space, &[&block]).unwrap());
+        damage(&fixture.open_only_file()).unwrap();
+        assert_eq!(damaged.read().err().unwrap().kind, ErrorKind::SpillFailure);
+        assert!(*intact.read().unwrap() == BLOCK);
+    }
+}
+
+#[test]
+fn query_past_its_quota_fails_alone_and_recovers_freed_space() {
+    let fixture = Fixture::new(|config| config.query_quota_bytes = 4 * 4096);
+    let mut extents = write_blocks(&fixture.space, 4);
+    let error = Extent::write(&fixture.space.create_sibling(), &[&BLOCK]).err().unwrap();
+    assert_eq!(error.kind, ErrorKind::QuotaExceeded);
+    assert!(error.message.contains("16384 bytes"), "{error}");
+    write_blocks(&fixture.directory.create_space(), 4);
+    extents.truncate(2);
+    write_blocks(&fixture.space, 2);
+    drop(extents);
+    fixture.wait_until_released();
+}
+
+#[test]
+fn worker_limits_apply_to_all_queries_together() {
+    let limit_bytes = Fixture::new(|config| config.worker_quota_bytes = 4 * 4096);
+    let limit_extents = Fixture::new(|config| config.max_extent_count = 4);
+    for (fixture, expected_kind) in
+        [(limit_bytes, ErrorKind::DiskFull), (limit_extents, ErrorKind::OutOfMemory)]
+    {
+        let extents = [write_blocks(&fixture.space, 2), write_blocks(&fixture.directory.create_space(), 2)];
+        assert_eq!(Extent::write(&fixture.space, &[&BLOCK]).err().unwrap().kind, expected_kind);
+        drop(extents);
+        fixture.wait_until_released();
+        write_blocks(&fixture.space, 4);
+    }
+}
+
+#[test]
+fn page_store_keeps_order_and_accounting_under_random_refusals_and_spills() {
+    let fixture = Fixture::new(|_| {});
+    for seed in 0..30 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let pool = MemoryPool::new(1 << random.random_range(10..22));
+        let memory = pool.create_account(0, Priority { class: QueryClass::Long, deadline: 0 });
+        memory.set_random_refusals(0.05, seed);
+        let reservation = memory.create_reservation(Usage::State);
+        let (mut store, mut expected) =
+            (PageStore::with_chunk_bytes(1 << random.random_range(12..20)), Vec::new());
+        for index in 0..100 {
+            let max_length = 1 << random.random_range(1..17);
+            let bytes = vec![index; random.random_range(1..max_length)];
+            store.append(Pages { bytes: &bytes, row_count: 2 }, &reservation, &fixture.space).unwrap();
+            expected.extend(bytes);
+            if random.random_bool(0.05) {
+                let (resident_bytes, bytes) = (store.get_resident_bytes(), random.random_range(0..100_000));
+                store.spill(&fixture.space, bytes).unwrap();
+                assert!(store.get_resident_bytes() <= resident_bytes.saturating_sub(bytes), "seed {seed}");
+            }
+            assert_eq!(store.get_resident_bytes(), pool.get_reserved_bytes(), "seed {seed}");
+        }
+        assert_eq!((store.get_row_count(), store.get_byte_count()), (200, expected.len() as u64));
+        let mut actual = Vec::new();
+        while let Some(chunk) = store.pop_chunk() {
+            let collect = |bytes: &[u8]| {
+                actual.extend_from_slice(bytes);
+                Ok(())
+            };
+            chunk.read(collect).unwrap();
+        }
+        assert!(actual == expected, "seed {seed}");
+        assert_eq!((store.get_row_count(), pool.get_reserved_bytes()), (0, 0));
+    }
+    assert!(fixture.space.get_written_bytes() > 0);
+    fixture.wait_until_released();
+}
