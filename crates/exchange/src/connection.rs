@@ -1,4 +1,4 @@
-//! Moves messages between the endpoint and one established socket.
+//! Moves messages between the endpoint and one socket.
 
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
@@ -12,18 +12,28 @@ use crate::segment::{Piece, Segment};
 use crate::transport::Hub;
 use crate::wire::{Decoder, Encoder, MAX_ENVELOPE_BYTES, Message, Outgoing};
 
-/// Runs until the connection fails. The reader waits for nothing but the socket.
-pub(crate) async fn serve_connection(
+/// Serves the socket that `connect` returns, until it fails or the endpoint closes or replaces it.
+/// The reader waits for nothing but the socket.
+pub(crate) async fn run_connection<Stream: AsyncRead + AsyncWrite>(
     hub: &Hub,
     handle: &ConnectionHandle,
-    stream: impl AsyncRead + AsyncWrite,
-) -> Result<Infallible> {
-    let (reader, writer) = tokio::io::split(stream);
-    tokio::select! {
+    connect: impl Future<Output = Result<Stream>>,
+) {
+    let serve = async {
+        let (reader, writer) = tokio::io::split(connect.await?);
+        tokio::select! {
+            biased;
+            result = read_messages(hub, handle, reader) => result,
+            result = write_messages(hub, handle, writer) => result,
+        }
+    };
+    let Err(error) = tokio::select! {
         biased;
-        result = read_messages(hub, handle, reader) => result,
-        result = write_messages(hub, handle, writer) => result,
-    }
+        () = handle.closed.cancelled() => return,
+        result = serve => result,
+    };
+    tracing::debug!(%error, worker_id = handle.worker_id.0, "exchange connection ended");
+    hub.update(|endpoint| endpoint.close_connection(handle, &error));
 }
 
 pub(crate) fn convert_error(source: io::Error) -> Error {

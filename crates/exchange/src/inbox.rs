@@ -79,6 +79,8 @@ impl Inbox {
     pub fn try_take(&self, max_row_bytes: usize) -> Result<Option<Frame>> {
         let state = &self.state;
         state.status.check_failure()?;
+        let create_frame =
+            |content| Frame { content, hub: state.hub.clone(), exchange_id: state.exchange_id };
         while let Some(ready) =
             state.hub.update(|endpoint| endpoint.take_frame(state.exchange_id, max_row_bytes))
         {
@@ -86,12 +88,11 @@ impl Inbox {
                 Payload::Resident(segment) => Content::Resident(segment),
                 Payload::Spilled(extent) => Content::Reloaded(state.record_failure(extent.read())?),
             };
-            let mut frame = Frame { content, hub: state.hub.clone(), exchange_id: state.exchange_id };
+            let frame = create_frame(content);
             let Some(fragment) = ready.fragment else { return Ok(Some(frame)) };
             let page = state.assembler.lock().add(ready.sender, fragment, &frame);
             if let Some(page) = state.record_failure(page)? {
-                frame.content = Content::Assembled(page);
-                return Ok(Some(frame));
+                return Ok(Some(create_frame(Content::Assembled(page))));
             }
         }
         Ok(None)

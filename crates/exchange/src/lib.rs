@@ -31,6 +31,8 @@ mod inbox;
 mod outbox;
 mod overflow;
 mod segment;
+#[cfg(test)]
+mod simulation;
 mod staging;
 mod transport;
 mod wire;

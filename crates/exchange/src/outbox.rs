@@ -69,8 +69,9 @@ pub(crate) struct OutboxCore {
     has_sealed_recently: AtomicBool,
     /// Set if the last reload ran out of memory, in which case the next waits for the backlog to drain.
     was_reload_refused: AtomicBool,
-    /// Wakes the background task when staging or the overflow stops being empty.
-    has_work: Notify,
+    /// They wake the background task when the staging or the overflow stops being empty.
+    has_staged: Notify,
+    has_spilled: Notify,
 }
 
 impl Outbox {
@@ -100,7 +101,8 @@ impl Outbox {
             next_page_id: AtomicU64::new(0),
             has_sealed_recently: AtomicBool::new(false),
             was_reload_refused: AtomicBool::new(false),
-            has_work: Notify::new(),
+            has_staged: Notify::new(),
+            has_spilled: Notify::new(),
         });
         memory.register_holder(Arc::downgrade(&state) as Weak<dyn Revocable>);
         Ok(Self { state, background_task: None })
@@ -175,7 +177,7 @@ impl OutboxCore {
         MAX_BACKLOG_BYTES >> self.halving_count.load(Relaxed)
     }
 
-    pub(crate) fn is_drained(&self) -> bool {
+    fn is_drained(&self) -> bool {
         self.overflow.is_empty_while(|| self.allowance.get_leased_bytes() == 0)
     }
 
@@ -233,7 +235,7 @@ impl OutboxCore {
         let previous_bytes = self.staged_bytes.swap(staged_bytes, SeqCst);
         drop(staging);
         if previous_bytes == 0 && staged_bytes > 0 {
-            self.has_work.notify_one();
+            self.has_staged.notify_one();
         }
         if staged_bytes > previous_bytes {
             // Until the swap, a waiter counted the new segments as backlog.
@@ -260,21 +262,27 @@ impl OutboxCore {
         }
     }
 
-    pub(crate) fn seal_all(&self) {
+    fn seal_all(&self) {
         self.update_staging(Staging::seal_all);
     }
 
     /// Pages that were taken out of the queues are lost if the write fails, so that fails the outbox.
     fn spill<'a>(&self, records: impl Iterator<Item = (&'a Recipients, Piece<'a>)>) -> Result<()> {
         let result = self.overflow.append(records);
-        self.has_work.notify_one();
+        self.has_spilled.notify_one();
         result.inspect_err(|error| self.status.set_failure(error.clone(), None))
     }
 
-    pub(crate) fn can_reload(&self) -> bool {
-        let limit_bytes =
-            if self.was_reload_refused.load(SeqCst) { 0 } else { self.get_backlog_limit_bytes() / 2 };
-        !self.overflow.is_empty() && self.get_backlog_bytes() <= limit_bytes
+    /// Waits until [`Self::reload`] has something to read, and room for it.
+    pub(crate) async fn wait_for_reload(&self) -> Result<()> {
+        while self.overflow.is_empty() {
+            self.has_spilled.notified().await;
+        }
+        let was_refused = self.was_reload_refused.load(SeqCst);
+        self.wait_until(|| {
+            self.get_backlog_bytes() <= if was_refused { 0 } else { self.get_backlog_limit_bytes() / 2 }
+        })
+        .await
     }
 
     /// Moves the oldest extent back to the queues, as far as memory allows. It blocks on the disk.
@@ -292,24 +300,16 @@ impl OutboxCore {
         self.status.changed.notify_waiters();
     }
 
-    /// Reloads the overflow, and seals pages that have lingered, until the outbox fails.
-    pub(crate) async fn run_background_task(self: Arc<Self>) {
-        let linger = LINGER + LINGER_PER_DESTINATION * self.destination_count as u32;
+    /// Seals staged pages when the producer is too slow to fill a frame. It never returns.
+    pub(crate) async fn seal_lingering_pages(&self) {
         loop {
-            if !self.overflow.is_empty() {
-                if self.wait_until(|| self.can_reload()).await.is_err() {
-                    return;
-                }
-                let outbox = self.clone();
-                self.hub.run_blocking(move || outbox.reload()).await;
-            } else if self.staged_bytes.load(SeqCst) == 0 {
-                self.has_work.notified().await;
-            } else {
-                self.has_sealed_recently.store(false, SeqCst);
-                let is_expired = tokio::time::timeout(linger, self.has_work.notified()).await.is_err();
-                if is_expired && !self.has_sealed_recently.load(SeqCst) {
-                    self.seal_all();
-                }
+            while self.staged_bytes.load(SeqCst) == 0 {
+                self.has_staged.notified().await;
+            }
+            self.has_sealed_recently.store(false, SeqCst);
+            tokio::time::sleep(LINGER + LINGER_PER_DESTINATION * self.destination_count as u32).await;
+            if !self.has_sealed_recently.load(SeqCst) {
+                self.seal_all();
             }
         }
     }

@@ -2,7 +2,6 @@
 //!
 //! A worker that dials sends its own id and the id that it expects, and the other answers with a [`Verdict`].
 
-use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -20,8 +19,9 @@ use tokio::time::{MissedTickBehavior, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::connection::{convert_error, serve_connection};
+use crate::connection::{convert_error, run_connection};
 use crate::endpoint::{ConnectionHandle, Endpoint, MAX_FRAME_BYTES, TIMEOUT_TICK_COUNT};
+use crate::outbox::OutboxCore;
 use crate::{ExchangeId, Inbox, Outbox, TransportMetrics};
 
 /// Bounds the memory of handshakes, and the burst when every worker dials every other.
@@ -53,17 +53,11 @@ pub(crate) struct Hub {
     pub(crate) worker_id: WorkerId,
     endpoint: Mutex<Endpoint>,
     dial: DialFunction,
-    reload_permits: Arc<Semaphore>,
 }
 
 impl Hub {
     pub(crate) fn new(worker_id: WorkerId, socket_bytes: usize, dial: DialFunction) -> Self {
-        Self {
-            worker_id,
-            endpoint: Mutex::new(Endpoint::new(worker_id, socket_bytes)),
-            dial,
-            reload_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_RELOADS)),
-        }
+        Self { worker_id, endpoint: Mutex::new(Endpoint::new(worker_id, socket_bytes)), dial }
     }
 
     /// Runs `update` under the lock, and then performs its effects.
@@ -75,20 +69,6 @@ impl Hub {
         effects.wakeups.iter().for_each(|wakeup| wakeup.notify_waiters());
         effects.dials.into_iter().for_each(|(peer, handle)| (self.dial)(peer, handle));
         result
-    }
-
-    /// Runs disk I/O off the network threads.
-    pub(crate) async fn run_blocking(&self, work: impl FnOnce() + Send + 'static) {
-        let permit = self.reload_permits.clone().acquire_owned().await;
-        let task = tokio::task::spawn_blocking(move || {
-            work();
-            drop(permit);
-        });
-        if let Err(error) = task.await
-            && error.is_panic()
-        {
-            std::panic::resume_unwind(error.into_panic());
-        }
     }
 }
 
@@ -118,6 +98,7 @@ impl Transport {
                 link,
                 peer_timeout,
                 dial_permits: Semaphore::new(MAX_CONCURRENT_DIALS),
+                reload_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_RELOADS)),
                 runtime: Handle::current(),
                 stopped: CancellationToken::new(),
             }
@@ -157,7 +138,7 @@ impl Transport {
         space: &SpillSpace,
     ) -> Result<Outbox> {
         let mut outbox = Outbox::open(self.network.hub.clone(), exchange_id, destinations, memory, space)?;
-        let task = self.network.runtime.spawn(outbox.state.clone().run_background_task());
+        let task = self.network.runtime.spawn(self.network.clone().run_outbox_task(outbox.state.clone()));
         outbox.background_task = Some(AbortOnDropHandle::new(task));
         Ok(outbox)
     }
@@ -183,6 +164,7 @@ struct Network {
     link: Link,
     peer_timeout: Duration,
     dial_permits: Semaphore,
+    reload_permits: Arc<Semaphore>,
     runtime: Handle,
     stopped: CancellationToken,
 }
@@ -200,6 +182,24 @@ impl Network {
             interval.tick().await;
             self.hub.update(Endpoint::handle_tick);
         }
+    }
+
+    async fn run_outbox_task(self: Arc<Self>, outbox: Arc<OutboxCore>) {
+        let reload = async {
+            while outbox.wait_for_reload().await.is_ok() {
+                let (outbox, permit) = (outbox.clone(), self.reload_permits.clone().acquire_owned().await);
+                let task = tokio::task::spawn_blocking(move || {
+                    outbox.reload();
+                    drop(permit);
+                });
+                if let Err(error) = task.await
+                    && error.is_panic()
+                {
+                    std::panic::resume_unwind(error.into_panic());
+                }
+            }
+        };
+        tokio::join!(reload, outbox.seal_lingering_pages());
     }
 
     async fn accept_connections(self: Arc<Self>, mut listener: Listener) {
@@ -221,7 +221,7 @@ impl Network {
         let verdict = decision.as_ref().err().copied().unwrap_or(Verdict::Accepted);
         let result = write_and_flush(&mut stream, &[verdict as u8]).await;
         if let Ok(handle) = decision {
-            self.run_connection(&handle, async { result.map(|()| stream) }).await;
+            run_connection(&self.hub, &handle, async { result.map(|()| stream) }).await;
         }
     }
 
@@ -237,7 +237,7 @@ impl Network {
             self.hub.update(|endpoint| endpoint.establish_connection(&handle))?;
             Ok(stream)
         });
-        self.run_connection(&handle, connect).await;
+        run_connection(&self.hub, &handle, connect).await;
     }
 
     async fn dial(&self, peer: &Peer) -> Result<Connection> {
@@ -250,23 +250,6 @@ impl Network {
                 verdict if verdict == Verdict::Duplicate as u8 => tokio::time::sleep(REDIAL_DELAY).await,
                 _ => bail!(ConnectionFailure, "another process listens on {}", peer.exchange_address),
             }
-        }
-    }
-
-    async fn run_connection(
-        &self,
-        handle: &ConnectionHandle,
-        connect: impl Future<Output = Result<Connection>>,
-    ) {
-        let serve = async { serve_connection(&self.hub, handle, connect.await?).await };
-        let result: Option<Result<Infallible>> = tokio::select! {
-            biased;
-            () = handle.closed.cancelled() => None,
-            result = serve => Some(result),
-        };
-        if let Some(Err(error)) = result {
-            tracing::debug!(%error, worker_id = handle.worker_id.0, "exchange connection ended");
-            self.hub.update(|endpoint| endpoint.close_connection(handle, &error));
         }
     }
 }

@@ -5,8 +5,12 @@
 //!
 //! This file tracks connections. [`sending`] and [`receiving`] hold the two ends of a channel.
 
+#[cfg(test)]
+mod invariants;
 mod receiving;
 mod sending;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};

@@ -16,21 +16,21 @@ use crate::segment::{Fragment, MAX_SEGMENT_BYTES, Payload, Segment};
 use crate::wire::{ChannelId, FrameHeader, Message};
 
 /// An inbox grants no more credit while it holds this much, in memory or on disk.
-const WINDOW_BYTES: usize = 6 * MAX_FRAME_BYTES;
+pub(super) const WINDOW_BYTES: usize = 6 * MAX_FRAME_BYTES;
 
 /// An announcement that waits for credit.
 #[derive(Clone, Copy)]
 pub(super) struct Request {
-    worker_id: WorkerId,
+    pub(super) worker_id: WorkerId,
     destination: u32,
     backlog_bytes: u32,
 }
 
 pub(super) struct IssuedGrant {
-    channel_id: ChannelId,
-    byte_count: u32,
+    pub(super) channel_id: ChannelId,
+    pub(super) byte_count: u32,
     /// `None` while the frame's payload is being read.
-    lease: Option<Lease>,
+    pub(super) lease: Option<Lease>,
 }
 
 pub(crate) struct ReadyFrame {
@@ -48,15 +48,15 @@ pub(crate) enum InboxPoll {
 
 pub(super) struct InboxState {
     class: QueryClass,
-    status: Arc<Status>,
-    allowance: Arc<Allowance>,
-    requests: VecDeque<Request>,
+    pub(super) status: Arc<Status>,
+    pub(super) allowance: Arc<Allowance>,
+    pub(super) requests: VecDeque<Request>,
     /// Whether the inbox is in [`Endpoint::blocked_inboxes`].
-    is_blocked: bool,
+    pub(super) is_blocked: bool,
     /// The channels that have announced a backlog and not yet delivered its frame.
-    active_channel_count: usize,
+    pub(super) active_channel_count: usize,
     ready_frames: VecDeque<ReadyFrame>,
-    spilled_bytes: usize,
+    pub(super) spilled_bytes: usize,
     /// Alternates, so that neither the local channel nor the remote ones starve.
     prefers_local: bool,
     received_row_count: u64,
@@ -195,6 +195,7 @@ impl Endpoint {
         let frame = inbox.ready_frames.pop_front_if(|_| has_remote_frame)?;
         if let Payload::Spilled(extent) = &frame.payload {
             inbox.spilled_bytes -= extent.get_length();
+            self.grant_credit(exchange_id);
         }
         Some(frame)
     }

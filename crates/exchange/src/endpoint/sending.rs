@@ -14,7 +14,7 @@ use crate::segment::Segment;
 use crate::wire::{ChannelId, FrameHeader, Message, Outgoing};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Phase {
+pub(super) enum Phase {
     Idle,
     /// An announcement awaits its answer.
     Announced,
@@ -25,10 +25,10 @@ enum Phase {
 }
 
 pub(super) struct Channel {
-    peer: Peer,
-    phase: Phase,
-    queue: VecDeque<Arc<Segment>>,
-    queued_bytes: usize,
+    pub(super) peer: Peer,
+    pub(super) phase: Phase,
+    pub(super) queue: VecDeque<Arc<Segment>>,
+    pub(super) queued_bytes: usize,
 }
 
 impl Channel {
@@ -76,7 +76,7 @@ impl Channel {
 pub(super) struct OutboxState {
     class: QueryClass,
     status: Arc<Status>,
-    channels: Vec<Channel>,
+    pub(super) channels: Vec<Channel>,
     /// The index of this worker's own channel. Its inbox takes segments straight from the queue.
     local_destination: Option<usize>,
 }
@@ -89,7 +89,7 @@ impl OutboxState {
 
 pub(super) struct ReceivedGrant {
     worker_id: WorkerId,
-    channel_id: ChannelId,
+    pub(super) channel_id: ChannelId,
     class: QueryClass,
     byte_count: u32,
 }

@@ -2,3 +2,5 @@
 
 mod cluster;
 mod delivery;
+mod faults;
+mod memory;

@@ -1,0 +1,111 @@
+//! The endpoint's invariants, which the simulation checks after every step.
+
+use super::receiving::WINDOW_BYTES;
+use super::sending::Phase;
+use super::{Budget, Connection, Endpoint, MAX_FRAME_BYTES, compute_frame_cost};
+use crate::ExchangeId;
+use crate::segment::Segment;
+use crate::wire::ChannelId;
+
+impl Budget {
+    /// A frame may start while there is any room, so a budget overshoots by less than one frame.
+    fn assert_within(&self, limit_bytes: usize) {
+        assert!(
+            self.used_bytes < limit_bytes + compute_frame_cost(MAX_FRAME_BYTES as u32),
+            "a budget is exceeded"
+        );
+    }
+}
+
+impl Endpoint {
+    pub(crate) fn check_invariants(&self) {
+        let sum = |get_bytes: fn(&Connection) -> usize| {
+            self.connections.values().map(|c| get_bytes(c)).sum::<usize>()
+        };
+        assert_eq!(self.send_budget.used_bytes, sum(|connection| connection.send_budget.used_bytes));
+        assert_eq!(self.grant_budget.used_bytes, sum(|connection| connection.grant_budget.used_bytes));
+        self.send_budget.assert_within(self.socket_bytes / 2);
+        self.grant_budget.assert_within(self.socket_bytes / 2);
+        self.connections.values().for_each(|connection| self.check_connection(connection));
+        self.outboxes.keys().for_each(|&exchange_id| self.check_outbox(exchange_id));
+        self.inboxes.keys().for_each(|&exchange_id| self.check_inbox(exchange_id));
+    }
+
+    /// Returns whether nothing is open, in flight or waiting.
+    pub(crate) fn is_idle(&self) -> bool {
+        let is_busy =
+            |connection: &Connection| connection.is_awaiting_reply() || connection.pending_request_count > 0;
+        self.outboxes.is_empty() && self.inboxes.is_empty() && !self.connections.values().any(|c| is_busy(c))
+    }
+
+    fn check_connection(&self, connection: &Connection) {
+        connection.send_budget.assert_within(connection.send_budget.limit_bytes);
+        connection.grant_budget.assert_within(connection.grant_budget.limit_bytes);
+        let grants = &connection.issued_grants;
+        let granted_bytes: usize = grants.iter().map(|grant| compute_frame_cost(grant.byte_count)).sum();
+        assert_eq!(connection.grant_budget.used_bytes, granted_bytes);
+        for (index, grant) in grants.iter().enumerate() {
+            let is_reserved =
+                grant.lease.as_ref().is_none_or(|lease| lease.get_bytes() >= grant.byte_count as usize);
+            assert!(is_reserved, "a grant exceeds its reservation");
+            assert!(
+                grants[..index].iter().all(|other| other.channel_id != grant.channel_id),
+                "a channel has two grants"
+            );
+        }
+        let requests = self.inboxes.values().flat_map(|inbox| &inbox.requests);
+        let queued_count =
+            requests.filter(|request| request.worker_id == connection.handle.worker_id).count();
+        assert_eq!(connection.pending_request_count, queued_count + connection.deferred_requests.len());
+    }
+
+    fn check_outbox(&self, exchange_id: ExchangeId) {
+        for (channel, destination) in self.outboxes[&exchange_id].channels.iter().zip(0..) {
+            assert_eq!(
+                channel.queued_bytes,
+                channel.queue.iter().map(|segment| segment.bytes.len()).sum::<usize>()
+            );
+            let connection = self.connections.get(&channel.peer.worker_id);
+            match channel.phase {
+                Phase::Idle | Phase::Closed => {
+                    let is_local = channel.peer.worker_id == self.worker_id;
+                    assert!(is_local || channel.queue.is_empty(), "a backlog is not announced");
+                }
+                Phase::Announced => assert!(connection.unwrap().open_announcement_count > 0),
+                Phase::Granted => {
+                    let grants =
+                        self.blocked_grants.0.iter().flatten().chain(&connection.unwrap().deferred_grants);
+                    let channel_id = ChannelId { exchange_id, destination };
+                    assert_eq!(grants.filter(|grant| grant.channel_id == channel_id).count(), 1);
+                }
+            }
+        }
+    }
+
+    fn check_inbox(&self, exchange_id: ExchangeId) {
+        let inbox = &self.inboxes[&exchange_id];
+        let held_bytes = inbox.allowance.get_leased_bytes() + inbox.spilled_bytes;
+        assert!(
+            held_bytes < WINDOW_BYTES + Segment::compute_cost(MAX_FRAME_BYTES, 1),
+            "an inbox exceeds its window"
+        );
+        if inbox.status.failure.get().is_some() {
+            return;
+        }
+        let count_channels = |connection: &Connection| {
+            connection
+                .issued_grants
+                .iter()
+                .filter(|grant| grant.channel_id.exchange_id == exchange_id)
+                .count()
+                + connection.deferred_requests.iter().filter(|(id, _)| *id == exchange_id).count()
+        };
+        let channel_count: usize =
+            self.connections.values().map(|connection| count_channels(connection)).sum();
+        assert_eq!(inbox.active_channel_count, inbox.requests.len() + channel_count);
+        assert!(
+            inbox.requests.is_empty() || inbox.is_blocked || held_bytes > 0,
+            "an empty inbox grants no credit"
+        );
+    }
+}

@@ -1,0 +1,221 @@
+//! Drives one endpoint with scripted and with random messages.
+
+use std::sync::Arc;
+
+use plimsoll_memory::MemoryPool;
+use plimsoll_protocol::ErrorKind;
+use plimsoll_protocol::execution::{AttemptId, Peer, Priority, QueryClass, QueryId, WorkerId};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+use crate::allowance::Allowance;
+use crate::segment::{Fragment, Piece, Segment};
+use crate::wire::{ChannelId, Decoder, Encoder, FrameHeader};
+
+const OWN_ID: WorkerId = WorkerId(5);
+const SEGMENT_BYTES: usize = 64 << 10;
+
+struct Fixture {
+    endpoint: Endpoint,
+    handle: ConnectionHandle,
+    allowance: Arc<Allowance>,
+}
+
+fn create_channel_id(producer: u32) -> ChannelId {
+    let attempt_id = AttemptId { query_id: QueryId(u128::MAX), attempt: 0 };
+    ChannelId { exchange_id: ExchangeId { attempt_id, producer }, destination: 0 }
+}
+
+fn create_frame(channel_id: ChannelId, byte_count: u32) -> FrameHeader {
+    FrameHeader { channel_id, byte_count, fragment: None, backlog_bytes: 0, requests_acknowledgement: false }
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let mut endpoint = Endpoint::new(OWN_ID, 8 << 20);
+        let memory =
+            MemoryPool::new(1 << 30).create_account(0, Priority { class: QueryClass::Long, deadline: 0 });
+        let handle = endpoint.accept_connection(WorkerId(1)).unwrap();
+        Self { endpoint, handle, allowance: Allowance::reserve(&memory, 0, 0).unwrap() }
+    }
+
+    /// Opens an exchange towards `worker_id`, and queues `segment_count` segments.
+    fn open_outbox(&mut self, producer: u32, worker_id: WorkerId, class: QueryClass, segment_count: usize) {
+        let peer = Peer { worker_id, exchange_address: ([127, 0, 0, 1], 0).into() };
+        let status = Arc::new(Status { failure: Failure::new(), changed: Arc::default() });
+        self.endpoint.add_outbox(create_channel_id(producer).exchange_id, &[peer], class, status).unwrap();
+        self.enqueue(producer, segment_count);
+    }
+
+    fn open_inbox(&mut self, producer: u32) {
+        let status = Arc::new(Status { failure: Failure::new(), changed: Arc::default() });
+        let exchange_id = create_channel_id(producer).exchange_id;
+        self.endpoint.add_inbox(exchange_id, QueryClass::Long, status, self.allowance.clone()).unwrap();
+    }
+
+    fn enqueue(&mut self, producer: u32, segment_count: usize) {
+        let piece = Piece { bytes: &[0; SEGMENT_BYTES], row_count: 1, fragment: None };
+        let create_segment =
+            |_| Arc::new(Segment::try_create(&self.allowance, piece, SEGMENT_BYTES, 1).unwrap());
+        self.endpoint.enqueue_segments(create_channel_id(producer), (0..segment_count).map(create_segment));
+    }
+
+    fn receive(&mut self, message: Message) -> Result<()> {
+        let lease = self.endpoint.handle_message(&self.handle, message)?;
+        let (Message::Frame(header), Some(lease)) = (message, lease) else { return Ok(()) };
+        let segment =
+            Segment { bytes: vec![0; header.byte_count as usize], row_count: 1, fragment: None, lease };
+        self.endpoint.finish_frame(&self.handle, &header, segment)
+    }
+
+    fn grant(&mut self, producer: u32) {
+        self.receive(Message::Grant { channel_id: create_channel_id(producer), byte_count: u32::MAX })
+            .unwrap();
+    }
+
+    fn drain_output(&mut self) -> Vec<Message> {
+        let batches = std::iter::repeat_with(|| self.endpoint.take_output(&self.handle).unwrap());
+        batches.take_while(|batch| !batch.is_empty()).flatten().map(|outgoing| outgoing.message).collect()
+    }
+}
+
+#[test]
+fn short_query_overtakes_long_ones_that_exhaust_the_budget() {
+    let mut fixture = Fixture::new();
+    (0..10).for_each(|producer| fixture.open_outbox(producer, WorkerId(1), QueryClass::Long, 4));
+    fixture.open_outbox(10, WorkerId(1), QueryClass::Short, 1);
+    fixture.drain_output();
+    (0..=10).for_each(|producer| fixture.grant(producer));
+    let producers = fixture.drain_output().into_iter().map(|message| match message {
+        Message::Frame(header) => header.channel_id.exchange_id.producer,
+        other => panic!("unexpected {other:?}"),
+    });
+    assert_eq!(producers.collect::<Vec<_>>(), [10, 0, 1, 2]);
+}
+
+#[test]
+fn announcement_follows_the_channels_previous_frame() {
+    let mut fixture = Fixture::new();
+    fixture.open_outbox(0, WorkerId(1), QueryClass::Long, 1);
+    fixture.drain_output();
+    fixture.grant(0);
+    fixture.enqueue(0, 1);
+    assert!(matches!(fixture.drain_output()[..], [Message::Frame(_), Message::Announce { .. }]));
+}
+
+#[test]
+fn socket_of_the_smaller_id_wins_when_both_workers_dial() {
+    for (peer_id, is_accepted) in [(WorkerId(4), true), (WorkerId(6), false)] {
+        let mut fixture = Fixture::new();
+        fixture.open_outbox(0, peer_id, QueryClass::Long, 1);
+        let (_, dial_handle) = fixture.endpoint.take_effects().dials.pop().unwrap();
+        let accepted_handle = fixture.endpoint.accept_connection(peer_id);
+        assert_eq!(
+            (accepted_handle.is_some(), dial_handle.closed.is_cancelled()),
+            (is_accepted, is_accepted)
+        );
+        fixture.handle = accepted_handle.unwrap_or(dial_handle);
+        assert!(matches!(fixture.drain_output()[..], [Message::Announce { .. }]));
+    }
+}
+
+#[test]
+fn message_out_of_turn_is_a_protocol_violation() {
+    let (granted_id, other_id) = (create_channel_id(0), create_channel_id(1));
+    for message in [
+        Message::Frame(create_frame(granted_id, 101)),
+        Message::Frame(create_frame(other_id, 1)),
+        Message::Grant { channel_id: granted_id, byte_count: 1 },
+        Message::Close { channel_id: granted_id },
+        Message::Acknowledge { cost_bytes: 1 },
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.open_inbox(0);
+        fixture.receive(Message::Announce { channel_id: granted_id, backlog_bytes: 100 }).unwrap();
+        assert_eq!(fixture.drain_output(), [Message::Grant { channel_id: granted_id, byte_count: 100 }]);
+        assert_eq!(fixture.receive(message).unwrap_err().kind, ErrorKind::ProtocolViolation, "{message:?}");
+    }
+}
+
+#[test]
+fn peer_that_floods_announcements_is_disconnected() {
+    let mut fixture = Fixture::new();
+    let message = Message::Announce { channel_id: create_channel_id(0), backlog_bytes: 1 };
+    assert!((0..2 * MAX_QUEUE_LENGTH).any(|_| fixture.receive(message).is_err()));
+}
+
+fn generate_message(random: &mut StdRng) -> Message {
+    let channel_id = ChannelId {
+        destination: random.random_range(0..9) / 8,
+        ..create_channel_id(random.random_range(0..3))
+    };
+    let mut draw_size = || random.random::<u32>().unbounded_shr(random.random_range(0..40));
+    let (byte_count, backlog_bytes, size) = (draw_size(), draw_size(), draw_size() as usize);
+    let fragment =
+        Fragment { page_id: u64::MAX, index: size, encoded_bytes: size, decoded_bytes: size, row_count: 1 };
+    match random.random_range(0..10) {
+        0..3 => Message::Announce { channel_id, backlog_bytes },
+        3 => Message::Grant { channel_id, byte_count },
+        4 => Message::Close { channel_id },
+        5 => Message::Ping,
+        6 => Message::Acknowledge { cost_bytes: size },
+        _ => Message::Frame(FrameHeader {
+            backlog_bytes,
+            fragment: random.random::<bool>().then_some(fragment),
+            ..create_frame(channel_id, byte_count)
+        }),
+    }
+}
+
+#[test]
+fn random_messages_leak_nothing() {
+    for seed in 0..5000 {
+        let (mut random, mut fixture) = (StdRng::seed_from_u64(seed), Fixture::new());
+        for producer in 0..2 {
+            fixture.open_outbox(producer, WorkerId(1), QueryClass::Long, 1);
+            fixture.open_inbox(producer);
+        }
+        while fixture.receive(generate_message(&mut random)).is_ok() {}
+        let Fixture { mut endpoint, handle, allowance } = fixture;
+        endpoint.close_connection(&handle, &error!(ProtocolViolation, "seed {seed}"));
+        for exchange_id in [0, 1].map(|producer| create_channel_id(producer).exchange_id) {
+            endpoint.remove_outbox(exchange_id);
+            endpoint.remove_inbox(exchange_id);
+        }
+        endpoint.check_invariants();
+        assert_eq!(allowance.get_leased_bytes(), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn decoder_returns_only_a_prefix_of_the_messages_whatever_the_damage() {
+    for seed in 0..20_000 {
+        let (mut random, mut encoder) = (StdRng::seed_from_u64(seed), Encoder::default());
+        let messages: Vec<_> = (0..4).map(|_| generate_message(&mut random)).collect();
+        let mut envelopes = vec![Vec::new(); messages.len()];
+        messages
+            .iter()
+            .zip(&mut envelopes)
+            .for_each(|(&message, bytes)| encoder.encode(&message.into(), bytes));
+        let index = random.random_range(0..3);
+        let offset = random.random_range(0..envelopes[index].len());
+        let intact_count = match seed % 6 {
+            0 => messages.len(),
+            damage => {
+                match damage {
+                    1 => envelopes[index][offset] ^= random.random_range(1..=u8::MAX),
+                    2 => random.fill(&mut envelopes[index][..]),
+                    3 => envelopes[index].drain(offset.min(4)..).for_each(drop),
+                    4 => envelopes.swap(index, index + 1),
+                    _ => envelopes.insert(index, envelopes[index].clone()),
+                }
+                index + usize::from(damage == 5)
+            }
+        };
+        let (bytes, mut decoder) = (envelopes.concat(), Decoder::default());
+        let mut input = &bytes[..];
+        let decoded: Vec<_> = std::iter::from_fn(|| decoder.decode(&mut input).ok().flatten()).collect();
+        assert_eq!(decoded, messages[..intact_count], "seed {seed}");
+    }
+}
