@@ -43,6 +43,15 @@ pub struct RowGroup {
     pub conjuncts: Vec<usize>,
 }
 
+impl RowGroup {
+    pub fn list_chunks(&self) -> impl Iterator<Item = &ColumnChunk> {
+        self.columns.iter().filter_map(|source| match source {
+            ColumnSource::Chunk(chunk) => Some(chunk),
+            ColumnSource::Constant(_) => None,
+        })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ColumnSource {
     /// A partition value, or NULL for a column that the file lacks or that the row group does not need.
@@ -58,6 +67,8 @@ pub struct ColumnChunk {
     /// Estimates of the decompressed sizes of one data page and of the dictionary page.
     pub page_bytes: u32,
     pub dictionary_bytes: u32,
+    /// An estimate of the dictionary's number of entries.
+    pub entry_count: u32,
 }
 
 /// How one file stores a column.
@@ -79,6 +90,19 @@ pub enum PhysicalType {
     Double,
     ByteArray,
     FixedByteArray(u32),
+}
+
+impl PhysicalType {
+    /// Returns the bytes of one PLAIN value, if that is a fixed and whole number.
+    pub fn get_width(self) -> Option<usize> {
+        match self {
+            Self::Boolean | Self::ByteArray => None,
+            Self::Int32 | Self::Float => Some(4),
+            Self::Int64 | Self::Double => Some(8),
+            Self::Int96 => Some(12),
+            Self::FixedByteArray(width) => Some(width as usize),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,10 +3,12 @@
 //! A coordinator opens a [`Table`], which lists files, reads footers and prunes row groups. A worker's
 //! [`Scanner`] turns the resulting splits into batches, page by page.
 
-mod scanner;
+mod conjunct;
+mod read;
 mod storage;
 mod table;
+mod types;
 
-pub use scanner::{ScanOutcome, Scanner, SplitProgress};
+pub use read::{ScanOutcome, Scanner, SplitProgress};
 pub use storage::{Location, Storage, convert_storage_error, normalize_url};
 pub use table::{ColumnStatistics, ScanEstimate, Table, TableStatistics, list_tables};

@@ -3,7 +3,7 @@
 //! A URL is `s3://BUCKET/KEY`, `file:///PATH` or a bare path. Its path is literal: it is not percent-decoded.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use plimsoll_protocol::{Error, Result, bail, error};
 use tokio::runtime::Handle;
 
-pub(crate) const FILE_SCHEME: &str = "file://";
+use crate::table::FooterCache;
+
+const FILE_SCHEME: &str = "file://";
 const S3_SCHEME: &str = "s3://";
 
 /// No retry starts after `RETRY_TIMEOUT`, so an unresponsive store fails a request within 35 seconds.
@@ -32,6 +34,8 @@ pub struct Storage {
     before_io: fn(),
     directories: Arc<dyn ObjectStore>,
     buckets: Arc<Mutex<HashMap<String, Arc<dyn ObjectStore>>>>,
+    /// Only a coordinator creates it.
+    pub(crate) footers: Arc<OnceLock<Arc<FooterCache>>>,
 }
 
 /// A file or directory in an object store.
@@ -45,7 +49,7 @@ impl Storage {
     /// Requests run on `runtime`. Blocking callers invoke `before_io` just before they wait for storage.
     pub fn new(runtime: Handle, before_io: fn()) -> Self {
         let directories = Arc::new(LocalFileSystem::new().with_fsync(true));
-        Self { runtime, before_io, directories, buckets: Arc::default() }
+        Self { runtime, before_io, directories, buckets: Arc::default(), footers: Arc::default() }
     }
 
     pub fn resolve_url(&self, url: &str) -> Result<Location> {
@@ -73,8 +77,12 @@ impl Storage {
 
     /// Blocks the calling thread, which must not belong to a runtime, until `future` completes.
     pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
-        (self.before_io)();
+        self.announce_wait();
         self.runtime.block_on(future)
+    }
+
+    pub(crate) fn announce_wait(&self) {
+        (self.before_io)();
     }
 
     fn connect_bucket(&self, bucket: &str) -> Result<Arc<dyn ObjectStore>> {
@@ -140,4 +148,27 @@ pub fn convert_storage_error(source: object_store::Error) -> Error {
         PermissionDenied { .. } | Unauthenticated { .. } => error!(PermissionDenied, "{source}"),
         _ => error!(Io, "{source}"),
     }
+}
+
+/// Converts the error of a request for one version of a listed file.
+pub(crate) fn convert_read_error(source: object_store::Error) -> Error {
+    match source {
+        object_store::Error::NotFound { .. } => {
+            error!(SourceChanged, "the file was removed during the query")
+        }
+        object_store::Error::Precondition { .. } => {
+            error!(SourceChanged, "the file was replaced during the query")
+        }
+        other => convert_storage_error(other),
+    }
+}
+
+/// Adds the file's URL to an error.
+pub(crate) fn name_file(url: &str, error: Error) -> Error {
+    Error::new(error.kind, format!("cannot read {url}: {error}"))
+}
+
+/// Returns whether a normalized URL is in the file system.
+pub(crate) fn is_local(url: &str) -> bool {
+    url.starts_with(FILE_SCHEME)
 }

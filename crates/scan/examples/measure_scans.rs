@@ -1,0 +1,115 @@
+//! Times the scans of the freight queries on one thread.
+//!
+//! Usage: `measure_scans DATA_URL [NAME_PREFIX]`
+
+use std::time::Instant;
+
+use arrow::datatypes::DataType;
+use futures::TryStreamExt;
+use plimsoll_protocol::Result;
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::scan::{ScanColumn, ScanSpec, Split};
+use plimsoll_scan::{ScanOutcome, Scanner, SplitProgress, Storage, Table};
+
+const REPETITION_COUNT: usize = 3;
+const DAY: i128 = 86_400_000_000;
+/// 2026-03-01.
+const START: i128 = 20_513 * DAY;
+
+type Comparison = (&'static str, Function, Scalar);
+
+fn list_scans() -> Vec<(&'static str, &'static str, &'static str, Vec<Comparison>)> {
+    let compare_depot = |function| ("depot_id", function, Scalar::Integer(17));
+    let other_depots = compare_depot(Function::NotEqual);
+    let select_type = |name: &str| ("event_type", Function::Equal, Scalar::Text(name.into()));
+    let from = ("scanned_at", Function::GreaterOrEqual, Scalar::Integer(START));
+    let until = |day_count| ("scanned_at", Function::Less, Scalar::Integer(START + day_count * DAY));
+    vec![
+        ("route_day", "scan_events", "parcel_id scanned_at dwell_seconds", vec![other_depots.clone()]),
+        ("route_day", "parcels", "parcel_id route_id weight_grams price", vec![]),
+        ("parcel_rollup", "scan_events", "parcel_id dwell_seconds", vec![other_depots.clone()]),
+        ("undelivered", "scan_events", "parcel_id", vec![select_type("delivered"), other_depots.clone()]),
+        ("undelivered", "parcels", "parcel_id tracking_number route_id service_level", vec![]),
+        ("top_customers", "scan_events", "parcel_id", vec![select_type("exception"), other_depots]),
+        ("depot_week", "scan_events", "parcel_id depot_id event_type", vec![from.clone(), until(7)]),
+        (
+            "depot_day",
+            "scan_events",
+            "event_type dwell_seconds",
+            vec![compare_depot(Function::Equal), from, until(1)],
+        ),
+    ]
+}
+
+fn build_spec(table: &Table, output: &str, comparisons: Vec<Comparison>) -> Result<ScanSpec> {
+    let schema = table.get_schema();
+    let describe = |field: &arrow::datatypes::FieldRef| ScanColumn {
+        name: field.name().clone(),
+        data_type: field.data_type().clone(),
+    };
+    let is_used = |name: &str| {
+        output.split(' ').any(|used| used == name) || comparisons.iter().any(|used| used.0 == name)
+    };
+    let columns: Vec<_> =
+        schema.fields().iter().filter(|field| is_used(field.name())).map(describe).collect();
+    let find = |name: &str| columns.iter().position(|column| column.name == name).expect("a freight column");
+    let conjuncts = comparisons.iter().map(|(name, function, value)| {
+        let literal = Expr::Literal(value.clone(), columns[find(name)].data_type.clone());
+        Expr::build_call(function.clone(), vec![Expr::Column(find(name)), literal], DataType::Boolean)
+    });
+    let filter =
+        conjuncts.reduce(|left, right| Expr::build_call(Function::And, vec![left, right], DataType::Boolean));
+    Ok(ScanSpec { table_name: String::new(), output: output.split(' ').map(find).collect(), columns, filter })
+}
+
+/// Returns the rows emitted, the largest scratch, and the number of restarts for more scratch.
+fn read_splits(scanner: &Scanner, splits: &[Split]) -> Result<(usize, usize, usize)> {
+    let (mut row_count, mut max_bytes, mut restart_count) = (0, 0, 0);
+    for split in splits {
+        let (mut progress, mut scratch_bytes) =
+            (SplitProgress::default(), scanner.estimate_scratch_bytes(split));
+        let mut count_rows = |batch: plimsoll_page::Batch| {
+            row_count += batch.row_count;
+            Ok(())
+        };
+        while let ScanOutcome::NeedsScratch(bytes) =
+            scanner.read_split(split, &mut progress, scratch_bytes, &mut count_rows)?
+        {
+            (scratch_bytes, restart_count) = (bytes, restart_count + 1);
+        }
+        max_bytes = max_bytes.max(scratch_bytes);
+    }
+    Ok((row_count, max_bytes, restart_count))
+}
+
+fn main() -> Result<()> {
+    let data_url = std::env::args().nth(1).expect("usage: measure_scans DATA_URL [NAME_PREFIX]");
+    let prefix = std::env::args().nth(2).unwrap_or_default();
+    let runtime = tokio::runtime::Runtime::new().expect("a runtime starts");
+    let storage = Storage::new(runtime.handle().clone(), || {});
+    println!("scan                       plan ms  read rows  output rows  ns/row  scratch MB  restarts");
+    for (query, table_name, output, comparisons) in list_scans() {
+        let name = format!("{query}/{table_name}");
+        if !name.starts_with(&prefix) {
+            continue;
+        }
+        let start = Instant::now();
+        let table = runtime.block_on(Table::open(&storage, &format!("{data_url}/{table_name}")))?;
+        let spec = build_spec(&table, output, comparisons)?;
+        let read_count = runtime.block_on(table.estimate(&spec))?.row_count;
+        let splits: Vec<_> = runtime.block_on(table.list_splits(&spec).try_collect())?;
+        let plan_ms = start.elapsed().as_secs_f64() * 1e3;
+        let (mut best_seconds, mut totals) = (f64::INFINITY, (0, 0, 0));
+        for _ in 0..REPETITION_COUNT {
+            let start = Instant::now();
+            totals = read_splits(&Scanner::new(&spec, storage.clone())?, &splits)?;
+            best_seconds = best_seconds.min(start.elapsed().as_secs_f64());
+        }
+        let (row_ns, scratch_mb) = (best_seconds * 1e9 / read_count as f64, totals.1 as f64 / 1e6);
+        println!(
+            "{name:26} {plan_ms:7.1} {read_count:10} {:12} {row_ns:7.2} {scratch_mb:11.1} {:9}",
+            totals.0, totals.2
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,54 @@
+//! The parts of a scan's filter. Coordinators and workers number them alike.
+
+use arrow::array::ArrayRef;
+use arrow::buffer::BooleanBuffer;
+use plimsoll_expr::{CompiledExpr, is_deterministic, is_infallible};
+use plimsoll_page::Batch;
+use plimsoll_protocol::Result;
+use plimsoll_protocol::expr::{Expr, Function};
+use plimsoll_protocol::scan::ScanSpec;
+
+pub struct Conjunct {
+    /// The predicate over [`ScanSpec::columns`].
+    pub expr: Expr,
+    /// The distinct columns that it uses.
+    pub columns: Vec<usize>,
+    /// Whether it is deterministic and cannot fail, so that it may be evaluated early and on any value.
+    pub is_pure: bool,
+    compiled: CompiledExpr,
+}
+
+impl Conjunct {
+    /// Returns the operands of the filter's top-level AND, the pure ones first.
+    pub fn split_filter(spec: &ScanSpec) -> Result<Vec<Self>> {
+        let mut conjuncts = Vec::new();
+        let mut pending: Vec<&Expr> = spec.filter.iter().collect();
+        while let Some(expr) = pending.pop() {
+            match expr {
+                Expr::Call { function: Function::And, arguments, .. } => {
+                    pending.extend(arguments.iter().rev())
+                }
+                _ => conjuncts.push(Self::compile(expr, spec)?),
+            }
+        }
+        conjuncts.sort_by_key(|conjunct| !conjunct.is_pure);
+        Ok(conjuncts)
+    }
+
+    fn compile(expr: &Expr, spec: &ScanSpec) -> Result<Self> {
+        let mut columns = Vec::new();
+        expr.visit_columns(&mut |index| columns.push(index));
+        columns.sort_unstable();
+        columns.dedup();
+        let types: Vec<_> = columns.iter().map(|&index| spec.columns[index].data_type.clone()).collect();
+        let narrowed =
+            expr.replace_columns(&|index| Expr::Column(columns.partition_point(|&other| other < index)));
+        let is_pure = is_deterministic(expr) && is_infallible(&narrowed, &types);
+        Ok(Self { expr: expr.clone(), columns, is_pure, compiled: CompiledExpr::compile(&narrowed, &types)? })
+    }
+
+    /// Returns the rows for which the predicate is true. `arrays` corresponds to [`Self::columns`].
+    pub fn evaluate(&self, arrays: Vec<ArrayRef>, row_count: usize) -> Result<BooleanBuffer> {
+        Ok(self.compiled.evaluate_predicate(&Batch::new(arrays, row_count))?.into_parts().0)
+    }
+}

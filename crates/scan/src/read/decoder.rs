@@ -1,0 +1,338 @@
+//! Decodes a column chunk in *segments*: consecutive rows of one page.
+//!
+//! Decoding a segment expands its definition levels and dictionary indexes, and locates its PLAIN values. It
+//! copies no value, so that a caller pays only for the rows that it selects. Rows that are never decoded cost
+//! nothing if they fill a page.
+
+use arrow::buffer::{BooleanBuffer, Buffer};
+use plimsoll_expr::MAX_ROW_BYTES;
+use plimsoll_page::vectorize;
+use plimsoll_protocol::scan::{ColumnChunk, PhysicalType};
+use plimsoll_protocol::{Result, bail};
+
+use super::header::{encoding, page_type};
+use super::input::Input;
+use super::page::{ChunkContext, Page, PageReader, create_truncation_error};
+use super::rle::RleDecoder;
+use super::scratch::{Charge, ScratchBuffer};
+use super::selection::{Selection, build_mask, count_selected};
+use super::transcode::Transcoder;
+use super::values::{Dictionary, PlainValues, Values};
+
+/// The rows or dictionary entries that are skipped or copied in one step hold about this many bytes.
+const STEP_BYTES: usize = 32 << 10;
+
+pub struct ChunkDecoder<'a, 'b> {
+    context: &'b ChunkContext<'a>,
+    chunk: &'b ColumnChunk,
+    pages: PageReader<'a, 'b>,
+    page: Page,
+    /// The first row of the current segment, within `page`.
+    page_row: usize,
+    /// The rows of `page` that were decoded, or `None` if it is not loaded.
+    decoded_row_count: Option<usize>,
+    dictionary_page: Option<Page>,
+    dictionary: Option<Dictionary>,
+    dictionary_charge: Charge<'a>,
+    level_bytes: ScratchBuffer<'a>,
+    unread_levels: std::ops::Range<usize>,
+    levels: RleDecoder,
+    encoding: PageEncoding,
+    indexes: RleDecoder,
+    transcoded: ScratchBuffer<'a>,
+    /// The last segment's PLAIN values: a range of `transcoded`, or the length of the last bytes of `pages`.
+    plain_range: std::ops::Range<usize>,
+    offsets: Vec<u32>,
+    validity: Option<BooleanBuffer>,
+    value_count: usize,
+}
+
+enum PageEncoding {
+    /// The page has had only NULLs so far, in which case it may hold no bytes.
+    Unopened,
+    Plain,
+    Indexes,
+    Transcoded(Box<Transcoder>),
+}
+
+pub struct Segment<'a> {
+    /// `None` if no row is NULL.
+    pub validity: Option<&'a BooleanBuffer>,
+    /// The values of the rows that are not NULL.
+    pub values: SegmentValues<'a>,
+}
+
+pub enum SegmentValues<'a> {
+    Empty,
+    Plain(PlainValues<'a>),
+    /// Every index is within the dictionary.
+    Indexes(&'a [u32], &'a Dictionary),
+}
+
+impl<'a, 'b> ChunkDecoder<'a, 'b> {
+    pub fn new(context: &'b ChunkContext<'a>, chunk: &'b ColumnChunk) -> Self {
+        let is_boolean = chunk.format.physical_type == PhysicalType::Boolean;
+        Self {
+            context,
+            chunk,
+            pages: PageReader::new(context, chunk),
+            page: Page::default(),
+            page_row: 0,
+            decoded_row_count: None,
+            dictionary_page: None,
+            dictionary: is_boolean
+                .then(|| Dictionary { values: Values::Narrow(vec![0, 1]), data: Buffer::default() }),
+            dictionary_charge: context.scratch.create_charge(),
+            level_bytes: context.scratch.create_buffer(),
+            unread_levels: 0..0,
+            levels: RleDecoder::default(),
+            encoding: PageEncoding::Unopened,
+            indexes: RleDecoder::default(),
+            transcoded: context.scratch.create_buffer(),
+            plain_range: 0..0,
+            offsets: Vec::new(),
+            validity: None,
+            value_count: 0,
+        }
+    }
+
+    /// Moves the start of the segment forward.
+    pub fn advance(&mut self, row_count: usize) {
+        self.page_row += row_count;
+    }
+
+    /// Finds the page in which the segment starts, and returns how many rows it has from there on.
+    pub fn seek_page(&mut self) -> Result<usize> {
+        while self.page_row >= self.page.header.value_count {
+            let page = self.pages.read_header()?;
+            match page.header.page_type {
+                page_type::DATA | page_type::DATA_V2 => {
+                    self.page_row -= self.page.header.value_count;
+                    (self.page, self.decoded_row_count) = (page, None);
+                }
+                page_type::DICTIONARY if self.dictionary_page.is_none() => {
+                    self.dictionary_page = Some(page);
+                    // Returning to the dictionary later would cost a request.
+                    if matches!(self.context.input, Input::Remote(_)) {
+                        self.load_dictionary()?;
+                    }
+                }
+                page_type::DICTIONARY => bail!(DataCorrupted, "a column chunk has two dictionary pages"),
+                _ => {}
+            }
+        }
+        Ok(self.page.header.value_count - self.page_row)
+    }
+
+    pub fn has_indexes(&self) -> bool {
+        self.page.header.is_dictionary_encoded() || self.chunk.format.physical_type == PhysicalType::Boolean
+    }
+
+    /// Returns the mean bytes that a row of the current page occupies in it.
+    pub fn get_mean_row_bytes(&self) -> usize {
+        self.page.header.uncompressed_bytes.div_ceil(self.page.header.value_count)
+    }
+
+    /// Loads the dictionary if it is not loaded. No data page may be loaded at that point.
+    pub fn load_dictionary(&mut self) -> Result<&Dictionary> {
+        if self.dictionary.is_none() {
+            self.dictionary = Some(self.decode_dictionary()?);
+        }
+        Ok(self.dictionary.as_ref().expect("the dictionary is loaded"))
+    }
+
+    pub fn get_dictionary_data(&self) -> Buffer {
+        self.dictionary.as_ref().map(|dictionary| dictionary.data.clone()).unwrap_or_default()
+    }
+
+    fn decode_dictionary(&mut self) -> Result<Dictionary> {
+        let Some(page) = self.dictionary_page else { bail!(DataCorrupted, "the dictionary page is missing") };
+        let (entry_count, page_bytes) = (page.header.value_count, page.header.uncompressed_bytes);
+        let width = self.chunk.format.physical_type.get_width().unwrap_or(4);
+        if entry_count * width > page_bytes {
+            return Err(create_truncation_error());
+        }
+        let mut values = Values::new(&self.chunk.format);
+        let data_bytes = if matches!(values, Values::Strings { .. }) { page_bytes } else { 0 };
+        self.dictionary_charge.grow_to(entry_count * values.get_width() + data_bytes)?;
+        values.reserve(entry_count);
+        if let Values::Strings { data, .. } = &mut values {
+            data.reserve_exact(data_bytes);
+        }
+        self.pages.load(page, &mut self.level_bytes)?;
+        self.encoding = PageEncoding::Plain;
+        let step_count = (STEP_BYTES * entry_count / page_bytes.max(1)).max(1);
+        while values.get_count() < entry_count {
+            let count = step_count.min(entry_count - values.get_count());
+            self.locate_plain(count)?;
+            values.append_plain(&self.chunk.format, &self.get_plain(), &Selection::select_all(count), 0)?;
+        }
+        self.pages.release_buffer();
+        let data = match &mut values {
+            Values::Strings { data, .. } if !data.is_empty() => std::mem::take(data).into(),
+            _ => Buffer::default(),
+        };
+        Ok(Dictionary { values, data })
+    }
+
+    /// Returns the segment of `row_count` rows, which may not exceed what [`Self::seek_page`] returned.
+    /// Until the next [`Self::advance`], repeated calls return the same segment.
+    pub fn decode_segment(&mut self, row_count: usize) -> Result<Segment<'_>> {
+        let mut decoded_row_count = match self.decoded_row_count {
+            Some(count) => count,
+            None => self.load_page().map(|()| 0)?,
+        };
+        if decoded_row_count <= self.page_row {
+            let step_count = (STEP_BYTES / self.get_mean_row_bytes().max(4)).clamp(1, row_count.max(256));
+            while decoded_row_count < self.page_row {
+                let count = step_count.min(self.page_row - decoded_row_count);
+                self.decode_rows(count)?;
+                decoded_row_count += count;
+            }
+            self.decode_rows(row_count)?;
+            self.decoded_row_count = Some(self.page_row + row_count);
+        }
+        let values = match (&self.encoding, &self.dictionary) {
+            _ if self.value_count == 0 => SegmentValues::Empty,
+            (PageEncoding::Indexes, Some(dictionary)) => {
+                SegmentValues::Indexes(self.indexes.get_values(), dictionary)
+            }
+            _ => SegmentValues::Plain(self.get_plain()),
+        };
+        Ok(Segment { validity: self.validity.as_ref(), values })
+    }
+
+    fn load_page(&mut self) -> Result<()> {
+        if self.has_indexes() {
+            self.load_dictionary()?;
+        }
+        self.unread_levels = 0..self.pages.load(self.page, &mut self.level_bytes)?;
+        self.encoding = PageEncoding::Unopened;
+        self.levels.start_page(1)
+    }
+
+    fn open_values(&mut self) -> Result<PageEncoding> {
+        match (self.page.header.encoding, self.chunk.format.physical_type) {
+            (encoding::PLAIN, PhysicalType::Boolean) => self.indexes.start_packed_page(1)?,
+            (encoding::RLE, PhysicalType::Boolean) => {
+                self.pages.read_length()?;
+                self.indexes.start_page(1)?;
+            }
+            (other, PhysicalType::Boolean) => {
+                bail!(Unsupported, "encoding {other} is not supported for booleans")
+            }
+            (encoding::PLAIN_DICTIONARY | encoding::RLE_DICTIONARY, _) => {
+                self.indexes.start_page(self.pages.read_exact(1)?[0])?
+            }
+            (encoding::PLAIN, _) => return Ok(PageEncoding::Plain),
+            (other, physical_type) => {
+                let transcoder = Transcoder::new(other, physical_type, self.pages.fetch(usize::MAX)?)?;
+                return Ok(PageEncoding::Transcoded(Box::new(transcoder)));
+            }
+        }
+        Ok(PageEncoding::Indexes)
+    }
+
+    fn decode_rows(&mut self, row_count: usize) -> Result<()> {
+        self.validity = self.decode_validity(row_count)?;
+        self.value_count = self.validity.as_ref().map_or(row_count, count_selected);
+        if self.value_count == 0 {
+            return Ok(());
+        }
+        if matches!(self.encoding, PageEncoding::Unopened) {
+            self.encoding = self.open_values()?;
+        }
+        if !matches!(self.encoding, PageEncoding::Indexes) {
+            return self.locate_plain(self.value_count);
+        }
+        let mut input = self.pages.fetch(self.indexes.get_max_input_bytes(self.value_count))?;
+        let fetched_bytes = input.len();
+        self.indexes.decode(&mut input, self.value_count)?;
+        let consumed_bytes = fetched_bytes - input.len();
+        self.pages.consume(consumed_bytes);
+        let indexes = self.indexes.get_values();
+        let max_index = vectorize!(indexes.iter().fold(0, |max, &index| max.max(index)));
+        if self
+            .dictionary
+            .as_ref()
+            .is_none_or(|dictionary| max_index as usize >= dictionary.values.get_count())
+        {
+            bail!(DataCorrupted, "dictionary index {max_index} is out of range");
+        }
+        Ok(())
+    }
+
+    fn decode_validity(&mut self, row_count: usize) -> Result<Option<BooleanBuffer>> {
+        if !self.chunk.format.is_nullable {
+            return Ok(None);
+        }
+        let mut input = &self.level_bytes[self.unread_levels.clone()];
+        let mut validity = None;
+        if !self.levels.skip_repeated(&mut input, 1, row_count)? {
+            self.levels.decode(&mut input, row_count)?;
+            let levels = self.levels.get_values();
+            let mask = vectorize!(build_mask(levels, |level| level != 0));
+            validity = (count_selected(&mask) < row_count).then_some(mask);
+        }
+        self.unread_levels.start = self.unread_levels.end - input.len();
+        Ok(validity)
+    }
+
+    /// Makes [`Self::get_plain`] return the next `count` values.
+    fn locate_plain(&mut self, count: usize) -> Result<()> {
+        let width = self.chunk.format.physical_type.get_width();
+        self.offsets.clear();
+        if let PageEncoding::Transcoded(transcoder) = &mut self.encoding {
+            let page = self.pages.fetch(usize::MAX)?;
+            self.plain_range = transcoder.transcode(page, count, width.is_none(), &mut self.transcoded)?;
+            match width {
+                Some(width) if self.plain_range.len() != count * width => {
+                    return Err(create_truncation_error());
+                }
+                Some(_) => {}
+                None => {
+                    _ = locate_strings(&self.transcoded[self.plain_range.clone()], count, &mut self.offsets)?
+                }
+            }
+            return Ok(());
+        }
+        let mut length = count * width.unwrap_or(4);
+        while width.is_none() && self.offsets.len() <= count {
+            if length > self.pages.get_remaining_bytes() {
+                return Err(create_truncation_error());
+            }
+            length = locate_strings(self.pages.fetch(length)?, count, &mut self.offsets)?;
+        }
+        self.plain_range = 0..self.pages.read_exact(length)?.len();
+        Ok(())
+    }
+
+    fn get_plain(&self) -> PlainValues<'_> {
+        let bytes = match self.encoding {
+            PageEncoding::Transcoded(_) => &self.transcoded[self.plain_range.clone()],
+            _ => self.pages.get_consumed(self.plain_range.len()),
+        };
+        PlainValues { bytes, offsets: &self.offsets }
+    }
+}
+
+/// Extends `offsets` to the boundaries of `count` strings, as far as `bytes` holds their lengths. Returns the
+/// size of all the strings, or else the size of `bytes` with which a further call makes progress.
+fn locate_strings(bytes: &[u8], count: usize, offsets: &mut Vec<u32>) -> Result<usize> {
+    offsets.reserve_exact(count + 1 - offsets.len());
+    let mut offset = offsets.pop().unwrap_or(0) as usize;
+    while offsets.len() < count {
+        let Some(&length) = bytes.get(offset..).and_then(<[u8]>::first_chunk) else { break };
+        let length = u32::from_le_bytes(length) as usize;
+        if length > MAX_ROW_BYTES {
+            bail!(
+                LimitExceeded,
+                "a value of {length} bytes exceeds the row size limit of {MAX_ROW_BYTES} bytes"
+            );
+        }
+        offsets.push(offset as u32);
+        offset += 4 + length;
+    }
+    offsets.push(offset as u32);
+    Ok(offset + 4 * (count + 1 - offsets.len()))
+}

@@ -1,0 +1,84 @@
+//! Reads the bytes of one row group, from exactly the file version that the split names.
+
+use std::fs::File;
+use std::io::IoSliceMut;
+use std::os::unix::fs::FileExt;
+
+use object_store::{GetOptions, GetResultPayload};
+use plimsoll_protocol::scan::RowGroup;
+use plimsoll_protocol::{Error, Result, bail, error};
+use rustix::io::{ReadWriteFlags, preadv2};
+
+use super::prefetch::Prefetcher;
+use super::scratch::Scratch;
+use crate::Storage;
+use crate::storage::{convert_read_error, is_local};
+
+pub enum Input<'a> {
+    /// The row group needs no column chunk.
+    Unused,
+    Local(LocalFile<'a>),
+    Remote(Prefetcher<'a>),
+}
+
+pub struct LocalFile<'a> {
+    storage: &'a Storage,
+    file: File,
+    metadata: object_store::ObjectMeta,
+}
+
+impl<'a> Input<'a> {
+    pub fn open(storage: &'a Storage, row_group: &RowGroup, scratch: &'a Scratch) -> Result<Self> {
+        if row_group.list_chunks().next().is_none() {
+            return Ok(Self::Unused);
+        }
+        let location = storage.resolve_url(&row_group.url)?;
+        if !is_local(&row_group.url) {
+            return Ok(Self::Remote(Prefetcher::start(storage, location, row_group, scratch)?));
+        }
+        // Outside a runtime, the local store opens the file on the calling thread.
+        let options = GetOptions::new().with_if_match(Some(&*row_group.version));
+        let result = futures::executor::block_on(location.store.get_opts(&location.path, options))
+            .map_err(convert_read_error)?;
+        let GetResultPayload::File(file, _) = result.payload else {
+            bail!(Internal, "the local store returned a stream")
+        };
+        Ok(Self::Local(LocalFile { storage, file, metadata: result.meta }))
+    }
+
+    pub fn read_at(&self, offset: u64, output: &mut [u8]) -> Result<()> {
+        match self {
+            Self::Unused => bail!(Internal, "the row group has no column chunk"),
+            Self::Local(file) => file.read_at(offset, output),
+            Self::Remote(prefetcher) => prefetcher.read_at(offset, output),
+        }
+    }
+
+    /// Fails if the file was modified in place since it was opened. An object store checks every request.
+    pub fn verify_version(&self) -> Result<()> {
+        let Self::Local(LocalFile { file, metadata, .. }) = self else { return Ok(()) };
+        let current = file.metadata().map_err(convert_io_error)?;
+        if current.len() != metadata.size || current.modified().ok() != Some(metadata.last_modified.into()) {
+            bail!(SourceChanged, "the file was modified during the query");
+        }
+        Ok(())
+    }
+}
+
+impl LocalFile<'_> {
+    /// Keeps the CPU if the bytes are in the page cache.
+    fn read_at(&self, offset: u64, output: &mut [u8]) -> Result<()> {
+        let cached_bytes =
+            preadv2(&self.file, &mut [IoSliceMut::new(output)], offset, ReadWriteFlags::NOWAIT).unwrap_or(0);
+        if cached_bytes == output.len() {
+            return Ok(());
+        }
+        self.storage.announce_wait();
+        let remainder = &mut output[cached_bytes..];
+        self.file.read_exact_at(remainder, offset + cached_bytes as u64).map_err(convert_io_error)
+    }
+}
+
+fn convert_io_error(source: std::io::Error) -> Error {
+    error!(Io, "{source}")
+}

@@ -1,0 +1,232 @@
+//! Reads splits on a worker, within a fixed amount of scratch.
+//!
+//! ```text
+//! row_group   filters segments and assembles batches
+//! column      evaluates predicates on dictionaries, and copies selected rows (values, convert)
+//! decoder     expands levels and indexes, and locates values (rle, transcode)
+//! page        walks page headers, and decompresses (header, codec, snappy)
+//! input       reads one version of a file (prefetch)
+//! ```
+//!
+//! Every buffer is charged to a [`Scratch`] before it is allocated. A refused charge unwinds the whole scan, which
+//! then holds nothing, and resumes after the last row that it emitted. A scan waits only for storage.
+
+mod codec;
+mod column;
+mod convert;
+mod decoder;
+mod header;
+mod input;
+mod page;
+mod prefetch;
+mod rle;
+mod row_group;
+mod scratch;
+mod selection;
+mod snappy;
+mod transcode;
+mod values;
+mod varint;
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use plimsoll_page::{Batch, MAX_BATCH_BYTES};
+use plimsoll_protocol::scan::{Codec, ColumnChunk, RowGroup, ScanSpec, Split};
+use plimsoll_protocol::{ErrorKind, Result};
+
+use self::input::Input;
+use self::page::{ChunkContext, MAX_WHOLE_PAGE_BYTES};
+pub(crate) use self::prefetch::fetch_range;
+use self::prefetch::{PREFETCH_BYTES, compute_prefetch_bytes};
+use self::row_group::{RowGroupReader, compute_batch_scratch_bytes};
+use self::scratch::Scratch;
+use self::values::Values;
+use crate::Storage;
+use crate::conjunct::Conjunct;
+use crate::storage::{is_local, name_file};
+
+/// How many copies of a row larger than a batch the scan's consumers may hold in its scratch.
+const OVERSIZE_ROW_COPIES: usize = 6;
+/// The most row groups whose requests to an object store run at once.
+const MAX_OPEN_ROW_GROUPS: usize = 16;
+/// The window, history and compressed input of a streamed page.
+const STREAM_BYTES: usize = 360 << 10;
+/// The most that an estimate asks for. A scan that needs more finds that out from page headers.
+const MAX_ESTIMATED_PAGE_BYTES: usize = 3 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ScanOutcome {
+    Finished,
+    /// The scan holds nothing, and continues when it is called with this much scratch.
+    NeedsScratch(usize),
+}
+
+/// The first row of a split that is not yet emitted or filtered out.
+#[derive(Clone, Debug, Default)]
+pub struct SplitProgress {
+    row_group_index: usize,
+    row: u64,
+}
+
+pub struct Scanner {
+    spec: ScanSpec,
+    conjuncts: Vec<Conjunct>,
+    distinct_output: Vec<usize>,
+    storage: Storage,
+    /// The most by which an estimate has fallen short. The splits of a table tend to be alike.
+    shortfall_bytes: AtomicUsize,
+}
+
+impl Scanner {
+    pub fn new(spec: &ScanSpec, storage: Storage) -> Result<Self> {
+        let mut distinct_output = spec.output.clone();
+        distinct_output.sort_unstable();
+        distinct_output.dedup();
+        let conjuncts = Conjunct::split_filter(spec)?;
+        Ok(Self {
+            spec: spec.clone(),
+            conjuncts,
+            distinct_output,
+            storage,
+            shortfall_bytes: AtomicUsize::new(0),
+        })
+    }
+
+    /// Returns the scratch with which [`Self::read_split`] will probably finish.
+    pub fn estimate_scratch_bytes(&self, split: &Split) -> usize {
+        self.estimate_from_metadata(split) + self.shortfall_bytes.load(Ordering::Relaxed)
+    }
+
+    fn estimate_from_metadata(&self, split: &Split) -> usize {
+        let estimate_decoding = |row_group: &RowGroup| {
+            let shared_bytes = row_group.list_chunks().map(estimate_shared_bytes).max().unwrap_or(0);
+            let column_bytes: usize = row_group.list_chunks().map(estimate_column_bytes).sum();
+            let string_bytes =
+                row_group.list_chunks().map(estimate_copied_bytes).sum::<usize>().min(2 * MAX_BATCH_BYTES);
+            compute_batch_scratch_bytes(&self.spec.columns, row_group)
+                + shared_bytes
+                + column_bytes
+                + string_bytes
+        };
+        let decoding_bytes = split.row_groups.iter().map(estimate_decoding).max().unwrap_or(0);
+        let prefetch_bytes = split.row_groups.iter().map(get_prefetch_bytes);
+        let largest_bytes = prefetch_bytes.clone().max().unwrap_or(0);
+        decoding_bytes + prefetch_bytes.sum::<usize>().min(PREFETCH_BYTES).max(largest_bytes)
+    }
+
+    /// Emits the split's matching rows in order, starting at `progress`. It blocks the calling thread.
+    pub fn read_split(
+        &self,
+        split: &Split,
+        progress: &mut SplitProgress,
+        scratch_bytes: usize,
+        emit: &mut dyn FnMut(Batch) -> Result<()>,
+    ) -> Result<ScanOutcome> {
+        let scratch = Scratch::new(scratch_bytes);
+        match (self.read_row_groups(split, progress, &scratch, emit), scratch.get_required_bytes()) {
+            (Err(error), Some(required_bytes)) if error.kind == ErrorKind::OutOfMemory => {
+                // The margin is for the buffers that the scan has not reached yet.
+                let estimated_bytes = self.estimate_from_metadata(split);
+                let bytes = (required_bytes + (required_bytes / 4).min(2 << 20)).max(estimated_bytes);
+                self.shortfall_bytes
+                    .fetch_max((bytes - estimated_bytes).min(estimated_bytes), Ordering::Relaxed);
+                Ok(ScanOutcome::NeedsScratch(bytes))
+            }
+            (result, _) => result.map(|()| ScanOutcome::Finished),
+        }
+    }
+
+    fn read_row_groups(
+        &self,
+        split: &Split,
+        progress: &mut SplitProgress,
+        scratch: &Scratch,
+        emit: &mut dyn FnMut(Batch) -> Result<()>,
+    ) -> Result<()> {
+        let mut inputs = VecDeque::new();
+        while let unread @ [row_group, ..] = &split.row_groups[progress.row_group_index..] {
+            let open_count = count_open_row_groups(unread);
+            for next in &unread[inputs.len().min(open_count)..open_count] {
+                inputs.push_back(
+                    Input::open(&self.storage, next, scratch).map_err(|error| name_file(&next.url, error))?,
+                );
+            }
+            let input = inputs.pop_front().expect("the first row group is open");
+            let result =
+                self.read_row_group(row_group, &ChunkContext::new(&input, scratch), &mut progress.row, emit);
+            // A modified file invalidates the rows that were emitted, and explains any other error.
+            input.verify_version().map_err(|error| name_file(&row_group.url, error))?;
+            result?;
+            *progress = SplitProgress { row_group_index: progress.row_group_index + 1, row: 0 };
+        }
+        Ok(())
+    }
+
+    fn read_row_group(
+        &self,
+        row_group: &RowGroup,
+        context: &ChunkContext,
+        row: &mut u64,
+        emit: &mut dyn FnMut(Batch) -> Result<()>,
+    ) -> Result<()> {
+        let mut reader = RowGroupReader::new(self, context, row_group, *row)?;
+        while *row < row_group.row_count {
+            let batches = reader.read_batches().map_err(|error| name_file(&row_group.url, error))?;
+            batches.into_iter().try_for_each(&mut *emit)?;
+            *row = reader.get_row();
+        }
+        Ok(())
+    }
+}
+
+fn get_prefetch_bytes(row_group: &RowGroup) -> usize {
+    if is_local(&row_group.url) { 0 } else { compute_prefetch_bytes(row_group) }
+}
+
+/// Returns how many of the leading row groups to keep open, so that the requests for small ones overlap.
+fn count_open_row_groups(row_groups: &[RowGroup]) -> usize {
+    let mut total_bytes = 0;
+    let is_open = |row_group: &&RowGroup| {
+        total_bytes += get_prefetch_bytes(row_group);
+        !is_local(&row_group.url) && total_bytes <= PREFETCH_BYTES
+    };
+    row_groups.iter().take(MAX_OPEN_ROW_GROUPS).take_while(is_open).count().max(1)
+}
+
+fn estimate_page_buffer_bytes(chunk: &ColumnChunk, page_bytes: u32) -> usize {
+    let page_bytes = page_bytes as usize;
+    match chunk.codec {
+        Codec::Uncompressed | Codec::Snappy if page_bytes > MAX_WHOLE_PAGE_BYTES => STREAM_BYTES,
+        _ => page_bytes.min(MAX_ESTIMATED_PAGE_BYTES) * 9 / 8 + 1024,
+    }
+}
+
+/// Estimates what a column holds while its row group is read: a page and the decoded dictionary.
+fn estimate_column_bytes(chunk: &ColumnChunk) -> usize {
+    let values = Values::new(&chunk.format);
+    let data_bytes =
+        if matches!(values, Values::Strings { .. }) { chunk.dictionary_bytes as usize } else { 0 };
+    estimate_page_buffer_bytes(chunk, chunk.page_bytes)
+        + chunk.entry_count as usize * values.get_width()
+        + data_bytes
+}
+
+/// Estimates what a column needs only while one of its pages is loaded.
+fn estimate_shared_bytes(chunk: &ColumnChunk) -> usize {
+    let page_bytes = chunk.page_bytes.max(chunk.dictionary_bytes);
+    let buffer_bytes = estimate_page_buffer_bytes(chunk, page_bytes);
+    let compressed_bytes =
+        buffer_bytes.min((chunk.byte_range.end - chunk.byte_range.start) as usize * 9 / 8 + 1024);
+    let growth_bytes = buffer_bytes.saturating_sub(estimate_page_buffer_bytes(chunk, chunk.page_bytes));
+    compressed_bytes + growth_bytes + codec::get_context_bytes(chunk.codec, buffer_bytes)
+}
+
+/// Estimates the charge for the strings that one batch copies from a column's pages.
+fn estimate_copied_bytes(chunk: &ColumnChunk) -> usize {
+    if matches!(Values::new(&chunk.format), Values::Strings { .. }) {
+        2 * chunk.page_bytes as usize
+    } else {
+        0
+    }
+}

@@ -1,0 +1,211 @@
+//! Decodes Parquet's hybrid of run-length encoding and bit packing.
+
+use plimsoll_protocol::{Result, bail};
+
+use super::page::create_truncation_error;
+use super::varint::read_unsigned;
+
+/// Values are bit-packed in groups of this many.
+const GROUP_SIZE: usize = 8;
+/// The most bytes of one run header and one repeated value.
+const MAX_RUN_OVERHEAD_BYTES: usize = 14;
+
+#[derive(Default)]
+pub struct RleDecoder {
+    unpacker: Unpacker,
+    run: Run,
+    /// The values that were returned last, and then those that were unpacked with their last group.
+    values: Vec<u32>,
+    surplus: std::ops::Range<usize>,
+}
+
+#[derive(Clone, Copy)]
+enum Run {
+    Repeated { value: u32, count: usize },
+    Packed { group_count: usize },
+}
+
+impl Default for Run {
+    fn default() -> Self {
+        Self::Packed { group_count: 0 }
+    }
+}
+
+impl RleDecoder {
+    pub fn start_page(&mut self, bit_width: u8) -> Result<()> {
+        if bit_width > 32 {
+            bail!(DataCorrupted, "a page has a bit width of {bit_width}");
+        }
+        (self.unpacker, self.run, self.surplus) = (Unpacker::new(bit_width.into()), Run::default(), 0..0);
+        Ok(())
+    }
+
+    /// Starts a page of bit-packed values without run headers.
+    pub fn start_packed_page(&mut self, bit_width: u8) -> Result<()> {
+        self.start_page(bit_width)?;
+        self.run = Run::Packed { group_count: usize::MAX };
+        Ok(())
+    }
+
+    /// Returns an upper bound on the input that decoding `count` values consumes.
+    pub fn get_max_input_bytes(&self, count: usize) -> usize {
+        (count + GROUP_SIZE) * (1 + self.unpacker.bit_width.div_ceil(8)) + MAX_RUN_OVERHEAD_BYTES * GROUP_SIZE
+    }
+
+    /// Skips the next `count` values if they belong to one run of `expected`.
+    pub fn skip_repeated(&mut self, input: &mut &[u8], expected: u32, count: usize) -> Result<bool> {
+        if !self.surplus.is_empty() {
+            return Ok(false);
+        }
+        self.start_run(input)?;
+        match &mut self.run {
+            Run::Repeated { value, count: run_count } if *value == expected && *run_count >= count => {
+                *run_count -= count;
+                Ok(true)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Decodes the next `count` values, which [`Self::get_values`] then returns.
+    pub fn decode(&mut self, input: &mut &[u8], count: usize) -> Result<()> {
+        if self.values.len() < count + GROUP_SIZE {
+            self.values.reserve_exact(count + GROUP_SIZE - self.values.len());
+            self.values.resize(count + GROUP_SIZE, 0);
+        }
+        self.values.copy_within(self.surplus.clone(), 0);
+        let mut end = self.surplus.len();
+        while end < count {
+            self.start_run(input)?;
+            match &mut self.run {
+                Run::Repeated { value, count: run_count } => {
+                    let length = (count - end).min(*run_count);
+                    self.values[end..end + length].fill(*value);
+                    (end, *run_count) = (end + length, *run_count - length);
+                }
+                Run::Packed { group_count } => {
+                    let bit_width = self.unpacker.bit_width;
+                    let taken_count = (count - end).div_ceil(GROUP_SIZE).min(*group_count);
+                    let length = taken_count * GROUP_SIZE;
+                    // Some writers omit the padding of the last group.
+                    if (length.min(count - end) * bit_width).div_ceil(8) > input.len() {
+                        return Err(create_truncation_error());
+                    }
+                    self.unpacker.unpack(input, &mut self.values[end..end + length]);
+                    *input = &input[input.len().min(taken_count * bit_width)..];
+                    (end, *group_count) = (end + length, *group_count - taken_count);
+                }
+            }
+        }
+        self.surplus = count..end;
+        Ok(())
+    }
+
+    pub fn get_values(&self) -> &[u32] {
+        &self.values[..self.surplus.start]
+    }
+
+    /// Reads run headers until the current run has values.
+    #[inline]
+    fn start_run(&mut self, input: &mut &[u8]) -> Result<()> {
+        while let Run::Repeated { count: 0, .. } | Run::Packed { group_count: 0 } = self.run {
+            let header = read_unsigned(input).ok_or_else(create_truncation_error)? as usize;
+            self.run = if header & 1 == 1 {
+                Run::Packed { group_count: header >> 1 }
+            } else {
+                let width = self.unpacker.bit_width.div_ceil(8);
+                let bytes = input.split_off(..width).ok_or_else(create_truncation_error)?;
+                let value = bytes.iter().rfold(0, |value, &byte| value << 8 | u32::from(byte));
+                Run::Repeated { value, count: header >> 1 }
+            };
+        }
+        Ok(())
+    }
+}
+
+/// Returns `bit_width` bits, at most 64, that start at `bit_offset`. Bits past the end of `input` are zero.
+#[inline]
+pub fn read_bits(input: &[u8], bit_offset: usize, bit_width: usize) -> u64 {
+    let input = input.get(bit_offset / 8..).unwrap_or_default();
+    let bytes = input.first_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [0; 16];
+        padded[..input.len()].copy_from_slice(input);
+        padded
+    });
+    ((u128::from_le_bytes(bytes) >> (bit_offset % 8)) & ((1 << bit_width) - 1)) as u64
+}
+
+#[derive(Default)]
+struct Unpacker {
+    bit_width: usize,
+    #[cfg(target_arch = "x86_64")]
+    vector: Option<avx2::Unpacker>,
+}
+
+impl Unpacker {
+    fn new(bit_width: usize) -> Self {
+        Self {
+            bit_width,
+            #[cfg(target_arch = "x86_64")]
+            vector: avx2::Unpacker::new(bit_width),
+        }
+    }
+
+    fn unpack(&self, input: &[u8], output: &mut [u32]) {
+        #[cfg(target_arch = "x86_64")]
+        let start = self.vector.as_ref().map_or(0, |vector| vector.unpack(input, output));
+        #[cfg(not(target_arch = "x86_64"))]
+        let start = 0;
+        for (index, value) in output.iter_mut().enumerate().skip(start) {
+            *value = read_bits(input, index * self.bit_width, self.bit_width) as u32;
+        }
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+mod avx2 {
+    use std::arch::x86_64::*;
+
+    use super::GROUP_SIZE;
+
+    /// Unpacks a group with one shuffle, one shift and one mask. Each half of the vector holds four values.
+    pub struct Unpacker {
+        bit_width: usize,
+        /// For each value, the indexes of the 4 bytes that hold it, within the 16 bytes of its half.
+        shuffle: [u32; GROUP_SIZE],
+        shifts: [u32; GROUP_SIZE],
+    }
+
+    impl Unpacker {
+        pub fn new(bit_width: usize) -> Option<Self> {
+            let get_bit_offset = |index: usize| (index * bit_width - index / 4 * (bit_width / 2 * 8)) as u32;
+            ((1..=25).contains(&bit_width) && is_x86_feature_detected!("avx2")).then(|| Self {
+                bit_width,
+                shuffle: std::array::from_fn(|index| 0x0302_0100 + 0x0101_0101 * (get_bit_offset(index) / 8)),
+                shifts: std::array::from_fn(|index| get_bit_offset(index) % 8),
+            })
+        }
+
+        /// Unpacks the groups whose loads stay within `input`, and returns the number of values.
+        pub fn unpack(&self, input: &[u8], output: &mut [u32]) -> usize {
+            // SAFETY: `new` detected AVX2.
+            unsafe { self.unpack_groups(input, output) }
+        }
+
+        #[target_feature(enable = "avx2")]
+        fn unpack_groups(&self, mut input: &[u8], output: &mut [u32]) -> usize {
+            let (shuffle, shifts) = (bytemuck::cast(self.shuffle), bytemuck::cast(self.shifts));
+            let mask = _mm256_set1_epi32((1 << self.bit_width) - 1);
+            let bit_width = self.bit_width.min(25);
+            let mut count = 0;
+            for group in output.as_chunks_mut::<GROUP_SIZE>().0 {
+                let Some(bytes) = input.first_chunk::<32>() else { break };
+                let load = |offset: usize| bytemuck::pod_read_unaligned(&bytes[offset..offset + 16]);
+                let words = _mm256_shuffle_epi8(_mm256_set_m128i(load(bit_width / 2), load(0)), shuffle);
+                *group = bytemuck::cast(_mm256_and_si256(_mm256_srlv_epi32(words, shifts), mask));
+                (input, count) = (&input[bit_width..], count + GROUP_SIZE);
+            }
+            count
+        }
+    }
+}

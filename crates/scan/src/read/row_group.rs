@@ -1,0 +1,251 @@
+//! Filters and projects one row group.
+//!
+//! The rows are processed in segments that cross no page boundary of any column. The filter decodes the columns
+//! that it needs. The other columns then copy only the rows that passed, into a batch that spans segments.
+
+use arrow::array::{ArrayRef, NullArray, UInt32Array};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::take;
+use plimsoll_expr::{MAX_ROW_BYTES, build_array};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
+use plimsoll_protocol::scan::{ColumnSource, RowGroup, ScanColumn};
+use plimsoll_protocol::{Error, Result, bail};
+
+use super::column::{ColumnReader, DictionaryFilter, scatter_mask};
+use super::page::ChunkContext;
+use super::scratch::Charge;
+use super::selection::{Selection, count_selected};
+use super::values::Values;
+use super::{OVERSIZE_ROW_COPIES, Scanner};
+use crate::conjunct::Conjunct;
+
+/// A column's levels, its indexes or offsets, and a selection of them.
+const DECODER_ROW_BYTES: usize = 12;
+/// The masks and selections of a segment, and the intermediate values of a predicate.
+const FILTER_BYTES: usize = 256 << 10;
+
+enum Column<'a, 'b> {
+    /// An array of one value.
+    Constant(ArrayRef),
+    Stored(Box<ColumnReader<'a, 'b>>),
+}
+
+pub struct RowGroupReader<'a, 'b> {
+    scanner: &'b Scanner,
+    columns: Vec<Column<'a, 'b>>,
+    conjuncts: Vec<(&'b Conjunct, Option<DictionaryFilter>)>,
+    fixed_row_bytes: usize,
+    row_count: u64,
+    /// The first row that is not yet filtered.
+    row: u64,
+    charge: Charge<'a>,
+    oversize_charge: Charge<'a>,
+}
+
+fn get_fixed_row_bytes(columns: &[ScanColumn], row_group: &RowGroup) -> usize {
+    let get_width = |(column, source): (&ScanColumn, &ColumnSource)| match source {
+        ColumnSource::Chunk(chunk) => {
+            Values::new(&chunk.format).get_width().max(get_decoded_width(&column.data_type))
+        }
+        ColumnSource::Constant(_) => get_decoded_width(&column.data_type),
+    };
+    columns.iter().zip(&row_group.columns).map(get_width).sum()
+}
+
+fn count_batch_rows(row_bytes: usize) -> usize {
+    (MAX_BATCH_BYTES / row_bytes.max(1)).clamp(1, MAX_BATCH_ROWS)
+}
+
+/// Returns the scratch for a batch, a converted or unfiltered copy of it, and the decoders' segments.
+pub fn compute_batch_scratch_bytes(columns: &[ScanColumn], row_group: &RowGroup) -> usize {
+    let row_bytes = get_fixed_row_bytes(columns, row_group);
+    let filter_bytes = if row_group.conjuncts.is_empty() { 0 } else { FILTER_BYTES };
+    count_batch_rows(row_bytes).max(256) * (2 * row_bytes + DECODER_ROW_BYTES * columns.len()) + filter_bytes
+}
+
+impl<'a, 'b> RowGroupReader<'a, 'b> {
+    pub fn new(
+        scanner: &'b Scanner,
+        context: &'b ChunkContext<'a>,
+        row_group: &'b RowGroup,
+        row: u64,
+    ) -> Result<Self> {
+        let specs = &scanner.spec.columns;
+        let mut charge = context.scratch.create_charge();
+        charge.grow_to(compute_batch_scratch_bytes(specs, row_group))?;
+        let open_column = |(column, source): (&'b ScanColumn, &'b ColumnSource)| match source {
+            ColumnSource::Constant(value) => {
+                build_array(std::slice::from_ref(value), &column.data_type).map(Column::Constant)
+            }
+            ColumnSource::Chunk(chunk) => {
+                Ok(Column::Stored(Box::new(ColumnReader::new(context, column, chunk))))
+            }
+        };
+        let mut reader = Self {
+            scanner,
+            columns: specs.iter().zip(&row_group.columns).map(open_column).collect::<Result<_>>()?,
+            conjuncts: row_group.conjuncts.iter().map(|&index| (&scanner.conjuncts[index], None)).collect(),
+            fixed_row_bytes: get_fixed_row_bytes(specs, row_group),
+            row_count: row_group.row_count,
+            row: 0,
+            charge,
+            oversize_charge: context.scratch.create_charge(),
+        };
+        reader.advance(row as usize);
+        Ok(reader)
+    }
+
+    pub fn get_row(&self) -> u64 {
+        self.row
+    }
+
+    /// Returns the matching rows among the next ones, in non-empty batches within the limits.
+    pub fn read_batches(&mut self) -> Result<Vec<Batch>> {
+        let mut output_count = 0;
+        while self.row < self.row_count {
+            let (mut row_count, mut row_bytes, mut data_bytes) =
+                ((self.row_count - self.row) as usize, self.fixed_row_bytes, 0);
+            for column in &mut self.columns {
+                let Column::Stored(reader) = column else { continue };
+                row_count = row_count.min(access_column(reader, |reader| reader.decoder.seek_page())?);
+                row_bytes += reader.get_mean_data_bytes();
+                data_bytes += reader.get_output_data_bytes();
+            }
+            // A nearly full batch would make the segments short.
+            let capacity = count_batch_rows(row_bytes);
+            if output_count * 8 >= capacity * 7 || data_bytes >= MAX_BATCH_BYTES {
+                break;
+            }
+            let row_count = row_count.min(capacity - output_count);
+            let selection = self.filter_segment(row_count)?;
+            let selected_count = selection.get_count();
+            for &index in self.scanner.distinct_output.iter().filter(|_| selected_count > 0) {
+                if let Column::Stored(reader) = &mut self.columns[index] {
+                    access_column(reader, |reader| reader.append_rows(row_count, &selection, capacity))?;
+                }
+            }
+            output_count += selected_count;
+            self.advance(row_count);
+        }
+        if output_count == 0 { Ok(Vec::new()) } else { self.finish_batches(output_count) }
+    }
+
+    fn advance(&mut self, row_count: usize) {
+        self.row += row_count as u64;
+        for column in &mut self.columns {
+            if let Column::Stored(reader) = column {
+                reader.decoder.advance(row_count);
+            }
+        }
+    }
+
+    fn finish_batches(&mut self, row_count: usize) -> Result<Vec<Batch>> {
+        let mut arrays = vec![None; self.columns.len()];
+        for &index in &self.scanner.distinct_output {
+            arrays[index] = Some(match &mut self.columns[index] {
+                Column::Constant(value) => repeat_value(value, row_count)?,
+                Column::Stored(reader) => access_column(reader, ColumnReader::take_output)?,
+            });
+        }
+        let columns = self.scanner.spec.output.iter().filter_map(|&index| arrays[index].clone()).collect();
+        let batches = Batch::new(columns, row_count).split_to_limits();
+        let single_rows = batches.iter().filter(|batch| batch.row_count == 1);
+        match single_rows.map(Batch::get_decoded_bytes).max() {
+            Some(bytes) if bytes > MAX_ROW_BYTES => {
+                bail!(
+                    LimitExceeded,
+                    "a row of {bytes} bytes exceeds the row size limit of {MAX_ROW_BYTES} bytes"
+                )
+            }
+            Some(bytes) if bytes > MAX_BATCH_BYTES => {
+                self.oversize_charge.grow_to(bytes * OVERSIZE_ROW_COPIES)?
+            }
+            _ => {}
+        }
+        Ok(batches)
+    }
+
+    fn filter_segment(&mut self, row_count: usize) -> Result<Selection> {
+        if self.conjuncts.is_empty() {
+            return Ok(Selection::select_all(row_count));
+        }
+        let mut mask = BooleanBuffer::new_set(row_count);
+        let mut row_conjuncts = Vec::new();
+        for index in 0..self.conjuncts.len() {
+            match self.filter_by_dictionary(index, row_count)? {
+                Some(matches) => mask = &mask & &matches,
+                None => row_conjuncts.push(self.conjuncts[index].0),
+            }
+            if !mask.has_true() {
+                return Ok(Selection::Indexes(Vec::new()));
+            }
+        }
+        let placeholder: ArrayRef = std::sync::Arc::new(NullArray::new(0));
+        let mut whole_columns = vec![placeholder; self.columns.len()];
+        for conjunct in row_conjuncts {
+            let selected_count = count_selected(&mask);
+            // A conjunct that can fail must not see the rows that an earlier one dropped.
+            if selected_count == row_count || conjunct.is_pure && selected_count > row_count / 8 {
+                for &index in &conjunct.columns {
+                    if whole_columns[index].is_empty() {
+                        whole_columns[index] =
+                            self.read_column(index, row_count, &Selection::select_all(row_count))?;
+                    }
+                }
+                let arrays = conjunct.columns.iter().map(|&index| whole_columns[index].clone());
+                mask = &mask & &conjunct.evaluate(arrays.collect(), row_count)?;
+            } else if selected_count > 0 {
+                let selection = Selection::from_mask(&mask);
+                let arrays =
+                    conjunct.columns.iter().map(|&index| self.read_column(index, row_count, &selection));
+                mask =
+                    scatter_mask(&conjunct.evaluate(arrays.collect::<Result<_>>()?, selected_count)?, &mask);
+            }
+        }
+        Ok(Selection::from_mask(&mask))
+    }
+
+    /// Returns `None` unless the conjunct can be evaluated on the dictionary of the segment's one column.
+    fn filter_by_dictionary(
+        &mut self,
+        conjunct_index: usize,
+        row_count: usize,
+    ) -> Result<Option<BooleanBuffer>> {
+        let (conjunct, filter) = &mut self.conjuncts[conjunct_index];
+        let (&[index], true) = (&conjunct.columns[..], conjunct.is_pure) else { return Ok(None) };
+        let Column::Stored(reader) = &mut self.columns[index] else { return Ok(None) };
+        if !reader.decoder.has_indexes() {
+            return Ok(None);
+        }
+        access_column(reader, |reader| {
+            let filter = match filter {
+                Some(filter) => filter,
+                None => filter.insert(reader.build_filter(&mut self.charge, |entries| {
+                    let entry_count = entries.len();
+                    conjunct.evaluate(vec![entries], entry_count)
+                })?),
+            };
+            reader.apply_filter(row_count, filter).map(Some)
+        })
+    }
+
+    fn read_column(&mut self, index: usize, row_count: usize, selection: &Selection) -> Result<ArrayRef> {
+        match &mut self.columns[index] {
+            Column::Constant(value) => repeat_value(value, selection.get_count()),
+            Column::Stored(reader) => access_column(reader, |reader| reader.read_rows(row_count, selection)),
+        }
+    }
+}
+
+/// Adds the column's name to an error.
+fn access_column<'a, 'b, T>(
+    reader: &mut ColumnReader<'a, 'b>,
+    access: impl FnOnce(&mut ColumnReader<'a, 'b>) -> Result<T>,
+) -> Result<T> {
+    access(reader)
+        .map_err(|error| Error::new(error.kind, format!("column \"{}\": {error}", reader.column.name)))
+}
+
+fn repeat_value(value: &ArrayRef, row_count: usize) -> Result<ArrayRef> {
+    Ok(take(value, &UInt32Array::from_value(0, row_count), None)?)
+}

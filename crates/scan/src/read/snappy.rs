@@ -1,0 +1,157 @@
+//! A Snappy decoder that can stop and resume between elements, so that a large page needs only a window.
+
+use std::hint::select_unpredictable;
+
+use plimsoll_protocol::{Result, error};
+
+/// The bytes after its end that an element may read or overwrite on the fast path.
+const MARGIN: usize = 64;
+/// The longest copy element, and the most bytes that precede an element's content.
+pub const MAX_COPY_BYTES: usize = 64;
+pub const MAX_TAG_BYTES: usize = 5;
+
+#[derive(Default)]
+pub struct SnappyDecoder {
+    /// The bytes of the current literal that are not yet copied.
+    literal_bytes: usize,
+    /// Whether decoding failed because a copy refers to bytes before the start of the output.
+    pub lacks_history: bool,
+}
+
+impl SnappyDecoder {
+    /// Decodes elements from `input` into `output[end..]` until one of the two is exhausted, and returns the
+    /// new `end`. `output[..end]` holds the bytes that were decoded last.
+    pub fn decode(&mut self, input: &mut &[u8], output: &mut [u8], mut end: usize) -> Result<usize> {
+        loop {
+            let length = self.literal_bytes.min(input.len()).min(output.len() - end);
+            output[end..end + length].copy_from_slice(&input[..length]);
+            (*input, end) = (&input[length..], end + length);
+            self.literal_bytes -= length;
+            if self.literal_bytes > 0 {
+                return Ok(end);
+            }
+            end = decode_short_elements(input, output, end);
+            let mut remainder = *input;
+            match parse_element(&mut remainder) {
+                Some(Element::Literal { length }) => self.literal_bytes = length,
+                Some(Element::Copy { length, distance }) if length <= output.len() - end => {
+                    if distance == 0 || distance > end {
+                        self.lacks_history = distance > end;
+                        return Err(error!(DataCorrupted, "a Snappy copy has the invalid offset {distance}"));
+                    }
+                    // The source repeats with a period of `distance`, so each step may copy twice as much.
+                    let (start, copy_end) = (end - distance, end + length);
+                    while end < copy_end {
+                        let step = (end - start).min(copy_end - end);
+                        output.copy_within(start..start + step, end);
+                        end += step;
+                    }
+                }
+                _ => return Ok(end),
+            }
+            *input = remainder;
+        }
+    }
+}
+
+enum Element {
+    Literal { length: usize },
+    Copy { length: usize, distance: usize },
+}
+
+fn parse_element(input: &mut &[u8]) -> Option<Element> {
+    let tag = usize::from(*input.split_off_first()?);
+    let mut read_integer = |width: usize| {
+        Some(input.split_off(..width)?.iter().rfold(0, |value, &byte| value << 8 | usize::from(byte)))
+    };
+    Some(match (tag & 3, tag >> 2) {
+        (0, length @ ..60) => Element::Literal { length: length + 1 },
+        (0, width) => Element::Literal { length: read_integer(width - 59)? + 1 },
+        (1, bits) => Element::Copy { length: (bits & 7) + 4, distance: bits >> 3 << 8 | read_integer(1)? },
+        (2, length) => Element::Copy { length: length + 1, distance: read_integer(2)? },
+        (_, length) => Element::Copy { length: length + 1, distance: read_integer(4)? },
+    })
+}
+
+/// For each tag, the element's length, and above it the bits of the distance that the tag holds. Elements that
+/// the fast path does not handle have a length of 0.
+const TAG_TABLE: [u16; 256] = {
+    let mut table = [0; 256];
+    let mut tag = 0;
+    while tag < 256 {
+        table[tag as usize] = match (tag & 3, tag >> 2) {
+            (0, length @ ..60) | (2, length) => length + 1,
+            (1, bits) => ((bits & 7) + 4) | (bits >> 3 << 8),
+            _ => 0,
+        };
+        tag += 1;
+    }
+    table
+};
+
+/// Decodes elements with fixed-size moves, and without branching on whether an element is a literal or a copy,
+/// which is unpredictable. It stops at an unusual element, and near the end of either buffer.
+fn decode_short_elements(input: &mut &[u8], output: &mut [u8], mut end: usize) -> usize {
+    let (input_limit, output_limit) =
+        (input.len().saturating_sub(MARGIN), output.len().saturating_sub(MARGIN));
+    let (source, target) = (input.as_ptr(), output.as_mut_ptr());
+    let mut position = 0;
+    while position < input_limit && end < output_limit {
+        // SAFETY: more than `MARGIN` bytes follow `position`.
+        let word = u32::from_le(unsafe { source.add(position).cast::<u32>().read_unaligned() }) as usize;
+        let (kind, entry) = (word & 3, usize::from(TAG_TABLE[word & 0xff]));
+        let length = entry & 0xff;
+        let distance = (word >> 8 & ((1 << (8 * kind)) - 1)) | (entry & 0xff00);
+        let is_literal = kind == 0;
+        if length == 0 || distance > end {
+            break;
+        }
+        let from = select_unpredictable(
+            is_literal,
+            source.wrapping_add(position + 1),
+            target.wrapping_add(end - distance),
+        );
+        // SAFETY: `from` is at most `end` in the output, or `position + 1` in the input. Both buffers have
+        // `MARGIN` bytes from there on, and no move extends further than that, since `length <= MARGIN`.
+        unsafe {
+            let to = target.add(end);
+            if select_unpredictable(is_literal, MARGIN, distance) >= length {
+                std::ptr::copy(from, to, 16);
+                if length > 16 {
+                    std::ptr::copy(from.add(16), to.add(16), MARGIN - 16);
+                }
+            } else if distance >= 8 {
+                (0..MARGIN).step_by(8).for_each(|offset| std::ptr::copy(from.add(offset), to.add(offset), 8));
+            } else {
+                break;
+            }
+        }
+        position += select_unpredictable(is_literal, (word >> 2 & 0x3f) + 2, kind + 1);
+        end += length;
+    }
+    *input = &input[position..];
+    end
+}
+
+/// If `bytes` holds only literals, joins their content in place and returns its range.
+/// Writers produce such pages from incompressible data, such as bit-packed indexes and hashes.
+pub fn join_literals(bytes: &mut [u8], start: usize) -> Option<std::ops::Range<usize>> {
+    let find_literal = |bytes: &[u8], position: usize| {
+        let mut input = &bytes[position..];
+        let Element::Literal { length } = parse_element(&mut input)? else { return None };
+        let start = bytes.len() - input.len();
+        (length <= input.len()).then_some(start..start + length)
+    };
+    let mut joined = find_literal(bytes, start)?;
+    let mut position = joined.end;
+    while position < bytes.len() {
+        position = find_literal(bytes, position)?.end;
+    }
+    position = joined.end;
+    while position < bytes.len() {
+        let literal = find_literal(bytes, position)?;
+        bytes.copy_within(literal.clone(), joined.end);
+        (position, joined.end) = (literal.end, joined.end + literal.len());
+    }
+    Some(joined)
+}

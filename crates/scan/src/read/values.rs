@@ -1,0 +1,249 @@
+//! Accumulates a column's values in their stored representation, from PLAIN bytes or from a dictionary.
+
+use arrow::array::make_view;
+use arrow::buffer::{BooleanBuffer, Buffer};
+use arrow::datatypes::DataType;
+use plimsoll_page::vectorize;
+use plimsoll_protocol::scan::{ColumnFormat, PhysicalType};
+use plimsoll_protocol::{Result, bail};
+
+use super::selection::Selection;
+
+/// The longest string that an Arrow view holds inline.
+const MAX_INLINE_LENGTH: usize = 12;
+const JULIAN_DAY_OF_EPOCH: i64 = 2_440_588;
+const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
+
+pub enum Values {
+    /// Booleans, and the bits of INT32 and FLOAT.
+    Narrow(Vec<i32>),
+    /// INT96 as microseconds, and the bits of INT64 and DOUBLE.
+    Wide(Vec<i64>),
+    Decimals(Vec<i128>),
+    /// Arrow views. Those that are not inline refer to the dictionary's data as buffer 0, or else to `data`.
+    Strings {
+        views: Vec<u128>,
+        data: Vec<u8>,
+    },
+}
+
+/// Consecutive non-NULL values in the PLAIN encoding.
+pub struct PlainValues<'a> {
+    pub bytes: &'a [u8],
+    /// For BYTE_ARRAY, the offset of each value's length, and then the end of the last value.
+    pub offsets: &'a [u32],
+}
+
+/// A column's dictionary. Its strings' data is in `data`, which batches share.
+pub struct Dictionary {
+    pub values: Values,
+    pub data: Buffer,
+}
+
+macro_rules! match_vectors {
+    ($values:expr, $vector:ident => $body:expr) => {
+        match $values {
+            Values::Narrow($vector) => $body,
+            Values::Wide($vector) => $body,
+            Values::Decimals($vector) => $body,
+            Values::Strings { views: $vector, .. } => $body,
+        }
+    };
+}
+
+impl Values {
+    pub fn new(format: &ColumnFormat) -> Self {
+        use PhysicalType::*;
+        match (format.physical_type, &format.stored_type) {
+            (Int32 | Int64 | FixedByteArray(..=16), DataType::Decimal128(..)) => Self::Decimals(Vec::new()),
+            (Boolean | Int32 | Float, _) => Self::Narrow(Vec::new()),
+            (Int64 | Int96 | Double, _) => Self::Wide(Vec::new()),
+            (ByteArray | FixedByteArray(_), _) => Self::Strings { views: Vec::new(), data: Vec::new() },
+        }
+    }
+
+    pub fn get_width(&self) -> usize {
+        match self {
+            Self::Narrow(_) => 4,
+            Self::Wide(_) => 8,
+            Self::Decimals(_) | Self::Strings { .. } => 16,
+        }
+    }
+
+    pub fn get_count(&self) -> usize {
+        match_vectors!(self, vector => vector.len())
+    }
+
+    pub fn get_data_bytes(&self) -> usize {
+        if let Self::Strings { data, .. } = self { data.len() } else { 0 }
+    }
+
+    /// Makes room for `count` values in all.
+    pub fn reserve(&mut self, count: usize) {
+        match_vectors!(self, vector => vector.reserve_exact(count.saturating_sub(vector.len())))
+    }
+
+    /// Spreads the values from `start` on over the set bits of `validity`, with zeros between them.
+    pub fn insert_nulls(&mut self, start: usize, validity: &BooleanBuffer) {
+        match_vectors!(self, vector => insert_nulls(vector, start, validity))
+    }
+
+    /// Appends the entries of `dictionary` that the selected `indexes` name.
+    pub fn append_entries(&mut self, dictionary: &Self, indexes: &[u32], selection: &Selection) {
+        fn append<T: Copy>(output: &mut Vec<T>, entries: &[T], indexes: &[u32], selection: &Selection) {
+            selection.gather(indexes, output, |&index| entries[index as usize]);
+        }
+        match (self, dictionary) {
+            (Self::Narrow(output), Self::Narrow(entries)) => append(output, entries, indexes, selection),
+            (Self::Wide(output), Self::Wide(entries)) => append(output, entries, indexes, selection),
+            (Self::Decimals(output), Self::Decimals(entries)) => append(output, entries, indexes, selection),
+            (Self::Strings { views, .. }, Self::Strings { views: entries, .. }) => {
+                append(views, entries, indexes, selection)
+            }
+            _ => unreachable!("a dictionary has the format of its column"),
+        }
+    }
+
+    /// Appends the selected values. Strings that are not inline get views into buffer `buffer_index`.
+    pub fn append_plain(
+        &mut self,
+        format: &ColumnFormat,
+        plain: &PlainValues,
+        selection: &Selection,
+        buffer_index: u32,
+    ) -> Result<()> {
+        let bytes = plain.bytes;
+        match (self, format.physical_type) {
+            (Self::Narrow(output), _) => append_fixed(output, bytes, selection, i32::from_le_bytes),
+            (Self::Wide(output), PhysicalType::Int96) => {
+                append_fixed(output, bytes, selection, convert_int96)
+            }
+            (Self::Wide(output), _) => append_fixed(output, bytes, selection, i64::from_le_bytes),
+            (Self::Decimals(output), PhysicalType::FixedByteArray(width)) => {
+                macro_rules! match_width {
+                    ($($width:literal)*) => {
+                        match width {
+                            $($width => append_fixed(output, bytes, selection, convert_decimal::<$width>),)*
+                            _ => unreachable!("wider decimals are read as strings"),
+                        }
+                    };
+                }
+                match_width!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16)
+            }
+            (Self::Decimals(output), PhysicalType::Int32) => {
+                append_fixed(output, bytes, selection, |bytes| i32::from_le_bytes(bytes).into())
+            }
+            (Self::Decimals(output), _) => {
+                append_fixed(output, bytes, selection, |bytes| i64::from_le_bytes(bytes).into())
+            }
+            (Self::Strings { views, data }, PhysicalType::FixedByteArray(width)) => {
+                let get_offset = |index| index * width as usize;
+                append_strings(views, data, bytes, selection, buffer_index, 0, get_offset)
+            }
+            (Self::Strings { views, data }, _) => {
+                if format.stored_type == DataType::Utf8View {
+                    validate_text(plain)?;
+                }
+                let get_offset = |index| plain.offsets[index] as usize;
+                append_strings(views, data, bytes, selection, buffer_index, 4, get_offset)
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Works backwards, 64 rows at a time, so that each value moves once.
+fn insert_nulls<T: Copy + Default>(values: &mut Vec<T>, start: usize, validity: &BooleanBuffer) {
+    let mut source_end = values.len() - start;
+    values.resize(start + validity.len(), T::default());
+    let values = &mut values[start..];
+    let words: Vec<u64> = validity.bit_chunks().iter_padded().collect();
+    let mut target_end = values.len();
+    let mut null_rows = Vec::with_capacity(values.len() - source_end);
+    for (index, word) in words.iter().enumerate() {
+        let mut nulls = !word;
+        while nulls != 0 && index * 64 + (nulls.trailing_zeros() as usize) < target_end {
+            null_rows.push((index * 64) as u32 + nulls.trailing_zeros());
+            nulls &= nulls - 1;
+        }
+    }
+    for row in null_rows.into_iter().rev().map(|row| row as usize) {
+        let length = target_end - row - 1;
+        values.copy_within(source_end - length..source_end, row + 1);
+        values[row] = T::default();
+        (source_end, target_end) = (source_end - length, row);
+    }
+}
+
+#[inline(always)]
+fn append_fixed<T, const WIDTH: usize>(
+    output: &mut Vec<T>,
+    bytes: &[u8],
+    selection: &Selection,
+    convert: impl Fn([u8; WIDTH]) -> T + Copy,
+) {
+    vectorize!(selection.gather(bytes.as_chunks().0, output, move |&value| convert(value)))
+}
+
+/// An INT96 is the nanoseconds of a day, and then a Julian day. Spark relies on wrapping at the extremes.
+fn convert_int96(bytes: [u8; 12]) -> i64 {
+    let [nanoseconds @ .., _, _, _, _] = bytes;
+    let [_, _, _, _, _, _, _, _, day @ ..] = bytes;
+    let days = i64::from(i32::from_le_bytes(day)) - JULIAN_DAY_OF_EPOCH;
+    days.wrapping_mul(MICROSECONDS_PER_DAY).wrapping_add(i64::from_le_bytes(nanoseconds) / 1000)
+}
+
+/// Sign-extends a big-endian integer.
+#[inline(always)]
+fn convert_decimal<const WIDTH: usize>(bytes: [u8; WIDTH]) -> i128 {
+    let mut padded = [0; 16];
+    padded[..WIDTH].copy_from_slice(&bytes);
+    i128::from_be_bytes(padded) >> (128 - 8 * WIDTH)
+}
+
+/// Value `index` is `bytes[get_offset(index) + length_bytes..get_offset(index + 1)]`.
+#[inline(always)]
+fn append_strings(
+    views: &mut Vec<u128>,
+    data: &mut Vec<u8>,
+    bytes: &[u8],
+    selection: &Selection,
+    buffer_index: u32,
+    length_bytes: usize,
+    get_offset: impl Fn(usize) -> usize,
+) {
+    selection.visit_ranges(|indexes| {
+        let copied = get_offset(indexes.start)..get_offset(indexes.end);
+        let shift = data.len().wrapping_sub(copied.start);
+        let mut max_length = 0;
+        views.extend(indexes.map(|index| {
+            let start = get_offset(index) + length_bytes;
+            let (length, offset) = (get_offset(index + 1) - start, start.wrapping_add(shift) as u32);
+            max_length = max_length.max(length);
+            let Some(&head) = bytes[start..].first_chunk() else {
+                return make_view(&bytes[start..start + length], buffer_index, offset);
+            };
+            let head = u128::from_le_bytes(head);
+            let content = if length <= MAX_INLINE_LENGTH {
+                head & ((1 << (8 * length)) - 1)
+            } else {
+                u128::from(head as u32) | u128::from(buffer_index) << 32 | u128::from(offset) << 64
+            };
+            length as u128 | content << 32
+        }));
+        if max_length > MAX_INLINE_LENGTH {
+            data.extend_from_slice(&bytes[copied]);
+        }
+    });
+}
+
+fn validate_text(plain: &PlainValues) -> Result<()> {
+    let is_valid = |&[start, end]: &[u32; 2]| {
+        simdutf8::basic::from_utf8(&plain.bytes[start as usize + 4..end as usize]).is_ok()
+    };
+    // Lengths below 128 are ASCII too, so one pass usually suffices.
+    if !plain.bytes.is_ascii() && !plain.offsets.array_windows().all(is_valid) {
+        bail!(InvalidData, "a text value is not valid UTF-8");
+    }
+    Ok(())
+}

@@ -1,0 +1,149 @@
+//! Infers a table's columns from its files and partition directories, and finds them in each file.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::StringArray;
+use arrow::datatypes::{DataType, Field};
+use plimsoll_expr::get_scalar;
+use plimsoll_protocol::expr::Scalar;
+use plimsoll_protocol::scan::{ColumnFormat, PhysicalType, ScanColumn};
+use plimsoll_protocol::{Result, bail, error};
+
+use super::SampledFile;
+use super::directory::Directory;
+use super::footer::{FileColumn, Footer};
+use crate::types::{convert_array, get_engine_type, is_convertible, widen_types};
+
+/// Returns the files' columns in order of first appearance, and then the partition columns. A column whose files
+/// disagree keeps the first type, so that only the queries that use it fail.
+pub fn infer_fields(root: &Directory, files: &[SampledFile]) -> Vec<Field> {
+    let mut columns: Vec<(&str, Vec<&ColumnFormat>)> = Vec::new();
+    let mut indexes: HashMap<String, Vec<usize>> = HashMap::new();
+    let mut previous: &[FileColumn] = &[];
+    for file in files {
+        if std::mem::replace(&mut previous, &file.footer.columns) == file.footer.columns {
+            continue;
+        }
+        for column in previous {
+            // Names that differ only in case are one column, unless a file has both.
+            let candidates = indexes.entry(column.name.to_lowercase()).or_default();
+            let is_same = |&&index: &&usize| {
+                columns[index].0 == column.name
+                    || !previous.iter().any(|other| other.name == columns[index].0)
+            };
+            let index = candidates.iter().find(is_same).copied().unwrap_or_else(|| {
+                columns.push((&column.name, Vec::new()));
+                candidates.push(columns.len() - 1);
+                columns.len() - 1
+            });
+            columns[index].1.extend(column.storage.as_ref().ok().map(|(_, format)| format));
+        }
+    }
+    let mut fields: Vec<_> =
+        columns.into_iter().map(|(name, formats)| Field::new(name, merge_formats(formats), true)).collect();
+    let mut partitions = Vec::new();
+    collect_partition_values(root, &mut partitions);
+    for (key, values) in partitions {
+        if !indexes.contains_key(&key.to_lowercase()) {
+            fields.push(Field::new(key, infer_partition_type(&values), true));
+        }
+    }
+    fields
+}
+
+fn merge_formats(mut formats: Vec<&ColumnFormat>) -> DataType {
+    formats.sort_by_key(|format| format.physical_type == PhysicalType::Int96);
+    let types = formats.into_iter().filter_map(|format| get_engine_type(&format.stored_type).ok());
+    types.fold(DataType::Null, |merged, next| widen_types(&merged, &next).unwrap_or(merged))
+}
+
+fn collect_partition_values<'a>(directory: &'a Directory, partitions: &mut Vec<(&'a str, Vec<&'a str>)>) {
+    if let Some((key, value)) = directory.partition.last() {
+        let index = partitions.iter().position(|(other, _)| is_same_name(other, key)).unwrap_or_else(|| {
+            partitions.push((key, Vec::new()));
+            partitions.len() - 1
+        });
+        partitions[index].1.extend(value.as_deref());
+    }
+    directory.get_known_directories().iter().for_each(|child| collect_partition_values(child, partitions));
+}
+
+fn infer_partition_type(values: &[&str]) -> DataType {
+    let is_exact =
+        |data_type: &DataType| values.iter().all(|value| parse_canonical(value, data_type).is_some());
+    [DataType::Int64, DataType::Date32]
+        .into_iter()
+        .find(|data_type| !values.is_empty() && is_exact(data_type))
+        .unwrap_or(DataType::Utf8View)
+}
+
+/// Parses an integer or a date only if printing it gives `text` again, so that no leading zero is lost.
+fn parse_canonical(text: &str, data_type: &DataType) -> Option<Scalar> {
+    let integer = match data_type {
+        DataType::Int64 => text.parse::<i64>().ok().filter(|value| value.to_string() == text)?.into(),
+        DataType::Date32 => text
+            .parse::<chrono::NaiveDate>()
+            .ok()
+            .filter(|date| date.to_string() == text)?
+            .to_epoch_days()
+            .into(),
+        _ => return None,
+    };
+    Some(Scalar::Integer(integer))
+}
+
+fn is_same_name(left: &str, right: &str) -> bool {
+    left.chars().flat_map(char::to_lowercase).eq(right.chars().flat_map(char::to_lowercase))
+}
+
+/// Returns the value that the path of `directory` gives to `column`, if any.
+pub fn get_partition_value(
+    directory: &Directory,
+    column: &ScanColumn,
+    is_declared: bool,
+) -> Result<Option<Scalar>> {
+    let text = match directory.partition.iter().rfind(|(key, _)| is_same_name(key, &column.name)) {
+        Some((_, Some(text))) => text,
+        Some((_, None)) => return Ok(Some(Scalar::Null)),
+        None => return Ok(None),
+    };
+    let value = match &column.data_type {
+        DataType::Utf8View => Some(Scalar::Text(text.clone())),
+        inferred @ (DataType::Int64 | DataType::Date32) if !is_declared => parse_canonical(text, inferred),
+        other => convert_array(Arc::new(StringArray::from(vec![text.as_str()])), other)
+            .ok()
+            .map(|array| get_scalar(&array, 0)),
+    };
+    let ScanColumn { name, data_type } = column;
+    value.map(Some).ok_or_else(|| {
+        error!(
+            TypeMismatch,
+            "partition value \"{text}\" of {} is not of type {data_type}: declare the type of column \"{name}\" \
+             in CREATE EXTERNAL TABLE",
+            directory.url
+        )
+    })
+}
+
+/// Returns the chunk index and format of `column` in a file, or `None` if the file lacks it.
+pub fn find_column<'a>(footer: &'a Footer, column: &ScanColumn) -> Result<Option<&'a (usize, ColumnFormat)>> {
+    let ScanColumn { name, data_type } = column;
+    let has_exact_name = footer.columns.iter().any(|stored| stored.name == *name);
+    let mut matches = footer.columns.iter().filter(|stored| {
+        if has_exact_name { stored.name == *name } else { is_same_name(&stored.name, name) }
+    });
+    match (matches.next().map(|stored| &stored.storage), matches.next()) {
+        (None, _) => Ok(None),
+        (_, Some(_)) => bail!(AmbiguousColumn, "several columns of the file match the name \"{name}\""),
+        (Some(Err(type_name)), _) => {
+            bail!(Unsupported, "column \"{name}\" has an unsupported type: {type_name}")
+        }
+        (Some(Ok(storage)), _) if is_convertible(&storage.1, data_type) => Ok(Some(storage)),
+        (Some(Ok((_, format))), _) => bail!(
+            TypeMismatch,
+            "column \"{name}\" has type {} in this file, but {data_type} in the table",
+            format.stored_type
+        ),
+    }
+}

@@ -1,0 +1,178 @@
+//! Applies one scan to directories and footers: which row groups it needs, and where its columns are.
+
+use plimsoll_protocol::Result;
+use plimsoll_protocol::expr::Scalar;
+use plimsoll_protocol::scan::{ColumnChunk, ColumnFormat, ColumnSource, RowGroup, ScanColumn, ScanSpec};
+
+use super::directory::{Directory, File};
+use super::footer::{ChunkSummary, Footer, RowGroupSummary};
+use super::prune::{Domain, Pruner, ValueSet};
+use super::schema::{find_column, get_partition_value};
+use crate::conjunct::Conjunct;
+use crate::storage::name_file;
+use crate::types::get_engine_type;
+
+pub struct Selector {
+    spec: ScanSpec,
+    conjuncts: Vec<Conjunct>,
+    is_declared: bool,
+}
+
+pub struct SelectedRowGroup<'a> {
+    pub row_count: u64,
+    /// By index in [`ScanSpec::columns`].
+    pub columns: Vec<SelectedColumn<'a>>,
+    /// The conjuncts that are not proven true.
+    conjuncts: Vec<usize>,
+}
+
+pub enum SelectedColumn<'a> {
+    Constant(Scalar),
+    Stored { format: &'a ColumnFormat, chunk: &'a ChunkSummary, domain: Domain },
+}
+
+/// Where a column is in every row group of one file.
+enum Placement<'a> {
+    Constant(Scalar),
+    Stored(&'a (usize, ColumnFormat)),
+}
+
+impl SelectedColumn<'_> {
+    pub fn get_bounds(&self) -> Option<(&Scalar, &Scalar)> {
+        match self {
+            Self::Constant(Scalar::Null) => None,
+            Self::Constant(value) => Some((value, value)),
+            Self::Stored { domain: Domain { values: ValueSet::Between(min, max), .. }, .. } => {
+                Some((min, max))
+            }
+            Self::Stored { .. } => None,
+        }
+    }
+
+    fn get_domain(&self) -> Domain {
+        match self {
+            Self::Constant(value) => Domain::from_constant(value),
+            // Statistics leave out NaN, which is the greatest value, and may not distinguish the two zeros.
+            Self::Stored {
+                domain: Domain { values: ValueSet::Between(min @ Scalar::Float(_), _), may_be_null },
+                ..
+            } => {
+                let values = ValueSet::Between(min.clone(), Scalar::Float(f64::NAN.to_bits()));
+                Domain { values, may_be_null: *may_be_null }
+            }
+            Self::Stored { domain, .. } => domain.clone(),
+        }
+    }
+}
+
+impl Selector {
+    /// `is_declared` says whether the table's types were declared and not inferred.
+    pub fn new(spec: &ScanSpec, is_declared: bool) -> Result<Self> {
+        Ok(Self { spec: spec.clone(), conjuncts: Conjunct::split_filter(spec)?, is_declared })
+    }
+
+    /// Returns whether the partition values of `directory` allow a matching row.
+    pub fn select_directory(&self, directory: &Directory) -> Result<bool> {
+        let mut domains = vec![Domain::UNKNOWN; self.spec.columns.len()];
+        for &index in self.conjuncts.iter().flat_map(|conjunct| &conjunct.columns) {
+            if let Some(value) = get_partition_value(directory, &self.spec.columns[index], self.is_declared)?
+            {
+                domains[index] = Domain::from_constant(&value);
+            }
+        }
+        Ok(self.list_unproven_conjuncts(&domains).is_some())
+    }
+
+    /// Returns `None` if no row can match.
+    fn list_unproven_conjuncts(&self, domains: &[Domain]) -> Option<Vec<usize>> {
+        let pruner = Pruner { columns: &self.spec.columns, domains };
+        let mut unproven = Vec::new();
+        for (index, conjunct) in self.conjuncts.iter().enumerate() {
+            match pruner.bound_conjunct(conjunct) {
+                outcomes if !outcomes.may_be_true => return None,
+                outcomes if !outcomes.is_always_true() => unproven.push(index),
+                _ => {}
+            }
+        }
+        Some(unproven)
+    }
+
+    pub fn select_row_groups<'a>(
+        &self,
+        file: &File,
+        footer: &'a Footer,
+    ) -> Result<Vec<SelectedRowGroup<'a>>> {
+        if footer.row_groups.is_empty() {
+            return Ok(Vec::new());
+        }
+        let place_column = |column| match get_partition_value(&file.directory, column, self.is_declared)? {
+            Some(value) => Ok(Placement::Constant(value)),
+            None => find_column(footer, column)
+                .map(|storage| storage.map_or(Placement::Constant(Scalar::Null), Placement::Stored))
+                .map_err(|error| name_file(&file.url, error)),
+        };
+        let placements: Vec<_> = self.spec.columns.iter().map(place_column).collect::<Result<_>>()?;
+        let select_row_group = |row_group: &'a RowGroupSummary| {
+            let columns = self.spec.columns.iter().zip(&placements);
+            let columns: Vec<_> =
+                columns.map(|(column, placement)| select_column(column, placement, row_group)).collect();
+            let domains: Vec<_> = columns
+                .iter()
+                .filter(|_| !self.conjuncts.is_empty())
+                .map(SelectedColumn::get_domain)
+                .collect();
+            let conjuncts = self.list_unproven_conjuncts(&domains)?;
+            Some(SelectedRowGroup { row_count: row_group.row_count, columns, conjuncts })
+        };
+        Ok(footer.row_groups.iter().filter_map(select_row_group).collect())
+    }
+
+    /// Returns whether a worker reads the column, which it does not if only proven conjuncts use it.
+    pub fn is_column_needed(&self, row_group: &SelectedRowGroup, index: usize) -> bool {
+        self.spec.output.contains(&index)
+            || row_group.conjuncts.iter().any(|&conjunct| self.conjuncts[conjunct].columns.contains(&index))
+    }
+
+    pub fn describe_row_group(&self, file: &File, row_group: SelectedRowGroup) -> RowGroup {
+        let describe_column = |(index, column): (usize, &SelectedColumn)| match column {
+            _ if !self.is_column_needed(&row_group, index) => ColumnSource::Constant(Scalar::Null),
+            SelectedColumn::Constant(value) => ColumnSource::Constant(value.clone()),
+            &SelectedColumn::Stored { format, chunk, .. } => ColumnSource::Chunk(ColumnChunk {
+                format: format.clone(),
+                codec: chunk.codec,
+                byte_range: chunk.byte_range.clone(),
+                page_bytes: chunk.page_bytes,
+                dictionary_bytes: chunk.dictionary_bytes,
+                entry_count: chunk.entry_count,
+            }),
+        };
+        RowGroup {
+            url: file.url.clone(),
+            version: file.version.clone(),
+            row_count: row_group.row_count,
+            columns: row_group.columns.iter().enumerate().map(describe_column).collect(),
+            conjuncts: row_group.conjuncts,
+        }
+    }
+}
+
+fn select_column<'a>(
+    column: &ScanColumn,
+    placement: &Placement<'a>,
+    row_group: &'a RowGroupSummary,
+) -> SelectedColumn<'a> {
+    let (chunk, format) = match placement {
+        Placement::Constant(value) => return SelectedColumn::Constant(value.clone()),
+        Placement::Stored((index, format)) => (&row_group.chunks[*index], format),
+    };
+    let stored_type = get_engine_type(&format.stored_type).expect("a readable column has an engine type");
+    let values = match &chunk.bounds {
+        _ if stored_type.is_null() => return SelectedColumn::Constant(Scalar::Null),
+        Some((min, max)) => ValueSet::Between(min.clone(), max.clone()),
+        None if chunk.null_count == Some(row_group.row_count) => ValueSet::Empty,
+        None => ValueSet::Any,
+    };
+    let domain =
+        Domain { may_be_null: chunk.null_count != Some(0), values }.convert(&stored_type, &column.data_type);
+    SelectedColumn::Stored { format, chunk, domain }
+}
