@@ -1,0 +1,97 @@
+use std::sync::Arc;
+
+use arrow::array::{AsArray, Int64Array, RecordBatch, StringArray};
+use arrow::datatypes::TimestampMicrosecondType;
+use parquet::data_type::{ByteArrayType, DataType, FixedLenByteArrayType, Int96, Int96Type};
+use parquet::file::properties::WriterProperties;
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::parser::parse_message_type;
+use plimsoll_page::{Batch, MAX_BATCH_ROWS};
+use plimsoll_protocol::{ErrorKind, Result};
+use plimsoll_scan::{ScanOutcome, Scanner, SplitProgress};
+use rand::prelude::*;
+
+use crate::fixture::{Fixture, assert_batches_equal, encode_file, select_all};
+use crate::rows::{convert_to_engine_types, generate_properties, generate_rows, list_codecs};
+
+#[test]
+fn reads_every_type_encoding_and_codec() {
+    for (seed, codec) in list_codecs().into_iter().cycle().take(84).enumerate() {
+        let random = &mut StdRng::seed_from_u64(seed as u64);
+        let rows = generate_rows(random, [1, 70, 3000, 9000, 60_000][seed % 5]);
+        let fixture = Fixture::new();
+        fixture.write_bytes("file", &encode_file(&rows, generate_properties(random, &rows, codec)));
+        let context = format!("seed {seed}");
+        assert_batches_equal(&fixture.scan_all().expect(&context), &convert_to_engine_types(&rows), &context);
+    }
+}
+
+/// Scans a file of one column, written without Arrow's help.
+fn scan_values<T: DataType>(declaration: &str, values: &[T::T]) -> Result<Batch> {
+    let schema = parse_message_type(&format!("message m {{ required {declaration}; }}")).unwrap();
+    let mut writer = SerializedFileWriter::new(Vec::new(), schema.into(), Default::default()).unwrap();
+    let mut row_group = writer.next_row_group().unwrap();
+    let mut column = row_group.next_column().unwrap().unwrap();
+    column.typed::<T>().write_batch(values, None, None).unwrap();
+    column.close().unwrap();
+    row_group.close().unwrap();
+    let fixture = Fixture::new();
+    fixture.write_bytes("file", &writer.into_inner().unwrap());
+    fixture.scan_all()
+}
+
+#[test]
+fn reads_int96_beyond_the_range_of_nanoseconds() {
+    // 9999-12-31 00:00:01.5, and the epoch.
+    let values = [Int96::from(vec![1_500_000_000, 0, 5_373_484]), Int96::from(vec![0, 0, 2_440_588])];
+    let batch = scan_values::<Int96Type>("int96 moment", &values).unwrap();
+    assert_eq!(batch.columns[0].as_primitive::<TimestampMicrosecondType>().values(), &[253_402_214_401_500_000, 0]);
+}
+
+#[test]
+fn reads_byte_array_decimals_and_uuids() {
+    let values = [vec![0xff, 0x00].into(), vec![0x7f].into()];
+    let batch = scan_values::<ByteArrayType>("binary price (DECIMAL(10,2))", &values).unwrap();
+    assert_eq!(batch.columns[0].as_primitive::<arrow::datatypes::Decimal128Type>().values(), &[-256, 127]);
+    let batch = scan_values::<FixedLenByteArrayType>("fixed_len_byte_array(16) id (UUID)", &[Vec::from_iter(0..16).into()]);
+    assert_eq!(batch.unwrap().columns[0].as_string_view().value(0), "00010203-0405-0607-0809-0a0b0c0d0e0f");
+}
+
+#[test]
+fn refuses_text_that_is_not_utf8() {
+    let error = scan_values::<ByteArrayType>("binary city (STRING)", &[vec![b'a', 0xff].into()]).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::InvalidData);
+    assert!(error.message.contains("column \"city\""), "{error}");
+}
+
+#[test]
+fn reads_rows_up_to_the_limit_and_refuses_larger_ones() {
+    let fixture = Fixture::new();
+    let values = ["a".to_owned(), "b".repeat(3 << 20), "c".to_owned()];
+    fixture.write_columns("file", &[("note", Arc::new(StringArray::from_iter_values(&values)))]);
+    assert!(fixture.scan_all().unwrap().columns[0].as_string_view().iter().flatten().eq(&values));
+
+    fixture.write_columns("file", &[("note", Arc::new(StringArray::from_iter_values(["x".repeat(9 << 20)])))]);
+    let error = fixture.scan_all().unwrap_err();
+    assert_eq!(error.kind, ErrorKind::LimitExceeded);
+    assert!(error.message.contains("column \"note\""), "{error}");
+}
+
+#[test]
+fn fills_batches_across_small_pages() {
+    let fixture = Fixture::new();
+    let rows = RecordBatch::try_from_iter([("id", Arc::new(Int64Array::from_iter_values(0..50_000)) as _)]).unwrap();
+    let properties = WriterProperties::builder().set_write_batch_size(100).set_data_page_row_count_limit(100).build();
+    fixture.write_bytes("file", &encode_file(&rows, properties));
+    let table = fixture.open_table().unwrap();
+    let spec = select_all(&table);
+    let split = &fixture.list_splits(&table, &spec).unwrap()[0];
+    let mut row_counts = Vec::new();
+    let scanner = Scanner::new(&spec, fixture.storage.clone()).unwrap();
+    let outcome = scanner.read_split(split, &mut SplitProgress::default(), 8 << 20, &mut |batch| {
+        row_counts.push(batch.row_count);
+        Ok(())
+    });
+    assert_eq!(outcome, Ok(ScanOutcome::Finished));
+    assert!(row_counts[..row_counts.len() - 1].iter().all(|&count| count >= MAX_BATCH_ROWS * 7 / 8), "{row_counts:?}");
+}
