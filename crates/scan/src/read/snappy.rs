@@ -19,6 +19,11 @@ pub struct SnappyDecoder {
 }
 
 impl SnappyDecoder {
+    /// Returns whether decoding stopped at the end of an element, with no `input` left.
+    pub fn is_finished(&self, input: &[u8]) -> bool {
+        self.literal_bytes == 0 && input.is_empty()
+    }
+
     /// Decodes elements from `input` into `output[end..]` until one of the two is exhausted, and returns the
     /// new `end`. `output[..end]` holds the bytes that were decoded last.
     pub fn decode(&mut self, input: &mut &[u8], output: &mut [u8], mut end: usize) -> Result<usize> {
@@ -154,4 +159,77 @@ pub fn join_literals(bytes: &mut [u8], start: usize) -> Option<std::ops::Range<u
         (position, joined.end) = (literal.end, joined.end + literal.len());
     }
     Some(joined)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::read::varint::read_unsigned;
+
+    /// Mixes incompressible stretches with repeats of every short period and length.
+    fn generate_bytes(random: &mut StdRng, length: usize) -> Vec<u8> {
+        let mut bytes = vec![0];
+        while bytes.len() < length {
+            let (count, period) = (1 << random.random_range(0..9), 1 << random.random_range(0..13));
+            let (count, period) = (random.random_range(1..=count), random.random_range(1..=period));
+            let is_repeat = random.random::<bool>() && period <= bytes.len();
+            (0..count).for_each(|_| bytes.push(if is_repeat { bytes[bytes.len() - period] } else { random.random() }));
+        }
+        bytes
+    }
+
+    fn compress_elements(bytes: &[u8]) -> Vec<u8> {
+        let compressed = snap::raw::Encoder::new().compress_vec(bytes).unwrap();
+        let mut elements = &compressed[..];
+        assert_eq!(read_unsigned(&mut elements), Some(bytes.len() as u64));
+        elements.to_vec()
+    }
+
+    #[test]
+    fn decodes_input_that_arrives_in_pieces() {
+        for seed in 0..200 {
+            let random = &mut StdRng::seed_from_u64(seed);
+            let expected = generate_bytes(random, 1 << (seed % 18));
+            let elements = compress_elements(&expected);
+            let (mut decoder, mut output) = (SnappyDecoder::default(), vec![0; expected.len()]);
+            let (mut position, mut end) = (0, 0);
+            while end < expected.len() {
+                let mut input = &elements[position..elements.len().min(position + random.random_range(1..2000))];
+                let (input_length, output_end) = (input.len(), expected.len().min(end + random.random_range(1..2000)));
+                end = decoder.decode(&mut input, &mut output[..output_end], end).unwrap();
+                position += input_length - input.len();
+            }
+            assert!(output == expected && position == elements.len(), "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn agrees_with_the_reference_on_damaged_input() {
+        let random = &mut StdRng::seed_from_u64(0);
+        let original = generate_bytes(random, 3000);
+        let compressed = snap::raw::Encoder::new().compress_vec(&original).unwrap();
+        for _ in 0..20_000 {
+            let mut damaged = compressed.clone();
+            *damaged[2..].choose_mut(random).unwrap() = random.random();
+            let (mut decoder, mut input, mut output) = (SnappyDecoder::default(), &damaged[2..], vec![0; original.len()]);
+            let is_valid = decoder.decode(&mut input, &mut output, 0) == Ok(original.len()) && decoder.is_finished(input);
+            assert_eq!(is_valid.then_some(output), snap::raw::Decoder::new().decompress_vec(&damaged).ok());
+        }
+    }
+
+    #[test]
+    fn joins_literals_and_leaves_other_input_unchanged() {
+        let random = &mut StdRng::seed_from_u64(0);
+        let mut bytes: Vec<u8> = random.random_iter().take(200_000).collect();
+        let mut elements = compress_elements(&bytes);
+        let range = join_literals(&mut elements, 0).unwrap();
+        assert!(elements[range] == bytes);
+
+        bytes.extend([7; 100_000]);
+        let mut elements = compress_elements(&bytes);
+        assert_eq!(join_literals(&mut elements, 0), None);
+        assert!(elements == compress_elements(&bytes));
+    }
 }
