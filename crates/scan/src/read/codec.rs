@@ -56,7 +56,7 @@ impl<'a> Decompressor<'a> {
             Codec::Uncompressed => read_all(input, output),
             Codec::Snappy if read_unsigned(&mut input) == Some(output.len() as u64) => {
                 let mut decoder = SnappyDecoder::default();
- Some(decoder.decode(&mut input, output, 0)?).filter(|_| decoder.is_finished(input))
+                Some(decoder.decode(&mut input, output, 0)?).filter(|_| decoder.is_finished(input))
             }
             Codec::Snappy => None,
             Codec::Zstd => self.zstd.get_or_insert_with(DCtx::create).decompress(output, input).ok(),

@@ -20,8 +20,9 @@ pub struct ColumnReader<'a, 'b> {
     pub decoder: ChunkDecoder<'a, 'b>,
     format: &'b ColumnFormat,
     output: ColumnBuilder,
-    /// Covers the strings that are copied out of pages.
-    data_charge: Charge<'a>,
+    /// These cover the strings that are copied out of pages, for the output and for a filter.
+    output_charge: Charge<'a>,
+    filter_charge: Charge<'a>,
 }
 
 /// A predicate's value for each entry of a dictionary, and for NULL.
@@ -44,7 +45,8 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
             decoder: ChunkDecoder::new(context, chunk),
             format: &chunk.format,
             output: ColumnBuilder::new(&chunk.format),
-            data_charge: context.scratch.create_charge(),
+            output_charge: context.scratch.create_charge(),
+            filter_charge: context.scratch.create_charge(),
         }
     }
 
@@ -60,8 +62,9 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
 
     /// Appends the selected rows of the segment to the output, which will hold at most `capacity` rows.
     pub fn append_rows(&mut self, row_count: usize, selection: &Selection, capacity: usize) -> Result<()> {
+        let expected_bytes = capacity * self.get_mean_data_bytes();
         let segment = self.decoder.decode_segment(row_count)?;
-        charge_strings(&mut self.data_charge, &segment, &self.output.values)?;
+        self.output.reserve_data(&segment, expected_bytes, &mut self.output_charge)?;
         self.output.values.reserve(capacity);
         self.output.append_rows(self.format, &segment, selection)
     }
@@ -74,8 +77,8 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
     /// Returns the selected rows of the segment.
     pub fn read_rows(&mut self, row_count: usize, selection: &Selection) -> Result<ArrayRef> {
         let segment = self.decoder.decode_segment(row_count)?;
-        charge_strings(&mut self.data_charge, &segment, &self.output.values)?;
         let mut builder = ColumnBuilder::new(self.format);
+        builder.reserve_data(&segment, 0, &mut self.filter_charge)?;
         builder.values.reserve(selection.get_count());
         builder.append_rows(self.format, &segment, selection)?;
         self.finish_array(builder)
@@ -159,16 +162,6 @@ pub fn scatter_mask(bits: &BooleanBuffer, positions: &BooleanBuffer) -> BooleanB
     BooleanBuffer::new(words.into(), 0, positions.len())
 }
 
-/// Charges for the output's strings and the segment's, twice: a growing vector has up to double its length.
-fn charge_strings(charge: &mut Charge, segment: &Segment, output: &Values) -> Result<()> {
-    match (&segment.values, output) {
-        (SegmentValues::Plain(plain), Values::Strings { data, .. }) => {
-            charge.grow_to(2 * (data.len() + plain.bytes.len()))
-        }
-        _ => Ok(()),
-    }
-}
-
 struct ColumnBuilder {
     values: Values,
     nulls: NullBufferBuilder,
@@ -183,6 +176,19 @@ impl ColumnBuilder {
             nulls: NullBufferBuilder::new(MAX_BATCH_ROWS),
             has_entries: false,
         }
+    }
+
+    /// Makes room for all the strings of `segment`, and for `expected_bytes` in all.
+    fn reserve_data(&mut self, segment: &Segment, expected_bytes: usize, charge: &mut Charge) -> Result<()> {
+        if let (SegmentValues::Plain(plain), Values::Strings { data, .. }) =
+            (&segment.values, &mut self.values)
+            && data.len() + plain.bytes.len() > data.capacity()
+        {
+            let capacity = (data.len() + plain.bytes.len()).max(expected_bytes) * 9 / 8;
+            charge.grow_to(data.capacity() + capacity)?;
+            data.reserve_exact(capacity - data.len());
+        }
+        Ok(())
     }
 
     fn append_rows(&mut self, format: &ColumnFormat, segment: &Segment, rows: &Selection) -> Result<()> {

@@ -175,7 +175,9 @@ mod tests {
             let (count, period) = (1 << random.random_range(0..9), 1 << random.random_range(0..13));
             let (count, period) = (random.random_range(1..=count), random.random_range(1..=period));
             let is_repeat = random.random::<bool>() && period <= bytes.len();
-            (0..count).for_each(|_| bytes.push(if is_repeat { bytes[bytes.len() - period] } else { random.random() }));
+            (0..count).for_each(|_| {
+                bytes.push(if is_repeat { bytes[bytes.len() - period] } else { random.random() })
+            });
         }
         bytes
     }
@@ -196,8 +198,10 @@ mod tests {
             let (mut decoder, mut output) = (SnappyDecoder::default(), vec![0; expected.len()]);
             let (mut position, mut end) = (0, 0);
             while end < expected.len() {
-                let mut input = &elements[position..elements.len().min(position + random.random_range(1..2000))];
-                let (input_length, output_end) = (input.len(), expected.len().min(end + random.random_range(1..2000)));
+                let mut input =
+                    &elements[position..elements.len().min(position + random.random_range(1..2000))];
+                let (input_length, output_end) =
+                    (input.len(), expected.len().min(end + random.random_range(1..2000)));
                 end = decoder.decode(&mut input, &mut output[..output_end], end).unwrap();
                 position += input_length - input.len();
             }
@@ -213,8 +217,10 @@ mod tests {
         for _ in 0..20_000 {
             let mut damaged = compressed.clone();
             *damaged[2..].choose_mut(random).unwrap() = random.random();
-            let (mut decoder, mut input, mut output) = (SnappyDecoder::default(), &damaged[2..], vec![0; original.len()]);
-            let is_valid = decoder.decode(&mut input, &mut output, 0) == Ok(original.len()) && decoder.is_finished(input);
+            let (mut decoder, mut input, mut output) =
+                (SnappyDecoder::default(), &damaged[2..], vec![0; original.len()]);
+            let is_valid = decoder.decode(&mut input, &mut output, 0) == Ok(original.len())
+                && decoder.is_finished(input);
             assert_eq!(is_valid.then_some(output), snap::raw::Decoder::new().decompress_vec(&damaged).ok());
         }
     }

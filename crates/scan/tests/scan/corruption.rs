@@ -12,7 +12,8 @@ use crate::rows::{generate_properties, generate_rows, list_codecs};
 fn damaged_bytes_give_rows_or_an_error_that_names_the_file() {
     let mut error_count = 0;
     let fixture = Fixture::new();
-    for (seed, codec) in list_codecs().into_iter().chain([list_codecs()[0]; 5]).cycle().take(120).enumerate() {
+    for (seed, codec) in list_codecs().into_iter().chain([list_codecs()[0]; 5]).cycle().take(120).enumerate()
+    {
         let random = &mut StdRng::seed_from_u64(seed as u64);
         let rows = generate_rows(random, 150).project(&[seed % 18, 15]).unwrap();
         let rows = if seed % 18 == 15 { rows.project(&[0]).unwrap() } else { rows };
@@ -20,7 +21,8 @@ fn damaged_bytes_give_rows_or_an_error_that_names_the_file() {
         for attempt in 0..50 {
             let mut bytes = original.clone();
             for _ in 0..random.random_range(1..4) {
-                *bytes.choose_mut(random).unwrap() = *[0, 1, 0x7f, 0xff, random.random()].choose(random).unwrap();
+                *bytes.choose_mut(random).unwrap() =
+                    *[0, 1, 0x7f, 0xff, random.random()].choose(random).unwrap();
             }
             // A new name keeps the footer cache from answering.
             let path = fixture.write_bytes(&format!("damaged-{seed}-{attempt}"), &bytes);

@@ -45,7 +45,10 @@ fn reads_int96_beyond_the_range_of_nanoseconds() {
     // 9999-12-31 00:00:01.5, and the epoch.
     let values = [Int96::from(vec![1_500_000_000, 0, 5_373_484]), Int96::from(vec![0, 0, 2_440_588])];
     let batch = scan_values::<Int96Type>("int96 moment", &values).unwrap();
-    assert_eq!(batch.columns[0].as_primitive::<TimestampMicrosecondType>().values(), &[253_402_214_401_500_000, 0]);
+    assert_eq!(
+        batch.columns[0].as_primitive::<TimestampMicrosecondType>().values(),
+        &[253_402_214_401_500_000, 0]
+    );
 }
 
 #[test]
@@ -53,7 +56,10 @@ fn reads_byte_array_decimals_and_uuids() {
     let values = [vec![0xff, 0x00].into(), vec![0x7f].into()];
     let batch = scan_values::<ByteArrayType>("binary price (DECIMAL(10,2))", &values).unwrap();
     assert_eq!(batch.columns[0].as_primitive::<arrow::datatypes::Decimal128Type>().values(), &[-256, 127]);
-    let batch = scan_values::<FixedLenByteArrayType>("fixed_len_byte_array(16) id (UUID)", &[Vec::from_iter(0..16).into()]);
+    let batch = scan_values::<FixedLenByteArrayType>(
+        "fixed_len_byte_array(16) id (UUID)",
+        &[Vec::from_iter(0..16).into()],
+    );
     assert_eq!(batch.unwrap().columns[0].as_string_view().value(0), "00010203-0405-0607-0809-0a0b0c0d0e0f");
 }
 
@@ -71,7 +77,8 @@ fn reads_rows_up_to_the_limit_and_refuses_larger_ones() {
     fixture.write_columns("file", &[("note", Arc::new(StringArray::from_iter_values(&values)))]);
     assert!(fixture.scan_all().unwrap().columns[0].as_string_view().iter().flatten().eq(&values));
 
-    fixture.write_columns("file", &[("note", Arc::new(StringArray::from_iter_values(["x".repeat(9 << 20)])))]);
+    fixture
+        .write_columns("file", &[("note", Arc::new(StringArray::from_iter_values(["x".repeat(9 << 20)])))]);
     let error = fixture.scan_all().unwrap_err();
     assert_eq!(error.kind, ErrorKind::LimitExceeded);
     assert!(error.message.contains("column \"note\""), "{error}");
@@ -80,8 +87,10 @@ fn reads_rows_up_to_the_limit_and_refuses_larger_ones() {
 #[test]
 fn fills_batches_across_small_pages() {
     let fixture = Fixture::new();
-    let rows = RecordBatch::try_from_iter([("id", Arc::new(Int64Array::from_iter_values(0..50_000)) as _)]).unwrap();
-    let properties = WriterProperties::builder().set_write_batch_size(100).set_data_page_row_count_limit(100).build();
+    let rows =
+        RecordBatch::try_from_iter([("id", Arc::new(Int64Array::from_iter_values(0..50_000)) as _)]).unwrap();
+    let properties =
+        WriterProperties::builder().set_write_batch_size(100).set_data_page_row_count_limit(100).build();
     fixture.write_bytes("file", &encode_file(&rows, properties));
     let table = fixture.open_table().unwrap();
     let spec = select_all(&table);
@@ -93,5 +102,8 @@ fn fills_batches_across_small_pages() {
         Ok(())
     });
     assert_eq!(outcome, Ok(ScanOutcome::Finished));
-    assert!(row_counts[..row_counts.len() - 1].iter().all(|&count| count >= MAX_BATCH_ROWS * 7 / 8), "{row_counts:?}");
+    assert!(
+        row_counts[..row_counts.len() - 1].iter().all(|&count| count >= MAX_BATCH_ROWS * 7 / 8),
+        "{row_counts:?}"
+    );
 }

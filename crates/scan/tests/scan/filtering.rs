@@ -10,7 +10,9 @@ use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::scan::ScanSpec;
 use rand::prelude::*;
 
-use crate::fixture::{Fixture, assert_batches_equal, build_predicate, compare_column, encode_file, select_all};
+use crate::fixture::{
+    Fixture, assert_batches_equal, build_predicate, compare_column, encode_file, select_all,
+};
 use crate::rows::{convert_to_engine_types, generate_properties, generate_rows};
 
 fn generate_predicate(random: &mut StdRng, rows: &Batch, depth: usize) -> Expr {
@@ -18,7 +20,10 @@ fn generate_predicate(random: &mut StdRng, rows: &Batch, depth: usize) -> Expr {
     if depth > 0 && random.random_bool(0.7) {
         let function = [And, And, And, Or, Not].choose(random).unwrap().clone();
         let argument_count = if function == Not { 1 } else { 2 };
-        return build_predicate(function, (0..argument_count).map(|_| generate_predicate(random, rows, depth - 1)).collect());
+        return build_predicate(
+            function,
+            (0..argument_count).map(|_| generate_predicate(random, rows, depth - 1)).collect(),
+        );
     }
     let index = random.random_range(0..rows.columns.len());
     let (mut operand, mut values) = (Expr::Column(index), rows.columns[index].clone());
@@ -33,7 +38,8 @@ fn generate_predicate(random: &mut StdRng, rows: &Batch, depth: usize) -> Expr {
         operand = Expr::build_call(Cast, vec![operand], data_type);
         values = evaluate_expr(&operand, rows);
     }
-    let functions = [Equal, NotEqual, Less, LessOrEqual, Greater, GreaterOrEqual, IsDistinctFrom, IsNull, IsNotNull, In];
+    let functions =
+        [Equal, NotEqual, Less, LessOrEqual, Greater, GreaterOrEqual, IsDistinctFrom, IsNull, IsNotNull, In];
     let function = functions.choose(random).unwrap().clone();
     let literal_count = match function {
         IsNull | IsNotNull => 0,
@@ -57,13 +63,18 @@ fn random_filters_select_the_same_rows_as_plain_evaluation() {
         let random = &mut StdRng::seed_from_u64(seed);
         let rows = generate_rows(random, [20, 500, 4000, 40_000][seed as usize % 4]);
         let fixture = Fixture::new();
-        fixture.write_bytes("file", &encode_file(&rows, generate_properties(random, &rows, Compression::SNAPPY)));
+        fixture.write_bytes(
+            "file",
+            &encode_file(&rows, generate_properties(random, &rows, Compression::SNAPPY)),
+        );
         let (table, rows) = (fixture.open_table().unwrap(), convert_to_engine_types(&rows));
         for _ in 0..60 {
             let filter = generate_predicate(random, &rows, 2);
-            let output: Vec<_> = (0..random.random_range(0..5)).map(|_| random.random_range(0..rows.columns.len())).collect();
+            let output: Vec<_> =
+                (0..random.random_range(0..5)).map(|_| random.random_range(0..rows.columns.len())).collect();
             let mask = evaluate_expr(&filter, &rows);
-            let expected = rows.select_columns(&output).filter_rows(arrow::array::as_boolean_array(&mask)).unwrap();
+            let expected =
+                rows.select_columns(&output).filter_rows(arrow::array::as_boolean_array(&mask)).unwrap();
             let context = format!("seed {seed}, filter {filter:?}");
             let spec = ScanSpec { filter: Some(filter), output, ..select_all(&table) };
             assert_batches_equal(&fixture.scan_table(&table, &spec).expect(&context), &expected, &context);
@@ -72,7 +83,8 @@ fn random_filters_select_the_same_rows_as_plain_evaluation() {
 }
 
 fn write_sorted_table(fixture: &Fixture) {
-    let rows = RecordBatch::try_from_iter([("id", Arc::new(Int64Array::from_iter_values(0..1000)) as _)]).unwrap();
+    let rows =
+        RecordBatch::try_from_iter([("id", Arc::new(Int64Array::from_iter_values(0..1000)) as _)]).unwrap();
     let properties = WriterProperties::builder().set_max_row_group_row_count(Some(100)).build();
     fixture.write_bytes("file", &encode_file(&rows, properties));
 }
@@ -90,7 +102,8 @@ fn statistics_drop_row_groups_and_proven_conjuncts() {
     spec.filter = Some(build_predicate(Function::And, bounds));
     let splits = fixture.list_splits(&table, &spec).unwrap();
     let row_groups = splits.iter().flat_map(|split| &split.row_groups);
-    let work: Vec<_> = row_groups.map(|row_group| (row_group.conjuncts.clone(), row_group.list_chunks().count())).collect();
+    let work: Vec<_> =
+        row_groups.map(|row_group| (row_group.conjuncts.clone(), row_group.list_chunks().count())).collect();
     assert_eq!(work, [(vec![0], 1), (vec![], 0), (vec![1], 1)]);
     assert_eq!(fixture.runtime.block_on(table.estimate(&spec)).unwrap().row_count, 300);
     assert_eq!(fixture.read_splits(&spec, &splits).unwrap().row_count, 200);
@@ -106,11 +119,15 @@ fn fallible_conjunct_sees_only_the_rows_that_passed_earlier_ones() {
     let table = fixture.open_table().unwrap();
     let mut spec = select_all(&table);
     let build_integer = |value| Expr::Literal(Scalar::Integer(value), DataType::Int64);
-    let quotient = Expr::build_call(Function::Divide, vec![build_integer(100), Expr::Column(0)], DataType::Int64);
+    let quotient =
+        Expr::build_call(Function::Divide, vec![build_integer(100), Expr::Column(0)], DataType::Int64);
     let division = build_predicate(Function::Greater, vec![quotient, build_integer(9)]);
     let guard = compare_column(&spec, 0, Function::NotEqual, Scalar::Integer(0));
     spec.filter = Some(build_predicate(Function::And, vec![guard, division.clone()]));
     assert_eq!(fixture.scan_table(&table, &spec).unwrap().row_count, 10);
     spec.filter = Some(division);
-    assert_eq!(fixture.scan_table(&table, &spec).unwrap_err().kind, plimsoll_protocol::ErrorKind::DivisionByZero);
+    assert_eq!(
+        fixture.scan_table(&table, &spec).unwrap_err().kind,
+        plimsoll_protocol::ErrorKind::DivisionByZero
+    );
 }

@@ -22,7 +22,8 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new() -> Self {
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let storage = Storage::new(runtime.handle().clone(), || {});
         Self { directory: tempfile::tempdir().unwrap(), runtime, storage }
     }
@@ -65,7 +66,9 @@ impl Fixture {
         };
         for split in splits {
             let (mut progress, mut scratch_bytes) = (SplitProgress::default(), 0);
-            while let ScanOutcome::NeedsScratch(bytes) = scanner.read_split(split, &mut progress, scratch_bytes, &mut collect_batch)? {
+            while let ScanOutcome::NeedsScratch(bytes) =
+                scanner.read_split(split, &mut progress, scratch_bytes, &mut collect_batch)?
+            {
                 assert!(bytes > scratch_bytes);
                 if bytes > 64 << 20 {
                     plimsoll_protocol::bail!(OutOfMemory, "{} needs {bytes} bytes", split.row_groups[0].url);
@@ -94,7 +97,9 @@ pub fn encode_file(rows: &RecordBatch, properties: WriterProperties) -> Vec<u8> 
 
 pub fn select_all(table: &Table) -> ScanSpec {
     let fields = table.get_schema().fields().iter();
-    let columns: Vec<_> = fields.map(|field| ScanColumn { name: field.name().clone(), data_type: field.data_type().clone() }).collect();
+    let columns: Vec<_> = fields
+        .map(|field| ScanColumn { name: field.name().clone(), data_type: field.data_type().clone() })
+        .collect();
     ScanSpec { table_name: "test".into(), output: (0..columns.len()).collect(), columns, filter: None }
 }
 
@@ -103,7 +108,10 @@ pub fn build_predicate(function: Function, arguments: Vec<Expr>) -> Expr {
 }
 
 pub fn compare_column(spec: &ScanSpec, index: usize, function: Function, value: Scalar) -> Expr {
-    build_predicate(function, vec![Expr::Column(index), Expr::Literal(value, spec.columns[index].data_type.clone())])
+    build_predicate(
+        function,
+        vec![Expr::Column(index), Expr::Literal(value, spec.columns[index].data_type.clone())],
+    )
 }
 
 #[track_caller]

@@ -74,7 +74,9 @@ fn allocations_stay_within_scratch() {
         measure_scratch(&fixture, &all, &format!("seed {seed}"));
         for column in &all.columns {
             let mut spec = ScanSpec { columns: vec![column.clone()], output: vec![0], ..all.clone() };
-            spec.filter = random.random::<bool>().then(|| compare_column(&spec, 0, Function::IsDistinctFrom, Scalar::Null));
+            spec.filter = random
+                .random::<bool>()
+                .then(|| compare_column(&spec, 0, Function::IsDistinctFrom, Scalar::Null));
             measure_scratch(&fixture, &spec, &format!("seed {seed}, column {}", column.name));
         }
     }
@@ -82,8 +84,10 @@ fn allocations_stay_within_scratch() {
 
 #[test]
 fn page_of_30_mb_needs_little_scratch() {
-    let notes = (0..100_000u64).map(|row| format!("{:x} ", row.wrapping_mul(0x9e37_79b9_7f4a_7c15)).repeat(18));
-    let rows = RecordBatch::try_from_iter([("note", Arc::new(StringArray::from_iter_values(notes)) as _)]).unwrap();
+    let notes =
+        (0..100_000u64).map(|row| format!("{:x} ", row.wrapping_mul(0x9e37_79b9_7f4a_7c15)).repeat(18));
+    let rows =
+        RecordBatch::try_from_iter([("note", Arc::new(StringArray::from_iter_values(notes)) as _)]).unwrap();
     for codec in [Compression::UNCOMPRESSED, Compression::SNAPPY, Compression::ZSTD(Default::default())] {
         let properties = WriterProperties::builder()
             .set_compression(codec)
@@ -92,8 +96,13 @@ fn page_of_30_mb_needs_little_scratch() {
             .set_data_page_row_count_limit(usize::MAX);
         let fixture = Fixture::new();
         fixture.write_bytes("file", &encode_file(&rows, properties.build()));
-        let scratch_bytes = measure_scratch(&fixture, &select_all(&fixture.open_table().unwrap()), &codec.to_string());
+        let scratch_bytes =
+            measure_scratch(&fixture, &select_all(&fixture.open_table().unwrap()), &codec.to_string());
         assert!(scratch_bytes < 5 << 20, "{codec} needs {scratch_bytes} bytes");
-        assert_batches_equal(&fixture.scan_all().unwrap(), &convert_to_engine_types(&rows), &codec.to_string());
+        assert_batches_equal(
+            &fixture.scan_all().unwrap(),
+            &convert_to_engine_types(&rows),
+            &codec.to_string(),
+        );
     }
 }

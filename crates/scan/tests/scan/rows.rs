@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, Decimal128Array, FixedSizeBinaryArray, Float64Array, Int64Array, RecordBatch, StringArray};
+use arrow::array::{
+    ArrayRef, BooleanArray, Decimal128Array, FixedSizeBinaryArray, Float64Array, Int64Array, RecordBatch,
+    StringArray,
+};
 use arrow::compute::{cast, nullif};
 use arrow::datatypes::{DataType, TimeUnit};
 use parquet::basic::{Compression, Encoding};
@@ -52,29 +55,43 @@ fn generate_integers(random: &mut StdRng, row_count: usize) -> Vec<i64> {
 }
 
 fn build_column(integers: &[i64], data_type: &DataType) -> ArrayRef {
-    let map_integers = |convert: fn(i64) -> i64| -> ArrayRef { Arc::new(Int64Array::from_iter_values(integers.iter().map(|&value| convert(value)))) };
+    let map_integers = |convert: fn(i64) -> i64| -> ArrayRef {
+        Arc::new(Int64Array::from_iter_values(integers.iter().map(|&value| convert(value))))
+    };
     let convert_float = |&value: &i64| match value {
         3 => f64::NAN,
         -1 => -0.0,
         _ => value as f64 / 4.0,
     };
-    let format_text = |value: &i64| format!("{value:x}{}", ["", "-suffix", "é"][*value as usize % 3].repeat(*value as usize % 23));
+    let format_text = |value: &i64| {
+        format!("{value:x}{}", ["", "-suffix", "é"][*value as usize % 3].repeat(*value as usize % 23))
+    };
     let source: ArrayRef = match data_type {
         DataType::Boolean => map_integers(|value| (value > 0).into()),
         DataType::Int8 => map_integers(|value| (value as i8).into()),
         DataType::UInt16 => map_integers(|value| (value as u16).into()),
         DataType::Int32 => map_integers(|value| (value as i32).into()),
         DataType::UInt32 => map_integers(|value| (value as u32).into()),
-        DataType::UInt64 => Arc::new(arrow::array::UInt64Array::from_iter_values(integers.iter().map(|&value| value as u64))),
-        DataType::Date32 | DataType::Timestamp(TimeUnit::Millisecond, _) => map_integers(|value| value % 500_000),
-        DataType::Float32 | DataType::Float64 => Arc::new(Float64Array::from_iter_values(integers.iter().map(convert_float))),
+        DataType::UInt64 => {
+            Arc::new(arrow::array::UInt64Array::from_iter_values(integers.iter().map(|&value| value as u64)))
+        }
+        DataType::Date32 | DataType::Timestamp(TimeUnit::Millisecond, _) => {
+            map_integers(|value| value % 500_000)
+        }
+        DataType::Float32 | DataType::Float64 => {
+            Arc::new(Float64Array::from_iter_values(integers.iter().map(convert_float)))
+        }
         DataType::Decimal128(precision, _) => {
-            let values = integers.iter().map(|&value| i128::from(value) * 1_000_003 % 10i128.pow((*precision).into()));
+            let values =
+                integers.iter().map(|&value| i128::from(value) * 1_000_003 % 10i128.pow((*precision).into()));
             Arc::new(Decimal128Array::from_iter_values(values).with_data_type(data_type.clone()))
         }
-        DataType::Utf8 | DataType::Binary => Arc::new(StringArray::from_iter_values(integers.iter().map(format_text))),
+        DataType::Utf8 | DataType::Binary => {
+            Arc::new(StringArray::from_iter_values(integers.iter().map(format_text)))
+        }
         DataType::FixedSizeBinary(width) => {
-            let values = integers.iter().map(|&value| i128::from(value).to_le_bytes()[..*width as usize].to_vec());
+            let values =
+                integers.iter().map(|&value| i128::from(value).to_le_bytes()[..*width as usize].to_vec());
             Arc::new(FixedSizeBinaryArray::try_from_iter(values).unwrap())
         }
         _ => map_integers(|value| value),
@@ -95,7 +112,8 @@ pub fn list_codecs() -> [Compression; 7] {
 }
 
 pub fn generate_properties(random: &mut StdRng, rows: &RecordBatch, codec: Compression) -> WriterProperties {
-    let page_row_count = *[rows.num_rows() / 37 + 1, rows.num_rows() / 3 + 1, usize::MAX].choose(random).unwrap();
+    let page_row_count =
+        *[rows.num_rows() / 37 + 1, rows.num_rows() / 3 + 1, usize::MAX].choose(random).unwrap();
     let mut builder = WriterProperties::builder()
         .set_compression(codec)
         .set_writer_version(*[WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0].choose(random).unwrap())
@@ -106,12 +124,18 @@ pub fn generate_properties(random: &mut StdRng, rows: &RecordBatch, codec: Compr
         .set_dictionary_page_size_limit(*[2000, 1 << 20].choose(random).unwrap())
         .set_write_page_header_statistics(random.random())
         .set_statistics_truncate_length(*[None, Some(3)].choose(random).unwrap())
-        .set_statistics_enabled(if random.random_bool(0.9) { EnabledStatistics::Page } else { EnabledStatistics::None });
+        .set_statistics_enabled(if random.random_bool(0.9) {
+            EnabledStatistics::Page
+        } else {
+            EnabledStatistics::None
+        });
     for field in rows.schema().fields() {
         let encodings: &[Encoding] = match field.data_type() {
             DataType::Boolean => &[Encoding::PLAIN, Encoding::RLE],
             DataType::Float32 | DataType::Float64 => &[Encoding::PLAIN, Encoding::BYTE_STREAM_SPLIT],
-            DataType::Utf8 | DataType::Binary => &[Encoding::PLAIN, Encoding::DELTA_LENGTH_BYTE_ARRAY, Encoding::DELTA_BYTE_ARRAY],
+            DataType::Utf8 | DataType::Binary => {
+                &[Encoding::PLAIN, Encoding::DELTA_LENGTH_BYTE_ARRAY, Encoding::DELTA_BYTE_ARRAY]
+            }
             DataType::FixedSizeBinary(_) | DataType::Decimal128(19.., _) => {
                 &[Encoding::PLAIN, Encoding::BYTE_STREAM_SPLIT, Encoding::DELTA_BYTE_ARRAY]
             }

@@ -25,8 +25,10 @@ fn write_id(fixture: &Fixture, name: &str, id: i32) {
 
 fn format_rows(batch: &Batch) -> Vec<String> {
     let options = FormatOptions::new().with_null("NULL");
-    let format_value = |column: &ArrayRef, row| ArrayFormatter::try_new(column, &options).unwrap().value(row).to_string();
-    let format_row = |row| batch.columns.iter().map(|column| format_value(column, row)).collect::<Vec<_>>().join("|");
+    let format_value =
+        |column: &ArrayRef, row| ArrayFormatter::try_new(column, &options).unwrap().value(row).to_string();
+    let format_row =
+        |row| batch.columns.iter().map(|column| format_value(column, row)).collect::<Vec<_>>().join("|");
     (0..batch.row_count).map(format_row).collect()
 }
 
@@ -65,7 +67,10 @@ fn infers_partition_types_and_decodes_values() {
     write_id(&fixture, "day=__HIVE_DEFAULT_PARTITION__/depot=12/postcode=99999/a", 3);
     let expected_types = [DataType::Int32, DataType::Date32, DataType::Int64, DataType::Utf8View];
     assert_eq!(list_types(&fixture.open_table().unwrap()), expected_types);
-    assert_eq!(format_rows(&fixture.scan_all().unwrap()), ["1|2026-01-02|-7|01234", "2|2026-01-03|12|a/b é", "3|NULL|12|99999"]);
+    assert_eq!(
+        format_rows(&fixture.scan_all().unwrap()),
+        ["1|2026-01-02|-7|01234", "2|2026-01-03|12|a/b é", "3|NULL|12|99999"]
+    );
 }
 
 #[test]
@@ -74,7 +79,10 @@ fn declared_columns_override_inference() {
     write_id(&fixture, "month=07/a", 1);
     let columns = [("month", DataType::Int32), ("ID", DataType::Int64), ("added", DataType::Utf8)];
     let columns = columns.map(|(name, data_type)| Field::new(name, data_type, true));
-    let table = fixture.runtime.block_on(Table::open_with_columns(&fixture.storage, fixture.get_url(), &columns)).unwrap();
+    let table = fixture
+        .runtime
+        .block_on(Table::open_with_columns(&fixture.storage, fixture.get_url(), &columns))
+        .unwrap();
     assert_eq!(format_rows(&fixture.scan_table(&table, &select_all(&table)).unwrap()), ["7|1|NULL"]);
 }
 
@@ -100,7 +108,10 @@ fn merges_drifting_schemas_by_name() {
         Arc::new(Decimal128Array::from(vec![value]).with_precision_and_scale(precision, scale).unwrap())
     };
     let moment = Arc::new(TimestampMillisecondArray::from(vec![1500]));
-    fixture.write_columns("a", &[("id", build_integers(&[1])), ("at", moment), ("price", build_price(125, 5, 2))]);
+    fixture.write_columns(
+        "a",
+        &[("id", build_integers(&[1])), ("at", moment), ("price", build_price(125, 5, 2))],
+    );
     let columns: [(_, ArrayRef); 4] = [
         ("price", build_price(12_345, 25, 3)),
         ("note", Arc::new(StringArray::from(vec!["new"]))),
@@ -108,7 +119,8 @@ fn merges_drifting_schemas_by_name() {
         ("id", Arc::new(Int64Array::from(vec![1 << 40]))),
     ];
     fixture.write_columns("b", &columns);
-    let expected = ["1|1970-01-01T00:00:01.500|1.250|NULL", "1099511627776|1970-01-01T00:00:00.000007|12.345|new"];
+    let expected =
+        ["1|1970-01-01T00:00:01.500|1.250|NULL", "1099511627776|1970-01-01T00:00:00.000007|12.345|new"];
     assert_eq!(format_rows(&fixture.scan_all().unwrap()), expected);
 
     // Bounds are converted with the values.
@@ -123,13 +135,21 @@ fn merges_drifting_schemas_by_name() {
 #[test]
 fn nested_and_conflicting_columns_fail_only_the_scans_that_use_them() {
     let fixture = Fixture::new();
-    let tags: ArrayRef = Arc::new(ListArray::from_iter_primitive::<Int32Type, _, _>([Some([Some(1), Some(2)])]));
-    fixture.write_columns("a", &[("tags", tags), ("code", build_integers(&[5])), ("id", build_integers(&[1]))]);
-    fixture.write_columns("b", &[("code", Arc::new(StringArray::from(vec!["x"]))), ("id", build_integers(&[2]))]);
+    let tags: ArrayRef =
+        Arc::new(ListArray::from_iter_primitive::<Int32Type, _, _>([Some([Some(1), Some(2)])]));
+    fixture
+        .write_columns("a", &[("tags", tags), ("code", build_integers(&[5])), ("id", build_integers(&[1]))]);
+    fixture.write_columns(
+        "b",
+        &[("code", Arc::new(StringArray::from(vec!["x"]))), ("id", build_integers(&[2]))],
+    );
     let table = fixture.open_table().unwrap();
     let scan_column = |index: usize| {
         let all = select_all(&table);
-        fixture.scan_table(&table, &ScanSpec { columns: vec![all.columns[index].clone()], output: vec![0], ..all })
+        fixture.scan_table(
+            &table,
+            &ScanSpec { columns: vec![all.columns[index].clone()], output: vec![0], ..all },
+        )
     };
     assert!(scan_column(0).unwrap_err().message.contains("/a: column \"tags\" has an unsupported type"));
     assert!(scan_column(1).unwrap_err().message.contains("/b: column \"code\" has type"));
@@ -149,7 +169,9 @@ fn names_that_differ_in_case_within_a_file_stay_apart() {
 
 #[test]
 fn refuses_table_formats_with_a_transaction_log() {
-    for (marker, format) in [("_delta_log/0.json", "Delta"), ("metadata/v1.metadata.json", "Iceberg"), (".hoodie/a", "Hudi")] {
+    for (marker, format) in
+        [("_delta_log/0.json", "Delta"), ("metadata/v1.metadata.json", "Iceberg"), (".hoodie/a", "Hudi")]
+    {
         let fixture = Fixture::new();
         write_id(&fixture, "data/a", 1);
         fixture.write_bytes(marker, b"{}");
@@ -161,7 +183,9 @@ fn refuses_table_formats_with_a_transaction_log() {
 #[test]
 fn lists_directories_and_parquet_files_as_tables() {
     let fixture = Fixture::new();
-    ["events/a", "routes.parquet", "depots", "_staging/a"].iter().for_each(|name| write_id(&fixture, name, 1));
+    ["events/a", "routes.parquet", "depots", "_staging/a"]
+        .iter()
+        .for_each(|name| write_id(&fixture, name, 1));
     ["README", "notes.txt"].iter().for_each(|name| _ = fixture.write_bytes(name, b"some text"));
     let tables = fixture.runtime.block_on(list_tables(&fixture.storage, fixture.get_url())).unwrap();
     assert_eq!(tables.iter().map(|(name, _)| name).collect::<Vec<_>>(), ["depots", "events", "routes"]);
@@ -174,7 +198,9 @@ fn lists_directories_and_parquet_files_as_tables() {
 #[test]
 fn estimates_distinct_counts_of_overlapping_and_disjoint_row_groups() {
     let fixture = Fixture::new();
-    let build_column = |get_value: fn(i64) -> i64| Arc::new(Int64Array::from_iter_values((0..100_000).map(get_value))) as ArrayRef;
+    let build_column = |get_value: fn(i64) -> i64| {
+        Arc::new(Int64Array::from_iter_values((0..100_000).map(get_value))) as ArrayRef
+    };
     let names = (0..100_000).map(|row| (row % 10 != 0).then(|| format!("name-{:03}", row % 100)));
     let rows = RecordBatch::try_from_iter([
         ("unique", build_column(|row| row.wrapping_mul(0x1234_5678_9abc_def1))),
