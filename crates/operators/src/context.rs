@@ -8,6 +8,8 @@ use plimsoll_protocol::execution::NodeMetrics;
 use plimsoll_protocol::{Error, Result};
 use plimsoll_spill::SpillSpace;
 
+use crate::pipeline::OPERATOR_SCRATCH_BYTES;
+
 /// The live values of [`NodeMetrics`].
 #[derive(Default)]
 pub struct Counters {
@@ -26,6 +28,8 @@ pub struct Context {
     pub reservation: Reservation,
     pub spill_space: SpillSpace,
     pub lane_count: usize,
+    /// The scratch in which one task may build a table. Tests lower it to reach recursion with small inputs.
+    pub table_scratch_bytes: usize,
     pub counters: Counters,
     revocation_error: OnceLock<Error>,
 }
@@ -37,6 +41,7 @@ impl Context {
             reservation: memory.create_reservation(usage),
             spill_space: spill_space.create_sibling(),
             lane_count,
+            table_scratch_bytes: OPERATOR_SCRATCH_BYTES,
             counters: Counters::default(),
             revocation_error: OnceLock::new(),
         })

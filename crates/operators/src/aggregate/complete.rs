@@ -20,7 +20,7 @@ use super::Grouping;
 use super::table::{GroupTable, GrowthLimits, convert_to_state_rows};
 use crate::Context;
 use crate::partitioner::{PartitionedPages, Radix};
-use crate::pipeline::{OPERATOR_SCRATCH_BYTES, Operator, Output, Source, Step};
+use crate::pipeline::{Operator, Output, Source, Step};
 
 /// Pages spill to make room for tables once they hold this many times the tables' memory.
 const MAX_PAGES_TO_TABLES_RATIO: usize = 5;
@@ -127,7 +127,7 @@ impl CompleteAggregate {
     }
 
     fn merge_partition(&self, merge: Merge, output: &mut dyn Output) -> Result<()> {
-        let scratch_bytes = 2 * OPERATOR_SCRATCH_BYTES + 4 * merge.pages.get_max_row_bytes();
+        let scratch_bytes = 2 * self.context.table_scratch_bytes + 4 * merge.pages.get_max_row_bytes();
         let mut table = GroupTable::new(
             &self.merging,
             &self.context.reservation,

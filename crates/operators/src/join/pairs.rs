@@ -19,7 +19,7 @@ use super::plan::{BUILD, PROBE};
 use super::table::TableSet;
 use super::table_builder::{MAX_TABLE_ROWS, TableBuilder, TableCost};
 use crate::partitioner::{PartitionedPages, Radix};
-use crate::pipeline::{OPERATOR_SCRATCH_BYTES, Output, Step};
+use crate::pipeline::{Output, Step};
 
 /// A pair that keeps more than this share of its parent is not repartitioned again.
 const MAX_SHRINK_RATIO: f64 = 0.8;
@@ -98,13 +98,13 @@ impl PairJoiner {
 
         // A pair's table cannot be revoked, so it takes a limited share of the pool.
         let mut reserved_bytes = costs[hashed_side]
-            .saturating_sub(OPERATOR_SCRATCH_BYTES)
+            .saturating_sub(context.table_scratch_bytes)
             .min(context.memory.get_pool_capacity_bytes() / (2 * context.lane_count));
         let mut reservation = context.reservation.create_sibling();
         while !reservation.try_grow_revoking(reserved_bytes) {
-            reserved_bytes = if reserved_bytes > OPERATOR_SCRATCH_BYTES { reserved_bytes / 2 } else { 0 };
+            reserved_bytes = if reserved_bytes > context.table_scratch_bytes { reserved_bytes / 2 } else { 0 };
         }
-        let budget_bytes = reserved_bytes + OPERATOR_SCRATCH_BYTES;
+        let budget_bytes = reserved_bytes + context.table_scratch_bytes;
         let stripe_count =
             costs[hashed_side].div_ceil(budget_bytes).max(row_count.div_ceil(MAX_TABLE_ROWS / 2) as usize);
 

@@ -1,0 +1,240 @@
+//! Every join type against a reference that tests each pair of rows with equal keys.
+
+use std::collections::HashMap;
+
+use arrow::datatypes::DataType;
+use plimsoll_operators::join::{HashJoin, TablePhase};
+use plimsoll_protocol::execution::NodeMetrics;
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::plan::{JoinColumn, JoinKey, JoinSpec, RowOutput};
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+
+use crate::harness::{Harness, MODES, Mode};
+use crate::tables::{Row, TYPES, assert_same_rows, build_batches, create_value, draw_value, list_rows, normalize_value};
+
+/// `emits_pairs`, `probe_rows` and `build_rows`.
+type JoinType = (bool, RowOutput, RowOutput);
+const INNER: JoinType = (true, RowOutput::None, RowOutput::None);
+const JOIN_TYPES: [JoinType; 10] = [
+    INNER,
+    (true, RowOutput::Unmatched, RowOutput::None),
+    (true, RowOutput::None, RowOutput::Unmatched),
+    (true, RowOutput::Unmatched, RowOutput::Unmatched),
+    (false, RowOutput::Matched, RowOutput::None),
+    (false, RowOutput::Unmatched, RowOutput::None),
+    (false, RowOutput::Marked, RowOutput::None),
+    (false, RowOutput::None, RowOutput::Matched),
+    (false, RowOutput::None, RowOutput::Unmatched),
+    (false, RowOutput::None, RowOutput::Marked),
+];
+
+/// Both tables have an `Int32` for the residual, a payload, and then the keys.
+const FIRST_KEY: usize = 2;
+
+struct Case {
+    types: Vec<DataType>,
+    probe: Vec<Row>,
+    build: Vec<Row>,
+    nulls_match: bool,
+    /// Whether a pair also needs the probe row's first column to be less than the build row's.
+    has_residual: bool,
+}
+
+impl Case {
+    fn draw(random: &mut StdRng, key_types: &[DataType], row_counts: [usize; 2], distinct_count: u32) -> Self {
+        let types = [&[DataType::Int32, TYPES.choose(random).unwrap().clone()], key_types].concat();
+        let [probe, build] = row_counts.map(|row_count| {
+            let draw_row = |_| {
+                let mut row = vec![draw_value(random, &types[0], 100, 0.1), draw_value(random, &types[1], 1 << 20, 0.1)];
+                let key_index = random.random_range(0..distinct_count);
+                for key_type in key_types {
+                    // Some keys differ in just one column.
+                    let value = create_value(key_type, key_index + u32::from(random.random_bool(0.1)));
+                    row.push(if random.random_bool(0.01) { Scalar::Null } else { value });
+                }
+                row
+            };
+            (0..row_count).map(draw_row).collect()
+        });
+        Self { types, probe, build, nulls_match: false, has_residual: false }
+    }
+
+    fn build_spec(&self, (emits_pairs, probe_rows, build_rows): JoinType) -> JoinSpec {
+        let columns = 0..self.types.len();
+        let mut output = Vec::new();
+        output.extend(columns.clone().map(JoinColumn::Probe).filter(|_| emits_pairs || probe_rows != RowOutput::None));
+        output.extend(columns.clone().map(JoinColumn::Build).filter(|_| emits_pairs || build_rows != RowOutput::None));
+        output.extend([probe_rows, build_rows].contains(&RowOutput::Marked).then_some(JoinColumn::Mark));
+        let create_key = |column| JoinKey { probe_column: column, build_column: column, nulls_match: self.nulls_match };
+        let residual = Expr::build_call(Function::Less, vec![Expr::Column(0), Expr::Column(columns.end)], DataType::Boolean);
+        JoinSpec {
+            keys: columns.skip(FIRST_KEY).map(create_key).collect(),
+            residual: self.has_residual.then_some(residual),
+            emits_pairs,
+            probe_rows,
+            build_rows,
+            output,
+        }
+    }
+
+    fn compute_reference(&self, spec: &JoinSpec) -> Vec<Row> {
+        let get_key = |row: &Row| row[FIRST_KEY..].iter().map(normalize_value).collect::<Row>();
+        let mut build_indexes = HashMap::<Row, Vec<usize>>::new();
+        self.build.iter().enumerate().for_each(|(index, row)| build_indexes.entry(get_key(row)).or_default().push(index));
+        let mut result = Vec::new();
+        let mut emit = |probe: Option<&Row>, build: Option<&Row>, mark: bool| {
+            let get_value = |column: &JoinColumn| match *column {
+                JoinColumn::Probe(column) => probe.map_or(Scalar::Null, |row| row[column].clone()),
+                JoinColumn::Build(column) => build.map_or(Scalar::Null, |row| row[column].clone()),
+                JoinColumn::Mark => Scalar::Boolean(mark),
+            };
+            result.push(spec.output.iter().map(get_value).collect());
+        };
+        let is_emitted = |rows, is_matched: bool| {
+            matches!((rows, is_matched), (RowOutput::Marked, _) | (RowOutput::Matched, true) | (RowOutput::Unmatched, false))
+        };
+        let mut build_matches = vec![false; self.build.len()];
+        for probe in &self.probe {
+            let (key, mut is_matched) = (get_key(probe), false);
+            for &index in build_indexes.get(&key).filter(|_| self.nulls_match || !key.contains(&Scalar::Null)).into_iter().flatten() {
+                let build = &self.build[index];
+                if !self.has_residual || matches!((&probe[0], &build[0]), (Scalar::Integer(a), Scalar::Integer(b)) if a < b) {
+                    (is_matched, build_matches[index]) = (true, true);
+                    if spec.emits_pairs {
+                        emit(Some(probe), Some(build), true);
+                    }
+                }
+            }
+            if is_emitted(spec.probe_rows, is_matched) {
+                emit(Some(probe), None, is_matched);
+            }
+        }
+        for (build, is_matched) in self.build.iter().zip(build_matches).filter(|(_, is_matched)| is_emitted(spec.build_rows, *is_matched)) {
+            emit(None, Some(build), is_matched);
+        }
+        result
+    }
+
+    fn check(&self, join_type: JoinType, mode: Mode, seed: u64) -> NodeMetrics {
+        let (spec, random) = (self.build_spec(join_type), &mut StdRng::seed_from_u64(seed));
+        let harness = Harness::new(mode, 128 << 10, seed);
+        let mut batches = Vec::new();
+        {
+            let join = HashJoin::new(&harness.context, &spec, &self.types, &self.types, 0).unwrap();
+            harness.push_batches(&*join, &build_batches(random, &self.types, &self.build)).unwrap();
+            if !join.is_output_empty() {
+                let table_phase = TablePhase::new(join);
+                harness.drain_source(&*table_phase).unwrap();
+                batches = harness.push_batches(&*table_phase.probe_phase, &build_batches(random, &self.types, &self.probe)).unwrap();
+                batches.extend(harness.drain_source(&*table_phase.probe_phase).unwrap());
+            }
+        }
+        let description = format!("seed {seed}, {mode:?}, {:?}, {spec:?}", self.types);
+        assert_same_rows(&list_rows(&batches), &self.compute_reference(&spec), &description);
+        harness.finish()
+    }
+}
+
+/// Runs `check` with a generator and seed for each join type, with and without a residual.
+fn for_each_join_type(base_seed: u64, check: impl Fn(&mut StdRng, JoinType, bool, u64) + Sync) {
+    std::thread::scope(|scope| {
+        for (join_type, seed) in JOIN_TYPES.into_iter().zip((base_seed..).step_by(2)) {
+            let check = &check;
+            scope.spawn(move || [false, true].map(|has_residual| {
+                let seed = seed + u64::from(has_residual);
+                check(&mut StdRng::seed_from_u64(seed), join_type, has_residual, seed)
+            }));
+        }
+    });
+}
+
+#[test]
+fn joins_every_type_in_every_mode() {
+    for (mode, base_seed) in MODES.into_iter().zip((0..).step_by(100)) {
+        for_each_join_type(base_seed, |random, join_type, has_residual, seed| {
+            for key_types in [&[DataType::Int64][..], &[DataType::Utf8View, DataType::Int32]] {
+                let case = Case { has_residual, ..Case::draw(random, key_types, [14_000, 12_000], 9000) };
+                let metrics = case.check(join_type, mode, seed);
+                assert_eq!(metrics.spilled_bytes > 0, mode != Mode::Roomy, "{mode:?}");
+                assert_eq!(metrics.recursion_depth > 0, mode == Mode::Starved, "{mode:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn joins_on_keys_of_every_type() {
+    for (key_type, seed) in TYPES.iter().flat_map(|key_type| [key_type; 6]).zip(0..) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut key_types = vec![key_type.clone()];
+        key_types.extend((0..seed % 3).map(|_| TYPES.choose(random).unwrap().clone()));
+        let case = Case { nulls_match: seed % 6 >= 3, has_residual: random.random(), ..Case::draw(random, &key_types, [300, 200], 80) };
+        case.check(JOIN_TYPES[seed as usize % JOIN_TYPES.len()], *MODES.choose(random).unwrap(), seed);
+    }
+}
+
+#[test]
+fn joins_empty_inputs() {
+    for_each_join_type(1000, |random, join_type, has_residual, seed| {
+        for (row_counts, mode) in [[0, 50], [50, 0], [0, 0]].into_iter().flat_map(|counts| [(counts, Mode::Roomy), (counts, Mode::Starved)]) {
+            Case { has_residual, ..Case::draw(random, &[DataType::Int32], row_counts, 20) }.check(join_type, mode, seed);
+        }
+    });
+}
+
+#[test]
+fn stripes_a_key_that_is_hot_on_both_sides() {
+    for_each_join_type(2000, |random, join_type, has_residual, seed| {
+        let mut case = Case { has_residual, ..Case::draw(random, &[DataType::Int64], [1500, 1500], 1000) };
+        for (rows, hot_count) in [(&mut case.probe, 290 + 20 * usize::from(has_residual)), (&mut case.build, 300)] {
+            rows[..hot_count].iter_mut().for_each(|row| row[FIRST_KEY] = Scalar::Integer(7));
+            rows.shuffle(random);
+        }
+        assert!(case.check(join_type, Mode::Starved, seed).stripe_count > 1);
+    });
+}
+
+#[test]
+fn stripes_a_join_without_keys() {
+    for_each_join_type(3000, |random, join_type, has_residual, seed| {
+        let case = Case { has_residual, ..Case::draw(random, &[], [330, 300], 1) };
+        assert_eq!(case.check(join_type, Mode::Roomy, seed).stripe_count, 0);
+        assert!(case.check(join_type, Mode::Starved, seed).stripe_count > 1);
+    });
+}
+
+#[test]
+fn reverses_roles_when_the_build_side_is_hot() {
+    for_each_join_type(4000, |random, join_type, has_residual, seed| {
+        let case = Case { has_residual, ..Case::draw(random, &[DataType::Int64], [6, 20_000], 2) };
+        let metrics = case.check(join_type, Mode::Starved, seed);
+        assert!(metrics.role_reversal_count > 0);
+        assert_eq!(metrics.stripe_count, 0);
+    });
+}
+
+#[test]
+fn does_not_enumerate_matches_unless_it_emits_pairs() {
+    for (join_type, seed) in JOIN_TYPES.into_iter().filter(|join_type| !join_type.0).zip(5000..) {
+        for key_type in [DataType::Int64, DataType::Utf8View] {
+            let case = Case::draw(&mut StdRng::seed_from_u64(seed), &[key_type], [3000, 3000], 1);
+            // There are about 7 million matching pairs.
+            assert!(case.check(join_type, Mode::Roomy, seed).pair_count < 60_000);
+        }
+    }
+}
+
+#[test]
+fn joins_rows_larger_than_a_batch() {
+    for (mode, seed) in MODES.into_iter().zip(6000..) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut case = Case::draw(random, &[DataType::Int32], [200, 200], 150);
+        case.types[1] = DataType::Utf8View;
+        for (index, row) in case.probe.iter_mut().chain(&mut case.build).enumerate() {
+            row[1] = Scalar::Text(index.to_string().repeat(if index % 50 == 1 { 700_000 } else { 9 }));
+        }
+        case.check(JOIN_TYPES[3], mode, seed);
+    }
+}

@@ -1,0 +1,6 @@
+//! Compares whole operator results with naive references, over seeded random tables, in each memory mode.
+
+mod aggregate;
+mod harness;
+mod join;
+mod tables;
