@@ -147,3 +147,63 @@ impl<T> Queue<T> {
         Some(scratch)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use plimsoll_memory::MemoryPool;
+    use plimsoll_protocol::execution::Priority;
+
+    use super::*;
+    use crate::scheduler::Client;
+
+    const MIB: usize = 1 << 20;
+    const LONG_SCAN: TaskKind = TaskKind::Scan(QueryClass::Long);
+
+    fn submit(queue: &mut Queue<&'static str>, name: &'static str, class: QueryClass, deadline: u64, kind: TaskKind, scratch_bytes: usize) {
+        let priority = Priority { class, deadline };
+        let client = Client::new(MemoryPool::new(0).create_account(0, priority), priority);
+        let spec = Arc::new(TaskSpec { client, kind, stage: 0, scratch_bytes });
+        queue.push(Waiter { spec, sequence: 0, is_started: false, is_boosted: kind == TaskKind::Drain, action: name });
+    }
+
+    fn pop_name(queue: &mut Queue<&'static str>) -> Option<&'static str> {
+        queue.pop().map(|(waiter, _)| waiter.action)
+    }
+
+    #[test]
+    fn runs_drains_first_and_then_by_deadline() {
+        let mut queue = Queue::new(3, 64 * MIB);
+        submit(&mut queue, "late scan", QueryClass::Long, 2, LONG_SCAN, MIB);
+        submit(&mut queue, "latest scan", QueryClass::Long, 3, LONG_SCAN, MIB);
+        submit(&mut queue, "early scan", QueryClass::Long, 1, LONG_SCAN, MIB);
+        submit(&mut queue, "drain", QueryClass::Long, 4, TaskKind::Drain, MIB);
+        let names: Vec<_> = std::iter::from_fn(|| pop_name(&mut queue)).collect();
+        assert_eq!(names, ["drain", "early scan", "late scan"]);
+    }
+
+    #[test]
+    fn gives_short_queries_a_quarter_of_a_contended_cpu() {
+        let mut queue = Queue::new(1, 64 * MIB);
+        submit(&mut queue, "short", QueryClass::Short, 0, TaskKind::Produce, MIB);
+        submit(&mut queue, "long", QueryClass::Long, 0, TaskKind::Produce, MIB);
+        let mut short_slice_count = 0;
+        for _ in 0..1000 {
+            let (waiter, _) = queue.pop().unwrap();
+            short_slice_count += usize::from(waiter.action == "short");
+            queue.release_cpu(waiter.spec.client.get_priority().class, Duration::from_millis(1));
+            queue.push(Waiter { is_started: true, ..waiter });
+        }
+        assert_eq!(short_slice_count, 250);
+    }
+
+    #[test]
+    fn keeps_scratch_for_draining_while_scans_wait_for_credit() {
+        let mut queue = Queue::new(2, 10 * MIB);
+        submit(&mut queue, "first scan", QueryClass::Long, 0, LONG_SCAN, 5 * MIB);
+        submit(&mut queue, "second scan", QueryClass::Long, 1, LONG_SCAN, 5 * MIB);
+        assert_eq!([pop_name(&mut queue), pop_name(&mut queue)], [Some("first scan"), None]);
+        assert!(queue.is_starved());
+        submit(&mut queue, "drain", QueryClass::Long, 2, TaskKind::Drain, 4 * MIB);
+        assert_eq!(pop_name(&mut queue), Some("drain"));
+    }
+}
