@@ -102,7 +102,8 @@ impl PairJoiner {
             .min(context.memory.get_pool_capacity_bytes() / (2 * context.lane_count));
         let mut reservation = context.reservation.create_sibling();
         while !reservation.try_grow_revoking(reserved_bytes) {
-            reserved_bytes = if reserved_bytes > context.table_scratch_bytes { reserved_bytes / 2 } else { 0 };
+            reserved_bytes =
+                if reserved_bytes > context.table_scratch_bytes { reserved_bytes / 2 } else { 0 };
         }
         let budget_bytes = reserved_bytes + context.table_scratch_bytes;
         let stripe_count =

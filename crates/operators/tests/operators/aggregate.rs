@@ -4,11 +4,11 @@ use std::cmp::Ordering;
 use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
-use plimsoll_expr::ExactSum;
+use plimsoll_expr::evaluate_constant;
 use plimsoll_operators::aggregate::{CompleteAggregate, PartialAggregate};
 use plimsoll_page::Batch;
 use plimsoll_protocol::execution::NodeMetrics;
-use plimsoll_protocol::expr::Scalar;
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::{Aggregate, AggregateFunction, AggregateSpec};
 use plimsoll_protocol::{ErrorKind, Result};
 use rand::rngs::StdRng;
@@ -16,7 +16,9 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::harness::{Harness, MODES, Mode};
-use crate::tables::{Row, TYPES, assert_same_rows, build_batches, create_value, draw_value, list_rows, normalize_value};
+use crate::tables::{
+    Row, TYPES, assert_same_rows, build_batches, create_value, draw_value, list_rows, normalize_value,
+};
 
 struct Case {
     types: Vec<DataType>,
@@ -39,7 +41,9 @@ fn compare_values(left: &Scalar, right: &Scalar) -> Ordering {
 fn compute_aggregate(function: AggregateFunction, values: Vec<Scalar>) -> Scalar {
     let add = |sum, value| match (sum, value) {
         (Scalar::Integer(a), Scalar::Integer(b)) => Scalar::Integer(a + b),
-        (Scalar::Float(a), Scalar::Float(b)) => Scalar::Float((f64::from_bits(a) + f64::from_bits(b)).to_bits()),
+        (Scalar::Float(a), Scalar::Float(b)) => {
+            Scalar::Float((f64::from_bits(a) + f64::from_bits(b)).to_bits())
+        }
         other => panic!("cannot add {other:?}"),
     };
     let result = match function {
@@ -53,22 +57,43 @@ fn compute_aggregate(function: AggregateFunction, values: Vec<Scalar>) -> Scalar
 
 impl Case {
     /// Groups by `key_types`, and applies every applicable function to each of `argument_types`.
-    fn draw(random: &mut StdRng, key_types: &[DataType], argument_types: &[DataType], row_count: usize, group_count: u32) -> Self {
+    fn draw(
+        random: &mut StdRng,
+        key_types: &[DataType],
+        argument_types: &[DataType],
+        row_count: usize,
+        group_count: u32,
+    ) -> Self {
         let draw_row = |index: usize| {
             // NULLs start late, when tables already hold groups.
             let null_probability = if index < row_count / 2 { 0.0 } else { 0.3 };
             let key_index = random.random_range(0..group_count);
-            let mut row: Row = key_types.iter().map(|key_type| {
-                if random.random_bool(null_probability / 10.0) { Scalar::Null } else { create_value(key_type, key_index) }
-            }).collect();
-            row.extend(argument_types.iter().map(|data_type| draw_value(random, data_type, 500, null_probability)));
+            let mut row: Row = key_types
+                .iter()
+                .map(|key_type| {
+                    if random.random_bool(null_probability / 10.0) {
+                        Scalar::Null
+                    } else {
+                        create_value(key_type, key_index)
+                    }
+                })
+                .collect();
+            row.extend(
+                argument_types.iter().map(|data_type| draw_value(random, data_type, 500, null_probability)),
+            );
             row
         };
         let rows = (0..row_count).map(draw_row).collect();
         let mut aggregates = vec![Aggregate { function: AggregateFunction::Count, column: None }];
         for (data_type, column) in argument_types.iter().zip(key_types.len()..) {
-            let sum = if data_type.is_floating() { AggregateFunction::ExactFloatSum } else { AggregateFunction::Sum };
-            let functions = [AggregateFunction::Count, AggregateFunction::Min, AggregateFunction::Max].into_iter().chain(data_type.is_numeric().then_some(sum));
+            let sum = if data_type.is_floating() {
+                AggregateFunction::ExactFloatSum
+            } else {
+                AggregateFunction::Sum
+            };
+            let functions = [AggregateFunction::Count, AggregateFunction::Min, AggregateFunction::Max]
+                .into_iter()
+                .chain(data_type.is_numeric().then_some(sum));
             aggregates.extend(functions.map(|function| Aggregate { function, column: Some(column) }));
         }
         let spec = AggregateSpec { keys: (0..key_types.len()).collect(), aggregates, is_partial: false };
@@ -81,11 +106,16 @@ impl Case {
             groups.insert(Vec::new(), Vec::new());
         }
         for row in &self.rows {
-            groups.entry(row[..self.spec.keys.len()].iter().map(normalize_value).collect()).or_default().push(row);
+            groups
+                .entry(row[..self.spec.keys.len()].iter().map(normalize_value).collect())
+                .or_default()
+                .push(row);
         }
         let compute_row = |(mut key, rows): (Row, Vec<&Row>)| {
             key.extend(self.spec.aggregates.iter().map(|aggregate| {
-                let values = rows.iter().map(|row| aggregate.column.map_or(Scalar::Boolean(true), |column| normalize_value(&row[column])));
+                let values = rows.iter().map(|row| {
+                    aggregate.column.map_or(Scalar::Boolean(true), |column| normalize_value(&row[column]))
+                });
                 compute_aggregate(aggregate.function, values.filter(|value| *value != Scalar::Null).collect())
             }));
             key
@@ -112,14 +142,21 @@ impl Case {
         let mut rows = list_rows(&self.run(&harness, has_partial_phase, seed).unwrap());
         for row in &mut rows {
             for (value, aggregate) in row[self.spec.keys.len()..].iter_mut().zip(&self.spec.aggregates) {
-                if let (Scalar::Binary(bytes), AggregateFunction::ExactFloatSum) = (&*value, aggregate.function) {
-                    let mut sum = ExactSum::default();
-                    sum.merge_serialized(bytes);
-                    *value = Scalar::Float(sum.round().to_bits());
+                if aggregate.function == AggregateFunction::ExactFloatSum {
+                    let (function, sum) = (
+                        Function::Named("finish_float_sum".into()),
+                        Expr::Literal(value.clone(), DataType::BinaryView),
+                    );
+                    *value =
+                        evaluate_constant(&Expr::build_call(function, vec![sum], DataType::Float64)).unwrap();
                 }
             }
         }
-        assert_same_rows(&rows, &self.compute_reference(), &format!("seed {seed}, {mode:?}, {:?}", self.types));
+        assert_same_rows(
+            &rows,
+            &self.compute_reference(),
+            &format!("seed {seed}, {mode:?}, {:?}", self.types),
+        );
         harness.finish()
     }
 }
@@ -129,7 +166,13 @@ fn computes_every_aggregate_in_every_mode() {
     std::thread::scope(|scope| {
         for (mode, seed) in MODES.into_iter().flat_map(|mode| [mode; 2]).zip(0..) {
             scope.spawn(move || {
-                let case = Case::draw(&mut StdRng::seed_from_u64(seed), &[DataType::Int64, DataType::Utf8View], &TYPES, 12_000, 3000);
+                let case = Case::draw(
+                    &mut StdRng::seed_from_u64(seed),
+                    &[DataType::Int64, DataType::Utf8View],
+                    &TYPES,
+                    12_000,
+                    3000,
+                );
                 let metrics = case.check(mode, seed % 2 == 0, seed);
                 assert_eq!(metrics.spilled_bytes > 0, mode != Mode::Roomy, "{mode:?}");
                 assert!(metrics.recursion_depth > 0 || mode != Mode::Starved);
@@ -145,7 +188,11 @@ fn groups_by_keys_of_every_type() {
         let mut key_types = vec![key_type.clone()];
         key_types.extend((0..seed % 5).map(|_| TYPES.choose(random).unwrap().clone()));
         let argument_type = TYPES.choose(random).unwrap().clone();
-        Case::draw(random, &key_types, &[argument_type], 5000, 300).check(*MODES.choose(random).unwrap(), random.random(), seed);
+        Case::draw(random, &key_types, &[argument_type], 5000, 300).check(
+            *MODES.choose(random).unwrap(),
+            random.random(),
+            seed,
+        );
     }
 }
 
@@ -159,17 +206,24 @@ fn groups_by_more_keys_than_one_word_of_null_bits() {
 fn emits_one_row_without_keys() {
     for (mode, seed) in MODES.into_iter().zip(300..) {
         for row_count in [0, 1, 9000] {
-            Case::draw(&mut StdRng::seed_from_u64(seed), &[], &TYPES, row_count, 1).check(mode, seed % 2 == 0, seed);
+            Case::draw(&mut StdRng::seed_from_u64(seed), &[], &TYPES, row_count, 1).check(
+                mode,
+                seed % 2 == 0,
+                seed,
+            );
         }
     }
 }
 
 #[test]
 fn bypasses_the_partial_table_when_groups_do_not_repeat() {
-    let case = Case::draw(&mut StdRng::seed_from_u64(400), &[DataType::Int64], &[DataType::Int32], 400_000, 1 << 22);
+    let case =
+        Case::draw(&mut StdRng::seed_from_u64(400), &[DataType::Int64], &[DataType::Int32], 400_000, 1 << 22);
     let harness = Harness::new(Mode::Roomy, 0, 400);
     let partial = PartialAggregate::new(&harness.context, &case.spec, &case.types);
-    let early = harness.push_batches(&*partial, &build_batches(&mut StdRng::seed_from_u64(0), &case.types, &case.rows)).unwrap();
+    let early = harness
+        .push_batches(&*partial, &build_batches(&mut StdRng::seed_from_u64(0), &case.types, &case.rows))
+        .unwrap();
     assert!(early.iter().map(|batch| batch.row_count).sum::<usize>() > 200_000);
     case.check(Mode::Roomy, true, 400);
 }
@@ -177,9 +231,19 @@ fn bypasses_the_partial_table_when_groups_do_not_repeat() {
 #[test]
 fn spills_string_states_larger_than_memory() {
     for (mode, seed) in MODES.into_iter().zip(500..) {
-        let mut case = Case::draw(&mut StdRng::seed_from_u64(seed), &[DataType::Int32], &[DataType::Utf8View], 2000, 1000);
+        let mut case = Case::draw(
+            &mut StdRng::seed_from_u64(seed),
+            &[DataType::Int32],
+            &[DataType::Utf8View],
+            2000,
+            1000,
+        );
         for (index, row) in case.rows.iter_mut().enumerate() {
-            row[1] = Scalar::Text(format!("{:04}", index * 7919 % 2000).repeat(if index % 500 == 0 { 400_000 } else { 2500 }));
+            row[1] = Scalar::Text(format!("{:04}", index * 7919 % 2000).repeat(if index % 500 == 0 {
+                400_000
+            } else {
+                2500
+            }));
         }
         assert_eq!(case.check(mode, seed % 2 == 0, seed).spilled_bytes > 0, mode != Mode::Roomy, "{mode:?}");
     }
@@ -188,8 +252,12 @@ fn spills_string_states_larger_than_memory() {
 #[test]
 fn fails_when_a_sum_exceeds_38_digits() {
     for row_count in [2, 40] {
-        let mut case = Case::draw(&mut StdRng::seed_from_u64(600), &[], &[DataType::Decimal128(38, 0)], row_count, 1);
+        let mut case =
+            Case::draw(&mut StdRng::seed_from_u64(600), &[], &[DataType::Decimal128(38, 0)], row_count, 1);
         case.rows.fill(vec![Scalar::Integer(6 * 10i128.pow(37))]);
-        assert_eq!(case.run(&Harness::new(Mode::Roomy, 0, 0), true, 0).unwrap_err().kind, ErrorKind::NumericOverflow);
+        assert_eq!(
+            case.run(&Harness::new(Mode::Roomy, 0, 0), true, 0).unwrap_err().kind,
+            ErrorKind::NumericOverflow
+        );
     }
 }

@@ -46,15 +46,22 @@ struct Collector<'a> {
 
 impl Output for Collector<'_> {
     fn emit(&mut self, batch: Batch) -> Result<()> {
-        let is_within_limits = batch.row_count <= MAX_BATCH_ROWS && batch.get_decoded_bytes() <= MAX_BATCH_BYTES;
-        assert!(is_within_limits || batch.row_count == 1, "a batch of {} rows exceeds the limits", batch.row_count);
+        let is_within_limits =
+            batch.row_count <= MAX_BATCH_ROWS && batch.get_decoded_bytes() <= MAX_BATCH_BYTES;
+        assert!(
+            is_within_limits || batch.row_count == 1,
+            "a batch of {} rows exceeds the limits",
+            batch.row_count
+        );
         self.batches.push(batch);
         self.yield_cpu()
     }
 
     fn yield_cpu(&mut self) -> Result<()> {
         let harness = self.harness;
-        if let Some(rival) = harness.rival.as_ref().filter(|_| harness.yield_count.fetch_add(1, Relaxed) % 7 == 2) {
+        if let Some(rival) =
+            harness.rival.as_ref().filter(|_| harness.yield_count.fetch_add(1, Relaxed) % 7 == 2)
+        {
             // A request just above the free memory takes half of what the operator holds.
             let bytes = rival.get_uncontested_bytes() + harness.pool.get_reserved_bytes() / 2;
             let _ = rival.create_reservation(Usage::State).try_grow_revoking(bytes);
@@ -84,7 +91,8 @@ impl Harness {
             Mode::Starved => 0,
             _ => ROOMY_POOL_BYTES,
         });
-        let create_account = |deadline| pool.create_account(0, Priority { class: QueryClass::Long, deadline });
+        let create_account =
+            |deadline| pool.create_account(0, Priority { class: QueryClass::Long, deadline });
         let memory = create_account(1);
         if mode == Mode::RandomRefusals {
             memory.set_random_refusals(0.25, seed);
@@ -133,11 +141,19 @@ impl Harness {
     fn run_lanes(&self, run: impl Fn(&mut dyn Output) -> Result<()> + Sync) -> Result<Vec<Batch>> {
         std::thread::scope(|scope| {
             let run = &run;
-            let lanes: Vec<_> = (0..LANE_COUNT).map(|lane| scope.spawn(move || {
-                let mut collector = Collector { harness: self, lane, batches: Vec::new() };
-                run(&mut collector).map(|()| collector.batches)
-            })).collect();
-            lanes.into_iter().map(|lane| lane.join().unwrap()).collect::<Result<Vec<_>>>().map(|batches| batches.concat())
+            let lanes: Vec<_> = (0..LANE_COUNT)
+                .map(|lane| {
+                    scope.spawn(move || {
+                        let mut collector = Collector { harness: self, lane, batches: Vec::new() };
+                        run(&mut collector).map(|()| collector.batches)
+                    })
+                })
+                .collect();
+            lanes
+                .into_iter()
+                .map(|lane| lane.join().unwrap())
+                .collect::<Result<Vec<_>>>()
+                .map(|batches| batches.concat())
         })
     }
 }

@@ -12,7 +12,9 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::harness::{Harness, MODES, Mode};
-use crate::tables::{Row, TYPES, assert_same_rows, build_batches, create_value, draw_value, list_rows, normalize_value};
+use crate::tables::{
+    Row, TYPES, assert_same_rows, build_batches, create_value, draw_value, list_rows, normalize_value,
+};
 
 /// `emits_pairs`, `probe_rows` and `build_rows`.
 type JoinType = (bool, RowOutput, RowOutput);
@@ -43,11 +45,19 @@ struct Case {
 }
 
 impl Case {
-    fn draw(random: &mut StdRng, key_types: &[DataType], row_counts: [usize; 2], distinct_count: u32) -> Self {
+    fn draw(
+        random: &mut StdRng,
+        key_types: &[DataType],
+        row_counts: [usize; 2],
+        distinct_count: u32,
+    ) -> Self {
         let types = [&[DataType::Int32, TYPES.choose(random).unwrap().clone()], key_types].concat();
         let [probe, build] = row_counts.map(|row_count| {
             let draw_row = |_| {
-                let mut row = vec![draw_value(random, &types[0], 100, 0.1), draw_value(random, &types[1], 1 << 20, 0.1)];
+                let mut row = vec![
+                    draw_value(random, &types[0], 100, 0.1),
+                    draw_value(random, &types[1], 1 << 20, 0.1),
+                ];
                 let key_index = random.random_range(0..distinct_count);
                 for key_type in key_types {
                     // Some keys differ in just one column.
@@ -64,11 +74,20 @@ impl Case {
     fn build_spec(&self, (emits_pairs, probe_rows, build_rows): JoinType) -> JoinSpec {
         let columns = 0..self.types.len();
         let mut output = Vec::new();
-        output.extend(columns.clone().map(JoinColumn::Probe).filter(|_| emits_pairs || probe_rows != RowOutput::None));
-        output.extend(columns.clone().map(JoinColumn::Build).filter(|_| emits_pairs || build_rows != RowOutput::None));
+        output.extend(
+            columns.clone().map(JoinColumn::Probe).filter(|_| emits_pairs || probe_rows != RowOutput::None),
+        );
+        output.extend(
+            columns.clone().map(JoinColumn::Build).filter(|_| emits_pairs || build_rows != RowOutput::None),
+        );
         output.extend([probe_rows, build_rows].contains(&RowOutput::Marked).then_some(JoinColumn::Mark));
-        let create_key = |column| JoinKey { probe_column: column, build_column: column, nulls_match: self.nulls_match };
-        let residual = Expr::build_call(Function::Less, vec![Expr::Column(0), Expr::Column(columns.end)], DataType::Boolean);
+        let create_key =
+            |column| JoinKey { probe_column: column, build_column: column, nulls_match: self.nulls_match };
+        let residual = Expr::build_call(
+            Function::Less,
+            vec![Expr::Column(0), Expr::Column(columns.end)],
+            DataType::Boolean,
+        );
         JoinSpec {
             keys: columns.skip(FIRST_KEY).map(create_key).collect(),
             residual: self.has_residual.then_some(residual),
@@ -82,7 +101,10 @@ impl Case {
     fn compute_reference(&self, spec: &JoinSpec) -> Vec<Row> {
         let get_key = |row: &Row| row[FIRST_KEY..].iter().map(normalize_value).collect::<Row>();
         let mut build_indexes = HashMap::<Row, Vec<usize>>::new();
-        self.build.iter().enumerate().for_each(|(index, row)| build_indexes.entry(get_key(row)).or_default().push(index));
+        self.build
+            .iter()
+            .enumerate()
+            .for_each(|(index, row)| build_indexes.entry(get_key(row)).or_default().push(index));
         let mut result = Vec::new();
         let mut emit = |probe: Option<&Row>, build: Option<&Row>, mark: bool| {
             let get_value = |column: &JoinColumn| match *column {
@@ -93,14 +115,24 @@ impl Case {
             result.push(spec.output.iter().map(get_value).collect());
         };
         let is_emitted = |rows, is_matched: bool| {
-            matches!((rows, is_matched), (RowOutput::Marked, _) | (RowOutput::Matched, true) | (RowOutput::Unmatched, false))
+            matches!(
+                (rows, is_matched),
+                (RowOutput::Marked, _) | (RowOutput::Matched, true) | (RowOutput::Unmatched, false)
+            )
         };
         let mut build_matches = vec![false; self.build.len()];
         for probe in &self.probe {
             let (key, mut is_matched) = (get_key(probe), false);
-            for &index in build_indexes.get(&key).filter(|_| self.nulls_match || !key.contains(&Scalar::Null)).into_iter().flatten() {
+            for &index in build_indexes
+                .get(&key)
+                .filter(|_| self.nulls_match || !key.contains(&Scalar::Null))
+                .into_iter()
+                .flatten()
+            {
                 let build = &self.build[index];
-                if !self.has_residual || matches!((&probe[0], &build[0]), (Scalar::Integer(a), Scalar::Integer(b)) if a < b) {
+                if !self.has_residual
+                    || matches!((&probe[0], &build[0]), (Scalar::Integer(a), Scalar::Integer(b)) if a < b)
+                {
                     (is_matched, build_matches[index]) = (true, true);
                     if spec.emits_pairs {
                         emit(Some(probe), Some(build), true);
@@ -111,7 +143,12 @@ impl Case {
                 emit(Some(probe), None, is_matched);
             }
         }
-        for (build, is_matched) in self.build.iter().zip(build_matches).filter(|(_, is_matched)| is_emitted(spec.build_rows, *is_matched)) {
+        for (build, is_matched) in self
+            .build
+            .iter()
+            .zip(build_matches)
+            .filter(|(_, is_matched)| is_emitted(spec.build_rows, *is_matched))
+        {
             emit(None, Some(build), is_matched);
         }
         result
@@ -127,7 +164,9 @@ impl Case {
             if !join.is_output_empty() {
                 let table_phase = TablePhase::new(join);
                 harness.drain_source(&*table_phase).unwrap();
-                batches = harness.push_batches(&*table_phase.probe_phase, &build_batches(random, &self.types, &self.probe)).unwrap();
+                batches = harness
+                    .push_batches(&*table_phase.probe_phase, &build_batches(random, &self.types, &self.probe))
+                    .unwrap();
                 batches.extend(harness.drain_source(&*table_phase.probe_phase).unwrap());
             }
         }
@@ -142,10 +181,12 @@ fn for_each_join_type(base_seed: u64, check: impl Fn(&mut StdRng, JoinType, bool
     std::thread::scope(|scope| {
         for (join_type, seed) in JOIN_TYPES.into_iter().zip((base_seed..).step_by(2)) {
             let check = &check;
-            scope.spawn(move || [false, true].map(|has_residual| {
-                let seed = seed + u64::from(has_residual);
-                check(&mut StdRng::seed_from_u64(seed), join_type, has_residual, seed)
-            }));
+            scope.spawn(move || {
+                [false, true].map(|has_residual| {
+                    let seed = seed + u64::from(has_residual);
+                    check(&mut StdRng::seed_from_u64(seed), join_type, has_residual, seed)
+                })
+            });
         }
     });
 }
@@ -170,7 +211,11 @@ fn joins_on_keys_of_every_type() {
         let random = &mut StdRng::seed_from_u64(seed);
         let mut key_types = vec![key_type.clone()];
         key_types.extend((0..seed % 3).map(|_| TYPES.choose(random).unwrap().clone()));
-        let case = Case { nulls_match: seed % 6 >= 3, has_residual: random.random(), ..Case::draw(random, &key_types, [300, 200], 80) };
+        let case = Case {
+            nulls_match: seed % 6 >= 3,
+            has_residual: random.random(),
+            ..Case::draw(random, &key_types, [300, 200], 80)
+        };
         case.check(JOIN_TYPES[seed as usize % JOIN_TYPES.len()], *MODES.choose(random).unwrap(), seed);
     }
 }
@@ -178,8 +223,12 @@ fn joins_on_keys_of_every_type() {
 #[test]
 fn joins_empty_inputs() {
     for_each_join_type(1000, |random, join_type, has_residual, seed| {
-        for (row_counts, mode) in [[0, 50], [50, 0], [0, 0]].into_iter().flat_map(|counts| [(counts, Mode::Roomy), (counts, Mode::Starved)]) {
-            Case { has_residual, ..Case::draw(random, &[DataType::Int32], row_counts, 20) }.check(join_type, mode, seed);
+        for (row_counts, mode) in [[0, 50], [50, 0], [0, 0]]
+            .into_iter()
+            .flat_map(|counts| [(counts, Mode::Roomy), (counts, Mode::Starved)])
+        {
+            Case { has_residual, ..Case::draw(random, &[DataType::Int32], row_counts, 20) }
+                .check(join_type, mode, seed);
         }
     });
 }
@@ -188,7 +237,9 @@ fn joins_empty_inputs() {
 fn stripes_a_key_that_is_hot_on_both_sides() {
     for_each_join_type(2000, |random, join_type, has_residual, seed| {
         let mut case = Case { has_residual, ..Case::draw(random, &[DataType::Int64], [1500, 1500], 1000) };
-        for (rows, hot_count) in [(&mut case.probe, 290 + 20 * usize::from(has_residual)), (&mut case.build, 300)] {
+        for (rows, hot_count) in
+            [(&mut case.probe, 290 + 20 * usize::from(has_residual)), (&mut case.build, 300)]
+        {
             rows[..hot_count].iter_mut().for_each(|row| row[FIRST_KEY] = Scalar::Integer(7));
             rows.shuffle(random);
         }

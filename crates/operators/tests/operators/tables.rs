@@ -27,7 +27,8 @@ pub const TYPES: [DataType; 11] = [
 /// long common prefixes. Different indexes give different values, as far as the type has them.
 pub fn create_value(data_type: &DataType, index: u32) -> Scalar {
     let signed = if index.is_multiple_of(2) { i128::from(index) } else { -i128::from(index) };
-    let text = || format!("{}{index}", ["", "né", "a prefix longer than any inline string "][index as usize % 3]);
+    let text =
+        || format!("{}{index}", ["", "né", "a prefix longer than any inline string "][index as usize % 3]);
     match (data_type, index) {
         (DataType::Boolean, _) => Scalar::Boolean(index % 2 == 1),
         (DataType::Float32 | DataType::Float64, _) => {
@@ -36,7 +37,9 @@ pub fn create_value(data_type: &DataType, index: u32) -> Scalar {
         }
         (DataType::Utf8View, 0) => Scalar::Text(String::new()),
         (DataType::Utf8View, _) => Scalar::Text(text()),
-        (DataType::BinaryView, _) => Scalar::Binary([text().as_bytes(), &[0, 0xFF][..index as usize % 3]].concat()),
+        (DataType::BinaryView, _) => {
+            Scalar::Binary([text().as_bytes(), &[0, 0xFF][..index as usize % 3]].concat())
+        }
         (DataType::Int64, 1) => Scalar::Integer(i64::MIN.into()),
         (DataType::Int64, 2) => Scalar::Integer(i64::MAX.into()),
         (DataType::Int64, _) => Scalar::Integer(signed << 32),
@@ -46,7 +49,12 @@ pub fn create_value(data_type: &DataType, index: u32) -> Scalar {
     }
 }
 
-pub fn draw_value(random: &mut StdRng, data_type: &DataType, distinct_count: u32, null_probability: f64) -> Scalar {
+pub fn draw_value(
+    random: &mut StdRng,
+    data_type: &DataType,
+    distinct_count: u32,
+    null_probability: f64,
+) -> Scalar {
     if random.random_bool(null_probability) {
         return Scalar::Null;
     }
@@ -86,8 +94,14 @@ pub fn list_rows(batches: &[Batch]) -> Vec<Row> {
 pub fn assert_same_rows(actual: &[Row], expected: &[Row], case: &str) {
     let mut excess = std::collections::HashMap::<Row, i64>::new();
     for (rows, weight) in [(actual, 1), (expected, -1)] {
-        rows.iter().for_each(|row| *excess.entry(row.iter().map(normalize_value).collect()).or_default() += weight);
+        rows.iter()
+            .for_each(|row| *excess.entry(row.iter().map(normalize_value).collect()).or_default() += weight);
     }
     let differences: Vec<_> = excess.iter().filter(|(_, count)| **count != 0).take(4).collect();
-    assert!(differences.is_empty(), "{case}: {} rows, expected {}; excess: {differences:?}", actual.len(), expected.len());
+    assert!(
+        differences.is_empty(),
+        "{case}: {} rows, expected {}; excess: {differences:?}",
+        actual.len(),
+        expected.len()
+    );
 }

@@ -159,11 +159,24 @@ mod tests {
     const MIB: usize = 1 << 20;
     const LONG_SCAN: TaskKind = TaskKind::Scan(QueryClass::Long);
 
-    fn submit(queue: &mut Queue<&'static str>, name: &'static str, class: QueryClass, deadline: u64, kind: TaskKind, scratch_bytes: usize) {
+    fn submit(
+        queue: &mut Queue<&'static str>,
+        name: &'static str,
+        class: QueryClass,
+        deadline: u64,
+        kind: TaskKind,
+        scratch_bytes: usize,
+    ) {
         let priority = Priority { class, deadline };
         let client = Client::new(MemoryPool::new(0).create_account(0, priority), priority);
         let spec = Arc::new(TaskSpec { client, kind, stage: 0, scratch_bytes });
-        queue.push(Waiter { spec, sequence: 0, is_started: false, is_boosted: kind == TaskKind::Drain, action: name });
+        queue.push(Waiter {
+            spec,
+            sequence: 0,
+            is_started: false,
+            is_boosted: kind == TaskKind::Drain,
+            action: name,
+        });
     }
 
     fn pop_name(queue: &mut Queue<&'static str>) -> Option<&'static str> {
