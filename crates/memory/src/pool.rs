@@ -4,8 +4,8 @@
 //! sum of all commitments never exceeds the pool's capacity. Bytes above the minimum are *borrowed*.
 //!
 //! - Growth is granted or refused at once. Growth within the minimum is always granted.
-//! - Opening an account is the only wait. Waiters are served in FIFO order. While one waits, all borrowing
-//!   is refused, and [`MemoryPool::revoke_for_waiters`] makes the least urgent queries spill.
+//! - Opening an account is the only wait. Waiters are served in FIFO order. What they wait for cannot be
+//!   borrowed, and [`MemoryPool::revoke_for_waiters`] makes the least urgent queries spill.
 //! - A revocation only tries locks and writes to disk, so it never waits for another task.
 //!
 //! The ledger's lock is a leaf: no other lock is taken, and no destructor runs, while it is held.
@@ -295,17 +295,20 @@ impl QueryMemory {
         is_most_urgent || self.get_uncontested_bytes() > 0
     }
 
-    pub(crate) fn try_charge(&self, bytes: usize, usage: Usage, may_refuse_at_random: bool) -> bool {
+    pub(crate) fn draw_refusal(&self) -> bool {
+        self.update_account(Account::draw_refusal)
+    }
+
+    pub(crate) fn try_charge(&self, bytes: usize, usage: Usage) -> bool {
         let pool = &self.handle.pool;
         let mut ledger = pool.ledger.lock();
-        let borrowable_bytes = match ledger.waiters.is_empty() {
-            true => pool.get_limit_bytes(usage).saturating_sub(ledger.committed_bytes),
-            false => 0,
-        };
+        let awaited_bytes: usize = ledger.waiters.iter().map(|(_, bytes)| bytes).sum();
+        let borrowable_bytes =
+            pool.get_limit_bytes(usage).saturating_sub(ledger.committed_bytes + awaited_bytes);
         let account = ledger.get_account(self.handle.id);
         let used_bytes = account.used_bytes.saturating_add(bytes);
         let borrowed_bytes = used_bytes.saturating_sub(account.get_committed_bytes());
-        if borrowed_bytes > borrowable_bytes || (may_refuse_at_random && account.draw_refusal()) {
+        if borrowed_bytes > borrowable_bytes {
             return false;
         }
         account.used_bytes = used_bytes;

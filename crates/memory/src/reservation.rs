@@ -55,17 +55,13 @@ impl Reservation {
     /// Grants or refuses at once, without I/O.
     #[must_use]
     pub fn try_grow(&mut self, bytes: usize) -> bool {
-        let is_granted = bytes == 0 || self.consumer.memory.try_charge(bytes, self.consumer.usage, true);
-        if is_granted {
-            self.record_growth(bytes);
-        }
-        is_granted
+        bytes == 0 || (!self.consumer.memory.draw_refusal() && self.try_grow_guaranteed(bytes))
     }
 
     /// Like [`Self::try_grow`], but exempt from random refusals: for bytes within the query's minimum.
     #[must_use]
     pub fn try_grow_guaranteed(&mut self, bytes: usize) -> bool {
-        let is_granted = self.consumer.memory.try_charge(bytes, self.consumer.usage, false);
+        let is_granted = self.consumer.memory.try_charge(bytes, self.consumer.usage);
         if is_granted {
             self.record_growth(bytes);
         }
@@ -76,9 +72,12 @@ impl Reservation {
     /// The spilling runs on the calling thread, which must be a compute thread.
     #[must_use]
     pub fn try_grow_revoking(&mut self, bytes: usize) -> bool {
-        self.try_grow(bytes)
+        if bytes == 0 || self.consumer.memory.draw_refusal() {
+            return bytes == 0;
+        }
+        self.try_grow_guaranteed(bytes)
             || (self.consumer.memory.revoke_for(bytes, self.get_consumer_bytes(), self.consumer.usage)
-                && self.try_grow(bytes))
+                && self.try_grow_guaranteed(bytes))
     }
 
     /// Shrinks to `bytes`, or grows to it as [`Self::try_grow_revoking`] does.
