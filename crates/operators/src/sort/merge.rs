@@ -4,7 +4,8 @@
 //! that is left can precede them, so the in-memory sort puts them in their final order.
 //!
 //! A merge keeps its cursors between steps only while it has a reservation for them. Without one, it is
-//! narrow enough to fit in scratch. If a wide merge loses its reservation, its runs return to the queue.
+//! narrow enough to fit in scratch. If a wide merge cannot regain a revoked reservation, it is abandoned:
+//! its runs return to the queue.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -46,6 +47,7 @@ pub(super) struct Merger {
     /// How many leading runs of `queue` are known to be on disk.
     spilled_run_count: usize,
     merge: Option<Merge>,
+    abandoned_merge_count: u32,
 }
 
 impl Merger {
@@ -87,23 +89,30 @@ impl Merger {
             if merge.output.as_ref().is_some_and(|output| output.get_row_count() >= limit) {
                 merge.inputs.clear();
             }
-            if merge.inputs.is_empty() || (merge.reservation.is_none() && !fits_scratch(merge.inputs.iter()))
-            {
-                merge.inputs.into_iter().chain(merge.output).for_each(|run| self.add_run(run, merge.level));
-            } else {
-                self.merge = Some(merge);
+            if merge.reservation.is_none() {
+                merge.reservation =
+                    self.try_reserve(context, merge.inputs.iter().map(Run::get_merge_bytes).sum())?;
             }
+            if merge.can_continue() {
+                self.merge = Some(merge);
+                return Ok(true);
+            }
+            // An abandoned merge leaves no fewer runs, so each must narrow the next for the sort to end.
+            self.abandoned_merge_count += u32::from(!merge.inputs.is_empty());
+            merge.inputs.into_iter().chain(merge.output).for_each(|run| self.add_run(run, merge.level));
         }
-        if self.merge.is_none() && !self.queue.is_empty() {
+        if !self.queue.is_empty() {
             self.merge = Some(self.start_merge(context)?);
         }
-        let Some(merge) = &mut self.merge else { return Ok(false) };
-        if merge.reservation.is_none() {
-            let mut reservation = context.reservation.create_sibling();
-            let is_granted = reservation.try_grow(merge.inputs.iter().map(Run::get_merge_bytes).sum());
-            merge.reservation = is_granted.then(|| Arc::new(reservation));
-        }
-        Ok(true)
+        Ok(self.merge.is_some())
+    }
+
+    /// Reserves `bytes`, spilling runs if necessary. `None` is a refusal.
+    fn try_reserve(&mut self, context: &Context, bytes: usize) -> Result<Option<Arc<Reservation>>> {
+        let mut reservation = context.reservation.create_sibling();
+        let is_granted = reservation.try_grow_revoking(bytes)
+            || (self.spill_runs(context, bytes)? < bytes && reservation.try_grow(bytes));
+        Ok(is_granted.then(|| Arc::new(reservation)))
     }
 
     /// Takes the rows that the step wrote, if the merge is not the last.
@@ -119,10 +128,7 @@ impl Merger {
 
     /// Returns `None` if the current merge is complete, or cannot continue for lack of memory.
     pub fn read_round(&mut self, layout: &Layout) -> Result<Option<Round>> {
-        let Some(merge) = &mut self.merge else { return Ok(None) };
-        if merge.inputs.is_empty() || (merge.reservation.is_none() && !fits_scratch(merge.inputs.iter())) {
-            return Ok(None);
-        }
+        let Some(merge) = self.merge.as_mut().filter(|merge| merge.can_continue()) else { return Ok(None) };
         for run in merge.inputs.iter_mut().filter(|run| run.needs_filling()) {
             run.fill_cursor(&layout.types, &layout.keys, layout.extra_row_bytes)?;
         }
@@ -136,32 +142,34 @@ impl Merger {
     /// Takes as many runs from the front of the queue as memory allows.
     fn start_merge(&mut self, context: &Context) -> Result<Merge> {
         let limit_bytes = context.memory.get_pool_capacity_bytes() / (2 * context.lane_count.max(2));
-        let mut reservation = context.reservation.create_sibling();
-        let mut fan_in = self.queue.len().min(MAX_FAN_IN);
-        loop {
+        let max_fan_in = (MAX_FAN_IN >> self.abandoned_merge_count).max(2);
+        let mut fan_in = self.queue.len().min(max_fan_in);
+        let (run_count, reservation) = loop {
+            // The last merge but one takes only enough runs to make the last one possible.
+            let run_count =
+                if fan_in == self.queue.len() { fan_in } else { fan_in.min(self.queue.len() - fan_in + 1) };
             let runs = self.queue.iter().take(fan_in).map(|(run, _)| run);
-            let bytes: usize = runs.clone().map(Run::get_merge_bytes).sum();
-            if fits_scratch(runs) {
-                break;
-            }
-            if bytes <= limit_bytes
-                && (reservation.try_grow_revoking(bytes)
-                    || (self.spill_runs(context, bytes)? < bytes && reservation.try_grow(bytes)))
-            {
-                break;
+            let bytes = runs.clone().map(Run::get_merge_bytes).sum();
+            let is_narrow = fits_scratch(runs);
+            let reservation =
+                if is_narrow || bytes <= limit_bytes { self.try_reserve(context, bytes)? } else { None };
+            if is_narrow || reservation.is_some() {
+                break (run_count, reservation);
             }
             fan_in -= fan_in.div_ceil(8);
-        }
-        let is_final = fan_in == self.queue.len();
-        // The last merge but one takes only enough runs to make the last one possible.
-        let run_count = if is_final { fan_in } else { fan_in.min(self.queue.len() - fan_in + 1) };
+        };
+        let is_final = run_count == self.queue.len();
         let (inputs, levels): (Vec<_>, Vec<_>) = self.queue.drain(..run_count).unzip();
         self.spilled_run_count = self.spilled_run_count.saturating_sub(run_count);
         let level = levels.into_iter().max().unwrap_or(0) + u64::from(!is_final);
         context.counters.recursion_depth.fetch_max(level, Relaxed);
-        reservation.shrink_to(inputs.iter().map(Run::get_merge_bytes).sum());
-        let reservation = (reservation.get_bytes() > 0).then(|| Arc::new(reservation));
         Ok(Merge { inputs, output: (!is_final).then(Run::new), level, reservation })
+    }
+}
+
+impl Merge {
+    fn can_continue(&self) -> bool {
+        !self.inputs.is_empty() && (self.reservation.is_some() || fits_scratch(self.inputs.iter()))
     }
 }
 
