@@ -99,6 +99,17 @@ impl Formatter<'_> {
             NodeKind::Union(_) => ("Union".into(), names),
             NodeKind::Join { spec, .. } => describe_join(spec, &inputs[0], &names),
             NodeKind::Aggregate { spec, .. } => describe_aggregate(spec, &names),
+            NodeKind::Window { spec, .. } => {
+                let partition = select_names(&spec.partition_keys, &names).join(", ");
+                let order = format_sort_keys(&spec.order_keys, &names);
+                (
+                    format!(
+                        "Window of {} functions, partition by [{partition}], order by [{order}]",
+                        spec.functions.len()
+                    ),
+                    names,
+                )
+            }
             NodeKind::Sort { keys, limit, .. } => {
                 let limit = limit.map(|limit| format!(", keeping {limit} rows")).unwrap_or_default();
                 (format!("Sort by {}{limit}", format_sort_keys(keys, &names)), names)

@@ -9,5 +9,6 @@ pub mod expr;
 pub mod plan;
 pub mod result;
 pub mod scan;
+pub mod window;
 
 pub use error::{Error, ErrorKind, Result};

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::expr::{Expr, Scalar};
 use crate::scan::ScanSpec;
+use crate::window::WindowSpec;
 
 /// An index into [`QueryPlan::stages`]. It also identifies the exchange or spool that the stage fills.
 pub type StageId = u32;
@@ -109,11 +110,15 @@ pub enum NodeKind {
         spec: AggregateSpec,
     },
     /// Sorts one partition, keeping the first `limit` rows. The order survives `Filter`, `Project`,
-    /// `Limit`, `Window` and [`Output::Result`], and nothing else.
+    /// `Limit` and [`Output::Result`], and nothing else.
     Sort {
         input: Box<Node>,
         keys: Vec<SortKey>,
         limit: Option<u64>,
+    },
+    Window {
+        input: Box<Node>,
+        spec: WindowSpec,
     },
 }
 
@@ -126,6 +131,7 @@ impl Node {
             | NodeKind::Expand { input, .. }
             | NodeKind::Limit { input, .. }
             | NodeKind::Aggregate { input, .. }
+            | NodeKind::Window { input, .. }
             | NodeKind::Sort { input, .. } => vec![input],
             NodeKind::Union(inputs) => inputs.iter().collect(),
             NodeKind::Join { build, probe, .. } => vec![build, probe],

@@ -27,7 +27,7 @@ fn count_chained_operators(node: &Node, stage_counts: &[u64]) -> u64 {
     match &node.kind {
         NodeKind::Receive(stage) => stage_counts[*stage as usize],
         NodeKind::Aggregate { spec, .. } => inputs.unwrap_or(0) + u64::from(!spec.is_partial),
-        NodeKind::Join { .. } | NodeKind::Sort { .. } => inputs.unwrap_or(0) + 1,
+        NodeKind::Join { .. } | NodeKind::Sort { .. } | NodeKind::Window { .. } => inputs.unwrap_or(0) + 1,
         _ => inputs.unwrap_or(0),
     }
 }

@@ -289,6 +289,7 @@ impl<'a> StageRunner<'a> {
                     self.run_into(&run.inputs[0], aggregate.clone(), context).await?;
                     run_source(aggregate).await
                 }
+                NodeKind::Window { .. } => Err(error!(Unsupported, "window functions are not supported yet")),
                 NodeKind::Sort { keys, limit, .. } => {
                     let sort = Sort::new(context.clone(), types.clone(), keys.clone(), *limit);
                     self.run_into(&run.inputs[0], sort.clone(), context).await?;
