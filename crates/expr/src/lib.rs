@@ -23,7 +23,7 @@ mod values;
 pub use bind::{Binder, list_function_names};
 pub use exact_sum::ExactSum;
 pub use projection::{CompiledExpr, Projection, evaluate_constant};
-pub use properties::{is_deterministic, is_infallible};
+pub use properties::{is_deterministic, is_infallible, is_volatile_name};
 pub use scalar::{build_array, get_scalar};
 pub use types::{build_timestamptz_type, get_common_type, get_engine_type, get_type_name, is_lossless_cast};
 pub use values::zone::Zone;

@@ -26,8 +26,13 @@ pub(crate) fn is_cheap_and_infallible(expr: &Expr, input_types: &[DataType]) -> 
     })
 }
 
+/// Returns whether the function `name` gives a new value on each call.
+pub fn is_volatile_name(name: &str) -> bool {
+    get_behavior(name) == Behavior::Volatile
+}
+
 pub(crate) fn is_volatile_function(function: &Function) -> bool {
-    matches!(function, Function::Named(name) if get_behavior(name) == Behavior::Volatile)
+    matches!(function, Function::Named(name) if is_volatile_name(name))
 }
 
 fn check_calls(expr: &Expr, check: &dyn Fn(&Function, &[Expr], &DataType) -> bool) -> bool {

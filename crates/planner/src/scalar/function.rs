@@ -1,0 +1,140 @@
+//! The engine's operations as DataFusion functions.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::common::{Result as DataFusionResult, ScalarValue, internal_err};
+use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
+use datafusion::logical_expr::{
+    ColumnarValue, Expr as LogicalExpr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
+    Signature, TypeSignature, Volatility, lit,
+};
+use plimsoll_expr::{Binder, CompiledExpr, get_engine_type, list_function_names};
+use plimsoll_page::Batch;
+use plimsoll_protocol::expr::{Expr, Scalar};
+use plimsoll_protocol::{Result, error};
+
+use super::lower::convert_argument;
+use super::wrap_error;
+
+/// The operations that only [`super::rewrite_statement`] and the operator conversion call.
+const SYNTAX_NAMES: &[&str] = &["case", "cast", "numeric", "simple case"];
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct SqlFunction {
+    /// A name for `Binder::bind_call`; or `now`; or `numeric`, the cast that keeps a value's scale; or
+    /// `cast`, whose second argument is the text of an Arrow type.
+    pub name: String,
+    pub time_zone: String,
+}
+
+pub(super) fn list_functions() -> Vec<Arc<ScalarUDF>> {
+    static FUNCTIONS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
+        let names = list_function_names().into_iter().chain(SYNTAX_NAMES.iter().copied()).chain(["now"]);
+        names.map(|name| Arc::new(SqlFunction::new(name).into())).collect()
+    });
+    FUNCTIONS.clone()
+}
+
+pub(super) fn build_call(name: &str, arguments: Vec<LogicalExpr>) -> LogicalExpr {
+    ScalarUDF::from(SqlFunction::new(name)).call(arguments)
+}
+
+impl SqlFunction {
+    fn new(name: &str) -> Self {
+        Self { name: name.to_owned(), time_zone: "UTC".to_owned() }
+    }
+
+    pub fn bind(&self, mut arguments: Vec<Expr>, input_types: &[DataType]) -> Result<Expr> {
+        let binder = Binder { input_types, time_zone: &self.time_zone };
+        match (self.name.as_str(), arguments.as_slice()) {
+            ("now", []) => Ok(Expr::Literal(Scalar::Null, plimsoll_expr::build_timestamptz_type())),
+            ("numeric", [_]) => binder.cast_to_numeric(arguments.remove(0)),
+            ("cast", [_, Expr::Literal(Scalar::Text(type_name), _)]) => {
+                let target = type_name
+                    .parse()
+                    .map_err(|_| error!(UndefinedObject, "type {type_name} does not exist"))?;
+                binder.cast(arguments.remove(0), &get_engine_type(&target)?)
+            }
+            _ => binder.bind_call(&self.name, arguments),
+        }
+    }
+
+    /// Binds the call to `literals` where they are given, and otherwise to columns of `argument_types`.
+    pub fn bind_template(
+        &self,
+        literals: &[Option<&ScalarValue>],
+        argument_types: &[DataType],
+    ) -> Result<Expr> {
+        let arguments = literals
+            .iter()
+            .enumerate()
+            .map(|(index, literal)| literal.map_or(Ok(Expr::Column(index)), convert_argument));
+        self.bind(arguments.collect::<Result<_>>()?, argument_types)
+    }
+
+    fn evaluate(&self, call: &ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let (mut literals, mut columns) = (Vec::new(), Vec::new());
+        for argument in &call.args {
+            literals.push(if let ColumnarValue::Scalar(literal) = argument { Some(literal) } else { None });
+            let array = argument.to_array(call.number_rows).map_err(crate::convert_error)?;
+            columns.push(cast(&array, &get_engine_type(array.data_type())?)?);
+        }
+        let types: Vec<_> = columns.iter().map(|column| column.data_type().clone()).collect();
+        let binder = Binder { input_types: &types, time_zone: &self.time_zone };
+        let expr = binder.cast(self.bind_template(&literals, &types)?, call.return_type())?;
+        Ok(CompiledExpr::compile(&expr, &types)?.evaluate(&Batch::new(columns, call.number_rows))?.into())
+    }
+}
+
+impl ScalarUDFImpl for SqlFunction {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        static SIGNATURES: LazyLock<[Signature; 3]> = LazyLock::new(|| {
+            [Volatility::Volatile, Volatility::Stable, Volatility::Immutable].map(|volatility| {
+                Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], volatility)
+            })
+        });
+        &SIGNATURES[match self.name.as_str() {
+            name if plimsoll_expr::is_volatile_name(name) => 0,
+            "now" => 1,
+            _ => 2,
+        }]
+    }
+
+    fn return_type(&self, _argument_types: &[DataType]) -> DataFusionResult<DataType> {
+        internal_err!("the type of {} depends on its literal arguments", self.name)
+    }
+
+    fn return_field_from_args(&self, call: ReturnFieldArgs) -> DataFusionResult<FieldRef> {
+        let types: Vec<_> = call.arg_fields.iter().map(|field| field.data_type().clone()).collect();
+        let expr = self.bind_template(call.scalar_arguments, &types).map_err(wrap_error)?;
+        Ok(Arc::new(Field::new(&self.name, expr.get_type(&types), true)))
+    }
+
+    fn simplify(
+        &self,
+        arguments: Vec<LogicalExpr>,
+        context: &SimplifyContext,
+    ) -> DataFusionResult<ExprSimplifyResult> {
+        Ok(match context.query_execution_start_time().filter(|_| self.name == "now") {
+            Some(start_time) => {
+                let now = ScalarValue::TimestampMicrosecond(
+                    Some(start_time.timestamp_micros()),
+                    Some("UTC".into()),
+                );
+                ExprSimplifyResult::Simplified(lit(now))
+            }
+            None => ExprSimplifyResult::Original(arguments),
+        })
+    }
+
+    /// DataFusion evaluates the few expressions that it needs while planning, such as a table function's arguments.
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> DataFusionResult<ColumnarValue> {
+        self.evaluate(&call).map_err(wrap_error)
+    }
+}

@@ -1,0 +1,139 @@
+//! DataFusion's expressions as the engine's.
+
+use arrow::compute::cast;
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::{BinaryExpr, Expr as LogicalExpr, Operator};
+use plimsoll_expr::{Binder, evaluate_constant, get_engine_type, get_scalar, is_deterministic};
+use plimsoll_protocol::expr::{Expr, Scalar};
+use plimsoll_protocol::{Result, bail};
+
+use super::function::SqlFunction;
+use super::operators::convert_operator;
+use crate::convert_error;
+
+/// BETWEEN, NULLIF and simple CASE repeat an operand, so nesting them grows an expression exponentially.
+const MAX_EXPRESSION_NODES: usize = 1 << 20;
+const COMPARISONS: &[&str] = &["=", "<>", "<", "<=", ">", ">=", "between", "in"];
+
+/// Binds `expr`, which has no subquery, aggregate or window function, to the columns of `schema`.
+pub fn lower_expr(expr: &LogicalExpr, schema: &DFSchema) -> Result<Expr> {
+    let expr = expr.clone().transform_down(|expr| Ok(Transformed::yes(convert_operator(expr))));
+    let input_types = schema.fields().iter().map(|field| field.data_type());
+    let input_types: Vec<_> =
+        input_types.map(|data_type| get_engine_type(data_type).unwrap_or(data_type.clone())).collect();
+    Lowering { schema, input_types: &input_types }.lower(&expr.data().map_err(convert_error)?)
+}
+
+fn convert_literal(value: &ScalarValue) -> Result<Expr> {
+    let data_type = get_engine_type(&value.data_type())?;
+    let array = cast(&value.to_array().map_err(convert_error)?, &data_type)?;
+    if array.logical_null_count() > usize::from(value.is_null()) {
+        bail!(NumericOverflow, "the literal {value} is out of range");
+    }
+    Ok(Expr::Literal(get_scalar(&array, 0), data_type))
+}
+
+/// Converts a literal argument. As in PostgreSQL, a small integer is an `integer`, and a quoted string has
+/// no type yet.
+pub(super) fn convert_argument(value: &ScalarValue) -> Result<Expr> {
+    match value {
+        ScalarValue::Utf8(text) => {
+            Ok(Expr::Literal(text.clone().map_or(Scalar::Null, Scalar::Text), DataType::Utf8))
+        }
+        &ScalarValue::Int64(Some(integer)) if i32::try_from(integer).is_ok() => {
+            Ok(Expr::Literal(Scalar::Integer(integer.into()), DataType::Int32))
+        }
+        _ => convert_literal(value),
+    }
+}
+
+struct Lowering<'a> {
+    schema: &'a DFSchema,
+    input_types: &'a [DataType],
+}
+
+impl Lowering<'_> {
+    fn lower(&self, expr: &LogicalExpr) -> Result<Expr> {
+        match expr {
+            LogicalExpr::Alias(alias) => self.lower(&alias.expr),
+            LogicalExpr::Column(column) => {
+                Ok(Expr::Column(self.schema.index_of_column(column).map_err(convert_error)?))
+            }
+            LogicalExpr::Literal(value, _) => convert_literal(value),
+            LogicalExpr::Not(operand) => self.lower_logic("not", &[operand]),
+            LogicalExpr::BinaryExpr(BinaryExpr { left, op: operator, right }) => {
+                self.lower_logic(if *operator == Operator::And { "and" } else { "or" }, &[left, right])
+            }
+            LogicalExpr::ScalarFunction(ScalarFunction { func: function, args: arguments }) => {
+                match function.inner().downcast_ref::<SqlFunction>().filter(|function| function.name != "now")
+                {
+                    Some(function) => self.lower_call(function, arguments),
+                    None => bail!(Unsupported, "function {} is not supported in this query", function.name()),
+                }
+            }
+            LogicalExpr::Placeholder(parameter) => {
+                bail!(ProtocolViolation, "parameter {} has no value", parameter.id)
+            }
+            other => bail!(Unsupported, "{} expressions are not supported", other.variant_name()),
+        }
+    }
+
+    fn lower_logic(&self, name: &str, operands: &[&LogicalExpr]) -> Result<Expr> {
+        let operands = operands.iter().map(|operand| self.lower(operand)).collect::<Result<_>>()?;
+        Binder { input_types: self.input_types, time_zone: "UTC" }.bind_call(name, operands)
+    }
+
+    /// A call's type must be the one that DataFusion saw, so it is bound to the same literals. A comparison
+    /// is always boolean, and is bound to folded constants so that it can narrow them.
+    fn lower_call(&self, function: &SqlFunction, arguments: &[LogicalExpr]) -> Result<Expr> {
+        let literals: Vec<_> = arguments.iter().map(LogicalExpr::as_literal).collect();
+        let lowered = arguments
+            .iter()
+            .zip(&literals)
+            .map(|(argument, literal)| literal.map_or_else(|| self.lower(argument), convert_argument));
+        let lowered = lowered.collect::<Result<Vec<_>>>()?;
+        let types: Vec<_> = lowered.iter().map(|argument| argument.get_type(self.input_types)).collect();
+        let sizes: Vec<_> = lowered.iter().map(count_nodes).collect();
+        let template = match COMPARISONS.contains(&function.name.as_str()) {
+            true => {
+                let operands = lowered
+                    .iter()
+                    .enumerate()
+                    .map(|(index, operand)| fold_constant(operand).unwrap_or(Expr::Column(index)));
+                function.bind(operands.collect(), &types)?
+            }
+            false => function.bind_template(&literals, &types)?,
+        };
+        let mut node_count = count_nodes(&template);
+        template.visit_columns(&mut |index| node_count += sizes[index]);
+        if node_count > MAX_EXPRESSION_NODES {
+            bail!(
+                StatementTooComplex,
+                "an expression expands to more than {MAX_EXPRESSION_NODES} operations"
+            );
+        }
+        Ok(template.replace_columns(&|index| lowered[index].clone()))
+    }
+}
+
+/// Returns `expr` as a literal, if it is one or is a constant of a fixed-width type.
+fn fold_constant(expr: &Expr) -> Option<Expr> {
+    let Expr::Call { data_type, .. } = expr else {
+        return matches!(expr, Expr::Literal(..)).then(|| expr.clone());
+    };
+    let mut is_constant = data_type.is_primitive() && is_deterministic(expr);
+    expr.visit_columns(&mut |_| is_constant = false);
+    Some(Expr::Literal(is_constant.then(|| evaluate_constant(expr))?.ok()?, data_type.clone()))
+}
+
+/// Counts each 64 bytes of a string literal as a node too.
+fn count_nodes(expr: &Expr) -> usize {
+    match expr {
+        Expr::Call { arguments, .. } => 1 + arguments.iter().map(count_nodes).sum::<usize>(),
+        Expr::Literal(Scalar::Text(text), _) => 1 + text.len() / 64,
+        _ => 1,
+    }
+}

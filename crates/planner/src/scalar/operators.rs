@@ -1,0 +1,144 @@
+//! Converts DataFusion's own operators to [`SqlFunction`] calls, before it can apply its coercion rules.
+
+use arrow::datatypes::DataType;
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::expr::{InList, ScalarFunction};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
+use datafusion::logical_expr::{
+    Between, BinaryExpr, Case, Cast, Expr, Like, LogicalPlan, Operator, ScalarUDF, lit,
+};
+use datafusion::optimizer::AnalyzerRule;
+use datafusion::sql::sqlparser::ast::BinaryOperator;
+
+use super::function::{SqlFunction, build_call};
+
+/// Converts binary operators while SQL is planned, so that the expressions around them see the right types.
+#[derive(Debug)]
+pub(super) struct OperatorPlanner;
+
+impl ExprPlanner for OperatorPlanner {
+    fn plan_binary_op(
+        &self,
+        expr: RawBinaryExpr,
+        _schema: &DFSchema,
+    ) -> Result<PlannerResult<RawBinaryExpr>> {
+        use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
+        // DataFusion infers a parameter's type from the other operand of its own comparisons.
+        let has_parameter =
+            [&expr.left, &expr.right].iter().any(|operand| matches!(operand, Expr::Placeholder(_)));
+        Ok(match expr.op {
+            And | Or => PlannerResult::Original(expr),
+            Eq | NotEq | Lt | LtEq | Gt | GtEq if has_parameter => PlannerResult::Original(expr),
+            operator => PlannerResult::Planned(build_call(
+                &operator.to_string(),
+                [expr.left, expr.right].map(fix_parameter_type).into(),
+            )),
+        })
+    }
+}
+
+/// A `bigint` parameter is later replaced by a literal, which must not be taken for an `integer`.
+fn fix_parameter_type(operand: Expr) -> Expr {
+    match &operand {
+        Expr::Placeholder(parameter)
+            if parameter.field.as_ref().is_some_and(|field| field.data_type() == &DataType::Int64) =>
+        {
+            build_cast(operand, &DataType::Int64)
+        }
+        _ => operand,
+    }
+}
+
+pub(super) fn build_cast(expr: Expr, target: &DataType) -> Expr {
+    build_call("cast", vec![expr, lit(target.to_string())])
+}
+
+/// Converts every other operator, and gives each call the session's time zone.
+#[derive(Debug)]
+pub(super) struct BindOperators;
+
+impl AnalyzerRule for BindOperators {
+    fn name(&self) -> &str {
+        "bind_operators"
+    }
+
+    fn analyze(&self, plan: LogicalPlan, config: &ConfigOptions) -> Result<LogicalPlan> {
+        let time_zone = config.execution.time_zone.as_deref().unwrap_or("UTC");
+        let bind_node = |node: LogicalPlan| {
+            let names = NamePreserver::new(&node);
+            let node = node.map_expressions(|expr| {
+                let name = names.save(&expr);
+                let converted = expr.transform_down(|expr| {
+                    Ok(Transformed::yes(set_time_zone(convert_operator(expr), time_zone)))
+                })?;
+                Ok(converted.update_data(|expr| name.restore(expr)))
+            })?;
+            node.map_data(LogicalPlan::recompute_schema)
+        };
+        plan.transform_up_with_subqueries(bind_node).data()
+    }
+}
+
+fn set_time_zone(mut expr: Expr, time_zone: &str) -> Expr {
+    if let Expr::ScalarFunction(ScalarFunction { func: function, .. }) = &mut expr
+        && let Some(current) = function.inner().downcast_ref::<SqlFunction>()
+        && current.time_zone != time_zone
+    {
+        *function =
+            ScalarUDF::from(SqlFunction { time_zone: time_zone.to_owned(), ..current.clone() }).into();
+    }
+    expr
+}
+
+/// Converts the root of `expr`. AND, OR and NOT stay, since predicates are taken apart at them.
+pub(super) fn convert_operator(expr: Expr) -> Expr {
+    let negate_if = |is_negated: bool, expr: Expr| if is_negated { Expr::Not(Box::new(expr)) } else { expr };
+    let test_truth = |name: &str, operand: Expr, value: Option<bool>| {
+        build_call(name, vec![operand, lit(ScalarValue::Boolean(value))])
+    };
+    match expr {
+        Expr::BinaryExpr(BinaryExpr { left, op: operator, right })
+            if !matches!(operator, Operator::And | Operator::Or) =>
+        {
+            let name = if operator == Operator::NotEq {
+                "<>".to_owned()
+            } else {
+                operator.to_string().to_lowercase()
+            };
+            build_call(&name, vec![*left, *right])
+        }
+        Expr::Negative(operand) => build_call("-", vec![*operand]),
+        Expr::IsNull(operand) => build_call("is null", vec![*operand]),
+        Expr::IsNotNull(operand) => build_call("is not null", vec![*operand]),
+        Expr::IsTrue(operand) => test_truth("is not distinct from", *operand, Some(true)),
+        Expr::IsFalse(operand) => test_truth("is not distinct from", *operand, Some(false)),
+        Expr::IsUnknown(operand) => test_truth("is not distinct from", *operand, None),
+        Expr::IsNotTrue(operand) => test_truth("is distinct from", *operand, Some(true)),
+        Expr::IsNotFalse(operand) => test_truth("is distinct from", *operand, Some(false)),
+        Expr::IsNotUnknown(operand) => test_truth("is distinct from", *operand, None),
+        Expr::Between(Between { expr: value, negated, low, high }) => {
+            negate_if(negated, build_call("between", vec![*value, *low, *high]))
+        }
+        Expr::InList(InList { expr: value, list, negated }) => {
+            negate_if(negated, build_call("in", [*value].into_iter().chain(list).collect()))
+        }
+        Expr::Like(Like { negated, expr: text, pattern, escape_char: None, case_insensitive }) => negate_if(
+            negated,
+            build_call(if case_insensitive { "ilike" } else { "like" }, vec![*text, *pattern]),
+        ),
+        Expr::Case(Case { expr: value, when_then_expr: branches, else_expr: otherwise }) => {
+            let name = if value.is_some() { "simple case" } else { "case" };
+            let branches = branches.into_iter().flat_map(|(condition, result)| [condition, result]);
+            let otherwise = otherwise.map_or(lit(ScalarValue::Null), |otherwise| *otherwise);
+            build_call(
+                name,
+                value.into_iter().chain(branches).map(|argument| *argument).chain([otherwise]).collect(),
+            )
+        }
+        Expr::Cast(Cast { expr: value, field }) => build_cast(*value, field.data_type()),
+        other => other,
+    }
+}
