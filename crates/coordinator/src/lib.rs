@@ -4,6 +4,7 @@ mod cluster;
 mod execution;
 mod registry;
 pub mod scheduler;
+pub mod session;
 
 pub use cluster::{Cluster, ClusterConfig};
 pub use execution::QueryOutcome;

@@ -33,7 +33,7 @@ use tokio::runtime::Handle;
 
 pub use error::convert_error;
 pub use explain::format_plan;
-pub use sql::{create_logical_plan, parse_sql};
+pub use sql::{MAX_SQL_BYTES, create_logical_plan, parse_sql};
 pub use table::ParquetTable;
 
 /// Address space for recursion over the largest plan that the limits admit. Only touched pages take memory.

@@ -8,7 +8,7 @@ use plimsoll_protocol::{Result, bail};
 
 use crate::convert_error;
 
-const MAX_SQL_BYTES: usize = 1 << 20;
+pub const MAX_SQL_BYTES: usize = 1 << 20;
 pub(crate) const MAX_NESTING: usize = 100;
 
 /// Parses the statements in `sql`, refusing text past the limits on length and nesting.

@@ -1,1 +1,101 @@
-//! The PostgreSQL protocol, Flight SQL and HTTP.
+//! A coordinator process: its configuration, and the protocols that clients speak to it.
+
+mod config;
+mod postgres;
+mod tls;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use plimsoll_coordinator::session::Service;
+use plimsoll_coordinator::{Cluster, ClusterConfig, WorkerState};
+use plimsoll_link::Link;
+use plimsoll_protocol::{Result, bail, error};
+use plimsoll_scan::Storage;
+use plimsoll_store::Store;
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+
+pub use crate::config::{CoordinatorConfig, Endpoint};
+use crate::postgres::PostgresServer;
+
+const WORKER_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// A coordinator whose ports are bound. Workers can register, and clients wait for [`Self::serve`].
+pub struct Coordinator {
+    config: CoordinatorConfig,
+    service: Arc<Service>,
+    postgres: Arc<PostgresServer>,
+    sql_listener: TcpListener,
+    sql_address: SocketAddr,
+}
+
+impl Coordinator {
+    pub async fn bind(config: CoordinatorConfig) -> Result<Self> {
+        config.check_security()?;
+        let tls_config = tls::load_config(&config)?;
+        let (sql_listener, sql_address) = bind_listener(config.get_address(Endpoint::Sql), "--port")?;
+
+        let Some(store_location) = &config.store else { bail!(InvalidArgument, "--store is required") };
+        let storage = Storage::new(Handle::current(), || ());
+        let store = Store::open(&storage, store_location).await?;
+        store.probe().await?;
+        let (address, link) = (config.get_address(Endpoint::Control), Link::new(&config.link)?);
+        let cluster =
+            Cluster::start(ClusterConfig { address, link, limits: config.limits.clone() }, store.clone())?;
+        let service = Service::start(config.service.clone(), cluster, store, storage).await?;
+        let postgres = Arc::new(PostgresServer::new(service.clone(), &config, tls_config));
+        Ok(Self { config, service, postgres, sql_listener, sql_address })
+    }
+
+    pub fn get_control_address(&self) -> SocketAddr {
+        self.service.get_cluster().get_address()
+    }
+
+    pub fn get_sql_address(&self) -> SocketAddr {
+        self.sql_address
+    }
+
+    /// Serves clients until `shutdown` completes, and then gives running statements time to finish.
+    pub async fn serve(self, shutdown: impl Future<Output = ()>) -> Result<()> {
+        let accept_clients = async {
+            self.wait_for_workers().await;
+            tracing::info!(sql = %self.sql_address, control = %self.get_control_address(), "coordinator ready");
+            self.postgres.accept_clients(&self.sql_listener).await
+        };
+        tokio::select! {
+            () = accept_clients => {}
+            () = shutdown => {}
+        }
+        drop(self.sql_listener);
+        self.postgres.drain(self.config.shutdown_timeout.into()).await;
+        Ok(())
+    }
+
+    async fn wait_for_workers(&self) {
+        let count_workers = || {
+            let workers = self.service.get_cluster().list_workers();
+            workers.iter().filter(|worker| worker.state == WorkerState::Active).count()
+        };
+        while count_workers() < self.config.min_workers {
+            tokio::time::sleep(WORKER_POLL_INTERVAL).await;
+        }
+    }
+}
+
+fn bind_listener(address: SocketAddr, option: &str) -> Result<(TcpListener, SocketAddr)> {
+    let bind = || {
+        let socket = if address.is_ipv4() {
+            tokio::net::TcpSocket::new_v4()
+        } else {
+            tokio::net::TcpSocket::new_v6()
+        }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        let bound_address = socket.local_addr()?;
+        std::io::Result::Ok((socket.listen(LISTEN_BACKLOG)?, bound_address))
+    };
+    bind().map_err(|source| error!(Io, "cannot listen on {address} ({option}): {source}"))
+}

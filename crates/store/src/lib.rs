@@ -2,6 +2,7 @@
 //!
 //! Objects are immutable, and the conditional create is the only point of agreement between processes.
 
+mod catalog;
 mod document;
 mod manifest;
 mod objects;
@@ -9,7 +10,7 @@ mod part_file;
 mod reader;
 mod writer;
 
+pub use catalog::{Catalog, Change, Definition, Relation, Role, User};
 pub use manifest::{Manifest, Outcome};
 pub use objects::Store;
-pub use reader::VerifiedPart;
 pub use writer::ResultWriter;

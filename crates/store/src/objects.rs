@@ -9,10 +9,12 @@ use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use parking_lot::Mutex;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_scan::{Location, Storage, normalize_url};
 use tokio::sync::Semaphore;
 
+use crate::Catalog;
 use crate::document::{Document, FORMAT_VERSION};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -21,6 +23,7 @@ const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
 const COMMIT_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// The bytes of verified parts that one process keeps between verification and delivery.
 const PART_CACHE_BYTES: usize = 256 << 20;
+const MAX_PART_READ_COUNT: usize = 16;
 
 #[derive(Clone)]
 pub struct Store {
@@ -32,6 +35,8 @@ pub struct Store {
     /// One permit, because a worker's memory budget allows for one upload buffer.
     pub(crate) upload_permit: Arc<Semaphore>,
     pub(crate) part_cache_bytes: Arc<Semaphore>,
+    pub(crate) part_read_permits: Arc<Semaphore>,
+    pub(crate) catalog: Arc<Mutex<Arc<Catalog>>>,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -53,6 +58,8 @@ impl Store {
             url: url.into(),
             upload_permit: Arc::new(Semaphore::new(1)),
             part_cache_bytes: Arc::new(Semaphore::new(PART_CACHE_BYTES)),
+            part_read_permits: Arc::new(Semaphore::new(MAX_PART_READ_COUNT)),
+            catalog: Arc::default(),
         })
     }
 

@@ -1,98 +1,114 @@
 //! Reads a published result in bounded memory. Nothing is returned until every part has been verified.
 
-use arrow::array::RecordBatch;
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::buffer::Buffer;
 use arrow::datatypes::SchemaRef;
 use arrow::ipc::reader::StreamDecoder;
 use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
 use plimsoll_protocol::result::{ResultPart, ResultTarget};
 use plimsoll_protocol::{Result, bail, error};
-use std::sync::Arc;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::part_file::{get_attempt_prefix, get_part_key};
 use crate::{Manifest, Store};
 
 const VERIFY_CONCURRENCY: usize = 8;
-const READ_CONCURRENCY: usize = 2;
+const VERIFY_RANGE_BYTES: u64 = 8 << 20;
 
-/// The content of one part, whose checksum matched.
-pub struct VerifiedPart {
-    content: Bytes,
-    schema: SchemaRef,
-}
-
-impl VerifiedPart {
-    /// Returns the part's rows with the manifest's schema. They share the part's memory.
-    pub fn decode_batches(self) -> Result<Vec<RecordBatch>> {
-        let (mut decoder, mut buffer) = (StreamDecoder::new(), Buffer::from(self.content));
-        let mut batches = Vec::new();
-        while let Some(batch) = decoder.decode(&mut buffer)? {
-            let options = arrow::array::RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-            batches.push(RecordBatch::try_new_with_options(
-                self.schema.clone(),
-                batch.into_parts().1,
-                &options,
-            )?);
-        }
-        decoder.finish()?;
-        Ok(batches)
-    }
-}
+/// The content of a verified part, if the process has room to keep it until it is delivered.
+type CachedPart = Option<(Bytes, OwnedSemaphorePermit)>;
 
 impl Store {
-    /// Verifies every part of a result for a client, and then returns the parts in order.
+    /// Verifies every part of a result for a client, and then returns the rows in order.
     pub async fn read_result(
         &self,
         manifest: Arc<Manifest>,
-    ) -> Result<BoxStream<'static, Result<VerifiedPart>>> {
+    ) -> Result<BoxStream<'static, Result<RecordBatch>>> {
         if manifest.target != ResultTarget::Client {
             bail!(InvalidArgument, "query {} created a table, and has no rows", manifest.attempt_id.query_id);
         }
-        let mut cached_parts: Vec<Option<(Bytes, OwnedSemaphorePermit)>> = Vec::new();
-        let mut contents = stream::iter(0..manifest.parts.len())
-            .map(|index| self.read_part(&manifest, &manifest.parts[index]))
-            .buffered(VERIFY_CONCURRENCY);
-        while let Some(content) = contents.try_next().await? {
-            let permit = self.part_cache_bytes.clone().try_acquire_many_owned(content.len() as u32);
-            cached_parts.push(permit.ok().map(|permit| (content, permit)));
-        }
-        drop(contents);
+        let verifications =
+            stream::iter(0..manifest.parts.len()).map(|index| self.cache_part(&manifest, index));
+        let cached_parts: Vec<_> = verifications.buffered(VERIFY_CONCURRENCY).try_collect().await?;
         let store = self.clone();
-        let parts = stream::iter(cached_parts).enumerate().map(move |(index, cached_part)| {
+        let parts = stream::iter(cached_parts).enumerate().then(move |(index, cached_part)| {
             let (store, manifest) = (store.clone(), manifest.clone());
             async move {
                 let content = match cached_part {
                     Some((content, _permit)) => content,
-                    None => store.read_part(&manifest, &manifest.parts[index]).await?,
+                    None => store.read_part(&manifest, index).await?,
                 };
-                Ok(VerifiedPart { content, schema: manifest.schema.clone() })
+                decode_part(content, &manifest.schema).map(|batches| stream::iter(batches).map(Ok))
             }
         });
-        Ok(parts.buffered(READ_CONCURRENCY).boxed())
+        Ok(parts.try_flatten().boxed())
     }
 
     /// Verifies every file of a new table, and returns the key of their directory.
     pub async fn verify_table(&self, manifest: &Manifest) -> Result<String> {
-        let mut contents = stream::iter(0..manifest.parts.len())
-            .map(|index| self.read_part(manifest, &manifest.parts[index]))
-            .buffer_unordered(READ_CONCURRENCY);
-        while contents.try_next().await?.is_some() {}
+        let verifications =
+            stream::iter(0..manifest.parts.len()).map(|index| self.verify_file(manifest, index));
+        verifications.buffer_unordered(VERIFY_CONCURRENCY).try_collect::<()>().await?;
         Ok(get_attempt_prefix(manifest.target, manifest.attempt_id))
     }
 
-    async fn read_part(&self, manifest: &Manifest, part: &ResultPart) -> Result<Bytes> {
+    async fn cache_part(&self, manifest: &Manifest, index: usize) -> Result<CachedPart> {
+        let content = self.read_part(manifest, index).await?;
+        let permit = self.part_cache_bytes.clone().try_acquire_many_owned(content.len() as u32);
+        Ok(permit.ok().map(|permit| (content, permit)))
+    }
+
+    async fn read_part(&self, manifest: &Manifest, index: usize) -> Result<Bytes> {
+        let part = &manifest.parts[index];
         let key = get_part_key(manifest.target, manifest.attempt_id, part.partition, part.sequence);
         let content = match &part.inline_content {
-            Some(content) => Some(content.clone()),
-            None => self.read_object(&key).await?,
+            Some(content) => content.clone(),
+            None => {
+                let _permit = self.part_read_permits.acquire().await;
+                self.read_object(&key)
+                    .await?
+                    .ok_or_else(|| error!(DataCorrupted, "result part {key} is missing"))?
+            }
         };
-        let content = content.ok_or_else(|| error!(DataCorrupted, "result part {key} is missing"))?;
-        if content.len() as u64 != part.byte_count || crc_fast::crc64_nvme(&content) != part.checksum {
-            bail!(DataCorrupted, "result part {key} does not match its checksum; run the query again");
-        }
-        Ok(content)
+        check_part(part, &key, content.len() as u64, crc_fast::crc64_nvme(&content)).map(|()| content)
     }
+
+    async fn verify_file(&self, manifest: &Manifest, index: usize) -> Result<()> {
+        let part = &manifest.parts[index];
+        let key = get_part_key(manifest.target, manifest.attempt_id, part.partition, part.sequence);
+        let (path, mut digest) = (Path::from(key.as_str()), Digest::new(CrcAlgorithm::Crc64Nvme));
+        for start in (0..part.byte_count).step_by(VERIFY_RANGE_BYTES as usize) {
+            let _permit = self.part_read_permits.acquire().await;
+            let range = start..start + VERIFY_RANGE_BYTES;
+            digest.update(&self.run_request(&key, self.objects.get_range(&path, range)).await?);
+        }
+        check_part(part, &key, digest.get_amount(), digest.finalize())
+    }
+}
+
+fn check_part(part: &ResultPart, key: &str, byte_count: u64, checksum: u64) -> Result<()> {
+    if (byte_count, checksum) != (part.byte_count, part.checksum) {
+        bail!(DataCorrupted, "result part {key} does not match its checksum; run the query again");
+    }
+    Ok(())
+}
+
+/// The batches share the memory of `content`.
+fn decode_part(content: Bytes, schema: &SchemaRef) -> Result<Vec<RecordBatch>> {
+    let (mut decoder, mut buffer) = (StreamDecoder::new(), Buffer::from(content));
+    let mut batches = Vec::new();
+    while let Some(batch) = decoder.decode(&mut buffer)? {
+        let (_, columns, row_count) = batch.into_parts();
+        let options = RecordBatchOptions::new().with_row_count(Some(row_count));
+        batches.push(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?);
+    }
+    decoder.finish()?;
+    Ok(batches)
 }

@@ -1,0 +1,238 @@
+//! Replaces a query's parameters and session functions by literals, in its syntax tree.
+//!
+//! A bound query therefore has exactly the types, pruning and plan of one that was written with literals.
+//! Values never pass through SQL text.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, FunctionArg, FunctionArgExpr,
+    FunctionArguments, Ident, SelectItem, SetExpr, TimezoneInfo, Value, VisitMut, VisitorMut,
+};
+use plimsoll_pgformat::{Parameter, Type};
+use plimsoll_protocol::{Error, Result, bail, error};
+
+use super::command::{Query, Statement};
+use super::resolver::{CATALOG_NAME, USER_SCHEMA};
+use super::{SERVER_VERSION, Session};
+
+const MAX_DECIMAL_PRECISION: usize = 38;
+/// Bounds how far repeated references to large parameters expand a query.
+const MAX_BOUND_BYTES: usize = 16 << 20;
+const LITERAL_OVERHEAD_BYTES: usize = 128;
+
+impl Statement {
+    /// Returns the highest `n` among the statement's `$n`.
+    pub fn count_parameters(&self) -> usize {
+        let mut parameter_count = 0;
+        _ = self.command.get_query().map(|query| {
+            ast::visit_expressions(&*query.tree, |expr| {
+                parameter_count = get_parameter_number(expr).unwrap_or(0).max(parameter_count);
+                ControlFlow::<()>::Continue(())
+            })
+        });
+        parameter_count
+    }
+}
+
+impl Session {
+    /// With `keeps_untyped`, a parameter of unknown type stays a placeholder, so that its type can be inferred.
+    pub(super) fn bind_query(
+        &self,
+        query: &Query,
+        parameters: &[Parameter],
+        keeps_untyped: bool,
+    ) -> Result<ast::Query> {
+        let mut tree = (*query.tree).clone();
+        match tree.visit(&mut Binder { session: self, parameters, keeps_untyped, bound_bytes: 0 }) {
+            ControlFlow::Break(error) => Err(error),
+            ControlFlow::Continue(()) => Ok(tree),
+        }
+    }
+
+    /// Returns the value of `expr` if it calls a function whose value depends only on the session.
+    fn evaluate_function(&self, expr: &Expr) -> Result<Option<(String, String)>> {
+        let (name, arguments) = match expr {
+            Expr::Function(function) => {
+                (function.name.0.last().and_then(|part| part.as_ident()), Some(&function.args))
+            }
+            Expr::Identifier(name) if name.quote_style.is_none() => (Some(name), None),
+            _ => return Ok(None),
+        };
+        let name = name.map(|name| name.value.to_ascii_lowercase()).unwrap_or_default();
+        let value = match (name.as_str(), arguments) {
+            ("current_user" | "session_user" | "current_role", _) | ("user", Some(_)) => {
+                &self.identity.user_name
+            }
+            ("current_catalog", _) | ("current_database", Some(_)) => CATALOG_NAME,
+            ("current_schema", _) => USER_SCHEMA,
+            ("version", Some(_)) => &format!("PostgreSQL {SERVER_VERSION}"),
+            ("current_setting", Some(FunctionArguments::List(list))) => match get_string_argument(&list.args)
+            {
+                Some(setting) => self.get_settings().get_entry(setting)?.1,
+                None => bail!(Unsupported, "current_setting takes one string literal"),
+            },
+            _ => return Ok(None),
+        };
+        Ok(Some((name, value.into())))
+    }
+}
+
+/// Returns the only argument, if it is a string literal.
+pub fn get_string_argument(arguments: &[FunctionArg]) -> Option<&str> {
+    match arguments {
+        [FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(value)))] => match &value.value {
+            Value::SingleQuotedString(text) => Some(text),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+pub fn convert_to_control_flow(result: Result<()>) -> ControlFlow<Error> {
+    result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+}
+
+struct Binder<'a> {
+    session: &'a Session,
+    parameters: &'a [Parameter],
+    keeps_untyped: bool,
+    bound_bytes: usize,
+}
+
+impl VisitorMut for Binder<'_> {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        convert_to_control_flow(self.name_columns(&mut query.body))
+    }
+
+    /// An array parameter is bound before its placeholder is reached, and everything else afterwards.
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        convert_to_control_flow(self.bind_array_comparison(expr))
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        convert_to_control_flow(self.bind_expr(expr))
+    }
+}
+
+impl<'a> Binder<'a> {
+    /// Gives the output columns that become literals the names that they would otherwise have.
+    fn name_columns(&self, body: &mut SetExpr) -> Result<()> {
+        let SetExpr::Select(select) = body else { return Ok(()) };
+        for item in &mut select.projection {
+            if let SelectItem::UnnamedExpr(expr) = item
+                && let Ok(Some((name, _))) = self.session.evaluate_function(expr)
+            {
+                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
+            }
+        }
+        Ok(())
+    }
+
+    fn bind_expr(&mut self, expr: &mut Expr) -> Result<()> {
+        if let Some(parameter) = self.find_parameter(expr)? {
+            if !(self.keeps_untyped && parameter.value_type == Type::UNKNOWN) {
+                *expr = self.build_literal(parameter)?;
+            }
+        } else if let Some((_, value)) = self.session.evaluate_function(expr)? {
+            *expr = Expr::value(Value::SingleQuotedString(value));
+        }
+        Ok(())
+    }
+
+    /// Turns `x = ANY($1)` and `x <> ALL($1)` into lists.
+    fn bind_array_comparison(&mut self, expr: &mut Expr) -> Result<()> {
+        let (left, mut right, negated) = match &*expr {
+            Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => (left, right, false),
+            Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } => (left, right, true),
+            _ => return Ok(()),
+        };
+        while let Expr::Nested(inner) | Expr::Cast { expr: inner, .. } = &**right {
+            right = inner;
+        }
+        let Some(parameter) = self.find_parameter(right)? else { return Ok(()) };
+        *expr = match parameter.list_elements()? {
+            None => build_cast(Value::Null, DataType::Boolean),
+            Some(elements) if elements.is_empty() => Expr::value(Value::Boolean(negated)),
+            Some(elements) => {
+                let list =
+                    elements.iter().map(|element| self.build_literal(element)).collect::<Result<_>>()?;
+                Expr::InList { expr: left.clone(), list, negated }
+            }
+        };
+        Ok(())
+    }
+
+    fn find_parameter(&self, expr: &Expr) -> Result<Option<&'a Parameter>> {
+        let Some(number) = get_parameter_number(expr) else { return Ok(None) };
+        let parameter = number.checked_sub(1).and_then(|index| self.parameters.get(index));
+        parameter.map(Some).ok_or_else(|| error!(UndefinedParameter, "there is no parameter ${number}"))
+    }
+
+    fn build_literal(&mut self, Parameter { value_type, text }: &Parameter) -> Result<Expr> {
+        self.bound_bytes += LITERAL_OVERHEAD_BYTES + text.as_ref().map_or(0, String::len);
+        if self.bound_bytes > MAX_BOUND_BYTES {
+            bail!(LimitExceeded, "the statement with its parameters exceeds {MAX_BOUND_BYTES} bytes");
+        }
+        let value = text.clone().map_or(Value::Null, Value::SingleQuotedString);
+        let data_type = match *value_type {
+            Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR if text.is_none() => {
+                DataType::Text
+            }
+            Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR | Type::UNKNOWN => {
+                return Ok(Expr::value(value));
+            }
+            Type::BOOL => DataType::Boolean,
+            Type::INT2 => DataType::SmallInt(None),
+            Type::INT4 => DataType::Integer(None),
+            Type::INT8 | Type::OID => DataType::BigInt(None),
+            Type::FLOAT4 => DataType::Real,
+            Type::FLOAT8 => DataType::DoublePrecision,
+            Type::NUMERIC => get_decimal_type(text.as_deref().unwrap_or("0"))?,
+            Type::DATE => DataType::Date,
+            Type::TIME => DataType::Time(None, TimezoneInfo::None),
+            Type::TIMESTAMP => DataType::Timestamp(None, TimezoneInfo::None),
+            Type::TIMESTAMPTZ => DataType::Timestamp(None, TimezoneInfo::WithTimeZone),
+            Type::INTERVAL => DataType::Interval { fields: None, precision: None },
+            Type::BYTEA => DataType::Bytea,
+            _ => bail!(Unsupported, "a parameter of type {value_type} is not supported here"),
+        };
+        Ok(build_cast(value, data_type))
+    }
+}
+
+fn get_parameter_number(expr: &Expr) -> Option<usize> {
+    match expr {
+        Expr::Value(value) => match &value.value {
+            Value::Placeholder(name) => name.strip_prefix('$')?.parse::<u16>().ok().map(usize::from),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+fn build_cast(value: Value, data_type: DataType) -> Expr {
+    Expr::Cast {
+        kind: CastKind::Cast,
+        expr: Box::new(Expr::value(value)),
+        data_type,
+        array: false,
+        format: None,
+    }
+}
+
+/// Returns the smallest decimal type that holds the number in `text` exactly.
+fn get_decimal_type(text: &str) -> Result<DataType> {
+    let (mantissa, exponent) = text.trim().split_once(['e', 'E']).unwrap_or((text.trim(), "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let exponent: isize =
+        exponent.parse::<i16>().map_err(|_| error!(InvalidText, "invalid number \"{text}\""))?.into();
+    let scale = fraction.len().saturating_add_signed(-exponent);
+    let precision = whole.trim_start_matches(['-', '+', '0']).len().saturating_add_signed(exponent) + scale;
+    if precision > MAX_DECIMAL_PRECISION {
+        bail!(NumericOverflow, "numeric parameter {text} has more than {MAX_DECIMAL_PRECISION} digits");
+    }
+    Ok(DataType::Decimal(ExactNumberInfo::PrecisionAndScale(precision.max(1) as u64, scale as i64)))
+}

@@ -1,0 +1,172 @@
+//! Statements, from text to rows, for any client protocol.
+//!
+//! One [`Service`] is shared by all clients of a coordinator, and each client has a [`Session`].
+
+mod binding;
+mod command;
+mod definition;
+mod identity;
+mod interrupt;
+mod locations;
+mod parser;
+mod query;
+mod resolver;
+mod rows;
+mod service;
+mod settings;
+mod system_tables;
+mod transaction;
+
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use plimsoll_pgformat::{Parameter, RowFormat};
+use plimsoll_protocol::execution::QueryId;
+use plimsoll_protocol::{Result, bail};
+use tokio::sync::mpsc;
+
+pub use self::command::{Command, ConnectionCommand, Statement};
+pub use self::identity::{Identity, SCRAM_ITERATION_COUNT};
+pub use self::interrupt::{Interrupt, run_with_observer};
+pub use self::parser::parse_statements;
+pub use self::rows::{EncodedRows, RowStream};
+pub use self::service::{Service, ServiceConfig};
+pub use self::settings::{SERVER_VERSION, Settings};
+pub use self::transaction::TransactionStatus;
+use self::transaction::{ScopedSettings, Transaction};
+
+/// What a session tells its client while a statement runs.
+#[derive(Clone, Copy, Debug)]
+pub enum Notice {
+    /// Comes before the query is planned.
+    QueryStarted(QueryId),
+    Warning(&'static str),
+}
+
+pub enum Response {
+    /// `tag` is the command tag, or `None` for `SELECT` and the row count.
+    Rows {
+        rows: RowStream,
+        tag: Option<&'static str>,
+    },
+    Copy {
+        rows: RowStream,
+        format: RowFormat,
+    },
+    /// Holds the command tag.
+    Done(String),
+}
+
+pub struct Session {
+    service: Arc<Service>,
+    identity: Identity,
+    default_settings: Settings,
+    settings: ScopedSettings,
+    transaction: Option<Transaction>,
+    /// The statements so far that changed the catalog or wrote a file.
+    write_count: u64,
+    notices: mpsc::UnboundedSender<Notice>,
+}
+
+impl Session {
+    /// The receiver gets at most two notices for each statement.
+    pub fn new(
+        service: Arc<Service>,
+        identity: Identity,
+        settings: Settings,
+    ) -> (Self, mpsc::UnboundedReceiver<Notice>) {
+        let (notices, receiver) = mpsc::unbounded_channel();
+        let mut session = Self {
+            service,
+            identity,
+            default_settings: settings,
+            settings: ScopedSettings::default(),
+            transaction: None,
+            write_count: 0,
+            notices,
+        };
+        session.reset_settings();
+        (session, receiver)
+    }
+
+    pub fn get_settings(&self) -> &Settings {
+        &self.settings.current
+    }
+
+    /// Returns the columns of the statement's [`Response::Rows`], without running it.
+    pub async fn describe(
+        &self,
+        statement: &Statement,
+        parameters: &[Parameter],
+    ) -> Result<Option<SchemaRef>> {
+        Ok(match &statement.command {
+            Command::Query(query) => Some(self.describe_query(query, parameters).await?),
+            Command::Explain { .. } => Some(query::build_plan_rows("")?.schema),
+            Command::Show(name) => Some(self.show_settings(name.as_deref())?.schema),
+            _ => None,
+        })
+    }
+
+    /// Runs a statement. Stop it through `interrupt`: a future that is dropped leaves its outcome unknown.
+    pub async fn execute(
+        &mut self,
+        statement: &Statement,
+        parameters: &[Parameter],
+        interrupt: &Interrupt,
+    ) -> Result<Response> {
+        if !matches!(statement.command, Command::Transaction(_)) {
+            self.check_transaction()?;
+        }
+        self.identity = self.service.refresh_identity(&self.identity)?;
+        let tag = match &statement.command {
+            Command::Transaction(command) => self.control_transaction(command)?,
+            Command::Set { assignments, is_local } => {
+                self.assign_settings(assignments, *is_local).map(|()| "SET")?
+            }
+            Command::ResetAll => {
+                self.reset_settings();
+                "RESET"
+            }
+            Command::Show(name) => {
+                return Ok(Response::Rows { rows: self.show_settings(name.as_deref())?, tag: Some("SHOW") });
+            }
+            Command::CancelQuery(query_id) => {
+                self.service.cancel_query(&self.identity, *query_id).map(|()| "CANCEL")?
+            }
+            Command::Connection(_) => {
+                bail!(Unsupported, "cursors and DEALLOCATE need the PostgreSQL protocol")
+            }
+            Command::Query(_) | Command::Explain { .. } | Command::CopyToClient { .. } => {
+                return self.execute_data_statement(statement, parameters, interrupt).await;
+            }
+            _ if self.get_settings().is_read_only() => {
+                bail!(ReadOnlyTransaction, "cannot write in a read-only transaction")
+            }
+            command => {
+                let response = match command {
+                    Command::User(command) => Response::Done(self.change_user(command).await?.into()),
+                    _ => self.execute_data_statement(statement, parameters, interrupt).await?,
+                };
+                self.write_count += 1;
+                return Ok(response);
+            }
+        };
+        Ok(Response::Done(tag.into()))
+    }
+
+    fn show_settings(&self, name: Option<&str>) -> Result<RowStream> {
+        let settings = self.get_settings();
+        RowStream::from_text_columns(match name {
+            Some(name) => settings.get_entry(name).map(|(name, value)| vec![(name, vec![value])])?,
+            None => {
+                let (names, values) = settings.list_entries().unzip();
+                vec![("name", names), ("setting", values)]
+            }
+        })
+    }
+
+    fn send_notice(&self, notice: Notice) {
+        // A protocol with no notices drops the receiver.
+        _ = self.notices.send(notice);
+    }
+}

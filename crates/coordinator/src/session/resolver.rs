@@ -1,0 +1,222 @@
+//! Opens the relations that one query names, each once, so that all its attempts read the same files.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::datatypes::Field;
+use datafusion::catalog::{
+    CatalogProvider, CatalogProviderList, MemoryCatalogProvider, MemoryCatalogProviderList,
+    MemorySchemaProvider, SchemaProvider, TableProvider,
+};
+use datafusion::common::TableReference;
+use datafusion::datasource::ViewTable;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use datafusion::sql::parser::Statement;
+use datafusion::sql::resolve::resolve_table_references;
+use datafusion::sql::sqlparser::ast;
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
+use plimsoll_planner::{ParquetTable, convert_error, create_logical_plan, get_result_schema};
+use plimsoll_protocol::{Result, bail, error};
+use plimsoll_scan::{Table, list_tables};
+use plimsoll_store::{Catalog, Definition};
+use tokio::sync::OnceCell;
+
+use super::parser::parse_query;
+use super::{Service, Session, system_tables};
+
+pub const CATALOG_NAME: &str = "plimsoll";
+pub const USER_SCHEMA: &str = "public";
+pub const SYSTEM_SCHEMA: &str = "system";
+const MAX_VIEW_DEPTH: usize = 32;
+
+/// Returns the name of a relation that users can define, given its qualified name.
+pub fn get_relation_name(mut parts: Vec<String>) -> Result<String> {
+    let name = parts.pop().unwrap_or_default();
+    match parts.join(".").as_str() {
+        "" | "public" | "plimsoll.public" => Ok(name),
+        schema => {
+            bail!(UndefinedSchema, "cannot change schema \"{schema}\"; relations are in \"{USER_SCHEMA}\"")
+        }
+    }
+}
+
+pub fn wrap_query(tree: ast::Query) -> Statement {
+    Statement::Statement(Box::new(ast::Statement::Query(Box::new(tree))))
+}
+
+/// The relations and table functions that a query names, other than its own CTEs.
+pub fn list_references(statement: &Statement) -> Result<Vec<TableReference>> {
+    Ok(resolve_table_references(statement, true).map_err(convert_error)?.0)
+}
+
+/// The relations that exist when a query starts.
+pub struct Namespace {
+    pub catalog: Arc<Catalog>,
+    /// The URL of each table in `--data`.
+    pub data_tables: BTreeMap<String, String>,
+}
+
+impl Namespace {
+    /// A name in lower case also finds a table whose directory has capitals.
+    pub fn find_data_table(&self, name: &str) -> Option<&String> {
+        let mut folded = self.data_tables.iter().filter(|(other, _)| other.to_ascii_lowercase() == name);
+        self.data_tables
+            .get(name)
+            .or_else(|| folded.next().filter(|_| folded.next().is_none()).map(|(_, url)| url))
+    }
+}
+
+impl Service {
+    pub(super) async fn list_data_tables(&self) -> Result<BTreeMap<String, String>> {
+        let Some(url) = &self.locations.data else { return Ok(BTreeMap::new()) };
+        Ok(list_tables(&self.storage, url).await?.into_iter().collect())
+    }
+
+    pub(super) async fn read_namespace(&self) -> Result<Namespace> {
+        let (catalog, data_tables) = tokio::try_join!(self.store.read_catalog(), self.list_data_tables())?;
+        Ok(Namespace { catalog, data_tables })
+    }
+}
+
+pub struct Resolver<'a> {
+    session: &'a Session,
+    pub state: SessionState,
+    namespace: OnceCell<Namespace>,
+    user_schema: Arc<MemorySchemaProvider>,
+    system_schema: Arc<MemorySchemaProvider>,
+}
+
+impl<'a> Resolver<'a> {
+    pub fn new(session: &'a Session) -> Result<Self> {
+        let (user_schema, system_schema) =
+            (Arc::<MemorySchemaProvider>::default(), Arc::<MemorySchemaProvider>::default());
+        let (catalog, catalogs) = (MemoryCatalogProvider::new(), MemoryCatalogProviderList::new());
+        catalog.register_schema(USER_SCHEMA, user_schema.clone()).map_err(convert_error)?;
+        catalog.register_schema(SYSTEM_SCHEMA, system_schema.clone()).map_err(convert_error)?;
+        catalogs.register_catalog(CATALOG_NAME.into(), Arc::new(catalog));
+        let mut state = session.service.planner_state.clone();
+        state.register_catalog_list(Arc::new(catalogs));
+        state.config_mut().options_mut().execution.time_zone =
+            Some(session.get_settings().get_time_zone_name().into());
+        state.mark_start_execution();
+        Ok(Self { session, state, namespace: OnceCell::new(), user_schema, system_schema })
+    }
+
+    pub async fn get_namespace(&self) -> Result<&Namespace> {
+        self.namespace.get_or_try_init(|| self.session.service.read_namespace()).await
+    }
+
+    pub async fn plan_statement(&self, statement: Statement) -> Result<LogicalPlan> {
+        self.plan_at_depth(statement, 0).await
+    }
+
+    pub async fn plan_view(&self, sql: &str, column_names: &[String], depth: usize) -> Result<LogicalPlan> {
+        if depth > MAX_VIEW_DEPTH {
+            bail!(StatementTooComplex, "views are nested more than {MAX_VIEW_DEPTH} deep");
+        }
+        let tree = self.session.bind_query(&parse_query(sql)?, &[], false)?;
+        let plan = self.plan_at_depth(wrap_query(tree), depth).await?;
+        let names = get_column_names(&self.state, &plan, column_names)?;
+        let columns = plan.schema().columns().into_iter().zip(names);
+        let renamed = columns.map(|(column, name)| Expr::Column(column).alias(name));
+        LogicalPlanBuilder::from(plan)
+            .project(renamed)
+            .and_then(LogicalPlanBuilder::build)
+            .map_err(convert_error)
+    }
+
+    pub async fn open_relation(&self, name: &str, depth: usize) -> Result<Arc<dyn TableProvider>> {
+        let namespace = self.get_namespace().await?;
+        if let Some(relation) = namespace.catalog.relations.get(name) {
+            return self.open_definition(&relation.definition, depth).await;
+        }
+        let url = namespace.find_data_table(name);
+        self.open_table(url.ok_or_else(|| error!(UndefinedTable, "relation \"{name}\" does not exist"))?, &[])
+            .await
+    }
+
+    pub async fn open_definition(
+        &self,
+        definition: &Definition,
+        depth: usize,
+    ) -> Result<Arc<dyn TableProvider>> {
+        let service = &self.session.service;
+        match definition {
+            Definition::Managed { directory } => {
+                self.open_table(&format!("{}/{directory}", service.store.get_url()), &[]).await
+            }
+            Definition::External { location, columns } => {
+                let fields =
+                    try_join_all(columns.iter().map(|(name, sql_type)| self.build_field(name, sql_type)))
+                        .await?;
+                self.open_table(&service.locations.resolve_readable(location)?, &fields).await
+            }
+            Definition::View { sql, column_names, .. } => {
+                Ok(Arc::new(ViewTable::new(self.plan_view(sql, column_names, depth + 1).await?, None)))
+            }
+        }
+    }
+
+    fn plan_at_depth(&self, statement: Statement, depth: usize) -> BoxFuture<'_, Result<LogicalPlan>> {
+        async move {
+            let references = list_references(&statement)?;
+            try_join_all(references.iter().map(|reference| self.register_relation(reference, depth))).await?;
+            create_logical_plan(&self.state, statement).await
+        }
+        .boxed()
+    }
+
+    async fn register_relation(&self, reference: &TableReference, depth: usize) -> Result<()> {
+        let name = reference.table();
+        let is_system = reference.schema() == Some(SYSTEM_SCHEMA);
+        let schema = if is_system { &self.system_schema } else { &self.user_schema };
+        if schema.table_exist(name) || self.state.table_functions().contains_key(name) {
+            return Ok(());
+        }
+        let provider = match reference.schema() {
+            None | Some(USER_SCHEMA) => Some(self.open_relation(name, depth).await?),
+            Some(SYSTEM_SCHEMA) => system_tables::build_table(self.session, name)?,
+            Some(_) => None,
+        };
+        let provider =
+            provider.ok_or_else(|| error!(UndefinedTable, "relation \"{reference}\" does not exist"))?;
+        // If two views opened the relation at once, both use the one that was registered first.
+        _ = schema.register_table(name.into(), provider);
+        Ok(())
+    }
+
+    async fn open_table(&self, url: &str, columns: &[Field]) -> Result<Arc<dyn TableProvider>> {
+        let storage = &self.session.service.storage;
+        let table = match columns {
+            [] => Table::open(storage, url).await?,
+            _ => Table::open_with_columns(storage, url, columns).await?,
+        };
+        Ok(Arc::new(ParquetTable::new(table)))
+    }
+
+    async fn build_field(&self, name: &str, sql_type: &str) -> Result<Field> {
+        let query = parse_query(&format!("SELECT CAST(NULL AS {sql_type})"))?;
+        let plan = create_logical_plan(&self.state, wrap_query((*query.tree).clone())).await?;
+        Ok(get_result_schema(&self.state, &plan)?.field(0).clone().with_name(name))
+    }
+}
+
+/// Returns the column names of a new relation: `overrides`, and then those of the query's remaining columns.
+pub fn get_column_names(
+    state: &SessionState,
+    plan: &LogicalPlan,
+    overrides: &[String],
+) -> Result<Vec<String>> {
+    let schema = get_result_schema(state, plan)?;
+    if overrides.len() > schema.fields().len() {
+        bail!(Syntax, "{} column names were given for {} columns", overrides.len(), schema.fields().len());
+    }
+    let remaining = schema.fields().iter().skip(overrides.len()).map(|field| field.name());
+    let names: Vec<_> = overrides.iter().chain(remaining).cloned().collect();
+    match names.iter().enumerate().find(|(index, name)| names[..*index].contains(name)) {
+        Some((_, name)) => bail!(DuplicateColumn, "column \"{name}\" specified more than once"),
+        None => Ok(names),
+    }
+}

@@ -1,0 +1,107 @@
+//! What all sessions of one coordinator share.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytesize::ByteSize;
+use datafusion::execution::SessionState;
+use datafusion::prelude::SessionConfig;
+use plimsoll_planner::create_session_state;
+use plimsoll_protocol::execution::QueryId;
+use plimsoll_protocol::{Result, bail, error};
+use plimsoll_scan::Storage;
+use plimsoll_store::Store;
+
+use super::Identity;
+use super::identity::Credentials;
+use super::locations::Locations;
+use super::resolver::{CATALOG_NAME, USER_SCHEMA};
+use crate::{Cluster, QueryInfo};
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ServiceConfig {
+    /// Directory or S3 URL in which each subdirectory, and each top-level Parquet file, is a table
+    #[arg(long, value_name = "LOCATION")]
+    pub data: Option<String>,
+
+    /// Further directories or S3 URLs that CREATE EXTERNAL TABLE may read
+    #[arg(long, value_name = "LOCATION", value_delimiter = ',')]
+    pub external_location: Vec<String>,
+
+    /// Directories or S3 URLs that COPY TO may write; relative names go to the first [default: STORE/exports]
+    #[arg(long, value_name = "LOCATION", value_delimiter = ',')]
+    pub export_location: Vec<String>,
+
+    /// Limit on the size of one query's saved result
+    #[arg(long, value_name = "SIZE", default_value = "16GiB")]
+    pub result_quota: ByteSize,
+
+    /// Limit on the size of one table that CREATE TABLE AS writes
+    #[arg(long, value_name = "SIZE", default_value = "256GiB")]
+    pub table_quota: ByteSize,
+
+    /// File with the password of the user `admin`. It turns on authentication, and is required off loopback
+    #[arg(long, value_name = "FILE")]
+    pub admin_password_file: Option<PathBuf>,
+}
+
+pub struct Service {
+    pub(super) config: ServiceConfig,
+    pub(super) cluster: Cluster,
+    pub(super) store: Store,
+    pub(super) storage: Storage,
+    pub(super) locations: Locations,
+    /// `None` if every client is trusted.
+    pub(super) credentials: Option<Credentials>,
+    /// Has no tables. Each query adds its own to a clone.
+    pub(super) planner_state: SessionState,
+}
+
+impl Service {
+    pub async fn start(
+        config: ServiceConfig,
+        cluster: Cluster,
+        store: Store,
+        storage: Storage,
+    ) -> Result<Arc<Self>> {
+        store.read_catalog().await?;
+        let planner_config = SessionConfig::new().with_default_catalog_and_schema(CATALOG_NAME, USER_SCHEMA);
+        let service = Self {
+            locations: Locations::new(&config, &store)?,
+            credentials: config.admin_password_file.as_deref().map(Credentials::load).transpose()?,
+            planner_state: create_session_state(planner_config),
+            config,
+            cluster,
+            store,
+            storage,
+        };
+        // A wrong --data fails the start, not the first query.
+        service.list_data_tables().await?;
+        Ok(Arc::new(service))
+    }
+
+    pub fn get_cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// Returns the queries that `identity` may see, oldest first.
+    pub fn list_queries(&self, identity: &Identity) -> Vec<QueryInfo> {
+        let mut queries = self.cluster.list_queries();
+        queries.retain(|query| identity.may_access(&query.user_name));
+        queries
+    }
+
+    /// Another user's query is reported as unknown.
+    pub fn find_query(&self, identity: &Identity, query_id: QueryId) -> Result<QueryInfo> {
+        let query = self.cluster.find_query(query_id).filter(|query| identity.may_access(&query.user_name));
+        query.ok_or_else(|| error!(UndefinedObject, "query {query_id} is not known to this coordinator"))
+    }
+
+    pub fn cancel_query(&self, identity: &Identity, query_id: QueryId) -> Result<()> {
+        self.find_query(identity, query_id)?;
+        if !self.cluster.cancel_query(query_id) {
+            bail!(UndefinedObject, "query {query_id} has already ended");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,109 @@
+//! The options of a coordinator.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+
+use plimsoll_coordinator::QueueLimits;
+use plimsoll_coordinator::session::ServiceConfig;
+use plimsoll_link::LinkConfig;
+use plimsoll_protocol::{Result, bail};
+
+const DEFAULT_SQL_PORT: u16 = 5433;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct CoordinatorConfig {
+    /// Address to listen on. Any but loopback needs --admin-password-file, and TLS or --allow-plaintext
+    #[arg(long, value_name = "IP", default_value = "127.0.0.1")]
+    pub listen: IpAddr,
+
+    /// Port of the PostgreSQL protocol
+    #[arg(long, default_value_t = DEFAULT_SQL_PORT)]
+    pub port: u16,
+
+    /// Port to which workers connect [default: 7433, or any free port if --port is not 5433]
+    #[arg(long, value_name = "PORT")]
+    pub control_port: Option<u16>,
+
+    /// Port of the web page and metrics [default: 8433, or any free port if --port is not 5433]
+    #[arg(long, value_name = "PORT")]
+    pub http_port: Option<u16>,
+
+    /// Port of Arrow Flight SQL [default: 9433, or any free port if --port is not 5433]
+    #[arg(long, value_name = "PORT")]
+    pub flight_port: Option<u16>,
+
+    /// Directory or S3 URL for the catalog, results and history. Workers must reach it under the same name
+    #[arg(long, value_name = "LOCATION")]
+    pub store: Option<String>,
+
+    /// Workers that must register before clients are served
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    pub min_workers: usize,
+
+    /// Limit on concurrent PostgreSQL sessions
+    #[arg(long, value_name = "COUNT", default_value_t = 2000)]
+    pub max_connections: u16,
+
+    /// How long running statements may continue after SIGTERM
+    #[arg(long, value_name = "DURATION", default_value = "30s")]
+    pub shutdown_timeout: humantime::Duration,
+
+    /// PEM certificate chain that turns on TLS for clients
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    pub tls_certificate: Option<PathBuf>,
+
+    /// PEM private key of --tls-certificate
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    pub tls_key: Option<PathBuf>,
+
+    #[command(flatten)]
+    pub service: ServiceConfig,
+
+    #[command(flatten)]
+    pub limits: QueueLimits,
+
+    #[command(flatten)]
+    pub link: LinkConfig,
+}
+
+#[derive(Clone, Copy)]
+pub enum Endpoint {
+    Sql,
+    Control,
+    Http,
+    Flight,
+}
+
+impl CoordinatorConfig {
+    /// Only the coordinator on the default SQL port has fixed default ports, so that local ones never collide.
+    pub fn get_address(&self, endpoint: Endpoint) -> SocketAddr {
+        let (port, default_port) = match endpoint {
+            Endpoint::Sql => (Some(self.port), DEFAULT_SQL_PORT),
+            Endpoint::Control => (self.control_port, 7433),
+            Endpoint::Http => (self.http_port, 8433),
+            Endpoint::Flight => (self.flight_port, 9433),
+        };
+        SocketAddr::new(
+            self.listen,
+            port.unwrap_or(if self.port == DEFAULT_SQL_PORT { default_port } else { 0 }),
+        )
+    }
+
+    pub(crate) fn is_tls_required(&self) -> bool {
+        !self.listen.is_loopback() && !self.link.allow_plaintext
+    }
+
+    pub(crate) fn check_security(&self) -> Result<()> {
+        let listen = self.listen;
+        if !listen.is_loopback() && self.service.admin_password_file.is_none() {
+            bail!(InvalidArgument, "--listen {listen} is not loopback, so it needs --admin-password-file");
+        }
+        if self.is_tls_required() && self.tls_certificate.is_none() {
+            bail!(
+                InvalidArgument,
+                "--listen {listen} is not loopback, so it needs --tls-certificate or --allow-plaintext"
+            );
+        }
+        Ok(())
+    }
+}

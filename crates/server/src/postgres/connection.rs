@@ -1,0 +1,204 @@
+//! The message loop of one session, and the simple query protocol.
+
+use std::collections::HashMap;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use pgwire::messages::PgWireFrontendMessage as Request;
+use pgwire::messages::response::{self, EmptyQueryResponse, ReadyForQuery};
+use pgwire::messages::startup::ParameterStatus;
+use plimsoll_coordinator::session::{
+    Identity, Interrupt, Notice, Response, Session, Settings, Statement, TransactionStatus, parse_statements,
+    run_with_observer,
+};
+use plimsoll_pgformat::Parameter;
+use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
+use tokio::sync::mpsc;
+
+use super::delivery::Description;
+use super::extended::PreparedStatement;
+use super::portals::{Portal, PortalState};
+use super::wire::{Reader, Writer};
+use super::{Registration, build_shutdown_error};
+
+pub(super) struct Connection {
+    registration: Registration,
+    pub reader: Reader,
+    pub writer: Writer,
+    pub session: Session,
+    notices: mpsc::UnboundedReceiver<Notice>,
+    /// The unnamed statement and portal have empty names. Cursors are portals.
+    pub statements: HashMap<String, PreparedStatement>,
+    pub portals: HashMap<String, Portal>,
+    reported_settings: HashMap<&'static str, String>,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Idle,
+    /// Extended-protocol messages have arrived, and their `Sync` has not.
+    Unsynchronized,
+    /// One of them failed, so the rest are discarded.
+    Failed,
+}
+
+fn is_fatal(error: &Error) -> bool {
+    use ErrorKind::*;
+    matches!(error.kind, Shutdown | InvalidAuthorization)
+}
+
+impl Connection {
+    pub fn new(
+        registration: Registration,
+        identity: Identity,
+        settings: Settings,
+        reader: Reader,
+        writer: Writer,
+    ) -> Self {
+        let (session, notices) = Session::new(registration.server.service.clone(), identity, settings);
+        let (statements, portals, reported_settings) = Default::default();
+        Self {
+            registration,
+            reader,
+            writer,
+            session,
+            notices,
+            statements,
+            portals,
+            reported_settings,
+            phase: Phase::Idle,
+        }
+    }
+
+    pub async fn run(mut self) {
+        let outcome = self.serve_requests().await;
+        self.portals.clear();
+        self.writer.close(outcome).await;
+    }
+
+    async fn serve_requests(&mut self) -> Result<()> {
+        self.send_ready().await?;
+        loop {
+            let is_idle = self.phase == Phase::Idle && self.portals.is_empty();
+            let request = tokio::select! {
+                biased;
+                () = self.registration.server.draining.cancelled(), if is_idle => return Err(build_shutdown_error()),
+                request = self.reader.read_message() => request?,
+            };
+            match request {
+                Request::Terminate(_) => return Ok(()),
+                Request::Sync(_) => self.send_ready().await?,
+                _ if self.phase == Phase::Failed => {}
+                Request::Flush(_) => self.writer.flush().await?,
+                Request::Query(_) => {
+                    self.handle_request(request).await?;
+                    self.send_ready().await?;
+                }
+                _ if request.is_extended_query() => {
+                    self.phase = Phase::Unsynchronized;
+                    self.handle_request(request).await?;
+                }
+                _ => bail!(ProtocolViolation, "unexpected message type"),
+            }
+        }
+    }
+
+    /// Reports a failure to the client, and fails only if the connection must end.
+    async fn handle_request(&mut self, request: Request) -> Result<()> {
+        let handling = async {
+            match request {
+                Request::Query(query) => self.run_simple_query(&query.query).await,
+                other => self.handle_extended_request(other).await,
+            }
+        };
+        let outcome = AssertUnwindSafe(handling).catch_unwind().await;
+        match outcome
+            .unwrap_or_else(|_| Err(error!(Internal, "internal error; the coordinator's log has details")))
+        {
+            Err(error) if !is_fatal(&error) => {
+                self.phase = Phase::Failed;
+                self.session.fail_transaction();
+                self.writer.queue_error("ERROR", &error)?;
+                self.writer.flush().await
+            }
+            // Keeps the buffer bounded if a client sends requests and never a `Sync`.
+            outcome => outcome.and(self.writer.write_encoded(&[]).await),
+        }
+    }
+
+    async fn run_simple_query(&mut self, sql: &str) -> Result<()> {
+        self.statements.remove("");
+        let statements = parse_statements(sql)?;
+        if statements.is_empty() {
+            self.writer.queue_message(EmptyQueryResponse::new())?;
+        }
+        for statement in statements {
+            let state = PortalState::Bound { statement: Some(Arc::new(statement)), parameters: Vec::new() };
+            self.portals.insert(String::new(), Portal::new(state, Vec::new()));
+            self.execute_portal("", None, Description::RowsOnly).await?;
+        }
+        self.portals.remove("");
+        Ok(())
+    }
+
+    pub fn start_statement(&self) -> Interrupt {
+        self.registration.start_statement(self.session.get_settings().get_statement_timeout())
+    }
+
+    /// Runs a statement, while forwarding its notices and watching for the client's disconnection.
+    pub async fn run_statement(
+        &mut self,
+        statement: &Statement,
+        parameters: &[Parameter],
+        interrupt: &Interrupt,
+    ) -> Result<Response> {
+        let Self { session, reader, writer, notices, .. } = self;
+        let are_notices_enabled = session.get_settings().are_notices_enabled();
+        let queue_notice = |writer: &mut Writer, notice| match notice {
+            Notice::QueryStarted(_) if !are_notices_enabled => Ok(()),
+            Notice::QueryStarted(query_id) => {
+                writer.queue_notice("NOTICE", "00000", &format!("query id: {query_id}"))
+            }
+            Notice::Warning(message) => writer.queue_notice("WARNING", "01000", message),
+        };
+        let forward_notices = async {
+            while let Some(notice) = notices.recv().await {
+                queue_notice(writer, notice)?;
+                writer.flush().await?;
+            }
+            Result::<()>::Ok(())
+        };
+        let observe_client = async {
+            tokio::select! {
+                _ = forward_notices => {}
+                () = reader.wait_for_disconnection() => {}
+            }
+            interrupt.trigger(error!(Cancelled, "canceling statement because the client disconnected"));
+        };
+        let response =
+            run_with_observer(session.execute(statement, parameters, interrupt), observe_client).await;
+        while let Ok(notice) = notices.try_recv() {
+            queue_notice(writer, notice)?;
+        }
+        response
+    }
+
+    async fn send_ready(&mut self) -> Result<()> {
+        for (name, value) in self.session.get_settings().list_reported_entries() {
+            if self.reported_settings.get(name).is_none_or(|reported| reported != value) {
+                self.reported_settings.insert(name, value.into());
+                self.writer.queue_message(ParameterStatus::new(name.into(), value.into()))?;
+            }
+        }
+        self.close_expired_portals();
+        self.phase = Phase::Idle;
+        self.writer.queue_message(ReadyForQuery::new(match self.session.get_transaction_status() {
+            TransactionStatus::Idle => response::TransactionStatus::Idle,
+            TransactionStatus::Open => response::TransactionStatus::Transaction,
+            TransactionStatus::Failed => response::TransactionStatus::Error,
+        }))?;
+        self.writer.flush().await
+    }
+}

@@ -1,0 +1,134 @@
+//! Rows and their descriptions as protocol messages. A delivery that is cut short never sends its tag.
+
+use arrow::datatypes::Schema;
+use futures::TryStreamExt;
+use pgwire::messages::copy::{CopyDone, CopyOutResponse};
+use pgwire::messages::data::{FieldDescription, NoData, RowDescription};
+use pgwire::messages::response::CommandComplete;
+use plimsoll_coordinator::session::{Interrupt, RowStream};
+use plimsoll_pgformat::{
+    RowEncoder, RowFormat, ValueFormat, get_postgres_type, get_type_modifier, get_type_size,
+};
+use plimsoll_protocol::{Result, bail};
+
+use super::connection::Connection;
+
+const DATA_ROW: u8 = b'D';
+const COPY_DATA: u8 = b'd';
+
+/// What precedes a statement's output.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Description {
+    Omitted,
+    /// A `RowDescription` if there are rows, as in the simple protocol.
+    RowsOnly,
+    /// A `RowDescription` or a `NoData`, which answers a `Describe`.
+    Always,
+}
+
+/// Expands the format codes of a `Bind`: none, one for all values, or one for each.
+pub fn expand_formats(codes: &[i16], value_count: usize) -> Result<Vec<ValueFormat>> {
+    if codes.len() > 1 && codes.len() != value_count {
+        bail!(
+            ProtocolViolation,
+            "the Bind message has {} format codes for {value_count} values",
+            codes.len()
+        );
+    }
+    let get_format = |index| match codes.get(index).or(codes.first()) {
+        None | Some(0) => Ok(ValueFormat::Text),
+        Some(1) => Ok(ValueFormat::Binary),
+        Some(code) => bail!(ProtocolViolation, "unsupported format code {code}"),
+    };
+    (0..value_count).map(get_format).collect()
+}
+
+impl Connection {
+    pub fn queue_description(
+        &mut self,
+        description: Description,
+        schema: Option<&Schema>,
+        codes: &[i16],
+    ) -> Result<()> {
+        let schema = match (description, schema) {
+            (Description::Omitted, _) | (Description::RowsOnly, None) => return Ok(()),
+            (Description::Always, None) => return self.writer.queue_message(NoData::new()),
+            (_, Some(schema)) => schema,
+        };
+        let fields = schema.fields().iter().zip(expand_formats(codes, schema.fields().len())?).map(
+            |(field, format)| {
+                let (value_type, modifier) =
+                    (get_postgres_type(field.data_type()), get_type_modifier(field.data_type()));
+                let name = field.name().replace('\0', " ");
+                FieldDescription::new(
+                    name,
+                    0,
+                    0,
+                    value_type.oid(),
+                    get_type_size(&value_type),
+                    modifier,
+                    format as i16,
+                )
+            },
+        );
+        self.writer.queue_message(RowDescription::new(fields.collect()))
+    }
+
+    pub fn queue_tag(&mut self, tag: impl Into<String>) -> Result<()> {
+        self.writer.queue_message(CommandComplete::new(tag.into()))
+    }
+
+    /// Returns the count of rows sent.
+    pub async fn send_rows(
+        &mut self,
+        rows: &mut RowStream,
+        row_limit: Option<u64>,
+        codes: &[i16],
+        interrupt: &Interrupt,
+    ) -> Result<u64> {
+        let format = RowFormat::Fields(expand_formats(codes, rows.schema.fields().len())?);
+        self.send_encoded(rows, row_limit, self.build_encoder(format, DATA_ROW), interrupt).await
+    }
+
+    pub async fn send_copy(
+        &mut self,
+        mut rows: RowStream,
+        format: RowFormat,
+        interrupt: &Interrupt,
+    ) -> Result<u64> {
+        let (code, column_count) = (i8::from(format == RowFormat::BinaryCopy), rows.schema.fields().len());
+        self.writer.queue_message(CopyOutResponse::new(
+            code,
+            column_count as i16,
+            vec![code.into(); column_count],
+        ))?;
+        let encoder = self.build_encoder(format, COPY_DATA);
+        self.writer.write_encoded(&encoder.encode_header(&rows.schema)).await?;
+        let row_count = self.send_encoded(&mut rows, None, encoder.clone(), interrupt).await?;
+        self.writer.write_encoded(&encoder.encode_trailer()).await?;
+        self.writer.queue_message(CopyDone::new()).map(|()| row_count)
+    }
+
+    fn build_encoder(&self, format: RowFormat, message_type: u8) -> RowEncoder {
+        RowEncoder {
+            format,
+            message_type: Some(message_type),
+            time_zone: self.session.get_settings().get_time_zone(),
+        }
+    }
+
+    async fn send_encoded(
+        &mut self,
+        rows: &mut RowStream,
+        row_limit: Option<u64>,
+        encoder: RowEncoder,
+        interrupt: &Interrupt,
+    ) -> Result<u64> {
+        let (mut chunks, mut row_count) = (rows.encode_rows(row_limit, encoder), 0);
+        while let Some(chunk) = interrupt.run(chunks.try_next()).await? {
+            self.writer.write_encoded(&chunk.bytes).await?;
+            row_count += chunk.row_count;
+        }
+        Ok(row_count)
+    }
+}

@@ -1,0 +1,166 @@
+//! The extended query protocol. A prepared statement keeps its syntax tree, and is planned for each execution.
+
+use std::sync::Arc;
+
+use pgwire::messages::PgWireFrontendMessage as Request;
+use pgwire::messages::data::ParameterDescription;
+use pgwire::messages::extendedquery::{
+    Bind, BindComplete, CloseComplete, Parse, ParseComplete, TARGET_TYPE_BYTE_PORTAL,
+    TARGET_TYPE_BYTE_STATEMENT,
+};
+use plimsoll_coordinator::session::{Statement, parse_statements};
+use plimsoll_pgformat::{Parameter, Type, ValueFormat};
+use plimsoll_protocol::{Result, bail, error};
+
+use super::connection::Connection;
+use super::delivery::{Description, expand_formats};
+use super::portals::{Portal, PortalState, list_column_types};
+
+const MAX_PREPARED_BYTES: usize = 8 << 20;
+/// Counted for each prepared statement, so that their number is limited too.
+const STATEMENT_OVERHEAD_BYTES: usize = 1 << 10;
+
+#[derive(Clone)]
+pub(super) struct PreparedStatement {
+    /// An empty query has none.
+    statement: Option<Arc<Statement>>,
+    parameter_types: Vec<Type>,
+    described_types: Option<Vec<Type>>,
+    byte_count: usize,
+}
+
+impl Connection {
+    pub async fn handle_extended_request(&mut self, request: Request) -> Result<()> {
+        match request {
+            Request::Parse(parse) => self.prepare_statement(parse),
+            Request::Bind(bind) => self.bind_portal(bind).await,
+            Request::Describe(describe) => {
+                let name = describe.name.unwrap_or_default();
+                match describe.target_type {
+                    TARGET_TYPE_BYTE_STATEMENT => self.describe_prepared_statement(name).await,
+                    // Most clients send both at once, and the query is then planned only once.
+                    TARGET_TYPE_BYTE_PORTAL if self.reader.is_execute_next(&name) => {
+                        let request = self.reader.read_message().await?;
+                        self.handle_execute(request, Description::Always).await
+                    }
+                    TARGET_TYPE_BYTE_PORTAL => self.describe_portal(&name).await,
+                    other => bail!(ProtocolViolation, "invalid Describe target {other}"),
+                }
+            }
+            Request::Close(close) => {
+                let name = close.name.unwrap_or_default();
+                match close.target_type {
+                    TARGET_TYPE_BYTE_STATEMENT => _ = self.statements.remove(&name),
+                    TARGET_TYPE_BYTE_PORTAL => _ = self.portals.remove(&name),
+                    other => bail!(ProtocolViolation, "invalid Close target {other}"),
+                }
+                self.writer.queue_message(CloseComplete::new())
+            }
+            other => self.handle_execute(other, Description::Omitted).await,
+        }
+    }
+
+    pub fn take_statement(&mut self, name: &str) -> Result<PreparedStatement> {
+        self.find_statement(name).inspect(|_| _ = self.statements.remove(name))
+    }
+
+    fn find_statement(&self, name: &str) -> Result<PreparedStatement> {
+        let found = self.statements.get(name).cloned();
+        found.ok_or_else(|| error!(UndefinedStatement, "prepared statement \"{name}\" does not exist"))
+    }
+
+    async fn handle_execute(&mut self, request: Request, description: Description) -> Result<()> {
+        let Request::Execute(execute) = request else { bail!(ProtocolViolation, "unexpected message type") };
+        let row_limit = u64::try_from(execute.max_rows).ok().filter(|&row_limit| row_limit > 0);
+        self.execute_portal(&execute.name.unwrap_or_default(), row_limit, description).await
+    }
+
+    fn prepare_statement(&mut self, parse: Parse) -> Result<()> {
+        let name = parse.name.unwrap_or_default();
+        if name.is_empty() {
+            self.statements.remove("");
+        } else if self.statements.contains_key(&name) {
+            bail!(DuplicateStatement, "prepared statement \"{name}\" already exists");
+        }
+        let mut statements = parse_statements(&parse.query)?;
+        if statements.len() > 1 {
+            bail!(Syntax, "cannot insert multiple commands into a prepared statement");
+        }
+        let statement = statements.pop().map(Arc::new);
+        let parameter_count = statement.as_ref().map_or(0, |statement| statement.count_parameters());
+        let mut parameter_types: Vec<_> =
+            parse.type_oids.iter().map(|&oid| Type::from_oid(oid).unwrap_or(Type::UNKNOWN)).collect();
+        parameter_types.resize(parameter_count.max(parameter_types.len()), Type::UNKNOWN);
+        let byte_count =
+            STATEMENT_OVERHEAD_BYTES + name.len() + parse.query.len() + size_of_val(&parameter_types[..]);
+        if byte_count + self.statements.values().map(|prepared| prepared.byte_count).sum::<usize>()
+            > MAX_PREPARED_BYTES
+        {
+            bail!(
+                LimitExceeded,
+                "the session's prepared statements exceed {MAX_PREPARED_BYTES} bytes; deallocate some"
+            );
+        }
+        self.statements.insert(
+            name,
+            PreparedStatement { statement, parameter_types, described_types: None, byte_count },
+        );
+        self.writer.queue_message(ParseComplete::new())
+    }
+
+    async fn infer_parameter_types(&mut self, prepared: &mut PreparedStatement) -> Result<()> {
+        let Some(statement) = &prepared.statement else { return Ok(()) };
+        self.start_statement()
+            .run(self.session.infer_parameter_types(statement, &mut prepared.parameter_types))
+            .await
+    }
+
+    async fn describe_prepared_statement(&mut self, name: String) -> Result<()> {
+        let mut prepared = self.find_statement(&name)?;
+        self.infer_parameter_types(&mut prepared).await?;
+        let types = &prepared.parameter_types;
+        let nulls: Vec<_> =
+            types.iter().cloned().map(|value_type| Parameter { value_type, text: None }).collect();
+        let schema = self.describe_statement(prepared.statement.as_deref(), &nulls).await?;
+        self.writer.queue_message(ParameterDescription::new(types.iter().map(Type::oid).collect()))?;
+        self.queue_description(Description::Always, schema.as_deref(), &[])?;
+        prepared.described_types = schema.as_ref().map(list_column_types);
+        self.statements.insert(name, prepared);
+        Ok(())
+    }
+
+    async fn bind_portal(&mut self, bind: Bind) -> Result<()> {
+        let name = bind.portal_name.unwrap_or_default();
+        self.check_new_portal(&name)?;
+        let mut prepared = self.find_statement(&bind.statement_name.unwrap_or_default())?;
+        let (supplied_count, required_count) = (bind.parameters.len(), prepared.parameter_types.len());
+        if supplied_count != required_count {
+            bail!(
+                ProtocolViolation,
+                "bind message supplies {supplied_count} parameters, but the statement requires {required_count}"
+            );
+        }
+        let values: Vec<_> = expand_formats(&bind.parameter_format_codes, supplied_count)?
+            .into_iter()
+            .zip(bind.parameters)
+            .collect();
+        let needs_types =
+            values.iter().zip(&prepared.parameter_types).any(|((format, content), value_type)| {
+                *format == ValueFormat::Binary && content.is_some() && *value_type == Type::UNKNOWN
+            });
+        if needs_types {
+            self.infer_parameter_types(&mut prepared).await?;
+        }
+        let parameters = values.into_iter().zip(prepared.parameter_types);
+        let parameters = parameters
+            .map(|((format, content), value_type)| Parameter::decode(value_type, format, content.as_deref()));
+        let state = PortalState::Bound {
+            statement: prepared.statement,
+            parameters: parameters.collect::<Result<_>>()?,
+        };
+        let mut portal = Portal::new(state, bind.result_column_format_codes);
+        portal.described_types = prepared.described_types;
+        self.portals.insert(name, portal);
+        self.writer.queue_message(BindComplete::new())
+    }
+}

@@ -1,0 +1,120 @@
+//! The PostgreSQL protocol.
+//!
+//! pgwire supplies the messages, TLS negotiation and SCRAM. The message loop is ours, because it reads the
+//! socket while a statement runs, limits message sizes, and writes rows that were encoded in bulk.
+
+mod connection;
+mod delivery;
+mod extended;
+mod portals;
+mod startup;
+mod wire;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use plimsoll_coordinator::session::{Interrupt, Service};
+use plimsoll_protocol::{Error, Result, bail, error};
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::CoordinatorConfig;
+
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// How long interrupted statements have to tell their clients.
+const FINAL_MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The process id and the secret of `BackendKeyData`. Both are random.
+type CancelKey = (i32, i32);
+
+pub struct PostgresServer {
+    service: Arc<Service>,
+    tls_acceptor: Option<TlsAcceptor>,
+    is_tls_required: bool,
+    max_connections: usize,
+    /// The latest statement of each session.
+    interrupts: Mutex<HashMap<CancelKey, Interrupt>>,
+    draining: CancellationToken,
+    tasks: TaskTracker,
+}
+
+/// A session's entry in [`PostgresServer::interrupts`].
+struct Registration {
+    server: Arc<PostgresServer>,
+    key: CancelKey,
+}
+
+impl Registration {
+    fn start_statement(&self, timeout: Option<Duration>) -> Interrupt {
+        let interrupt = Interrupt::new(timeout);
+        self.server.interrupts.lock().insert(self.key, interrupt.clone());
+        interrupt
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.server.interrupts.lock().remove(&self.key);
+    }
+}
+
+fn build_shutdown_error() -> Error {
+    error!(Shutdown, "terminating connection because the coordinator is shutting down")
+}
+
+impl PostgresServer {
+    pub fn new(service: Arc<Service>, config: &CoordinatorConfig, tls_config: Option<ServerConfig>) -> Self {
+        Self {
+            service,
+            tls_acceptor: tls_config.map(|tls_config| crate::tls::build_acceptor(tls_config, "postgresql")),
+            is_tls_required: config.is_tls_required(),
+            max_connections: config.max_connections.into(),
+            interrupts: Mutex::default(),
+            draining: CancellationToken::new(),
+            tasks: TaskTracker::new(),
+        }
+    }
+
+    pub async fn accept_clients(self: &Arc<Self>, listener: &TcpListener) {
+        loop {
+            match listener.accept().await {
+                Ok((socket, _)) => _ = self.tasks.spawn(startup::serve_client(self.clone(), socket)),
+                Err(source) => {
+                    tracing::warn!("cannot accept a client: {source}");
+                    tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    /// Closes each connection when it is idle, and interrupts the statements that outlast `timeout`.
+    pub async fn drain(&self, timeout: Duration) {
+        self.draining.cancel();
+        self.tasks.close();
+        if tokio::time::timeout(timeout, self.tasks.wait()).await.is_err() {
+            self.interrupts.lock().values().for_each(|interrupt| interrupt.trigger(build_shutdown_error()));
+            _ = tokio::time::timeout(FINAL_MESSAGE_TIMEOUT, self.tasks.wait()).await;
+        }
+    }
+
+    fn register_session(self: &Arc<Self>) -> Result<Registration> {
+        let mut interrupts = self.interrupts.lock();
+        if interrupts.len() >= self.max_connections {
+            bail!(TooManyConnections, "too many clients: --max-connections is {}", self.max_connections);
+        }
+        let key = (rand::random_range(1..i32::MAX), rand::random());
+        interrupts.insert(key, Interrupt::default());
+        Ok(Registration { server: self.clone(), key })
+    }
+
+    fn cancel_statement(&self, key: CancelKey) {
+        if let Some(interrupt) = self.interrupts.lock().get(&key) {
+            interrupt.trigger(error!(Cancelled, "canceling statement due to user request"));
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! Portals and cursors. An open one reads a saved result, so it holds nothing on any worker.
+
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use futures::TryStreamExt;
+use pgwire::messages::extendedquery::PortalSuspended;
+use pgwire::messages::response::EmptyQueryResponse;
+use plimsoll_coordinator::session::{
+    Command, ConnectionCommand, Interrupt, Response, RowStream, Statement, TransactionStatus,
+};
+use plimsoll_pgformat::{Parameter, Type, get_postgres_type};
+use plimsoll_protocol::{Error, Result, bail, error};
+
+use super::connection::Connection;
+use super::delivery::Description;
+
+const MAX_PORTAL_COUNT: usize = 64;
+
+pub(super) struct Portal {
+    state: PortalState,
+    format_codes: Vec<i16>,
+    /// The column types that the client was told earlier, and will decode the rows with.
+    pub described_types: Option<Vec<Type>>,
+    /// Whether it outlives its transaction.
+    is_held: bool,
+}
+
+pub(super) enum PortalState {
+    /// An empty query has no statement.
+    Bound {
+        statement: Option<Arc<Statement>>,
+        parameters: Vec<Parameter>,
+    },
+    Open {
+        rows: RowStream,
+        tag: Option<&'static str>,
+    },
+}
+
+impl Portal {
+    pub fn new(state: PortalState, format_codes: Vec<i16>) -> Self {
+        Self { state, format_codes, described_types: None, is_held: false }
+    }
+}
+
+pub fn list_column_types(schema: &SchemaRef) -> Vec<Type> {
+    schema.fields().iter().map(|field| get_postgres_type(field.data_type())).collect()
+}
+
+fn build_missing_error(name: &str) -> Error {
+    error!(UndefinedCursor, "cursor or portal \"{name}\" does not exist")
+}
+
+impl Connection {
+    pub fn check_new_portal(&self, name: &str) -> Result<()> {
+        if !name.is_empty() && self.portals.contains_key(name) {
+            bail!(DuplicateCursor, "cursor or portal \"{name}\" already exists");
+        }
+        if !name.is_empty() && self.portals.len() >= MAX_PORTAL_COUNT {
+            bail!(LimitExceeded, "a session may have at most {MAX_PORTAL_COUNT} cursors and portals");
+        }
+        Ok(())
+    }
+
+    pub fn close_expired_portals(&mut self) {
+        if self.session.get_transaction_status() == TransactionStatus::Idle {
+            self.portals.retain(|_, portal| portal.is_held);
+        }
+    }
+
+    /// Returns the columns that `statement` would return now.
+    pub async fn describe_statement(
+        &mut self,
+        statement: Option<&Statement>,
+        parameters: &[Parameter],
+    ) -> Result<Option<SchemaRef>> {
+        let Some(statement) = statement else { return Ok(None) };
+        match &statement.command {
+            Command::Connection(ConnectionCommand::Fetch { name, is_move: false, .. }) => {
+                match self.portals.get(name).map(|portal| &portal.state) {
+                    Some(PortalState::Open { rows, .. }) => Ok(Some(rows.schema.clone())),
+                    _ => Ok(None),
+                }
+            }
+            _ => self.start_statement().run(self.session.describe(statement, parameters)).await,
+        }
+    }
+
+    pub async fn describe_portal(&mut self, name: &str) -> Result<()> {
+        let mut portal = self.take_portal(name)?;
+        let schema = match &portal.state {
+            PortalState::Open { rows, .. } => Some(rows.schema.clone()),
+            PortalState::Bound { statement, parameters } => {
+                self.describe_statement(statement.as_deref(), parameters).await?
+            }
+        };
+        self.queue_description(Description::Always, schema.as_deref(), &portal.format_codes)?;
+        portal.described_types = schema.as_ref().map(list_column_types);
+        self.portals.insert(name.into(), portal);
+        Ok(())
+    }
+
+    pub async fn execute_portal(
+        &mut self,
+        name: &str,
+        row_limit: Option<u64>,
+        description: Description,
+    ) -> Result<()> {
+        let (mut portal, interrupt) = (self.take_portal(name)?, self.start_statement());
+        let response = match portal.state {
+            PortalState::Open { rows, tag } => {
+                self.session.check_transaction().map(|()| Response::Rows { rows, tag })?
+            }
+            PortalState::Bound { statement: None, .. } => {
+                self.queue_description(description, None, &[])?;
+                return self.writer.queue_message(EmptyQueryResponse::new());
+            }
+            PortalState::Bound { statement: Some(statement), parameters } => match &statement.command {
+                Command::Connection(command) => {
+                    self.session.check_transaction()?;
+                    let output = (description, &portal.format_codes[..]);
+                    let tag = self.run_connection_command(command, &parameters, output, &interrupt).await?;
+                    return self.queue_tag(tag);
+                }
+                Command::Transaction(_) => self
+                    .run_statement(&statement, &[], &interrupt)
+                    .await
+                    .inspect(|_| self.close_expired_portals())?,
+                _ => self.run_statement(&statement, &parameters, &interrupt).await?,
+            },
+        };
+        let (mut rows, tag) = match response {
+            Response::Rows { rows, tag } => (rows, tag),
+            Response::Done(tag) => {
+                return self.queue_description(description, None, &[]).and_then(|()| self.queue_tag(tag));
+            }
+            Response::Copy { rows, format } => {
+                self.queue_description(description, None, &[])?;
+                let row_count = self.send_copy(rows, format, &interrupt).await?;
+                return self.queue_tag(format!("COPY {row_count}"));
+            }
+        };
+        let is_changed =
+            portal.described_types.take().is_some_and(|types| types != list_column_types(&rows.schema));
+        if is_changed && description == Description::Omitted {
+            bail!(Unsupported, "cached plan must not change result type");
+        }
+        self.queue_description(description, Some(&rows.schema), &portal.format_codes)?;
+        let row_count = self.send_rows(&mut rows, row_limit, &portal.format_codes, &interrupt).await?;
+        self.portals.insert(name.into(), Portal { state: PortalState::Open { rows, tag }, ..portal });
+        match tag {
+            _ if Some(row_count) == row_limit => self.writer.queue_message(PortalSuspended::new()),
+            Some(tag) => self.queue_tag(tag),
+            None => self.queue_tag(format!("SELECT {row_count}")),
+        }
+    }
+
+    /// A portal is put back only after success, so one that failed can never resume with rows missing.
+    fn take_portal(&mut self, name: &str) -> Result<Portal> {
+        self.portals.remove(name).ok_or_else(|| build_missing_error(name))
+    }
+
+    /// Returns the command tag. `output` is the description and the format codes that the client asked for.
+    async fn run_connection_command(
+        &mut self,
+        command: &ConnectionCommand,
+        parameters: &[Parameter],
+        output: (Description, &[i16]),
+        interrupt: &Interrupt,
+    ) -> Result<String> {
+        let tag = match command {
+            ConnectionCommand::Fetch { name, row_count, is_move } => {
+                return self.fetch_rows(name, *row_count, *is_move, output, interrupt).await;
+            }
+            ConnectionCommand::Declare { name, statement, is_binary, is_held } => {
+                if !is_held && self.session.get_transaction_status() == TransactionStatus::Idle {
+                    bail!(NoActiveTransaction, "DECLARE CURSOR can only be used in transaction blocks");
+                }
+                self.check_new_portal(name)?;
+                let Response::Rows { rows, tag } =
+                    self.run_statement(statement, parameters, interrupt).await?
+                else {
+                    bail!(Internal, "the cursor's statement returned no rows");
+                };
+                let portal = Portal::new(PortalState::Open { rows, tag }, vec![i16::from(*is_binary)]);
+                self.portals.insert(name.clone(), Portal { is_held: *is_held, ..portal });
+                "DECLARE CURSOR"
+            }
+            ConnectionCommand::Close(Some(name)) => self.take_portal(name).map(|_| "CLOSE CURSOR")?,
+            ConnectionCommand::Deallocate(Some(name)) => self.take_statement(name).map(|_| "DEALLOCATE")?,
+            ConnectionCommand::Close(None) => {
+                self.portals.clear();
+                "CLOSE CURSOR ALL"
+            }
+            ConnectionCommand::Deallocate(None) => {
+                self.statements.clear();
+                "DEALLOCATE ALL"
+            }
+            ConnectionCommand::DiscardAll => {
+                (self.portals, self.statements) = Default::default();
+                self.session.reset_settings();
+                "DISCARD ALL"
+            }
+        };
+        self.queue_description(output.0, None, &[]).map(|()| tag.into())
+    }
+
+    async fn fetch_rows(
+        &mut self,
+        name: &str,
+        row_limit: Option<u64>,
+        is_move: bool,
+        (description, requested_codes): (Description, &[i16]),
+        interrupt: &Interrupt,
+    ) -> Result<String> {
+        let mut cursor = self.take_portal(name)?;
+        let PortalState::Open { rows, .. } = &mut cursor.state else { return Err(build_missing_error(name)) };
+        let codes = if description == Description::RowsOnly { &cursor.format_codes } else { requested_codes };
+        self.queue_description(description, (!is_move).then_some(&rows.schema), codes)?;
+        let tag = if is_move {
+            let skipping =
+                rows.take_rows(row_limit).try_fold(0, async |sum, batch| Ok(sum + batch.num_rows()));
+            format!("MOVE {}", interrupt.run(skipping).await?)
+        } else {
+            format!("FETCH {}", self.send_rows(rows, row_limit, codes, interrupt).await?)
+        };
+        self.portals.insert(name.into(), cursor);
+        Ok(tag)
+    }
+}

@@ -1,0 +1,160 @@
+//! From a new socket to an authenticated session: TLS, the start-up message and SCRAM-SHA-256.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pgwire::api::ClientInfo;
+use pgwire::api::auth::Password;
+use pgwire::api::auth::sasl::SCRAM_SHA_256_METHOD;
+use pgwire::api::auth::sasl::scram::ScramServerAuth;
+use pgwire::error::PgWireError;
+use pgwire::messages::PgWireFrontendMessage;
+use pgwire::messages::startup::{
+    Authentication, BackendKeyData, NegotiateProtocolVersion, PasswordMessageFamily, SecretKey, Startup,
+};
+use pgwire::tokio::server::negotiate_tls;
+use plimsoll_coordinator::session::{Identity, SCRAM_ITERATION_COUNT, Service, Settings};
+use plimsoll_protocol::{ErrorKind, Result, bail, error};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout_at};
+
+use super::connection::Connection;
+use super::wire::{Reader, Writer, split_socket};
+use super::{PostgresServer, Registration};
+
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
+/// Detects a client whose machine has gone within about 30 seconds, which cancels its statement.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(15))
+    .with_interval(Duration::from_secs(5))
+    .with_retries(3);
+const MAX_USER_NAME_BYTES: usize = 256;
+const PROTOCOL_VERSION_3_0: i32 = 3 << 16;
+
+pub async fn serve_client(server: Arc<PostgresServer>, socket: TcpStream) -> Option<()> {
+    let deadline = Instant::now() + STARTUP_TIMEOUT;
+    SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE).ok()?;
+    let negotiation = timeout_at(deadline, negotiate_tls::<()>(socket, server.tls_acceptor.clone()));
+    let framed = server.draining.run_until_cancelled(negotiation).await?.ok()?.ok()??;
+    let (is_secure, parts) = (framed.is_secure(), framed.into_parts());
+    let (mut reader, mut writer) = split_socket(parts.io, parts.read_buf);
+    let mut handshake = Handshake { server: &server, reader: &mut reader, writer: &mut writer };
+    match timeout_at(deadline, handshake.log_in(is_secure)).await.ok()? {
+        Ok(Some((registration, identity, settings))) => {
+            reader.set_authenticated();
+            Connection::new(registration, identity, settings, reader, writer).run().await;
+        }
+        outcome => writer.close(outcome.map(drop)).await,
+    }
+    Some(())
+}
+
+struct Handshake<'a> {
+    server: &'a Arc<PostgresServer>,
+    reader: &'a mut Reader,
+    writer: &'a mut Writer,
+}
+
+impl Handshake<'_> {
+    /// Returns `None` if the connection only carried a cancellation.
+    async fn log_in(&mut self, is_secure: bool) -> Result<Option<(Registration, Identity, Settings)>> {
+        let startup = match self.reader.read_message().await? {
+            PgWireFrontendMessage::Startup(startup) => startup,
+            PgWireFrontendMessage::CancelRequest(request) => {
+                request
+                    .secret_key
+                    .as_i32()
+                    .inspect(|&secret| self.server.cancel_statement((request.pid, secret)));
+                return Ok(None);
+            }
+            _ => bail!(ProtocolViolation, "expected a start-up message"),
+        };
+        if self.server.is_tls_required && !is_secure {
+            bail!(InvalidAuthorization, "this server requires TLS; connect with sslmode=require or stricter");
+        }
+        self.negotiate_version(&startup)?;
+        let user_name =
+            startup.parameters.get("user").filter(|name| (1..=MAX_USER_NAME_BYTES).contains(&name.len()));
+        let user_name = user_name.ok_or_else(|| {
+            error!(InvalidAuthorization, "a user name of 1 to {MAX_USER_NAME_BYTES} bytes is required")
+        })?;
+        let identity = match self.server.service.find_trusted_identity(user_name) {
+            Some(identity) => identity,
+            None => self.authenticate(user_name).await?,
+        };
+        let settings = build_settings(&startup.parameters)?;
+        let registration = self.server.register_session()?;
+        self.writer.queue_message(Authentication::Ok)?;
+        self.writer
+            .queue_message(BackendKeyData::new(registration.key.0, SecretKey::I32(registration.key.1)))?;
+        Ok(Some((registration, identity, settings)))
+    }
+
+    fn negotiate_version(&mut self, startup: &Startup) -> Result<()> {
+        let (major, minor) = (startup.protocol_number_major, startup.protocol_number_minor);
+        if major != 3 {
+            bail!(Unsupported, "unsupported frontend protocol {major}.{minor}: the server supports 3.0");
+        }
+        let extensions: Vec<_> =
+            startup.parameters.keys().filter(|name| name.starts_with("_pq_.")).cloned().collect();
+        if minor > 0 || !extensions.is_empty() {
+            self.writer.queue_message(NegotiateProtocolVersion::new(PROTOCOL_VERSION_3_0, extensions))?;
+        }
+        Ok(())
+    }
+
+    async fn authenticate(&mut self, user_name: &str) -> Result<Identity> {
+        let convert_error = |source| match source {
+            PgWireError::InvalidPassword(_) => Service::build_login_error(user_name),
+            other => error!(ProtocolViolation, "invalid SCRAM exchange: {other}"),
+        };
+        let user = self.server.service.get_login_entry(user_name).await;
+        let mut scram = ScramServerAuth::new();
+        scram.set_iterations(SCRAM_ITERATION_COUNT);
+
+        let reply = self.exchange(Authentication::SASL(vec![SCRAM_SHA_256_METHOD.into()])).await?;
+        let client_first =
+            reply.into_sasl_initial_response().map_err(convert_error)?.data.unwrap_or_default();
+        let password = Password::new(Some(user.salt.clone()), user.salted_password.clone());
+        let (server_first, scram) =
+            scram.on_client_first_message(&client_first, password).map_err(convert_error)?;
+
+        let reply = self.exchange(Authentication::SASLContinue(server_first.into())).await?;
+        let client_final = reply.into_sasl_response().map_err(convert_error)?.data;
+        let server_final = scram.on_client_final_message(&client_final).map_err(convert_error)?;
+        self.writer.queue_message(Authentication::SASLFinal(server_final.into()))?;
+        Ok(Identity::new(user_name, &user))
+    }
+
+    async fn exchange(&mut self, request: Authentication) -> Result<PasswordMessageFamily> {
+        self.writer.queue_message(request)?;
+        self.writer.flush().await?;
+        match self.reader.read_message().await? {
+            PgWireFrontendMessage::PasswordMessageFamily(reply) => Ok(reply),
+            _ => bail!(ProtocolViolation, "expected a SASL response"),
+        }
+    }
+}
+
+/// Applies the start-up parameters, and the `-c name=value` arguments in `options`.
+fn build_settings(parameters: &BTreeMap<String, String>) -> Result<Settings> {
+    let mut settings = Settings::default();
+    for (name, value) in parameters {
+        match settings.set_value(name, value) {
+            // The others are the user and database names, and settings of other servers.
+            Err(error) if error.kind != ErrorKind::UndefinedObject => return Err(error),
+            _ => {}
+        }
+    }
+    let options = parameters.get("options").map_or(String::new(), |text| text.replace("\\ ", "\0"));
+    for argument in options.split_whitespace().filter(|&argument| argument != "-c") {
+        let assignment = argument.strip_prefix("-c").or(argument.strip_prefix("--")).unwrap_or(argument);
+        let Some((name, value)) = assignment.split_once('=') else {
+            bail!(Syntax, "invalid start-up option \"{argument}\"; expected -c name=value");
+        };
+        settings.set_value(&name.replace('-', "_"), &value.replace('\0', " "))?;
+    }
+    Ok(settings)
+}
