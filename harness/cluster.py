@@ -78,11 +78,12 @@ class Endpoint:
 
 class Coordinator(Process, Endpoint):
     def __init__(self, config: ClusterConfig, state_directory: Path, index: int) -> None:
-        self.port, self.control_port, self.http_port = (find_free_port() for _ in range(3))
+        self.port, self.control_port, self.http_port, self.flight_port = (find_free_port() for _ in range(4))
         options = format_options(
             port=self.port,
             control_port=self.control_port,
             http_port=self.http_port,
+            flight_port=self.flight_port,
             data=config.data,
             store=config.store or state_directory / "store",
         )

@@ -1,1 +1,4 @@
-//! A distributed SQL engine with a hard memory cap per worker.
+//! What the two binaries share. This library must not refer to the server: `plimsoll-worker` links it.
+
+pub mod logging;
+pub mod options;

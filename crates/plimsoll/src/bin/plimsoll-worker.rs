@@ -1,0 +1,25 @@
+//! One worker. It is a separate binary because mapped code counts against the memory cap.
+
+use clap::{CommandFactory, FromArgMatches, Parser};
+use plimsoll::logging::LogConfig;
+use plimsoll::options::parse_options;
+use plimsoll_memory::BoundedHeap;
+use plimsoll_worker::{WorkerConfig, run_worker};
+
+#[global_allocator]
+static HEAP: BoundedHeap = BoundedHeap;
+
+#[derive(Parser)]
+#[command(name = "plimsoll-worker", version, about = "Runs one Plimsoll worker under a hard memory cap")]
+struct Options {
+    #[command(flatten)]
+    worker: WorkerConfig,
+    #[command(flatten)]
+    logging: LogConfig,
+}
+
+fn main() -> anyhow::Result<()> {
+    let options = Options::from_arg_matches(&parse_options(Options::command())?)?;
+    options.logging.install_subscriber()?;
+    Ok(run_worker(options.worker)?)
+}

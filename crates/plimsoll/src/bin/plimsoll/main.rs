@@ -1,0 +1,71 @@
+//! The `plimsoll` command.
+
+mod cluster;
+mod demo;
+mod generate;
+mod progress;
+mod sql;
+
+use clap::{CommandFactory, FromArgMatches, Parser};
+use plimsoll::logging::LogConfig;
+use plimsoll::options::parse_options;
+use plimsoll_server::{Coordinator, CoordinatorConfig};
+use tokio::signal::unix::{SignalKind, signal};
+
+#[derive(Parser)]
+#[command(name = "plimsoll", version, about)]
+enum Subcommand {
+    /// Generates data, starts a local cluster and runs a join that spills
+    Demo(demo::DemoConfig),
+    /// Runs one coordinator and its workers on this machine, in the foreground
+    Cluster {
+        #[command(flatten)]
+        _options: cluster::ClusterOptions,
+        #[command(flatten)]
+        logging: LogConfig,
+    },
+    /// Runs one coordinator
+    Coordinator {
+        #[command(flatten)]
+        config: CoordinatorConfig,
+        #[command(flatten)]
+        logging: LogConfig,
+    },
+    /// Runs SQL statements, or an interactive shell
+    Sql(sql::SqlConfig),
+    /// Writes the freight data set
+    Generate(generate::GenerateConfig),
+}
+
+/// Installs the handlers at once, and returns a future that completes on SIGTERM or Ctrl-C.
+fn listen_for_shutdown() -> anyhow::Result<impl Future<Output = ()> + Send + 'static> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+#[tokio::main]
+async fn main() -> anyhow::Result<()> {
+    let matches =
+        parse_options(Subcommand::command().mut_subcommand("cluster", cluster::add_worker_options))?;
+    match Subcommand::from_arg_matches(&matches)? {
+        Subcommand::Demo(config) => demo::run_demo(config).await,
+        Subcommand::Cluster { logging, .. } => {
+            logging.install_subscriber()?;
+            let matches = matches.subcommand_matches("cluster").expect("it is the selected subcommand");
+            let shutdown = listen_for_shutdown()?;
+            cluster::LocalCluster::bind(matches).await?.run(shutdown).await
+        }
+        Subcommand::Coordinator { config, logging } => {
+            logging.install_subscriber()?;
+            let shutdown = listen_for_shutdown()?;
+            Ok(Coordinator::bind(config).await?.serve(shutdown).await?)
+        }
+        Subcommand::Sql(config) => sql::run_sql(config).await,
+        Subcommand::Generate(config) => generate::generate_data(config).await,
+    }
+}

@@ -1,0 +1,138 @@
+//! `plimsoll sql`: runs statements from an argument, from standard input or from an interactive shell.
+
+pub mod client;
+pub mod output;
+
+use std::fs::Permissions;
+use std::io::{BufWriter, IsTerminal, stdin, stdout};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use rustyline::DefaultEditor;
+use rustyline::error::ReadlineError;
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::tokenizer::{Token, Tokenizer};
+
+use self::client::{Client, ConnectionConfig};
+use self::output::{Format, Output, create_writer};
+
+const HISTORY_FILE_NAME: &str = ".plimsoll_history";
+
+#[derive(clap::Args)]
+pub struct SqlConfig {
+    /// Statements separated by semicolons. Without them, they are read from standard input or a shell
+    #[arg(value_name = "SQL")]
+    statements: Option<String>,
+    #[command(flatten)]
+    connection: ConnectionConfig,
+    /// The output format; json is one object a line
+    #[arg(long, short, default_value = "table")]
+    format: Format,
+    /// Writes the output to this file, which appears only once it is complete
+    #[arg(long, short, value_name = "FILE", required_if_eq("format", "parquet"))]
+    output: Option<PathBuf>,
+    /// The most rows that a table shows
+    #[arg(long, value_name = "N", default_value_t = 1_000)]
+    max_rows: usize,
+}
+
+pub async fn run_sql(config: SqlConfig) -> Result<()> {
+    let script = match &config.statements {
+        Some(script) => script.clone(),
+        None if stdin().is_terminal() => return run_shell(&config).await,
+        None => std::io::read_to_string(stdin()).context("cannot read SQL from standard input")?,
+    };
+    let mut client = Client::connect(&config.connection).await?;
+    run_script(&mut client, &config, script.trim_start_matches('\u{feff}')).await
+}
+
+/// Runs each statement of `script`, and stops at the first error.
+async fn run_script(client: &mut Client, config: &SqlConfig, script: &str) -> Result<()> {
+    let (mut statements, remainder) = split_statements(script);
+    statements.extend(remainder);
+    let count = statements.len();
+    ensure!(
+        config.format != Format::Parquet || count == 1,
+        "--format parquet takes one statement, not {count}"
+    );
+    let mut run_statements = async |output: Output| -> Result<()> {
+        let mut output = BufWriter::new(output);
+        for sql in &statements {
+            let writer = create_writer(config.format, config.max_rows, &mut output);
+            eprintln!("{}", client.execute(sql, writer).await?);
+        }
+        Ok(())
+    };
+    let Some(path) = &config.output else { return run_statements(&mut stdout()).await };
+    let describe_failure = || format!("cannot write {}", path.display());
+    let mut file = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(0o666))
+        .tempfile_in(path.parent().unwrap_or(Path::new(".")))
+        .with_context(describe_failure)?;
+    run_statements(&mut file).await?;
+    file.as_file().sync_all().with_context(describe_failure)?;
+    file.persist(path).map(drop).with_context(describe_failure)
+}
+
+async fn run_shell(config: &SqlConfig) -> Result<()> {
+    ensure!(config.output.is_none(), "--output needs statements as an argument or on standard input");
+    let mut client = Client::connect(&config.connection).await?;
+    let history_path = std::env::home_dir().unwrap_or_default().join(HISTORY_FILE_NAME);
+    let mut editor =
+        DefaultEditor::with_config(rustyline::Config::builder().max_history_size(1_000)?.build())?;
+    if history_path.exists() {
+        editor.load_history(&history_path)?;
+    }
+    println!("End each statement with a semicolon. Ctrl-C cancels it, and Ctrl-D exits.");
+    let mut script = String::new();
+    loop {
+        match editor.readline(if script.is_empty() { "plimsoll> " } else { "       -> " }) {
+            Ok(line) if script.is_empty() && ["\\q", "exit", "quit"].contains(&line.trim()) => return Ok(()),
+            Ok(line) => script += &(line + "\n"),
+            Err(ReadlineError::Interrupted) => script.clear(),
+            Err(ReadlineError::Eof) => return Ok(()),
+            Err(error) => return Err(error.into()),
+        }
+        if split_statements(&script).1.is_none() {
+            editor.add_history_entry(script.trim())?;
+            if let Err(error) = editor.append_history(&history_path) {
+                eprintln!("Cannot save the history to {}: {error}", history_path.display());
+            }
+            if let Err(error) = run_script(&mut client, config, &std::mem::take(&mut script)).await {
+                eprintln!("Error: {error:#}");
+            }
+        }
+    }
+}
+
+/// Returns the statements that end in a semicolon, and the unterminated one that follows them, if any.
+fn split_statements(script: &str) -> (Vec<&str>, Option<&str>) {
+    let tokenize = |text: &str| Tokenizer::new(&PostgreSqlDialect {}, text).tokenize();
+    let is_whitespace = |token: &Token| matches!(token, Token::Whitespace(_));
+    let has_code = |text: &&str| !tokenize(text).is_ok_and(|tokens| tokens.iter().all(is_whitespace));
+    let (mut statements, mut start) = (Vec::new(), 0);
+    for (end, _) in script.match_indices(';') {
+        if tokenize(&script[start..=end]).is_ok_and(|tokens| tokens.last() == Some(&Token::SemiColon)) {
+            statements.extend(Some(script[start..end].trim()).filter(has_code));
+            start = end + 1;
+        }
+    }
+    (statements, Some(script[start..].trim()).filter(has_code))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::split_statements;
+
+    #[test]
+    fn semicolons_in_strings_identifiers_and_comments_do_not_end_a_statement() {
+        let first = "SELECT ';', \"a;b\", $$;$$ /* ; */ -- ;\n FROM t";
+        assert_eq!(split_statements(&format!("{first};; SELECT 2; -- end")), (vec![first, "SELECT 2"], None));
+    }
+
+    #[test]
+    fn an_unterminated_statement_is_returned_separately() {
+        assert_eq!(split_statements("SELECT 1; SELECT 'a;"), (vec!["SELECT 1"], Some("SELECT 'a;")));
+    }
+}

@@ -1,0 +1,70 @@
+"""Bad statements and damaged files give a clear error, and the cluster carries on."""
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig
+
+ROW_COUNT = 100_000
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    data = tmp_path_factory.mktemp("data")
+    intact = data / "numbers.parquet"
+    pq.write_table(pa.table({"value": range(ROW_COUNT)}), intact, write_page_checksum=True)
+    content = intact.read_bytes()
+    middle = len(content) // 2
+    damaged_contents = {
+        "truncated": content[:middle],
+        "not_parquet": b"value\n1\n2\n3\n4\n5\n6\n",
+        "flipped_bit": content[:middle] + bytes([content[middle] ^ 1]) + content[middle + 1 :],
+        "zeroed_header": content[:4] + bytes(64) + content[68:],
+    }
+    for name, damaged in damaged_contents.items():
+        (data / name).mkdir()
+        (data / name / f"{name}-part.parquet").write_bytes(damaged)
+    with Cluster(ClusterConfig(data=data), tmp_path_factory.mktemp("state")) as cluster:
+        yield cluster
+
+
+def fail_then_recover(cluster, sql):
+    """Return the error of `sql`, after checking that its connection and the workers still work."""
+    with cluster.connect() as connection:
+        with pytest.raises(psycopg.Error) as raised:
+            connection.execute(sql)
+        assert connection.execute("SELECT sum(value) FROM numbers").fetchall() == [(sum(range(ROW_COUNT)),)]
+    assert sorted(cluster.list_worker_pids()) == sorted(worker.pid for worker in cluster.workers)
+    cluster.wait_until_released()
+    return raised.value
+
+
+@pytest.mark.parametrize(
+    ("sql", "sqlstate", "fragment"),
+    [
+        ("SELEC 1", "42601", "SELEC"),
+        ("SELECT * FROM missing_table", "42P01", "missing_table"),
+        ("SELECT missing_column FROM numbers", "42703", "missing_column"),
+        ("SELECT missing_function(value) FROM numbers", "42883", "missing_function"),
+        ("SELECT value, count(*) FROM numbers", "42803", "value"),
+        ("SELECT 1 / (value - 500) FROM numbers", "22012", "division by zero"),
+        ("INSERT INTO numbers VALUES (1)", "0A000", "INSERT"),
+        (
+            "WITH RECURSIVE r AS (SELECT 1 AS n UNION ALL SELECT n + 1 FROM r) SELECT * FROM r",
+            "0A000",
+            "recursive",
+        ),
+    ],
+)
+def test_bad_statement_names_its_cause(cluster, sql, sqlstate, fragment):
+    error = fail_then_recover(cluster, sql)
+    assert (error.sqlstate, fragment.lower() in str(error).lower()) == (sqlstate, True), error
+
+
+@pytest.mark.parametrize("table", ["truncated", "not_parquet", "flipped_bit", "zeroed_header"])
+def test_damaged_file_is_named(cluster, table):
+    error = fail_then_recover(cluster, f"SELECT sum(value) FROM {table}")
+    assert f"{table}-part.parquet" in str(error)
+    assert error.sqlstate == "XX001"

@@ -1,0 +1,112 @@
+"""`plimsoll sql`."""
+
+import json
+import os
+import pty
+import re
+import select
+import subprocess
+from datetime import UTC, date, datetime
+from decimal import Decimal
+
+import pyarrow.parquet as pq
+import pytest
+
+from harness.process import find_free_port, get_binary_path, run_plimsoll, wait_until
+
+VALUES_SQL = """
+    SELECT route_id AS id, 'a,"b"' AS quoted, '' AS empty, NULL::text AS absent, route_id = 1 AS flag,
+           12345678901234567890.10::numeric(22, 2) AS amount, 'NaN'::float8 AS ratio,
+           DATE '2026-01-02' AS day, TIMESTAMPTZ '2026-01-02 03:04:05.5+00' AS moment
+    FROM routes WHERE route_id = 1
+"""
+ENDLESS_SQL = "SELECT sum(a.dwell_seconds % (b.dwell_seconds + 1)) FROM scan_events a, scan_events b;"
+
+
+@pytest.fixture
+def run_sql(freight_cluster):
+    return lambda *arguments, **options: run_plimsoll(
+        "sql", "-p", freight_cluster.port, *arguments, **options
+    )
+
+
+def test_csv_distinguishes_null_from_the_empty_string(run_sql):
+    assert run_sql("--format=csv", VALUES_SQL).stdout.splitlines() == [
+        "id,quoted,empty,absent,flag,amount,ratio,day,moment",
+        '1,"a,""b""","",,t,12345678901234567890.10,NaN,2026-01-02,2026-01-02 03:04:05.5+00',
+    ]
+
+
+def test_json_keeps_types_and_digits(run_sql):
+    row = json.loads(run_sql("--format=json", VALUES_SQL).stdout, parse_float=Decimal)
+    assert list(row.values())[:7] == [1, 'a,"b"', "", None, True, Decimal("12345678901234567890.10"), "NaN"]
+
+
+def test_parquet_keeps_types(run_sql, tmp_path):
+    run_sql("--format=parquet", "--output", tmp_path / "result.parquet", VALUES_SQL)
+    [row] = pq.read_table(tmp_path / "result.parquet").drop_columns("ratio").to_pylist()
+    amount, moment = Decimal("12345678901234567890.10"), datetime(2026, 1, 2, 3, 4, 5, 500_000, UTC)
+    assert list(row.values()) == [1, 'a,"b"', "", None, True, amount, date(2026, 1, 2), moment]
+
+
+def test_parquet_holds_a_result_of_many_batches(run_sql, freight, tmp_path):
+    run_sql("-f", "parquet", "-o", tmp_path / "result.parquet", "SELECT * FROM parcels ORDER BY parcel_id")
+    expected = pq.read_table(freight / "parcels").sort_by("parcel_id")
+    assert pq.read_table(tmp_path / "result.parquet").equals(expected)
+
+
+def test_table_escapes_control_characters_and_limits_rows(run_sql):
+    result = run_sql("--max-rows=1", "SELECT 'a\x1b[2J' AS text FROM routes")
+    assert result.stdout.splitlines()[2:] == ["| a\\u{1b}[2J |", "(3999 more rows not shown)"]
+    assert re.fullmatch(r"4000 rows in [\d.]+ s, peak memory [\d.]+ \w+, spilled 0 B\n", result.stderr)
+
+
+def test_script_stops_at_its_first_error_and_leaves_no_file(run_sql, tmp_path):
+    script = "SELECT ';' AS a; SELECT * FROM missing; SELECT 3 AS c;"
+    result = run_sql("--format=csv", stdin=script, check=False)
+    assert (result.returncode, result.stdout) == (1, "a\n;\n")
+    assert "42P01" in result.stderr
+    assert run_sql("--output", tmp_path / "result.txt", script, check=False).returncode == 1
+    assert not list(tmp_path.iterdir())
+
+
+def test_unreachable_coordinator_is_named():
+    port = find_free_port()
+    assert f"127.0.0.1:{port}" in run_plimsoll("sql", "--port", port, "SELECT 1", check=False).stderr
+
+
+def test_shell_has_history_progress_and_cancellation(freight_cluster, tmp_path):
+    terminal, child_terminal = pty.openpty()
+    shell = subprocess.Popen(
+        ["setsid", "--ctty", get_binary_path("plimsoll"), "sql", f"--port={freight_cluster.port}"],
+        stdin=child_terminal,
+        stdout=child_terminal,
+        stderr=child_terminal,
+        env={**os.environ, "HOME": str(tmp_path), "TERM": "xterm"},
+    )
+
+    def type_and_expect(keys, pattern):
+        os.write(terminal, keys.encode())
+        screen = bytearray()
+
+        def is_displayed():
+            while select.select([terminal], [], [], 0)[0]:
+                screen.extend(os.read(terminal, 65_536))
+            return re.search(pattern, screen.decode(errors="replace"), re.DOTALL)
+
+        wait_until(is_displayed, f"the shell displays {pattern!r}")
+
+    try:
+        type_and_expect("", "plimsoll> ")
+        type_and_expect("SELECT count(*)\r", "-> ")
+        type_and_expect("FROM routes;\r", "4000.*plimsoll> ")
+        type_and_expect("\x1b[A\r", "4000.*plimsoll> ")
+        type_and_expect(ENDLESS_SQL + "\r", r"Running.*\d+%")
+        type_and_expect("\x03", "57014.*plimsoll> ")
+        os.write(terminal, b"\x04")
+        assert shell.wait(60) == 0
+    finally:
+        shell.kill()
+        os.close(terminal)
+        os.close(child_terminal)
+    assert ENDLESS_SQL in (tmp_path / ".plimsoll_history").read_text()

@@ -1,0 +1,82 @@
+"""The six workload queries equal DuckDB's answers on clusters of several shapes, under the cap."""
+
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.cgroup import can_create_cgroups
+from harness.cluster import Cluster, ClusterConfig
+from harness.process import run_plimsoll
+from harness.reference import assert_matches_duckdb, assert_same_rows, connect_duckdb
+from harness.workload import QUERY_NAMES, draw_query
+
+CONCURRENT_QUERY_COUNT = 31
+
+
+def check_workload(cluster, reference):
+    for name in QUERY_NAMES:
+        query = draw_query(name, random.Random(name))
+        assert assert_matches_duckdb(cluster, reference, query.sql, ordered=query.is_ordered), name
+
+
+@pytest.mark.parametrize(("worker_count", "thread_count"), [(1, 1), (4, 2), (32, 1)])
+def test_answers_match_duckdb(freight, freight_reference, tmp_path, worker_count, thread_count):
+    config = ClusterConfig(data=freight, worker_count=worker_count, thread_count=thread_count)
+    with Cluster(config, tmp_path) as cluster:
+        check_workload(cluster, freight_reference)
+        cluster.check_memory_cap()
+        cluster.wait_until_released()
+
+
+@pytest.mark.parametrize("use_cgroups", [False, True])
+def test_queries_larger_than_the_cap_spill(generate_freight, tmp_path, use_cgroups):
+    if use_cgroups and not can_create_cgroups():
+        pytest.skip("this user cannot create memory cgroups")
+    data = generate_freight(0.01)
+    config = ClusterConfig(data=data, worker_count=1, memory_cap_bytes=128 << 20, use_cgroups=use_cgroups)
+    with Cluster(config, tmp_path) as cluster:
+        check_workload(cluster, connect_duckdb(data))
+        spilled_bytes = dict(cluster.fetch_rows("SELECT sql, spilled_bytes FROM system.queries"))
+        for name in ("route_day", "parcel_rollup"):
+            assert spilled_bytes[draw_query(name, random.Random(name)).sql] > 0, name
+        cluster.check_memory_cap()
+        cluster.wait_until_released()
+        assert cluster.fetch_value("SELECT max(attempt_count) FROM system.queries") == 1
+
+
+def test_31_queries_run_at_once(generate_freight, tmp_path):
+    data = generate_freight(0.01)
+    queries = [draw_query(name, random.Random(name)) for name in QUERY_NAMES[:3]]
+    reference = connect_duckdb(data)
+    expected_rows = {query: reference.execute(query.sql).fetchall() for query in queries}
+    count_running = "SELECT count(*) FROM system.queries WHERE state = 'running' AND sql NOT LIKE '%system%'"
+
+    with Cluster(ClusterConfig(data=data, worker_count=4), tmp_path) as cluster:
+
+        def check_query(query):
+            assert_same_rows(cluster.fetch_rows(query.sql), expected_rows[query])
+
+        with ThreadPoolExecutor(CONCURRENT_QUERY_COUNT) as executor:
+            futures = [
+                executor.submit(check_query, queries[index % 3]) for index in range(CONCURRENT_QUERY_COUNT)
+            ]
+            max_running_count = 0
+            while max_running_count < CONCURRENT_QUERY_COUNT and not all(future.done() for future in futures):
+                max_running_count = max(max_running_count, cluster.fetch_value(count_running))
+                time.sleep(0.02)
+        for future in futures:
+            future.result()
+        assert max_running_count == CONCURRENT_QUERY_COUNT
+        cluster.check_memory_cap()
+        cluster.wait_until_released()
+
+
+def test_tables_and_store_on_s3(minio, freight_reference, tmp_path):
+    data = minio.get_url("freight")
+    run_plimsoll("generate", data, "--scale", 0.001, environment=minio.client_environment)
+    config = ClusterConfig(data=data, store=minio.get_url("store"), environment=minio.client_environment)
+    with Cluster(config, tmp_path) as cluster:
+        check_workload(cluster, freight_reference)
+        cluster.check_memory_cap()
