@@ -11,7 +11,7 @@ use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::scan::{ScanColumn, ScanSpec, Split};
 use plimsoll_scan::{ScanOutcome, Scanner, SplitProgress, Storage, Table};
 
-const REPETITION_COUNT: usize = 3;
+const REPETITION_COUNT: usize = 5;
 const DAY: i128 = 86_400_000_000;
 /// 2026-03-01.
 const START: i128 = 20_513 * DAY;
@@ -62,24 +62,35 @@ fn build_spec(table: &Table, output: &str, comparisons: Vec<Comparison>) -> Resu
     Ok(ScanSpec { table_name: String::new(), output: output.split(' ').map(find).collect(), columns, filter })
 }
 
-/// Returns the rows emitted, the largest scratch, and the number of restarts for more scratch.
-fn read_splits(scanner: &Scanner, splits: &[Split]) -> Result<(usize, usize, usize)> {
-    let (mut row_count, mut max_bytes, mut restart_count) = (0, 0, 0);
-    for split in splits {
-        let (mut progress, mut scratch_bytes) =
-            (SplitProgress::default(), scanner.estimate_scratch_bytes(split));
-        let mut count_rows = |batch: plimsoll_page::Batch| {
-            row_count += batch.row_count;
-            Ok(())
-        };
-        while let ScanOutcome::NeedsScratch(bytes) =
-            scanner.read_split(split, &mut progress, scratch_bytes, &mut count_rows)?
-        {
-            (scratch_bytes, restart_count) = (bytes, restart_count + 1);
+#[derive(Default)]
+struct Measurement {
+    /// The sum of each split's fastest repetition, which other load on the machine affects least.
+    seconds: f64,
+    row_count: usize,
+    scratch_bytes: usize,
+    restart_count: usize,
+}
+
+fn measure_splits(scanner: &Scanner, splits: &[Split]) -> Result<Measurement> {
+    let mut best_seconds = vec![f64::INFINITY; splits.len()];
+    let mut total = Measurement::default();
+    for _ in 0..REPETITION_COUNT {
+        total.row_count = 0;
+        for (split, best) in splits.iter().zip(&mut best_seconds) {
+            let start = Instant::now();
+            let (mut progress, mut scratch_bytes) = (SplitProgress::default(), scanner.estimate_scratch_bytes(split));
+            let mut count_rows = |batch: plimsoll_page::Batch| {
+                total.row_count += batch.row_count;
+                Ok(())
+            };
+            while let ScanOutcome::NeedsScratch(bytes) = scanner.read_split(split, &mut progress, scratch_bytes, &mut count_rows)? {
+                (scratch_bytes, total.restart_count) = (bytes, total.restart_count + 1);
+            }
+            total.scratch_bytes = total.scratch_bytes.max(scratch_bytes);
+            *best = best.min(start.elapsed().as_secs_f64());
         }
-        max_bytes = max_bytes.max(scratch_bytes);
     }
-    Ok((row_count, max_bytes, restart_count))
+    Ok(Measurement { seconds: best_seconds.iter().sum(), ..total })
 }
 
 fn main() -> Result<()> {
@@ -99,17 +110,10 @@ fn main() -> Result<()> {
         let read_count = runtime.block_on(table.estimate(&spec))?.row_count;
         let splits: Vec<_> = runtime.block_on(table.list_splits(&spec).try_collect())?;
         let plan_ms = start.elapsed().as_secs_f64() * 1e3;
-        let (mut best_seconds, mut totals) = (f64::INFINITY, (0, 0, 0));
-        for _ in 0..REPETITION_COUNT {
-            let start = Instant::now();
-            totals = read_splits(&Scanner::new(&spec, storage.clone())?, &splits)?;
-            best_seconds = best_seconds.min(start.elapsed().as_secs_f64());
-        }
-        let (row_ns, scratch_mb) = (best_seconds * 1e9 / read_count as f64, totals.1 as f64 / 1e6);
-        println!(
-            "{name:26} {plan_ms:7.1} {read_count:10} {:12} {row_ns:7.2} {scratch_mb:11.1} {:9}",
-            totals.0, totals.2
-        );
+        let Measurement { seconds, row_count, scratch_bytes, restart_count } = measure_splits(&Scanner::new(&spec, storage.clone())?, &splits)?;
+        let (row_ns, scratch_mb) = (seconds * 1e9 / read_count as f64, scratch_bytes as f64 / 1e6);
+        print!("{name:26} {plan_ms:7.1} {read_count:10} {row_count:12} ");
+        println!("{row_ns:7.2} {scratch_mb:11.1} {restart_count:9}");
     }
     Ok(())
 }
