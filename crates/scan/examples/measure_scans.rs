@@ -78,12 +78,15 @@ fn measure_splits(scanner: &Scanner, splits: &[Split]) -> Result<Measurement> {
         total.row_count = 0;
         for (split, best) in splits.iter().zip(&mut best_seconds) {
             let start = Instant::now();
-            let (mut progress, mut scratch_bytes) = (SplitProgress::default(), scanner.estimate_scratch_bytes(split));
+            let (mut progress, mut scratch_bytes) =
+                (SplitProgress::default(), scanner.estimate_scratch_bytes(split));
             let mut count_rows = |batch: plimsoll_page::Batch| {
                 total.row_count += batch.row_count;
                 Ok(())
             };
-            while let ScanOutcome::NeedsScratch(bytes) = scanner.read_split(split, &mut progress, scratch_bytes, &mut count_rows)? {
+            while let ScanOutcome::NeedsScratch(bytes) =
+                scanner.read_split(split, &mut progress, scratch_bytes, &mut count_rows)?
+            {
                 (scratch_bytes, total.restart_count) = (bytes, total.restart_count + 1);
             }
             total.scratch_bytes = total.scratch_bytes.max(scratch_bytes);
@@ -110,7 +113,8 @@ fn main() -> Result<()> {
         let read_count = runtime.block_on(table.estimate(&spec))?.row_count;
         let splits: Vec<_> = runtime.block_on(table.list_splits(&spec).try_collect())?;
         let plan_ms = start.elapsed().as_secs_f64() * 1e3;
-        let Measurement { seconds, row_count, scratch_bytes, restart_count } = measure_splits(&Scanner::new(&spec, storage.clone())?, &splits)?;
+        let Measurement { seconds, row_count, scratch_bytes, restart_count } =
+            measure_splits(&Scanner::new(&spec, storage.clone())?, &splits)?;
         let (row_ns, scratch_mb) = (seconds * 1e9 / read_count as f64, scratch_bytes as f64 / 1e6);
         print!("{name:26} {plan_ms:7.1} {read_count:10} {row_count:12} ");
         println!("{row_ns:7.2} {scratch_mb:11.1} {restart_count:9}");

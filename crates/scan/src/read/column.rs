@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use arrow::array::{ArrayRef, BooleanBufferBuilder, NullBufferBuilder, new_null_array};
+use arrow::array::{ArrayRef, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use plimsoll_page::{MAX_BATCH_BYTES, MAX_BATCH_ROWS, vectorize};
 use plimsoll_protocol::Result;
@@ -10,10 +10,12 @@ use plimsoll_protocol::scan::{ColumnChunk, ColumnFormat, ScanColumn};
 
 use super::convert::build_array;
 use super::decoder::{ChunkDecoder, Segment, SegmentValues};
+use super::mask::Mask;
 use super::page::ChunkContext;
 use super::scratch::Charge;
-use super::selection::{Selection, build_mask};
+use super::selection::Selection;
 use super::values::Values;
+use crate::conjunct::Conjunct;
 
 pub struct ColumnReader<'a, 'b> {
     pub column: &'b ScanColumn,
@@ -84,38 +86,27 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
         self.finish_array(builder)
     }
 
-    fn finish_array(&self, mut builder: ColumnBuilder) -> Result<ArrayRef> {
+    fn finish_array(&self, builder: ColumnBuilder) -> Result<ArrayRef> {
         let dictionary_data =
             if builder.has_entries { self.decoder.get_dictionary_data() } else { Default::default() };
-        build_array(
-            builder.values,
-            dictionary_data,
-            builder.nulls.finish(),
-            self.format,
-            &self.column.data_type,
-        )
+        let has_nulls = builder.validity.count_set() < builder.validity.get_length();
+        let nulls = has_nulls.then(|| NullBuffer::new(builder.validity.into()));
+        build_array(builder.values, dictionary_data, nulls, self.format, &self.column.data_type)
     }
 
     /// Evaluates a predicate on this column's dictionary, and adds the result's size to `charge`.
-    pub fn build_filter(
-        &mut self,
-        charge: &mut Charge,
-        evaluate: impl Fn(ArrayRef) -> Result<BooleanBuffer>,
-    ) -> Result<DictionaryFilter> {
-        let dictionary = self.decoder.load_dictionary()?;
+    pub fn build_filter(&mut self, charge: &mut Charge, conjunct: &Conjunct) -> Result<DictionaryFilter> {
+        let (dictionary, data_type) = (self.decoder.load_dictionary()?, &self.column.data_type);
         let entry_count = dictionary.values.get_count();
         charge.grow_by(entry_count + entry_count / 4)?;
         let step_count = (MAX_BATCH_BYTES / 8 / (16 + dictionary.data.len() / entry_count.max(1))).max(1);
-        let mut matches = BooleanBufferBuilder::new(entry_count);
+        let mut matches = Mask::with_capacity(entry_count);
         for start in (0..entry_count).step_by(step_count) {
-            let indexes: Vec<u32> = (start as u32..entry_count.min(start + step_count) as u32).collect();
-            let mut values = Values::new(self.format);
-            values.append_entries(&dictionary.values, &indexes, &Selection::select_all(indexes.len()));
-            let entries =
-                build_array(values, dictionary.data.clone(), None, self.format, &self.column.data_type)?;
-            matches.append_buffer(&evaluate(entries)?);
+            let values = dictionary.values.copy_range(start..entry_count.min(start + step_count));
+            let entries = build_array(values, dictionary.data.clone(), None, self.format, data_type)?;
+            matches.push_mask(&(&conjunct.evaluate(vec![entries.clone()], entries.len())?).into());
         }
-        let matches = matches.finish();
+        let matches = BooleanBuffer::from(matches);
         let find_range = |mask: &BooleanBuffer| {
             let mut ranges = mask.set_slices();
             let (start, end) = ranges.next().unwrap_or_default();
@@ -124,47 +115,39 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
         let entries = (find_range(&matches).map(MatchingEntries::Inside))
             .or_else(|| find_range(&!&matches).map(MatchingEntries::Outside))
             .unwrap_or_else(|| MatchingEntries::Table(matches.iter().collect()));
-        Ok(DictionaryFilter {
-            entries,
-            matches_null: evaluate(new_null_array(&self.column.data_type, 1))?.value(0),
-        })
+        let matches_null = conjunct.evaluate(vec![new_null_array(data_type, 1)], 1)?.value(0);
+        Ok(DictionaryFilter { entries, matches_null })
     }
 
     /// Returns which rows of a dictionary-encoded segment match.
-    pub fn apply_filter(&mut self, row_count: usize, filter: &DictionaryFilter) -> Result<BooleanBuffer> {
+    pub fn apply_filter(&mut self, row_count: usize, filter: &DictionaryFilter) -> Result<Mask> {
         if matches!(&filter.entries, MatchingEntries::Inside(range) if range.is_empty())
             && !filter.matches_null
         {
-            return Ok(BooleanBuffer::new_unset(row_count));
+            return Ok(Mask::fill(false, row_count));
         }
         let segment = self.decoder.decode_segment(row_count)?;
-        let indexes = if let SegmentValues::Indexes(indexes, _) = segment.values { indexes } else { &[] };
+        let indexes =
+            if let SegmentValues::Entries(entries) = segment.values { entries.get_indexes() } else { &[] };
         let find_within = |&Range { start, end }: &Range<u32>| {
-            vectorize!(build_mask(indexes, |index| index.wrapping_sub(start) < end - start))
+            vectorize!(Mask::test_values(indexes, |index| index.wrapping_sub(start) < end - start))
         };
         let matches = match &filter.entries {
             MatchingEntries::Inside(range) => find_within(range),
-            MatchingEntries::Outside(range) => !&find_within(range),
-            MatchingEntries::Table(table) => build_mask(indexes, |index| table[index as usize]),
+            MatchingEntries::Outside(range) => find_within(range).invert(),
+            MatchingEntries::Table(table) => Mask::test_values(indexes, |index| table[index as usize]),
         };
-        let Some(validity) = segment.validity else { return Ok(matches) };
-        let matches = scatter_mask(&matches, validity);
-        Ok(if filter.matches_null { &matches | &!validity } else { matches })
+        Ok(match segment.validity {
+            None => matches,
+            Some(validity) if filter.matches_null => matches.invert().scatter(validity).invert(),
+            Some(validity) => matches.scatter(validity),
+        })
     }
-}
-
-/// Moves bit `n` of `bits` to the position of the `n`th set bit of `positions`.
-pub fn scatter_mask(bits: &BooleanBuffer, positions: &BooleanBuffer) -> BooleanBuffer {
-    let mut words = vec![0u64; positions.len().div_ceil(64)];
-    for (position, bit) in positions.set_indices().zip(bits) {
-        words[position / 64] |= u64::from(bit) << (position % 64);
-    }
-    BooleanBuffer::new(words.into(), 0, positions.len())
 }
 
 struct ColumnBuilder {
     values: Values,
-    nulls: NullBufferBuilder,
+    validity: Mask,
     /// Whether a value came from the dictionary.
     has_entries: bool,
 }
@@ -173,7 +156,7 @@ impl ColumnBuilder {
     fn new(format: &ColumnFormat) -> Self {
         Self {
             values: Values::new(format),
-            nulls: NullBufferBuilder::new(MAX_BATCH_ROWS),
+            validity: Mask::with_capacity(MAX_BATCH_ROWS),
             has_entries: false,
         }
     }
@@ -193,14 +176,22 @@ impl ColumnBuilder {
 
     fn append_rows(&mut self, format: &ColumnFormat, segment: &Segment, rows: &Selection) -> Result<()> {
         let Some(validity) = segment.validity else {
-            self.nulls.append_n_non_nulls(rows.get_count());
+            self.validity.push_repeated(true, rows.get_count());
             return self.append_values(format, &segment.values, rows);
         };
-        let (values, nulls) = select_values(validity, rows);
-        let start = self.values.get_count();
-        self.append_values(format, &segment.values, &values)?;
-        self.values.insert_nulls(start, nulls.inner());
-        self.nulls.append_buffer(&nulls);
+        let (start, selected_validity) = (self.values.get_count(), rows.select_bits(validity));
+        self.validity.push_mask(&selected_validity);
+        match (&segment.values, &self.values) {
+            (SegmentValues::Empty, _) => self.values.append_zeros(rows.get_count()),
+            // A string as a placeholder would take space in every later operator.
+            (values, Values::Strings { .. }) => {
+                self.append_values(format, values, &rows.locate_values(validity))?;
+                self.values.insert_empty_strings(start, &selected_validity);
+            }
+            (values, _) => {
+                self.append_values(format, values, &rows.locate_values_with_placeholders(validity))?
+            }
+        }
         Ok(())
     }
 
@@ -213,47 +204,11 @@ impl ColumnBuilder {
         match values {
             SegmentValues::Empty => {}
             SegmentValues::Plain(plain) => self.values.append_plain(format, plain, selection, 1)?,
-            SegmentValues::Indexes(indexes, dictionary) => {
+            SegmentValues::Entries(entries) => {
                 self.has_entries = true;
-                self.values.append_entries(&dictionary.values, indexes, selection);
+                self.values.append_entries(entries, selection);
             }
         }
         Ok(())
     }
-}
-
-/// Returns the selected rows that are not NULL, as indexes among the non-NULL values, and the selection's nulls.
-fn select_values(validity: &BooleanBuffer, rows: &Selection) -> (Selection, NullBuffer) {
-    let words: Vec<u64> = validity.bit_chunks().iter_padded().chain([0]).collect();
-    let mut nulls = BooleanBufferBuilder::new(rows.get_count());
-    let values = vectorize! {
-        let mut counts = vec![0; words.len()];
-        for index in 1..words.len() {
-            counts[index] = counts[index - 1] + words[index - 1].count_ones();
-        }
-        let count_values_before = |row: usize| counts[row / 64] + (words[row / 64] & ((1 << (row % 64)) - 1)).count_ones();
-        match rows {
-            Selection::Ranges(ranges) => {
-                let mut values = Vec::with_capacity(ranges.len());
-                for range in ranges {
-                    nulls.append_packed_range(range.clone(), validity.values());
-                    values.push(count_values_before(range.start) as usize..count_values_before(range.end) as usize);
-                }
-                Selection::Ranges(values)
-            }
-            Selection::Indexes(rows) => {
-                let (mut values, mut value_count) = (vec![0; rows.len()], 0);
-                nulls.append_buffer(&BooleanBuffer::collect_bool(rows.len(), |index| {
-                    let row = rows[index] as usize;
-                    let is_valid = words[row / 64] >> (row % 64) & 1 == 1;
-                    values[value_count] = count_values_before(row);
-                    value_count += usize::from(is_valid);
-                    is_valid
-                }));
-                values.truncate(value_count);
-                Selection::Indexes(values)
-            }
-        }
-    };
-    (values, NullBuffer::new(nulls.finish()))
 }

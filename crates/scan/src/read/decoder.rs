@@ -4,20 +4,20 @@
 //! copies no value, so that a caller pays only for the rows that it selects. Rows that are never decoded cost
 //! nothing if they fill a page.
 
-use arrow::buffer::{BooleanBuffer, Buffer};
+use arrow::buffer::Buffer;
 use plimsoll_expr::MAX_ROW_BYTES;
-use plimsoll_page::vectorize;
 use plimsoll_protocol::scan::{ColumnChunk, PhysicalType};
 use plimsoll_protocol::{Result, bail};
 
 use super::header::{encoding, page_type};
 use super::input::Input;
+use super::mask::Mask;
 use super::page::{ChunkContext, Page, PageReader, create_truncation_error};
-use super::rle::RleDecoder;
+use super::rle::{LevelDecoder, RleDecoder};
 use super::scratch::{Charge, ScratchBuffer};
-use super::selection::{Selection, build_mask, count_selected};
+use super::selection::Selection;
 use super::transcode::Transcoder;
-use super::values::{Dictionary, PlainValues, Values};
+use super::values::{Dictionary, Entries, PlainValues, Values};
 
 /// The rows or dictionary entries that are skipped or copied in one step hold about this many bytes.
 const STEP_BYTES: usize = 32 << 10;
@@ -36,14 +36,14 @@ pub struct ChunkDecoder<'a, 'b> {
     dictionary_charge: Charge<'a>,
     level_bytes: ScratchBuffer<'a>,
     unread_levels: std::ops::Range<usize>,
-    levels: RleDecoder,
+    levels: LevelDecoder,
     encoding: PageEncoding,
     indexes: RleDecoder,
     transcoded: ScratchBuffer<'a>,
     /// The last segment's PLAIN values: a range of `transcoded`, or the length of the last bytes of `pages`.
     plain_range: std::ops::Range<usize>,
     offsets: Vec<u32>,
-    validity: Option<BooleanBuffer>,
+    validity: Option<Mask>,
     value_count: usize,
 }
 
@@ -57,7 +57,7 @@ enum PageEncoding {
 
 pub struct Segment<'a> {
     /// `None` if no row is NULL.
-    pub validity: Option<&'a BooleanBuffer>,
+    pub validity: Option<&'a Mask>,
     /// The values of the rows that are not NULL.
     pub values: SegmentValues<'a>,
 }
@@ -65,8 +65,7 @@ pub struct Segment<'a> {
 pub enum SegmentValues<'a> {
     Empty,
     Plain(PlainValues<'a>),
-    /// Every index is within the dictionary.
-    Indexes(&'a [u32], &'a Dictionary),
+    Entries(Entries<'a>),
 }
 
 impl<'a, 'b> ChunkDecoder<'a, 'b> {
@@ -85,7 +84,7 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
             dictionary_charge: context.scratch.create_charge(),
             level_bytes: context.scratch.create_buffer(),
             unread_levels: 0..0,
-            levels: RleDecoder::default(),
+            levels: LevelDecoder::default(),
             encoding: PageEncoding::Unopened,
             indexes: RleDecoder::default(),
             transcoded: context.scratch.create_buffer(),
@@ -195,7 +194,7 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
         let values = match (&self.encoding, &self.dictionary) {
             _ if self.value_count == 0 => SegmentValues::Empty,
             (PageEncoding::Indexes, Some(dictionary)) => {
-                SegmentValues::Indexes(self.indexes.get_values(), dictionary)
+                SegmentValues::Entries(Entries::new(&self.indexes, &dictionary.values)?)
             }
             _ => SegmentValues::Plain(self.get_plain()),
         };
@@ -208,7 +207,8 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
         }
         self.unread_levels = 0..self.pages.load(self.page, &mut self.level_bytes)?;
         self.encoding = PageEncoding::Unopened;
-        self.levels.start_page(1)
+        self.levels = LevelDecoder::default();
+        Ok(())
     }
 
     fn open_values(&mut self) -> Result<PageEncoding> {
@@ -235,7 +235,7 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
 
     fn decode_rows(&mut self, row_count: usize) -> Result<()> {
         self.validity = self.decode_validity(row_count)?;
-        self.value_count = self.validity.as_ref().map_or(row_count, count_selected);
+        self.value_count = self.validity.as_ref().map_or(row_count, Mask::count_set);
         if self.value_count == 0 {
             return Ok(());
         }
@@ -250,32 +250,18 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
         self.indexes.decode(&mut input, self.value_count)?;
         let consumed_bytes = fetched_bytes - input.len();
         self.pages.consume(consumed_bytes);
-        let indexes = self.indexes.get_values();
-        let max_index = vectorize!(indexes.iter().fold(0, |max, &index| max.max(index)));
-        if self
-            .dictionary
-            .as_ref()
-            .is_none_or(|dictionary| max_index as usize >= dictionary.values.get_count())
-        {
-            bail!(DataCorrupted, "dictionary index {max_index} is out of range");
-        }
         Ok(())
     }
 
-    fn decode_validity(&mut self, row_count: usize) -> Result<Option<BooleanBuffer>> {
+    /// Returns `None` if no row is NULL.
+    fn decode_validity(&mut self, row_count: usize) -> Result<Option<Mask>> {
         if !self.chunk.format.is_nullable {
             return Ok(None);
         }
         let mut input = &self.level_bytes[self.unread_levels.clone()];
-        let mut validity = None;
-        if !self.levels.skip_repeated(&mut input, 1, row_count)? {
-            self.levels.decode(&mut input, row_count)?;
-            let levels = self.levels.get_values();
-            let mask = vectorize!(build_mask(levels, |level| level != 0));
-            validity = (count_selected(&mask) < row_count).then_some(mask);
-        }
+        let validity = self.levels.decode(&mut input, row_count)?;
         self.unread_levels.start = self.unread_levels.end - input.len();
-        Ok(validity)
+        Ok((validity.count_set() < row_count).then_some(validity))
     }
 
     /// Makes [`Self::get_plain`] return the next `count` values.

@@ -17,6 +17,7 @@ mod convert;
 mod decoder;
 mod header;
 mod input;
+mod mask;
 mod page;
 mod prefetch;
 mod rle;

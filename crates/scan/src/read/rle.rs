@@ -2,6 +2,7 @@
 
 use plimsoll_protocol::{Result, bail};
 
+use super::mask::Mask;
 use super::page::create_truncation_error;
 use super::varint::read_unsigned;
 
@@ -17,6 +18,8 @@ pub struct RleDecoder {
     /// The values that were returned last, and then those that were unpacked with their last group.
     values: Vec<u32>,
     surplus: std::ops::Range<usize>,
+    /// The largest value since the start of the page.
+    max_value: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -37,6 +40,7 @@ impl RleDecoder {
             bail!(DataCorrupted, "a page has a bit width of {bit_width}");
         }
         (self.unpacker, self.run, self.surplus) = (Unpacker::new(bit_width.into()), Run::default(), 0..0);
+        self.max_value = 0;
         Ok(())
     }
 
@@ -52,21 +56,6 @@ impl RleDecoder {
         (count + GROUP_SIZE) * (1 + self.unpacker.bit_width.div_ceil(8)) + MAX_RUN_OVERHEAD_BYTES * GROUP_SIZE
     }
 
-    /// Skips the next `count` values if they belong to one run of `expected`.
-    pub fn skip_repeated(&mut self, input: &mut &[u8], expected: u32, count: usize) -> Result<bool> {
-        if !self.surplus.is_empty() {
-            return Ok(false);
-        }
-        self.start_run(input)?;
-        match &mut self.run {
-            Run::Repeated { value, count: run_count } if *value == expected && *run_count >= count => {
-                *run_count -= count;
-                Ok(true)
-            }
-            _ => Ok(false),
-        }
-    }
-
     /// Decodes the next `count` values, which [`Self::get_values`] then returns.
     pub fn decode(&mut self, input: &mut &[u8], count: usize) -> Result<()> {
         if self.values.len() < count + GROUP_SIZE {
@@ -76,11 +65,12 @@ impl RleDecoder {
         self.values.copy_within(self.surplus.clone(), 0);
         let mut end = self.surplus.len();
         while end < count {
-            self.start_run(input)?;
+            self.run.refill(input, self.unpacker.bit_width)?;
             match &mut self.run {
                 Run::Repeated { value, count: run_count } => {
                     let length = (count - end).min(*run_count);
                     self.values[end..end + length].fill(*value);
+                    self.max_value = self.max_value.max(*value);
                     (end, *run_count) = (end + length, *run_count - length);
                 }
                 Run::Packed { group_count } => {
@@ -91,7 +81,8 @@ impl RleDecoder {
                     if (length.min(count - end) * bit_width).div_ceil(8) > input.len() {
                         return Err(create_truncation_error());
                     }
-                    self.unpacker.unpack(input, &mut self.values[end..end + length]);
+                    let max_value = self.unpacker.unpack(input, &mut self.values[end..end + length]);
+                    self.max_value = self.max_value.max(max_value);
                     *input = &input[input.len().min(taken_count * bit_width)..];
                     (end, *group_count) = (end + length, *group_count - taken_count);
                 }
@@ -105,21 +96,62 @@ impl RleDecoder {
         &self.values[..self.surplus.start]
     }
 
-    /// Reads run headers until the current run has values.
+    /// Returns whether every value that [`Self::get_values`] returns is less than `limit`.
+    pub fn is_below(&self, limit: usize) -> bool {
+        // `max_value` includes the padding of a last group, which some writers leave arbitrary.
+        (self.max_value as usize) < limit || self.get_values().iter().all(|&value| (value as usize) < limit)
+    }
+}
+
+impl Run {
+    /// Reads run headers until the run has values.
     #[inline]
-    fn start_run(&mut self, input: &mut &[u8]) -> Result<()> {
-        while let Run::Repeated { count: 0, .. } | Run::Packed { group_count: 0 } = self.run {
+    fn refill(&mut self, input: &mut &[u8], bit_width: usize) -> Result<()> {
+        while let Run::Repeated { count: 0, .. } | Run::Packed { group_count: 0 } = self {
             let header = read_unsigned(input).ok_or_else(create_truncation_error)? as usize;
-            self.run = if header & 1 == 1 {
+            *self = if header & 1 == 1 {
                 Run::Packed { group_count: header >> 1 }
             } else {
-                let width = self.unpacker.bit_width.div_ceil(8);
-                let bytes = input.split_off(..width).ok_or_else(create_truncation_error)?;
+                let bytes = input.split_off(..bit_width.div_ceil(8)).ok_or_else(create_truncation_error)?;
                 let value = bytes.iter().rfold(0, |value, &byte| value << 8 | u32::from(byte));
                 Run::Repeated { value, count: header >> 1 }
             };
         }
         Ok(())
+    }
+}
+
+/// Decodes definition levels, which have one bit each, straight into a mask.
+#[derive(Default)]
+pub struct LevelDecoder {
+    run: Run,
+    /// The bits of a packed run's first byte that were decoded.
+    bit_offset: usize,
+}
+
+impl LevelDecoder {
+    pub fn decode(&mut self, input: &mut &[u8], count: usize) -> Result<Mask> {
+        let mut mask = Mask::with_capacity(count);
+        while mask.get_length() < count {
+            self.run.refill(input, 1)?;
+            let missing_count = count - mask.get_length();
+            match &mut self.run {
+                Run::Repeated { value, count } => {
+                    mask.push_repeated(*value != 0, missing_count.min(*count));
+                    *count = count.saturating_sub(missing_count);
+                }
+                Run::Packed { group_count } => {
+                    let end = (self.bit_offset + missing_count).min(group_count.saturating_mul(GROUP_SIZE));
+                    if end > input.len() * 8 {
+                        return Err(create_truncation_error());
+                    }
+                    mask.push_bits(input, self.bit_offset..end);
+                    (*input, *group_count, self.bit_offset) =
+                        (&input[end / 8..], *group_count - end / 8, end % 8);
+                }
+            }
+        }
+        Ok(mask)
     }
 }
 
@@ -151,14 +183,18 @@ impl Unpacker {
         }
     }
 
-    fn unpack(&self, input: &[u8], output: &mut [u32]) {
+    /// Returns the largest value.
+    fn unpack(&self, input: &[u8], output: &mut [u32]) -> u32 {
         #[cfg(target_arch = "x86_64")]
-        let start = self.vector.as_ref().map_or(0, |vector| vector.unpack(input, output));
+        let (start, mut max_value) =
+            self.vector.as_ref().map_or((0, 0), |vector| vector.unpack(input, output));
         #[cfg(not(target_arch = "x86_64"))]
-        let start = 0;
+        let (start, mut max_value) = (0, 0);
         for (index, value) in output.iter_mut().enumerate().skip(start) {
             *value = read_bits(input, index * self.bit_width, self.bit_width) as u32;
+            max_value = max_value.max(*value);
         }
+        max_value
     }
 }
 
@@ -186,26 +222,27 @@ mod avx2 {
             })
         }
 
-        /// Unpacks the groups whose loads stay within `input`, and returns the number of values.
-        pub fn unpack(&self, input: &[u8], output: &mut [u32]) -> usize {
+        /// Unpacks the groups whose loads stay within `input`, and returns their value count and maximum.
+        pub fn unpack(&self, input: &[u8], output: &mut [u32]) -> (usize, u32) {
             // SAFETY: `new` detected AVX2.
             unsafe { self.unpack_groups(input, output) }
         }
 
         #[target_feature(enable = "avx2")]
-        fn unpack_groups(&self, mut input: &[u8], output: &mut [u32]) -> usize {
+        fn unpack_groups(&self, mut input: &[u8], output: &mut [u32]) -> (usize, u32) {
             let (shuffle, shifts) = (bytemuck::cast(self.shuffle), bytemuck::cast(self.shifts));
             let mask = _mm256_set1_epi32((1 << self.bit_width) - 1);
             let bit_width = self.bit_width.min(25);
-            let mut count = 0;
+            let (mut count, mut maxima) = (0, _mm256_setzero_si256());
             for group in output.as_chunks_mut::<GROUP_SIZE>().0 {
                 let Some(bytes) = input.first_chunk::<32>() else { break };
                 let load = |offset: usize| bytemuck::pod_read_unaligned(&bytes[offset..offset + 16]);
                 let words = _mm256_shuffle_epi8(_mm256_set_m128i(load(bit_width / 2), load(0)), shuffle);
-                *group = bytemuck::cast(_mm256_and_si256(_mm256_srlv_epi32(words, shifts), mask));
+                let values = _mm256_and_si256(_mm256_srlv_epi32(words, shifts), mask);
+                (*group, maxima) = (bytemuck::cast(values), _mm256_max_epu32(maxima, values));
                 (input, count) = (&input[bit_width..], count + GROUP_SIZE);
             }
-            count
+            (count, bytemuck::cast::<_, [u32; GROUP_SIZE]>(maxima).into_iter().fold(0, u32::max))
         }
     }
 }

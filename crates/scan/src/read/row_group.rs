@@ -4,17 +4,17 @@
 //! that it needs. The other columns then copy only the rows that passed, into a batch that spans segments.
 
 use arrow::array::{ArrayRef, NullArray, UInt32Array};
-use arrow::buffer::BooleanBuffer;
 use arrow::compute::take;
 use plimsoll_expr::{MAX_ROW_BYTES, build_array};
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
 use plimsoll_protocol::scan::{ColumnSource, RowGroup, ScanColumn};
 use plimsoll_protocol::{Error, Result, bail};
 
-use super::column::{ColumnReader, DictionaryFilter, scatter_mask};
+use super::column::{ColumnReader, DictionaryFilter};
+use super::mask::Mask;
 use super::page::ChunkContext;
 use super::scratch::Charge;
-use super::selection::{Selection, count_selected};
+use super::selection::Selection;
 use super::values::Values;
 use super::{OVERSIZE_ROW_COPIES, Scanner};
 use crate::conjunct::Conjunct;
@@ -169,21 +169,21 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
         if self.conjuncts.is_empty() {
             return Ok(Selection::select_all(row_count));
         }
-        let mut mask = BooleanBuffer::new_set(row_count);
+        let mut mask = Mask::fill(true, row_count);
         let mut row_conjuncts = Vec::new();
         for index in 0..self.conjuncts.len() {
             match self.filter_by_dictionary(index, row_count)? {
-                Some(matches) => mask = &mask & &matches,
+                Some(matches) => mask.intersect(&matches),
                 None => row_conjuncts.push(self.conjuncts[index].0),
             }
-            if !mask.has_true() {
+            if mask.count_set() == 0 {
                 return Ok(Selection::Indexes(Vec::new()));
             }
         }
         let placeholder: ArrayRef = std::sync::Arc::new(NullArray::new(0));
         let mut whole_columns = vec![placeholder; self.columns.len()];
         for conjunct in row_conjuncts {
-            let selected_count = count_selected(&mask);
+            let selected_count = mask.count_set();
             // A conjunct that can fail must not see the rows that an earlier one dropped.
             if selected_count == row_count || conjunct.is_pure && selected_count > row_count / 8 {
                 for &index in &conjunct.columns {
@@ -193,24 +193,20 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
                     }
                 }
                 let arrays = conjunct.columns.iter().map(|&index| whole_columns[index].clone());
-                mask = &mask & &conjunct.evaluate(arrays.collect(), row_count)?;
+                mask.intersect(&Mask::from(&conjunct.evaluate(arrays.collect(), row_count)?));
             } else if selected_count > 0 {
                 let selection = Selection::from_mask(&mask);
                 let arrays =
                     conjunct.columns.iter().map(|&index| self.read_column(index, row_count, &selection));
-                mask =
-                    scatter_mask(&conjunct.evaluate(arrays.collect::<Result<_>>()?, selected_count)?, &mask);
+                mask = Mask::from(&conjunct.evaluate(arrays.collect::<Result<_>>()?, selected_count)?)
+                    .scatter(&mask);
             }
         }
         Ok(Selection::from_mask(&mask))
     }
 
     /// Returns `None` unless the conjunct can be evaluated on the dictionary of the segment's one column.
-    fn filter_by_dictionary(
-        &mut self,
-        conjunct_index: usize,
-        row_count: usize,
-    ) -> Result<Option<BooleanBuffer>> {
+    fn filter_by_dictionary(&mut self, conjunct_index: usize, row_count: usize) -> Result<Option<Mask>> {
         let (conjunct, filter) = &mut self.conjuncts[conjunct_index];
         let (&[index], true) = (&conjunct.columns[..], conjunct.is_pure) else { return Ok(None) };
         let Column::Stored(reader) = &mut self.columns[index] else { return Ok(None) };
@@ -220,10 +216,7 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
         access_column(reader, |reader| {
             let filter = match filter {
                 Some(filter) => filter,
-                None => filter.insert(reader.build_filter(&mut self.charge, |entries| {
-                    let entry_count = entries.len();
-                    conjunct.evaluate(vec![entries], entry_count)
-                })?),
+                None => filter.insert(reader.build_filter(&mut self.charge, conjunct)?),
             };
             reader.apply_filter(row_count, filter).map(Some)
         })

@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
-use arrow::buffer::BooleanBuffer;
 use plimsoll_page::vectorize;
 
-/// Copying ranges beats copying rows if at most one row in this many is dropped.
+use super::mask::Mask;
+
+/// Copying ranges beats copying rows if at most one row in this many interrupts a range.
 const MIN_MEAN_RANGE_LENGTH: usize = 32;
 
 pub enum Selection {
@@ -13,19 +14,22 @@ pub enum Selection {
     Indexes(Vec<u32>),
 }
 
+fn is_dense(mask: &Mask) -> bool {
+    (mask.get_length() - mask.count_set()) * MIN_MEAN_RANGE_LENGTH <= mask.get_length()
+}
+
 impl Selection {
     pub fn select_all(row_count: usize) -> Self {
         Self::Ranges(std::iter::once(0..row_count).collect())
     }
 
-    pub fn from_mask(mask: &BooleanBuffer) -> Self {
-        let selected_count = count_selected(mask);
-        if (mask.len() - selected_count) * MIN_MEAN_RANGE_LENGTH <= mask.len() {
-            return Self::Ranges(mask.set_slices().map(|(start, end)| start..end).collect());
+    pub fn from_mask(mask: &Mask) -> Self {
+        if !is_dense(mask) {
+            return Self::Indexes(mask.list_indexes(true));
         }
-        let mut indexes = Vec::with_capacity(selected_count);
-        indexes.extend(mask.set_indices_u32());
-        Self::Indexes(indexes)
+        let mut start = 0;
+        let ends = mask.list_indexes(false).into_iter().map(|end| end as usize).chain([mask.get_length()]);
+        Self::Ranges(ends.map(|end| std::mem::replace(&mut start, end + 1)..end).collect())
     }
 
     pub fn get_count(&self) -> usize {
@@ -59,29 +63,74 @@ impl Selection {
             }
         }
     }
-}
 
-pub fn count_selected(mask: &BooleanBuffer) -> usize {
-    vectorize! {
-        let chunks = mask.bit_chunks();
-        let mut count = chunks.remainder_bits().count_ones() as usize;
-        for word in chunks.iter() {
-            count += word.count_ones() as usize;
-        }
-        count
-    }
-}
-
-/// Returns a mask of the values for which `predicate` holds.
-#[inline(always)]
-pub fn build_mask(values: &[u32], predicate: impl Fn(u32) -> bool) -> BooleanBuffer {
-    let (chunks, remainder) = values.as_chunks::<32>();
-    let mut words = vec![0u32; chunks.len() + 1];
-    for (word, chunk) in words.iter_mut().zip(chunks) {
-        for (index, &value) in chunk.iter().enumerate() {
-            *word |= u32::from(predicate(value)) << index;
+    /// Returns the selected bits of `mask`.
+    pub fn select_bits(&self, mask: &Mask) -> Mask {
+        match self {
+            Self::Ranges(ranges) => {
+                let mut selected = Mask::with_capacity(mask.get_length());
+                ranges.iter().for_each(|range| selected.push_bits(mask.get_bytes(), range.clone()));
+                selected
+            }
+            Self::Indexes(indexes) => Mask::test_values(indexes, |index| mask.get_bit(index as usize)),
         }
     }
-    words[chunks.len()] = remainder.iter().rfold(0, |word, &value| word << 1 | u32::from(predicate(value)));
-    BooleanBuffer::new(words.into(), 0, values.len())
+
+    /// Translates rows to positions among the values of the set rows of `validity`, leaving out NULL rows.
+    pub fn locate_values(&self, validity: &Mask) -> Self {
+        vectorize! {
+            let rank = validity.build_rank();
+            match self {
+                Self::Ranges(ranges) => Self::Ranges(ranges.iter().map(|range| rank(range.start)..rank(range.end)).collect()),
+                Self::Indexes(rows) => {
+                    let valid_rows = rows.iter().map(|&row| row as usize).filter(|&row| validity.get_bit(row));
+                    Self::Indexes(valid_rows.map(|row| rank(row) as u32).collect())
+                }
+            }
+        }
+    }
+
+    /// Like [`Self::locate_values`], but a NULL row gets a neighbouring value, so that one copy puts every value
+    /// at its row. At least one row is not NULL.
+    pub fn locate_values_with_placeholders(&self, validity: &Mask) -> Self {
+        vectorize! {
+            let rank = validity.build_rank();
+            let last = rank(validity.get_length()) - 1;
+            let Self::Ranges(ranges) = self else {
+                let mut positions = Vec::with_capacity(self.get_count());
+                self.visit_ranges(#[inline(always)] |row| positions.push(rank(row.start).min(last) as u32));
+                return Self::Indexes(positions);
+            };
+            if !is_dense(validity) {
+                let mut positions = vec![0; self.get_count()];
+                let mut unwritten = &mut positions[..];
+                for range in ranges {
+                    let targets = unwritten.split_off_mut(..range.len()).expect("the ranges sum to the count");
+                    for (position, row) in targets.iter_mut().zip(range.clone()) {
+                        *position = rank(row).min(last) as u32;
+                    }
+                }
+                return Self::Indexes(positions);
+            }
+            let null_rows = validity.list_indexes(false);
+            let mut positions = Vec::with_capacity(ranges.len() + null_rows.len() + 1);
+            let mut null_count = 0;
+            for &Range { mut start, end } in ranges {
+                while let Some(row) = null_rows.get(null_count).map(|&row| row as usize).filter(|&row| row < end) {
+                    if row >= start {
+                        let (first, placeholder) = (start - null_count, row - null_count);
+                        if placeholder <= last {
+                            positions.push(first..placeholder + 1);
+                        } else {
+                            positions.extend([first..placeholder, 0..1]);
+                        }
+                        start = row + 1;
+                    }
+                    null_count += 1;
+                }
+                positions.push(start - null_count..end - null_count);
+            }
+            Self::Ranges(positions)
+        }
+    }
 }

@@ -1,12 +1,16 @@
 //! Accumulates a column's values in their stored representation, from PLAIN bytes or from a dictionary.
 
+use std::ops::Range;
+
 use arrow::array::make_view;
-use arrow::buffer::{BooleanBuffer, Buffer};
+use arrow::buffer::Buffer;
 use arrow::datatypes::DataType;
 use plimsoll_page::vectorize;
 use plimsoll_protocol::scan::{ColumnFormat, PhysicalType};
 use plimsoll_protocol::{Result, bail};
 
+use super::mask::Mask;
+use super::rle::RleDecoder;
 use super::selection::Selection;
 
 /// The longest string that an Arrow view holds inline.
@@ -32,6 +36,25 @@ pub struct PlainValues<'a> {
     pub bytes: &'a [u8],
     /// For BYTE_ARRAY, the offset of each value's length, and then the end of the last value.
     pub offsets: &'a [u32],
+}
+
+/// Consecutive non-NULL values, as indexes that lie within a dictionary.
+pub struct Entries<'a> {
+    indexes: &'a [u32],
+    dictionary: &'a Values,
+}
+
+impl<'a> Entries<'a> {
+    pub fn new(indexes: &'a RleDecoder, dictionary: &'a Values) -> Result<Self> {
+        if !indexes.is_below(dictionary.get_count()) {
+            bail!(DataCorrupted, "an index is outside the dictionary of {} entries", dictionary.get_count());
+        }
+        Ok(Self { indexes: indexes.get_values(), dictionary })
+    }
+
+    pub fn get_indexes(&self) -> &'a [u32] {
+        self.indexes
+    }
 }
 
 /// A column's dictionary. Its strings' data is in `data`, which batches share.
@@ -83,22 +106,47 @@ impl Values {
         match_vectors!(self, vector => vector.reserve_exact(count.saturating_sub(vector.len())))
     }
 
-    /// Spreads the values from `start` on over the set bits of `validity`, with zeros between them.
-    pub fn insert_nulls(&mut self, start: usize, validity: &BooleanBuffer) {
-        match_vectors!(self, vector => insert_nulls(vector, start, validity))
+    pub fn append_zeros(&mut self, count: usize) {
+        match_vectors!(self, vector => vector.resize(vector.len() + count, 0))
     }
 
-    /// Appends the entries of `dictionary` that the selected `indexes` name.
-    pub fn append_entries(&mut self, dictionary: &Self, indexes: &[u32], selection: &Selection) {
-        fn append<T: Copy>(output: &mut Vec<T>, entries: &[T], indexes: &[u32], selection: &Selection) {
-            selection.gather(indexes, output, |&index| entries[index as usize]);
+    /// Spreads the strings from `start` on over the set bits of `validity`.
+    pub fn insert_empty_strings(&mut self, start: usize, validity: &Mask) {
+        let Self::Strings { views, .. } = self else { unreachable!("the column holds strings") };
+        let mut source = views.len();
+        views.resize(start + validity.get_length(), 0);
+        for row in (0..validity.get_length()).rev() {
+            let is_valid = validity.get_bit(row);
+            source -= usize::from(is_valid);
+            views[start + row] = std::hint::select_unpredictable(is_valid, views[source], 0);
         }
-        match (self, dictionary) {
-            (Self::Narrow(output), Self::Narrow(entries)) => append(output, entries, indexes, selection),
-            (Self::Wide(output), Self::Wide(entries)) => append(output, entries, indexes, selection),
-            (Self::Decimals(output), Self::Decimals(entries)) => append(output, entries, indexes, selection),
-            (Self::Strings { views, .. }, Self::Strings { views: entries, .. }) => {
-                append(views, entries, indexes, selection)
+    }
+
+    pub fn copy_range(&self, range: Range<usize>) -> Self {
+        match self {
+            Self::Narrow(values) => Self::Narrow(values[range].to_vec()),
+            Self::Wide(values) => Self::Wide(values[range].to_vec()),
+            Self::Decimals(values) => Self::Decimals(values[range].to_vec()),
+            Self::Strings { views, .. } => Self::Strings { views: views[range].to_vec(), data: Vec::new() },
+        }
+    }
+
+    pub fn append_entries(&mut self, entries: &Entries, selection: &Selection) {
+        macro_rules! append {
+            ($output:ident, $dictionary:ident) => {{
+                let dictionary = &$dictionary[..];
+                // SAFETY: `Entries::new` checked the indexes against this dictionary.
+                selection.gather(entries.indexes, $output, |&index| unsafe {
+                    *dictionary.get_unchecked(index as usize)
+                })
+            }};
+        }
+        match (self, entries.dictionary) {
+            (Self::Narrow(output), Self::Narrow(dictionary)) => append!(output, dictionary),
+            (Self::Wide(output), Self::Wide(dictionary)) => append!(output, dictionary),
+            (Self::Decimals(output), Self::Decimals(dictionary)) => append!(output, dictionary),
+            (Self::Strings { views, .. }, Self::Strings { views: dictionary, .. }) => {
+                append!(views, dictionary)
             }
             _ => unreachable!("a dictionary has the format of its column"),
         }
@@ -149,29 +197,6 @@ impl Values {
             }
         }
         Ok(())
-    }
-}
-
-/// Works backwards, 64 rows at a time, so that each value moves once.
-fn insert_nulls<T: Copy + Default>(values: &mut Vec<T>, start: usize, validity: &BooleanBuffer) {
-    let mut source_end = values.len() - start;
-    values.resize(start + validity.len(), T::default());
-    let values = &mut values[start..];
-    let words: Vec<u64> = validity.bit_chunks().iter_padded().collect();
-    let mut target_end = values.len();
-    let mut null_rows = Vec::with_capacity(values.len() - source_end);
-    for (index, word) in words.iter().enumerate() {
-        let mut nulls = !word;
-        while nulls != 0 && index * 64 + (nulls.trailing_zeros() as usize) < target_end {
-            null_rows.push((index * 64) as u32 + nulls.trailing_zeros());
-            nulls &= nulls - 1;
-        }
-    }
-    for row in null_rows.into_iter().rev().map(|row| row as usize) {
-        let length = target_end - row - 1;
-        values.copy_within(source_end - length..source_end, row + 1);
-        values[row] = T::default();
-        (source_end, target_end) = (source_end - length, row);
     }
 }
 
