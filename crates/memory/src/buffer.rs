@@ -2,12 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
-use crate::Reservation;
-
-/// Returns the resident bytes that the heap spends on an allocation of `size` bytes.
-pub fn get_allocation_bytes(size: usize) -> usize {
-    size
-}
+use crate::{Reservation, get_allocation_bytes};
 
 pub struct Buffer {
     bytes: Vec<u8>,

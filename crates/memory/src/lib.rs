@@ -7,7 +7,9 @@ mod pool;
 mod reservation;
 
 pub use budget::CapBudget;
-pub use buffer::{Buffer, get_allocation_bytes};
-pub use heap::BoundedHeap;
+pub use buffer::Buffer;
+#[doc(hidden)]
+pub use heap::c_interface;
+pub use heap::{BoundedHeap, HeapStatistics, get_allocation_bytes};
 pub use pool::{MemoryPool, QueryMemory, Revocable};
 pub use reservation::{Reservation, Usage};
