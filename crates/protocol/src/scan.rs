@@ -36,7 +36,8 @@ pub struct RowGroup {
     pub url: Arc<str>,
     /// The file's entity tag. Reading any other version of the file fails.
     pub version: Arc<str>,
-    pub row_count: u64,
+    /// The rows to read. Several splits share a large row group.
+    pub rows: Range<u64>,
     /// By index in [`ScanSpec::columns`].
     pub columns: Vec<ColumnSource>,
     /// The indexes of the filter's conjuncts that statistics do not prove true for every row.
@@ -64,11 +65,18 @@ pub struct ColumnChunk {
     pub format: ColumnFormat,
     pub codec: Codec,
     pub byte_range: Range<u64>,
-    /// Estimates of the decompressed sizes of one data page and of the dictionary page.
+    pub sizes: ChunkSizes,
+}
+
+/// Estimates from the footer, which affect only speed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkSizes {
+    /// The number of data pages, and the decompressed size of one.
+    pub page_count: u32,
     pub page_bytes: u32,
-    pub dictionary_bytes: u32,
-    /// An estimate of the dictionary's number of entries.
+    /// The dictionary's number of entries, and its decompressed size.
     pub entry_count: u32,
+    pub dictionary_bytes: u32,
 }
 
 /// How one file stores a column.

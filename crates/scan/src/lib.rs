@@ -7,8 +7,10 @@ mod conjunct;
 mod read;
 mod storage;
 mod table;
+mod thrift;
 mod types;
+mod varint;
 
 pub use read::{ScanOutcome, Scanner, SplitProgress};
 pub use storage::{Location, Storage, convert_storage_error, normalize_url};
-pub use table::{ColumnStatistics, ScanEstimate, Table, TableStatistics, list_tables};
+pub use table::{ColumnStatistics, ScanEstimate, Table, list_tables};

@@ -32,6 +32,9 @@ const CLIENT_DEFAULTS: [(ClientConfigKey, &str); 4] = [
 pub struct Storage {
     runtime: Handle,
     before_io: fn(),
+    /// The bytes that one scan requests ahead of its decoders.
+    pub(crate) prefetch_bytes: usize,
+    idle_connection_limit: usize,
     directories: Arc<dyn ObjectStore>,
     buckets: Arc<Mutex<HashMap<String, Arc<dyn ObjectStore>>>>,
     /// Only a coordinator creates it.
@@ -49,7 +52,21 @@ impl Storage {
     /// Requests run on `runtime`. Blocking callers invoke `before_io` just before they wait for storage.
     pub fn new(runtime: Handle, before_io: fn()) -> Self {
         let directories = Arc::new(LocalFileSystem::new().with_fsync(true));
-        Self { runtime, before_io, directories, buckets: Arc::default(), footers: Arc::default() }
+        Self {
+            runtime,
+            before_io,
+            prefetch_bytes: 4 << 20,
+            idle_connection_limit: 256,
+            directories,
+            buckets: Arc::default(),
+            footers: Arc::default(),
+        }
+    }
+
+    /// Sizes prefetching for a worker's scratch, and keeps few idle connections, since each retains a buffer.
+    pub fn fit_to_scratch(self, scratch_bytes: usize) -> Self {
+        let prefetch_bytes = (scratch_bytes / 4).clamp(2 << 20, 64 << 20);
+        Self { prefetch_bytes, idle_connection_limit: 2 * (prefetch_bytes >> 20), ..self }
     }
 
     pub fn resolve_url(&self, url: &str) -> Result<Location> {
@@ -90,7 +107,10 @@ impl Storage {
         if let Some(store) = buckets.get(bucket) {
             return Ok(store.clone());
         }
-        let builder = configure_s3(AmazonS3Builder::from_env())?.with_bucket_name(bucket);
+        let builder = configure_s3(AmazonS3Builder::from_env())?.with_bucket_name(bucket).with_config(
+            AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost),
+            self.idle_connection_limit.to_string(),
+        );
         let store: Arc<dyn ObjectStore> = Arc::new(builder.build().map_err(convert_storage_error)?);
         buckets.insert(bucket.to_owned(), store.clone());
         Ok(store)

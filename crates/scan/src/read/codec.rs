@@ -10,7 +10,7 @@ use zstd::zstd_safe::{DCtx, DParameter, InBuffer, OutBuffer, get_error_name};
 use super::input::Input;
 use super::scratch::{Charge, Scratch, ScratchBuffer};
 use super::snappy::{MAX_TAG_BYTES, SnappyDecoder};
-use super::varint::read_unsigned;
+use crate::varint::read_unsigned;
 
 /// Snappy writers compress blocks of this size independently, so no copy reaches further back.
 pub const SNAPPY_HISTORY_BYTES: usize = 64 << 10;

@@ -27,7 +27,6 @@ mod selection;
 mod snappy;
 mod transcode;
 mod values;
-mod varint;
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -38,8 +37,8 @@ use plimsoll_protocol::{ErrorKind, Result};
 
 use self::input::Input;
 use self::page::{ChunkContext, MAX_WHOLE_PAGE_BYTES};
+use self::prefetch::compute_prefetch_bytes;
 pub(crate) use self::prefetch::fetch_range;
-use self::prefetch::{PREFETCH_BYTES, compute_prefetch_bytes};
 use self::row_group::{RowGroupReader, compute_batch_scratch_bytes};
 use self::scratch::Scratch;
 use self::values::Values;
@@ -111,12 +110,13 @@ impl Scanner {
                 + string_bytes
         };
         let decoding_bytes = split.row_groups.iter().map(estimate_decoding).max().unwrap_or(0);
-        let prefetch_bytes = split.row_groups.iter().map(get_prefetch_bytes);
+        let prefetch_bytes = split.row_groups.iter().map(|row_group| self.get_prefetch_bytes(row_group));
         let largest_bytes = prefetch_bytes.clone().max().unwrap_or(0);
-        decoding_bytes + prefetch_bytes.sum::<usize>().min(PREFETCH_BYTES).max(largest_bytes)
+        decoding_bytes + prefetch_bytes.sum::<usize>().min(self.storage.prefetch_bytes).max(largest_bytes)
     }
 
     /// Emits the split's matching rows in order, starting at `progress`. It blocks the calling thread.
+    /// While no row matches, it emits an empty batch now and then, so that `emit` can interrupt it.
     pub fn read_split(
         &self,
         split: &Split,
@@ -147,7 +147,7 @@ impl Scanner {
     ) -> Result<()> {
         let mut inputs = VecDeque::new();
         while let unread @ [row_group, ..] = &split.row_groups[progress.row_group_index..] {
-            let open_count = count_open_row_groups(unread);
+            let open_count = self.count_open_row_groups(unread);
             for next in &unread[inputs.len().min(open_count)..open_count] {
                 inputs.push_back(
                     Input::open(&self.storage, next, scratch).map_err(|error| name_file(&next.url, error))?,
@@ -171,28 +171,32 @@ impl Scanner {
         row: &mut u64,
         emit: &mut dyn FnMut(Batch) -> Result<()>,
     ) -> Result<()> {
-        let mut reader = RowGroupReader::new(self, context, row_group, *row)?;
-        while *row < row_group.row_count {
+        let mut reader = RowGroupReader::new(self, context, row_group, row_group.rows.start.max(*row))?;
+        while reader.get_row() < row_group.rows.end {
             let batches = reader.read_batches().map_err(|error| name_file(&row_group.url, error))?;
             batches.into_iter().try_for_each(&mut *emit)?;
             *row = reader.get_row();
         }
         Ok(())
     }
-}
 
-fn get_prefetch_bytes(row_group: &RowGroup) -> usize {
-    if is_local(&row_group.url) { 0 } else { compute_prefetch_bytes(row_group) }
-}
+    fn get_prefetch_bytes(&self, row_group: &RowGroup) -> usize {
+        if is_local(&row_group.url) {
+            0
+        } else {
+            compute_prefetch_bytes(row_group, self.storage.prefetch_bytes)
+        }
+    }
 
-/// Returns how many of the leading row groups to keep open, so that the requests for small ones overlap.
-fn count_open_row_groups(row_groups: &[RowGroup]) -> usize {
-    let mut total_bytes = 0;
-    let is_open = |row_group: &&RowGroup| {
-        total_bytes += get_prefetch_bytes(row_group);
-        !is_local(&row_group.url) && total_bytes <= PREFETCH_BYTES
-    };
-    row_groups.iter().take(MAX_OPEN_ROW_GROUPS).take_while(is_open).count().max(1)
+    /// Returns how many of the leading row groups to keep open, so that the requests for small ones overlap.
+    fn count_open_row_groups(&self, row_groups: &[RowGroup]) -> usize {
+        let mut total_bytes = 0;
+        let is_open = |row_group: &&RowGroup| {
+            total_bytes += self.get_prefetch_bytes(row_group);
+            !is_local(&row_group.url) && total_bytes <= self.storage.prefetch_bytes
+        };
+        row_groups.iter().take(MAX_OPEN_ROW_GROUPS).take_while(is_open).count().max(1)
+    }
 }
 
 fn estimate_page_buffer_bytes(chunk: &ColumnChunk, page_bytes: u32) -> usize {
@@ -207,26 +211,26 @@ fn estimate_page_buffer_bytes(chunk: &ColumnChunk, page_bytes: u32) -> usize {
 fn estimate_column_bytes(chunk: &ColumnChunk) -> usize {
     let values = Values::new(&chunk.format);
     let data_bytes =
-        if matches!(values, Values::Strings { .. }) { chunk.dictionary_bytes as usize } else { 0 };
-    estimate_page_buffer_bytes(chunk, chunk.page_bytes)
-        + chunk.entry_count as usize * values.get_width()
+        if matches!(values, Values::Strings { .. }) { chunk.sizes.dictionary_bytes as usize } else { 0 };
+    estimate_page_buffer_bytes(chunk, chunk.sizes.page_bytes)
+        + chunk.sizes.entry_count as usize * values.get_width()
         + data_bytes
 }
 
 /// Estimates what a column needs only while one of its pages is loaded.
 fn estimate_shared_bytes(chunk: &ColumnChunk) -> usize {
-    let page_bytes = chunk.page_bytes.max(chunk.dictionary_bytes);
+    let page_bytes = chunk.sizes.page_bytes.max(chunk.sizes.dictionary_bytes);
     let buffer_bytes = estimate_page_buffer_bytes(chunk, page_bytes);
     let compressed_bytes =
         buffer_bytes.min((chunk.byte_range.end - chunk.byte_range.start) as usize * 9 / 8 + 1024);
-    let growth_bytes = buffer_bytes.saturating_sub(estimate_page_buffer_bytes(chunk, chunk.page_bytes));
+    let growth_bytes = buffer_bytes.saturating_sub(estimate_page_buffer_bytes(chunk, chunk.sizes.page_bytes));
     compressed_bytes + growth_bytes + codec::get_context_bytes(chunk.codec, buffer_bytes)
 }
 
 /// Estimates the charge for the strings that one batch copies from a column's pages.
 fn estimate_copied_bytes(chunk: &ColumnChunk) -> usize {
     if matches!(Values::new(&chunk.format), Values::Strings { .. }) {
-        2 * chunk.page_bytes as usize
+        2 * chunk.sizes.page_bytes as usize
     } else {
         0
     }

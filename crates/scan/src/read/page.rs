@@ -14,7 +14,7 @@ use super::header::{PageHeader, encoding, page_type};
 use super::input::Input;
 use super::scratch::{Scratch, ScratchBuffer};
 use super::snappy::{self, MAX_COPY_BYTES};
-use super::varint::read_unsigned;
+use crate::varint::read_unsigned;
 
 /// A larger page is streamed.
 pub const MAX_WHOLE_PAGE_BYTES: usize = 256 << 10;

@@ -1,7 +1,7 @@
 //! Reads column chunks from an object store, with ranged requests that run ahead of the decoder.
 //!
 //! Chunks that lie close together and are small share one request. A large chunk is a *stream* of blocks, and
-//! the streams divide [`PREFETCH_BYTES`] in proportion to their sizes, so that they all advance at one rate.
+//! the streams divide `prefetch_bytes` in proportion to their sizes, so that they all advance at one rate.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -18,7 +18,6 @@ use super::scratch::{Charge, Scratch};
 use crate::storage::convert_read_error;
 use crate::{Location, Storage};
 
-pub const PREFETCH_BYTES: usize = 6 << 20;
 const MAX_BLOCK_BYTES: u64 = 1 << 20;
 const MIN_BLOCK_BYTES: u64 = 64 << 10;
 /// The most unused bytes between two chunks of one request.
@@ -49,15 +48,15 @@ enum Block {
 }
 
 /// Returns the scratch that a [`Prefetcher`] of `row_group` holds.
-pub fn compute_prefetch_bytes(row_group: &RowGroup) -> usize {
+pub fn compute_prefetch_bytes(row_group: &RowGroup, prefetch_bytes: usize) -> usize {
     let get_bytes = |stream: &Stream| {
         let request_bytes = CONNECTION_BYTES + stream.block_bytes.min(MAX_RESPONSE_BUFFER_BYTES);
         (stream.block_bytes + request_bytes) as usize * stream.block_count
     };
-    plan_streams(row_group).iter().map(get_bytes).sum()
+    plan_streams(row_group, prefetch_bytes).iter().map(get_bytes).sum()
 }
 
-fn plan_streams(row_group: &RowGroup) -> Vec<Stream> {
+fn plan_streams(row_group: &RowGroup, prefetch_bytes: usize) -> Vec<Stream> {
     let mut ranges: Vec<_> = row_group.list_chunks().map(|chunk| chunk.byte_range.clone()).collect();
     ranges.sort_by_key(|range| range.start);
     ranges.dedup_by(|next, merged| {
@@ -71,7 +70,7 @@ fn plan_streams(row_group: &RowGroup) -> Vec<Stream> {
     let total_bytes: u64 = ranges.iter().map(|range| range.end - range.start).sum();
     let create_stream = |range: Range<u64>| {
         let length = range.end - range.start;
-        let share_bytes = (PREFETCH_BYTES as f64 * length as f64 / total_bytes as f64) as u64;
+        let share_bytes = (prefetch_bytes as f64 * length as f64 / total_bytes as f64) as u64;
         let block_bytes = if length <= MAX_BLOCK_BYTES / 4 {
             length.max(1)
         } else {
@@ -91,8 +90,8 @@ impl<'a> Prefetcher<'a> {
         scratch: &'a Scratch,
     ) -> Result<Self> {
         let mut charge = scratch.create_charge();
-        charge.grow_to(compute_prefetch_bytes(row_group))?;
-        let streams = plan_streams(row_group).into_iter().map(RefCell::new).collect();
+        charge.grow_to(compute_prefetch_bytes(row_group, storage.prefetch_bytes))?;
+        let streams = plan_streams(row_group, storage.prefetch_bytes).into_iter().map(RefCell::new).collect();
         let prefetcher =
             Self { storage, location, version: row_group.version.clone(), streams, _charge: charge };
         for stream in &prefetcher.streams {

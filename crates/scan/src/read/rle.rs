@@ -4,7 +4,7 @@ use plimsoll_protocol::{Result, bail};
 
 use super::mask::Mask;
 use super::page::create_truncation_error;
-use super::varint::read_unsigned;
+use crate::varint::read_unsigned;
 
 /// Values are bit-packed in groups of this many.
 const GROUP_SIZE: usize = 8;

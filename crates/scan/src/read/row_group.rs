@@ -24,6 +24,9 @@ const DECODER_ROW_BYTES: usize = 12;
 /// The masks and selections of a segment, and the intermediate values of a predicate.
 const FILTER_BYTES: usize = 256 << 10;
 
+/// The rows after which a scan reports to its caller, however few of them match.
+const MAX_STEP_ROWS: u64 = 256 << 10;
+
 enum Column<'a, 'b> {
     /// An array of one value.
     Constant(ArrayRef),
@@ -35,7 +38,7 @@ pub struct RowGroupReader<'a, 'b> {
     columns: Vec<Column<'a, 'b>>,
     conjuncts: Vec<(&'b Conjunct, Option<DictionaryFilter>)>,
     fixed_row_bytes: usize,
-    row_count: u64,
+    end_row: u64,
     /// The first row that is not yet filtered.
     row: u64,
     charge: Charge<'a>,
@@ -86,7 +89,7 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
             columns: specs.iter().zip(&row_group.columns).map(open_column).collect::<Result<_>>()?,
             conjuncts: row_group.conjuncts.iter().map(|&index| (&scanner.conjuncts[index], None)).collect(),
             fixed_row_bytes: get_fixed_row_bytes(specs, row_group),
-            row_count: row_group.row_count,
+            end_row: row_group.rows.end,
             row: 0,
             charge,
             oversize_charge: context.scratch.create_charge(),
@@ -99,12 +102,12 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
         self.row
     }
 
-    /// Returns the matching rows among the next ones, in non-empty batches within the limits.
+    /// Returns the matching rows among the next ones, in batches within the limits, or one empty batch.
     pub fn read_batches(&mut self) -> Result<Vec<Batch>> {
-        let mut output_count = 0;
-        while self.row < self.row_count {
+        let (mut output_count, pause_row) = (0, self.end_row.min(self.row + MAX_STEP_ROWS));
+        while self.row < pause_row {
             let (mut row_count, mut row_bytes, mut data_bytes) =
-                ((self.row_count - self.row) as usize, self.fixed_row_bytes, 0);
+                ((self.end_row - self.row) as usize, self.fixed_row_bytes, 0);
             for column in &mut self.columns {
                 let Column::Stored(reader) = column else { continue };
                 row_count = row_count.min(access_column(reader, |reader| reader.decoder.seek_page())?);
@@ -127,7 +130,7 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
             output_count += selected_count;
             self.advance(row_count);
         }
-        if output_count == 0 { Ok(Vec::new()) } else { self.finish_batches(output_count) }
+        self.finish_batches(output_count)
     }
 
     fn advance(&mut self, row_count: usize) {
@@ -148,7 +151,8 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
             });
         }
         let columns = self.scanner.spec.output.iter().filter_map(|&index| arrays[index].clone()).collect();
-        let batches = Batch::new(columns, row_count).split_to_limits();
+        let batch = Batch::new(columns, row_count);
+        let batches = if row_count == 0 { vec![batch] } else { batch.split_to_limits() };
         let single_rows = batches.iter().filter(|batch| batch.row_count == 1);
         match single_rows.map(Batch::get_decoded_bytes).max() {
             Some(bytes) if bytes > MAX_ROW_BYTES => {

@@ -166,7 +166,7 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
-    use crate::read::varint::read_unsigned;
+    use crate::varint::read_unsigned;
 
     /// Mixes incompressible stretches with repeats of every short period and length.
     fn generate_bytes(random: &mut StdRng, length: usize) -> Vec<u8> {

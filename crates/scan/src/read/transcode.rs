@@ -9,7 +9,7 @@ use super::header::encoding;
 use super::page::create_truncation_error;
 use super::rle::read_bits;
 use super::scratch::ScratchBuffer;
-use super::varint::{read_signed, read_unsigned};
+use crate::varint::{read_signed, read_unsigned};
 
 /// Positions are offsets into the page's values, which each call receives whole.
 pub enum Transcoder {

@@ -12,7 +12,8 @@ use plimsoll_protocol::{Result, bail, error};
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::footer::{Footer, MAGIC};
+use super::footer::MAGIC;
+use super::summary::Footer;
 use crate::storage::{name_file, normalize_url};
 use crate::{Location, Storage, convert_storage_error};
 

@@ -8,23 +8,26 @@ mod footer;
 mod prune;
 mod schema;
 mod selector;
+mod splits;
 mod statistics;
+mod summary;
 
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use plimsoll_protocol::scan::{RowGroup, ScanColumn, ScanSpec, Split};
+use plimsoll_protocol::scan::{ScanSpec, Split};
 use plimsoll_protocol::{Result, bail};
 
 pub use self::directory::list_tables;
 use self::directory::{Directory, DirectoryFilter, File};
-use self::footer::Footer;
 pub(crate) use self::footer::FooterCache;
-use self::selector::{SelectedColumn, SelectedRowGroup, Selector};
+use self::selector::{SelectedRowGroup, Selector};
+use self::splits::{SplitSizer, group_into_splits};
 pub use self::statistics::ColumnStatistics;
 use self::statistics::{SampledChunk, combine_chunks};
+use self::summary::Footer;
 use crate::Storage;
 use crate::types::get_engine_type;
 
@@ -32,20 +35,6 @@ use crate::types::get_engine_type;
 const SAMPLED_DIRECTORY_COUNT: usize = 32;
 const SAMPLED_FILE_COUNT: usize = 256;
 const CONCURRENT_FOOTER_READS: usize = 128;
-/// Small row groups share a split. Early splits are smaller, so that a small table still spreads over workers.
-const SPLIT_ROW_COUNTS: std::ops::RangeInclusive<u64> = 50_000..=750_000;
-const MAX_SPLIT_ROW_GROUPS: usize = 16;
-const MAX_SPLIT_CHUNKS: usize = 512;
-
-/// Estimates, from all footers of a small table or a sample of a large one.
-#[derive(Clone, Debug, Default)]
-pub struct TableStatistics {
-    pub row_count: u64,
-    /// Whether every footer was read, so that `row_count` is exact.
-    pub is_complete: bool,
-    /// By field of [`Table::get_schema`].
-    pub columns: Vec<ColumnStatistics>,
-}
 
 /// What a scan reads after partitions and row groups are pruned.
 #[derive(Clone, Debug)]
@@ -64,7 +53,6 @@ pub struct Table {
     schema: SchemaRef,
     is_declared: bool,
     sample: Vec<SampledFile>,
-    statistics: std::sync::OnceLock<TableStatistics>,
 }
 
 struct SampledFile {
@@ -102,14 +90,7 @@ impl Table {
             schema::infer_fields(&root, &sample)
         };
         let schema = Arc::new(Schema::new(fields));
-        Ok(Arc::new(Self {
-            storage: storage.clone(),
-            root,
-            schema,
-            is_declared,
-            sample,
-            statistics: Default::default(),
-        }))
+        Ok(Arc::new(Self { storage: storage.clone(), root, schema, is_declared, sample }))
     }
 
     /// Returns the columns in engine types. An unreadable column has type `Null`, and scanning it is refused.
@@ -117,39 +98,10 @@ impl Table {
         &self.schema
     }
 
-    pub fn get_statistics(&self) -> &TableStatistics {
-        let estimate_column = |field: &Arc<Field>| {
-            let column = ScanColumn { name: field.name().clone(), data_type: field.data_type().clone() };
-            let spec = ScanSpec {
-                table_name: String::new(),
-                columns: vec![column],
-                filter: None,
-                output: Vec::new(),
-            };
-            let estimate = Selector::new(&spec, self.is_declared)
-                .and_then(|selector| estimate_sample(&selector, 1, &self.sample));
-            // A scan of the column reports the error.
-            estimate.ok().and_then(|mut estimate| estimate.columns.pop()).unwrap_or_default()
-        };
-        let count_rows = |sampled: &SampledFile| {
-            sampled.weight
-                * sampled.footer.row_groups.iter().map(|row_group| row_group.row_count as f64).sum::<f64>()
-        };
-        self.statistics.get_or_init(|| TableStatistics {
-            row_count: self.sample.iter().map(count_rows).sum::<f64>().round() as u64,
-            is_complete: self.is_sample_complete(),
-            columns: self.schema.fields().iter().map(estimate_column).collect(),
-        })
-    }
-
-    fn is_sample_complete(&self) -> bool {
-        self.root.count_known_files() == Some(self.sample.len())
-    }
-
     /// Fails if `spec` uses an unreadable column.
     pub async fn estimate(&self, spec: &ScanSpec) -> Result<ScanEstimate> {
         let (selector, filter) = self.create_selector(spec)?;
-        if spec.filter.is_none() || self.is_sample_complete() {
+        if spec.filter.is_none() || self.root.count_known_files() == Some(self.sample.len()) {
             return estimate_sample(&selector, spec.columns.len(), &self.sample);
         }
         estimate_sample(
@@ -172,57 +124,18 @@ impl Table {
         let row_groups = footers.try_buffered(CONCURRENT_FOOTER_READS).map(move |loaded| {
             let (file, footer) = loaded?;
             let selected = selector.select_row_groups(&file, &footer)?.into_iter();
-            let row_groups: Vec<_> =
-                selected.map(|row_group| Ok(selector.describe_row_group(&file, row_group))).collect();
+            let row_groups: Vec<_> = selected
+                .flat_map(|row_group| selector.describe_row_group(&file, &row_group))
+                .map(Ok)
+                .collect();
             Result::<_>::Ok(stream::iter(row_groups))
         });
-        let state = (row_groups.try_flatten().boxed().fuse(), SplitSizer::default());
-        let build_split = |(mut row_groups, mut sizer): (
-            stream::Fuse<BoxStream<'static, Result<RowGroup>>>,
-            SplitSizer,
-        )| async move {
-            let mut split = Split::default();
-            while let Some(row_group) = row_groups.try_next().await? {
-                let is_full = sizer.add_row_group(row_group.row_count, row_group.columns.len());
-                split.row_groups.push(row_group);
-                if is_full {
-                    break;
-                }
-            }
-            Ok((!split.row_groups.is_empty()).then_some((split, (row_groups, sizer))))
-        };
-        stream::try_unfold(state, build_split).boxed()
+        group_into_splits(row_groups.try_flatten().boxed())
     }
 
     fn create_selector(&self, spec: &ScanSpec) -> Result<(Arc<Selector>, DirectoryFilter)> {
         let selector = Arc::new(Selector::new(spec, self.is_declared)?);
         Ok((selector.clone(), Arc::new(move |directory| selector.select_directory(directory))))
-    }
-}
-
-/// Decides where splits end.
-#[derive(Default)]
-struct SplitSizer {
-    total_row_count: u64,
-    row_count: u64,
-    row_group_count: usize,
-}
-
-impl SplitSizer {
-    /// Returns whether the row group completes a split.
-    fn add_row_group(&mut self, row_count: u64, column_count: usize) -> bool {
-        let target_count =
-            (self.total_row_count / 64).clamp(*SPLIT_ROW_COUNTS.start(), *SPLIT_ROW_COUNTS.end());
-        self.total_row_count += row_count;
-        self.row_count += row_count;
-        self.row_group_count += 1;
-        let is_full = self.row_count >= target_count
-            || self.row_group_count >= MAX_SPLIT_ROW_GROUPS
-            || self.row_group_count * column_count >= MAX_SPLIT_CHUNKS;
-        if is_full {
-            (self.row_count, self.row_group_count) = (0, 0);
-        }
-        is_full
     }
 }
 
@@ -240,27 +153,27 @@ async fn sample_footers(
 }
 
 fn estimate_sample(selector: &Selector, column_count: usize, sample: &[SampledFile]) -> Result<ScanEstimate> {
-    let mut row_groups: Vec<(SelectedRowGroup, f64)> = Vec::new();
+    let mut row_groups: Vec<(&File, SelectedRowGroup, f64)> = Vec::new();
     for SampledFile { file, footer, weight } in sample {
         row_groups.extend(
-            selector.select_row_groups(file, footer)?.into_iter().map(|row_group| (row_group, *weight)),
+            selector.select_row_groups(file, footer)?.into_iter().map(|row_group| (file, row_group, *weight)),
         );
     }
     let (mut row_count, mut compressed_bytes, mut split_count) = (0.0, 0.0, 0.0);
     let mut sizer = SplitSizer::default();
-    for (row_group, weight) in &row_groups {
+    for (file, row_group, weight) in &row_groups {
         row_count += weight * row_group.row_count as f64;
-        split_count += weight * f64::from(sizer.add_row_group(row_group.row_count, column_count));
-        for (index, column) in row_group.columns.iter().enumerate() {
-            if let (SelectedColumn::Stored { chunk, .. }, true) =
-                (column, selector.is_column_needed(row_group, index))
-            {
-                compressed_bytes += weight * (chunk.byte_range.end - chunk.byte_range.start) as f64;
+        for part in selector.describe_row_group(file, row_group) {
+            split_count += weight * f64::from(sizer.add_row_group(&part));
+            if part.rows.start == 0 {
+                let chunk_bytes =
+                    part.list_chunks().map(|chunk| chunk.byte_range.end - chunk.byte_range.start);
+                compressed_bytes += weight * chunk_bytes.sum::<u64>() as f64;
             }
         }
     }
     let combine_column = |index: usize| {
-        let chunks = row_groups.iter().map(|(row_group, weight)| SampledChunk {
+        let chunks = row_groups.iter().map(|(_, row_group, weight)| SampledChunk {
             column: &row_group.columns[index],
             row_count: row_group.row_count as f64,
             weight: *weight,
@@ -270,7 +183,7 @@ fn estimate_sample(selector: &Selector, column_count: usize, sample: &[SampledFi
     Ok(ScanEstimate {
         row_count: row_count.round() as u64,
         compressed_bytes: compressed_bytes as u64,
-        split_count: split_count.round() as u64 + u64::from(sizer.row_group_count > 0),
+        split_count: split_count.round() as u64 + u64::from(sizer.has_partial_split()),
         columns: (0..column_count).map(combine_column).collect(),
     })
 }

@@ -12,7 +12,7 @@ use plimsoll_protocol::{Result, bail, error};
 
 use super::SampledFile;
 use super::directory::Directory;
-use super::footer::{FileColumn, Footer};
+use super::summary::{FileColumn, Footer};
 use crate::types::{convert_array, get_engine_type, is_convertible, widen_types};
 
 /// Returns the files' columns in order of first appearance, and then the partition columns. A column whose files

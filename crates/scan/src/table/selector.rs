@@ -5,9 +5,10 @@ use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::scan::{ColumnChunk, ColumnFormat, ColumnSource, RowGroup, ScanColumn, ScanSpec};
 
 use super::directory::{Directory, File};
-use super::footer::{ChunkSummary, Footer, RowGroupSummary};
 use super::prune::{Domain, Pruner, ValueSet};
 use super::schema::{find_column, get_partition_value};
+use super::splits::divide_row_group;
+use super::summary::{ChunkSummary, Footer, RowGroupSummary};
 use crate::conjunct::Conjunct;
 use crate::storage::name_file;
 use crate::types::get_engine_type;
@@ -128,31 +129,30 @@ impl Selector {
     }
 
     /// Returns whether a worker reads the column, which it does not if only proven conjuncts use it.
-    pub fn is_column_needed(&self, row_group: &SelectedRowGroup, index: usize) -> bool {
+    fn is_column_needed(&self, row_group: &SelectedRowGroup, index: usize) -> bool {
         self.spec.output.contains(&index)
             || row_group.conjuncts.iter().any(|&conjunct| self.conjuncts[conjunct].columns.contains(&index))
     }
 
-    pub fn describe_row_group(&self, file: &File, row_group: SelectedRowGroup) -> RowGroup {
+    /// Returns the row group, or the parts of a large one.
+    pub fn describe_row_group(&self, file: &File, row_group: &SelectedRowGroup) -> Vec<RowGroup> {
         let describe_column = |(index, column): (usize, &SelectedColumn)| match column {
-            _ if !self.is_column_needed(&row_group, index) => ColumnSource::Constant(Scalar::Null),
+            _ if !self.is_column_needed(row_group, index) => ColumnSource::Constant(Scalar::Null),
             SelectedColumn::Constant(value) => ColumnSource::Constant(value.clone()),
             &SelectedColumn::Stored { format, chunk, .. } => ColumnSource::Chunk(ColumnChunk {
                 format: format.clone(),
                 codec: chunk.codec,
                 byte_range: chunk.byte_range.clone(),
-                page_bytes: chunk.page_bytes,
-                dictionary_bytes: chunk.dictionary_bytes,
-                entry_count: chunk.entry_count,
+                sizes: chunk.sizes,
             }),
         };
-        RowGroup {
+        divide_row_group(RowGroup {
             url: file.url.clone(),
             version: file.version.clone(),
-            row_count: row_group.row_count,
+            rows: 0..row_group.row_count,
             columns: row_group.columns.iter().enumerate().map(describe_column).collect(),
-            conjuncts: row_group.conjuncts,
-        }
+            conjuncts: row_group.conjuncts.clone(),
+        })
     }
 }
 

@@ -82,3 +82,19 @@ fn file_overwritten_while_it_is_read_fails_the_scan() {
         assert_eq!(result.unwrap_err().kind, ErrorKind::SourceChanged);
     }
 }
+
+#[test]
+fn footer_that_would_exhaust_memory_or_the_stack_is_refused() {
+    const SCHEMA_LIST: &[u8] = &[0x29, 0xfc];
+    const GROUP_OF_ONE: &[u8] = &[0x35, 0, 0x18, 1, b'g', 0x15, 2, 0];
+    let long_list = [SCHEMA_LIST, &[0xff, 0xff, 0xff, 0xff, 0x07]].concat();
+    let deep_schema = [SCHEMA_LIST, &[0x80, 0x80, 0x08], &GROUP_OF_ONE.repeat(1 << 17), &[0]].concat();
+    for footer in [long_list, deep_schema] {
+        let fixture = Fixture::new();
+        fixture.write_bytes(
+            "file",
+            &[b"PAR1", &footer[..], &(footer.len() as u32).to_le_bytes(), b"PAR1"].concat(),
+        );
+        assert_eq!(fixture.open_table().unwrap_err().kind, ErrorKind::DataCorrupted);
+    }
+}

@@ -107,3 +107,15 @@ fn fills_batches_across_small_pages() {
         "{row_counts:?}"
     );
 }
+
+#[test]
+fn large_row_group_is_shared_by_splits() {
+    let fixture = Fixture::new();
+    let ids = Int64Array::from_iter((0..5_000_000).map(|id| (id % 1000 != 0).then_some(id)));
+    let rows = RecordBatch::try_from_iter([("id", Arc::new(ids) as _)]).unwrap();
+    let properties = WriterProperties::builder().set_max_row_group_row_count(None).build();
+    fixture.write_bytes("file", &encode_file(&rows, properties));
+    let table = fixture.open_table().unwrap();
+    assert!(fixture.list_splits(&table, &select_all(&table)).unwrap().len() > 1);
+    assert_batches_equal(&fixture.scan_all().unwrap(), &convert_to_engine_types(&rows), "one row group");
+}

@@ -8,6 +8,7 @@ use plimsoll_expr::{CompiledExpr, get_scalar};
 use plimsoll_page::Batch;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::scan::ScanSpec;
+use plimsoll_scan::{Scanner, SplitProgress};
 use rand::prelude::*;
 
 use crate::fixture::{
@@ -130,4 +131,22 @@ fn fallible_conjunct_sees_only_the_rows_that_passed_earlier_ones() {
         fixture.scan_table(&table, &spec).unwrap_err().kind,
         plimsoll_protocol::ErrorKind::DivisionByZero
     );
+}
+
+#[test]
+fn scan_that_matches_nothing_can_be_interrupted() {
+    let fixture = Fixture::new();
+    fixture.write_columns(
+        "file",
+        &[("even", Arc::new(Int64Array::from_iter_values((0..1_000_000).map(|row| row % 9 * 2))))],
+    );
+    let table = fixture.open_table().unwrap();
+    let mut spec = select_all(&table);
+    spec.filter = Some(compare_column(&spec, 0, Function::Equal, Scalar::Integer(3)));
+    let split = &fixture.list_splits(&table, &spec).unwrap()[0];
+    let scanner = Scanner::new(&spec, fixture.storage.clone()).unwrap();
+    let cancellation = plimsoll_protocol::error!(Cancelled, "cancelled");
+    let result =
+        scanner.read_split(split, &mut SplitProgress::default(), 8 << 20, &mut |_| Err(cancellation.clone()));
+    assert_eq!(result, Err(cancellation));
 }

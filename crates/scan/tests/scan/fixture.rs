@@ -58,7 +58,7 @@ impl Fixture {
         let empty_columns = spec.output.iter().map(|&index| new_empty_array(&spec.columns[index].data_type));
         let mut batches = vec![Batch::new(empty_columns.collect(), 0)];
         let mut collect_batch = |batch: Batch| {
-            assert!((1..=MAX_BATCH_ROWS).contains(&batch.row_count));
+            assert!(batch.row_count <= MAX_BATCH_ROWS);
             assert!(batch.row_count == 1 || batch.get_decoded_bytes() <= MAX_BATCH_BYTES);
             batch.columns.iter().for_each(|column| column.to_data().validate_full().unwrap());
             batches.push(batch);

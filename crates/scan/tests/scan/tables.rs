@@ -93,8 +93,8 @@ fn query_on_one_partition_does_not_visit_the_others() {
     // The sample does not include the second directory, and listing it fails.
     fixture.write_bytes("depot=101/_delta_log/0.json", b"{}");
     let table = fixture.open_table().unwrap();
-    assert_eq!((table.get_statistics().row_count, table.get_statistics().is_complete), (200, false));
     let mut spec = select_all(&table);
+    assert_eq!(fixture.runtime.block_on(table.estimate(&spec)).unwrap().row_count, 200);
     assert_eq!(fixture.scan_table(&table, &spec).unwrap_err().kind, ErrorKind::Unsupported);
     spec.filter = Some(compare_column(&spec, 1, Function::Equal, Scalar::Integer(102)));
     assert_eq!(fixture.runtime.block_on(table.estimate(&spec)).unwrap().row_count, 1);
@@ -211,8 +211,8 @@ fn estimates_distinct_counts_of_overlapping_and_disjoint_row_groups() {
     let properties = WriterProperties::builder().set_max_row_group_row_count(Some(10_000)).build();
     fixture.write_bytes("file", &encode_file(&rows.unwrap(), properties));
     let table = fixture.open_table().unwrap();
-    let statistics = table.get_statistics();
-    assert_eq!((statistics.row_count, statistics.is_complete), (100_000, true));
+    let statistics = fixture.runtime.block_on(table.estimate(&select_all(&table))).unwrap();
+    assert_eq!((statistics.row_count, statistics.split_count), (100_000, 2));
     for (column, expected) in statistics.columns.iter().zip([100_000.0, 500.0, 2000.0, 90.0]) {
         assert!((column.distinct_count as f64 / expected - 1.0).abs() < 0.1, "{column:?}");
     }

@@ -87,7 +87,8 @@ impl Worker {
     /// Starts the executor on the store at `url`, or checks that it already uses that store.
     pub async fn attach_store(&self, url: &str) -> Result<()> {
         let create_executor = async || {
-            let storage = Storage::new(Handle::current(), crate::release_cpu);
+            let storage =
+                Storage::new(Handle::current(), crate::release_cpu).fit_to_scratch(self.budget.scratch_bytes);
             let executor = Executor::new(ExecutorConfig {
                 thread_count: self.config.get_thread_count(),
                 scratch_bytes: self.budget.scratch_bytes,

@@ -1,0 +1,84 @@
+//! Sizes splits: large row groups are divided, and small ones are grouped.
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use plimsoll_protocol::Result;
+use plimsoll_protocol::scan::{RowGroup, Split};
+
+use crate::storage::is_local;
+
+/// Early splits are smaller, so that a small table still spreads over workers.
+const MIN_SPLIT_ROWS: u64 = 50_000;
+const MAX_SPLIT_ROWS: u64 = 750_000;
+/// Each part of a row group decodes the dictionaries again, so parts are large.
+const PART_ROWS: u64 = 2_000_000;
+const MAX_SPLIT_ROW_GROUPS: usize = 16;
+/// It bounds the size of a split's message.
+const MAX_SPLIT_CHUNKS: usize = 512;
+/// How many rows that need no column cost as much as one that does.
+const COUNTED_ROWS_PER_DECODED_ROW: u64 = 16;
+
+/// Divides a row group only if skipping to a part is cheap: the file is local, and parts start in different pages.
+pub fn divide_row_group(row_group: RowGroup) -> Vec<RowGroup> {
+    let row_count = row_group.rows.end;
+    let page_count = row_group.list_chunks().map(|chunk| chunk.sizes.page_count).min().unwrap_or(0);
+    let part_count = (row_count / PART_ROWS).min(page_count.into());
+    if part_count < 2 || !is_local(&row_group.url) {
+        return vec![row_group];
+    }
+    let get_start = |part: u64| (row_count.div_ceil(part_count) * part).min(row_count);
+    (0..part_count)
+        .map(|part| RowGroup { rows: get_start(part)..get_start(part + 1), ..row_group.clone() })
+        .collect()
+}
+
+pub fn group_into_splits(
+    row_groups: BoxStream<'static, Result<RowGroup>>,
+) -> BoxStream<'static, Result<Split>> {
+    let splits = stream::try_unfold(
+        (row_groups.fuse(), SplitSizer::default()),
+        |(mut row_groups, mut sizer)| async move {
+            let mut split = Split::default();
+            while let Some(row_group) = row_groups.try_next().await? {
+                let is_full = sizer.add_row_group(&row_group);
+                split.row_groups.push(row_group);
+                if is_full {
+                    break;
+                }
+            }
+            Ok((!split.row_groups.is_empty()).then_some((split, (row_groups, sizer))))
+        },
+    );
+    splits.boxed()
+}
+
+/// Decides where splits end.
+#[derive(Default)]
+pub struct SplitSizer {
+    total_row_count: u64,
+    row_count: u64,
+    row_group_count: usize,
+}
+
+impl SplitSizer {
+    /// Returns whether the row group completes a split.
+    pub fn add_row_group(&mut self, row_group: &RowGroup) -> bool {
+        let target_count = (self.total_row_count / 64).clamp(MIN_SPLIT_ROWS, MAX_SPLIT_ROWS);
+        let discount = if row_group.columns.is_empty() { COUNTED_ROWS_PER_DECODED_ROW } else { 1 };
+        let row_count = row_group.rows.end - row_group.rows.start;
+        self.total_row_count = self.total_row_count.saturating_add(row_count);
+        self.row_count += row_count / discount;
+        self.row_group_count += 1;
+        let is_full = self.row_count >= target_count
+            || self.row_group_count >= MAX_SPLIT_ROW_GROUPS
+            || self.row_group_count * row_group.columns.len() >= MAX_SPLIT_CHUNKS;
+        if is_full {
+            (self.row_count, self.row_group_count) = (0, 0);
+        }
+        is_full
+    }
+
+    pub fn has_partial_split(&self) -> bool {
+        self.row_group_count > 0
+    }
+}
