@@ -175,12 +175,16 @@ fn format_sort_keys(keys: &[SortKey], names: &[String]) -> String {
 }
 
 fn format_output(output: &Output, names: &[String]) -> String {
+    let format_hash = |consumer, keys| {
+        format!("send to stage {consumer} by hash of {}", select_names(keys, names).join(", "))
+    };
     match output {
         Output::Result => "save the result".into(),
         Output::Spool => "spool".into(),
         Output::Exchange { consumer, distribution } => match distribution {
-            Distribution::Hash(keys) => {
-                format!("send to stage {consumer} by hash of {}", select_names(keys, names).join(", "))
+            Distribution::Hash(keys) => format_hash(consumer, keys),
+            Distribution::HashExceptHotKeys(keys) => {
+                format!("{}, spooling hot keys", format_hash(consumer, keys))
             }
             Distribution::Range(keys) => {
                 format!("send to stage {consumer} by range of {}", format_sort_keys(keys, names))

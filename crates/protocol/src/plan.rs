@@ -54,6 +54,9 @@ pub enum Distribution {
     /// By the hash of these columns. Equal values of equal types, NULLs included, meet in one partition.
     /// Two exchanges with equal key types and consumer widths are co-partitioned.
     Hash(Vec<usize>),
+    /// Like `Hash`, but once a sender has sent many rows of one key hash, it keeps the further ones in a spool
+    /// of this stage. A [`NodeKind::ReadSpool`] may read them after the exchange has been received in full.
+    HashExceptHotKeys(Vec<usize>),
     Broadcast,
     /// By sampled key ranges, so that partition order is sort order.
     Range(Vec<SortKey>),

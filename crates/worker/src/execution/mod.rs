@@ -168,7 +168,6 @@ struct AttemptState {
     report: Box<dyn Fn(StageEvent) + Send + Sync>,
     stages: Vec<StageState>,
     splits: Vec<SplitChannel>,
-    /// The spools of the stages that have finished.
     spools: Mutex<HashMap<StageId, Arc<Spool>>>,
 }
 

@@ -4,14 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use plimsoll_exchange::Outbox;
+use plimsoll_operators::hot_keys::HotKeyRouter;
 use plimsoll_operators::pipeline::{Operator, Output};
 use plimsoll_operators::sort::{KeySampler, RangePartitioner};
+use plimsoll_operators::spool::Spool;
 use plimsoll_page::{Batch, Partitioning, encode_batch, encode_partitions, get_destination, hash_rows};
 use plimsoll_protocol::Result;
 use plimsoll_store::ResultWriter;
 
 pub enum Routing {
     Hash(Vec<usize>),
+    HashExceptHotKeys(Vec<usize>, Box<HotKeyRouter>, Arc<Spool>),
     Broadcast,
     Range(RangePartitioner),
     /// Batches go to the destinations in turn, starting with this one.
@@ -25,8 +28,10 @@ pub struct ExchangeSink {
 }
 
 impl Operator for ExchangeSink {
-    fn push(&self, batch: Batch, _output: &mut dyn Output) -> Result<()> {
+    fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
         let destination_count = self.destination_count;
+        let hash_keys =
+            |keys: &[usize]| hash_rows(keys.iter().map(|&column| &batch.columns[column]), batch.row_count);
         let partitioning = match &self.routing {
             Routing::Broadcast => return self.outbox.broadcast(encode_batch(&batch).get_all()),
             Routing::RoundRobin(next) => {
@@ -35,10 +40,16 @@ impl Operator for ExchangeSink {
                     .send(next.fetch_add(1, Relaxed) % destination_count, encode_batch(&batch).get_all());
             }
             Routing::Hash(keys) => {
-                let hashes = hash_rows(keys.iter().map(|&column| &batch.columns[column]), batch.row_count);
-                Partitioning::from_hashes(&hashes, destination_count, move |hash| {
+                Partitioning::from_hashes(&hash_keys(keys), destination_count, move |hash| {
                     get_destination(hash, destination_count as u32)
                 })
+            }
+            Routing::HashExceptHotKeys(keys, router, spool) => {
+                let (partitioning, hot_rows) = router.partition_rows(&hash_keys(keys));
+                if !hot_rows.is_empty() {
+                    spool.push(batch.take_rows(&hot_rows)?, output)?;
+                }
+                partitioning
             }
             Routing::Range(partitioner) => partitioner.partition(&batch)?,
         };

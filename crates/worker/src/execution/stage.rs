@@ -8,6 +8,7 @@ use plimsoll_exchange::Outbox;
 use plimsoll_memory::Usage;
 use plimsoll_operators::Context;
 use plimsoll_operators::aggregate::{CompleteAggregate, PartialAggregate};
+use plimsoll_operators::hot_keys::HotKeyRouter;
 use plimsoll_operators::join::{HashJoin, TablePhase};
 use plimsoll_operators::pipeline::{Operator, SOURCE_SCRATCH_BYTES, Source};
 use plimsoll_operators::sort::{KeySampler, RangePartitioner, Sort};
@@ -141,6 +142,16 @@ impl<'a> StageRunner<'a> {
             }
             Distribution::Hash(keys) if destination_count > 1 => {
                 self.run_node(root, &create_pipeline(Routing::Hash(keys.clone()), &outbox)).await
+            }
+            Distribution::HashExceptHotKeys(keys) => {
+                let spool = Spool::new(context, root.node.types.clone());
+                self.attempt.spools.lock().insert(self.id, spool.clone());
+                let routing = Routing::HashExceptHotKeys(
+                    keys.clone(),
+                    HotKeyRouter::new(destination_count).into(),
+                    spool,
+                );
+                self.run_node(root, &create_pipeline(routing, &outbox)).await
             }
             Distribution::Hash(_) | Distribution::Any => {
                 let routing = Routing::RoundRobin((self.attempt.spec.partition as usize).into());
