@@ -6,14 +6,13 @@ use datafusion::logical_expr::LogicalPlan;
 use plimsoll_protocol::{Result, bail};
 
 use crate::convert_error;
+use crate::scalar::resolve_types;
 
 /// Counted with each reference to a CTE or view expanded, which can grow exponentially with the SQL text.
 const MAX_OPERATOR_COUNT: usize = 10_000;
-/// Binding computes GROUPING itself, from the index of the grouping set.
-const SKIPPED_RULE: &str = "resolve_grouping_function";
 
 /// Unlike DataFusion's own driver, this does not refuse the subqueries that DataFusion cannot decorrelate.
-pub fn analyze_plan(state: &SessionState, mut plan: LogicalPlan) -> Result<LogicalPlan> {
+pub fn analyze_plan(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut operator_count = 0;
     let count_operator = |_: &LogicalPlan| {
         operator_count += 1;
@@ -30,8 +29,5 @@ pub fn analyze_plan(state: &SessionState, mut plan: LogicalPlan) -> Result<Logic
             "with its CTEs and views expanded, the query exceeds the limit of {MAX_OPERATOR_COUNT} operators"
         );
     }
-    for rule in state.analyzer().rules.iter().filter(|rule| rule.name() != SKIPPED_RULE) {
-        plan = rule.analyze(plan, state.config_options()).map_err(convert_error)?;
-    }
-    Ok(plan)
+    resolve_types(state, plan).map_err(convert_error)
 }

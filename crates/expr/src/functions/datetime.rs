@@ -5,9 +5,9 @@ use arrow::datatypes::{DataType, IntervalMonthDayNano};
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::Type::{
-    self, Boolean, Date, Float, Integer, Numeric, SessionZone, Text, Time, Timestamp, TimestampTz,
+    self, Date, Float, Integer, Numeric, SessionZone, Text, Time, Timestamp, TimestampTz,
 };
-use super::{Overload, define_integer, define_interval, define_text, define_vectorized};
+use super::{Overload, define_boolean, define_integer, define_interval, define_text, define_vectorized};
 use crate::operand::Call;
 use crate::row::Row;
 use crate::types::{get_scale, get_type_name};
@@ -110,8 +110,7 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_interval("justify_hours", &[Type::Interval], |row| row.get_interval(0).justify(true, false)),
     define_interval("justify_days", &[Type::Interval], |row| row.get_interval(0).justify(false, true)),
     define_interval("justify_interval", &[Type::Interval], |row| row.get_interval(0).justify(true, true)),
-    super::define_boolean("isfinite", &[TimestampTz], |row| Ok(is_valid_timestamp(row.get_integer(0))))
-        .with_result(Boolean),
+    define_boolean("isfinite", &[TimestampTz], |row| Ok(is_valid_timestamp(row.get_integer(0)))),
 ];
 
 fn make_date(row: &Row, first: usize) -> Result<i64> {

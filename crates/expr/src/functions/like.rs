@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, StringViewArray};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::comparison::{ends_with, starts_with};
 use memchr::memmem::Finder;
 use plimsoll_protocol::{Result, bail};
 
 use super::Type::{Boolean, Text};
+use super::string::convert_character_case;
 use super::{Overload, define_boolean, define_text, define_vectorized};
 use crate::operand::{Call, Operand};
 use crate::row::{Row, RowFunction};
@@ -48,7 +49,7 @@ pub(super) fn parse_escape(text: &str) -> Result<Option<char>> {
 fn fold_case(character: char) -> char {
     match character.is_ascii() {
         true => character.to_ascii_lowercase(),
-        false => character.to_lowercase().next().unwrap_or(character),
+        false => convert_character_case(character, false),
     }
 }
 
@@ -67,7 +68,7 @@ fn evaluate_like(call: &Call) -> Result<ArrayRef> {
     };
     let (middle, suffix) = rest.rsplit_once('%').unwrap_or(("", rest));
     let build_scalar = |text: &str| Operand {
-        array: Arc::new(arrow::array::StringViewArray::from(vec![text])),
+        array: Arc::new(StringViewArray::from(vec![text])),
         is_scalar: true,
     };
     match (prefix, middle, suffix) {

@@ -1,8 +1,14 @@
 //! The allowlist of named functions, and the choice between a function's overloads.
 
 mod aggregate;
+mod binary;
 pub(crate) mod datetime;
+mod datetime_template;
 mod like;
+mod math;
+mod number_template;
+mod regex;
+mod string;
 
 use std::sync::LazyLock;
 
@@ -14,7 +20,10 @@ use plimsoll_protocol::{Result, error};
 
 use crate::kernels::Plan;
 use crate::operand::Call;
-use crate::row::RowFunction;
+use crate::row::{Row, RowFunction};
+use crate::text_writer::TextWriter;
+use crate::values::decimal::Decimal;
+use crate::values::interval::Interval;
 use crate::types::{
     INTERVAL, TIME, TIMESTAMP, build_decimal_type, build_timestamptz_type, get_conversion_rank,
     get_exact_digits, get_type_name,
@@ -41,8 +50,10 @@ pub(crate) enum Type {
     Interval,
     /// A first parameter that SQL does not show: the binder passes the name of the session's time zone.
     SessionZone,
-    /// A result of the first argument's type.
-    FirstArgument,
+    /// As a parameter, any type. As a result, the type of the first argument.
+ FirstArgument,
+ /// A result of the widest integer argument's type.
+ WidestArgument,
     /// A decimal result whose scale is the second argument.
     Rounded,
 }
@@ -74,13 +85,13 @@ pub(crate) struct Overload {
 
 /// Defines a constructor for the overloads of one kind of [`RowFunction`].
 macro_rules! define_constructor {
-    ($constructor:ident, $variant:ident, $function:ty $(, $result:ident)?) => {
+    ($constructor:ident, $variant:ident, $function:ty, $result:ident) => {
         const fn $constructor(
             name: &'static str,
             parameters: &'static [Type],
             function: $function,
         ) -> Overload {
-            Overload::new(name, parameters, $(Type::$result)?, Implementation::Row(RowFunction::$variant(function)))
+            Overload::new(name, parameters, Type::$result, Implementation::Row(RowFunction::$variant(function)))
         }
     };
 }
@@ -90,10 +101,7 @@ define_constructor!(define_decimal, Decimal, fn(&Row) -> Result<Decimal>, Numeri
 define_constructor!(define_float, Float, fn(&Row) -> Result<f64>, Float);
 define_constructor!(define_interval, Interval, fn(&Row) -> Result<Interval>, Interval);
 define_constructor!(define_text, Text, fn(&Row, &mut TextWriter) -> Result<()>, Text);
-use crate::row::Row;
-use crate::text_writer::TextWriter;
-use crate::values::decimal::Decimal;
-use crate::values::interval::Interval;
+
 
 const fn define_vectorized(
     name: &'static str,
@@ -176,7 +184,7 @@ impl Type {
             Self::Timestamp => TIMESTAMP,
             Self::TimestampTz => build_timestamptz_type(),
             Self::Interval => INTERVAL,
-            Self::FirstArgument => argument_type.clone(),
+            Self::FirstArgument | Self::WidestArgument => argument_type.clone(),
         }
     }
 
@@ -208,7 +216,8 @@ impl Type {
 
 static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
     let mut overloads = HashMap::<_, Vec<_>>::new();
-    for overload in [aggregate::OVERLOADS, datetime::OVERLOADS, like::OVERLOADS].into_iter().flatten() {
+    let groups = [aggregate::OVERLOADS, string::OVERLOADS, binary::OVERLOADS, datetime::OVERLOADS, datetime_template::OVERLOADS, like::OVERLOADS, math::OVERLOADS, number_template::OVERLOADS, regex::OVERLOADS];
+ for overload in groups.into_iter().flatten() {
         overloads.entry(overload.name).or_default().push(overload);
     }
     overloads

@@ -119,8 +119,9 @@ impl Decimal {
     }
 
     pub fn subtract(self, other: Self, scale: i8) -> Result<i128> {
-        self.add(Self::new(other.unscaled.wrapping_neg(), other.scale), scale)
-    }
+        self.add(other.negate(), scale) }
+
+pub fn negate(self) -> Self { Self::new(self.unscaled.wrapping_neg(), self.scale) }
 
     pub fn multiply(self, other: Self, scale: i8) -> Result<i128> {
         let product = multiply_wide(i256::from_i128(self.unscaled), other.unscaled);

@@ -52,6 +52,7 @@ impl Zone {
     pub const UTC: Self = Self::Fixed(0);
 
     /// Parses a zone's name, an abbreviation, or a POSIX offset such as `UTC+3`, which is *west* of UTC.
+    /// A leading colon selects the zone of a name that is also an abbreviation.
     pub fn parse(name: &str) -> Result<Self> {
         let abbreviation =
             ABBREVIATIONS.iter().find(|(abbreviation, _)| abbreviation.eq_ignore_ascii_case(name));
@@ -62,7 +63,7 @@ impl Zone {
             parse_offset(after_brackets.trim_start_matches(|character: char| character.is_ascii_alphabetic()))
         };
         fixed
-            .or_else(|| name.parse().ok().or_else(find_named).map(Self::Named))
+            .or_else(|| name.trim_start_matches(':').parse().ok().or_else(find_named).map(Self::Named))
             .or_else(|| parse_posix().map(|seconds| Self::Fixed(-seconds)))
             .ok_or_else(|| error!(InvalidArgument, "time zone {} not recognized", quote_input(name)))
     }

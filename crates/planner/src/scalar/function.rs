@@ -5,10 +5,10 @@ use std::sync::{Arc, LazyLock};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Result as DataFusionResult, ScalarValue, internal_err};
-use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
+
 use datafusion::logical_expr::{
     ColumnarValue, Expr as LogicalExpr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-    Signature, TypeSignature, Volatility, lit,
+    Signature, TypeSignature, Volatility,
 };
 use plimsoll_expr::{Binder, CompiledExpr, get_engine_type, list_function_names};
 use plimsoll_page::Batch;
@@ -114,23 +114,6 @@ impl ScalarUDFImpl for SqlFunction {
         let types: Vec<_> = call.arg_fields.iter().map(|field| field.data_type().clone()).collect();
         let expr = self.bind_template(call.scalar_arguments, &types).map_err(wrap_error)?;
         Ok(Arc::new(Field::new(&self.name, expr.get_type(&types), true)))
-    }
-
-    fn simplify(
-        &self,
-        arguments: Vec<LogicalExpr>,
-        context: &SimplifyContext,
-    ) -> DataFusionResult<ExprSimplifyResult> {
-        Ok(match context.query_execution_start_time().filter(|_| self.name == "now") {
-            Some(start_time) => {
-                let now = ScalarValue::TimestampMicrosecond(
-                    Some(start_time.timestamp_micros()),
-                    Some("UTC".into()),
-                );
-                ExprSimplifyResult::Simplified(lit(now))
-            }
-            None => ExprSimplifyResult::Original(arguments),
-        })
     }
 
     /// DataFusion evaluates the few expressions that it needs while planning, such as a table function's arguments.

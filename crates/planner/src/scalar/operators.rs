@@ -1,19 +1,13 @@
-//! Converts DataFusion's own operators to [`SqlFunction`] calls, before it can apply its coercion rules.
+//! Converts DataFusion's own operators to calls of the engine's functions, before it can apply its coercion rules.
 
 use arrow::datatypes::DataType;
-use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::expr::{InList, ScalarFunction};
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::expr::InList;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
-use datafusion::logical_expr::{
-    Between, BinaryExpr, Case, Cast, Expr, Like, LogicalPlan, Operator, ScalarUDF, lit,
-};
-use datafusion::optimizer::AnalyzerRule;
+use datafusion::logical_expr::{Between, BinaryExpr, Case, Cast, Expr, Operator, lit};
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
-use super::function::{SqlFunction, build_call};
+use super::function::build_call;
 
 /// Converts binary operators while SQL is planned, so that the expressions around them see the right types.
 #[derive(Debug)]
@@ -56,43 +50,6 @@ pub(super) fn build_cast(expr: Expr, target: &DataType) -> Expr {
     build_call("cast", vec![expr, lit(target.to_string())])
 }
 
-/// Converts every other operator, and gives each call the session's time zone.
-#[derive(Debug)]
-pub(super) struct BindOperators;
-
-impl AnalyzerRule for BindOperators {
-    fn name(&self) -> &str {
-        "bind_operators"
-    }
-
-    fn analyze(&self, plan: LogicalPlan, config: &ConfigOptions) -> Result<LogicalPlan> {
-        let time_zone = config.execution.time_zone.as_deref().unwrap_or("UTC");
-        let bind_node = |node: LogicalPlan| {
-            let names = NamePreserver::new(&node);
-            let node = node.map_expressions(|expr| {
-                let name = names.save(&expr);
-                let converted = expr.transform_down(|expr| {
-                    Ok(Transformed::yes(set_time_zone(convert_operator(expr), time_zone)))
-                })?;
-                Ok(converted.update_data(|expr| name.restore(expr)))
-            })?;
-            node.map_data(LogicalPlan::recompute_schema)
-        };
-        plan.transform_up_with_subqueries(bind_node).data()
-    }
-}
-
-fn set_time_zone(mut expr: Expr, time_zone: &str) -> Expr {
-    if let Expr::ScalarFunction(ScalarFunction { func: function, .. }) = &mut expr
-        && let Some(current) = function.inner().downcast_ref::<SqlFunction>()
-        && current.time_zone != time_zone
-    {
-        *function =
-            ScalarUDF::from(SqlFunction { time_zone: time_zone.to_owned(), ..current.clone() }).into();
-    }
-    expr
-}
-
 /// Converts the root of `expr`. AND, OR and NOT stay, since predicates are taken apart at them.
 pub(super) fn convert_operator(expr: Expr) -> Expr {
     let negate_if = |is_negated: bool, expr: Expr| if is_negated { Expr::Not(Box::new(expr)) } else { expr };
@@ -125,10 +82,6 @@ pub(super) fn convert_operator(expr: Expr) -> Expr {
         Expr::InList(InList { expr: value, list, negated }) => {
             negate_if(negated, build_call("in", [*value].into_iter().chain(list).collect()))
         }
-        Expr::Like(Like { negated, expr: text, pattern, escape_char: None, case_insensitive }) => negate_if(
-            negated,
-            build_call(if case_insensitive { "ilike" } else { "like" }, vec![*text, *pattern]),
-        ),
         Expr::Case(Case { expr: value, when_then_expr: branches, else_expr: otherwise }) => {
             let name = if value.is_some() { "simple case" } else { "case" };
             let branches = branches.into_iter().flat_map(|(condition, result)| [condition, result]);

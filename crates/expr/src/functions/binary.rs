@@ -1,0 +1,81 @@
+//! Functions of byte strings: lengths, digests and encodings.
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use md5::Md5;
+use plimsoll_protocol::{Result, bail, error};
+use sha2::{Digest, Sha256};
+
+use super::Type::{Bytes, Text};
+use super::{Overload, define_integer, define_text};
+use crate::row::Row;
+use crate::text_writer::TextWriter;
+use crate::values::text::{parse_hex, quote_input, write_hex};
+
+/// The bytes in one line of base64 text.
+const BASE64_LINE_BYTES: usize = 57;
+
+pub(super) const OVERLOADS: &[Overload] = &[
+    define_integer("length", &[Bytes], count_bytes).mark_infallible(),
+    define_integer("octet_length", &[Text], count_bytes).mark_infallible(),
+    define_integer("octet_length", &[Bytes], count_bytes).mark_infallible(),
+    define_integer("bit_length", &[Text], |row| Ok(8 * count_bytes(row)?)),
+    define_text("||", &[Bytes, Bytes], |row, output| (0..2).try_for_each(|argument| output.push_bytes(row.get_bytes(argument))))
+        .with_result(Bytes),
+    define_text("md5", &[Text], write_md5),
+    define_text("md5", &[Bytes], write_md5),
+    define_text("sha256", &[Bytes], |row, output| output.push_bytes(&Sha256::digest(row.get_bytes(0)))).with_result(Bytes),
+    define_text("encode", &[Bytes, Text], |row, output| match is_base64(row.get_text(1))? {
+        true => row.get_bytes(0).chunks(BASE64_LINE_BYTES).try_for_each(|line| {
+            write!(output, "{}{}", BASE64_STANDARD.encode(line), if line.len() == BASE64_LINE_BYTES { "\n" } else { "" })
+        }),
+        false => write_hex(row.get_bytes(0), output),
+    }),
+    define_text("decode", &[Text, Text], |row, output| match is_base64(row.get_text(1))? {
+        true => parse_base64(row.get_text(0), output),
+        false => parse_hex(row.get_text(0), output),
+    })
+    .with_result(Bytes),
+    define_text("convert_to", &[Text, Text], |row, output| {
+        require_utf8(row.get_text(1))?;
+        output.push_str(row.get_text(0))
+    })
+    .with_result(Bytes),
+    define_text("convert_from", &[Bytes, Text], |row, output| {
+        require_utf8(row.get_text(1))?;
+        let text = str::from_utf8(row.get_bytes(0));
+        output.push_str(text.map_err(|source| error!(InvalidData, "invalid byte sequence for encoding UTF8: {source}"))?)
+    }),
+];
+
+fn count_bytes(row: &Row) -> Result<i64> {
+    Ok(row.get_bytes(0).len() as i64)
+}
+
+fn write_md5(row: &Row, output: &mut TextWriter) -> Result<()> {
+    write_hex(&Md5::digest(row.get_bytes(0)), output)
+}
+
+fn is_base64(encoding: &str) -> Result<bool> {
+    if !["base64", "hex"].iter().any(|name| name.eq_ignore_ascii_case(encoding)) {
+        bail!(InvalidArgument, "unrecognized encoding {}: use hex or base64", quote_input(encoding));
+    }
+    Ok(encoding.eq_ignore_ascii_case("base64"))
+}
+
+fn require_utf8(encoding: &str) -> Result<()> {
+    if !["utf8", "utf-8"].iter().any(|name| name.eq_ignore_ascii_case(encoding)) {
+        bail!(Unsupported, "encoding {} is not supported: use UTF8", quote_input(encoding));
+    }
+    Ok(())
+}
+
+fn parse_base64(text: &str, output: &mut TextWriter) -> Result<()> {
+    let mut symbols = text.bytes().filter(|byte| !byte.is_ascii_whitespace()).peekable();
+    while symbols.peek().is_some() {
+        let block: Vec<_> = symbols.by_ref().take(1024).collect();
+        let bytes = BASE64_STANDARD.decode(block).map_err(|source| error!(InvalidArgument, "invalid base64 data: {source}"))?;
+        output.push_bytes(&bytes)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,203 @@
+//! Numeric functions.
+
+use std::f64::consts::PI;
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::{DataType, i256};
+use plimsoll_protocol::{Result, bail};
+
+use super::Type::{FirstArgument, Float, Integer, Numeric, OnlyFloat, Rounded, WidestArgument};
+use super::{Overload, define_decimal, define_float, define_integer, define_vectorized};
+use crate::conditional::merge_operands;
+use crate::kernels::arithmetic::check_float;
+use crate::kernels::comparison::{Relation, compare_operands};
+use crate::operand::{Call, Operand};
+use crate::row::{Row, build_range_error};
+use crate::values::decimal::Decimal;
+
+macro_rules! define_total {
+    ($name:literal, $function:expr) => {
+        define_vectorized($name, &[Float], Float, |call| call.map_total::<f64, f64>($function)).mark_infallible()
+    };
+}
+
+/// Defines a function that is NaN exactly outside its domain.
+macro_rules! define_partial {
+    ($name:literal, $function:expr) => {
+        define_float($name, &[Float], |row| match $function(row.get_float(0)) {
+            result if result.is_nan() && !row.get_float(0).is_nan() => bail!(NumericOverflow, "input is out of range"),
+            result => Ok(result),
+        })
+    };
+}
+
+macro_rules! define_integer_operator {
+    ($name:literal, $operator:tt) => {
+        define_integer($name, &[Integer, Integer], |row| Ok(row.get_integer(0) $operator row.get_integer(1)))
+            .with_result(WidestArgument)
+            .mark_infallible()
+    };
+}
+
+pub(super) const OVERLOADS: &[Overload] = &[
+    define_integer("abs", &[Integer], |row| narrow_unsigned(row.get_integer(0).unsigned_abs().into()))
+        .with_result(FirstArgument),
+    define_decimal("abs", &[Numeric], |row| {
+        let value = row.get_decimal(0);
+        Ok(Decimal::new(value.unscaled.abs(), value.scale))
+    })
+    .with_result(FirstArgument),
+    define_total!("abs", f64::abs),
+    define_total!("sign", |x| if x > 0.0 { 1.0 } else if x < 0.0 { -1.0 } else { 0.0 }),
+    define_decimal("sign", &[Numeric], |row| Ok(Decimal::new(row.get_decimal(0).unscaled.signum(), 0)))
+        .with_result(Rounded),
+    define_total!("round", f64::round_ties_even),
+    define_decimal("round", &[Numeric, Integer], |row| row.get_decimal(0).round(row.get_or(1, Row::get_integer, 0)))
+        .with_optional(1)
+        .with_result(Rounded),
+    define_float("round", &[OnlyFloat, Integer], |row| Ok(round_float(row, f64::round))),
+    define_total!("trunc", f64::trunc),
+    define_decimal("trunc", &[Numeric, Integer], |row| Ok(row.get_decimal(0).truncate(row.get_or(1, Row::get_integer, 0))))
+        .with_optional(1)
+        .with_result(Rounded),
+    define_float("trunc", &[OnlyFloat, Integer], |row| Ok(round_float(row, f64::trunc))),
+    define_total!("floor", f64::floor),
+    define_decimal("floor", &[Numeric], |row| Ok(row.get_decimal(0).round_down())).with_result(Rounded),
+    define_total!("ceil", f64::ceil),
+    define_decimal("ceil", &[Numeric], |row| Ok(row.get_decimal(0).negate().round_down().negate())).with_result(Rounded),
+    define_decimal("div", &[Numeric, Numeric], |row| row.get_decimal(0).divide_to_integer(row.get_decimal(1))),
+    define_integer("gcd", &[Integer, Integer], |row| narrow_unsigned(compute_gcd(row).into())).with_result(WidestArgument),
+    define_integer("lcm", &[Integer, Integer], |row| {
+        let product = (i128::from(row.get_integer(0)) * i128::from(row.get_integer(1))).unsigned_abs();
+        narrow_unsigned(product / u128::from(compute_gcd(row).max(1)))
+    })
+    .with_result(WidestArgument),
+    define_vectorized("sqrt", &[Float], Float, |call| {
+        call.map_unary(|x: f64| (x.sqrt(), x >= 0.0), |x| compute_power(x, 0.5).map(|_| x.sqrt()))
+    }),
+    define_total!("cbrt", f64::cbrt),
+    define_float("power", &[Float, Float], |row| compute_power(row.get_float(0), row.get_float(1))),
+    define_float("exp", &[Float], |row| {
+        let is_infinite = row.get_float(0).is_infinite();
+        check_float(row.get_float(0).exp(), is_infinite, is_infinite)
+    }),
+    define_float("ln", &[Float], |row| get_logarithm_argument(row, 0).map(f64::ln)),
+    define_float("log", &[Float], |row| get_logarithm_argument(row, 0).map(f64::log10)),
+    define_float("log", &[Float, Float], |row| match get_logarithm_argument(row, 0)? {
+        1.0 => bail!(DivisionByZero, "division by zero"),
+        10.0 => Ok(get_logarithm_argument(row, 1)?.log10()),
+        base => Ok(get_logarithm_argument(row, 1)?.log2() / base.log2()),
+    }),
+    define_float("pi", &[], |_| Ok(PI)).mark_infallible(),
+    define_float("random", &[], |_| Ok(rand::random())).mark_volatile(),
+    define_total!("degrees", |x| x / (PI / 180.0)),
+    define_total!("radians", |x| x * (PI / 180.0)),
+    define_partial!("sin", f64::sin),
+    define_partial!("cos", f64::cos),
+    define_partial!("tan", f64::tan),
+    define_partial!("cot", |x: f64| 1.0 / x.tan()),
+    define_partial!("asin", f64::asin),
+    define_partial!("acos", f64::acos),
+    define_total!("atan", f64::atan),
+    define_float("atan2", &[Float, Float], |row| Ok(row.get_float(0).atan2(row.get_float(1)))).mark_infallible(),
+    define_total!("sinh", f64::sinh),
+    define_total!("cosh", f64::cosh),
+    define_total!("tanh", f64::tanh),
+    define_integer("width_bucket", &[Float, Float, Float, Integer], |row| {
+        let [value, start, end] = [0, 1, 2].map(|argument| row.get_float(argument));
+        let is_valid = !value.is_nan() && start.is_finite() && end.is_finite();
+        find_bucket(row, [value, start, end], is_valid, |count| (count as f64 * (value - start) / (end - start)) as i64)
+    }),
+    define_integer("width_bucket", &[Numeric, Numeric, Numeric, Integer], |row| {
+        let scale = (0..3).map(|argument| row.get_decimal(argument).scale).max().unwrap_or(0);
+        let [value, start, end] = [0, 1, 2].map(|argument| row.get_decimal(argument).rescale(scale).map(i256::from_i128));
+        let (value, start, end) = (value?, start?, end?);
+        find_bucket(row, [value, start, end], true, |count| (i256::from(count) * (value - start) / (end - start)).as_i128() as i64)
+    }),
+    define_integer_operator!("&", &),
+    define_integer_operator!("|", |),
+    define_integer_operator!("#", ^),
+    define_integer("~", &[Integer], |row| Ok(!row.get_integer(0))).with_result(FirstArgument),
+    define_integer("<<", &[Integer, Integer], |row| Ok(shift_bits(row, i64::wrapping_shl))).with_result(FirstArgument),
+    define_integer(">>", &[Integer, Integer], |row| Ok(shift_bits(row, i64::wrapping_shr))).with_result(FirstArgument),
+    define_vectorized("greatest", &[FirstArgument], FirstArgument, |call| select_extreme(call, true))
+        .mark_variadic()
+        .mark_infallible(),
+    define_vectorized("least", &[FirstArgument], FirstArgument, |call| select_extreme(call, false))
+        .mark_variadic()
+        .mark_infallible(),
+];
+
+fn narrow_unsigned(value: u128) -> Result<i64> {
+    value.try_into().map_err(|_| build_range_error(&DataType::Int64))
+}
+
+fn compute_gcd(row: &Row) -> u64 {
+    let (mut left, mut right) = (row.get_integer(0).unsigned_abs(), row.get_integer(1).unsigned_abs());
+    while right != 0 {
+        (left, right) = (right, left % right);
+    }
+    left
+}
+
+/// The distance is taken modulo the width in which C would shift, and the result wraps.
+fn shift_bits(row: &Row, shift: fn(i64, u32) -> i64) -> i64 {
+    let bit_count = 8 * row.result_type.primitive_width().unwrap_or(8) as u32;
+    let shifted = shift(row.get_integer(0), row.get_integer(1) as u32 % bit_count.max(32));
+    shifted << (64 - bit_count) >> (64 - bit_count)
+}
+
+fn round_float(row: &Row, round: fn(f64) -> f64) -> f64 {
+    let (value, digit_count) = (row.get_float(0), row.get_integer(1));
+    let factor = 10f64.powi(digit_count.unsigned_abs().min(308) as i32);
+    let rounded = if digit_count < 0 { round(value / factor) * factor } else { round(value * factor) / factor };
+    if rounded.is_finite() { rounded } else { value }
+}
+
+fn compute_power(base: f64, exponent: f64) -> Result<f64> {
+    if base == 0.0 && exponent < 0.0 {
+        bail!(InvalidPower, "zero raised to a negative power is undefined");
+    }
+    if base < 0.0 && exponent.is_finite() && exponent.fract() != 0.0 {
+        bail!(InvalidPower, "a negative number raised to a non-integer power yields a complex result");
+    }
+    let has_infinity = base.is_infinite() || exponent.is_infinite();
+    check_float(base.powf(exponent), has_infinity, has_infinity || base == 0.0)
+}
+
+fn get_logarithm_argument(row: &Row, argument: usize) -> Result<f64> {
+    match row.get_float(argument) {
+        value if value <= 0.0 => bail!(InvalidLogarithm, "cannot take logarithm of zero or a negative number"),
+        value => Ok(value),
+    }
+}
+
+/// `count_full_buckets` gets the bucket count, and is called only for a value between the bounds.
+fn find_bucket<T: PartialOrd>(
+    row: &Row,
+    [value, start, end]: [T; 3],
+    is_valid: bool,
+    count_full_buckets: impl Fn(i64) -> i64,
+) -> Result<i64> {
+    let count = row.get_integer(3);
+    if count <= 0 || start == end || !is_valid {
+        bail!(InvalidBucket, "width_bucket needs a positive count, and two different finite bounds");
+    }
+    Ok(match if start < end { (value < start, value >= end) } else { (value > start, value <= end) } {
+        (true, _) => 0,
+        (_, true) => count.saturating_add(1),
+        _ => count_full_buckets(count).min(count - 1) + 1,
+    })
+}
+
+/// NULL arguments are ignored.
+fn select_extreme(call: &Call, is_greatest: bool) -> Result<ArrayRef> {
+    let mut best = Operand::from_array(call.arguments[0].clone().into_array(call.row_count)?);
+    for next in &call.arguments[1..] {
+        let (lower, higher) = if is_greatest { (&best, next) } else { (next, &best) };
+        let is_better = &compare_operands(Relation::Less, lower, higher)? | &!&best.get_validity(call.row_count);
+        let mask = &is_better & &next.get_validity(call.row_count);
+        best.array = merge_operands(mask, next.clone(), best.clone())?;
+    }
+    Ok(best.array)
+}

@@ -1,0 +1,162 @@
+//! Decides every type in a logical plan.
+//!
+//! DataFusion's type coercion still runs, for aggregates, window frames and limits. Before it does, every
+//! scalar operator has become a call, and the inputs of each set operation, subquery comparison and USING
+//! join have PostgreSQL's common type, so that it finds nothing to convert in them.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::expr::{InSubquery, ScalarFunction, SetComparison};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection, ScalarUDF, Subquery, Union, lit};
+use datafusion::optimizer::AnalyzerRule;
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
+use plimsoll_expr::Binder;
+use plimsoll_protocol::expr::Expr as EngineExpr;
+
+use super::function::SqlFunction;
+use super::lower::convert_argument;
+use super::operators::{build_cast, convert_operator};
+use super::wrap_error;
+
+pub fn resolve_types(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
+    let options = state.config_options();
+    let start_time = state.execution_props().query_execution_start_time.unwrap_or_else(|| std::time::SystemTime::now().into());
+    let resolver = Resolver {
+        time_zone: convert_time_zone(options.execution.time_zone.as_deref().unwrap_or("UTC")),
+        now: ScalarValue::TimestampMicrosecond(Some(start_time.timestamp_micros()), Some("UTC".into())),
+    };
+    let plan = plan.transform_up_with_subqueries(|node| resolver.resolve_node(node).map(Transformed::yes)).data()?;
+    TypeCoercion::new().analyze(plan, options)
+}
+
+/// A session's offset is east of UTC, and its `CET` is the zone and not the abbreviation.
+fn convert_time_zone(name: &str) -> String {
+    match name.split_at_checked(1) {
+        Some(("+", offset)) => format!("-{offset}"),
+        Some(("-", offset)) => format!("+{offset}"),
+        _ if ["CET", "EET", "WET"].contains(&name) => format!(":{name}"),
+        _ => name.to_owned(),
+    }
+}
+
+struct Resolver {
+    time_zone: String,
+    now: ScalarValue,
+}
+
+/// A value whose type is to be unified with others: its type, and the value itself if it is a literal.
+type Candidate<'a> = (DataType, Option<&'a ScalarValue>);
+
+impl Resolver {
+    fn resolve_node(&self, node: LogicalPlan) -> Result<LogicalPlan> {
+        if let LogicalPlan::Union(union) = node {
+            return self.resolve_union(union);
+        }
+        let (names, schema) = (NamePreserver::new(&node), merge_schema(&node.inputs()));
+        let resolve_expr = |expr: Expr| {
+            let name = names.save(&expr);
+            let resolved = expr.transform_down_up(
+                |expr| Ok(Transformed::yes(self.apply_session(convert_operator(expr)))),
+                |expr| self.resolve_subquery_comparison(expr, &schema).map(Transformed::yes),
+            )?;
+            Ok(resolved.update_data(|expr| name.restore(expr)))
+        };
+        let mut node = node.map_expressions(resolve_expr).data()?;
+        if let LogicalPlan::Join(join) = &mut node {
+            for (left, right) in &mut join.on {
+                let common_type = self.unify(&[describe_expr(left, &schema)?, describe_expr(right, &schema)?], "JOIN/USING")?;
+                (*left, *right) = (self.convert(left.clone(), &schema, &common_type)?, self.convert(right.clone(), &schema, &common_type)?);
+            }
+        }
+        node.recompute_schema()
+    }
+
+    fn apply_session(&self, mut expr: Expr) -> Expr {
+        if let Expr::ScalarFunction(ScalarFunction { func: function, args: arguments }) = &mut expr
+            && let Some(current) = function.inner().downcast_ref::<SqlFunction>()
+        {
+            if current.name == "now" && arguments.is_empty() {
+                return lit(self.now.clone());
+            }
+            if current.time_zone != self.time_zone {
+                *function = ScalarUDF::from(SqlFunction { time_zone: self.time_zone.clone(), ..current.clone() }).into();
+            }
+        }
+        expr
+    }
+
+    fn unify(&self, candidates: &[Candidate], construct: &str) -> Result<DataType> {
+        let input_types: Vec<_> = candidates.iter().map(|(data_type, _)| data_type.clone()).collect();
+        let convert = |(index, (_, literal)): (usize, &Candidate)| match literal {
+            Some(text @ ScalarValue::Utf8(_)) => convert_argument(text),
+            _ => Ok(EngineExpr::Column(index)),
+        };
+        let exprs: Vec<_> = candidates.iter().enumerate().map(convert).collect::<Result<_, _>>().map_err(wrap_error)?;
+        Binder { input_types: &input_types, time_zone: &self.time_zone }.find_common_type(&exprs, construct).map_err(wrap_error)
+    }
+
+    fn convert(&self, expr: Expr, schema: &DFSchema, target: &DataType) -> Result<Expr> {
+        Ok(if &expr.get_type(schema)? == target { expr } else { self.apply_session(build_cast(expr, target)) })
+    }
+
+    fn convert_columns(&self, plan: Arc<LogicalPlan>, types: &[DataType]) -> Result<Arc<LogicalPlan>> {
+        let schema = plan.schema();
+        if schema.fields().iter().map(|field| field.data_type()).eq(types) {
+            return Ok(plan);
+        }
+        let convert = |(column, target): (Column, _)| {
+ Ok(self.convert(Expr::Column(column.clone()), schema, target)?.alias_qualified(column.relation, column.name))
+};
+let exprs = schema.columns().into_iter().zip(types).map(convert).collect::<Result<_>>()?;
+        Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(exprs, plan)?)))
+    }
+
+    fn resolve_union(&self, union: Union) -> Result<LogicalPlan> {
+        let unify_column = |index| {
+            let candidates: Vec<_> = union.inputs.iter().map(|input| describe_column(input, index)).collect();
+            match candidates.iter().all(|(data_type, _)| data_type.is_null()) {
+                true => Ok(DataType::Null),
+                false => self.unify(&candidates, "UNION"),
+            }
+        };
+        let types = (0..union.schema.fields().len()).map(unify_column).collect::<Result<Vec<_>>>()?;
+        let inputs = union.inputs.into_iter().map(|input| self.convert_columns(input, &types));
+        Union::try_new_with_loose_types(inputs.collect::<Result<_>>()?).map(LogicalPlan::Union)
+    }
+
+    fn resolve_subquery_comparison(&self, mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+        if let Expr::InSubquery(InSubquery { expr: value, subquery: Subquery { subquery, .. }, .. })
+        | Expr::SetComparison(SetComparison { expr: value, subquery: Subquery { subquery, .. }, .. }) = &mut expr
+            && subquery.schema().fields().len() == 1
+        {
+            let candidates = [describe_expr(value, schema)?, describe_column(subquery, 0)];
+            let unified = self.unify(&candidates, "subquery comparison")?;
+            // Unlike a set operation, a comparison of `real` with another number is in double precision.
+            let common_type = plimsoll_expr::get_common_type(&candidates[0].0, &candidates[1].0).filter(DataType::is_floating).unwrap_or(unified);
+            **value = self.convert((**value).clone(), schema, &common_type)?;
+            *subquery = self.convert_columns(subquery.clone(), &[common_type])?;
+        }
+        Ok(expr)
+    }
+}
+
+fn describe_expr<'a>(expr: &'a Expr, schema: &DFSchema) -> Result<Candidate<'a>> {
+    Ok((expr.get_type(schema)?, expr.as_literal()))
+}
+
+fn describe_column(plan: &LogicalPlan, index: usize) -> Candidate<'_> {
+    let literal = match plan {
+        LogicalPlan::Projection(projection) => match &projection.expr[index] {
+            Expr::Alias(alias) => alias.expr.as_literal(),
+            expr => expr.as_literal(),
+        },
+        _ => None,
+    };
+    (plan.schema().field(index).data_type().clone(), literal)
+}

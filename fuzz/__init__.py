@@ -1,0 +1,1 @@
+"""Compares Plimsoll with DuckDB on seeded random queries."""
