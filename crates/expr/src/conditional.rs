@@ -185,9 +185,13 @@ impl Selection {
 
 /// Takes the set bits of `mask` from `if_set`, and the other rows from `if_unset`.
 pub(crate) fn merge_operands(mask: BooleanBuffer, if_set: Operand, if_unset: Operand) -> Result<ArrayRef> {
- let (row_count, data_type) = (mask.len(), if_set.get_type().clone());
- let selections = [(!&mask, if_unset), (mask, if_set)].map(|(rows, operand)| Selection { operand, rows, is_compact: false });
- merge_selections(selections.into(), row_count, &data_type)
+    let (row_count, data_type) = (mask.len(), if_set.get_type().clone());
+    let selections = [(!&mask, if_unset), (mask, if_set)].map(|(rows, operand)| Selection {
+        operand,
+        rows,
+        is_compact: false,
+    });
+    merge_selections(selections.into(), row_count, &data_type)
 }
 
 /// Gives each row its value in the last selection that has the row. Every row is in some selection.

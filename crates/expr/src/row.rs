@@ -124,9 +124,11 @@ impl<'a> Row<'a> {
         if argument < self.columns.len() { get(self, argument) } else { default }
     }
 
-    pub fn get_argument_type(&self, argument: usize) -> &DataType { self.columns[argument].1.get_type() }
+    pub fn get_argument_type(&self, argument: usize) -> &DataType {
+        self.columns[argument].1.get_type()
+    }
 
-pub fn get_argument_count(&self) -> usize {
+    pub fn get_argument_count(&self) -> usize {
         self.columns.len()
     }
 

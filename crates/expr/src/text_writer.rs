@@ -131,17 +131,17 @@ impl<'a> TextWriter<'a> {
     }
 
     /// Appends `number`, with leading zeros up to `width` digits.
-pub fn push_digits(&mut self, mut number: u64, width: usize) -> Result<()> {
- let digit_count = width.max(number.checked_ilog10().unwrap_or(0) as usize + 1);
- self.reserve(digit_count)?;
- self.data.resize(self.data.len() + digit_count, 0);
- for digit in self.data.iter_mut().rev().take(digit_count) {
-   (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
- }
- Ok(())
-}
+    pub fn push_digits(&mut self, mut number: u64, width: usize) -> Result<()> {
+        let digit_count = width.max(number.checked_ilog10().unwrap_or(0) as usize + 1);
+        self.reserve(digit_count)?;
+        self.data.resize(self.data.len() + digit_count, 0);
+        for digit in self.data.iter_mut().rev().take(digit_count) {
+            (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
+        }
+        Ok(())
+    }
 
-/// Appends `text` with its ASCII letters converted to one case.
+    /// Appends `text` with its ASCII letters converted to one case.
     pub fn push_ascii_case(&mut self, text: &str, is_upper: bool) -> Result<()> {
         self.push_str(text)?;
         let start = self.data.len() - text.len();

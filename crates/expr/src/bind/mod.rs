@@ -67,7 +67,7 @@ impl Binder<'_> {
             ("extract", 2) => self.bind_extract(arguments),
             ("date_part", 2) => self.bind_date_part(arguments),
             ("power", 2) => self.bind_power(arguments),
- ("date_trunc", 2) => self.bind_date_trunc(arguments),
+            ("date_trunc", 2) => self.bind_date_trunc(arguments),
             ("concat" | "concat_ws" | "format", _) => {
                 self.bind_overload(name, self.convert_all(arguments, &DataType::Utf8View)?)
             }
@@ -102,7 +102,9 @@ impl Binder<'_> {
                 Some(_) => build_decimal_type(digits + 1, scale),
             },
             (Type::Numeric, _) => DataType::Decimal128(38, 0),
- (Type::WidestArgument, _) => types.into_iter().max_by_key(DataType::primitive_width).unwrap_or(first_type),
+            (Type::WidestArgument, _) => {
+                types.into_iter().max_by_key(DataType::primitive_width).unwrap_or(first_type)
+            }
             (result, _) => result.resolve(&first_type),
         };
         if overload.uses_session_zone() {
@@ -112,16 +114,19 @@ impl Binder<'_> {
     }
 
     /// A small integer power of a decimal is exact.
-fn bind_power(&self, arguments: Vec<Expr>) -> Result<Expr> {
- match (self.get_known_type(&arguments[0])?, &arguments[1]) {
-  (DataType::Decimal128(..), &Expr::Literal(Scalar::Integer(exponent @ 1..=4), DataType::Int32)) => {
-    (1..exponent).try_fold(arguments[0].clone(), |product, _| self.bind_call("*", vec![product, arguments[0].clone()]))
-  }
-  _ => self.bind_overload("power", arguments),
- }
-}
+    fn bind_power(&self, arguments: Vec<Expr>) -> Result<Expr> {
+        match (self.get_known_type(&arguments[0])?, &arguments[1]) {
+            (
+                DataType::Decimal128(..),
+                &Expr::Literal(Scalar::Integer(exponent @ 1..=4), DataType::Int32),
+            ) => (1..exponent).try_fold(arguments[0].clone(), |product, _| {
+                self.bind_call("*", vec![product, arguments[0].clone()])
+            }),
+            _ => self.bind_overload("power", arguments),
+        }
+    }
 
-fn bind_extract(&self, mut arguments: Vec<Expr>) -> Result<Expr> {
+    fn bind_extract(&self, mut arguments: Vec<Expr>) -> Result<Expr> {
         let unit = match &arguments[0] {
             Expr::Literal(Scalar::Text(name), _) => Some(Unit::parse(name)?),
             _ => None,

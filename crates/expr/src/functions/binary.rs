@@ -20,14 +20,22 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_integer("octet_length", &[Text], count_bytes).mark_infallible(),
     define_integer("octet_length", &[Bytes], count_bytes).mark_infallible(),
     define_integer("bit_length", &[Text], |row| Ok(8 * count_bytes(row)?)),
-    define_text("||", &[Bytes, Bytes], |row, output| (0..2).try_for_each(|argument| output.push_bytes(row.get_bytes(argument))))
-        .with_result(Bytes),
+    define_text("||", &[Bytes, Bytes], |row, output| {
+        (0..2).try_for_each(|argument| output.push_bytes(row.get_bytes(argument)))
+    })
+    .with_result(Bytes),
     define_text("md5", &[Text], write_md5),
     define_text("md5", &[Bytes], write_md5),
-    define_text("sha256", &[Bytes], |row, output| output.push_bytes(&Sha256::digest(row.get_bytes(0)))).with_result(Bytes),
+    define_text("sha256", &[Bytes], |row, output| output.push_bytes(&Sha256::digest(row.get_bytes(0))))
+        .with_result(Bytes),
     define_text("encode", &[Bytes, Text], |row, output| match is_base64(row.get_text(1))? {
         true => row.get_bytes(0).chunks(BASE64_LINE_BYTES).try_for_each(|line| {
-            write!(output, "{}{}", BASE64_STANDARD.encode(line), if line.len() == BASE64_LINE_BYTES { "\n" } else { "" })
+            write!(
+                output,
+                "{}{}",
+                BASE64_STANDARD.encode(line),
+                if line.len() == BASE64_LINE_BYTES { "\n" } else { "" }
+            )
         }),
         false => write_hex(row.get_bytes(0), output),
     }),
@@ -44,7 +52,9 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_text("convert_from", &[Bytes, Text], |row, output| {
         require_utf8(row.get_text(1))?;
         let text = str::from_utf8(row.get_bytes(0));
-        output.push_str(text.map_err(|source| error!(InvalidData, "invalid byte sequence for encoding UTF8: {source}"))?)
+        output.push_str(
+            text.map_err(|source| error!(InvalidData, "invalid byte sequence for encoding UTF8: {source}"))?,
+        )
     }),
 ];
 
@@ -74,7 +84,9 @@ fn parse_base64(text: &str, output: &mut TextWriter) -> Result<()> {
     let mut symbols = text.bytes().filter(|byte| !byte.is_ascii_whitespace()).peekable();
     while symbols.peek().is_some() {
         let block: Vec<_> = symbols.by_ref().take(1024).collect();
-        let bytes = BASE64_STANDARD.decode(block).map_err(|source| error!(InvalidArgument, "invalid base64 data: {source}"))?;
+        let bytes = BASE64_STANDARD
+            .decode(block)
+            .map_err(|source| error!(InvalidArgument, "invalid base64 data: {source}"))?;
         output.push_bytes(&bytes)?;
     }
     Ok(())

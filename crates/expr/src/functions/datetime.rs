@@ -4,9 +4,7 @@ use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
 use plimsoll_protocol::{Error, Result, bail, error};
 
-use super::Type::{
-    self, Date, Float, Integer, Numeric, SessionZone, Text, Time, Timestamp, TimestampTz,
-};
+use super::Type::{self, Date, Float, Integer, Numeric, SessionZone, Text, Time, Timestamp, TimestampTz};
 use super::{Overload, define_boolean, define_integer, define_interval, define_text, define_vectorized};
 use crate::operand::Call;
 use crate::row::Row;

@@ -7,7 +7,8 @@ use super::{Overload, define_integer, define_text};
 use crate::text_writer::TextWriter;
 use crate::values::calendar::{
     CivilDate, DAY_NAMES, MICROSECONDS_PER_HOUR, MICROSECONDS_PER_MINUTE, MICROSECONDS_PER_SECOND, MIN_DATE,
-    MONTH_NAMES, build_timestamp, check_date, check_timestamp, count_days_since_monday, get_iso_week, split_timestamp,
+    MONTH_NAMES, build_timestamp, check_date, check_timestamp, count_days_since_monday, get_iso_week,
+    split_timestamp,
 };
 use crate::values::datetime_input::{build_time_of_day, split_prefix};
 use crate::values::datetime_output::UtcOffset;
@@ -20,7 +21,8 @@ pub(super) const OVERLOADS: &[Overload] = &[
     }),
     define_text("to_char", &[SessionZone, TimestampTz, Text], |row, output| {
         let (zone, instant) = (row.get_zone(0)?, row.get_integer(1));
-        Moment { zone: Some((zone, instant)), ..Moment::new(zone.convert_to_local(instant)?) }.write(row.get_text(2), output)
+        Moment { zone: Some((zone, instant)), ..Moment::new(zone.convert_to_local(instant)?) }
+            .write(row.get_text(2), output)
     }),
     define_text("to_char", &[Type::Interval, Text], |row, output| {
         let interval = row.get_interval(0);
@@ -30,7 +32,10 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_text("to_char", &[Time, Text], |row, output| {
         Moment { date: None, ..Moment::new(row.get_integer(0)) }.write(row.get_text(1), output)
     }),
-    define_integer("to_date", &[Text, Text], |row| ParsedFields::parse(row.get_text(0), row.get_text(1))?.build_date()).with_result(Date),
+    define_integer("to_date", &[Text, Text], |row| {
+        ParsedFields::parse(row.get_text(0), row.get_text(1))?.build_date()
+    })
+    .with_result(Date),
     define_integer("to_timestamp", &[SessionZone, Text, Text], |row| {
         ParsedFields::parse(row.get_text(1), row.get_text(2))?.build_instant(row.get_zone(0)?)
     })
@@ -118,7 +123,8 @@ fn read_token<'a>(template: &mut &'a str) -> Option<Token<'a>> {
     let prefix = ["FM", "TM"].iter().find_map(|prefix| strip_keyword(template, prefix));
     let text = prefix.map_or(*template, |(_, rest)| rest);
     let initial = text.bytes().next().filter(u8::is_ascii_alphabetic).map(|byte| byte.to_ascii_uppercase());
-    let mut candidates = KEYWORDS.iter().take_while(|_| initial.is_some()).filter(|entry| entry.0.bytes().next() == initial);
+    let mut candidates =
+        KEYWORDS.iter().take_while(|_| initial.is_some()).filter(|entry| entry.0.bytes().next() == initial);
     let found = candidates.find_map(|&(keyword, field, width)| {
         let (spelling, rest) = strip_keyword(text, keyword)?;
         let is_name = matches!(field, Field::MonthName | Field::DayName);
@@ -127,12 +133,19 @@ fn read_token<'a>(template: &mut &'a str) -> Option<Token<'a>> {
     });
     let Some((spelling, rest, field, width)) = found else {
         let literal;
-        (literal, *template) = if prefix.is_some() { ("", text) } else { template.split_at(first.len_utf8()) };
+        (literal, *template) =
+            if prefix.is_some() { ("", text) } else { template.split_at(first.len_utf8()) };
         return Some(Token::Literal(literal));
     };
     let suffix = strip_keyword(rest, "TH");
     *template = suffix.map_or(rest, |(_, rest)| rest);
-    Some(Token::Keyword(Keyword { spelling, field, width, is_unpadded: prefix.is_some(), ordinal: suffix.map(|(suffix, _)| suffix) }))
+    Some(Token::Keyword(Keyword {
+        spelling,
+        field,
+        width,
+        is_unpadded: prefix.is_some(),
+        ordinal: suffix.map(|(suffix, _)| suffix),
+    }))
 }
 
 impl Keyword<'_> {
@@ -195,12 +208,19 @@ impl Moment {
                 }
             };
             match (keyword.field, keyword.list_names()) {
-                (Field::ZoneName, _) => match self.zone.map(|(zone, instant)| zone.get_abbreviation(instant)) {
-                    Some(name) => keyword.write_name(&name.unwrap_or_else(|| UtcOffset(get_offset()).to_string()), output),
+                (Field::ZoneName, _) => match self.zone.map(|(zone, instant)| zone.get_abbreviation(instant))
+                {
+                    Some(name) => keyword
+                        .write_name(&name.unwrap_or_else(|| UtcOffset(get_offset()).to_string()), output),
                     None => Ok(()),
                 },
                 (Field::ZoneOffset, _) => write!(output, "{}", UtcOffset(get_offset())),
-                (Field::ZoneHour, _) => write!(output, "{}{:02}", if get_offset() < 0 { '-' } else { '+' }, get_offset().abs() / 3600),
+                (Field::ZoneHour, _) => write!(
+                    output,
+                    "{}{:02}",
+                    if get_offset() < 0 { '-' } else { '+' },
+                    get_offset().abs() / 3600
+                ),
                 (Field::ZoneMinute, _) => write!(output, "{:02}", get_offset().abs() / 60 % 60),
                 (_, []) => keyword.write_number(self.get_number(&keyword)?, output),
                 (_, names) => keyword.write_name(names[self.get_number(&keyword)? as usize], output),
@@ -212,17 +232,30 @@ impl Moment {
     /// Returns a field's value, or the index of its name.
     fn get_number(&self, keyword: &Keyword) -> Result<i64> {
         let (civil, hour) = (self.civil, self.time / MICROSECONDS_PER_HOUR);
-        let get_date = || self.date.ok_or_else(|| error!(InvalidDatetime, "{} is not valid for an interval or a time", keyword.spelling));
-        let shorten_year = |year: i32| if keyword.width < 4 { year % 10i32.pow(keyword.width as u32) } else { year };
+        let get_date = || {
+            self.date.ok_or_else(|| {
+                error!(InvalidDatetime, "{} is not valid for an interval or a time", keyword.spelling)
+            })
+        };
+        let shorten_year =
+            |year: i32| if keyword.width < 4 { year % 10i32.pow(keyword.width as u32) } else { year };
         Ok(match keyword.field {
             Field::Hour => hour,
-            Field::ClockHour => if hour % 12 == 0 { 12 } else { hour % 12 },
+            Field::ClockHour => {
+                if hour % 12 == 0 {
+                    12
+                } else {
+                    hour % 12
+                }
+            }
             Field::Meridiem => (hour % 24 >= 12).into(),
             Field::Minute => self.time / MICROSECONDS_PER_MINUTE % 60,
             Field::Second => self.time / MICROSECONDS_PER_SECOND % 60,
             Field::SecondOfDay => self.time / MICROSECONDS_PER_SECOND,
             Field::Fraction => self.time % MICROSECONDS_PER_SECOND / 10i64.pow(6 - keyword.width as u32),
-            Field::Year => shorten_year(if self.date.is_some() { civil.get_era_year() } else { civil.year }).into(),
+            Field::Year => {
+                shorten_year(if self.date.is_some() { civil.get_era_year() } else { civil.year }).into()
+            }
             Field::Month => civil.month.into(),
             Field::Day => civil.day.into(),
             date_field => {
@@ -260,14 +293,22 @@ impl ParsedFields {
             match token {
                 Token::Keyword(keyword) => {
                     let next = read_token(&mut { template });
-                    let is_adjacent = matches!(next, Some(Token::Keyword(next)) if next.list_names().is_empty());
-                    text = fields.read_field(&keyword, text.trim_ascii_start(), is_adjacent && !keyword.is_unpadded)?;
+                    let is_adjacent =
+                        matches!(next, Some(Token::Keyword(next)) if next.list_names().is_empty());
+                    text = fields.read_field(
+                        &keyword,
+                        text.trim_ascii_start(),
+                        is_adjacent && !keyword.is_unpadded,
+                    )?;
                 }
                 // A separator skips at most one separator, and any other character skips any character.
                 Token::Literal(literal) => {
                     for expected in literal.chars() {
                         let is_before_zone = strip_keyword(template, "TZH").is_some();
-                        let is_skipped = |found: char| expected.is_alphanumeric() || !(found.is_alphanumeric() || is_before_zone && "+-".contains(found));
+                        let is_skipped = |found: char| {
+                            expected.is_alphanumeric()
+                                || !(found.is_alphanumeric() || is_before_zone && "+-".contains(found))
+                        };
                         text = text.strip_prefix(is_skipped).unwrap_or(text);
                     }
                 }
@@ -278,20 +319,24 @@ impl ParsedFields {
 
     /// Returns the text after the field. With `is_adjacent`, the next field's digits follow directly.
     fn read_field<'a>(&mut self, keyword: &Keyword, text: &'a str, is_adjacent: bool) -> Result<&'a str> {
-        let build_error = || error!(InvalidDatetime, "invalid value {} for \"{}\"", quote_input(text), keyword.spelling);
+        let build_error =
+            || error!(InvalidDatetime, "invalid value {} for \"{}\"", quote_input(text), keyword.spelling);
         let (value, rest) = match (keyword.field, keyword.list_names()) {
             (Field::ZoneName | Field::ZoneOffset, _) => {
                 bail!(Unsupported, "formatting field \"{}\" is only supported in to_char", keyword.spelling)
             }
             (field, []) => {
                 self.is_zone_negative |= field == Field::ZoneHour && text.starts_with('-');
-                let unsigned = text.strip_prefix(['+', '-']).filter(|_| field == Field::ZoneHour).unwrap_or(text);
+                let unsigned =
+                    text.strip_prefix(['+', '-']).filter(|_| field == Field::ZoneHour).unwrap_or(text);
                 let digits = split_prefix(unsigned, |byte| byte.is_ascii_digit()).0;
                 let digits = if is_adjacent { &digits[..digits.len().min(keyword.width)] } else { digits };
                 let number = i64::from(digits.parse::<i32>().map_err(|_| build_error())?);
                 let rest = &unsigned[digits.len()..];
                 let value = match field {
-                    Field::Fraction if digits.len() <= keyword.width => number * 10i64.pow(6 - digits.len() as u32),
+                    Field::Fraction if digits.len() <= keyword.width => {
+                        number * 10i64.pow(6 - digits.len() as u32)
+                    }
                     Field::Fraction => number * 10i64.pow(6 - keyword.width as u32),
                     Field::Year | Field::IsoYear if keyword.width < 4 => complete_year(number),
                     _ => number,
@@ -315,20 +360,30 @@ impl ParsedFields {
 
     fn build_date(&self) -> Result<i64> {
         let get_ordinal = |field| self.get_value(field).filter(|&value| value != 0);
-        let build_date = |year, month, day| Ok::<_, plimsoll_protocol::Error>(i64::from(CivilDate::new(year, month, day)?.to_date()));
+        let build_date = |year, month, day| {
+            Ok::<_, plimsoll_protocol::Error>(i64::from(CivilDate::new(year, month, day)?.to_date()))
+        };
         if let Some(julian_day) = self.get_value(Field::JulianDay) {
             return check_date(julian_day + MIN_DATE);
         }
         if let Some((year, week)) = self.get_value(Field::IsoYear).zip(get_ordinal(Field::IsoWeek)) {
             let fourth = build_date(year, 1, 4)?;
             let day = get_ordinal(Field::IsoDayOfWeek).unwrap_or(1) - 1;
-            return check_date(fourth - i64::from(count_days_since_monday(fourth as i32)) + 7 * (week - 1) + day);
+            return check_date(
+                fourth - i64::from(count_days_since_monday(fourth as i32)) + 7 * (week - 1) + day,
+            );
         }
         let year = self.get_value(Field::Year).or(self.get_value(Field::IsoYear)).unwrap_or(0);
         let year = if self.get_value(Field::Era) == Some(1) { 1 - year } else { year };
-        if let Some(day_of_year) = get_ordinal(Field::DayOfYear).or(get_ordinal(Field::Week).map(|week| 7 * week - 6)) {
+        if let Some(day_of_year) =
+            get_ordinal(Field::DayOfYear).or(get_ordinal(Field::Week).map(|week| 7 * week - 6))
+        {
             let date = build_date(year, 1, 1)? + day_of_year - 1;
-            return if date <= build_date(year, 12, 31)? { Ok(date) } else { build_date(year, 1, day_of_year) };
+            return if date <= build_date(year, 12, 31)? {
+                Ok(date)
+            } else {
+                build_date(year, 1, day_of_year)
+            };
         }
         let month = get_ordinal(Field::Month).or(self.get_value(Field::MonthName).map(|index| index + 1));
         build_date(year, month.unwrap_or(1), get_ordinal(Field::Day).unwrap_or(1))
@@ -343,14 +398,24 @@ impl ParsedFields {
             }
             hour = hour % 12 + 12 * get_or_zero(Field::Meridiem);
         }
-        let microseconds = get_or_zero(Field::Second) * MICROSECONDS_PER_SECOND + get_or_zero(Field::Fraction);
-        if hour > 23 || microseconds >= MICROSECONDS_PER_MINUTE || get_or_zero(Field::ZoneHour) > 15 || get_or_zero(Field::ZoneMinute) > 59 {
+        let microseconds =
+            get_or_zero(Field::Second) * MICROSECONDS_PER_SECOND + get_or_zero(Field::Fraction);
+        if hour > 23
+            || microseconds >= MICROSECONDS_PER_MINUTE
+            || get_or_zero(Field::ZoneHour) > 15
+            || get_or_zero(Field::ZoneMinute) > 59
+        {
             bail!(DatetimeOverflow, "date/time field value out of range");
         }
         let time = build_time_of_day([hour, get_or_zero(Field::Minute), microseconds])?;
-        let local = build_timestamp(self.build_date()?, time + get_or_zero(Field::SecondOfDay) * MICROSECONDS_PER_SECOND)?;
+        let local = build_timestamp(
+            self.build_date()?,
+            time + get_or_zero(Field::SecondOfDay) * MICROSECONDS_PER_SECOND,
+        )?;
         let sign = if self.is_zone_negative { -1 } else { 1 };
-        let offset = self.get_value(Field::ZoneHour).map(|hours| sign * (3600 * hours + 60 * get_or_zero(Field::ZoneMinute)));
+        let offset = self
+            .get_value(Field::ZoneHour)
+            .map(|hours| sign * (3600 * hours + 60 * get_or_zero(Field::ZoneMinute)));
         offset.map_or(session_zone, |seconds| Zone::Fixed(seconds as i32)).convert_to_utc(local)
     }
 }

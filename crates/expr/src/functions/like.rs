@@ -67,10 +67,8 @@ fn evaluate_like(call: &Call) -> Result<ArrayRef> {
         );
     };
     let (middle, suffix) = rest.rsplit_once('%').unwrap_or(("", rest));
-    let build_scalar = |text: &str| Operand {
-        array: Arc::new(StringViewArray::from(vec![text])),
-        is_scalar: true,
-    };
+    let build_scalar =
+        |text: &str| Operand { array: Arc::new(StringViewArray::from(vec![text])), is_scalar: true };
     match (prefix, middle, suffix) {
         (_, "", "") => return Ok(Arc::new(starts_with(texts, &build_scalar(prefix))?)),
         ("", "", _) => return Ok(Arc::new(ends_with(texts, &build_scalar(suffix))?)),

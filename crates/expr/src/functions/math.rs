@@ -17,7 +17,8 @@ use crate::values::decimal::Decimal;
 
 macro_rules! define_total {
     ($name:literal, $function:expr) => {
-        define_vectorized($name, &[Float], Float, |call| call.map_total::<f64, f64>($function)).mark_infallible()
+        define_vectorized($name, &[Float], Float, |call| call.map_total::<f64, f64>($function))
+            .mark_infallible()
     };
 }
 
@@ -25,7 +26,9 @@ macro_rules! define_total {
 macro_rules! define_partial {
     ($name:literal, $function:expr) => {
         define_float($name, &[Float], |row| match $function(row.get_float(0)) {
-            result if result.is_nan() && !row.get_float(0).is_nan() => bail!(NumericOverflow, "input is out of range"),
+            result if result.is_nan() && !row.get_float(0).is_nan() => {
+                bail!(NumericOverflow, "input is out of range")
+            }
             result => Ok(result),
         })
     };
@@ -48,25 +51,39 @@ pub(super) const OVERLOADS: &[Overload] = &[
     })
     .with_result(FirstArgument),
     define_total!("abs", f64::abs),
-    define_total!("sign", |x| if x > 0.0 { 1.0 } else if x < 0.0 { -1.0 } else { 0.0 }),
+    define_total!("sign", |x| if x > 0.0 {
+        1.0
+    } else if x < 0.0 {
+        -1.0
+    } else {
+        0.0
+    }),
     define_decimal("sign", &[Numeric], |row| Ok(Decimal::new(row.get_decimal(0).unscaled.signum(), 0)))
         .with_result(Rounded),
     define_total!("round", f64::round_ties_even),
-    define_decimal("round", &[Numeric, Integer], |row| row.get_decimal(0).round(row.get_or(1, Row::get_integer, 0)))
-        .with_optional(1)
-        .with_result(Rounded),
+    define_decimal("round", &[Numeric, Integer], |row| {
+        row.get_decimal(0).round(row.get_or(1, Row::get_integer, 0))
+    })
+    .with_optional(1)
+    .with_result(Rounded),
     define_float("round", &[OnlyFloat, Integer], |row| Ok(round_float(row, f64::round))),
     define_total!("trunc", f64::trunc),
-    define_decimal("trunc", &[Numeric, Integer], |row| Ok(row.get_decimal(0).truncate(row.get_or(1, Row::get_integer, 0))))
-        .with_optional(1)
-        .with_result(Rounded),
+    define_decimal("trunc", &[Numeric, Integer], |row| {
+        Ok(row.get_decimal(0).truncate(row.get_or(1, Row::get_integer, 0)))
+    })
+    .with_optional(1)
+    .with_result(Rounded),
     define_float("trunc", &[OnlyFloat, Integer], |row| Ok(round_float(row, f64::trunc))),
     define_total!("floor", f64::floor),
     define_decimal("floor", &[Numeric], |row| Ok(row.get_decimal(0).round_down())).with_result(Rounded),
     define_total!("ceil", f64::ceil),
-    define_decimal("ceil", &[Numeric], |row| Ok(row.get_decimal(0).negate().round_down().negate())).with_result(Rounded),
-    define_decimal("div", &[Numeric, Numeric], |row| row.get_decimal(0).divide_to_integer(row.get_decimal(1))),
-    define_integer("gcd", &[Integer, Integer], |row| narrow_unsigned(compute_gcd(row).into())).with_result(WidestArgument),
+    define_decimal("ceil", &[Numeric], |row| Ok(row.get_decimal(0).negate().round_down().negate()))
+        .with_result(Rounded),
+    define_decimal("div", &[Numeric, Numeric], |row| {
+        row.get_decimal(0).divide_to_integer(row.get_decimal(1))
+    }),
+    define_integer("gcd", &[Integer, Integer], |row| narrow_unsigned(compute_gcd(row).into()))
+        .with_result(WidestArgument),
     define_integer("lcm", &[Integer, Integer], |row| {
         let product = (i128::from(row.get_integer(0)) * i128::from(row.get_integer(1))).unsigned_abs();
         narrow_unsigned(product / u128::from(compute_gcd(row).max(1)))
@@ -99,27 +116,35 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_partial!("asin", f64::asin),
     define_partial!("acos", f64::acos),
     define_total!("atan", f64::atan),
-    define_float("atan2", &[Float, Float], |row| Ok(row.get_float(0).atan2(row.get_float(1)))).mark_infallible(),
+    define_float("atan2", &[Float, Float], |row| Ok(row.get_float(0).atan2(row.get_float(1))))
+        .mark_infallible(),
     define_total!("sinh", f64::sinh),
     define_total!("cosh", f64::cosh),
     define_total!("tanh", f64::tanh),
     define_integer("width_bucket", &[Float, Float, Float, Integer], |row| {
         let [value, start, end] = [0, 1, 2].map(|argument| row.get_float(argument));
         let is_valid = !value.is_nan() && start.is_finite() && end.is_finite();
-        find_bucket(row, [value, start, end], is_valid, |count| (count as f64 * (value - start) / (end - start)) as i64)
+        find_bucket(row, [value, start, end], is_valid, |count| {
+            (count as f64 * (value - start) / (end - start)) as i64
+        })
     }),
     define_integer("width_bucket", &[Numeric, Numeric, Numeric, Integer], |row| {
         let scale = (0..3).map(|argument| row.get_decimal(argument).scale).max().unwrap_or(0);
-        let [value, start, end] = [0, 1, 2].map(|argument| row.get_decimal(argument).rescale(scale).map(i256::from_i128));
+        let [value, start, end] =
+            [0, 1, 2].map(|argument| row.get_decimal(argument).rescale(scale).map(i256::from_i128));
         let (value, start, end) = (value?, start?, end?);
-        find_bucket(row, [value, start, end], true, |count| (i256::from(count) * (value - start) / (end - start)).as_i128() as i64)
+        find_bucket(row, [value, start, end], true, |count| {
+            (i256::from(count) * (value - start) / (end - start)).as_i128() as i64
+        })
     }),
     define_integer_operator!("&", &),
     define_integer_operator!("|", |),
     define_integer_operator!("#", ^),
     define_integer("~", &[Integer], |row| Ok(!row.get_integer(0))).with_result(FirstArgument),
-    define_integer("<<", &[Integer, Integer], |row| Ok(shift_bits(row, i64::wrapping_shl))).with_result(FirstArgument),
-    define_integer(">>", &[Integer, Integer], |row| Ok(shift_bits(row, i64::wrapping_shr))).with_result(FirstArgument),
+    define_integer("<<", &[Integer, Integer], |row| Ok(shift_bits(row, i64::wrapping_shl)))
+        .with_result(FirstArgument),
+    define_integer(">>", &[Integer, Integer], |row| Ok(shift_bits(row, i64::wrapping_shr)))
+        .with_result(FirstArgument),
     define_vectorized("greatest", &[FirstArgument], FirstArgument, |call| select_extreme(call, true))
         .mark_variadic()
         .mark_infallible(),
@@ -150,7 +175,8 @@ fn shift_bits(row: &Row, shift: fn(i64, u32) -> i64) -> i64 {
 fn round_float(row: &Row, round: fn(f64) -> f64) -> f64 {
     let (value, digit_count) = (row.get_float(0), row.get_integer(1));
     let factor = 10f64.powi(digit_count.unsigned_abs().min(308) as i32);
-    let rounded = if digit_count < 0 { round(value / factor) * factor } else { round(value * factor) / factor };
+    let rounded =
+        if digit_count < 0 { round(value / factor) * factor } else { round(value * factor) / factor };
     if rounded.is_finite() { rounded } else { value }
 }
 
@@ -167,7 +193,9 @@ fn compute_power(base: f64, exponent: f64) -> Result<f64> {
 
 fn get_logarithm_argument(row: &Row, argument: usize) -> Result<f64> {
     match row.get_float(argument) {
-        value if value <= 0.0 => bail!(InvalidLogarithm, "cannot take logarithm of zero or a negative number"),
+        value if value <= 0.0 => {
+            bail!(InvalidLogarithm, "cannot take logarithm of zero or a negative number")
+        }
         value => Ok(value),
     }
 }
@@ -195,7 +223,8 @@ fn select_extreme(call: &Call, is_greatest: bool) -> Result<ArrayRef> {
     let mut best = Operand::from_array(call.arguments[0].clone().into_array(call.row_count)?);
     for next in &call.arguments[1..] {
         let (lower, higher) = if is_greatest { (&best, next) } else { (next, &best) };
-        let is_better = &compare_operands(Relation::Less, lower, higher)? | &!&best.get_validity(call.row_count);
+        let is_better =
+            &compare_operands(Relation::Less, lower, higher)? | &!&best.get_validity(call.row_count);
         let mask = &is_better & &next.get_validity(call.row_count);
         best.array = merge_operands(mask, next.clone(), best.clone())?;
     }

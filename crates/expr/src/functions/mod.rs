@@ -22,12 +22,12 @@ use crate::kernels::Plan;
 use crate::operand::Call;
 use crate::row::{Row, RowFunction};
 use crate::text_writer::TextWriter;
-use crate::values::decimal::Decimal;
-use crate::values::interval::Interval;
 use crate::types::{
     INTERVAL, TIME, TIMESTAMP, build_decimal_type, build_timestamptz_type, get_conversion_rank,
     get_exact_digits, get_type_name,
 };
+use crate::values::decimal::Decimal;
+use crate::values::interval::Interval;
 
 /// The type of a parameter or a result.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -51,9 +51,9 @@ pub(crate) enum Type {
     /// A first parameter that SQL does not show: the binder passes the name of the session's time zone.
     SessionZone,
     /// As a parameter, any type. As a result, the type of the first argument.
- FirstArgument,
- /// A result of the widest integer argument's type.
- WidestArgument,
+    FirstArgument,
+    /// A result of the widest integer argument's type.
+    WidestArgument,
     /// A decimal result whose scale is the second argument.
     Rounded,
 }
@@ -91,7 +91,12 @@ macro_rules! define_constructor {
             parameters: &'static [Type],
             function: $function,
         ) -> Overload {
-            Overload::new(name, parameters, Type::$result, Implementation::Row(RowFunction::$variant(function)))
+            Overload::new(
+                name,
+                parameters,
+                Type::$result,
+                Implementation::Row(RowFunction::$variant(function)),
+            )
         }
     };
 }
@@ -101,7 +106,6 @@ define_constructor!(define_decimal, Decimal, fn(&Row) -> Result<Decimal>, Numeri
 define_constructor!(define_float, Float, fn(&Row) -> Result<f64>, Float);
 define_constructor!(define_interval, Interval, fn(&Row) -> Result<Interval>, Interval);
 define_constructor!(define_text, Text, fn(&Row, &mut TextWriter) -> Result<()>, Text);
-
 
 const fn define_vectorized(
     name: &'static str,
@@ -216,8 +220,18 @@ impl Type {
 
 static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
     let mut overloads = HashMap::<_, Vec<_>>::new();
-    let groups = [aggregate::OVERLOADS, string::OVERLOADS, binary::OVERLOADS, datetime::OVERLOADS, datetime_template::OVERLOADS, like::OVERLOADS, math::OVERLOADS, number_template::OVERLOADS, regex::OVERLOADS];
- for overload in groups.into_iter().flatten() {
+    let groups = [
+        aggregate::OVERLOADS,
+        string::OVERLOADS,
+        binary::OVERLOADS,
+        datetime::OVERLOADS,
+        datetime_template::OVERLOADS,
+        like::OVERLOADS,
+        math::OVERLOADS,
+        number_template::OVERLOADS,
+        regex::OVERLOADS,
+    ];
+    for overload in groups.into_iter().flatten() {
         overloads.entry(overload.name).or_default().push(overload);
     }
     overloads

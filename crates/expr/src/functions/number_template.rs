@@ -24,7 +24,9 @@ pub(super) const OVERLOADS: &[Overload] = &[
 
 #[derive(Clone, Copy, PartialEq)]
 enum Symbol {
-    Digit { is_forced: bool },
+    Digit {
+        is_forced: bool,
+    },
     Point,
     Separator,
     /// `S`, which writes `+` or `-` beside the digits.
@@ -47,14 +49,20 @@ struct Template {
 impl Template {
     fn parse(text: &str) -> Result<Self> {
         if text.len() > MAX_TEMPLATE_BYTES {
-            bail!(InvalidArgument, "a number template of {} bytes exceeds the limit of {MAX_TEMPLATE_BYTES}", text.len());
+            bail!(
+                InvalidArgument,
+                "a number template of {} bytes exceeds the limit of {MAX_TEMPLATE_BYTES}",
+                text.len()
+            );
         }
         let (mut template, mut characters) = (Self::default(), text.chars());
         while let Some(character) = characters.next() {
             let next = characters.clone().next().map(|next| next.to_ascii_uppercase());
             let symbol = match (character.to_ascii_uppercase(), next) {
                 ('"', _) => {
-                    template.symbols.extend(characters.by_ref().take_while(|&quoted| quoted != '"').map(Symbol::Literal));
+                    template
+                        .symbols
+                        .extend(characters.by_ref().take_while(|&quoted| quoted != '"').map(Symbol::Literal));
                     continue;
                 }
                 ('F', Some('M')) => {
@@ -63,11 +71,21 @@ impl Template {
                 }
                 ('M', Some('I')) => characters.next().map_or(Symbol::Minus, |_| Symbol::Minus),
                 ('P', Some('R')) => characters.next().map_or(Symbol::Brackets, |_| Symbol::Brackets),
-                ('E', Some('E')) | ('R', Some('N')) | ('T', Some('H')) | ('P', Some('L')) | ('S', Some('G')) | ('V', _) => {
-                    bail!(Unsupported, "the number template symbols EEEE, RN, TH, PL, SG and V are not supported")
+                ('E', Some('E'))
+                | ('R', Some('N'))
+                | ('T', Some('H'))
+                | ('P', Some('L'))
+                | ('S', Some('G'))
+                | ('V', _) => {
+                    bail!(
+                        Unsupported,
+                        "the number template symbols EEEE, RN, TH, PL, SG and V are not supported"
+                    )
                 }
                 ('9' | '0', _) => Symbol::Digit { is_forced: character == '0' },
-                ('.' | 'D', _) if template.symbols.contains(&Symbol::Point) => bail!(Syntax, "multiple decimal points"),
+                ('.' | 'D', _) if template.symbols.contains(&Symbol::Point) => {
+                    bail!(Syntax, "multiple decimal points")
+                }
                 ('.' | 'D', _) => Symbol::Point,
                 (',' | 'G', _) => Symbol::Separator,
                 ('S', _) => Symbol::Sign,
@@ -92,7 +110,8 @@ impl Template {
             return vec![Some('#'); digit_count];
         }
         let digit_symbols = self.symbols.iter().filter(|symbol| matches!(symbol, Symbol::Digit { .. }));
-        let forced: Vec<_> = digit_symbols.map(|symbol| symbol == &Symbol::Digit { is_forced: true }).collect();
+        let forced: Vec<_> =
+            digit_symbols.map(|symbol| symbol == &Symbol::Digit { is_forced: true }).collect();
         let first_forced = forced.iter().position(|&is_forced| is_forced).unwrap_or(digit_count);
         let start = (self.integer_count - integer.len()).min(first_forced);
         let forced_end = forced.iter().rposition(|&is_forced| is_forced).map_or(0, |index| index + 1);
@@ -100,7 +119,11 @@ impl Template {
         let end = if self.is_unpadded { significant_end.max(forced_end) } else { digit_count };
         let start = if start == end { start.saturating_sub(1) } else { start };
         let padded = format!("{integer:0>0$}{fraction:0<1$}", self.integer_count, self.fraction_count);
-        padded.chars().enumerate().map(|(index, digit)| (start..end).contains(&index).then_some(digit)).collect()
+        padded
+            .chars()
+            .enumerate()
+            .map(|(index, digit)| (start..end).contains(&index).then_some(digit))
+            .collect()
     }
 
     fn write(&self, number: &str, output: &mut TextWriter) -> Result<()> {
@@ -109,13 +132,15 @@ impl Template {
         let padding = if self.is_unpadded { "" } else { " " };
         let choose = |if_negative, if_positive| if is_negative { if_negative } else { if_positive };
         let find = |target| self.symbols.iter().position(|&symbol| symbol == target);
-        let first_digit = self.symbols.iter().position(|symbol| matches!(symbol, Symbol::Digit { .. } | Symbol::Point));
-        let mut leading_sign = Some(match (find(Symbol::Sign), find(Symbol::Minus), find(Symbol::Brackets)) {
-            (sign @ Some(_), ..) if sign < first_digit => choose("-", "+"),
-            (Some(_), ..) | (_, Some(_), _) => "",
-            (.., Some(_)) => choose("<", padding),
-            _ => choose("-", padding),
-        });
+        let first_digit =
+            self.symbols.iter().position(|symbol| matches!(symbol, Symbol::Digit { .. } | Symbol::Point));
+        let mut leading_sign =
+            Some(match (find(Symbol::Sign), find(Symbol::Minus), find(Symbol::Brackets)) {
+                (sign @ Some(_), ..) if sign < first_digit => choose("-", "+"),
+                (Some(_), ..) | (_, Some(_), _) => "",
+                (.., Some(_)) => choose("<", padding),
+                _ => choose("-", padding),
+            });
         for &symbol in &self.symbols {
             let visible = match symbol {
                 Symbol::Digit { .. } => digits.next().flatten(),
@@ -125,7 +150,9 @@ impl Template {
                 (_, Some(character)) => write!(output, "{}{character}", leading_sign.take().unwrap_or("")),
                 (Symbol::Literal(character), _) => output.push_char(character),
                 (Symbol::Separator, _) if leading_sign.is_none() => output.push_char(','),
-                (Symbol::Sign, _) => output.push_str(if leading_sign.is_none() { choose("-", "+") } else { "" }),
+                (Symbol::Sign, _) => {
+                    output.push_str(if leading_sign.is_none() { choose("-", "+") } else { "" })
+                }
                 (Symbol::Minus, _) => output.push_str(choose("-", padding)),
                 (Symbol::Brackets, _) => output.push_str(choose(">", padding)),
                 _ => output.push_str(padding),

@@ -25,11 +25,16 @@ const CACHED_PATTERN_COUNT: usize = 4;
 pub(super) const OVERLOADS: &[Overload] = &[
     define_boolean("~", &[Text, Text], |row| test_match(row, "")),
     define_boolean("~*", &[Text, Text], |row| test_match(row, "i")),
-    define_boolean("regexp_like", &[Text, Text, Text], |row| test_match(row, row.get_or(2, Row::get_text, ""))).with_optional(1),
+    define_boolean("regexp_like", &[Text, Text, Text], |row| {
+        test_match(row, row.get_or(2, Row::get_text, ""))
+    })
+    .with_optional(1),
     define_text("regexp_replace", &[Text, Text, Text, Text], replace_matches).with_optional(1),
     define_integer("regexp_count", &[Text, Text, Integer, Text], |row| {
         let start = find_start(row)?;
-        apply_pattern(row, row.get_or(3, Row::get_text, ""), |regex| Ok(start.map_or(0, |start| iterate_matches(regex, row, start).count()) as i64))
+        apply_pattern(row, row.get_or(3, Row::get_text, ""), |regex| {
+            Ok(start.map_or(0, |start| iterate_matches(regex, row, start).count()) as i64)
+        })
     })
     .with_optional(2),
     define_text("regexp_substr", &[Text, Text, Integer, Integer, Text, Integer], |row, output| {
@@ -37,12 +42,16 @@ pub(super) const OVERLOADS: &[Overload] = &[
     })
     .with_optional(4),
     define_integer("regexp_instr", &[Text, Text, Integer, Integer, Integer, Text, Integer], |row| {
-        let get_offset = |found: Match| if row.get_or(4, Row::get_integer, 0) == 0 { found.start() } else { found.end() };
-        Ok(find_occurrence(row, 5)?.map_or(0, |found| count_characters(&row.get_text(0)[..get_offset(found)]) + 1))
+        let get_offset =
+            |found: Match| if row.get_or(4, Row::get_integer, 0) == 0 { found.start() } else { found.end() };
+        Ok(find_occurrence(row, 5)?
+            .map_or(0, |found| count_characters(&row.get_text(0)[..get_offset(found)]) + 1))
     })
     .with_optional(5),
     define_text("substring", &[Text, Text], |row, output| {
-        let found = apply_pattern(row, "", |regex| Ok(find_group(regex, row.get_text(0), 0, usize::from(regex.captures_len() > 1))))?;
+        let found = apply_pattern(row, "", |regex| {
+            Ok(find_group(regex, row.get_text(0), 0, usize::from(regex.captures_len() > 1)))
+        })?;
         write_match(row, found, output)
     }),
     define_text("similar_to_escape", &[Text, Text], translate_similar).with_optional(1),
@@ -64,13 +73,17 @@ thread_local! {
 fn apply_pattern<T>(row: &Row, flags: &str, apply: impl FnOnce(&Regex) -> Result<T>) -> Result<T> {
     let pattern = row.get_text(1);
     CACHE.with_borrow_mut(|cache| {
-        match cache.iter().position(|cached| cached.pattern == pattern && cached.flags.bytes().eq(flags.bytes())) {
+        match cache
+            .iter()
+            .position(|cached| cached.pattern == pattern && cached.flags.bytes().eq(flags.bytes()))
+        {
             Some(0) => {}
             Some(index) => cache[..=index].rotate_right(1),
             None => {
                 cache.truncate(CACHED_PATTERN_COUNT - 1);
                 let regex = compile_pattern(pattern, flags)?;
-                cache.insert(0, CachedPattern { pattern: pattern.to_owned(), flags: flags.to_owned(), regex });
+                cache
+                    .insert(0, CachedPattern { pattern: pattern.to_owned(), flags: flags.to_owned(), regex });
             }
         }
         apply(&cache[0].regex)
@@ -79,7 +92,11 @@ fn apply_pattern<T>(row: &Row, flags: &str, apply: impl FnOnce(&Regex) -> Result
 
 fn compile_pattern(pattern: &str, flags: &str) -> Result<Regex> {
     if pattern.len() + flags.len() > MAX_PATTERN_BYTES {
-        bail!(InvalidRegex, "a regular expression of {} bytes exceeds the limit of {MAX_PATTERN_BYTES}", pattern.len());
+        bail!(
+            InvalidRegex,
+            "a regular expression of {} bytes exceeds the limit of {MAX_PATTERN_BYTES}",
+            pattern.len()
+        );
     }
     if let Some(flag) = flags.chars().find(|flag| !"cgimnpqswx".contains(*flag)) {
         bail!(InvalidArgument, "invalid regular expression option: \"{flag}\"");
@@ -158,7 +175,9 @@ fn translate_pattern(pattern: &str) -> Result<String> {
                 bracket_start = None;
             }
             ('[' | ']' | '&' | '~' | '#' | ' ', Some(_)) => translated.extend(['\\', symbol]),
-            ('{', None) if !rest.starts_with(|next: char| next.is_ascii_digit()) => translated.push_str(r"\{"),
+            ('{', None) if !rest.starts_with(|next: char| next.is_ascii_digit()) => {
+                translated.push_str(r"\{")
+            }
             ('(', None) if !rest.starts_with('?') => {
                 group_count += 1;
                 translated.push_str(if group_count > MAX_GROUP_COUNT { "(?:" } else { "(" });
@@ -179,7 +198,9 @@ fn translate_similar(row: &Row, output: &mut TextWriter) -> Result<()> {
     output.push_str("^(?:")?;
     while let Some(symbol) = symbols.next() {
         match symbol {
-            _ if Some(symbol) == escape => symbols.next().map_or(Ok(()), |escaped| write!(output, "\\{escaped}")),
+            _ if Some(symbol) == escape => {
+                symbols.next().map_or(Ok(()), |escaped| write!(output, "\\{escaped}"))
+            }
             '\\' => output.push_str("\\\\"),
             '%' if !is_in_bracket => output.push_str(".*"),
             '_' if !is_in_bracket => output.push_char('.'),
@@ -230,13 +251,21 @@ fn find_occurrence<'a>(row: &Row<'a>, flags_argument: usize) -> Result<Option<Ma
     let (start, occurrence) = (find_start(row)?, get_positive_argument(row, 3, "n")?);
     let group = match row.get_or(flags_argument + 1, Row::get_integer, 0) {
         group @ ..0 => bail!(InvalidArgument, "invalid value for parameter \"subexpr\": {group}"),
-        group if group > MAX_GROUP_COUNT as i64 => bail!(Unsupported, "only the first {MAX_GROUP_COUNT} groups capture"),
+        group if group > MAX_GROUP_COUNT as i64 => {
+            bail!(Unsupported, "only the first {MAX_GROUP_COUNT} groups capture")
+        }
         group => group as usize,
     };
     apply_pattern(row, row.get_or(flags_argument, Row::get_text, ""), |regex| {
         let found = start.and_then(|start| iterate_matches(regex, row, start).nth(occurrence as usize - 1));
         let is_whole_match = group == 0 || (group == 1 && regex.captures_len() == 1);
-        Ok(found.and_then(|found| if is_whole_match { Some(found) } else { find_group(regex, row.get_text(0), found.start(), group) }))
+        Ok(found.and_then(|found| {
+            if is_whole_match {
+                Some(found)
+            } else {
+                find_group(regex, row.get_text(0), found.start(), group)
+            }
+        }))
     })
 }
 

@@ -24,8 +24,10 @@ pub(super) const OVERLOADS: &[Overload] = &[
     })
     .mark_variadic(),
     define_text("format", &[Text], format_arguments).mark_variadic(),
-    define_text("upper", &[Text], |row, output| convert_case(row.get_text(0), true, output)).mark_infallible(),
-    define_text("lower", &[Text], |row, output| convert_case(row.get_text(0), false, output)).mark_infallible(),
+    define_text("upper", &[Text], |row, output| convert_case(row.get_text(0), true, output))
+        .mark_infallible(),
+    define_text("lower", &[Text], |row, output| convert_case(row.get_text(0), false, output))
+        .mark_infallible(),
     define_text("initcap", &[Text], |row, output| {
         let mut is_in_word = false;
         row.get_text(0).chars().try_for_each(|character| {
@@ -43,21 +45,31 @@ pub(super) const OVERLOADS: &[Overload] = &[
         output.push_str(split_signed(row.get_text(0), row.get_integer(1), row.get_integer(1) >= 0).1)
     })
     .mark_infallible(),
-    define_text("btrim", &[Text, Text], |row, output| output.push_str(row.get_text(0).trim_matches(match_trimmed(row))))
-        .with_optional(1)
-        .mark_infallible(),
-    define_text("ltrim", &[Text, Text], |row, output| output.push_str(row.get_text(0).trim_start_matches(match_trimmed(row))))
-        .with_optional(1)
-        .mark_infallible(),
-    define_text("rtrim", &[Text, Text], |row, output| output.push_str(row.get_text(0).trim_end_matches(match_trimmed(row))))
-        .with_optional(1)
-        .mark_infallible(),
-    define_text("lpad", &[Text, Integer, Text], |row, output| write_padded(row, true, output)).with_optional(1),
-    define_text("rpad", &[Text, Integer, Text], |row, output| write_padded(row, false, output)).with_optional(1),
+    define_text("btrim", &[Text, Text], |row, output| {
+        output.push_str(row.get_text(0).trim_matches(match_trimmed(row)))
+    })
+    .with_optional(1)
+    .mark_infallible(),
+    define_text("ltrim", &[Text, Text], |row, output| {
+        output.push_str(row.get_text(0).trim_start_matches(match_trimmed(row)))
+    })
+    .with_optional(1)
+    .mark_infallible(),
+    define_text("rtrim", &[Text, Text], |row, output| {
+        output.push_str(row.get_text(0).trim_end_matches(match_trimmed(row)))
+    })
+    .with_optional(1)
+    .mark_infallible(),
+    define_text("lpad", &[Text, Integer, Text], |row, output| write_padded(row, true, output))
+        .with_optional(1),
+    define_text("rpad", &[Text, Integer, Text], |row, output| write_padded(row, false, output))
+        .with_optional(1),
     define_text("repeat", &[Text, Integer], |row, output| {
         output.push_repeated(row.get_text(0), row.get_integer(1).max(0) as usize)
     }),
-    define_text("reverse", &[Text], |row, output| row.get_text(0).chars().rev().try_for_each(|character| output.push_char(character))),
+    define_text("reverse", &[Text], |row, output| {
+        row.get_text(0).chars().rev().try_for_each(|character| output.push_char(character))
+    }),
     define_text("replace", &[Text, Text, Text], |row, output| {
         let (mut rest, target) = (row.get_text(0), row.get_text(1));
         while let Some(start) = find_text(rest, target).filter(|_| !target.is_empty()) {
@@ -83,18 +95,26 @@ pub(super) const OVERLOADS: &[Overload] = &[
         write!(output, "{}{inserted}{}", split_after(text, start - 1).0, split_after(text, end).1)
     })
     .with_optional(1),
-    define_text("split_part", &[Text, Text, Integer], |row, output| output.push_str(find_part(row)?.unwrap_or(""))),
+    define_text("split_part", &[Text, Text, Integer], |row, output| {
+        output.push_str(find_part(row)?.unwrap_or(""))
+    }),
     define_integer("strpos", &[Text, Text], |row| {
         let text = row.get_text(0);
         Ok(find_text(text, row.get_text(1)).map_or(0, |start| count_characters(&text[..start]) + 1))
     })
     .mark_infallible(),
-    define_boolean("starts_with", &[Text, Text], |row| Ok(row.get_text(0).starts_with(row.get_text(1)))).mark_infallible(),
-    define_integer("ascii", &[Text], |row| Ok(row.get_text(0).chars().next().map_or(0, u32::from).into())).mark_infallible(),
+    define_boolean("starts_with", &[Text, Text], |row| Ok(row.get_text(0).starts_with(row.get_text(1))))
+        .mark_infallible(),
+    define_integer("ascii", &[Text], |row| Ok(row.get_text(0).chars().next().map_or(0, u32::from).into()))
+        .mark_infallible(),
     define_text("chr", &[Integer], |row, output| {
         let code = row.get_integer(0);
-        let character = u32::try_from(code).ok().and_then(char::from_u32).filter(|&character| character != '\0');
-        output.push_char(character.ok_or_else(|| error!(LimitExceeded, "{code} is not the code of a permitted character"))?)
+        let character =
+            u32::try_from(code).ok().and_then(char::from_u32).filter(|&character| character != '\0');
+        output.push_char(
+            character
+                .ok_or_else(|| error!(LimitExceeded, "{code} is not the code of a permitted character"))?,
+        )
     }),
     define_text("to_hex", &[Integer], |row, output| match row.get_argument_type(0).primitive_width() {
         Some(8) => write!(output, "{:x}", row.get_integer(0)),
@@ -196,7 +216,10 @@ fn find_part<'a>(row: &Row<'a>) -> Result<Option<&'a str>> {
 fn write_literal(text: &str, output: &mut TextWriter) -> Result<()> {
     output.push_str(if text.contains('\\') { "E'" } else { "'" })?;
     for character in text.chars() {
-        output.push_repeated(character.encode_utf8(&mut [0; 4]), 1 + usize::from(matches!(character, '\'' | '\\')))?;
+        output.push_repeated(
+            character.encode_utf8(&mut [0; 4]),
+            1 + usize::from(matches!(character, '\'' | '\\')),
+        )?;
     }
     output.push_char('\'')
 }
@@ -209,10 +232,12 @@ fn format_arguments(row: &Row, output: &mut TextWriter) -> Result<()> {
     let (mut rest, mut argument) = (row.get_text(0), 0);
     while let Some((plain, specifier)) = rest.split_once('%') {
         output.push_str(plain)?;
-        let (options, after) = specifier.split_at(specifier.find(|symbol| !matches!(symbol, '0'..='9' | '$' | '-')).unwrap_or(0));
+        let (options, after) = specifier
+            .split_at(specifier.find(|symbol| !matches!(symbol, '0'..='9' | '$' | '-')).unwrap_or(0));
         let (position, width) = options.split_once('$').unwrap_or(("", options));
         let kind = after.chars().next().filter(|kind| "sL%".contains(*kind));
-        let kind = kind.ok_or_else(|| error!(InvalidArgument, "format() supports only the specifiers %s, %L and %%"))?;
+        let kind = kind
+            .ok_or_else(|| error!(InvalidArgument, "format() supports only the specifiers %s, %L and %%"))?;
         rest = &after[1..];
         if kind == '%' {
             output.push_char('%')?;

@@ -147,8 +147,7 @@ fn compute_decimals(function: &Function, call: &Call) -> Result<ArrayRef> {
     let scale = get_scale(call.data_type);
     let left_scale = get_scale(call.arguments[0].get_type());
     if function == &Negate {
-        return call
-            .map_unary_exact(|value: i128| Decimal::new(value, left_scale).negate().rescale(scale));
+        return call.map_unary_exact(|value: i128| Decimal::new(value, left_scale).negate().rescale(scale));
     }
     let right_scale = get_scale(call.arguments[1].get_type());
     let operation = match function {

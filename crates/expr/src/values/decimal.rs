@@ -119,9 +119,12 @@ impl Decimal {
     }
 
     pub fn subtract(self, other: Self, scale: i8) -> Result<i128> {
-        self.add(other.negate(), scale) }
+        self.add(other.negate(), scale)
+    }
 
-pub fn negate(self) -> Self { Self::new(self.unscaled.wrapping_neg(), self.scale) }
+    pub fn negate(self) -> Self {
+        Self::new(self.unscaled.wrapping_neg(), self.scale)
+    }
 
     pub fn multiply(self, other: Self, scale: i8) -> Result<i128> {
         let product = multiply_wide(i256::from_i128(self.unscaled), other.unscaled);

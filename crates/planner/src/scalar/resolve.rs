@@ -13,7 +13,9 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::{InSubquery, ScalarFunction, SetComparison};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection, ScalarUDF, Subquery, Union, lit};
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, LogicalPlan, Projection, ScalarUDF, Subquery, Union, lit,
+};
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
 use plimsoll_expr::Binder;
@@ -26,12 +28,16 @@ use super::wrap_error;
 
 pub fn resolve_types(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
     let options = state.config_options();
-    let start_time = state.execution_props().query_execution_start_time.unwrap_or_else(|| std::time::SystemTime::now().into());
+    let start_time = state
+        .execution_props()
+        .query_execution_start_time
+        .unwrap_or_else(|| std::time::SystemTime::now().into());
     let resolver = Resolver {
         time_zone: convert_time_zone(options.execution.time_zone.as_deref().unwrap_or("UTC")),
         now: ScalarValue::TimestampMicrosecond(Some(start_time.timestamp_micros()), Some("UTC".into())),
     };
-    let plan = plan.transform_up_with_subqueries(|node| resolver.resolve_node(node).map(Transformed::yes)).data()?;
+    let plan =
+        plan.transform_up_with_subqueries(|node| resolver.resolve_node(node).map(Transformed::yes)).data()?;
     TypeCoercion::new().analyze(plan, options)
 }
 
@@ -70,8 +76,12 @@ impl Resolver {
         let mut node = node.map_expressions(resolve_expr).data()?;
         if let LogicalPlan::Join(join) = &mut node {
             for (left, right) in &mut join.on {
-                let common_type = self.unify(&[describe_expr(left, &schema)?, describe_expr(right, &schema)?], "JOIN/USING")?;
-                (*left, *right) = (self.convert(left.clone(), &schema, &common_type)?, self.convert(right.clone(), &schema, &common_type)?);
+                let common_type = self
+                    .unify(&[describe_expr(left, &schema)?, describe_expr(right, &schema)?], "JOIN/USING")?;
+                (*left, *right) = (
+                    self.convert(left.clone(), &schema, &common_type)?,
+                    self.convert(right.clone(), &schema, &common_type)?,
+                );
             }
         }
         node.recompute_schema()
@@ -85,7 +95,9 @@ impl Resolver {
                 return lit(self.now.clone());
             }
             if current.time_zone != self.time_zone {
-                *function = ScalarUDF::from(SqlFunction { time_zone: self.time_zone.clone(), ..current.clone() }).into();
+                *function =
+                    ScalarUDF::from(SqlFunction { time_zone: self.time_zone.clone(), ..current.clone() })
+                        .into();
             }
         }
         expr
@@ -97,12 +109,19 @@ impl Resolver {
             Some(text @ ScalarValue::Utf8(_)) => convert_argument(text),
             _ => Ok(EngineExpr::Column(index)),
         };
-        let exprs: Vec<_> = candidates.iter().enumerate().map(convert).collect::<Result<_, _>>().map_err(wrap_error)?;
-        Binder { input_types: &input_types, time_zone: &self.time_zone }.find_common_type(&exprs, construct).map_err(wrap_error)
+        let exprs: Vec<_> =
+            candidates.iter().enumerate().map(convert).collect::<Result<_, _>>().map_err(wrap_error)?;
+        Binder { input_types: &input_types, time_zone: &self.time_zone }
+            .find_common_type(&exprs, construct)
+            .map_err(wrap_error)
     }
 
     fn convert(&self, expr: Expr, schema: &DFSchema, target: &DataType) -> Result<Expr> {
-        Ok(if &expr.get_type(schema)? == target { expr } else { self.apply_session(build_cast(expr, target)) })
+        Ok(if &expr.get_type(schema)? == target {
+            expr
+        } else {
+            self.apply_session(build_cast(expr, target))
+        })
     }
 
     fn convert_columns(&self, plan: Arc<LogicalPlan>, types: &[DataType]) -> Result<Arc<LogicalPlan>> {
@@ -111,9 +130,11 @@ impl Resolver {
             return Ok(plan);
         }
         let convert = |(column, target): (Column, _)| {
- Ok(self.convert(Expr::Column(column.clone()), schema, target)?.alias_qualified(column.relation, column.name))
-};
-let exprs = schema.columns().into_iter().zip(types).map(convert).collect::<Result<_>>()?;
+            Ok(self
+                .convert(Expr::Column(column.clone()), schema, target)?
+                .alias_qualified(column.relation, column.name))
+        };
+        let exprs = schema.columns().into_iter().zip(types).map(convert).collect::<Result<_>>()?;
         Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(exprs, plan)?)))
     }
 
@@ -132,13 +153,16 @@ let exprs = schema.columns().into_iter().zip(types).map(convert).collect::<Resul
 
     fn resolve_subquery_comparison(&self, mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         if let Expr::InSubquery(InSubquery { expr: value, subquery: Subquery { subquery, .. }, .. })
-        | Expr::SetComparison(SetComparison { expr: value, subquery: Subquery { subquery, .. }, .. }) = &mut expr
+        | Expr::SetComparison(SetComparison { expr: value, subquery: Subquery { subquery, .. }, .. }) =
+            &mut expr
             && subquery.schema().fields().len() == 1
         {
             let candidates = [describe_expr(value, schema)?, describe_column(subquery, 0)];
             let unified = self.unify(&candidates, "subquery comparison")?;
             // Unlike a set operation, a comparison of `real` with another number is in double precision.
-            let common_type = plimsoll_expr::get_common_type(&candidates[0].0, &candidates[1].0).filter(DataType::is_floating).unwrap_or(unified);
+            let common_type = plimsoll_expr::get_common_type(&candidates[0].0, &candidates[1].0)
+                .filter(DataType::is_floating)
+                .unwrap_or(unified);
             **value = self.convert((**value).clone(), schema, &common_type)?;
             *subquery = self.convert_columns(subquery.clone(), &[common_type])?;
         }

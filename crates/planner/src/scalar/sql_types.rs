@@ -20,28 +20,46 @@ pub(super) fn build_cast(expr: Expr, sql_type: SqlType) -> Result<Expr> {
     let target = convert_type(&sql_type)?;
     let expr = match expr {
         // DataFusion infers a parameter's type from a cast of its own.
-        Expr::Value(ValueWithSpan { value: Value::Placeholder(_), .. }) if target.is_integer() || target == DataType::Date32 => {
-            Expr::Cast { kind: CastKind::Cast, expr: Box::new(expr), data_type: sql_type.clone(), array: false, format: None }
+        Expr::Value(ValueWithSpan { value: Value::Placeholder(_), .. })
+            if target.is_integer() || target == DataType::Date32 =>
+        {
+            Expr::Cast {
+                kind: CastKind::Cast,
+                expr: Box::new(expr),
+                data_type: sql_type.clone(),
+                array: false,
+                format: None,
+            }
         }
-        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(ref word), .. }) if target.is_temporal() => {
+        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(ref word), .. })
+            if target.is_temporal() =>
+        {
             build_relative_time(word).unwrap_or(expr)
         }
         _ => expr,
     };
     let cast = |expr| build_named_cast(expr, &target.to_string());
     Ok(match sql_type {
-        SqlType::Numeric(ExactNumberInfo::None) | SqlType::Decimal(ExactNumberInfo::None) | SqlType::Dec(ExactNumberInfo::None) => {
-            build_call("numeric", [expr])
+        SqlType::Numeric(ExactNumberInfo::None)
+        | SqlType::Decimal(ExactNumberInfo::None)
+        | SqlType::Dec(ExactNumberInfo::None) => build_call("numeric", [expr]),
+        SqlType::Varchar(Some(length)) | SqlType::CharacterVarying(Some(length)) => {
+            build_call("left", [cast(expr), build_length(Some(length))])
         }
-        SqlType::Varchar(Some(length)) | SqlType::CharacterVarying(Some(length)) => build_call("left", [cast(expr), build_length(Some(length))]),
         // The padding of `char(n)` is insignificant, and is not kept.
-        SqlType::Char(length) | SqlType::Character(length) => build_call("rtrim", [build_call("left", [cast(expr), build_length(length)])]),
+        SqlType::Char(length) | SqlType::Character(length) => {
+            build_call("rtrim", [build_call("left", [cast(expr), build_length(length)])])
+        }
         SqlType::Timestamp(Some(digit_count @ ..6), _) | SqlType::Time(Some(digit_count @ ..6), _) => {
             let step = 10u32.pow(6 - digit_count as u32);
-            let build_interval = |microseconds| build_named_cast(build_text(format!("{microseconds} us")), "Interval(MonthDayNano)");
+            let build_interval = |microseconds| {
+                build_named_cast(build_text(format!("{microseconds} us")), "Interval(MonthDayNano)")
+            };
             let shifted = build_call("+", [cast(expr), build_interval(step / 2)]);
             match target {
-                DataType::Time64(_) => bail!(Unsupported, "type time({digit_count}) is not supported: use time"),
+                DataType::Time64(_) => {
+                    bail!(Unsupported, "type time({digit_count}) is not supported: use time")
+                }
                 _ => build_call("date_bin", [build_interval(step), shifted, build_text("2000-01-01")]),
             }
         }
@@ -63,7 +81,10 @@ fn build_relative_time(word: &str) -> Option<Expr> {
         return Some(now);
     }
     let index = ["yesterday", "today", "tomorrow"].iter().position(|name| name.eq_ignore_ascii_case(word))?;
-    Some(build_call("+", [build_call("-", [build_named_cast(now, "Date32"), build_number(1)]), build_number(index)]))
+    Some(build_call(
+        "+",
+        [build_call("-", [build_named_cast(now, "Date32"), build_number(1)]), build_number(index)],
+    ))
 }
 
 fn convert_type(sql_type: &SqlType) -> Result<DataType> {
@@ -72,22 +93,36 @@ fn convert_type(sql_type: &SqlType) -> Result<DataType> {
         SqlType::SmallInt(_) | SqlType::Int2(_) => DataType::Int16,
         SqlType::Int(_) | SqlType::Integer(_) | SqlType::Int4(_) => DataType::Int32,
         SqlType::BigInt(_) | SqlType::Int8(_) => DataType::Int64,
-        SqlType::Real | SqlType::Float4 | SqlType::Float(ExactNumberInfo::Precision(..=24)) => DataType::Float32,
-        SqlType::Float(_) | SqlType::Float8 | SqlType::Double(_) | SqlType::DoublePrecision => DataType::Float64,
+        SqlType::Real | SqlType::Float4 | SqlType::Float(ExactNumberInfo::Precision(..=24)) => {
+            DataType::Float32
+        }
+        SqlType::Float(_) | SqlType::Float8 | SqlType::Double(_) | SqlType::DoublePrecision => {
+            DataType::Float64
+        }
         SqlType::Numeric(digits) | SqlType::Decimal(digits) | SqlType::Dec(digits) => match *digits {
             ExactNumberInfo::None => DataType::Decimal128(38, 0),
             ExactNumberInfo::Precision(precision @ 1..=38) => DataType::Decimal128(precision as u8, 0),
-            ExactNumberInfo::PrecisionAndScale(precision @ 1..=38, scale) if (0..=precision as i64).contains(&scale) => {
+            ExactNumberInfo::PrecisionAndScale(precision @ 1..=38, scale)
+                if (0..=precision as i64).contains(&scale) =>
+            {
                 DataType::Decimal128(precision as u8, scale as i8)
             }
-            _ => bail!(Unsupported, "type {sql_type} is not supported: the precision is 1 to 38, and the scale 0 to the precision"),
+            _ => bail!(
+                Unsupported,
+                "type {sql_type} is not supported: the precision is 1 to 38, and the scale 0 to the precision"
+            ),
         },
-        SqlType::Text | SqlType::String(_) | SqlType::Varchar(_) | SqlType::CharacterVarying(_) | SqlType::Char(_) | SqlType::Character(_) => {
-            DataType::Utf8View
-        }
+        SqlType::Text
+        | SqlType::String(_)
+        | SqlType::Varchar(_)
+        | SqlType::CharacterVarying(_)
+        | SqlType::Char(_)
+        | SqlType::Character(_) => DataType::Utf8View,
         SqlType::Bytea => DataType::BinaryView,
         SqlType::Date => DataType::Date32,
-        SqlType::Time(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => DataType::Time64(TimeUnit::Microsecond),
+        SqlType::Time(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
+            DataType::Time64(TimeUnit::Microsecond)
+        }
         SqlType::Timestamp(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => TIMESTAMP,
         SqlType::Timestamp(..) => build_timestamptz_type(),
         SqlType::Interval { fields: None, .. } => DataType::Interval(IntervalUnit::MonthDayNano),

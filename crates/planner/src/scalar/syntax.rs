@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, CastKind, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, Ident, Interval, ObjectName, Statement, Subscript, TrimWhereField, UnaryOperator, Value,
-    ValueWithSpan, visit_expressions_mut,
+    FunctionArguments, Ident, Interval, ObjectName, Statement, Subscript, TrimWhereField, UnaryOperator,
+    Value, ValueWithSpan, visit_expressions_mut,
 };
 use plimsoll_protocol::{Result, bail, error};
 
@@ -16,23 +16,29 @@ const INTERVAL_PARAMETERS: [&str; 7] = ["years", "months", "weeks", "days", "hou
 const MAX_REPEATED_BYTES: usize = 1 << 20;
 
 pub fn rewrite_statement(statement: &mut Statement) -> Result<()> {
-    let result = visit_expressions_mut(statement, |expr| match rewrite_expr(std::mem::replace(expr, build_null())) {
-        Ok(rewritten) => {
-            *expr = rewritten;
-            ControlFlow::Continue(())
-        }
-        Err(error) => ControlFlow::Break(error),
-    });
+    let result =
+        visit_expressions_mut(statement, |expr| match rewrite_expr(std::mem::replace(expr, build_null())) {
+            Ok(rewritten) => {
+                *expr = rewritten;
+                ControlFlow::Continue(())
+            }
+            Err(error) => ControlFlow::Break(error),
+        });
     result.break_value().map_or(Ok(()), Err)
 }
 
 pub(super) fn build_call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
-    let args = arguments.into_iter().map(|argument| FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))).collect();
+    let args =
+        arguments.into_iter().map(|argument| FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))).collect();
     Expr::Function(Function {
         name: ObjectName::from(vec![Ident::with_quote('"', name)]),
         uses_odbc_syntax: false,
         parameters: FunctionArguments::None,
-        args: FunctionArguments::List(FunctionArgumentList { duplicate_treatment: None, args, clauses: Vec::new() }),
+        args: FunctionArguments::List(FunctionArgumentList {
+            duplicate_treatment: None,
+            args,
+            clauses: Vec::new(),
+        }),
         filter: None,
         null_treatment: None,
         over: None,
@@ -64,10 +70,17 @@ fn negate_if(is_negated: bool, expr: Expr) -> Expr {
 fn rewrite_expr(expr: Expr) -> Result<Expr> {
     Ok(match expr {
         Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. }) => rewrite_number(digits),
-        Expr::Value(ValueWithSpan { value: Value::UnicodeStringLiteral(text) | Value::NationalStringLiteral(text), .. }) => build_text(text),
-        Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, array: false, format: None } => {
-            build_cast(*expr, data_type)?
-        }
+        Expr::Value(ValueWithSpan {
+            value: Value::UnicodeStringLiteral(text) | Value::NationalStringLiteral(text),
+            ..
+        }) => build_text(text),
+        Expr::Cast {
+            kind: CastKind::Cast | CastKind::DoubleColon,
+            expr,
+            data_type,
+            array: false,
+            format: None,
+        } => build_cast(*expr, data_type)?,
         Expr::TypedString(literal) => build_cast(Expr::Value(literal.value), literal.data_type)?,
         Expr::Interval(interval) => rewrite_interval(interval),
         Expr::AtTimeZone { timestamp, time_zone } => build_call("timezone", [*time_zone, *timestamp]),
@@ -76,10 +89,16 @@ fn rewrite_expr(expr: Expr) -> Result<Expr> {
         }
         Expr::Collate { expr, collation } => match get_function_name(&collation).as_deref() {
             Some("C" | "POSIX" | "default" | "ucs_basic") => *expr,
-            _ => bail!(Unsupported, "collation {collation} is not supported: text compares by its UTF-8 bytes"),
+            _ => {
+                bail!(Unsupported, "collation {collation} is not supported: text compares by its UTF-8 bytes")
+            }
         },
         Expr::UnaryOp { op: UnaryOperator::Not, .. } => expr,
-        Expr::UnaryOp { op: UnaryOperator::Minus, expr: ref operand } if matches!(**operand, Expr::Value(ValueWithSpan { value: Value::Number(..), .. })) => expr,
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr: ref operand }
+            if matches!(**operand, Expr::Value(ValueWithSpan { value: Value::Number(..), .. })) =>
+        {
+            expr
+        }
         Expr::UnaryOp { op: operator, expr } => build_call(&operator.to_string(), [*expr]),
         Expr::Case { operand, conditions, else_result, .. } => {
             let name = if operand.is_some() { "simple case" } else { "case" };
@@ -99,7 +118,8 @@ fn rewrite_number(digits: String) -> Expr {
     let exponent = exponent.parse::<i32>().unwrap_or(i32::MAX);
     let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
     let count_digits = |digits: &str, shift: i64| (digits.len() as i64 + shift).max(0);
-    let digit_count = count_digits(integer.trim_start_matches('0'), exponent.into()) + count_digits(fraction, -i64::from(exponent));
+    let digit_count = count_digits(integer.trim_start_matches('0'), exponent.into())
+        + count_digits(fraction, -i64::from(exponent));
     if digit_count > 38 { build_named_cast(build_text(digits), "Float64") } else { build_number(digits) }
 }
 
@@ -107,11 +127,13 @@ fn rewrite_number(digits: String) -> Expr {
 fn rewrite_interval(interval: Interval) -> Expr {
     let unit = interval.last_field.or(interval.leading_field).map(|field| field.to_string().to_lowercase());
     let value = match (*interval.value, &unit) {
-        (Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text) | Value::Number(text, _), .. }), Some(unit))
-            if text.trim().parse::<f64>().is_ok() =>
-        {
-            build_text(format!("{text} {unit}"))
-        }
+        (
+            Expr::Value(ValueWithSpan {
+                value: Value::SingleQuotedString(text) | Value::Number(text, _),
+                ..
+            }),
+            Some(unit),
+        ) if text.trim().parse::<f64>().is_ok() => build_text(format!("{text} {unit}")),
         (value, _) => value,
     };
     let value = build_named_cast(value, "Interval(MonthDayNano)");
@@ -127,47 +149,79 @@ fn rewrite_string_syntax(expr: Expr) -> Expr {
         None => *pattern,
     };
     match expr {
-        Expr::Like { negated, any, expr, pattern, escape_char } => {
-            rewrite_like(*expr, [BinaryOperator::PGLikeMatch, BinaryOperator::PGNotLikeMatch], negated, any, apply_escape(pattern, escape_char))
-        }
-        Expr::ILike { negated, any, expr, pattern, escape_char } => {
-            rewrite_like(*expr, [BinaryOperator::PGILikeMatch, BinaryOperator::PGNotILikeMatch], negated, any, apply_escape(pattern, escape_char))
-        }
+        Expr::Like { negated, any, expr, pattern, escape_char } => rewrite_like(
+            *expr,
+            [BinaryOperator::PGLikeMatch, BinaryOperator::PGNotLikeMatch],
+            negated,
+            any,
+            apply_escape(pattern, escape_char),
+        ),
+        Expr::ILike { negated, any, expr, pattern, escape_char } => rewrite_like(
+            *expr,
+            [BinaryOperator::PGILikeMatch, BinaryOperator::PGNotILikeMatch],
+            negated,
+            any,
+            apply_escape(pattern, escape_char),
+        ),
         Expr::SimilarTo { negated, expr, pattern, escape_char } => {
-            let regex = build_call("similar_to_escape", [*pattern].into_iter().chain(escape_char.map(Expr::Value)));
+            let regex =
+                build_call("similar_to_escape", [*pattern].into_iter().chain(escape_char.map(Expr::Value)));
             negate_if(negated, build_call("~", [*expr, regex]))
         }
         Expr::Position { expr, r#in: text } => build_call("strpos", [*text, *expr]),
         Expr::Substring { expr, substring_from, substring_for, shorthand, .. } => {
             let start = substring_from.map_or(build_number(1), |start| *start);
-            build_call(if shorthand { "substr" } else { "substring" }, [*expr, start].into_iter().chain(substring_for.map(|count| *count)))
+            build_call(
+                if shorthand { "substr" } else { "substring" },
+                [*expr, start].into_iter().chain(substring_for.map(|count| *count)),
+            )
         }
-        Expr::Overlay { expr, overlay_what, overlay_from, overlay_for } => {
-            build_call("overlay", [expr, overlay_what, overlay_from].into_iter().chain(overlay_for).map(|argument| *argument))
-        }
+        Expr::Overlay { expr, overlay_what, overlay_from, overlay_for } => build_call(
+            "overlay",
+            [expr, overlay_what, overlay_from].into_iter().chain(overlay_for).map(|argument| *argument),
+        ),
         Expr::Trim { trim_where, trim_what, expr, trim_characters } => {
             let name = match trim_where {
                 Some(TrimWhereField::Leading) => "ltrim",
                 Some(TrimWhereField::Trailing) => "rtrim",
                 _ => "btrim",
             };
-            build_call(name, [*expr].into_iter().chain(trim_what.map(|trimmed| *trimmed)).chain(trim_characters.into_iter().flatten()))
+            build_call(
+                name,
+                [*expr]
+                    .into_iter()
+                    .chain(trim_what.map(|trimmed| *trimmed))
+                    .chain(trim_characters.into_iter().flatten()),
+            )
         }
         other => other,
     }
 }
 
-fn rewrite_like(text: Expr, [matches, differs]: [BinaryOperator; 2], is_negated: bool, is_any: bool, pattern: Expr) -> Expr {
+fn rewrite_like(
+    text: Expr,
+    [matches, differs]: [BinaryOperator; 2],
+    is_negated: bool,
+    is_any: bool,
+    pattern: Expr,
+) -> Expr {
     let operator = if is_negated { differs } else { matches };
     match is_any {
-        true => Expr::AnyOp { left: Box::new(text), compare_op: operator, right: Box::new(pattern), is_some: false },
+        true => Expr::AnyOp {
+            left: Box::new(text),
+            compare_op: operator,
+            right: Box::new(pattern),
+            is_some: false,
+        },
         false => build_operation(text, operator, pattern),
     }
 }
 
 /// Returns the name of a built-in object, with or without its schema.
 fn get_function_name(name: &ObjectName) -> Option<String> {
-    let normalize = |part: &Ident| if part.quote_style.is_some() { part.value.clone() } else { part.value.to_lowercase() };
+    let normalize = |part: &Ident| {
+        if part.quote_style.is_some() { part.value.clone() } else { part.value.to_lowercase() }
+    };
     let parts: Vec<_> = name.0.iter().map(|part| part.as_ident().map(normalize)).collect::<Option<_>>()?;
     match parts.as_slice() {
         [name] => Some(name.clone()),
@@ -192,7 +246,8 @@ fn list_arguments(function: &Function) -> Option<Vec<Expr>> {
 fn rewrite_function(mut function: Function) -> Result<Expr> {
     let Some(name) = get_function_name(&function.name) else { return Ok(Expr::Function(function)) };
     let build_now = |type_name| build_named_cast(build_call("now", []), type_name);
-    let list_values = || list_arguments(&function).ok_or_else(|| error!(Syntax, "{name} takes only positional arguments"));
+    let list_values =
+        || list_arguments(&function).ok_or_else(|| error!(Syntax, "{name} takes only positional arguments"));
     Ok(match name.as_str() {
         "current_timestamp" | "transaction_timestamp" | "statement_timestamp" => build_call("now", []),
         "current_date" => build_now("Date32"),
@@ -217,16 +272,23 @@ fn rewrite_function(mut function: Function) -> Result<Expr> {
 fn order_interval_arguments(arguments: FunctionArguments) -> Result<Vec<Expr>> {
     let mut ordered = vec![build_number(0); INTERVAL_PARAMETERS.len()];
     let FunctionArguments::List(list) = arguments else { return Ok(ordered) };
-    let find_parameter = |name: Ident| INTERVAL_PARAMETERS.iter().position(|parameter| parameter.eq_ignore_ascii_case(&name.value));
+    let find_parameter = |name: Ident| {
+        INTERVAL_PARAMETERS.iter().position(|parameter| parameter.eq_ignore_ascii_case(&name.value))
+    };
     for (position, argument) in list.args.into_iter().enumerate() {
         let (index, value) = match argument {
-            FunctionArg::Named { name, arg, .. } | FunctionArg::ExprNamed { name: Expr::Identifier(name), arg, .. } => (find_parameter(name), arg),
+            FunctionArg::Named { name, arg, .. }
+            | FunctionArg::ExprNamed { name: Expr::Identifier(name), arg, .. } => (find_parameter(name), arg),
             FunctionArg::ExprNamed { arg, .. } => (None, arg),
             FunctionArg::Unnamed(arg) => (Some(position), arg),
         };
         match (index.and_then(|index| ordered.get_mut(index)), value) {
             (Some(slot), FunctionArgExpr::Expr(value)) => *slot = value,
-            _ => bail!(UndefinedFunction, "the parameters of make_interval are {}", INTERVAL_PARAMETERS.join(", ")),
+            _ => bail!(
+                UndefinedFunction,
+                "the parameters of make_interval are {}",
+                INTERVAL_PARAMETERS.join(", ")
+            ),
         }
     }
     Ok(ordered)
@@ -234,13 +296,17 @@ fn order_interval_arguments(arguments: FunctionArguments) -> Result<Vec<Expr>> {
 
 /// There is no array type, but `(regexp_match(text, pattern))[n]` needs none.
 fn rewrite_subscript(root: Expr, access_chain: Vec<AccessExpr>) -> Expr {
-    if let (Expr::Function(function), [AccessExpr::Subscript(Subscript::Index { index })]) = (remove_parentheses(&root), &access_chain[..])
+    if let (Expr::Function(function), [AccessExpr::Subscript(Subscript::Index { index })]) =
+        (remove_parentheses(&root), &access_chain[..])
         && get_function_name(&function.name).is_some_and(|name| name == "regexp_match")
         && let Some([text, pattern, flags @ ..]) = list_arguments(function).as_deref()
     {
         let flags = flags.first().cloned().unwrap_or(build_text(""));
         let group = build_call("nullif", [index.clone(), build_number(0)]);
-        return build_call("regexp_substr", [text.clone(), pattern.clone(), build_number(1), build_number(1), flags, group]);
+        return build_call(
+            "regexp_substr",
+            [text.clone(), pattern.clone(), build_number(1), build_number(1), flags, group],
+        );
     }
     Expr::CompoundFieldAccess { root: Box::new(root), access_chain }
 }
@@ -252,25 +318,42 @@ fn remove_parentheses(expr: &Expr) -> &Expr {
 /// Expands comparisons of rows, and comparisons with the elements of an array literal.
 fn rewrite_comparison(expr: Expr) -> Result<Expr> {
     use BinaryOperator::{And, Eq, NotEq, Or};
-    let build_in = |value: &Expr, list: &[Expr], negated| Expr::InList { expr: Box::new(value.clone()), list: list.to_vec(), negated };
+    let build_in = |value: &Expr, list: &[Expr], negated| Expr::InList {
+        expr: Box::new(value.clone()),
+        list: list.to_vec(),
+        negated,
+    };
     let (value, operator, elements, connective) = match &expr {
-        Expr::BinaryOp { left, op: operator, right } if matches!((&**left, &**right), (Expr::Tuple(_), Expr::Tuple(_))) => {
+        Expr::BinaryOp { left, op: operator, right }
+            if matches!((&**left, &**right), (Expr::Tuple(_), Expr::Tuple(_))) =>
+        {
             (left, operator, std::slice::from_ref(&**right), Or)
         }
         Expr::InList { expr: value, list, negated } if matches!(**value, Expr::Tuple(_)) => {
-            if *negated { (value, &NotEq, &list[..], And) } else { (value, &Eq, &list[..], Or) }
+            if *negated {
+                (value, &NotEq, &list[..], And)
+            } else {
+                (value, &Eq, &list[..], Or)
+            }
         }
         Expr::AnyOp { left, compare_op, right, .. } | Expr::AllOp { left, compare_op, right } => {
             let Expr::Array(array) = remove_parentheses(right) else { return Ok(expr) };
             match (compare_op, matches!(expr, Expr::AnyOp { .. })) {
-                (Eq, true) | (NotEq, false) if !array.elem.is_empty() => return Ok(build_in(left, &array.elem, compare_op == &NotEq)),
+                (Eq, true) | (NotEq, false) if !array.elem.is_empty() => {
+                    return Ok(build_in(left, &array.elem, compare_op == &NotEq));
+                }
                 (_, is_any) => (left, compare_op, &array.elem[..], if is_any { Or } else { And }),
             }
         }
         _ => return Ok(expr),
     };
-    if count_sql_bytes(value) * elements.len() > MAX_REPEATED_BYTES || elements.iter().any(|element| count_sql_bytes(element) > MAX_REPEATED_BYTES) {
-        bail!(StatementTooComplex, "a comparison with rows or an array expands to more than {MAX_REPEATED_BYTES} bytes");
+    if count_sql_bytes(value) * elements.len() > MAX_REPEATED_BYTES
+        || elements.iter().any(|element| count_sql_bytes(element) > MAX_REPEATED_BYTES)
+    {
+        bail!(
+            StatementTooComplex,
+            "a comparison with rows or an array expands to more than {MAX_REPEATED_BYTES} bytes"
+        );
     }
     let comparisons = elements.iter().map(|element| match (&**value, element) {
         (Expr::Tuple(left), Expr::Tuple(right)) => compare_rows(left, operator, right),
@@ -300,7 +383,9 @@ fn compare_rows(left: &[Expr], operator: &BinaryOperator, right: &[Expr]) -> Res
     if left.len() != right.len() || left.is_empty() {
         bail!(Syntax, "unequal number of entries in row expressions");
     }
-    let compare = |index: usize, operator: &BinaryOperator| build_operation(left[index].clone(), operator.clone(), right[index].clone());
+    let compare = |index: usize, operator: &BinaryOperator| {
+        build_operation(left[index].clone(), operator.clone(), right[index].clone())
+    };
     let strict = match operator {
         Eq | NotEq => {
             let mut terms: Vec<_> = (0..left.len()).map(|index| compare(index, operator)).collect();
@@ -312,6 +397,7 @@ fn compare_rows(left: &[Expr], operator: &BinaryOperator, right: &[Expr]) -> Res
     };
     // The first pair that is unequal or NULL decides.
     let last = left.len() - 1;
-    let deciders = (0..last).flat_map(|index| [Expr::IsNotTrue(Box::new(compare(index, &Eq))), compare(index, &strict)]);
+    let deciders =
+        (0..last).flat_map(|index| [Expr::IsNotTrue(Box::new(compare(index, &Eq))), compare(index, &strict)]);
     Ok(build_call("case", deciders.chain([compare(last, operator)])))
 }
