@@ -9,5 +9,6 @@ pub mod pipeline;
 pub mod sort;
 pub mod spool;
 pub mod streaming;
+pub mod window;
 
 pub use context::{Context, Counters};

@@ -18,6 +18,15 @@ pub(crate) struct KeyColumn {
 }
 
 impl KeyColumn {
+    /// Takes only the direction and the NULL ordering from `key`.
+    pub fn new(array: &dyn Array, key: &SortKey) -> Self {
+        Self {
+            column: normalize_array(array),
+            is_descending: key.is_descending,
+            nulls_first: key.nulls_first,
+        }
+    }
+
     #[inline]
     fn compare_rows(&self, row: usize, other: &Self, other_row: usize) -> Ordering {
         let ordering = match (self.column.is_valid(row), other.column.is_valid(other_row)) {
@@ -46,12 +55,7 @@ pub(crate) fn compare_values(left: &Values, left_row: usize, right: &Values, rig
 }
 
 pub(crate) fn normalize_keys(batch: &Batch, keys: &[SortKey]) -> Vec<KeyColumn> {
-    let normalize = |key: &SortKey| KeyColumn {
-        column: normalize_array(&batch.columns[key.column]),
-        is_descending: key.is_descending,
-        nulls_first: key.nulls_first,
-    };
-    keys.iter().map(normalize).collect()
+    keys.iter().map(|key| KeyColumn::new(&batch.columns[key.column], key)).collect()
 }
 
 /// Both zeros are equal, all NaNs are equal and above infinity, and a month is 30 days.

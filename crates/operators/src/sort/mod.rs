@@ -18,7 +18,7 @@ use std::sync::{Arc, Weak};
 
 use arrow::datatypes::DataType;
 use parking_lot::Mutex;
-use plimsoll_memory::{Reservation, Revocable};
+use plimsoll_memory::{Reservation, Revocable, get_allocation_bytes};
 use plimsoll_page::format::MAX_PAGE_BYTES;
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Strings};
 use plimsoll_protocol::Result;
@@ -112,8 +112,8 @@ impl Sort {
         self.clone()
     }
 
-    /// Advances the merge, whatever the lane. Calls must not overlap.
-    pub(crate) fn merge_step(&self, output: &mut dyn Output) -> Result<Step> {
+    /// Advances the merge on any lane, emitting batches of at most `batch_bytes`. Calls must not overlap.
+    pub(crate) fn merge_step(&self, batch_bytes: usize, output: &mut dyn Output) -> Result<Step> {
         let mut state = self.state.lock();
         self.context.check_revocations()?;
         self.flush_buffer(&mut state)?;
@@ -133,7 +133,7 @@ impl Sort {
             if round.is_final {
                 rows.order.truncate(usize::try_from(limit).unwrap_or(usize::MAX));
                 limit -= rows.order.len() as u64;
-                rows.iterate_batches(MAX_BATCH_BYTES, 0).try_for_each(|batch| output.emit(batch?))?;
+                rows.iterate_batches(batch_bytes, 0).try_for_each(|batch| output.emit(batch?))?;
             } else {
                 self.iterate_pages(&rows).try_for_each(|page| writer.write(&page?))?;
                 output.yield_cpu()?;
@@ -147,12 +147,8 @@ impl Sort {
     }
 
     /// Reserves what a batch costs in the buffer, spilling runs if necessary. `None` is a refusal.
-    fn try_reserve(&self, batch: &Batch, max_row_bytes: usize) -> Result<Option<Reservation>> {
-        let array_bytes =
-            batch.columns.iter().map(|array| array.get_array_memory_size() + ARRAY_OVERHEAD_BYTES);
-        // A revocation has no scratch for the copies that writing an oversize row makes.
-        let copy_bytes = if max_row_bytes > MAX_PAGE_BYTES { 2 * max_row_bytes } else { 0 };
-        let bytes = array_bytes.sum::<usize>() + batch.row_count * self.layout.extra_row_bytes + copy_bytes;
+    fn try_reserve(&self, batch: &Batch) -> Result<Option<Reservation>> {
+        let bytes = get_retained_bytes(batch) + batch.row_count * self.layout.extra_row_bytes;
         let mut reservation = self.context.reservation.create_sibling();
         let is_granted = reservation.try_grow_revoking(bytes)
             || (self.state.lock().merger.spill_runs(&self.context, bytes)? < bytes
@@ -178,7 +174,7 @@ impl Sort {
             let mut page = page?;
             if self.limit <= buffer.row_count / 2 {
                 page = page.compact();
-                if let Some(reservation) = self.try_reserve(&page, get_max_row_bytes(&page))? {
+                if let Some(reservation) = self.try_reserve(&page)? {
                     self.state.lock().buffer.push(page, reservation);
                     continue;
                 }
@@ -223,8 +219,19 @@ impl Sort {
     }
 }
 
+/// Returns what to reserve for keeping a compacted batch until it is spilled.
+pub(crate) fn get_retained_bytes(batch: &Batch) -> usize {
+    let array_bytes = batch
+        .columns
+        .iter()
+        .map(|array| get_allocation_bytes(array.get_array_memory_size()) + ARRAY_OVERHEAD_BYTES);
+    // A revocation has no scratch for the two copies that spilling an oversize row makes.
+    let copy_bytes = if batch.row_count == 1 { 2 * batch.get_decoded_bytes() } else { 0 };
+    array_bytes.sum::<usize>() + copy_bytes
+}
+
 /// Returns the decoded bytes of the batch's largest row.
-pub(crate) fn get_max_row_bytes(batch: &Batch) -> usize {
+fn get_max_row_bytes(batch: &Batch) -> usize {
     match batch.columns.iter().any(|column| Strings::is_string_type(column.data_type())) {
         true => batch.compute_row_bytes().into_iter().max().unwrap_or(0),
         false => batch.get_fixed_row_bytes(),
@@ -241,9 +248,8 @@ impl Operator for Sort {
             return Ok(());
         }
         let batch = batch.compact();
-        let max_row_bytes = get_max_row_bytes(&batch);
-        self.max_row_bytes.fetch_max(max_row_bytes, Relaxed);
-        let reservation = self.try_reserve(&batch, max_row_bytes)?;
+        self.max_row_bytes.fetch_max(get_max_row_bytes(&batch), Relaxed);
+        let reservation = self.try_reserve(&batch)?;
         let is_refused = reservation.is_none();
 
         let mut state = self.state.lock();
@@ -261,7 +267,7 @@ impl Operator for Sort {
 
 impl Source for Sort {
     fn step(&self, output: &mut dyn Output) -> Result<Step> {
-        if output.get_lane() == 0 { self.merge_step(output) } else { Ok(Step::Finished) }
+        if output.get_lane() == 0 { self.merge_step(MAX_BATCH_BYTES, output) } else { Ok(Step::Finished) }
     }
 
     fn get_max_row_bytes(&self) -> usize {

@@ -3,11 +3,9 @@
 use clap::{CommandFactory, FromArgMatches, Parser};
 use plimsoll::logging::LogConfig;
 use plimsoll::options::parse_options;
-use plimsoll_memory::BoundedHeap;
 use plimsoll_worker::{WorkerConfig, run_worker};
 
-#[global_allocator]
-static HEAP: BoundedHeap = BoundedHeap;
+plimsoll_memory::install_bounded_heap!();
 
 #[derive(Parser)]
 #[command(name = "plimsoll-worker", version, about = "Runs one Plimsoll worker under a hard memory cap")]

@@ -14,6 +14,7 @@ use plimsoll_operators::pipeline::{Operator, SOURCE_SCRATCH_BYTES, Source};
 use plimsoll_operators::sort::{KeySampler, RangePartitioner, Sort};
 use plimsoll_operators::spool::Spool;
 use plimsoll_operators::streaming::{Filter, Limit, Project, Values};
+use plimsoll_operators::window::Window;
 use plimsoll_protocol::execution::StageEvent;
 use plimsoll_protocol::plan::{Distribution, JoinSpec, Node, NodeKind, Output, SortKey, Stage, StageId};
 use plimsoll_protocol::result::ResultPart;
@@ -300,7 +301,11 @@ impl<'a> StageRunner<'a> {
                     self.run_into(&run.inputs[0], aggregate.clone(), context).await?;
                     run_source(aggregate).await
                 }
-                NodeKind::Window { .. } => Err(error!(Unsupported, "window functions are not supported yet")),
+                NodeKind::Window { input, spec } => {
+                    let window = Window::new(context.clone(), &input.types, spec);
+                    self.run_into(&run.inputs[0], window.clone(), context).await?;
+                    run_source(window.finish()).await
+                }
                 NodeKind::Sort { keys, limit, .. } => {
                     let sort = Sort::new(context.clone(), types.clone(), keys.clone(), *limit);
                     self.run_into(&run.inputs[0], sort.clone(), context).await?;

@@ -1,0 +1,219 @@
+//! The sorted rows of the partitions in progress, addressed by *position*: their index in sort order.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use arrow::array::{Array, AsArray};
+use arrow::buffer::ScalarBuffer;
+use arrow::datatypes::{DataType, Int64Type};
+use parking_lot::Mutex;
+use plimsoll_memory::{Reservation, Revocable};
+use plimsoll_page::{Batch, decode_batch, encode_batch};
+use plimsoll_protocol::Result;
+use plimsoll_spill::Extent;
+
+use crate::Context;
+use crate::pipeline::Output;
+use crate::sort::get_retained_bytes;
+
+/// The blocks that a step keeps decoded: enough for a frame's start, its end and the current row.
+const CACHED_BLOCK_COUNT: usize = 3;
+
+/// The `Int64` columns that follow the input's columns in a block.
+#[derive(Clone, Copy)]
+pub(super) enum Index {
+    /// The position of the first row of the row's partition.
+    PartitionStart,
+    /// The position of the row's first peer.
+    PeerStart,
+    DenseRank,
+}
+
+pub(super) const INDEX_COUNT: usize = 3;
+
+pub(super) struct Block {
+    pub positions: Range<usize>,
+    pub batch: Batch,
+}
+
+impl Block {
+    pub fn get_index_column(&self, index: Index) -> usize {
+        self.batch.columns.len() - INDEX_COUNT + index as usize
+    }
+
+    pub fn get_indexes(&self, index: Index) -> &ScalarBuffer<i64> {
+        self.batch.columns[self.get_index_column(index)].as_primitive::<Int64Type>().values()
+    }
+
+    pub fn get_last_indexes(&self) -> [i64; INDEX_COUNT] {
+        [Index::PartitionStart, Index::PeerStart, Index::DenseRank]
+            .map(|index| self.get_indexes(index)[self.batch.row_count - 1])
+    }
+}
+
+enum Content {
+    Resident(Batch, Reservation),
+    Spilled(Arc<Extent>),
+}
+
+struct Entry {
+    positions: Range<usize>,
+    last_indexes: [i64; INDEX_COUNT],
+    content: Content,
+}
+
+pub(super) struct Spool {
+    context: Arc<Context>,
+    types: Vec<DataType>,
+    entries: Mutex<VecDeque<Entry>>,
+}
+
+impl Spool {
+    pub fn new(context: &Arc<Context>, input_types: &[DataType]) -> Arc<Self> {
+        let types = [input_types, &[const { DataType::Int64 }; INDEX_COUNT]].concat();
+        let spool = Arc::new(Self { context: context.clone(), types, entries: Mutex::default() });
+        context.memory.register_holder(Arc::downgrade(&spool) as _);
+        spool
+    }
+
+    /// Appends a block within the limits of one batch.
+    pub fn append(&self, block: &Block) -> Result<()> {
+        let batch = block.batch.clone().compact();
+        let mut reservation = self.context.reservation.create_sibling();
+        let content = match reservation.try_grow_revoking(get_retained_bytes(&batch)) {
+            true => Content::Resident(batch, reservation),
+            false => self.spill_batch(&batch)?,
+        };
+        let entry =
+            Entry { positions: block.positions.clone(), last_indexes: block.get_last_indexes(), content };
+        self.entries.lock().push_back(entry);
+        Ok(())
+    }
+
+    /// Drops the blocks that end at or before `position`.
+    pub fn discard_before(&self, position: usize) {
+        let mut entries = self.entries.lock();
+        let count = entries.partition_point(|entry| entry.positions.end <= position);
+        entries.drain(..count);
+    }
+
+    fn read_block(&self, position: usize) -> Result<Block> {
+        let entries = self.entries.lock();
+        let entry = &entries[entries.partition_point(|entry| entry.positions.end <= position)];
+        let positions = entry.positions.clone();
+        assert!(positions.contains(&position), "position {position} was discarded");
+        let extent = match &entry.content {
+            Content::Resident(batch, _) => return Ok(Block { positions, batch: batch.clone() }),
+            Content::Spilled(extent) => extent.clone(),
+        };
+        drop(entries);
+        let batch = decode_batch(&self.types, &mut &extent.read()?[..])?;
+        assert_eq!(batch.row_count, positions.len(), "a block is one batch");
+        Ok(Block { positions, batch })
+    }
+
+    fn spill_batch(&self, batch: &Batch) -> Result<Content> {
+        let extent = Extent::write(&self.context.spill_space, &[encode_batch(batch).get_all().bytes])?;
+        Ok(Content::Spilled(Arc::new(extent)))
+    }
+
+    /// Spills the last blocks first, because they are needed last.
+    fn spill_entries(&self, entries: &mut VecDeque<Entry>, mut bytes: usize) -> Result<()> {
+        for entry in entries.iter_mut().rev() {
+            if let (Content::Resident(batch, reservation), 1..) = (&entry.content, bytes) {
+                bytes = bytes.saturating_sub(reservation.get_bytes());
+                entry.content = self.spill_batch(batch)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Revocable for Spool {
+    fn get_revocable_bytes(&self) -> usize {
+        self.context.reservation.get_consumer_bytes()
+    }
+
+    fn revoke(&self, bytes: usize) {
+        if let Some(mut entries) = self.entries.try_lock() {
+            self.context.record_revocation(self.spill_entries(&mut entries, bytes));
+        }
+    }
+}
+
+/// One step's access to the spool. It yields the CPU whenever it reads another block.
+pub(super) struct Loader<'a> {
+    pub spool: &'a Spool,
+    pub output: &'a mut dyn Output,
+    /// The most recently used block is last.
+    cache: Vec<Rc<Block>>,
+}
+
+impl<'a> Loader<'a> {
+    pub fn new(spool: &'a Spool, output: &'a mut dyn Output) -> Self {
+        Self { spool, output, cache: Vec::new() }
+    }
+
+    pub fn load_block(&mut self, position: usize) -> Result<Rc<Block>> {
+        let block = match self.cache.iter().position(|block| block.positions.contains(&position)) {
+            Some(index) => self.cache.remove(index),
+            None => {
+                self.cache.drain(..self.cache.len().saturating_sub(CACHED_BLOCK_COUNT - 1));
+                self.output.yield_cpu()?;
+                Rc::new(self.spool.read_block(position)?)
+            }
+        };
+        self.cache.push(block.clone());
+        Ok(block)
+    }
+
+    /// Returns the position after the partition or the peers that begin at `start`. They must be complete.
+    pub fn find_end(&mut self, index: Index, start: i64) -> Result<usize> {
+        let entries = self.spool.entries.lock();
+        let entry_index = entries.partition_point(|entry| entry.last_indexes[index as usize] <= start);
+        let Some(position) = entries.get(entry_index).map(|entry| entry.positions.start) else {
+            return Ok(entries[entry_index - 1].positions.end);
+        };
+        drop(entries);
+        Ok(position + self.load_block(position)?.get_indexes(index).partition_point(|&other| other <= start))
+    }
+}
+
+/// Reads one column at any position, converting a block at a time.
+pub(super) struct ColumnReader<T, F = fn(&dyn Array) -> T> {
+    column: usize,
+    convert: F,
+    positions: Range<usize>,
+    values: Option<T>,
+}
+
+impl<T, F: Fn(&dyn Array) -> T> ColumnReader<T, F> {
+    pub fn new(column: usize, convert: F) -> Self {
+        Self { column, convert, positions: 0..0, values: None }
+    }
+
+    /// Returns the values of the block that holds `position`, and the row of `position` in them.
+    #[inline]
+    pub fn read(&mut self, loader: &mut Loader, position: usize) -> Result<(&T, usize)> {
+        if !self.positions.contains(&position) {
+            self.load(loader, position)?;
+        }
+        Ok((self.values.as_ref().expect("a block is loaded"), position - self.positions.start))
+    }
+
+    /// Returns the positions of the block that was read last.
+    pub fn get_positions(&self) -> Range<usize> {
+        self.positions.clone()
+    }
+
+    #[cold]
+    fn load(&mut self, loader: &mut Loader, position: usize) -> Result<()> {
+        self.values = None;
+        let block = loader.load_block(position)?;
+        self.values = Some((self.convert)(&block.batch.columns[self.column]));
+        self.positions = block.positions.clone();
+        Ok(())
+    }
+}
