@@ -22,7 +22,7 @@ struct Workload {
 const WORKLOADS: [Workload; 3] = [
     Workload { name: "small", size_bits: 4.0..10.0, live_count: 1024, operation_count: 10_000_000 },
     Workload { name: "batches", size_bits: 13.0..19.0, live_count: 64, operation_count: 200_000 },
-    Workload { name: "mixed", size_bits: 12.0..22.0, live_count: 256, operation_count: 50_000 },
+    Workload { name: "mixed", size_bits: 12.0..22.0, live_count: 192, operation_count: 50_000 },
 ];
 
 /// Replaces random blocks with new ones of log-uniform size, touching each page.
@@ -40,7 +40,7 @@ fn replace_blocks(allocator: &impl GlobalAlloc, workload: &Workload, thread_coun
                 allocator.dealloc(pointer, layout);
             }
             let pointer = allocator.alloc(layout);
-            assert!(!pointer.is_null());
+            assert!(!pointer.is_null(), "{:?}", BoundedHeap.get_statistics());
             (0..size).step_by(4096).for_each(|offset| pointer.add(offset).write_volatile(1));
             blocks[index] = Some((pointer, layout));
         }

@@ -64,8 +64,6 @@ pub(crate) fn normalize_array(array: &dyn Array) -> Column {
     let data_type = array.data_type();
     if data_type.is_floating() {
         column.values = match_values!(&column.values, bits => order_floats(bits), _ => unreachable!());
-    } else if data_type.is_unsigned_integer() {
-        column.values = match_values!(&column.values, bits => flip_signs(bits), _ => unreachable!());
     } else if let Some(intervals) = array.as_primitive_opt::<IntervalMonthDayNanoType>() {
         let durations = intervals.values().iter().map(|interval| {
             let day_count = i128::from(interval.months) * DAYS_PER_MONTH + i128::from(interval.days);
@@ -81,15 +79,10 @@ fn order_floats<T: Integer>(bits: &[T]) -> Values {
     T::wrap_values(bits.iter().map(|bits| order(bits.to_word())).collect())
 }
 
-fn flip_signs<T: Integer>(bits: &[T]) -> Values {
-    T::wrap_values(bits.iter().map(|bits| T::from_word(bits.to_word() ^ T::MIN.to_word())).collect())
-}
-
 /// Returns the bytes a row that [`normalize_keys`] keeps allocated.
 pub(crate) fn get_normalized_row_bytes(types: &[DataType], keys: &[SortKey]) -> usize {
     let is_copied = |data_type: &&DataType| {
         data_type.is_floating()
-            || data_type.is_unsigned_integer()
             || matches!(
                 data_type,
                 DataType::Null | DataType::Boolean | DataType::Interval(IntervalUnit::MonthDayNano)

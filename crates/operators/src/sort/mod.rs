@@ -219,6 +219,16 @@ impl Sort {
     }
 }
 
+/// Copies whatever part of the batch is a small slice of a larger buffer.
+pub(crate) fn detach_batch(batch: Batch) -> Result<Batch> {
+    let batch = batch.compact();
+    let buffer_bytes: usize = batch.columns.iter().map(|array| array.get_buffer_memory_size()).sum();
+    match buffer_bytes > 2 * batch.get_decoded_bytes() + ARRAY_OVERHEAD_BYTES * batch.columns.len() {
+        true => batch.take_rows(&(0..batch.row_count as u32).collect::<Vec<_>>()),
+        false => Ok(batch),
+    }
+}
+
 /// Returns what to reserve for keeping a compacted batch until it is spilled.
 pub(crate) fn get_retained_bytes(batch: &Batch) -> usize {
     let array_bytes = batch
@@ -247,7 +257,7 @@ impl Operator for Sort {
         if batch.row_count == 0 || self.limit == 0 {
             return Ok(());
         }
-        let batch = batch.compact();
+        let batch = detach_batch(batch)?;
         self.max_row_bytes.fetch_max(get_max_row_bytes(&batch), Relaxed);
         let reservation = self.try_reserve(&batch)?;
         let is_refused = reservation.is_none();

@@ -3,4 +3,7 @@
 mod aggregate;
 mod harness;
 mod join;
+mod ordering;
+mod sort;
 mod tables;
+mod window;
