@@ -34,6 +34,8 @@ class ClusterConfig:
     """The CPUs that every process is pinned to."""
     use_cgroups: bool = False
     """Whether each worker of a `Cluster` runs in a memory cgroup of its cap."""
+    admin_password: str | None = None
+    """Turns on authentication in a `Cluster`, whose methods then connect as `admin` by default."""
     coordinator_arguments: Sequence[str] = ()
     worker_arguments: Sequence[str] = ()
     environment: Mapping[str, str] = field(default_factory=dict)
@@ -48,11 +50,14 @@ class Endpoint:
     """A coordinator's PostgreSQL port."""
 
     port: int
+    admin_password: str | None = None
 
-    def get_conninfo(self, user: str = "analyst") -> str:
-        return f"host=127.0.0.1 port={self.port} user={user} dbname=plimsoll"
+    def get_conninfo(self, user: str | None = None) -> str:
+        is_admin = self.admin_password and not user
+        login = f"user=admin password={self.admin_password}" if is_admin else f"user={user or 'analyst'}"
+        return f"host=127.0.0.1 port={self.port} {login} dbname=plimsoll"
 
-    def connect(self, user: str = "analyst", **options: Any) -> psycopg.Connection[Row]:
+    def connect(self, user: str | None = None, **options: Any) -> psycopg.Connection[Row]:
         return psycopg.connect(self.get_conninfo(user), autocommit=True, **options)
 
     def execute(self, sql: str) -> None:
@@ -79,7 +84,12 @@ class Endpoint:
 class Coordinator(Process, Endpoint):
     def __init__(self, config: ClusterConfig, state_directory: Path, index: int) -> None:
         self.port, self.control_port, self.http_port, self.flight_port = (find_free_port() for _ in range(4))
+        self.admin_password = config.admin_password
+        password_path = state_directory / "admin-password"
+        if config.admin_password:
+            password_path.write_text(config.admin_password)
         options = format_options(
+            admin_password_file=password_path if config.admin_password else None,
             port=self.port,
             control_port=self.control_port,
             http_port=self.http_port,
@@ -100,6 +110,7 @@ class Cluster(Endpoint):
 
     def __init__(self, config: ClusterConfig, state_directory: Path, coordinator_count: int = 1) -> None:
         self.config = config
+        self.admin_password = config.admin_password
         self.state_directory = state_directory
         self.coordinators: list[Coordinator] = []
         self.workers: list[Process] = []

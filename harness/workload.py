@@ -10,6 +10,8 @@ from harness.process import REPOSITORY_ROOT
 QUERY_NAMES = ("route_day", "parcel_rollup", "undelivered", "top_customers", "depot_week", "depot_day")
 DEPOT_COUNT = 600
 FIRST_DATE, LAST_DATE = date(2026, 1, 10), date(2026, 6, 1)
+# Runs until it is cancelled: it enumerates every pair of events.
+ENDLESS_SQL = "SELECT sum(a.dwell_seconds % (b.dwell_seconds + 1)) FROM scan_events a, scan_events b"
 
 
 @dataclass(frozen=True)

@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.process import find_free_port, get_binary_path, run_plimsoll, wait_until
+from harness.workload import ENDLESS_SQL
 
 VALUES_SQL = """
     SELECT route_id AS id, 'a,"b"' AS quoted, '' AS empty, NULL::text AS absent, route_id = 1 AS flag,
@@ -20,7 +21,6 @@ VALUES_SQL = """
            DATE '2026-01-02' AS day, TIMESTAMPTZ '2026-01-02 03:04:05.5+00' AS moment
     FROM routes WHERE route_id = 1
 """
-ENDLESS_SQL = "SELECT sum(a.dwell_seconds % (b.dwell_seconds + 1)) FROM scan_events a, scan_events b;"
 
 
 @pytest.fixture
@@ -101,7 +101,7 @@ def test_shell_has_history_progress_and_cancellation(freight_cluster, tmp_path):
         type_and_expect("SELECT count(*)\r", "-> ")
         type_and_expect("FROM routes;\r", "4000.*plimsoll> ")
         type_and_expect("\x1b[A\r", "4000.*plimsoll> ")
-        type_and_expect(ENDLESS_SQL + "\r", r"Running.*\d+%")
+        type_and_expect(ENDLESS_SQL + ";\r", r"Running.*\d+%")
         type_and_expect("\x03", "57014.*plimsoll> ")
         os.write(terminal, b"\x04")
         assert shell.wait(60) == 0

@@ -58,8 +58,11 @@ pub struct QueryInfo {
     pub plan_text: Option<Arc<str>>,
 }
 
+type EndObserver = Box<dyn Fn(&QueryInfo) + Send>;
+
 #[derive(Default)]
 pub(crate) struct Registry {
+    end_observers: Vec<EndObserver>,
     live: HashMap<QueryId, (QueryInfo, Arc<SetOnce<Error>>)>,
     ended: VecDeque<QueryInfo>,
 }
@@ -118,6 +121,11 @@ impl Cluster {
         QueryHandle { cluster: self.clone(), query_id, user_name: user_name.into(), cancellation }
     }
 
+    /// Calls `observe` for each statement that ends. It runs under the cluster's lock, so it must not block.
+    pub fn add_end_observer(&self, observe: impl Fn(&QueryInfo) + Send + 'static) {
+        self.shared.update_state(|state, _| state.registry.end_observers.push(Box::new(observe)));
+    }
+
     /// Returns the live queries and the last that ended, oldest first.
     pub fn list_queries(&self) -> Vec<QueryInfo> {
         let mut queries: Vec<_> = self.shared.update_state(|state, now| {
@@ -166,7 +174,7 @@ impl QueryHandle {
 
     /// Records the statement's outcome and returns its final entry. Later calls return `None`.
     pub fn finish(&self, outcome: Result<(), &Error>) -> Option<QueryInfo> {
-        self.cluster.shared.update_state(|state, now| {
+        let info = self.cluster.shared.update_state(|state, now| {
             let (info, _) = state.registry.live.remove(&self.query_id)?;
             let mut info = state.build_live_info(&info, now);
             info.error = outcome.err().cloned();
@@ -180,8 +188,21 @@ impl QueryHandle {
                 state.registry.ended.pop_front();
             }
             state.registry.ended.push_back(info.clone());
+            state.registry.end_observers.iter().for_each(|observe| observe(&info));
             Some(info)
-        })
+        })?;
+        tracing::info!(
+            query_id = %info.query_id,
+            user_name = info.user_name,
+            state = info.state.get_name(),
+            elapsed_ms = info.elapsed_ms,
+            queued_ms = info.statistics.queued_ms,
+            attempt_count = info.statistics.attempt_count,
+            spilled_bytes = info.statistics.spilled_bytes,
+            sqlstate = info.error.as_ref().map(|error| error.kind.get_sqlstate()),
+            "query ended"
+        );
+        Some(info)
     }
 }
 

@@ -1,6 +1,7 @@
 //! A coordinator process: its configuration, and the protocols that clients speak to it.
 
 mod config;
+mod http;
 mod postgres;
 mod tls;
 
@@ -16,8 +17,10 @@ use plimsoll_scan::Storage;
 use plimsoll_store::Store;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
 
 pub use crate::config::{CoordinatorConfig, Endpoint};
+use crate::http::HttpServer;
 use crate::postgres::PostgresServer;
 
 const WORKER_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -30,6 +33,8 @@ pub struct Coordinator {
     postgres: Arc<PostgresServer>,
     sql_listener: TcpListener,
     sql_address: SocketAddr,
+    http: Arc<HttpServer>,
+    _http_task: AbortOnDropHandle<()>,
 }
 
 impl Coordinator {
@@ -37,6 +42,7 @@ impl Coordinator {
         config.check_security()?;
         let tls_config = tls::load_config(&config)?;
         let (sql_listener, sql_address) = bind_listener(config.get_address(Endpoint::Sql), "--port")?;
+        let (http_listener, http_address) = bind_listener(config.get_address(Endpoint::Http), "--http-port")?;
 
         let Some(store_location) = &config.store else { bail!(InvalidArgument, "--store is required") };
         let storage = Storage::new(Handle::current(), || ());
@@ -46,8 +52,13 @@ impl Coordinator {
         let cluster =
             Cluster::start(ClusterConfig { address, link, limits: config.limits.clone() }, store.clone())?;
         let service = Service::start(config.service.clone(), cluster, store, storage).await?;
+        let http = HttpServer::new(service.clone());
+        let http_tls = tls_config.clone().map(|config| tls::build_acceptor(config, "http/1.1"));
+        let scheme = if http_tls.is_some() { "https" } else { "http" };
+        tracing::info!(url = format!("{scheme}://{http_address}/"), "serving the web page");
+        let _http_task = AbortOnDropHandle::new(tokio::spawn(http.clone().serve(http_listener, http_tls)));
         let postgres = Arc::new(PostgresServer::new(service.clone(), &config, tls_config));
-        Ok(Self { config, service, postgres, sql_listener, sql_address })
+        Ok(Self { config, service, postgres, sql_listener, sql_address, http, _http_task })
     }
 
     pub fn get_control_address(&self) -> SocketAddr {
@@ -63,26 +74,28 @@ impl Coordinator {
         let accept_clients = async {
             self.wait_for_workers().await;
             tracing::info!(sql = %self.sql_address, control = %self.get_control_address(), "coordinator ready");
+            self.http.set_accepting_sql(true);
             self.postgres.accept_clients(&self.sql_listener).await
         };
         tokio::select! {
             () = accept_clients => {}
             () = shutdown => {}
         }
+        self.http.set_accepting_sql(false);
         drop(self.sql_listener);
         self.postgres.drain(self.config.shutdown_timeout.into()).await;
         Ok(())
     }
 
     async fn wait_for_workers(&self) {
-        let count_workers = || {
-            let workers = self.service.get_cluster().list_workers();
-            workers.iter().filter(|worker| worker.state == WorkerState::Active).count()
-        };
-        while count_workers() < self.config.min_workers {
+        while count_active_workers(self.service.get_cluster()) < self.config.min_workers {
             tokio::time::sleep(WORKER_POLL_INTERVAL).await;
         }
     }
+}
+
+fn count_active_workers(cluster: &Cluster) -> usize {
+    cluster.list_workers().iter().filter(|worker| worker.state == WorkerState::Active).count()
 }
 
 fn bind_listener(address: SocketAddr, option: &str) -> Result<(TcpListener, SocketAddr)> {

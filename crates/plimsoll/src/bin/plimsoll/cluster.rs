@@ -22,7 +22,8 @@ const MIN_RESTART_INTERVAL: Duration = Duration::from_secs(1);
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The options that the cluster sets for each worker.
 const PER_WORKER_OPTIONS: [&str; 3] = ["coordinator", "spill-dir", "exchange-port"];
-const WORKER_DEFAULTS: [(&str, &str); 2] = [("memory-cap", "256MiB"), ("threads", "2")];
+const LOCAL_DEFAULTS: [(&str, &str); 3] =
+    [("shutdown-timeout", "1s"), ("memory-cap", "256MiB"), ("threads", "2")];
 
 #[derive(clap::Args)]
 pub struct ClusterOptions {
@@ -49,7 +50,7 @@ pub fn add_worker_options(mut command: clap::Command) -> clap::Command {
             command = command.arg(arg.help_heading("Each worker"));
         }
     }
-    command.mut_args(|arg| match WORKER_DEFAULTS.iter().find(|(long, _)| arg.get_long() == Some(long)) {
+    command.mut_args(|arg| match LOCAL_DEFAULTS.iter().find(|(long, _)| arg.get_long() == Some(long)) {
         Some((_, value)) => arg.required(false).default_value(value),
         None => arg,
     })

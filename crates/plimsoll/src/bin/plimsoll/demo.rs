@@ -54,8 +54,12 @@ async fn run_demo_in(directory: &Path, scale: f64) -> Result<()> {
     let options = CLUSTER_OPTIONS.into_iter().map(String::from).chain(directory_options);
     let cluster = LocalCluster::bind(&command.no_binary_name(true).try_get_matches_from(options)?).await?;
     let address = cluster.coordinator.get_sql_address();
-    let connection =
-        ConnectionConfig { host: address.ip().to_string(), port: address.port(), user: "demo".into() };
+    let connection = ConnectionConfig {
+        host: address.ip().to_string(),
+        port: address.port(),
+        user: "demo".into(),
+        tls_ca: None,
+    };
     let (finish_sender, finished) = tokio::sync::oneshot::channel::<()>();
     let run_job = async move {
         let _finish_on_drop = finish_sender;

@@ -1,7 +1,9 @@
 //! A PostgreSQL connection that shows a query's progress and reads its figures from `system.queries`.
 
 use std::future::poll_fn;
+use std::path::PathBuf;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
@@ -9,7 +11,13 @@ use bytesize::ByteSize;
 use futures::TryStreamExt;
 use indicatif::ProgressBar;
 use tokio::sync::watch;
-use tokio_postgres::{AsyncMessage, NoTls, SimpleQueryMessage, SimpleQueryRow};
+use tokio_postgres::config::SslMode;
+use tokio_postgres::{AsyncMessage, SimpleQueryMessage, SimpleQueryRow};
+use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::pki_types::CertificateDer;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 use super::output::ResultWriter;
 use crate::progress::create_progress_bar;
@@ -29,6 +37,25 @@ pub struct ConnectionConfig {
     /// The user's name. The password is read from PGPASSWORD
     #[arg(long, short = 'U', value_name = "NAME", default_value = "analyst")]
     pub user: String,
+    /// Requires TLS, and trusts the PEM certificates in this file
+    #[arg(long, value_name = "FILE")]
+    pub tls_ca: Option<PathBuf>,
+}
+
+impl ConnectionConfig {
+    fn load_tls_connector(&self) -> Result<MakeRustlsConnect> {
+        let mut roots = RootCertStore::empty();
+        if let Some(path) = &self.tls_ca {
+            let certificates =
+                CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+            roots.add_parsable_certificates(
+                certificates.with_context(|| format!("cannot read {}", path.display()))?,
+            );
+        }
+        let builder = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()));
+        let builder = builder.with_safe_default_protocol_versions()?.with_root_certificates(roots);
+        Ok(MakeRustlsConnect::new(builder.with_no_client_auth()))
+    }
 }
 
 pub struct Client {
@@ -36,17 +63,20 @@ pub struct Client {
     /// Reads `system.queries` while `connection` is busy.
     monitor: tokio_postgres::Client,
     query_id: watch::Receiver<Option<String>>,
+    tls: MakeRustlsConnect,
 }
 
 impl Client {
     pub async fn connect(config: &ConnectionConfig) -> Result<Self> {
         let (query_id_sender, query_id) = watch::channel(None);
-        let connection = open_connection(config, move |notice| match notice.strip_prefix(QUERY_ID_PREFIX) {
-            Some(id) => _ = query_id_sender.send(Some(id.to_owned())),
-            None => eprintln!("NOTICE: {notice}"),
-        });
-        let (connection, monitor) = tokio::try_join!(connection, open_connection(config, |_| ()))?;
-        Ok(Self { connection, monitor, query_id })
+        let tls = config.load_tls_connector()?;
+        let connection =
+            open_connection(config, &tls, move |notice| match notice.strip_prefix(QUERY_ID_PREFIX) {
+                Some(id) => _ = query_id_sender.send(Some(id.to_owned())),
+                None => eprintln!("NOTICE: {notice}"),
+            });
+        let (connection, monitor) = tokio::try_join!(connection, open_connection(config, &tls, |_| ()))?;
+        Ok(Self { connection, monitor, query_id, tls })
     }
 
     /// Writes the result of `sql` to `writer`, and returns a line that summarizes it. Ctrl-C cancels the query.
@@ -112,7 +142,7 @@ impl Client {
             if let Err(error) = tokio::signal::ctrl_c().await {
                 return error.into();
             }
-            if let Err(error) = self.connection.cancel_token().cancel_query(NoTls).await {
+            if let Err(error) = self.connection.cancel_token().cancel_query(self.tls.clone()).await {
                 return describe_error(error).context("cannot cancel the query");
             }
         }
@@ -152,14 +182,16 @@ pub fn parse_size(row: &SimpleQueryRow, column_index: usize) -> Result<ByteSize>
 
 async fn open_connection(
     config: &ConnectionConfig,
+    tls: &MakeRustlsConnect,
     handle_notice: impl Fn(&str) + Send + 'static,
 ) -> Result<tokio_postgres::Client> {
     let mut options = tokio_postgres::Config::new();
     options.host(&config.host).port(config.port).user(&config.user).connect_timeout(Duration::from_secs(10));
+    options.ssl_mode(if config.tls_ca.is_some() { SslMode::Require } else { SslMode::Disable });
     if let Ok(password) = std::env::var("PGPASSWORD") {
         options.password(password);
     }
-    let (client, mut connection) = (options.connect(NoTls).await.map_err(describe_error))
+    let (client, mut connection) = (options.connect(tls.clone()).await.map_err(describe_error))
         .with_context(|| format!("cannot connect to the coordinator at {}:{}", config.host, config.port))?;
     tokio::spawn(async move {
         while let Some(Ok(message)) = poll_fn(|context| connection.poll_message(context)).await {

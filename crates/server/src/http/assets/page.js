@@ -1,0 +1,149 @@
+// Polls the coordinator and renders the page. Text from the server only ever becomes text nodes.
+
+import { drawHeatmap, drawRangeChart } from "./charts.js";
+
+const POLL_INTERVAL_MS = 1000;
+const SHOWN_WORKER_COUNT = 10;
+const SIZE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
+
+const getElement = (id) => document.getElementById(id);
+
+function createElement(tag, properties = {}, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+function formatSize(bytes) {
+  const exponent = bytes > 0 ? Math.floor(Math.log2(bytes) / 10) : 0;
+  return `${(bytes / 1024 ** exponent).toFixed(exponent > 0 ? 1 : 0)} ${SIZE_UNITS[exponent]}`;
+}
+
+const formatDuration = (ms) => (ms < 1000 ? `${ms} ms` : `${(ms / 1000).toFixed(1)} s`);
+const formatState = ({ state }) => createElement("span", { className: `state-${state}` }, state);
+
+async function request(path, options) {
+  // Credentials in the page's URL would make a relative URL invalid for fetch.
+  const response = await fetch(new URL(path, location.origin + location.pathname), options);
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+/** `columns` are [title, function from an item to a string or node, class]. */
+function renderTable(id, columns, items, emptyText) {
+  const createRow = (tag, getContent) =>
+    createElement("tr", {}, ...columns.map((column) => createElement(tag, { className: column[2] ?? "" }, getContent(column))));
+  const rows = items.map((item) => createRow("td", ([, format]) => format(item)));
+  const emptyRow = createElement("tr", {}, createElement("td", { className: "empty" }, emptyText));
+  const table = createElement("table", { id }, ...(items.length ? [createRow("th", ([title]) => title), ...rows] : [emptyRow]));
+  updateNode(getElement(id), table);
+}
+
+/** Replaces only the cells that changed, so that focus, selection and a click in progress survive a refresh. */
+function updateNode(current, next) {
+  if (current.isEqualNode(next)) return;
+  if (!["TABLE", "TR"].includes(current.tagName)) return current.replaceWith(next);
+  const [currentChildren, nextChildren] = [[...current.children], [...next.children]];
+  currentChildren.forEach((child, index) => (nextChildren[index] ? updateNode(child, nextChildren[index]) : child.remove()));
+  current.append(...nextChildren.slice(currentChildren.length));
+}
+
+const createSizeColumn = (title, field) => [title, (item) => formatSize(item[field]), "number"];
+
+const WORKER_COLUMNS = [
+  ["Worker", (worker) => worker.address],
+  ["State", formatState],
+  createSizeColumn("Resident", "rss_bytes"),
+  createSizeColumn("Peak", "peak_rss_bytes"),
+  createSizeColumn("Cap", "memory_cap_bytes"),
+  createSizeColumn("Reserved", "reserved_bytes"),
+  createSizeColumn("On disk", "spill_bytes"),
+];
+const QUERY_COLUMNS = [
+  ["Query", ({ query_id }) => createElement("a", { href: `#${query_id}` }, query_id.slice(0, 8))],
+  ["User", (query) => query.user_name],
+  ["State", formatState],
+  ["SQL", (query) => query.sql, "sql"],
+  ["Queued", (query) => formatDuration(query.queued_ms), "number"],
+  ["Elapsed", (query) => formatDuration(query.elapsed_ms), "number"],
+  createSizeColumn("Peak memory", "peak_memory_bytes"),
+  createSizeColumn("Spilled", "spilled_bytes"),
+];
+const LIVE_COLUMNS = [
+  ...QUERY_COLUMNS,
+  ["Progress", (query) => query.wait_reason ?? createElement("progress", { value: query.progress })],
+  ["", ({ query_id }) => createElement("button", { value: query_id, onclick: cancelQuery }, "Cancel")],
+];
+const ENDED_COLUMNS = [...QUERY_COLUMNS, ["Submitted", (query) => new Date(query.submitted_at_ms).toLocaleString()]];
+
+async function cancelQuery(event) {
+  const options = { method: "POST", headers: { "X-Plimsoll-Request": "1" } };
+  await request(`api/queries/${event.target.value}/cancel`, options).catch((error) => alert(error.message));
+}
+
+function renderWorkers({ workers, sample_count, period_seconds }) {
+  const filter = getElement("worker-filter").value;
+  const matches = workers.filter(({ address, state }) => `${address} ${state}`.includes(filter));
+  const histories = matches.map((worker) => worker.rss_percents);
+  drawRangeChart(getElement("range-chart"), histories, sample_count);
+  const workersPerRow = drawHeatmap(getElement("heatmap"), histories, sample_count, period_seconds);
+  getElement("heatmap-caption").textContent =
+    workersPerRow > 1 ? `Each row is the highest of ${workersPerRow} workers. Filter to see fewer.` : "One row a worker.";
+
+  const getUsage = (worker) => worker.rss_bytes / worker.memory_cap_bytes;
+  const shown = matches.length > SHOWN_WORKER_COUNT ? matches.toSorted((left, right) => getUsage(right) - getUsage(left)) : matches;
+  renderTable("workers", WORKER_COLUMNS, shown.slice(0, SHOWN_WORKER_COUNT), "No workers");
+  getElement("workers-caption").textContent =
+    matches.length > SHOWN_WORKER_COUNT ? `The ${SHOWN_WORKER_COUNT} of ${matches.length} workers that are nearest their cap.` : "";
+}
+
+function renderQueries({ live, ended }) {
+  renderTable("live-queries", LIVE_COLUMNS, live, "No queries");
+  renderTable("ended-queries", ENDED_COLUMNS, ended, "No queries");
+}
+
+/** Shows the query whose id is in the URL's fragment. */
+async function refreshDetails() {
+  const queryId = location.hash.slice(1);
+  if (!queryId) return getElement("details").close();
+  const query = await request(`api/queries/${encodeURIComponent(queryId)}`);
+  if (queryId !== location.hash.slice(1)) return;
+  const texts = {
+    title: `Query ${query.query_id}`,
+    summary:
+      `${query.user_name}, ${query.state}, ${formatDuration(query.elapsed_ms)} (${formatDuration(query.queued_ms)} queued), ` +
+      `attempts ${query.attempt_count}, peak memory ${formatSize(query.peak_memory_bytes)}, spilled ${formatSize(query.spilled_bytes)}`,
+    error: query.error ?? "",
+    sql: query.sql,
+    plan: query.plan ?? "This statement has no distributed plan.",
+  };
+  for (const [name, text] of Object.entries(texts)) {
+    const element = getElement(`details-${name}`);
+    if (element.textContent !== text) element.textContent = text;
+  }
+  if (!getElement("details").open) getElement("details").showModal();
+}
+
+async function refreshPage() {
+  try {
+    const [memory, queries] = await Promise.all([request("api/workers"), request("api/queries")]);
+    renderWorkers(memory);
+    renderQueries(queries);
+    const countInState = (items, state) => items.filter((item) => item.state === state).length;
+    getElement("summary").textContent =
+      `${countInState(memory.workers, "active")} active workers, ` +
+      `${countInState(queries.live, "running")} running, ${countInState(queries.live, "queued")} queued`;
+    await refreshDetails();
+    getElement("error").textContent = "";
+  } catch (error) {
+    getElement("error").textContent = `Cannot refresh: ${error.message}`;
+  }
+}
+
+addEventListener("hashchange", refreshPage);
+getElement("worker-filter").addEventListener("input", refreshPage);
+getElement("details").addEventListener("close", () => history.replaceState(null, "", location.href.split("#")[0]));
+for (;;) {
+  if (!document.hidden) await refreshPage();
+  await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+}

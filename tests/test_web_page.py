@@ -1,0 +1,97 @@
+"""The web page, in headless Chromium."""
+
+import re
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.programs import require_program
+from harness.workload import ENDLESS_SQL
+
+MARKUP = "<img/src=x/onerror=alert(1)>"
+expect.set_options(timeout=60_000)
+
+
+@pytest.fixture
+def page():
+    """A page that must raise no script error."""
+    executable_path = require_program("chromium")
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=executable_path, args=["--disable-quic"]).new_page()
+        errors = []
+        page.on("pageerror", lambda error: errors.append(error))
+        yield page
+        assert not errors
+
+
+def get_url(cluster):
+    return f"http://127.0.0.1:{cluster.coordinators[0].http_port}/"
+
+
+def test_queued_and_running_queries_can_be_cancelled(page, freight, tmp_path):
+    config = ClusterConfig(data=freight, coordinator_arguments=["--max-running-queries-per-user=1"])
+    with ThreadPoolExecutor() as executor, Cluster(config, tmp_path) as cluster:
+        page.goto(get_url(cluster))
+        rows = page.locator("#live-queries tr")
+        running = executor.submit(cluster.execute, ENDLESS_SQL)
+        expect(rows.filter(has=page.locator("progress"))).to_have_count(1)
+        queued = executor.submit(cluster.execute, ENDLESS_SQL)
+        expect(page.locator("#summary")).to_have_text("2 active workers, 1 running, 1 queued")
+
+        rows.filter(has_text="--max-running-queries-per-user").get_by_role("button", name="Cancel").click()
+        assert isinstance(queued.exception(), psycopg.errors.QueryCanceled)
+        expect(page.locator("#summary")).to_have_text("2 active workers, 1 running, 0 queued")
+        rows.get_by_role("button", name="Cancel").click()
+        assert isinstance(running.exception(), psycopg.errors.QueryCanceled)
+        expect(page.locator("#ended-queries .state-cancelled")).to_have_count(2)
+
+
+def test_history_and_plan_survive_a_restart_and_stay_text(page, freight, tmp_path):
+    sql = f"SELECT count(*) FROM parcels JOIN routes USING (route_id) WHERE region <> '{MARKUP}'"
+    requested_urls = []
+    page.on("request", lambda request: requested_urls.append(request.url))
+    with Cluster(ClusterConfig(data=freight), tmp_path) as cluster:
+        with cluster.connect(user=MARKUP) as connection:
+            connection.execute(sql)
+        coordinator = cluster.coordinators[0]
+        assert coordinator.stop() == 0
+        coordinator.start()
+        coordinator.wait_for_port(coordinator.http_port)
+
+        page.goto(get_url(cluster))
+        row = page.locator("#ended-queries tr", has_text=sql)
+        expect(row.locator("td").nth(1)).to_have_text(MARKUP)
+        row.get_by_role("link").click()
+        expect(page.locator("#details-sql")).to_have_text(sql)
+        expect(page.locator("#details-plan")).to_contain_text(re.compile(r"Join.*rows\D+900,?000", re.DOTALL))
+        expect(page.locator("img")).to_have_count(0)
+        assert all(url.startswith(get_url(cluster)) for url in requested_urls)
+
+
+def test_one_full_worker_stands_out_among_a_thousand(page, freight_cluster):
+    def add_workers(route):
+        document = route.fetch().json()
+        sample_count, worker = document["sample_count"], document["workers"][0]
+        assert len(worker["rss_percents"]) == sample_count
+        workers = [
+            worker | {"address": f"worker-{index}", "rss_percents": [10] * sample_count}
+            for index in range(1_000)
+        ]
+        workers[777] |= {"rss_bytes": worker["memory_cap_bytes"], "rss_percents": [100] * sample_count}
+        route.fulfill(json=document | {"workers": workers})
+
+    page.route("**/api/workers", add_workers)
+    page.goto(get_url(freight_cluster))
+    expect(page.locator("#workers td").first).to_have_text("worker-777")
+    expect(page.locator("#workers-caption")).to_contain_text("10 of 1000 workers")
+    dark_pixel_count = page.locator("#heatmap").evaluate("""canvas => {
+        const { data } = canvas.getContext("2d").getImageData(canvas.width / 2, 0, 1, canvas.height);
+        return data.filter((red, index) => index % 4 === 0 && red < 60 && data[index + 3] === 255).length;
+    }""")
+    assert 1 <= dark_pixel_count <= 4
+    page.get_by_label("Filter workers").fill("worker-999")
+    expect(page.locator("#workers tr")).to_have_count(2)
+    page.unroute_all(behavior="wait")
