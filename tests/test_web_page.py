@@ -41,7 +41,7 @@ def test_queued_and_running_queries_can_be_cancelled(page, freight, tmp_path):
         queued = executor.submit(cluster.execute, ENDLESS_SQL)
         expect(page.locator("#summary")).to_have_text("2 active workers, 1 running, 1 queued")
 
-        rows.filter(has_text="--max-running-queries-per-user").get_by_role("button", name="Cancel").click()
+        rows.filter(has_text="max-running-queries-per-user").get_by_role("button", name="Cancel").click()
         assert isinstance(queued.exception(), psycopg.errors.QueryCanceled)
         expect(page.locator("#summary")).to_have_text("2 active workers, 1 running, 0 queued")
         rows.get_by_role("button", name="Cancel").click()
