@@ -192,3 +192,25 @@ pub(crate) fn name_file(url: &str, error: Error) -> Error {
 pub(crate) fn is_local(url: &str) -> bool {
     url.starts_with(FILE_SCHEME)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn s3_needs_an_explicit_credential_source() {
+        let error = configure_s3(AmazonS3Builder::new()).unwrap_err();
+        assert!(error.message.contains("AWS_ACCESS_KEY_ID"), "{error}");
+        assert!(configure_s3(AmazonS3Builder::new().with_config(AmazonS3ConfigKey::RoleArn, "role")).is_err());
+        assert!(configure_s3(AmazonS3Builder::new().with_skip_signature(false)).is_err());
+        assert!(configure_s3(AmazonS3Builder::new().with_skip_signature(true)).is_ok());
+        assert!(configure_s3(AmazonS3Builder::new().with_access_key_id("key")).is_ok());
+    }
+
+    #[test]
+    fn normalizes_urls() {
+        assert_eq!(normalize_url("/data/./old/../a b%20/").unwrap(), "file:///data/a b%20");
+        assert_eq!(normalize_url("s3://bucket/key/").unwrap(), "s3://bucket/key");
+        assert!(normalize_url("gs://bucket/key").is_err());
+    }
+}

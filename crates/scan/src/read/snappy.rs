@@ -78,17 +78,28 @@ fn parse_element(input: &mut &[u8]) -> Option<Element> {
     })
 }
 
-/// For each tag, the element's length, and above it the bits of the distance that the tag holds. Elements that
-/// the fast path does not handle have a length of 0.
-const TAG_TABLE: [u16; 256] = {
-    let mut table = [0; 256];
+/// What a tag says about its element. A literal has a distance of 0.
+#[derive(Clone, Copy)]
+struct TagEntry {
+    length: u16,
+    /// The distance is the two bytes after the tag, masked, plus the bits that the tag holds.
+    distance_mask: u16,
+    distance_bits: u16,
+    /// A copy from a shorter distance overlaps its own output. No distance reaches it for an unusual element.
+    min_distance: u16,
+}
+
+const TAG_TABLE: [TagEntry; 256] = {
+    let mut table = [TagEntry { length: 0, distance_mask: 0, distance_bits: 0, min_distance: 0 }; 256];
     let mut tag = 0;
     while tag < 256 {
-        table[tag as usize] = match (tag & 3, tag >> 2) {
-            (0, length @ ..60) | (2, length) => length + 1,
-            (1, bits) => ((bits & 7) + 4) | (bits >> 3 << 8),
-            _ => 0,
+        let (length, distance_mask, distance_bits, min_distance) = match (tag & 3, tag >> 2) {
+            (0, bits @ ..60) => (bits + 1, 0, 0, 0),
+            (1, bits) => ((bits & 7) + 4, 0xff, bits >> 3 << 8, (bits & 7) + 4),
+            (2, bits) => (bits + 1, 0xffff, 0, bits + 1),
+            _ => (0, 0, 0, 1),
         };
+        table[tag as usize] = TagEntry { length, distance_mask, distance_bits, min_distance };
         tag += 1;
     }
     table
@@ -96,33 +107,26 @@ const TAG_TABLE: [u16; 256] = {
 
 /// Decodes elements with fixed-size moves, and without branching on whether an element is a literal or a copy,
 /// which is unpredictable. It stops at an unusual element, and near the end of either buffer.
+#[inline(never)]
 fn decode_short_elements(input: &mut &[u8], output: &mut [u8], mut end: usize) -> usize {
-    let (input_limit, output_limit) =
-        (input.len().saturating_sub(MARGIN), output.len().saturating_sub(MARGIN));
-    let (source, target) = (input.as_ptr(), output.as_mut_ptr());
-    let mut position = 0;
-    while position < input_limit && end < output_limit {
-        // SAFETY: more than `MARGIN` bytes follow `position`.
-        let word = u32::from_le(unsafe { source.add(position).cast::<u32>().read_unaligned() }) as usize;
-        let (kind, entry) = (word & 3, usize::from(TAG_TABLE[word & 0xff]));
-        let length = entry & 0xff;
-        let distance = (word >> 8 & ((1 << (8 * kind)) - 1)) | (entry & 0xff00);
-        let is_literal = kind == 0;
-        if length == 0 || distance > end {
+    let input_limit = input[input.len().saturating_sub(MARGIN)..].as_ptr();
+    let output_limit = output.len().saturating_sub(MARGIN);
+    let (mut source, target) = (input.as_ptr(), output.as_mut_ptr());
+    while source < input_limit && end < output_limit {
+        // SAFETY: more than `MARGIN` bytes follow `source`.
+        let (tag, suffix) = unsafe { (usize::from(*source), source.add(1).cast::<u16>().read_unaligned()) };
+        let entry = &TAG_TABLE[tag];
+        let distance = usize::from(u16::from_le(suffix) & entry.distance_mask | entry.distance_bits);
+        if distance > end {
             break;
         }
-        let from = select_unpredictable(
-            is_literal,
-            source.wrapping_add(position + 1),
-            target.wrapping_add(end - distance),
-        );
-        // SAFETY: `from` is at most `end` in the output, or `position + 1` in the input. Both buffers have
-        // `MARGIN` bytes from there on, and no move extends further than that, since `length <= MARGIN`.
+        // SAFETY: `from` is just after `source` in the input, or at most `end` in the output. Both buffers have
+        // `MARGIN` bytes from there on, and no move extends further than that.
         unsafe {
-            let to = target.add(end);
-            if select_unpredictable(is_literal, MARGIN, distance) >= length {
+            let (from, to) = (select_unpredictable(distance == 0, source.add(1), target.add(end - distance)), target.add(end));
+            if distance >= entry.min_distance.into() {
                 std::ptr::copy(from, to, 16);
-                if length > 16 {
+                if entry.length > 16 {
                     std::ptr::copy(from.add(16), to.add(16), MARGIN - 16);
                 }
             } else if distance >= 8 {
@@ -131,10 +135,11 @@ fn decode_short_elements(input: &mut &[u8], output: &mut [u8], mut end: usize) -
                 break;
             }
         }
-        position += select_unpredictable(is_literal, (word >> 2 & 0x3f) + 2, kind + 1);
-        end += length;
+        // The next tag's address does not wait for the table.
+        source = source.wrapping_add(select_unpredictable(tag & 3 == 0, (tag >> 2) + 2, (tag & 3) + 1));
+        end += usize::from(entry.length);
     }
-    *input = &input[position..];
+    *input = &input[source.addr() - input.as_ptr().addr()..];
     end
 }
 

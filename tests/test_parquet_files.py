@@ -1,0 +1,119 @@
+"""Files from other writers give DuckDB's answers at a 200 MB cap, in a directory and on S3."""
+
+import duckdb
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.minio import BUCKET
+from harness.process import wait_until
+from harness.reference import assert_matches_duckdb, connect_duckdb
+
+MIXED_ROWS = """
+    SELECT id, (id % 100)::TINYINT AS small, nullif(hash(id) % 1000, 7)::INTEGER AS code, id % 3 = 0 AS flag,
+           (id / 7)::DECIMAL(12, 2) AS price, (-id * 1e9)::DECIMAL(30, 4) AS total, id / 4 AS ratio,
+           TIMESTAMP '2026-01-01' + to_seconds(id) AS moment, DATE '1969-12-01' + (id % 999)::INTEGER AS day,
+           md5(id::TEXT) AS digest, CASE WHEN id % 5 > 0 THEN 'kind é ' || id % 40 END AS kind
+    FROM range(300000) AS rows(id)
+"""
+PYARROW_OPTIONS = {
+    "pyarrow_default": {},
+    "pyarrow_zstd_v2": {"compression": "zstd", "data_page_version": "2.0", "write_page_index": True},
+    "pyarrow_gzip_plain": {"compression": "gzip", "use_dictionary": False, "write_statistics": False},
+    "pyarrow_like_spark": {"flavor": "spark", "store_decimal_as_integer": True, "write_page_checksum": True},
+}
+DUCKDB_OPTIONS = {
+    "duckdb_default": "FORMAT parquet",
+    "duckdb_v2": "FORMAT parquet, PARQUET_VERSION v2, COMPRESSION lz4_raw",
+}
+
+
+@pytest.fixture(scope="module")
+def data(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("data")
+    connection = duckdb.connect(config={"threads": 2})
+    rows = pa.table(connection.sql(MIXED_ROWS))
+    for name, options in PYARROW_OPTIONS.items():
+        pq.write_table(rows, directory / f"{name}.parquet", **options)
+    for name, options in DUCKDB_OPTIONS.items():
+        connection.execute(f"COPY ({MIXED_ROWS}) TO '{directory}/{name}.parquet' ({options})")
+    # DuckDB's default settings put each 100 MB of these strings in one page.
+    long_notes = "SELECT id, repeat(md5(id::TEXT), 30) AS note FROM range(130000) AS rows(id)"
+    connection.execute(f"COPY ({long_notes}) TO '{directory}/long_notes.parquet'")
+    pq.write_to_dataset(rows.slice(0, 3000), directory / "partitioned", partition_cols=["flag", "small"])
+    return directory
+
+
+@pytest.fixture(scope="module", params=["directory", "s3"])
+def cluster(request, data, tmp_path_factory):
+    config = ClusterConfig(data=data)
+    if request.param == "s3":
+        minio = request.getfixturevalue("minio")
+        config = ClusterConfig(
+            data=minio.upload_directory(data, "files"), environment=minio.client_environment
+        )
+    with Cluster(config, tmp_path_factory.mktemp("state")) as cluster:
+        yield cluster
+        cluster.check_memory_cap()
+
+
+@pytest.fixture(scope="module")
+def reference(data):
+    return connect_duckdb(data)
+
+
+@pytest.mark.parametrize("table", [*PYARROW_OPTIONS, *DUCKDB_OPTIONS])
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "id % 41 = 0",
+        "code IS NULL OR kind = 'kind é 11' AND flag",
+        "moment >= TIMESTAMP '2026-01-04 10:00:00' AND price > 42000.5 AND day < DATE '1971-01-01'",
+    ],
+)
+def test_rows_equal_duckdb(cluster, reference, table, condition):
+    assert assert_matches_duckdb(cluster, reference, f"SELECT * FROM {table} WHERE {condition}")
+
+
+def test_page_of_100_mb(cluster, reference):
+    sql = "SELECT count(*), min(note), max(note), sum(length(note)) FROM long_notes WHERE id % 3 = 0"
+    assert_matches_duckdb(cluster, reference, sql)
+
+
+@pytest.mark.parametrize("condition", ["true", "small = 12", "small % 10 = 3 AND id > 1000"])
+def test_hive_partitions(cluster, reference, condition):
+    assert assert_matches_duckdb(
+        cluster, reference, f"SELECT id, small, kind FROM partitioned WHERE {condition}"
+    )
+
+
+def test_object_added_is_seen_and_object_replaced_is_not_mixed(minio, tmp_path):
+    file_count, row_count = 40, 60_000
+
+    def write_part(index, value):
+        rows = pa.table({"value": pa.repeat(value, row_count)})
+        pq.write_table(rows, f"{BUCKET}/changing/numbers/{index:02}.parquet", filesystem=minio.filesystem)
+
+    write_part(0, 1)
+    config = ClusterConfig(
+        data=minio.get_url("changing"), environment=minio.client_environment, worker_count=1
+    )
+    with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:
+        assert cluster.fetch_value("SELECT sum(value) FROM numbers") == row_count
+        for index in range(1, file_count):
+            write_part(index, 1)
+        assert cluster.fetch_value("SELECT sum(value) FROM numbers") == file_count * row_count
+
+        # The query is planned, with its file list, while the only worker is paused.
+        cluster.workers[0].pause()
+        connection.pgconn.send_query(b"SELECT sum(value) AS total FROM numbers")
+        sql = "SELECT 1 FROM system.queries WHERE sql LIKE 'SELECT sum(value) AS total%'"
+        wait_until(lambda: cluster.fetch_rows(sql), "the query is registered")
+        write_part(file_count - 1, 2)
+        cluster.workers[0].resume()
+        result = connection.pgconn.get_result()
+        assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"40001"
+        assert b"39.parquet" in result.error_message
+        assert cluster.fetch_value("SELECT sum(value) FROM numbers") == (file_count + 1) * row_count
