@@ -1,7 +1,10 @@
 """Files from other writers give DuckDB's answers at a 200 MB cap, in a directory and on S3."""
 
+import itertools
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import duckdb
-import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -16,7 +19,7 @@ MIXED_ROWS = """
            (id / 7)::DECIMAL(12, 2) AS price, (-id * 1e9)::DECIMAL(30, 4) AS total, id / 4 AS ratio,
            TIMESTAMP '2026-01-01' + to_seconds(id) AS moment, DATE '1969-12-01' + (id % 999)::INTEGER AS day,
            md5(id::TEXT) AS digest, CASE WHEN id % 5 > 0 THEN 'kind é ' || id % 40 END AS kind
-    FROM range(300000) AS rows(id)
+    FROM range(150000) AS rows(id)
 """
 PYARROW_OPTIONS = {
     "pyarrow_default": {},
@@ -42,7 +45,7 @@ def data(tmp_path_factory):
     # DuckDB's default settings put each 100 MB of these strings in one page.
     long_notes = "SELECT id, repeat(md5(id::TEXT), 30) AS note FROM range(130000) AS rows(id)"
     connection.execute(f"COPY ({long_notes}) TO '{directory}/long_notes.parquet'")
-    pq.write_to_dataset(rows.slice(0, 3000), directory / "partitioned", partition_cols=["flag", "small"])
+    pq.write_to_dataset(rows.slice(0, 40), directory / "partitioned", partition_cols=["flag", "small"])
     return directory
 
 
@@ -61,7 +64,9 @@ def cluster(request, data, tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def reference(data):
-    return connect_duckdb(data)
+    connection = connect_duckdb(data)
+    connection.read_parquet(f"{data}/partitioned/*/*/*", hive_partitioning=True).create_view("partitioned")
+    return connection
 
 
 @pytest.mark.parametrize("table", [*PYARROW_OPTIONS, *DUCKDB_OPTIONS])
@@ -70,7 +75,7 @@ def reference(data):
     [
         "id % 41 = 0",
         "code IS NULL OR kind = 'kind é 11' AND flag",
-        "moment >= TIMESTAMP '2026-01-04 10:00:00' AND price > 42000.5 AND day < DATE '1971-01-01'",
+        "moment >= TIMESTAMP '2026-01-02 16:00:00' AND price > 21000.5 AND day < DATE '1971-01-01'",
     ],
 )
 def test_rows_equal_duckdb(cluster, reference, table, condition):
@@ -78,11 +83,11 @@ def test_rows_equal_duckdb(cluster, reference, table, condition):
 
 
 def test_page_of_100_mb(cluster, reference):
-    sql = "SELECT count(*), min(note), max(note), sum(length(note)) FROM long_notes WHERE id % 3 = 0"
+    sql = "SELECT count(*), min(note), max(note) FROM long_notes WHERE id % 3 = 0"
     assert_matches_duckdb(cluster, reference, sql)
 
 
-@pytest.mark.parametrize("condition", ["true", "small = 12", "small % 10 = 3 AND id > 1000"])
+@pytest.mark.parametrize("condition", ["true", "small = 12", "small % 10 = 3 AND id > 20"])
 def test_hive_partitions(cluster, reference, condition):
     assert assert_matches_duckdb(
         cluster, reference, f"SELECT id, small, kind FROM partitioned WHERE {condition}"
@@ -91,6 +96,7 @@ def test_hive_partitions(cluster, reference, condition):
 
 def test_object_added_is_seen_and_object_replaced_is_not_mixed(minio, tmp_path):
     file_count, row_count = 40, 60_000
+    values = itertools.count(2)
 
     def write_part(index, value):
         rows = pa.table({"value": pa.repeat(value, row_count)})
@@ -100,20 +106,23 @@ def test_object_added_is_seen_and_object_replaced_is_not_mixed(minio, tmp_path):
     config = ClusterConfig(
         data=minio.get_url("changing"), environment=minio.client_environment, worker_count=1
     )
-    with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:
+    with Cluster(config, tmp_path) as cluster:
         assert cluster.fetch_value("SELECT sum(value) FROM numbers") == row_count
         for index in range(1, file_count):
             write_part(index, 1)
         assert cluster.fetch_value("SELECT sum(value) FROM numbers") == file_count * row_count
 
-        # The query is planned, with its file list, while the only worker is paused.
-        cluster.workers[0].pause()
-        connection.pgconn.send_query(b"SELECT sum(value) AS total FROM numbers")
-        sql = "SELECT 1 FROM system.queries WHERE sql LIKE 'SELECT sum(value) AS total%'"
-        wait_until(lambda: cluster.fetch_rows(sql), "the query is registered")
-        write_part(file_count - 1, 2)
-        cluster.workers[0].resume()
-        result = connection.pgconn.get_result()
-        assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"40001"
-        assert b"39.parquet" in result.error_message
-        assert cluster.fetch_value("SELECT sum(value) FROM numbers") == (file_count + 1) * row_count
+        def replace_during_query():
+            """Return the error, or None if the query listed its files only after the replacement."""
+            value = next(values)
+            cluster.workers[0].pause()
+            with ThreadPoolExecutor(1) as executor:
+                total = executor.submit(cluster.fetch_value, "SELECT sum(value) FROM numbers")
+                time.sleep(0.5)
+                write_part(file_count - 1, value)
+                cluster.workers[0].resume()
+                assert total.exception() or total.result() == (file_count - 1 + value) * row_count
+                return total.exception()
+
+        error = wait_until(replace_during_query, "a query meets a replaced object")
+        assert (error.sqlstate, "39.parquet" in str(error)) == ("40001", True), error

@@ -12,6 +12,7 @@ use plimsoll_protocol::scan::{ScanColumn, ScanSpec, Split};
 use plimsoll_scan::{ScanOutcome, Scanner, SplitProgress, Storage, Table};
 
 const REPETITION_COUNT: usize = 5;
+const PLAN_REPETITION_COUNT: usize = 100;
 const DAY: i128 = 86_400_000_000;
 /// 2026-03-01.
 const START: i128 = 20_513 * DAY;
@@ -41,7 +42,7 @@ fn list_scans() -> Vec<(&'static str, &'static str, &'static str, Vec<Comparison
     ]
 }
 
-fn build_spec(table: &Table, output: &str, comparisons: Vec<Comparison>) -> Result<ScanSpec> {
+fn build_spec(table: &Table, output: &str, comparisons: &[Comparison]) -> Result<ScanSpec> {
     let schema = table.get_schema();
     let describe = |field: &arrow::datatypes::FieldRef| ScanColumn {
         name: field.name().clone(),
@@ -107,16 +108,22 @@ fn main() -> Result<()> {
         if !name.starts_with(&prefix) {
             continue;
         }
-        let start = Instant::now();
-        let table = runtime.block_on(Table::open(&storage, &format!("{data_url}/{table_name}")))?;
-        let spec = build_spec(&table, output, comparisons)?;
-        let read_count = runtime.block_on(table.estimate(&spec))?.row_count;
-        let splits: Vec<_> = runtime.block_on(table.list_splits(&spec).try_collect())?;
-        let plan_ms = start.elapsed().as_secs_f64() * 1e3;
+        let plan_scan = || {
+            let start = Instant::now();
+            let table = runtime.block_on(Table::open(&storage, &format!("{data_url}/{table_name}")))?;
+            let spec = build_spec(&table, output, &comparisons)?;
+            let read_count = runtime.block_on(table.estimate(&spec))?.row_count;
+            let splits: Vec<_> = runtime.block_on(table.list_splits(&spec).try_collect())?;
+            Ok((start.elapsed(), spec, read_count, splits))
+        };
+        let plans: Vec<_> = (0..PLAN_REPETITION_COUNT).map(|_| plan_scan()).collect::<Result<_>>()?;
+        let (elapsed, spec, read_count, splits) =
+            plans.into_iter().min_by_key(|plan| plan.0).expect("there is a plan");
+        let plan_ms = elapsed.as_secs_f64() * 1e3;
         let Measurement { seconds, row_count, scratch_bytes, restart_count } =
             measure_splits(&Scanner::new(&spec, storage.clone())?, &splits)?;
         let (row_ns, scratch_mb) = (seconds * 1e9 / read_count as f64, scratch_bytes as f64 / 1e6);
-        print!("{name:26} {plan_ms:7.1} {read_count:10} {row_count:12} ");
+        print!("{name:26} {plan_ms:7.2} {read_count:10} {row_count:12} ");
         println!("{row_ns:7.2} {scratch_mb:11.1} {restart_count:9}");
     }
     Ok(())

@@ -201,7 +201,9 @@ mod tests {
     fn s3_needs_an_explicit_credential_source() {
         let error = configure_s3(AmazonS3Builder::new()).unwrap_err();
         assert!(error.message.contains("AWS_ACCESS_KEY_ID"), "{error}");
-        assert!(configure_s3(AmazonS3Builder::new().with_config(AmazonS3ConfigKey::RoleArn, "role")).is_err());
+        assert!(
+            configure_s3(AmazonS3Builder::new().with_config(AmazonS3ConfigKey::RoleArn, "role")).is_err()
+        );
         assert!(configure_s3(AmazonS3Builder::new().with_skip_signature(false)).is_err());
         assert!(configure_s3(AmazonS3Builder::new().with_skip_signature(true)).is_ok());
         assert!(configure_s3(AmazonS3Builder::new().with_access_key_id("key")).is_ok());

@@ -123,7 +123,10 @@ fn decode_short_elements(input: &mut &[u8], output: &mut [u8], mut end: usize) -
         // SAFETY: `from` is just after `source` in the input, or at most `end` in the output. Both buffers have
         // `MARGIN` bytes from there on, and no move extends further than that.
         unsafe {
-            let (from, to) = (select_unpredictable(distance == 0, source.add(1), target.add(end - distance)), target.add(end));
+            let (from, to) = (
+                select_unpredictable(distance == 0, source.add(1), target.add(end - distance)),
+                target.add(end),
+            );
             if distance >= entry.min_distance.into() {
                 std::ptr::copy(from, to, 16);
                 if entry.length > 16 {

@@ -29,7 +29,6 @@ pub use self::statistics::ColumnStatistics;
 use self::statistics::{SampledChunk, combine_chunks};
 use self::summary::Footer;
 use crate::Storage;
-use crate::types::get_engine_type;
 
 /// The most directories of one level, and the most files, in a sample.
 const SAMPLED_DIRECTORY_COUNT: usize = 32;
@@ -51,7 +50,8 @@ pub struct Table {
     storage: Storage,
     root: Arc<Directory>,
     schema: SchemaRef,
-    is_declared: bool,
+    /// The columns whose types were declared, and not inferred.
+    declared_names: Arc<[String]>,
     sample: Vec<SampledFile>,
 }
 
@@ -74,23 +74,18 @@ impl Table {
         Self::open_with_columns(storage, url, &[]).await
     }
 
-    /// Like [`Self::open`], but `columns`, unless empty, declares the table's columns and partition columns.
+    /// Like [`Self::open`], but with declared `columns`. If all are partition columns, the rest are inferred.
     pub async fn open_with_columns(storage: &Storage, url: &str, columns: &[Field]) -> Result<Arc<Self>> {
         let root = Directory::open_root(storage, url).await?;
         let select_all: DirectoryFilter = Arc::new(|_| Ok(true));
         let sample = sample_footers(storage, &root, &select_all).await?;
-        let is_declared = !columns.is_empty();
-        let fields = if is_declared {
-            let convert =
-                |column: &Field| Ok(Field::new(column.name(), get_engine_type(column.data_type())?, true));
-            columns.iter().map(convert).collect::<Result<_>>()?
-        } else if sample.is_empty() {
-            bail!(UndefinedTable, "there is no Parquet file at {url}")
-        } else {
-            schema::infer_fields(&root, &sample)
-        };
+        if columns.is_empty() && sample.is_empty() {
+            bail!(UndefinedTable, "there is no Parquet file at {url}");
+        }
+        let fields = schema::choose_fields(&root, &sample, columns)?;
+        let declared_names = columns.iter().map(|column| column.name().clone()).collect();
         let schema = Arc::new(Schema::new(fields));
-        Ok(Arc::new(Self { storage: storage.clone(), root, schema, is_declared, sample }))
+        Ok(Arc::new(Self { storage: storage.clone(), root, schema, declared_names, sample }))
     }
 
     /// Returns the columns in engine types. An unreadable column has type `Null`, and scanning it is refused.
@@ -134,7 +129,7 @@ impl Table {
     }
 
     fn create_selector(&self, spec: &ScanSpec) -> Result<(Arc<Selector>, DirectoryFilter)> {
-        let selector = Arc::new(Selector::new(spec, self.is_declared)?);
+        let selector = Arc::new(Selector::new(spec, self.declared_names.clone())?);
         Ok((selector.clone(), Arc::new(move |directory| selector.select_directory(directory))))
     }
 }

@@ -15,9 +15,32 @@ use super::directory::Directory;
 use super::summary::{FileColumn, Footer};
 use crate::types::{convert_array, get_engine_type, is_convertible, widen_types};
 
-/// Returns the files' columns in order of first appearance, and then the partition columns. A column whose files
-/// disagree keeps the first type, so that only the queries that use it fail.
-pub fn infer_fields(root: &Directory, files: &[SampledFile]) -> Vec<Field> {
+/// Returns the declared columns, unless they are all partition columns. Otherwise returns the files' columns and
+/// then the partition columns, each with its declared type if it has one.
+pub fn choose_fields(root: &Directory, files: &[SampledFile], declared: &[Field]) -> Result<Vec<Field>> {
+    let convert = |field: &Field| Ok(Field::new(field.name(), get_engine_type(field.data_type())?, true));
+    let declared: Vec<_> = declared.iter().map(convert).collect::<Result<_>>()?;
+    let mut partitions = Vec::new();
+    collect_partition_values(root, &mut partitions);
+    if !declared.iter().all(|field| partitions.iter().any(|(key, _)| is_same_name(key, field.name()))) {
+        return Ok(declared);
+    }
+    let mut fields = infer_file_fields(files);
+    for (key, values) in partitions {
+        let index = fields.iter().position(|field| is_same_name(field.name(), key)).unwrap_or_else(|| {
+            fields.push(Field::new(key, infer_partition_type(&values), true));
+            fields.len() - 1
+        });
+        if let Some(field) = declared.iter().find(|field| is_same_name(field.name(), key)) {
+            fields[index] = field.clone();
+        }
+    }
+    Ok(fields)
+}
+
+/// Returns columns in order of first appearance. A column whose files disagree keeps the first type, so that only
+/// the queries that use it fail.
+fn infer_file_fields(files: &[SampledFile]) -> Vec<Field> {
     let mut columns: Vec<(&str, Vec<&ColumnFormat>)> = Vec::new();
     let mut indexes: HashMap<String, Vec<usize>> = HashMap::new();
     let mut previous: &[FileColumn] = &[];
@@ -40,16 +63,7 @@ pub fn infer_fields(root: &Directory, files: &[SampledFile]) -> Vec<Field> {
             columns[index].1.extend(column.storage.as_ref().ok().map(|(_, format)| format));
         }
     }
-    let mut fields: Vec<_> =
-        columns.into_iter().map(|(name, formats)| Field::new(name, merge_formats(formats), true)).collect();
-    let mut partitions = Vec::new();
-    collect_partition_values(root, &mut partitions);
-    for (key, values) in partitions {
-        if !indexes.contains_key(&key.to_lowercase()) {
-            fields.push(Field::new(key, infer_partition_type(&values), true));
-        }
-    }
-    fields
+    columns.into_iter().map(|(name, formats)| Field::new(name, merge_formats(formats), true)).collect()
 }
 
 fn merge_formats(mut formats: Vec<&ColumnFormat>) -> DataType {
@@ -101,7 +115,7 @@ fn is_same_name(left: &str, right: &str) -> bool {
 pub fn get_partition_value(
     directory: &Directory,
     column: &ScanColumn,
-    is_declared: bool,
+    declared_names: &[String],
 ) -> Result<Option<Scalar>> {
     let text = match directory.partition.iter().rfind(|(key, _)| is_same_name(key, &column.name)) {
         Some((_, Some(text))) => text,
@@ -110,7 +124,9 @@ pub fn get_partition_value(
     };
     let value = match &column.data_type {
         DataType::Utf8View => Some(Scalar::Text(text.clone())),
-        inferred @ (DataType::Int64 | DataType::Date32) if !is_declared => parse_canonical(text, inferred),
+        inferred @ (DataType::Int64 | DataType::Date32) if !declared_names.contains(&column.name) => {
+            parse_canonical(text, inferred)
+        }
         other => convert_array(Arc::new(StringArray::from(vec![text.as_str()])), other)
             .ok()
             .map(|array| get_scalar(&array, 0)),

@@ -1,5 +1,7 @@
 //! Applies one scan to directories and footers: which row groups it needs, and where its columns are.
 
+use std::sync::Arc;
+
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::scan::{ColumnChunk, ColumnFormat, ColumnSource, RowGroup, ScanColumn, ScanSpec};
@@ -16,7 +18,7 @@ use crate::types::get_engine_type;
 pub struct Selector {
     spec: ScanSpec,
     conjuncts: Vec<Conjunct>,
-    is_declared: bool,
+    declared_names: Arc<[String]>,
 }
 
 pub struct SelectedRowGroup<'a> {
@@ -67,16 +69,16 @@ impl SelectedColumn<'_> {
 }
 
 impl Selector {
-    /// `is_declared` says whether the table's types were declared and not inferred.
-    pub fn new(spec: &ScanSpec, is_declared: bool) -> Result<Self> {
-        Ok(Self { spec: spec.clone(), conjuncts: Conjunct::split_filter(spec)?, is_declared })
+    pub fn new(spec: &ScanSpec, declared_names: Arc<[String]>) -> Result<Self> {
+        Ok(Self { spec: spec.clone(), conjuncts: Conjunct::split_filter(spec)?, declared_names })
     }
 
     /// Returns whether the partition values of `directory` allow a matching row.
     pub fn select_directory(&self, directory: &Directory) -> Result<bool> {
         let mut domains = vec![Domain::UNKNOWN; self.spec.columns.len()];
         for &index in self.conjuncts.iter().flat_map(|conjunct| &conjunct.columns) {
-            if let Some(value) = get_partition_value(directory, &self.spec.columns[index], self.is_declared)?
+            if let Some(value) =
+                get_partition_value(directory, &self.spec.columns[index], &self.declared_names)?
             {
                 domains[index] = Domain::from_constant(&value);
             }
@@ -106,7 +108,8 @@ impl Selector {
         if footer.row_groups.is_empty() {
             return Ok(Vec::new());
         }
-        let place_column = |column| match get_partition_value(&file.directory, column, self.is_declared)? {
+        let place_column = |column| match get_partition_value(&file.directory, column, &self.declared_names)?
+        {
             Some(value) => Ok(Placement::Constant(value)),
             None => find_column(footer, column)
                 .map(|storage| storage.map_or(Placement::Constant(Scalar::Null), Placement::Stored))

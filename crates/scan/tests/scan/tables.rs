@@ -84,6 +84,12 @@ fn declared_columns_override_inference() {
         .block_on(Table::open_with_columns(&fixture.storage, fixture.get_url(), &columns))
         .unwrap();
     assert_eq!(format_rows(&fixture.scan_table(&table, &select_all(&table)).unwrap()), ["7|1|NULL"]);
+
+    let partition_columns = Table::open_with_columns(&fixture.storage, fixture.get_url(), &columns[..1]);
+    assert_eq!(
+        list_types(&fixture.runtime.block_on(partition_columns).unwrap()),
+        [DataType::Int32, DataType::Int32]
+    );
 }
 
 #[test]
