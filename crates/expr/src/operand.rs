@@ -6,7 +6,7 @@
 
 use arrow::array::{Array, ArrayData, ArrayRef, AsArray, UInt32Array, make_array};
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
-use arrow::compute::take;
+use arrow::compute::{concat, take};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use plimsoll_page::vectorize;
 use plimsoll_protocol::Result;
@@ -196,4 +196,12 @@ pub(crate) fn build_primitive_array<T: ArrowNativeType>(
 ) -> ArrayRef {
     let builder = ArrayData::builder(data_type.clone()).len(values.len()).nulls(nulls);
     make_array(builder.add_buffer(Buffer::from_vec(values)).build().expect("the values fit data_type"))
+}
+
+/// Concatenates one or more arrays of one type.
+pub(crate) fn concatenate_arrays(mut arrays: Vec<ArrayRef>) -> Result<ArrayRef> {
+    if arrays.len() == 1 {
+        return Ok(arrays.remove(0));
+    }
+    Ok(concat(&arrays.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
 }

@@ -6,7 +6,7 @@
 //! that passes its own budget is an error.
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, new_empty_array};
-use arrow::compute::concat;
+
 use arrow::datatypes::DataType;
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
 use plimsoll_protocol::expr::{Expr, Scalar};
@@ -14,6 +14,7 @@ use plimsoll_protocol::{ErrorKind, Result, bail};
 
 use crate::MAX_ROW_BYTES;
 use crate::evaluator::{Input, Node, count_peak_row_bytes};
+use crate::operand::concatenate_arrays;
 use crate::scalar::get_scalar;
 use crate::text_writer::{TextBudget, count_buffer_bytes};
 
@@ -104,11 +105,11 @@ impl CompiledExpr {
             slices.append(&mut output.columns);
             Ok(())
         })?;
-        Ok(match slices.len() {
-            0 => new_empty_array(&self.0.nodes[0].data_type),
-            1 => slices.remove(0),
-            _ => concat(&slices.iter().map(AsRef::as_ref).collect::<Vec<_>>())?,
-        })
+        if slices.is_empty() {
+            Ok(new_empty_array(&self.0.nodes[0].data_type))
+        } else {
+            concatenate_arrays(slices)
+        }
     }
 
     /// Returns whether the expression is true in each row. The result has no NULL.

@@ -67,6 +67,15 @@ impl Binder<'_> {
                 });
                 Ok(build_predicate(Function::And, tests.into_iter().collect::<Result<_>>()?))
             }
+            ("between symmetric", [value, first, second]) => {
+                let bind_range = |low: &Expr, high: &Expr| {
+                    self.bind_operator("between", vec![value.clone(), low.clone(), high.clone()])
+                };
+                Ok(build_predicate(
+                    Function::Or,
+                    vec![bind_range(first, second)?, bind_range(second, first)?],
+                ))
+            }
             ("case", _) if arguments.len() % 2 == 1 => self.bind_case(arguments),
             ("simple case", [value, branches @ .., otherwise]) if branches.len() % 2 == 0 => {
                 let mut cases = Vec::new();

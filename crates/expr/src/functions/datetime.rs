@@ -6,7 +6,7 @@ use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::Type::{self, Date, Float, Integer, Numeric, SessionZone, Text, Time, Timestamp, TimestampTz};
 use super::{Overload, define_boolean, define_integer, define_interval, define_text, define_vectorized};
-use crate::operand::Call;
+use crate::operand::{Call, Operand, concatenate_arrays};
 use crate::row::Row;
 use crate::types::{get_scale, get_type_name};
 use crate::values::calendar::{
@@ -36,7 +36,9 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_vectorized("date_trunc", &[Text, Type::Interval], Type::Interval, |call| {
         apply_unit(call, truncate_intervals)
     }),
-    define_vectorized("date_trunc", &[Text, TimestampTz, Text], TimestampTz, truncate_in_zone),
+    define_vectorized("date_trunc", &[Text, TimestampTz, Text], TimestampTz, |call| {
+        apply_text(call, 2, &truncate_in_zone)
+    }),
     define_integer("date_bin", &[Type::Interval, Timestamp, Timestamp], find_bin).with_result(Timestamp),
     define_integer("date_bin", &[Type::Interval, TimestampTz, TimestampTz], find_bin)
         .with_result(TimestampTz),
@@ -142,20 +144,41 @@ fn find_bin(row: &Row) -> Result<i64> {
     }
 }
 
-/// Returns the value of a text argument that must be the same in every row.
-fn get_constant_text<'a>(call: &'a Call, argument: usize) -> Result<Option<&'a str>> {
+/// Calls `kernel` with a text argument: once if that is a constant, and otherwise for each row.
+fn apply_text(
+    call: &Call,
+    argument: usize,
+    kernel: &dyn Fn(&Call, &str) -> Result<ArrayRef>,
+) -> Result<ArrayRef> {
     let operand = &call.arguments[argument];
-    if !operand.is_scalar {
-        bail!(Unsupported, "the unit and time zone of date_trunc and date_part must be constants");
+    if operand.is_scalar {
+        let text = operand.array.as_string_view().iter().next().flatten();
+        return text
+            .map_or_else(|| Ok(new_null_array(call.data_type, call.row_count)), |text| kernel(call, text));
     }
-    Ok(operand.array.is_valid(0).then(|| operand.array.as_string_view().value(0)))
+    let evaluate_row = |row| {
+        let select_row = |operand: &Operand| Operand {
+            array: operand.array.slice(operand.get_index(row), 1),
+            is_scalar: true,
+        };
+        let arguments: Vec<_> = call.arguments.iter().map(select_row).collect();
+        apply_text(&Call { arguments: &arguments, row_count: 1, ..*call }, argument, kernel)
+    };
+    let mut values = Vec::new();
+    // Short runs keep the arrays of single rows few.
+    for start in (0..call.row_count).step_by(64) {
+        values.push(concatenate_arrays(
+            (start..call.row_count.min(start + 64)).map(evaluate_row).collect::<Result<_>>()?,
+        )?);
+    }
+    concatenate_arrays(values)
 }
 
 fn apply_unit(call: &Call, kernel: impl Fn(&Call, Unit) -> Result<ArrayRef>) -> Result<ArrayRef> {
-    match get_constant_text(call, 0)? {
-        Some(unit) => kernel(call, Unit::parse(unit)?),
-        None => Ok(new_null_array(call.data_type, call.row_count)),
-    }
+    apply_text(call, 0, &|call, unit| match call.arguments[1].array.null_count() == call.row_count {
+        true => Ok(new_null_array(call.data_type, call.row_count)),
+        false => kernel(call, Unit::parse(unit)?),
+    })
 }
 
 fn build_unit_error(call: &Call, unit: Unit) -> Error {
@@ -313,10 +336,8 @@ fn truncate_timestamps(call: &Call, unit: Unit) -> Result<ArrayRef> {
 }
 
 /// A unit below a day keeps the timestamp's own offset, which tells the two passes of a repeated hour apart.
-fn truncate_in_zone(call: &Call) -> Result<ArrayRef> {
-    let Some(zone) = get_constant_text(call, 2)?.map(Zone::parse).transpose()? else {
-        return Ok(new_null_array(call.data_type, call.row_count));
-    };
+fn truncate_in_zone(call: &Call, zone_name: &str) -> Result<ArrayRef> {
+    let zone = Zone::parse(zone_name)?;
     apply_unit(&Call { arguments: &call.arguments[..2], ..*call }, |call, unit| {
         if zone == Zone::UTC {
             return truncate_timestamps(call, unit);

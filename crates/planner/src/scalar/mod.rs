@@ -7,6 +7,7 @@
 //! 2. [`resolve_types`] converts the remaining operators, and applies the session's time zone and clock.
 //! 3. [`lower_expr`] binds the calls to the engine's expressions.
 
+mod dialect;
 mod function;
 mod lower;
 mod operators;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 
 use datafusion::common::DataFusionError;
 use datafusion::execution::SessionStateBuilder;
+pub use dialect::SqlDialect;
 pub use lower::lower_expr;
 pub use plimsoll_expr::get_engine_type;
 pub use resolve::resolve_types;

@@ -26,23 +26,10 @@ impl ExprPlanner for OperatorPlanner {
         Ok(match expr.op {
             And | Or => PlannerResult::Original(expr),
             Eq | NotEq | Lt | LtEq | Gt | GtEq if has_parameter => PlannerResult::Original(expr),
-            operator => PlannerResult::Planned(build_call(
-                &operator.to_string(),
-                [expr.left, expr.right].map(fix_parameter_type).into(),
-            )),
+            operator => {
+                PlannerResult::Planned(build_call(&operator.to_string(), vec![expr.left, expr.right]))
+            }
         })
-    }
-}
-
-/// A `bigint` parameter is later replaced by a literal, which must not be taken for an `integer`.
-fn fix_parameter_type(operand: Expr) -> Expr {
-    match &operand {
-        Expr::Placeholder(parameter)
-            if parameter.field.as_ref().is_some_and(|field| field.data_type() == &DataType::Int64) =>
-        {
-            build_cast(operand, &DataType::Int64)
-        }
-        _ => operand,
     }
 }
 

@@ -2,12 +2,13 @@
 
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use datafusion::sql::sqlparser::ast::{
-    CastKind, CharacterLength, DataType as SqlType, ExactNumberInfo, Expr, TimezoneInfo, Value, ValueWithSpan,
+    Array, ArrayElemTypeDef, CastKind, CharacterLength, DataType as SqlType, ExactNumberInfo, Expr,
+    TimezoneInfo, Value, ValueWithSpan,
 };
 use plimsoll_expr::build_timestamptz_type;
 use plimsoll_protocol::{Result, bail};
 
-use super::syntax::{build_call, build_number, build_text};
+use super::syntax::{build_call, build_number, build_text, list_array_elements};
 
 const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
@@ -17,6 +18,12 @@ pub(super) fn build_named_cast(expr: Expr, type_name: &str) -> Expr {
 }
 
 pub(super) fn build_cast(expr: Expr, sql_type: SqlType) -> Result<Expr> {
+    if let SqlType::Array(ArrayElemTypeDef::SquareBracket(element_type, _)) = &sql_type
+        && let Some(elements) = list_array_elements(&expr)?
+    {
+        let elements = elements.into_iter().map(|element| build_cast(element, (**element_type).clone()));
+        return Ok(Expr::Array(Array { elem: elements.collect::<Result<_>>()?, named: true }));
+    }
     let target = convert_type(&sql_type)?;
     let expr = match expr {
         // DataFusion infers a parameter's type from a cast of its own.

@@ -62,7 +62,7 @@ fn build_operation(left: Expr, operator: BinaryOperator, right: Expr) -> Expr {
     Expr::Nested(Box::new(Expr::BinaryOp { left: Box::new(left), op: operator, right: Box::new(right) }))
 }
 
-fn negate_if(is_negated: bool, expr: Expr) -> Expr {
+pub(super) fn negate_if(is_negated: bool, expr: Expr) -> Expr {
     if is_negated { Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(expr) } } else { expr }
 }
 
@@ -323,6 +323,7 @@ fn rewrite_comparison(expr: Expr) -> Result<Expr> {
         list: list.to_vec(),
         negated,
     };
+    let array_elements;
     let (value, operator, elements, connective) = match &expr {
         Expr::BinaryOp { left, op: operator, right }
             if matches!((&**left, &**right), (Expr::Tuple(_), Expr::Tuple(_))) =>
@@ -337,12 +338,13 @@ fn rewrite_comparison(expr: Expr) -> Result<Expr> {
             }
         }
         Expr::AnyOp { left, compare_op, right, .. } | Expr::AllOp { left, compare_op, right } => {
-            let Expr::Array(array) = remove_parentheses(right) else { return Ok(expr) };
+            let Some(list) = list_array_elements(right)? else { return Ok(expr) };
+            array_elements = list;
             match (compare_op, matches!(expr, Expr::AnyOp { .. })) {
-                (Eq, true) | (NotEq, false) if !array.elem.is_empty() => {
-                    return Ok(build_in(left, &array.elem, compare_op == &NotEq));
+                (Eq, true) | (NotEq, false) if !array_elements.is_empty() => {
+                    return Ok(build_in(left, &array_elements, compare_op == &NotEq));
                 }
-                (_, is_any) => (left, compare_op, &array.elem[..], if is_any { Or } else { And }),
+                (_, is_any) => (left, compare_op, &array_elements[..], if is_any { Or } else { And }),
             }
         }
         _ => return Ok(expr),
@@ -360,6 +362,27 @@ fn rewrite_comparison(expr: Expr) -> Result<Expr> {
         _ => Ok(build_operation((**value).clone(), operator.clone(), element.clone())),
     });
     Ok(connect_all(&mut comparisons.collect::<Result<Vec<_>>>()?, &connective))
+}
+
+/// Returns the elements of `ARRAY[a, b]` or `'{a,b}'`.
+pub(super) fn list_array_elements(expr: &Expr) -> Result<Option<Vec<Expr>>> {
+    let text = match remove_parentheses(expr) {
+        Expr::Array(array) => return Ok(Some(array.elem.clone())),
+        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => text.trim(),
+        _ => return Ok(None),
+    };
+    let Some(list) = text.strip_prefix('{').and_then(|text| text.strip_suffix('}')) else {
+        bail!(InvalidText, "malformed array literal: it must be enclosed in braces")
+    };
+    if list.contains(['"', '\\', '{']) {
+        bail!(
+            Unsupported,
+            "quoted and nested elements in an array literal are not supported: use ARRAY[...]"
+        );
+    }
+    let convert_element =
+        |element: &str| if element.eq_ignore_ascii_case("null") { build_null() } else { build_text(element) };
+    Ok(Some(list.trim().split_terminator(',').map(str::trim).map(convert_element).collect()))
 }
 
 fn count_sql_bytes(expr: &Expr) -> usize {
