@@ -1,4 +1,4 @@
-"""Runs one benchmark. The exit status is 1 if an answer was wrong or a worker passed its cap."""
+"""Runs one benchmark. Exits with 1 if a query failed, an answer was wrong or a worker passed its cap."""
 
 import argparse
 import os
@@ -133,7 +133,8 @@ def main() -> int:
             options.benchmark
         ]()
         samples = [sample for run in benchmark.runs for sample in run.samples]
-        for error, count in Counter(sample.error for sample in samples if sample.error).most_common(10):
+        errors = Counter(sample.error for sample in samples if sample.error)
+        for error, count in errors.most_common(10):
             print(f"{count} queries failed: {error}")
         if options.json:
             report.write_json(benchmark.runs, options.json)
@@ -144,11 +145,11 @@ def main() -> int:
         print(f"Workers' VmHWM in MiB: {peaks}; none passed the cap", flush=True)
     if options.skip_check:
         print("Answers were NOT checked")
-        return 0
+        return 1 if errors else 0
     wrong_answers = find_wrong_answers(samples, reference, data_directory, options.cores)
     answer_count = sum(sample.digest is not None for sample in samples)
     print(*wrong_answers[:10], f"{answer_count} answers checked, {len(wrong_answers)} wrong", sep="\n")
-    return 1 if wrong_answers else 0
+    return 1 if errors or wrong_answers else 0
 
 
 if __name__ == "__main__":

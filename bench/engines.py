@@ -115,7 +115,7 @@ class DuckDbEngine:
 
     def run_query(self, query: Query, submit_time: float) -> Sample:
         def execute() -> float:
-            self.connection.cursor().execute(query.sql).to_arrow_table()
+            self.connection.cursor().sql(query.sql).to_arrow_table()
             return time.monotonic()
 
         try:
