@@ -3,6 +3,7 @@
 //! Objects are immutable, and the conditional create is the only point of agreement between processes.
 
 mod catalog;
+mod commit;
 mod document;
 mod manifest;
 mod objects;
@@ -11,6 +12,7 @@ mod reader;
 mod writer;
 
 pub use catalog::{Catalog, Change, Definition, Relation, Role, User};
+pub use commit::commit_content;
 pub use manifest::{Manifest, Outcome};
 pub use objects::Store;
 pub use writer::ResultWriter;

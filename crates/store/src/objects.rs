@@ -15,12 +15,10 @@ use plimsoll_scan::{Location, Storage, normalize_url};
 use tokio::sync::Semaphore;
 
 use crate::Catalog;
+use crate::commit_content;
 use crate::document::{Document, FORMAT_VERSION};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
-/// How long a conditional create is retried while its outcome is unknown.
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
-const COMMIT_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// The bytes of verified parts that one process keeps between verification and delivery.
 const PART_CACHE_BYTES: usize = 256 << 20;
 const MAX_PART_READ_COUNT: usize = 16;
@@ -99,27 +97,21 @@ impl Store {
     /// Creates `key` durably unless it exists. Returns the existing document if it differs from `document`.
     pub(crate) async fn create_document<D: Document>(&self, key: &str, document: &D) -> Result<Option<D>> {
         let content = document.encode()?;
-        let mut last_error = error!(Io, "store {} did not answer", self.url);
-        let attempts = async {
-            loop {
-                match self.put_new(key, content.clone()).await {
-                    Ok(true) => return content.clone(),
-                    Ok(false) => {}
-                    Err(source) => last_error = source,
-                }
-                // A failed request may have taken effect, or may still do so.
-                if let Ok(Some(existing)) = self.read_object(key).await
-                    && self.sync_directory(key).await.is_ok()
-                {
-                    return existing;
-                }
-                tokio::time::sleep(COMMIT_RETRY_INTERVAL).await;
-            }
+        let read_durably = || async {
+            let existing = self.read_object(key).await?;
+            self.sync_directory(key).await.map(|()| existing)
         };
-        match tokio::time::timeout(COMMIT_TIMEOUT, attempts).await {
+        match commit_content(
+            &content,
+            || self.put_new(key, content.clone()),
+            read_durably,
+            tokio::time::sleep,
+        )
+        .await
+        {
             Ok(existing) if existing == content => Ok(None),
             Ok(existing) => D::decode(&existing, key).map(Some),
-            Err(_) => bail!(CommitOutcomeUnknown, "the outcome of writing {key} is unknown: {last_error}"),
+            Err(cause) => bail!(CommitOutcomeUnknown, "the outcome of writing {key} is unknown: {cause}"),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use plimsoll_protocol::control::{AdmissionRequest, ConnectionId, CoordinatorMessage, Ticket};
+use plimsoll_protocol::control::{AdmissionRequest, ConnectionId, CoordinatorMessage, TICK_INTERVAL, Ticket};
 use plimsoll_protocol::execution::{AttemptId, Peer, QueryClass, QueryId};
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::{Result, bail, error};
@@ -106,30 +106,43 @@ impl Scheduler {
                     true => self.start_if_granted(query_id, now),
                     false => self.place_query(query_id, now),
                 }
-            } else if matches!(query.phase, Phase::AwaitingWorkers { .. }) {
+            } else if matches!(query.phase, Phase::AwaitingWorkers) {
                 self.place_query(query_id, now);
             }
         }
         self.dispatch_queued(now);
     }
 
+    /// Fails the queries that have waited long enough for the cluster to have a usable worker.
+    pub(super) fn expire_unplaceable(&mut self, now: Duration) {
+        self.workerless_duration = match self.get_shape() {
+            Some(_) => Duration::ZERO,
+            None => self.workerless_duration + TICK_INTERVAL,
+        };
+        if self.workerless_duration < WORKER_WAIT_TIMEOUT {
+            return;
+        }
+        for query_id in self.find_queries(|query| {
+            !matches!(query.phase, Phase::Running { .. }) && now >= query.submitted_at + WORKER_WAIT_TIMEOUT
+        }) {
+            let mut error = build_no_worker_error();
+            if let Some(retry) = &self.queries[&query_id].retry {
+                error.message = format!("{}, and {error}", retry.cause);
+            }
+            self.end_query(query_id, Err(error), now);
+        }
+    }
+
     /// Requests a new attempt, or first waits for workers or for a plan that fits on them.
     pub(super) fn place_query(&mut self, query_id: QueryId, now: Duration) {
         let usable = self.membership.list_usable();
         let query = self.queries.get_mut(&query_id).expect("a placed query exists");
-        let since = if let Phase::AwaitingWorkers { since } = query.phase { since } else { now };
-        let is_rejoin_expected = now < since + REJOIN_WAIT_TIMEOUT
-            && query.retry.as_ref().is_some_and(|retry| usable.len() * 2 < retry.failed_width);
+        let is_rejoin_expected = query.retry.as_ref().is_some_and(|retry| {
+            now < retry.failed_at + REJOIN_WAIT_TIMEOUT && usable.len() * 2 < retry.failed_width
+        });
         let Some(shape) = self.membership.get_shape(&usable).filter(|_| !is_rejoin_expected) else {
-            query.phase = Phase::AwaitingWorkers { since };
+            query.phase = Phase::AwaitingWorkers;
             self.effects.extend(query.placement.take().map(build_release));
-            if now >= since + WORKER_WAIT_TIMEOUT {
-                let mut error = build_no_worker_error();
-                if let Some(retry) = &query.retry {
-                    error.message = format!("{}, and {error}", retry.cause);
-                }
-                self.end_query(query_id, Err(error), now);
-            }
             return;
         };
         match query.plan.as_ref().map(|plan| plan.width).filter(|width| *width <= usable.len()) {
@@ -195,7 +208,7 @@ impl Scheduler {
 
     pub(super) fn describe_wait(&self, query: &Query) -> Option<String> {
         Some(match &query.phase {
-            Phase::AwaitingWorkers { .. } => "waiting for a usable worker".into(),
+            Phase::AwaitingWorkers => "waiting for a usable worker".into(),
             Phase::Planning => "planning".into(),
             Phase::Queued => match self.queue.find_reached_limit(&query.user_name) {
                 Some(limit) => format!("the user has reached max-running-queries-per-user = {limit}"),

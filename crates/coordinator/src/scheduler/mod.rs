@@ -68,13 +68,21 @@ pub struct Scheduler {
     membership: Membership,
     queue: FairQueue,
     queries: BTreeMap<QueryId, Query>,
+    /// How long no worker has been usable, counted in ticks.
+    workerless_duration: Duration,
     effects: Vec<Effect>,
 }
 
 impl Scheduler {
     pub fn new(limits: QueueLimits) -> Self {
         let (membership, queue) = (Membership::default(), FairQueue::new(limits));
-        Self { membership, queue, queries: BTreeMap::new(), effects: Vec::new() }
+        Self {
+            membership,
+            queue,
+            queries: BTreeMap::new(),
+            workerless_duration: Duration::ZERO,
+            effects: Vec::new(),
+        }
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {
@@ -156,6 +164,7 @@ impl Scheduler {
             self.remove_worker(connection, "its lease expired", now);
         }
         self.effects.push(Effect::Send(self.membership.list_connections(), CoordinatorMessage::Heartbeat));
+        self.expire_unplaceable(now);
         self.revisit_waiting(now);
     }
 

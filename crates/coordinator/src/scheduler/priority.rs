@@ -48,3 +48,34 @@ impl Urgency {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_urgency(estimated_cpu_ms: u64, now_seconds: u64) -> Urgency {
+        let mut urgency = Urgency::new(estimated_cpu_ms, 16);
+        urgency.set_deadline(Duration::from_secs(now_seconds));
+        urgency
+    }
+
+    #[test]
+    fn short_queries_go_first_and_an_expensive_query_ages() {
+        let expensive = create_urgency(160_000, 0).priority;
+        assert!(create_urgency(600, 100).priority < expensive);
+        assert!(create_urgency(16_000, 26).priority < expensive);
+        assert!(create_urgency(16_000, 28).priority > expensive);
+    }
+
+    #[test]
+    fn a_runaway_is_demoted_each_time_its_cpu_time_doubles() {
+        let mut urgency = create_urgency(1, 0);
+        let mut report = |cpu_seconds| {
+            urgency.demote_on_overrun(Duration::from_secs_f64(cpu_seconds), Duration::from_secs(10))
+        };
+        assert_eq!(report(0.4), None);
+        assert_eq!(report(16.0), Some(Priority { class: QueryClass::Long, deadline: 13_000_000 }));
+        assert_eq!(report(31.0), None);
+        assert_eq!(report(48.0), Some(Priority { class: QueryClass::Long, deadline: 19_000_000 }));
+    }
+}

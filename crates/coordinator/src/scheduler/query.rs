@@ -59,7 +59,7 @@ pub(super) struct Placement {
 }
 
 pub(super) enum Phase {
-    AwaitingWorkers { since: Duration },
+    AwaitingWorkers,
     Planning,
     Queued,
     Requesting { is_granted: Vec<bool>, granted_count: usize },
@@ -99,7 +99,7 @@ impl Query {
             user_name,
             result,
             submitted_at: now,
-            phase: Phase::AwaitingWorkers { since: now },
+            phase: Phase::AwaitingWorkers,
             plan: None,
             urgency: None,
             ticket: None,

@@ -93,3 +93,49 @@ impl SplitQueue {
         (self.listed_count - self.unassigned.len()) as f64 / self.listed_count.max(1) as f64
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns each answer's partition, and whether it has a split.
+    fn request_splits(queue: &mut SplitQueue, partitions: &[u32]) -> Vec<(u32, bool)> {
+        partitions.iter().for_each(|partition| _ = queue.add_request(*partition));
+        let mut answers = Vec::new();
+        queue.answer_requests(|partition, split| answers.push((partition, split.is_some())));
+        answers
+    }
+
+    fn create_queue(width: usize, split_count: usize) -> SplitQueue {
+        let mut queue = SplitQueue::new(width);
+        queue.add_splits(vec![Split::default(); split_count]);
+        queue.add_splits(Vec::new());
+        queue
+    }
+
+    #[test]
+    fn few_splits_go_one_to_a_partition() {
+        let mut queue = create_queue(3, 2);
+        assert_eq!(request_splits(&mut queue, &[0, 0]), [(0, true)]);
+        assert_eq!(request_splits(&mut queue, &[2, 2]), [(2, true), (0, false), (2, false)]);
+    }
+
+    #[test]
+    fn the_share_of_a_partition_that_does_not_ask_goes_to_another() {
+        let mut queue = create_queue(2, 2);
+        assert_eq!(request_splits(&mut queue, &[0, 0]), [(0, true)]);
+        queue.end_spreading();
+        assert_eq!(request_splits(&mut queue, &[]), [(0, true)]);
+    }
+
+    #[test]
+    fn listing_pauses_while_a_batch_is_unassigned() {
+        let mut queue = SplitQueue::new(1);
+        assert!(queue.begin_listing() && !queue.begin_listing());
+        assert_eq!(request_splits(&mut queue, &[0]), []);
+        queue.add_splits(vec![Split::default(); SPLIT_BATCH_LENGTH]);
+        assert!(!queue.begin_listing());
+        assert_eq!(request_splits(&mut queue, &[]), [(0, true)]);
+        assert!(queue.begin_listing());
+    }
+}

@@ -115,6 +115,9 @@ impl StageDriver {
 
     /// Estimates the fraction of the work that is done.
     pub fn get_progress(&self) -> f64 {
+        if self.is_complete() {
+            return 1.0;
+        }
         let done_weights = self.stages.iter().zip(&self.plan.stages).map(|(state, stage)| {
             let finished = 1.0 - f64::from(state.unfinished_count) / f64::from(stage.width);
             let scanned: f64 = state.scans.iter().map(|&scan| self.scans[scan as usize].get_progress()).sum();
@@ -259,4 +262,17 @@ fn compute_boundaries(mut samples: Vec<(Bytes, f64)>, range_count: usize) -> Vec
     }
     boundaries.resize(range_count - 1, samples.pop().map(|(key, _)| key).unwrap_or_default());
     boundaries
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn boundaries_divide_the_rows_and_not_the_samples() {
+        let samples = (0..100).rev().map(|key| (Bytes::from(vec![key]), if key < 50 { 3.0 } else { 1.0 }));
+        assert_eq!(compute_boundaries(samples.collect(), 4), [&[16][..], &[33], &[50]]);
+        assert_eq!(compute_boundaries(vec![("a".into(), 5.0)], 3), ["a", "a"]);
+        assert_eq!(compute_boundaries(Vec::new(), 3), ["", ""]);
+    }
 }

@@ -1,6 +1,6 @@
 //! The worker's options.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
@@ -48,6 +48,10 @@ pub struct WorkerConfig {
     /// The port on which other workers reach this one; 0 picks a free port
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub exchange_port: u16,
+
+    /// The address that other workers connect to, if a NAT or a proxy makes it differ from the above
+    #[arg(long, value_name = "IP:PORT")]
+    pub advertise: Option<SocketAddr>,
 
     /// How long running queries may continue after SIGTERM, before they are left to be retried elsewhere
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]

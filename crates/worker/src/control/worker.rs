@@ -70,7 +70,7 @@ impl Worker {
             attempts: HashMap::new(),
         };
         Ok(Arc::new(Self {
-            peer: Peer { worker_id, exchange_address: transport.get_address() },
+            peer: Peer { worker_id, exchange_address: config.advertise.unwrap_or(transport.get_address()) },
             link,
             pool: MemoryPool::new(budget.pool_bytes),
             draining: CancellationToken::new(),

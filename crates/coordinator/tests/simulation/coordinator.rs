@@ -1,0 +1,206 @@
+//! A simulated coordinator process around the real [`Scheduler`].
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use plimsoll_coordinator::scheduler::{Completion, Directive, Effect, Scheduler};
+use plimsoll_coordinator::{QueryStatistics, QueueLimits};
+use plimsoll_protocol::control::{CoordinatorMessage, TICK_INTERVAL};
+use plimsoll_protocol::execution::{AttemptId, QueryId};
+use plimsoll_protocol::plan::ScanId;
+use plimsoll_protocol::result::{ResultSpec, ResultTarget};
+use plimsoll_protocol::scan::Split;
+use plimsoll_protocol::{Result, error};
+use rand::Rng;
+
+use crate::environment::{Environment, Upstream};
+use crate::plans::{Rows, Statement};
+use crate::store::{Outcome, Store};
+
+/// What a client has observed of one query.
+#[derive(Debug)]
+pub struct QueryRecord {
+    pub statement: Statement,
+    /// The time and the workers of each attempt that started.
+    pub starts: Vec<(Duration, Vec<usize>)>,
+    /// When the scheduler ended the query, or its coordinator crashed.
+    pub ended_at: Option<Duration>,
+    pub statistics: QueryStatistics,
+    /// `Ok` once the result has been reported as saved.
+    pub response: Option<Result<()>>,
+    /// Each answer of the store about who holds the query's key.
+    pub outcomes: Vec<Outcome>,
+}
+
+pub type Records = BTreeMap<QueryId, QueryRecord>;
+
+pub struct Coordinator {
+    pub index: usize,
+    /// When the process started or last resumed.
+    pub active_since: Duration,
+    pub scheduler: Scheduler,
+    store: Store,
+    /// The queries without a response.
+    pub live: BTreeSet<QueryId>,
+    directives: VecDeque<(QueryId, Directive)>,
+    listings: BTreeMap<(AttemptId, ScanId), VecDeque<Split>>,
+    /// The manifest or tombstone that each query is proposing.
+    commits: BTreeMap<QueryId, LocalBoxFuture<'static, Result<Outcome>>>,
+    next_tick_time: Duration,
+}
+
+impl Coordinator {
+    pub fn start(index: usize, limits: QueueLimits, store: Store) -> Self {
+        Self {
+            index,
+            active_since: Duration::ZERO,
+            scheduler: Scheduler::new(limits),
+            store,
+            live: BTreeSet::new(),
+            directives: VecDeque::new(),
+            listings: BTreeMap::new(),
+            commits: BTreeMap::new(),
+            next_tick_time: Duration::ZERO,
+        }
+    }
+
+    pub fn crash(self, environment: &mut Environment, records: &mut Records) {
+        for id in std::mem::take(&mut environment.accepted[self.index]) {
+            environment.get_connection(id).downstream.push_back(None);
+        }
+        for query_id in &self.live {
+            let record = records.get_mut(query_id).unwrap();
+            record.ended_at.get_or_insert(environment.now);
+            record.response = Some(Err(error!(ConnectionFailure, "the coordinator crashed")));
+        }
+    }
+
+    pub fn submit_query(&mut self, query_id: QueryId, user_name: &str, now: Duration) {
+        self.live.insert(query_id);
+        let result = ResultSpec { target: ResultTarget::Client, column_names: Vec::new(), quota_bytes: 0 };
+        self.scheduler.submit_query(query_id, user_name.into(), result, now);
+    }
+
+    /// Acts as a client that disconnects, which also abandons a publication in progress.
+    pub fn abandon_query(&mut self, query_id: QueryId, now: Duration, records: &mut Records) {
+        let error = error!(Cancelled, "abandoned");
+        self.scheduler.abort_query(query_id, error.clone(), now);
+        self.respond(query_id, Err(error), records);
+    }
+
+    pub fn advance(&mut self, environment: &mut Environment, records: &mut Records) {
+        let now = environment.now;
+        if now >= self.next_tick_time {
+            self.next_tick_time = now + TICK_INTERVAL;
+            self.scheduler.handle_tick(now);
+        }
+        for id in environment.accepted[self.index].clone() {
+            while let Some(received) = environment.receive_upstream(id) {
+                match received {
+                    Upstream::Register(registration) => self.scheduler.add_worker(id, registration, now),
+                    Upstream::Message(message) => self.scheduler.handle_message(id, message, now),
+                    Upstream::Close => self.scheduler.remove_worker(id, "closed", now),
+                }
+            }
+        }
+        for (query_id, directive) in std::mem::take(&mut self.directives) {
+            match environment.random.random_bool(0.5) {
+                true => self.follow_directive(query_id, directive, environment, records),
+                false => self.directives.push_back((query_id, directive)),
+            }
+        }
+        for (query_id, mut commit) in std::mem::take(&mut self.commits) {
+            let Some(outcome) = commit.as_mut().now_or_never() else {
+                self.commits.insert(query_id, commit);
+                continue;
+            };
+            records.get_mut(&query_id).unwrap().outcomes.extend(outcome.clone());
+            let manifest = outcome.and_then(|outcome| outcome.ok_or_else(|| error!(Cancelled, "tombstone")));
+            self.respond(query_id, manifest.map(drop), records);
+        }
+        self.apply_effects(environment, records);
+    }
+
+    fn apply_effects(&mut self, environment: &mut Environment, records: &mut Records) {
+        for effect in self.scheduler.take_effects() {
+            match effect {
+                Effect::Send(ids, message) => {
+                    if let CoordinatorMessage::Start(start) = &message {
+                        let workers = ids.iter().map(|id| environment.get_connection(*id).worker).collect();
+                        records
+                            .get_mut(&start.attempt_id.query_id)
+                            .unwrap()
+                            .starts
+                            .push((environment.now, workers));
+                    }
+                    ids.into_iter().for_each(|id| environment.send_downstream(id, &message));
+                }
+                Effect::Close(id) => {
+                    environment.get_connection(id).downstream.push_back(None);
+                    environment.accepted[self.index].retain(|accepted| *accepted != id);
+                }
+                Effect::Direct(query_id, Directive::End(outcome, statistics)) => {
+                    let record = records.get_mut(&query_id).unwrap();
+                    assert_eq!(record.ended_at.replace(environment.now), None, "a query ended twice");
+                    record.statistics = statistics;
+                    match outcome {
+                        Ok(completion) => self.publish_result(query_id, completion),
+                        Err(error) => self.respond(query_id, Err(error), records),
+                    }
+                }
+                Effect::Direct(query_id, directive) => self.directives.push_back((query_id, directive)),
+            }
+        }
+    }
+
+    fn follow_directive(
+        &mut self,
+        query_id: QueryId,
+        directive: Directive,
+        environment: &mut Environment,
+        records: &Records,
+    ) {
+        let (statement, now) = (records[&query_id].statement, environment.now);
+        match directive {
+            Directive::Plan(shape) => {
+                self.scheduler.submit_plan(query_id, Arc::new(statement.build_plan(shape.worker_count)), now);
+            }
+            Directive::ListSplits(attempt_id, scan) => {
+                let splits = self
+                    .listings
+                    .entry((attempt_id, scan))
+                    .or_insert_with(|| statement.list_splits(scan).into());
+                let batch =
+                    splits.drain(..environment.random.random_range(1..10).min(splits.len())).collect();
+                self.scheduler.add_splits(attempt_id, scan, Ok(batch), now);
+            }
+            Directive::StartSpreadTimer(attempt_id, scan) => {
+                self.scheduler.end_spreading(attempt_id, scan, now)
+            }
+            Directive::End(..) => unreachable!("an end is handled at once"),
+        }
+    }
+
+    fn publish_result(&mut self, query_id: QueryId, completion: Completion) {
+        let rows = completion.parts.iter().map(|part| Rows { count: part.row_count, sum: part.checksum });
+        if self.live.contains(&query_id) {
+            self.propose_outcome(query_id, Some(rows.fold(Rows::default(), Rows::add)));
+        }
+    }
+
+    fn propose_outcome(&mut self, query_id: QueryId, outcome: Outcome) {
+        self.commits.insert(query_id, self.store.clone().commit_outcome(query_id, outcome).boxed_local());
+    }
+
+    fn respond(&mut self, query_id: QueryId, response: Result<()>, records: &mut Records) {
+        if self.live.remove(&query_id) {
+            if response.is_err() {
+                self.propose_outcome(query_id, None);
+            }
+            records.get_mut(&query_id).unwrap().response = Some(response);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! What all simulated processes share: the clock, the random numbers, the faults and the connections.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, Registration, WorkerMessage};
+use plimsoll_protocol::execution::{StageCommand, WorkerId};
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use crate::executor::Exchanges;
+
+/// Processes are identified by their index, which a restart keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    /// The process dies and its connections close. A new one starts when the fault ends.
+    CrashWorker(usize),
+    CrashCoordinator(usize),
+    /// Like a crash, but without closing the connections.
+    PowerOffWorker(usize),
+    PauseWorker(usize),
+    PauseCoordinator(usize),
+    DrainWorker(usize),
+    StallDisk(usize),
+    FillDisk(usize),
+    CutPeers(usize, usize),
+    /// Holds up what a worker sends to a coordinator.
+    CutUpstream {
+        worker: usize,
+        coordinator: usize,
+    },
+    CutDownstream {
+        worker: usize,
+        coordinator: usize,
+    },
+    StoreOutage,
+}
+
+/// A defect that the simulation must detect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PlantedBug {
+    IgnoreRecalls,
+    DeliverSplitsTwice,
+    OmitReleases,
+    IgnoreCreateCondition,
+}
+
+pub enum Upstream {
+    Register(Registration),
+    Message(WorkerMessage),
+    Close,
+}
+
+/// A TCP connection: messages may be delayed without limit, but are neither lost nor reordered.
+pub struct Connection {
+    pub worker: usize,
+    pub coordinator: usize,
+    pub upstream: VecDeque<Upstream>,
+    /// `None` closes the connection.
+    pub downstream: VecDeque<Option<CoordinatorMessage>>,
+}
+
+pub struct Environment {
+    pub now: Duration,
+    pub random: StdRng,
+    /// The times at which each active fault began and ends.
+    pub faults: BTreeMap<Fault, (Duration, Duration)>,
+    pub bug: Option<PlantedBug>,
+    pub connections: Vec<Connection>,
+    /// The connections that each coordinator's process has accepted and not closed.
+    pub accepted: Vec<Vec<ConnectionId>>,
+    pub exchanges: Exchanges,
+    pub worker_indexes: BTreeMap<WorkerId, usize>,
+}
+
+impl Environment {
+    pub fn has_fault(&self, fault: Fault) -> bool {
+        self.faults.contains_key(&fault)
+    }
+
+    pub fn has_lasted(&self, fault: Fault, duration: Duration) -> bool {
+        self.faults.get(&fault).is_some_and(|(start_time, _)| self.now > *start_time + duration)
+    }
+
+    pub fn get_connection(&mut self, id: ConnectionId) -> &mut Connection {
+        &mut self.connections[id.0 as usize]
+    }
+
+    /// Returns a new connection, unless the coordinator cannot be reached.
+    pub fn connect(&mut self, worker: usize, coordinator: usize) -> Option<ConnectionId> {
+        let obstacles = [
+            Fault::CrashCoordinator(coordinator),
+            Fault::PauseCoordinator(coordinator),
+            Fault::CutUpstream { worker, coordinator },
+            Fault::CutDownstream { worker, coordinator },
+        ];
+        if obstacles.into_iter().any(|fault| self.has_fault(fault)) {
+            return None;
+        }
+        let id = ConnectionId(self.connections.len() as u64);
+        self.connections.push(Connection { worker, coordinator, upstream: [].into(), downstream: [].into() });
+        self.accepted[coordinator].push(id);
+        Some(id)
+    }
+
+    pub fn send_downstream(&mut self, id: ConnectionId, message: &CoordinatorMessage) {
+        let copy_count = match (self.bug, message) {
+            (Some(PlantedBug::OmitReleases), CoordinatorMessage::Release(_)) => 0,
+            (
+                Some(PlantedBug::DeliverSplitsTwice),
+                CoordinatorMessage::Command(_, StageCommand::AssignSplit { .. }),
+            ) => 2,
+            _ => 1,
+        };
+        self.get_connection(id).downstream.extend(std::iter::repeat_n(Some(message.clone()), copy_count));
+    }
+
+    pub fn send_upstream(&mut self, id: ConnectionId, message: WorkerMessage) {
+        if !matches!((self.bug, &message), (Some(PlantedBug::IgnoreRecalls), WorkerMessage::Recalled(_))) {
+            self.get_connection(id).upstream.push_back(Upstream::Message(message));
+        }
+    }
+
+    pub fn receive_upstream(&mut self, id: ConnectionId) -> Option<Upstream> {
+        let Connection { worker, coordinator, ref upstream, .. } = self.connections[id.0 as usize];
+        let has_arrived =
+            !upstream.is_empty() && self.draw_arrival(Fault::CutUpstream { worker, coordinator });
+        self.get_connection(id).upstream.pop_front_if(|_| has_arrived)
+    }
+
+    pub fn receive_downstream(&mut self, id: ConnectionId) -> Option<Option<CoordinatorMessage>> {
+        let Connection { worker, coordinator, ref downstream, .. } = self.connections[id.0 as usize];
+        let has_arrived =
+            !downstream.is_empty() && self.draw_arrival(Fault::CutDownstream { worker, coordinator });
+        self.get_connection(id).downstream.pop_front_if(|_| has_arrived)
+    }
+
+    fn draw_arrival(&mut self, cut: Fault) -> bool {
+        !self.has_fault(cut) && self.random.random_bool(0.85)
+    }
+}

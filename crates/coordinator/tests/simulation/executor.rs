@@ -1,0 +1,255 @@
+//! A model of one attempt on one worker. It panics on any command that breaks the stage protocol.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use plimsoll_link::decode_message;
+use plimsoll_protocol::control::{AttemptStart, ConnectionId};
+use plimsoll_protocol::execution::{AttemptId, StageCommand, StageEvent, WorkerId};
+use plimsoll_protocol::plan::{Distribution, Node, NodeKind, Output, QueryPlan, ScanId, StageId};
+use plimsoll_protocol::result::ResultPart;
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use crate::plans::Rows;
+
+/// The data plane of the whole cluster.
+#[derive(Default)]
+pub struct Exchanges {
+    /// By attempt, producer and destination partition.
+    rows: BTreeMap<(AttemptId, StageId, u32), Rows>,
+    reached: BTreeSet<(AttemptId, StageId, u32)>,
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    RequestSplit(ScanId),
+    AwaitSplit(ScanId),
+    Open(StageId),
+    AwaitInput(StageId),
+    Close(StageId),
+    ReadSpool(StageId),
+    /// The rows that the next steps read are discarded until as many `EndLimit`s have followed.
+    BeginLimit,
+    EndLimit,
+    Sample,
+    AwaitBoundaries,
+}
+
+#[derive(Default)]
+struct Partition {
+    steps: VecDeque<Step>,
+    rows: Rows,
+    limit_depth: u32,
+}
+
+pub struct Attempt {
+    pub connection: ConnectionId,
+    pub start: AttemptStart,
+    pub minimum_bytes: u64,
+    plan: QueryPlan,
+    partition: u32,
+    running: BTreeMap<StageId, Partition>,
+    started: BTreeSet<StageId>,
+    closed: BTreeSet<StageId>,
+    bounded: BTreeSet<StageId>,
+    splits: BTreeMap<ScanId, VecDeque<Option<Rows>>>,
+    completed_inputs: BTreeMap<StageId, u64>,
+    spools: BTreeMap<StageId, Rows>,
+}
+
+impl Attempt {
+    pub fn new(
+        connection: ConnectionId,
+        start: AttemptStart,
+        minimum_bytes: u64,
+        worker_id: WorkerId,
+    ) -> Self {
+        Self {
+            plan: decode_message(&start.plan).unwrap(),
+            partition: start.peers.iter().position(|peer| peer.worker_id == worker_id).unwrap() as u32,
+            connection,
+            start,
+            minimum_bytes,
+            running: BTreeMap::new(),
+            started: BTreeSet::new(),
+            closed: BTreeSet::new(),
+            bounded: BTreeSet::new(),
+            splits: BTreeMap::new(),
+            completed_inputs: BTreeMap::new(),
+            spools: BTreeMap::new(),
+        }
+    }
+
+    fn get_destination_count(&self, stage: StageId) -> u32 {
+        match self.plan.stages[stage as usize].output {
+            Output::Exchange { consumer, .. } => self.plan.stages[consumer as usize].width,
+            _ => 0,
+        }
+    }
+
+    pub fn handle_command(&mut self, command: StageCommand, exchanges: &Exchanges, random: &mut StdRng) {
+        match command {
+            StageCommand::Start(id) => {
+                let stage = &self.plan.stages[id as usize];
+                assert!(
+                    self.started.insert(id) && self.partition < stage.width,
+                    "invalid start of stage {id}"
+                );
+                let is_reached = |index| exchanges.reached.contains(&(self.start.attempt_id, id, index));
+                assert!(
+                    (0..self.get_destination_count(id)).all(is_reached),
+                    "stage {id} precedes a consumer"
+                );
+                let mut steps = VecDeque::new();
+                add_steps(&stage.root, false, &mut steps, random);
+                if matches!(stage.output, Output::Exchange { distribution: Distribution::Range(_), .. }) {
+                    steps.extend([Step::Sample, Step::AwaitBoundaries]);
+                }
+                self.running.insert(id, Partition { steps, ..Partition::default() });
+            }
+            StageCommand::AssignSplit { scan, split } => {
+                self.splits
+                    .entry(scan)
+                    .or_default()
+                    .push_back(split.map(|split| Rows::from_split(scan, &split)));
+            }
+            StageCommand::CompleteInput { producer, row_count } => {
+                assert_eq!(
+                    self.completed_inputs.insert(producer, row_count),
+                    None,
+                    "an input completed twice"
+                );
+            }
+            StageCommand::CloseOutput(stage) => _ = self.closed.insert(stage),
+            StageCommand::SetBoundaries { stage, boundaries } => {
+                assert_eq!(boundaries.len() as u32 + 1, self.get_destination_count(stage));
+                assert!(boundaries.is_sorted() && self.bounded.insert(stage));
+            }
+            StageCommand::SetPriority(_) => {}
+        }
+    }
+
+    /// Tries to advance each running stage by one step.
+    pub fn advance(&mut self, exchanges: &mut Exchanges, random: &mut StdRng) -> Vec<StageEvent> {
+        let mut events = Vec::new();
+        for (id, mut partition) in std::mem::take(&mut self.running) {
+            match partition.steps.pop_front().filter(|_| !self.closed.contains(&id)) {
+                Some(step) => {
+                    events.extend(self.run_step(id, step, &mut partition, exchanges, random));
+                    self.running.insert(id, partition);
+                }
+                None => events.push(self.finish_stage(id, partition.rows, exchanges, random)),
+            }
+        }
+        events
+    }
+
+    fn run_step(
+        &mut self,
+        stage: StageId,
+        step: Step,
+        partition: &mut Partition,
+        exchanges: &mut Exchanges,
+        random: &mut StdRng,
+    ) -> Option<StageEvent> {
+        let get_key = |producer| (self.start.attempt_id, producer, self.partition);
+        let (mut rows, mut event) = (Rows::default(), None);
+        match step {
+            Step::RequestSplit(scan) => event = Some(StageEvent::SplitRequested(scan)),
+            Step::AwaitSplit(scan) => match self.splits.entry(scan).or_default().pop_front() {
+                Some(Some(split_rows)) => {
+                    (rows, event) = (split_rows, Some(StageEvent::SplitRequested(scan)));
+                    partition.steps.push_front(step);
+                }
+                Some(None) => {}
+                None => partition.steps.push_front(step),
+            },
+            Step::Open(producer) => {
+                exchanges.reached.insert(get_key(producer));
+                event = Some(StageEvent::InputOpened { producer });
+            }
+            Step::AwaitInput(producer) => match self.completed_inputs.get(&producer) {
+                Some(row_count) => {
+                    rows = exchanges.rows.get(&get_key(producer)).copied().unwrap_or_default();
+                    assert_eq!(rows.count, *row_count, "rows received and rows sent differ");
+                }
+                None => partition.steps.push_front(step),
+            },
+            Step::Close(producer) => {
+                exchanges.reached.insert(get_key(producer));
+                event = Some(StageEvent::InputClosed { producer });
+            }
+            Step::ReadSpool(spool) => {
+                rows = *self.spools.get(&spool).expect("a spool is read before it is full")
+            }
+            Step::BeginLimit => partition.limit_depth += 1,
+            Step::EndLimit => partition.limit_depth -= 1,
+            Step::Sample => {
+                let keys = (0..partition.rows.count.min(4)).map(|_| vec![random.random()].into()).collect();
+                event = Some(StageEvent::Sampled { stage, row_count: partition.rows.count, keys });
+            }
+            Step::AwaitBoundaries if self.bounded.contains(&stage) => {}
+            Step::AwaitBoundaries => partition.steps.push_front(step),
+        }
+        if partition.limit_depth == 0 {
+            partition.rows = partition.rows.add(rows);
+        }
+        event
+    }
+
+    fn finish_stage(
+        &mut self,
+        id: StageId,
+        rows: Rows,
+        exchanges: &mut Exchanges,
+        random: &mut StdRng,
+    ) -> StageEvent {
+        let (attempt_id, partition) = (self.start.attempt_id, self.partition);
+        for (stage, producer) in self.plan.stages.iter().zip(0..) {
+            if matches!(stage.output, Output::Exchange { consumer, .. } if consumer == id) {
+                exchanges.reached.insert((attempt_id, producer, partition));
+            }
+        }
+        let mut sent_row_counts = vec![0; self.get_destination_count(id) as usize];
+        let mut parts = Vec::new();
+        match self.plan.stages[id as usize].output {
+            Output::Exchange { .. } => {
+                let destination = random.random_range(0..sent_row_counts.len());
+                sent_row_counts[destination] = rows.count;
+                let received = exchanges.rows.entry((attempt_id, id, destination as u32)).or_default();
+                *received = received.add(rows);
+            }
+            Output::Spool => _ = self.spools.insert(id, rows),
+            Output::Result => parts.push(ResultPart {
+                partition,
+                sequence: 0,
+                row_count: rows.count,
+                byte_count: 0,
+                checksum: rows.sum,
+                inline_content: None,
+            }),
+        }
+        StageEvent::Finished { stage: id, sent_row_counts, nodes: Vec::new(), parts }
+    }
+}
+
+/// Below a `Limit`, each partition decides for itself whether to read an input, to stop early, or to skip it.
+fn add_steps(node: &Node, is_limited: bool, steps: &mut VecDeque<Step>, random: &mut StdRng) {
+    let step_count = if is_limited { random.random_range(0..=2) } else { 2 };
+    match node.kind {
+        NodeKind::Scan(scan) => {
+            steps.extend(&[Step::RequestSplit(scan), Step::AwaitSplit(scan)][..step_count])
+        }
+        NodeKind::Receive(producer) => {
+            steps.extend(&[Step::Open(producer), Step::AwaitInput(producer)][..step_count]);
+            steps.extend(is_limited.then_some(Step::Close(producer)));
+        }
+        NodeKind::ReadSpool(spool) => steps.push_back(Step::ReadSpool(spool)),
+        NodeKind::Limit { ref input, .. } => {
+            steps.push_back(Step::BeginLimit);
+            add_steps(input, true, steps, random);
+            steps.push_back(Step::EndLimit);
+        }
+        _ => node.get_inputs().into_iter().for_each(|input| add_steps(input, is_limited, steps, random)),
+    }
+}

@@ -1,0 +1,219 @@
+//! The simulated cluster, and the promises that it checks at each step.
+
+use std::time::Duration;
+
+use clap::{Args, FromArgMatches};
+use plimsoll_coordinator::QueueLimits;
+use plimsoll_protocol::execution::QueryId;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::coordinator::{Coordinator, QueryRecord, Records};
+use crate::environment::{Environment, Fault, PlantedBug};
+use crate::plans::Statement;
+use crate::store::Store;
+use crate::worker::Worker;
+
+pub const STEP_DURATION: Duration = Duration::from_millis(10);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a query may stay on a failed worker. With the scheduler's 40 s for the retry, that makes 60 s.
+const DETECTION_TIMEOUT: Duration = Duration::from_secs(20);
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(600);
+
+pub fn parse_limits(arguments: &[&str]) -> QueueLimits {
+    let command = QueueLimits::augment_args(clap::Command::new("limits").no_binary_name(true));
+    QueueLimits::from_arg_matches(&command.get_matches_from(arguments)).unwrap()
+}
+
+pub struct World {
+    pub environment: Environment,
+    pub records: Records,
+    /// `None` while the process is down.
+    pub coordinators: Vec<Option<Coordinator>>,
+    pub workers: Vec<Option<Worker>>,
+    /// When a process was last paused. Promised times count from the resumption.
+    last_pause_time: Duration,
+    limits: QueueLimits,
+    store: Store,
+}
+
+impl World {
+    /// Starts the processes, and lets the workers register.
+    pub fn start(
+        seed: u64,
+        (coordinator_count, worker_count): (usize, usize),
+        limits: QueueLimits,
+        bug: Option<PlantedBug>,
+    ) -> Self {
+        let environment = Environment {
+            now: Duration::ZERO,
+            random: StdRng::seed_from_u64(seed),
+            faults: [].into(),
+            bug,
+            connections: Vec::new(),
+            accepted: vec![Vec::new(); coordinator_count],
+            exchanges: Default::default(),
+            worker_indexes: [].into(),
+        };
+        let mut world = Self {
+            environment,
+            records: Records::new(),
+            coordinators: (0..coordinator_count).map(|_| None).collect(),
+            workers: (0..worker_count).map(|_| None).collect(),
+            last_pause_time: Duration::ZERO,
+            limits,
+            store: Store::new(StdRng::seed_from_u64(!seed), bug == Some(PlantedBug::IgnoreCreateCondition)),
+        };
+        world.run_for(Duration::from_secs(1));
+        world
+    }
+
+    /// Does nothing if the fault is already active.
+    pub fn inject_fault(&mut self, fault: Fault, duration: Duration) {
+        let now = self.environment.now;
+        self.environment.faults.entry(fault).or_insert((now, now + duration));
+    }
+
+    /// Returns the coordinator, unless it is down or paused.
+    fn find_coordinator(&mut self, index: usize) -> Option<(&mut Coordinator, &mut Records)> {
+        let is_paused = self.environment.has_fault(Fault::PauseCoordinator(index));
+        Some((self.coordinators[index].as_mut().filter(|_| !is_paused)?, &mut self.records))
+    }
+
+    pub fn submit_query(
+        &mut self,
+        coordinator: usize,
+        user_name: &str,
+        statement: Statement,
+    ) -> Option<QueryId> {
+        let (query_id, now) = (QueryId(self.environment.random.random()), self.environment.now);
+        let (coordinator, records) = self.find_coordinator(coordinator)?;
+        coordinator.submit_query(query_id, user_name, now);
+        let record = QueryRecord {
+            statement,
+            starts: Vec::new(),
+            ended_at: None,
+            statistics: Default::default(),
+            response: None,
+            outcomes: Vec::new(),
+        };
+        records.insert(query_id, record);
+        Some(query_id)
+    }
+
+    pub fn abandon_random_query(&mut self, coordinator: usize) {
+        let (choice, now) = (self.environment.random.random::<u32>() as usize, self.environment.now);
+        if let Some((coordinator, records)) = self.find_coordinator(coordinator)
+            && let Some(query_id) =
+                coordinator.live.iter().nth(choice % coordinator.live.len().max(1)).copied()
+        {
+            coordinator.abandon_query(query_id, now, records);
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        for _ in 0..duration.div_duration_f64(STEP_DURATION) as u64 {
+            self.step();
+        }
+    }
+
+    pub fn run_until_answered(&mut self) {
+        let deadline = self.environment.now + COMPLETION_TIMEOUT;
+        while self.coordinators.iter().flatten().any(|coordinator| !coordinator.live.is_empty()) {
+            assert!(self.environment.now < deadline, "queries hang");
+            self.step();
+        }
+    }
+
+    pub fn step(&mut self) {
+        let environment = &mut self.environment;
+        environment.now += STEP_DURATION;
+        environment.faults.retain(|_, (_, end_time)| environment.now < *end_time);
+        self.store.advance(environment.now, environment.has_fault(Fault::StoreOutage));
+        for (index, slot) in self.coordinators.iter_mut().enumerate() {
+            if environment.has_fault(Fault::CrashCoordinator(index)) {
+                slot.take().into_iter().for_each(|crashed| crashed.crash(environment, &mut self.records));
+            } else if environment.has_fault(Fault::PauseCoordinator(index)) {
+                self.last_pause_time = environment.now;
+                slot.iter_mut().for_each(|paused| paused.active_since = environment.now);
+            } else {
+                let coordinator =
+                    slot.get_or_insert_with(|| Coordinator::start(index, self.limits, self.store.clone()));
+                coordinator.advance(environment, &mut self.records);
+            }
+        }
+        for (index, slot) in self.workers.iter_mut().enumerate() {
+            let has_drained =
+                environment.has_fault(Fault::DrainWorker(index)) && slot.as_ref().is_none_or(Worker::is_idle);
+            if environment.has_fault(Fault::PowerOffWorker(index)) {
+                *slot = None;
+            } else if has_drained || environment.has_fault(Fault::CrashWorker(index)) {
+                slot.take().inspect(|exited| exited.close_connections(environment));
+            } else if environment.has_fault(Fault::PauseWorker(index)) {
+                self.last_pause_time = environment.now;
+            } else {
+                slot.get_or_insert_with(|| Worker::start(index, environment)).advance(environment);
+            }
+        }
+        self.check_release();
+        self.check_detection();
+    }
+
+    fn check_release(&self) {
+        for attempt_id in self.workers.iter().flatten().flat_map(|worker| worker.attempts.keys()) {
+            let Some(ended_at) = self.records[&attempt_id.query_id].ended_at else { continue };
+            let deadline = ended_at.max(self.last_pause_time) + RELEASE_TIMEOUT;
+            assert!(self.environment.now < deadline, "an attempt is not released");
+        }
+    }
+
+    /// Checks that no query keeps running on a worker that has failed.
+    fn check_detection(&self) {
+        let now = self.environment.now;
+        for (fault, (start_time, _)) in &self.environment.faults {
+            let (worker, only_coordinator) = match *fault {
+                Fault::CrashWorker(worker) | Fault::PowerOffWorker(worker) | Fault::PauseWorker(worker) => {
+                    (worker, None)
+                }
+                Fault::CutUpstream { worker, coordinator } => (worker, Some(coordinator)),
+                _ => continue,
+            };
+            let coordinators = self.coordinators.iter().flatten();
+            for coordinator in
+                coordinators.filter(|it| only_coordinator.is_none_or(|index| index == it.index))
+            {
+                if now < coordinator.active_since.max(*start_time) + DETECTION_TIMEOUT {
+                    continue;
+                }
+                for query_id in &coordinator.live {
+                    let statistics = coordinator.scheduler.get_statistics(*query_id, now);
+                    let is_running = statistics.is_some_and(|statistics| statistics.wait_reason.is_none());
+                    let uses_worker =
+                        self.records[query_id].starts.last().is_some_and(|start| start.1.contains(&worker));
+                    assert!(!(is_running && uses_worker), "a query still runs despite {fault:?}");
+                }
+            }
+        }
+    }
+
+    /// Waits for every query, and checks that nothing is left on the workers and that the store agrees with
+    /// all that clients were told.
+    pub fn check_final_state(&mut self) {
+        self.run_until_answered();
+        // A paused worker cannot release anything, so its time counts from its resumption.
+        self.environment.faults.retain(|fault, _| !matches!(fault, Fault::PauseWorker(_)));
+        self.run_for(RELEASE_TIMEOUT);
+        assert!(self.workers.iter().flatten().all(Worker::is_idle), "a request is not released");
+        for (query_id, record) in &self.records {
+            let stored = self.store.read_outcome(*query_id);
+            let is_stable = record.outcomes.iter().all(|outcome| Some(outcome) == stored.as_ref());
+            assert!(is_stable, "the store's outcome changed: {:?}, then {stored:?}", record.outcomes);
+            match stored.flatten() {
+                Some(rows) => {
+                    assert_eq!(rows, record.statement.compute_expected_rows(), "a wrong result is published")
+                }
+                None => assert!(matches!(record.response, Some(Err(_))), "a saved result is missing"),
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+"""A TCP proxy on loopback that can hold up either direction, as a network partition does."""
+
+import socket
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Self
+
+from harness.cluster import Cluster
+from harness.process import Process, find_free_port
+
+
+def start_thread(function: Callable[..., None], *arguments: object) -> None:
+    threading.Thread(target=function, args=arguments, daemon=True).start()
+
+
+class Proxy:
+    """Forwards `port` to `target_port`. During a cut, neither bytes nor a close get through."""
+
+    def __init__(self, target_port: int) -> None:
+        self.target_port = target_port
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.port: int = self.listener.getsockname()[1]
+        self.passes_to_target, self.passes_from_target = threading.Event(), threading.Event()
+        self.heal()
+        start_thread(self.accept_connections)
+
+    def cut(self, *, to_target: bool = True, from_target: bool = True) -> None:
+        if to_target:
+            self.passes_to_target.clear()
+        if from_target:
+            self.passes_from_target.clear()
+
+    def heal(self) -> None:
+        self.passes_to_target.set()
+        self.passes_from_target.set()
+
+    def accept_connections(self) -> None:
+        with suppress(OSError):
+            while True:
+                start_thread(self.serve_connection, self.listener.accept()[0])
+
+    def serve_connection(self, client: socket.socket) -> None:
+        with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
+            replies = threading.Thread(
+                target=forward_bytes, args=(target, client, self.passes_from_target), daemon=True
+            )
+            replies.start()
+            forward_bytes(client, target, self.passes_to_target)
+            replies.join()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        self.heal()
+        self.listener.shutdown(socket.SHUT_RDWR)
+        self.listener.close()
+
+
+def forward_bytes(source: socket.socket, destination: socket.socket, passes: threading.Event) -> None:
+    with suppress(OSError):
+        destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        while (data := source.recv(1 << 18)) and passes.wait():
+            destination.sendall(data)
+    passes.wait()
+    with suppress(OSError):
+        destination.shutdown(socket.SHUT_WR)
+
+
+def add_proxied_worker(cluster: Cluster) -> tuple[Process, Proxy]:
+    """Add a worker that its peers reach through the returned proxy, which the caller closes.
+
+    Either worker of a pair may open the pair's connection, so cutting the pair takes both their proxies.
+    """
+    proxy = Proxy(find_free_port())
+    worker = cluster.add_worker(f"--exchange-port={proxy.target_port}", f"--advertise=127.0.0.1:{proxy.port}")
+    cluster.wait_for_workers([worker])
+    return worker, proxy
