@@ -45,7 +45,7 @@ def data(tmp_path_factory):
     # DuckDB's default settings put each 100 MB of these strings in one page.
     long_notes = "SELECT id, repeat(md5(id::TEXT), 30) AS note FROM range(130000) AS rows(id)"
     connection.execute(f"COPY ({long_notes}) TO '{directory}/long_notes.parquet'")
-    pq.write_to_dataset(rows.slice(0, 40), directory / "partitioned", partition_cols=["flag", "small"])
+    pq.write_to_dataset(rows.slice(0, 40), directory / "partitioned", partition_cols=["kind", "small"])
     return directory
 
 

@@ -15,6 +15,13 @@ use plimsoll_protocol::{Result, error};
 use super::values::Values;
 use crate::types::{convert_array, parse_decimal};
 
+/// A UUID's view, its 36 characters, and the spare capacity of their buffers.
+pub const UUID_ROW_BYTES: usize = 64;
+
+pub fn is_uuid(format: &ColumnFormat) -> bool {
+    format.stored_type == DataType::Utf8View && format.physical_type != PhysicalType::ByteArray
+}
+
 /// `dictionary_data` is buffer 0 of the strings' views.
 pub fn build_array(
     values: Values,
@@ -53,27 +60,27 @@ pub fn build_array(
 }
 
 fn interpret_bytes(array: BinaryViewArray, format: &ColumnFormat) -> Result<ArrayRef> {
-    Ok(match (&format.stored_type, format.physical_type) {
-        (DataType::Utf8View, PhysicalType::ByteArray) => {
+    Ok(match &format.stored_type {
+        DataType::Utf8View if !is_uuid(format) => {
             // SAFETY: `Values::append_plain` validated every value of a column of this format.
             Arc::new(unsafe { array.to_string_view_unchecked() })
         }
-        (DataType::Utf8View, _) => {
+        DataType::Utf8View => {
             Arc::new(array.iter().map(|bytes| bytes.map(format_uuid)).collect::<StringViewArray>())
         }
-        (DataType::Decimal128(..), _) => {
+        DataType::Decimal128(..) => {
             let parse =
                 |bytes| parse_decimal(bytes).ok_or_else(|| error!(InvalidData, "a decimal exceeds 128 bits"));
             let values: Result<Decimal128Array> =
                 array.iter().map(|bytes| bytes.map(parse).transpose()).collect();
             Arc::new(values?.with_data_type(format.stored_type.clone()))
         }
-        (DataType::Float16, _) => {
+        DataType::Float16 => {
             type Half = <Float16Type as ArrowPrimitiveType>::Native;
             let parse = |bytes: &[u8]| Some(Half::from_le_bytes(*bytes.first_chunk()?).to_f32());
             Arc::new(array.iter().map(|bytes| parse(bytes?)).collect::<Float32Array>())
         }
-        (DataType::Interval(_), _) => {
+        DataType::Interval(_) => {
             let parse = |bytes: &[u8]| {
                 let &[months, days, milliseconds] = bytes.as_chunks().0 else { return None };
                 let nanoseconds = i64::from(u32::from_le_bytes(milliseconds)) * 1_000_000;

@@ -54,6 +54,7 @@ const MAX_OPEN_ROW_GROUPS: usize = 16;
 const STREAM_BYTES: usize = 360 << 10;
 /// The most that an estimate asks for. A scan that needs more finds that out from page headers.
 const MAX_ESTIMATED_PAGE_BYTES: usize = 3 << 20;
+const MAX_ESTIMATED_DECODING_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ScanOutcome {
@@ -112,7 +113,8 @@ impl Scanner {
         let decoding_bytes = split.row_groups.iter().map(estimate_decoding).max().unwrap_or(0);
         let prefetch_bytes = split.row_groups.iter().map(|row_group| self.get_prefetch_bytes(row_group));
         let largest_bytes = prefetch_bytes.clone().max().unwrap_or(0);
-        decoding_bytes + prefetch_bytes.sum::<usize>().min(self.storage.prefetch_bytes).max(largest_bytes)
+        decoding_bytes.min(MAX_ESTIMATED_DECODING_BYTES)
+            + prefetch_bytes.sum::<usize>().min(self.storage.prefetch_bytes).max(largest_bytes)
     }
 
     /// Emits the split's matching rows in order, starting at `progress`. It blocks the calling thread.
@@ -129,7 +131,7 @@ impl Scanner {
             (Err(error), Some(required_bytes)) if error.kind == ErrorKind::OutOfMemory => {
                 // The margin is for the buffers that the scan has not reached yet.
                 let estimated_bytes = self.estimate_from_metadata(split);
-                let bytes = (required_bytes + (required_bytes / 4).min(2 << 20)).max(estimated_bytes);
+                let bytes = (required_bytes + scratch_bytes / 4).max(estimated_bytes);
                 self.shortfall_bytes
                     .fetch_max((bytes - estimated_bytes).min(estimated_bytes), Ordering::Relaxed);
                 Ok(ScanOutcome::NeedsScratch(bytes))

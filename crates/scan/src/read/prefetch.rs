@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use object_store::GetOptions;
+use object_store::{GetOptions, GetResultPayload};
 use plimsoll_protocol::scan::RowGroup;
 use plimsoll_protocol::{Result, bail, error};
 use tokio_util::task::AbortOnDropHandle;
@@ -150,6 +150,11 @@ pub async fn fetch_range(location: Location, version: Arc<str>, range: Range<u64
     let length = (range.end - range.start) as usize;
     let options = GetOptions::new().with_if_match(Some(&*version)).with_range(Some(range));
     let result = location.store.get_opts(&location.path, options).await.map_err(convert_read_error)?;
+    if matches!(result.payload, GetResultPayload::File(..))
+        && result.range.end - result.range.start == length as u64
+    {
+        return Ok(result.bytes().await.map_err(convert_read_error)?.into());
+    }
     let mut parts = result.into_stream();
     let mut bytes = Vec::with_capacity(length);
     while let Some(part) = parts.try_next().await.map_err(convert_read_error)? {

@@ -11,6 +11,7 @@ use plimsoll_protocol::scan::{ColumnSource, RowGroup, ScanColumn};
 use plimsoll_protocol::{Error, Result, bail};
 
 use super::column::{ColumnReader, DictionaryFilter};
+use super::convert::{UUID_ROW_BYTES, is_uuid};
 use super::mask::Mask;
 use super::page::ChunkContext;
 use super::scratch::Charge;
@@ -47,6 +48,7 @@ pub struct RowGroupReader<'a, 'b> {
 
 fn get_fixed_row_bytes(columns: &[ScanColumn], row_group: &RowGroup) -> usize {
     let get_width = |(column, source): (&ScanColumn, &ColumnSource)| match source {
+        ColumnSource::Chunk(chunk) if is_uuid(&chunk.format) => UUID_ROW_BYTES,
         ColumnSource::Chunk(chunk) => {
             Values::new(&chunk.format).get_width().max(get_decoded_width(&column.data_type))
         }

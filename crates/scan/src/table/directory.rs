@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::footer::MAGIC;
 use super::summary::Footer;
-use crate::storage::{name_file, normalize_url};
+use crate::storage::{is_local, name_file, normalize_url};
 use crate::{Location, Storage, convert_storage_error};
 
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
@@ -82,9 +82,19 @@ impl Directory {
         let root = Self { url, location, partition: Vec::new(), listing: OnceCell::new() };
         let (object, listing) =
             tokio::join!(root.location.store.head(&root.location.path), root.get_listing());
-        let (Some(entry), Some((parent, _))) =
-            (object.ok().and_then(describe_file), root.url.rsplit_once('/'))
-        else {
+        let entry = match object {
+            Ok(object) => describe_file(object),
+            Err(_) if listing.as_ref().is_ok_and(|listing| !listing.is_empty()) => None,
+            // A missing mount must not pass for an empty table.
+            Err(object_store::Error::NotFound { path, .. })
+                if is_local(&root.url) && !std::path::Path::new(&path).exists() =>
+            {
+                bail!(UndefinedTable, "{} does not exist", root.url)
+            }
+            Err(object_store::Error::NotFound { .. }) => None,
+            Err(source) => return Err(convert_storage_error(source)),
+        };
+        let (Some(entry), Some((parent, _))) = (entry, root.url.rsplit_once('/')) else {
             listing?;
             return Ok(Arc::new(root));
         };
@@ -132,6 +142,7 @@ impl Directory {
                     url: format!("{}/{name}", self.url),
                     location: Location { store: store.clone(), path: path.clone() },
                     partition: self.partition.iter().cloned().chain(parse_partition(name)?).collect(),
+
                     listing: OnceCell::new(),
                 }));
             }
@@ -202,6 +213,10 @@ impl Directory {
 }
 
 impl Listing {
+    fn is_empty(&self) -> bool {
+        self.files.is_empty() && self.directories.is_empty()
+    }
+
     fn filter_directories(&self, filter: &DirectoryFilter) -> Result<Vec<Arc<Directory>>> {
         let keep = |directory: &Arc<Directory>| {
             filter(directory).map(|is_kept| is_kept.then(|| directory.clone())).transpose()

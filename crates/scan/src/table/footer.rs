@@ -60,8 +60,20 @@ impl quick_cache::Weighter<(Arc<str>, Arc<str>), Arc<Footer>> for FooterWeighter
 
 impl Default for FooterCache {
     fn default() -> Self {
+        // A footer is cached only if it fits in one shard.
+        let options = quick_cache::OptionsBuilder::new()
+            .shards(2)
+            .weight_capacity(CACHE_BYTES)
+            .estimated_items_capacity(100_000)
+            .build();
+        let options = options.expect("the capacities are set");
         Self {
-            footers: quick_cache::sync::Cache::with_weighter(10_000, CACHE_BYTES, FooterWeighter),
+            footers: quick_cache::sync::Cache::with_options(
+                options,
+                FooterWeighter,
+                Default::default(),
+                Default::default(),
+            ),
             reads: Semaphore::new(MAX_CONCURRENT_READS),
             large_reads: Semaphore::new(MAX_FOOTER_BYTES as usize),
         }

@@ -7,7 +7,6 @@ use std::cmp::Ordering;
 use arrow::datatypes::DataType;
 use plimsoll_expr::{build_array, get_scalar, is_deterministic};
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
-use plimsoll_protocol::scan::ScanColumn;
 
 use crate::conjunct::Conjunct;
 use crate::types::{convert_array, widen_types};
@@ -101,8 +100,8 @@ impl Outcomes {
 }
 
 pub struct Pruner<'a> {
-    pub columns: &'a [ScanColumn],
-    /// By index in `columns`.
+    /// Both are by index in the scan's columns.
+    pub types: &'a [DataType],
     pub domains: &'a [Domain],
 }
 
@@ -118,11 +117,7 @@ impl Pruner<'_> {
     /// Evaluates any function of partition values. An error is left for the scan to raise.
     fn evaluate_on_constants(&self, conjunct: &Conjunct) -> Option<bool> {
         let build_constant = |&index: &usize| {
-            build_array(
-                std::slice::from_ref(self.domains[index].get_constant()?),
-                &self.columns[index].data_type,
-            )
-            .ok()
+            build_array(std::slice::from_ref(self.domains[index].get_constant()?), &self.types[index]).ok()
         };
         let arrays = conjunct.columns.iter().map(build_constant).collect::<Option<_>>()?;
         is_deterministic(&conjunct.expr).then(|| Some(conjunct.evaluate(arrays, 1).ok()?.value(0)))?
@@ -134,9 +129,7 @@ impl Pruner<'_> {
             return compare_domains(&self.bound_value(expr), &truth, Ordering::is_eq);
         };
         let operands = arguments.iter().map(|argument| self.bound_predicate(argument));
-        let compare = |holds| {
-            compare_domains(&self.bound_value(&arguments[0]), &self.bound_value(&arguments[1]), holds)
-        };
+        let compare = |holds| self.bound_comparison(&arguments[0], &arguments[1], holds);
         let test_null = || {
             let domain = self.bound_value(&arguments[0]);
             Outcomes {
@@ -158,14 +151,26 @@ impl Pruner<'_> {
             Function::Greater => compare(Ordering::is_gt),
             Function::GreaterOrEqual => compare(Ordering::is_ge),
             Function::In => {
-                let value = self.bound_value(&arguments[0]);
                 let matches = arguments[1..]
                     .iter()
-                    .map(|item| compare_domains(&value, &self.bound_value(item), Ordering::is_eq));
+                    .map(|item| self.bound_comparison(&arguments[0], item, Ordering::is_eq));
                 matches.fold(Outcomes::from_constant(false), Outcomes::disjoin)
             }
             _ => Outcomes::UNKNOWN,
         }
+    }
+
+    fn bound_comparison(&self, left: &Expr, right: &Expr, holds: fn(Ordering) -> bool) -> Outcomes {
+        let has_one_unit = match (left.get_type(self.types), right.get_type(self.types)) {
+            (DataType::Decimal128(_, left_scale), DataType::Decimal128(_, right_scale)) => {
+                left_scale == right_scale
+            }
+            (left, right) => left == right || left.is_integer() && right.is_integer(),
+        };
+        if !has_one_unit {
+            return Outcomes::UNKNOWN;
+        }
+        compare_domains(&self.bound_value(left), &self.bound_value(right), holds)
     }
 
     fn bound_value(&self, expr: &Expr) -> Domain {
@@ -173,8 +178,7 @@ impl Pruner<'_> {
             Expr::Column(index) => self.domains[*index].clone(),
             Expr::Literal(value, _) => Domain::from_constant(value),
             Expr::Call { function: Function::Cast, arguments, data_type } => {
-                let types: Vec<_> = self.columns.iter().map(|column| column.data_type.clone()).collect();
-                match arguments[0].get_type(&types) {
+                match arguments[0].get_type(self.types) {
                     // SQL casts bytes to their hexadecimal text.
                     DataType::BinaryView => Domain::UNKNOWN,
                     from => self.bound_value(&arguments[0]).convert(&from, data_type),

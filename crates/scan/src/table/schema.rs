@@ -117,7 +117,7 @@ pub fn get_partition_value(
     column: &ScanColumn,
     declared_names: &[String],
 ) -> Result<Option<Scalar>> {
-    let text = match directory.partition.iter().rfind(|(key, _)| is_same_name(key, &column.name)) {
+    let text = match directory.partition.iter().find(|(key, _)| is_same_name(key, &column.name)) {
         Some((_, Some(text))) => text,
         Some((_, None)) => return Ok(Some(Scalar::Null)),
         None => return Ok(None),

@@ -1,7 +1,9 @@
 //! Applies one scan to directories and footers: which row groups it needs, and where its columns are.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::scan::{ColumnChunk, ColumnFormat, ColumnSource, RowGroup, ScanColumn, ScanSpec};
@@ -17,7 +19,9 @@ use crate::types::get_engine_type;
 
 pub struct Selector {
     spec: ScanSpec,
+    types: Vec<DataType>,
     conjuncts: Vec<Conjunct>,
+    filter_columns: BTreeSet<usize>,
     declared_names: Arc<[String]>,
 }
 
@@ -52,31 +56,31 @@ impl SelectedColumn<'_> {
         }
     }
 
-    fn get_domain(&self) -> Domain {
-        match self {
-            Self::Constant(value) => Domain::from_constant(value),
-            // Statistics leave out NaN, which is the greatest value, and may not distinguish the two zeros.
-            Self::Stored {
-                domain: Domain { values: ValueSet::Between(min @ Scalar::Float(_), _), may_be_null },
-                ..
-            } => {
-                let values = ValueSet::Between(min.clone(), Scalar::Float(f64::NAN.to_bits()));
-                Domain { values, may_be_null: *may_be_null }
-            }
-            Self::Stored { domain, .. } => domain.clone(),
+    fn into_domain(self) -> Domain {
+        let mut domain = match self {
+            Self::Constant(value) => return Domain::from_constant(&value),
+            Self::Stored { domain, .. } => domain,
+        };
+        // Statistics leave out NaN, which is the greatest value.
+        if let ValueSet::Between(_, Scalar::Float(max)) = &mut domain.values {
+            *max = f64::NAN.to_bits();
         }
+        domain
     }
 }
 
 impl Selector {
     pub fn new(spec: &ScanSpec, declared_names: Arc<[String]>) -> Result<Self> {
-        Ok(Self { spec: spec.clone(), conjuncts: Conjunct::split_filter(spec)?, declared_names })
+        let conjuncts = Conjunct::split_filter(spec)?;
+        let filter_columns = conjuncts.iter().flat_map(|conjunct| conjunct.columns.iter().copied()).collect();
+        let types = spec.columns.iter().map(|column| column.data_type.clone()).collect();
+        Ok(Self { spec: spec.clone(), types, conjuncts, filter_columns, declared_names })
     }
 
     /// Returns whether the partition values of `directory` allow a matching row.
     pub fn select_directory(&self, directory: &Directory) -> Result<bool> {
         let mut domains = vec![Domain::UNKNOWN; self.spec.columns.len()];
-        for &index in self.conjuncts.iter().flat_map(|conjunct| &conjunct.columns) {
+        for &index in &self.filter_columns {
             if let Some(value) =
                 get_partition_value(directory, &self.spec.columns[index], &self.declared_names)?
             {
@@ -88,7 +92,7 @@ impl Selector {
 
     /// Returns `None` if no row can match.
     fn list_unproven_conjuncts(&self, domains: &[Domain]) -> Option<Vec<usize>> {
-        let pruner = Pruner { columns: &self.spec.columns, domains };
+        let pruner = Pruner { types: &self.types, domains };
         let mut unproven = Vec::new();
         for (index, conjunct) in self.conjuncts.iter().enumerate() {
             match pruner.bound_conjunct(conjunct) {
@@ -116,16 +120,15 @@ impl Selector {
                 .map_err(|error| name_file(&file.url, error)),
         };
         let placements: Vec<_> = self.spec.columns.iter().map(place_column).collect::<Result<_>>()?;
+        let mut domains = vec![Domain::UNKNOWN; placements.len()];
         let select_row_group = |row_group: &'a RowGroupSummary| {
-            let columns = self.spec.columns.iter().zip(&placements);
-            let columns: Vec<_> =
-                columns.map(|(column, placement)| select_column(column, placement, row_group)).collect();
-            let domains: Vec<_> = columns
-                .iter()
-                .filter(|_| !self.conjuncts.is_empty())
-                .map(SelectedColumn::get_domain)
-                .collect();
+            let select =
+                |index: usize| select_column(&self.spec.columns[index], &placements[index], row_group);
+            for &index in &self.filter_columns {
+                domains[index] = select(index).into_domain();
+            }
             let conjuncts = self.list_unproven_conjuncts(&domains)?;
+            let columns = (0..placements.len()).map(select).collect();
             Some(SelectedRowGroup { row_count: row_group.row_count, columns, conjuncts })
         };
         Ok(footer.row_groups.iter().filter_map(select_row_group).collect())

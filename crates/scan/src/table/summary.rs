@@ -77,7 +77,15 @@ pub fn summarize_file(metadata: &ParquetMetaData, data_end: u64) -> Result<Foote
             if chunk.file_path().is_some_and(|path| !path.is_empty()) {
                 bail!(Unsupported, "column chunks in other files are not supported");
             }
-            let order = metadata.file_metadata().column_order(*leaf).sort_order();
+            let order = match metadata.file_metadata().created_by() {
+                // Arrow before version 4 misordered negative decimals.
+                Some(writer)
+                    if writer.starts_with("parquet-cpp version") && format.stored_type.is_decimal() =>
+                {
+                    SortOrder::UNDEFINED
+                }
+                _ => metadata.file_metadata().column_order(*leaf).sort_order(),
+            };
             let summary =
                 summarize_chunk(chunk, format, order, data_end).filter(|_| chunk.num_values() == row_count);
             chunks.push(summary.ok_or_else(|| {

@@ -225,3 +225,21 @@ fn estimates_distinct_counts_of_overlapping_and_disjoint_row_groups() {
     assert_eq!(statistics.columns[1].bounds, Some((Scalar::Integer(0), Scalar::Integer(499_000))));
     assert_eq!((statistics.columns[3].null_count, statistics.columns[3].mean_length), (10_000, 8.0));
 }
+
+#[test]
+fn missing_directory_and_link_loop_are_errors() {
+    let fixture = Fixture::new();
+    let columns = [Field::new("id", DataType::Int32, true)];
+    let open_table =
+        |url: &str| fixture.runtime.block_on(Table::open_with_columns(&fixture.storage, url, &columns));
+    let empty = open_table(fixture.get_url()).unwrap();
+    assert_eq!(fixture.scan_table(&empty, &select_all(&empty)).unwrap().row_count, 0);
+    assert_eq!(
+        open_table(&format!("{}/missing", fixture.get_url())).unwrap_err().kind,
+        ErrorKind::UndefinedTable
+    );
+
+    write_id(&fixture, "a/b/file", 1);
+    std::os::unix::fs::symlink("..", format!("{}/a/b/link", fixture.get_url())).unwrap();
+    assert!(fixture.scan_all().unwrap_err().message.contains("loop"));
+}
