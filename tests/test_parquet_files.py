@@ -5,6 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
+import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -126,3 +127,19 @@ def test_object_added_is_seen_and_object_replaced_is_not_mixed(minio, tmp_path):
 
         error = wait_until(replace_during_query, "a query meets a replaced object")
         assert (error.sqlstate, "39.parquet" in str(error)) == ("40001", True), error
+
+
+def test_unresponsive_s3_fails_the_query_in_time(minio, tmp_path):
+    pq.write_table(pa.table({"value": [7]}), f"{BUCKET}/stalled/numbers.parquet", filesystem=minio.filesystem)
+    config = ClusterConfig(
+        data=minio.get_url("stalled"), environment=minio.client_environment, worker_count=1
+    )
+    with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '60s'")
+        minio.pause()
+        try:
+            with pytest.raises(psycopg.errors.IoError):
+                connection.execute("SELECT value FROM numbers")
+        finally:
+            minio.resume()
+        assert connection.execute("SELECT value FROM numbers").fetchall() == [(7,)]

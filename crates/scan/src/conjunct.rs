@@ -2,6 +2,7 @@
 
 use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::DataType;
 use plimsoll_expr::{CompiledExpr, is_deterministic, is_infallible};
 use plimsoll_page::Batch;
 use plimsoll_protocol::Result;
@@ -15,6 +16,8 @@ pub struct Conjunct {
     pub columns: Vec<usize>,
     /// Whether it is deterministic and cannot fail, so that it may be evaluated early and on any value.
     pub is_pure: bool,
+    /// Whether it has intermediate values other than booleans.
+    pub computes_values: bool,
     compiled: CompiledExpr,
 }
 
@@ -44,11 +47,21 @@ impl Conjunct {
         let narrowed =
             expr.replace_columns(&|index| Expr::Column(columns.partition_point(|&other| other < index)));
         let is_pure = is_deterministic(expr) && is_infallible(&narrowed, &types);
-        Ok(Self { expr: expr.clone(), columns, is_pure, compiled: CompiledExpr::compile(&narrowed, &types)? })
+        let compiled = CompiledExpr::compile(&narrowed, &types)?;
+        Ok(Self { expr: expr.clone(), columns, is_pure, computes_values: computes_values(expr), compiled })
     }
 
     /// Returns the rows for which the predicate is true. `arrays` corresponds to [`Self::columns`].
     pub fn evaluate(&self, arrays: Vec<ArrayRef>, row_count: usize) -> Result<BooleanBuffer> {
         Ok(self.compiled.evaluate_predicate(&Batch::new(arrays, row_count))?.into_parts().0)
+    }
+}
+
+fn computes_values(expr: &Expr) -> bool {
+    match expr {
+        Expr::Call { arguments, data_type, .. } => {
+            *data_type != DataType::Boolean || arguments.iter().any(computes_values)
+        }
+        _ => false,
     }
 }

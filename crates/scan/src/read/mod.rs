@@ -105,10 +105,7 @@ impl Scanner {
             let column_bytes: usize = row_group.list_chunks().map(estimate_column_bytes).sum();
             let string_bytes =
                 row_group.list_chunks().map(estimate_copied_bytes).sum::<usize>().min(2 * MAX_BATCH_BYTES);
-            compute_batch_scratch_bytes(&self.spec.columns, row_group)
-                + shared_bytes
-                + column_bytes
-                + string_bytes
+            compute_batch_scratch_bytes(self, row_group) + shared_bytes + column_bytes + string_bytes
         };
         let decoding_bytes = split.row_groups.iter().map(estimate_decoding).max().unwrap_or(0);
         let prefetch_bytes = split.row_groups.iter().map(|row_group| self.get_prefetch_bytes(row_group));

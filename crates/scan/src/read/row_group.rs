@@ -22,8 +22,10 @@ use crate::conjunct::Conjunct;
 
 /// A column's levels, its indexes or offsets, and a selection of them.
 const DECODER_ROW_BYTES: usize = 12;
-/// The masks and selections of a segment, and the intermediate values of a predicate.
+/// The masks and selections of a segment.
 const FILTER_BYTES: usize = 256 << 10;
+/// The intermediate columns of a predicate, and the strings that it computes.
+const INTERMEDIATE_BYTES: usize = 3 * MAX_BATCH_BYTES;
 
 /// The rows after which a scan reports to its caller, however few of them match.
 const MAX_STEP_ROWS: u64 = 256 << 10;
@@ -62,9 +64,13 @@ fn count_batch_rows(row_bytes: usize) -> usize {
 }
 
 /// Returns the scratch for a batch, a converted or unfiltered copy of it, and the decoders' segments.
-pub fn compute_batch_scratch_bytes(columns: &[ScanColumn], row_group: &RowGroup) -> usize {
+pub fn compute_batch_scratch_bytes(scanner: &Scanner, row_group: &RowGroup) -> usize {
+    let columns = &scanner.spec.columns;
     let row_bytes = get_fixed_row_bytes(columns, row_group);
-    let filter_bytes = if row_group.conjuncts.is_empty() { 0 } else { FILTER_BYTES };
+    let get_conjunct_bytes = |&index: &usize| {
+        FILTER_BYTES + if scanner.conjuncts[index].computes_values { INTERMEDIATE_BYTES } else { 0 }
+    };
+    let filter_bytes = row_group.conjuncts.iter().map(get_conjunct_bytes).max().unwrap_or(0);
     count_batch_rows(row_bytes).max(256) * (2 * row_bytes + DECODER_ROW_BYTES * columns.len()) + filter_bytes
 }
 
@@ -77,7 +83,7 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
     ) -> Result<Self> {
         let specs = &scanner.spec.columns;
         let mut charge = context.scratch.create_charge();
-        charge.grow_to(compute_batch_scratch_bytes(specs, row_group))?;
+        charge.grow_to(compute_batch_scratch_bytes(scanner, row_group))?;
         let open_column = |(column, source): (&'b ScanColumn, &'b ColumnSource)| match source {
             ColumnSource::Constant(value) => {
                 build_array(std::slice::from_ref(value), &column.data_type).map(Column::Constant)

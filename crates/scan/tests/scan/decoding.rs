@@ -2,10 +2,15 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, Int64Array, RecordBatch, StringArray};
 use arrow::datatypes::TimestampMicrosecondType;
+use parquet::basic::{Compression, Encoding};
+use parquet::column::page::{CompressedPage, Page, PageWriter};
+use parquet::column::writer::ColumnCloseResult;
 use parquet::data_type::{ByteArrayType, DataType, FixedLenByteArrayType, Int96, Int96Type};
+use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::properties::WriterProperties;
-use parquet::file::writer::SerializedFileWriter;
+use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::parser::parse_message_type;
+use parquet::schema::types::SchemaDescriptor;
 use plimsoll_page::{Batch, MAX_BATCH_ROWS};
 use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_scan::{ScanOutcome, Scanner, SplitProgress};
@@ -118,4 +123,57 @@ fn large_row_group_is_shared_by_splits() {
     let table = fixture.open_table().unwrap();
     assert!(fixture.list_splits(&table, &select_all(&table)).unwrap().len() > 1);
     assert_batches_equal(&fixture.scan_all().unwrap(), &convert_to_engine_types(&rows), "one row group");
+}
+
+/// Returns a Snappy stream that holds the first half of `page` as a literal, and the equal second half as copies.
+fn compress_with_distant_copies(page: &[u8]) -> Vec<u8> {
+    let half = page.len() as u32 / 2;
+    let header = snap::raw::Encoder::new().compress_vec(page).unwrap()[..3].to_vec();
+    let copy = [&[63 << 2 | 3][..], &half.to_le_bytes()].concat();
+    [
+        &header,
+        &[63 << 2][..],
+        &(half - 1).to_le_bytes(),
+        &page[..half as usize],
+        &copy.repeat(half as usize / 64),
+    ]
+    .concat()
+}
+
+#[test]
+fn reads_snappy_copies_from_beyond_the_usual_window() {
+    let ids = Int64Array::from_iter_values((0..128_000).map(|row| row % 64_000));
+    let page = compress_with_distant_copies(ids.values().inner());
+    let schema = Arc::new(parse_message_type("message m { required int64 id; }").unwrap());
+    let descriptor = SchemaDescriptor::new(schema.clone()).column(0);
+    let mut chunk = TrackedWrite::new(Vec::new());
+    let page = Page::DataPage {
+        buf: page.into(),
+        num_values: ids.len() as u32,
+        encoding: Encoding::PLAIN,
+        def_level_encoding: Encoding::RLE,
+        rep_level_encoding: Encoding::RLE,
+        statistics: None,
+    };
+    SerializedPageWriter::new(&mut chunk).write_page(CompressedPage::new(page, ids.len() * 8)).unwrap();
+    let chunk = bytes::Bytes::from(chunk.into_inner().unwrap());
+    let metadata = ColumnChunkMetaData::builder(descriptor)
+        .set_compression(Compression::SNAPPY)
+        .set_num_values(ids.len() as i64)
+        .set_total_compressed_size(chunk.len() as i64);
+    let column = ColumnCloseResult {
+        bytes_written: chunk.len() as u64,
+        rows_written: ids.len() as u64,
+        metadata: metadata.build().unwrap(),
+        bloom_filter: None,
+        column_index: None,
+        offset_index: None,
+    };
+    let mut writer = SerializedFileWriter::new(Vec::new(), schema, Default::default()).unwrap();
+    let mut row_group = writer.next_row_group().unwrap();
+    row_group.append_column(&chunk, column).unwrap();
+    row_group.close().unwrap();
+    let fixture = Fixture::new();
+    fixture.write_bytes("file", &writer.into_inner().unwrap());
+    assert!(fixture.scan_all().unwrap().columns[0].as_primitive() == &ids);
 }

@@ -5,14 +5,17 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, StringArray};
+use arrow::datatypes::DataType;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
-use plimsoll_protocol::expr::{Function, Scalar};
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::scan::ScanSpec;
 use plimsoll_scan::{ScanOutcome, Scanner, SplitProgress};
 use rand::prelude::*;
 
-use crate::fixture::{Fixture, assert_batches_equal, compare_column, encode_file, select_all};
+use crate::fixture::{
+    Fixture, assert_batches_equal, build_predicate, compare_column, encode_file, select_all,
+};
 use crate::rows::{convert_to_engine_types, generate_properties, generate_rows, list_codecs};
 
 thread_local! {
@@ -80,6 +83,20 @@ fn allocations_stay_within_scratch() {
             measure_scratch(&fixture, &spec, &format!("seed {seed}, column {}", column.name));
         }
     }
+}
+
+#[test]
+fn strings_that_a_filter_computes_stay_within_scratch() {
+    let fixture = Fixture::new();
+    fixture.write_columns(
+        "file",
+        &[("code", Arc::new(StringArray::from_iter_values((0..20_000).map(|row| format!("code-{row}")))))],
+    );
+    let mut spec = select_all(&fixture.open_table().unwrap());
+    let arguments = vec![Expr::Column(0), Expr::Literal(Scalar::Integer(100), DataType::Int32)];
+    let repeated = Expr::build_call(Function::Named("repeat".into()), arguments, DataType::Utf8View);
+    spec.filter = Some(build_predicate(Function::Greater, vec![repeated, Expr::Column(0)]));
+    measure_scratch(&fixture, &spec, "repeat");
 }
 
 #[test]
