@@ -54,8 +54,11 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
 
     /// Returns the mean bytes that a row of the current page adds to a batch, beyond its fixed width.
     pub fn get_mean_data_bytes(&self) -> usize {
-        let is_copied = matches!(self.output.values, Values::Strings { .. }) && !self.decoder.has_indexes();
-        if is_copied { self.decoder.get_mean_row_bytes() } else { 0 }
+        if matches!(self.output.values, Values::Strings { .. }) {
+            self.decoder.get_mean_value_bytes()
+        } else {
+            0
+        }
     }
 
     pub fn get_output_data_bytes(&self) -> usize {

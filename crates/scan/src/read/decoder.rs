@@ -127,9 +127,10 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
         self.page.header.is_dictionary_encoded() || self.chunk.format.physical_type == PhysicalType::Boolean
     }
 
-    /// Returns the mean bytes that a row of the current page occupies in it.
-    pub fn get_mean_row_bytes(&self) -> usize {
-        self.page.header.uncompressed_bytes.div_ceil(self.page.header.value_count)
+    /// Returns the mean stored size of a value of the current page, or of the dictionary that it refers to.
+    pub fn get_mean_value_bytes(&self) -> usize {
+        let Page { header, .. } = self.dictionary_page.filter(|_| self.has_indexes()).unwrap_or(self.page);
+        header.uncompressed_bytes.div_ceil(header.value_count.max(1))
     }
 
     /// Loads the dictionary if it is not loaded. No data page may be loaded at that point.
@@ -182,7 +183,7 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
             None => self.load_page().map(|()| 0)?,
         };
         if decoded_row_count <= self.page_row {
-            let step_count = (STEP_BYTES / self.get_mean_row_bytes().max(4)).clamp(1, row_count.max(256));
+            let step_count = (STEP_BYTES / self.get_mean_value_bytes().max(4)).clamp(1, row_count.max(256));
             while decoded_row_count < self.page_row {
                 let count = step_count.min(self.page_row - decoded_row_count);
                 self.decode_rows(count)?;
