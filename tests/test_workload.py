@@ -1,7 +1,7 @@
 """The six workload queries equal DuckDB's answers on clusters of several shapes, under the cap."""
 
 import random
-import time
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -12,7 +12,7 @@ from harness.process import run_plimsoll
 from harness.reference import assert_matches_duckdb, assert_same_rows, connect_duckdb
 from harness.workload import QUERY_NAMES, draw_query
 
-CONCURRENT_QUERY_COUNT = 31
+CONCURRENT_QUERY_NAMES = ["route_day"] * 5 + ["parcel_rollup", "undelivered"] * 13
 
 
 def check_workload(cluster, reference):
@@ -35,7 +35,7 @@ def test_queries_larger_than_the_cap_spill(generate_freight, tmp_path, use_cgrou
     if use_cgroups and not can_create_cgroups():
         pytest.skip("this user cannot create memory cgroups")
     data = generate_freight(0.01)
-    config = ClusterConfig(data=data, worker_count=1, memory_cap_bytes=128 << 20, use_cgroups=use_cgroups)
+    config = ClusterConfig(data=data, worker_count=1, use_cgroups=use_cgroups)
     with Cluster(config, tmp_path) as cluster:
         check_workload(cluster, connect_duckdb(data))
         spilled_bytes = dict(cluster.fetch_rows("SELECT sql, spilled_bytes FROM system.queries"))
@@ -48,27 +48,26 @@ def test_queries_larger_than_the_cap_spill(generate_freight, tmp_path, use_cgrou
 
 def test_31_queries_run_at_once(generate_freight, tmp_path):
     data = generate_freight(0.01)
-    queries = [draw_query(name, random.Random(name)) for name in QUERY_NAMES[:3]]
+    queries = [draw_query(name, random.Random(name)) for name in CONCURRENT_QUERY_NAMES]
     reference = connect_duckdb(data)
-    expected_rows = {query: reference.execute(query.sql).fetchall() for query in queries}
-    count_running = "SELECT count(*) FROM system.queries WHERE state = 'running' AND sql NOT LIKE '%system%'"
+    expected_rows = {query: reference.execute(query.sql).fetchall() for query in set(queries)}
+    barrier = threading.Barrier(len(queries))
 
-    with Cluster(ClusterConfig(data=data, worker_count=4), tmp_path) as cluster:
+    def check_query(query):
+        with cluster.connect("burst") as connection:
+            barrier.wait(60)
+            assert_same_rows(connection.execute(query.sql).fetchall(), expected_rows[query])
 
-        def check_query(query):
-            assert_same_rows(cluster.fetch_rows(query.sql), expected_rows[query])
-
-        with ThreadPoolExecutor(CONCURRENT_QUERY_COUNT) as executor:
-            futures = [
-                executor.submit(check_query, queries[index % 3]) for index in range(CONCURRENT_QUERY_COUNT)
-            ]
-            max_running_count = 0
-            while max_running_count < CONCURRENT_QUERY_COUNT and not all(future.done() for future in futures):
-                max_running_count = max(max_running_count, cluster.fetch_value(count_running))
-                time.sleep(0.02)
-        for future in futures:
-            future.result()
-        assert max_running_count == CONCURRENT_QUERY_COUNT
+    config = ClusterConfig(data=data, worker_count=4)
+    with ThreadPoolExecutor(len(queries)) as executor, Cluster(config, tmp_path) as cluster:
+        list(executor.map(check_query, queries))
+        rows = cluster.fetch_rows(
+            "SELECT submitted_at, queued_ms, elapsed_ms FROM system.queries WHERE user_name = 'burst'"
+        )
+        last_start = max(submitted_at.timestamp() + queued_ms / 1e3 for submitted_at, queued_ms, _ in rows)
+        first_end = min(submitted_at.timestamp() + elapsed_ms / 1e3 for submitted_at, _, elapsed_ms in rows)
+        assert len(rows) == 31
+        assert last_start < first_end
         cluster.check_memory_cap()
         cluster.wait_until_released()
 
