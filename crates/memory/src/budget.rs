@@ -1,23 +1,31 @@
-//! The division of a worker's cap. The parts add up to the cap exactly; `docs/memory.md` explains each.
+//! The division of a worker's cap. `docs/memory.md` explains each part.
+//!
+//! The cap bounds two measures. The resident set counts code but no kernel memory. A cgroup counts kernel
+//! memory, but evicts code that is not running. So code and kernel memory share one allowance.
 
 use plimsoll_protocol::{Result, bail, error};
 
+use crate::heap::PAGE_BYTES;
+
 const MIB: usize = 1 << 20;
 const MIN_POOL_BYTES: usize = 32 * MIB;
+/// What a cgroup needs besides sockets: the code that runs, input in the page cache, and kernel objects.
+const WORKING_SET_BYTES: usize = 24 * MIB;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CapBudget {
     pub cap_bytes: usize,
-    /// The executable and its libraries, as if every page were resident.
-    pub code_bytes: usize,
-    pub stack_bytes: usize,
-    /// The kernel's socket structures and buffers, which a cgroup counts.
+    /// The larger of all mapped code, and `socket_bytes` plus the working set.
+    pub code_and_kernel_bytes: usize,
+    /// The kernel's socket structures and buffers.
     pub socket_bytes: usize,
-    /// Page tables, other kernel objects, and a margin.
+    pub stack_bytes: usize,
     pub slack_bytes: usize,
-    /// The limit for [`crate::BoundedHeap::set_limit`]. It is the sum of the four parts below.
+    /// The limit for [`crate::BoundedHeap::set_limit`]. It is the sum of the five parts below.
     pub heap_limit_bytes: usize,
-    /// Plans, connections, TLS state, control messages and the heap's own overhead.
+    /// The heap's tags and page tables.
+    pub heap_metadata_bytes: usize,
+    /// Plans, connections, TLS state, uploads and control messages.
     pub unreserved_bytes: usize,
     pub extent_index_bytes: usize,
     /// The scratch that is always available to running tasks.
@@ -29,37 +37,54 @@ pub struct CapBudget {
 impl CapBudget {
     /// Divides `cap_bytes` for this process, whose code is measured.
     pub fn compute(cap_bytes: usize, thread_count: usize) -> Result<Self> {
+        // SAFETY: `sysconf` has no preconditions.
+        let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) };
+        if page_bytes != PAGE_BYTES as libc::c_long {
+            bail!(
+                Unsupported,
+                "the worker needs pages of {PAGE_BYTES} bytes, but the kernel's have {page_bytes}"
+            );
+        }
         Self::compute_for_code(cap_bytes, thread_count, measure_code_bytes()?)
     }
 
     pub fn compute_for_code(cap_bytes: usize, thread_count: usize, code_bytes: usize) -> Result<Self> {
-        let stack_bytes = 2 * MIB + thread_count * MIB / 2;
-        let socket_bytes = (cap_bytes / 32).clamp(8 * MIB, 512 * MIB);
-        let slack_bytes = 2 * MIB + cap_bytes / 128;
-        let unreserved_bytes = (cap_bytes / 32).max(10 * MIB);
-        let extent_index_bytes = cap_bytes / 128;
-        let scratch_bytes = (1 + thread_count) * 6 * MIB;
-        let outside_heap_bytes = code_bytes + stack_bytes + socket_bytes + slack_bytes;
-        let fixed_bytes = outside_heap_bytes + unreserved_bytes + extent_index_bytes + scratch_bytes;
-        if cap_bytes < fixed_bytes + MIN_POOL_BYTES {
-            bail!(
+        let divide = |cap_bytes| Self::divide_cap(cap_bytes, thread_count, code_bytes);
+        divide(cap_bytes).ok_or_else(|| {
+            let min_mib =
+                (cap_bytes / MIB..).find(|mib| divide(mib * MIB).is_some()).expect("some cap is enough");
+            error!(
                 InvalidArgument,
                 "a memory cap of {cap_bytes} bytes is too small for {thread_count} threads: \
-                 raise the cap to {} MiB or more, or use fewer threads",
-                (fixed_bytes + MIN_POOL_BYTES).div_ceil(MIB) * 9 / 8
-            );
-        }
-        Ok(Self {
+                 raise the cap to {min_mib} MiB or more, or use fewer threads"
+            )
+        })
+    }
+
+    fn divide_cap(cap_bytes: usize, thread_count: usize, code_bytes: usize) -> Option<Self> {
+        let socket_bytes = (cap_bytes / 32).clamp(8 * MIB, 512 * MIB);
+        let code_and_kernel_bytes = code_bytes.max(socket_bytes + WORKING_SET_BYTES);
+        let stack_bytes = 2 * MIB + thread_count * MIB / 2;
+        let slack_bytes = (cap_bytes / 256).max(MIB);
+        let heap_limit_bytes = cap_bytes.checked_sub(code_and_kernel_bytes + stack_bytes + slack_bytes)?;
+        let heap_metadata_bytes = cap_bytes / 80;
+        let unreserved_bytes = (cap_bytes / 32).max(10 * MIB);
+        let extent_index_bytes = cap_bytes / 64;
+        let scratch_bytes = (1 + thread_count) * 6 * MIB;
+        let pool_bytes = heap_limit_bytes
+            .checked_sub(heap_metadata_bytes + unreserved_bytes + extent_index_bytes + scratch_bytes)?;
+        (pool_bytes >= MIN_POOL_BYTES).then_some(Self {
             cap_bytes,
-            code_bytes,
-            stack_bytes,
+            code_and_kernel_bytes,
             socket_bytes,
+            stack_bytes,
             slack_bytes,
-            heap_limit_bytes: cap_bytes - outside_heap_bytes,
+            heap_limit_bytes,
+            heap_metadata_bytes,
             unreserved_bytes,
             extent_index_bytes,
             scratch_bytes,
-            pool_bytes: cap_bytes - fixed_bytes,
+            pool_bytes,
         })
     }
 }

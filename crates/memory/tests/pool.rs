@@ -1,0 +1,156 @@
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use parking_lot::Mutex;
+use plimsoll_memory::{Buffer, MemoryPool, QueryMemory, Reservation, Revocable, Usage, get_allocation_bytes};
+use plimsoll_protocol::execution::{Priority, QueryClass};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+const CAPACITY_BYTES: usize = 1600;
+
+fn create_priority(deadline: u64) -> Priority {
+    Priority { class: QueryClass::Long, deadline }
+}
+
+fn poll_once<T>(future: Pin<&mut impl Future<Output = T>>) -> Option<T> {
+    match future.poll(&mut Context::from_waker(Waker::noop())) {
+        Poll::Ready(value) => Some(value),
+        Poll::Pending => None,
+    }
+}
+
+fn open_account(pool: &Arc<MemoryPool>, minimum_bytes: usize, deadline: u64) -> QueryMemory {
+    poll_once(pin!(pool.open_account(minimum_bytes, 0, create_priority(deadline)))).unwrap()
+}
+
+/// Releases exactly what it is asked for.
+struct Holder(Mutex<Reservation>);
+
+impl Holder {
+    fn new(memory: &QueryMemory, bytes: usize) -> Arc<Self> {
+        let mut reservation = memory.create_reservation(Usage::Stream);
+        assert!(reservation.try_grow(bytes));
+        let holder = Arc::new(Self(Mutex::new(reservation)));
+        memory.register_holder(Arc::downgrade(&holder) as _);
+        holder
+    }
+}
+
+impl Revocable for Holder {
+    fn get_revocable_bytes(&self) -> usize {
+        self.0.lock().get_bytes()
+    }
+
+    fn revoke(&self, bytes: usize) {
+        let kept_bytes = self.get_revocable_bytes().saturating_sub(bytes);
+        self.0.lock().shrink_to(kept_bytes);
+    }
+}
+
+#[test]
+fn a_minimum_is_granted_in_a_full_pool() {
+    let pool = MemoryPool::new(CAPACITY_BYTES);
+    let mut guaranteed = open_account(&pool, 400, 1).create_reservation(Usage::State);
+    let mut borrowed = open_account(&pool, 0, 0).create_reservation(Usage::Stream);
+    assert!(!borrowed.try_grow(1201) && borrowed.try_grow(1200));
+    assert!(!guaranteed.try_grow(401) && !guaranteed.try_grow(usize::MAX) && guaranteed.try_grow(400));
+    drop((guaranteed, borrowed));
+    assert_eq!(pool.get_reserved_bytes(), 0);
+}
+
+#[test]
+fn state_leaves_headroom_for_streams() {
+    let memory = open_account(&MemoryPool::new(CAPACITY_BYTES), 0, 0);
+    let mut state = memory.create_reservation(Usage::State);
+    while state.try_grow(1) {}
+    assert!((CAPACITY_BYTES * 3 / 4..CAPACITY_BYTES).contains(&state.get_bytes()));
+    assert!(memory.create_reservation(Usage::Stream).try_grow(CAPACITY_BYTES - state.get_bytes()));
+}
+
+#[test]
+fn only_less_urgent_queries_are_revoked_and_the_least_urgent_first() {
+    let pool = MemoryPool::new(CAPACITY_BYTES);
+    let holders = [(0, 600), (2, 500), (3, 500)]
+        .map(|(deadline, bytes)| Holder::new(&open_account(&pool, 0, deadline), bytes));
+    let list_held_bytes = || holders.each_ref().map(|holder| holder.get_revocable_bytes());
+    let mut reservation = open_account(&pool, 0, 1).create_reservation(Usage::Stream);
+    assert!(!reservation.try_grow(700) && reservation.try_grow_revoking(700));
+    assert_eq!(list_held_bytes(), [600, 300, 0]);
+    assert!(!reservation.try_grow_revoking(301));
+    assert_eq!(list_held_bytes()[0], 600);
+}
+
+#[test]
+fn waiting_accounts_open_in_order_by_revocation() {
+    let pool = MemoryPool::new(CAPACITY_BYTES);
+    let holder = Holder::new(&open_account(&pool, 0, 0), 1500);
+    let mut large = pin!(pool.open_account(800, 0, create_priority(1)));
+    let mut small = pin!(pool.open_account(50, 0, create_priority(2)));
+    assert!(poll_once(large.as_mut()).is_none() && poll_once(small.as_mut()).is_none());
+    assert!(!holder.0.lock().try_grow(1), "memory that a waiter needs was lent");
+    assert!(poll_once(pin!(pool.wait_for_pressure())).is_some());
+    pool.revoke_for_waiters();
+    let _large = poll_once(large).unwrap();
+    pool.revoke_for_waiters();
+    let _small = poll_once(small).unwrap();
+    assert_eq!(holder.get_revocable_bytes(), 750);
+}
+
+#[test]
+fn a_cancelled_waiter_unblocks_the_next() {
+    let pool = MemoryPool::new(CAPACITY_BYTES);
+    let _running = open_account(&pool, 1000, 0);
+    let mut cancelled = Box::pin(pool.open_account(1000, 0, create_priority(1)));
+    let mut next = pin!(pool.open_account(600, 0, create_priority(2)));
+    assert!(poll_once(cancelled.as_mut()).is_none() && poll_once(next.as_mut()).is_none());
+    drop(cancelled);
+    assert!(poll_once(next).is_some());
+}
+
+#[test]
+fn a_buffer_owns_the_cost_of_its_allocation() {
+    let pool = MemoryPool::new(10_000);
+    let mut source = open_account(&pool, 0, 0).create_reservation(Usage::Stream);
+    let buffer = Buffer::try_allocate(&mut source, 5000).unwrap();
+    assert_eq!((pool.get_reserved_bytes(), source.get_bytes()), (get_allocation_bytes(5000), 0));
+    assert!(Buffer::try_allocate(&mut source, 5000).is_none());
+    drop(buffer);
+    assert_eq!(pool.get_reserved_bytes(), 0);
+}
+
+#[test]
+fn random_operations_keep_the_ledger_exact() {
+    const MINIMUMS: [usize; 3] = [0, 200, 500];
+    let (pool, mut random) = (MemoryPool::new(CAPACITY_BYTES), StdRng::seed_from_u64(1));
+    let mut accounts =
+        MINIMUMS.map(|bytes| vec![open_account(&pool, bytes, 0).create_reservation(Usage::Stream)]);
+    let count_bytes =
+        |reservations: &[Reservation]| reservations.iter().map(Reservation::get_bytes).sum::<usize>();
+    for _ in 0..100_000 {
+        let (index, bytes) = (random.random_range(0..MINIMUMS.len()), random.random_range(0..400));
+        let reservations = &mut accounts[index];
+        let available_bytes = CAPACITY_BYTES - pool.get_reserved_bytes()
+            + MINIMUMS[index].saturating_sub(count_bytes(reservations));
+        match random.random_range(0..6) {
+            0 | 1 => assert_eq!(reservations[0].try_grow(bytes), bytes <= available_bytes),
+            2 => reservations[0].shrink_to(bytes),
+            3 if bytes <= reservations[0].get_bytes() => {
+                let part = reservations[0].split(bytes);
+                reservations.push(part);
+            }
+            4 if reservations.len() > 1 => {
+                let part = reservations.remove(1);
+                reservations[0].merge(part);
+            }
+            _ => reservations.truncate(1),
+        }
+        assert_eq!(reservations[0].get_consumer_bytes(), count_bytes(reservations));
+        let committed = accounts
+            .iter()
+            .zip(MINIMUMS)
+            .map(|(reservations, minimum)| count_bytes(reservations).max(minimum));
+        assert_eq!(pool.get_reserved_bytes(), committed.sum::<usize>());
+    }
+}
