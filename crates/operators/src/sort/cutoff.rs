@@ -17,9 +17,9 @@ pub(super) struct Cutoff {
 }
 
 impl Cutoff {
-    /// Copies the keys of one row. Returns `None` if there are no keys or they are too long.
-    pub fn try_from_row(batch: &Batch, row: u32, keys: &[SortKey]) -> Result<Option<Self>> {
-        let row = batch.take_rows(&[row])?;
+    /// Copies the keys of the last row. Returns `None` if there are no keys or they are too long.
+    pub fn try_from_last_row(batch: &Batch, keys: &[SortKey]) -> Result<Option<Self>> {
+        let row = batch.take_rows(&[batch.row_count as u32 - 1])?;
         let key_columns: Vec<_> = keys.iter().map(|key| key.column).collect();
         let is_kept =
             !keys.is_empty() && row.select_columns(&key_columns).get_decoded_bytes() <= MAX_CUTOFF_BYTES;

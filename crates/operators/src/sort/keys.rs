@@ -98,7 +98,11 @@ pub(crate) fn compare_rows(
     right: &[KeyColumn],
     right_row: usize,
 ) -> Ordering {
-    let mut orderings =
-        left.iter().zip(right).map(|(left, right)| left.compare_rows(left_row, right, right_row));
-    orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
+    for (left, right) in left.iter().zip(right) {
+        let ordering = left.compare_rows(left_row, right, right_row);
+        if ordering.is_ne() {
+            return ordering;
+        }
+    }
+    Ordering::Equal
 }

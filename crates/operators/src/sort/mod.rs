@@ -20,13 +20,13 @@ use arrow::datatypes::DataType;
 use parking_lot::Mutex;
 use plimsoll_memory::{Reservation, Revocable, get_allocation_bytes};
 use plimsoll_page::format::MAX_PAGE_BYTES;
-use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Strings};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::SortKey;
 
 use self::cutoff::Cutoff;
 use self::merge::Merger;
-use self::order::{ENTRY_BYTES, SortedRows};
+use self::order::{ENTRY_BYTES, has_strings, iterate_slices, sort_batches};
 pub use self::range::{KeySampler, MAX_RANGE_KEY_BYTES, RangePartitioner};
 use self::run::{Run, RunWriter};
 use crate::Context;
@@ -58,7 +58,7 @@ struct State {
     buffer: Buffer,
     merger: Merger,
     /// The rows that remain to be emitted.
-    limit: u64,
+    limit: usize,
     cutoff: Option<Arc<Cutoff>>,
 }
 
@@ -91,14 +91,14 @@ impl Sort {
         keys: Vec<SortKey>,
         limit: Option<u64>,
     ) -> Arc<Self> {
-        let limit = limit.unwrap_or(u64::MAX);
+        let limit = limit.and_then(|limit| usize::try_from(limit).ok()).unwrap_or(usize::MAX);
         let extra_row_bytes = ENTRY_BYTES + keys::get_normalized_row_bytes(&types, &keys);
         let run_bytes = context.memory.get_pool_capacity_bytes() / (4 * (context.lane_count + 1));
         let state = State { buffer: Buffer::new(&context), merger: Merger::default(), limit, cutoff: None };
         let sort = Arc::new(Self {
             context,
             layout: Layout { types, keys, extra_row_bytes },
-            limit: usize::try_from(limit).unwrap_or(usize::MAX),
+            limit,
             run_bytes: run_bytes.clamp(MIN_RUN_BYTES, MAX_RUN_BYTES),
             max_row_bytes: AtomicUsize::new(0),
             state: Mutex::new(state),
@@ -118,7 +118,7 @@ impl Sort {
         self.context.check_revocations()?;
         self.flush_buffer(&mut state)?;
         let mut limit = state.limit;
-        if limit == 0 || !state.merger.begin_step(&self.context, limit)? {
+        if limit == 0 || !state.merger.begin_step(&self.context, limit as u64)? {
             state.merger = Merger::default();
             return Ok(Step::Finished);
         }
@@ -128,14 +128,13 @@ impl Sort {
         let mut merged_bytes = 0;
         while merged_bytes < STEP_BYTES && limit > 0 {
             let Some(round) = self.state.lock().merger.read_round(&self.layout)? else { break };
-            let mut rows = SortedRows::sort(round.batches, &self.layout.keys)?;
-            merged_bytes += rows.batch.get_decoded_bytes().max(rows.order.len());
+            let rows = sort_batches(round.batches, &self.layout.keys, limit)?;
+            merged_bytes += rows.get_decoded_bytes().max(rows.row_count);
             if round.is_final {
-                rows.order.truncate(usize::try_from(limit).unwrap_or(usize::MAX));
-                limit -= rows.order.len() as u64;
-                rows.iterate_batches(batch_bytes, 0).try_for_each(|batch| output.emit(batch?))?;
+                limit -= rows.row_count;
+                iterate_slices(&rows, batch_bytes, 0).try_for_each(|batch| output.emit(batch))?;
             } else {
-                self.iterate_pages(&rows).try_for_each(|page| writer.write(&page?))?;
+                self.iterate_pages(&rows).try_for_each(|page| writer.write(&page))?;
                 output.yield_cpu()?;
             }
         }
@@ -158,11 +157,9 @@ impl Sort {
 
     /// Sorts a full buffer into a run or, if the limit leaves few rows, back into the next buffer.
     fn sort_buffer(&self, buffer: Buffer, output: &mut dyn Output) -> Result<()> {
-        let mut rows = SortedRows::sort(buffer.batches, &self.layout.keys)?;
-        rows.order.truncate(self.limit);
-        if rows.order.len() == self.limit
-            && let Some(cutoff) =
-                Cutoff::try_from_row(&rows.batch, rows.order[self.limit - 1], &self.layout.keys)?
+        let rows = sort_batches(buffer.batches, &self.layout.keys, self.limit)?;
+        if rows.row_count == self.limit
+            && let Some(cutoff) = Cutoff::try_from_last_row(&rows, &self.layout.keys)?
         {
             let mut state = self.state.lock();
             if state.cutoff.as_ref().is_none_or(|current| cutoff.precedes(current)) {
@@ -170,10 +167,9 @@ impl Sort {
             }
         }
         let mut writer = RunWriter::new(&self.context);
-        for page in self.iterate_pages(&rows) {
-            let mut page = page?;
+        for mut page in self.iterate_pages(&rows) {
             if self.limit <= buffer.row_count / 2 {
-                page = page.compact();
+                page = detach_batch(page)?;
                 if let Some(reservation) = self.try_reserve(&page)? {
                     self.state.lock().buffer.push(page, reservation);
                     continue;
@@ -197,16 +193,15 @@ impl Sort {
     }
 
     fn write_run(&self, batches: Vec<Batch>) -> Result<Run> {
-        let mut rows = SortedRows::sort(batches, &self.layout.keys)?;
-        rows.order.truncate(self.limit);
+        let rows = sort_batches(batches, &self.layout.keys, self.limit)?;
         let mut writer = RunWriter::new(&self.context);
-        self.iterate_pages(&rows).try_for_each(|page| writer.write(&page?))?;
+        self.iterate_pages(&rows).try_for_each(|page| writer.write(&page))?;
         writer.finish()
     }
 
     /// Pages are sized so that decoding and sorting one takes at most [`MAX_PAGE_BYTES`].
-    fn iterate_pages(&self, rows: &SortedRows) -> impl Iterator<Item = Result<Batch>> {
-        rows.iterate_batches(MAX_PAGE_BYTES, self.layout.extra_row_bytes)
+    fn iterate_pages(&self, rows: &Batch) -> impl Iterator<Item = Batch> {
+        iterate_slices(rows, MAX_PAGE_BYTES, self.layout.extra_row_bytes)
     }
 
     fn release_memory(&self, state: &mut State, bytes: usize) -> Result<()> {
@@ -229,7 +224,7 @@ pub(crate) fn detach_batch(batch: Batch) -> Result<Batch> {
     }
 }
 
-/// Returns what to reserve for keeping a compacted batch until it is spilled.
+/// Returns what to reserve for keeping a detached batch until it is spilled.
 pub(crate) fn get_retained_bytes(batch: &Batch) -> usize {
     let array_bytes = batch
         .columns
@@ -242,7 +237,7 @@ pub(crate) fn get_retained_bytes(batch: &Batch) -> usize {
 
 /// Returns the decoded bytes of the batch's largest row.
 fn get_max_row_bytes(batch: &Batch) -> usize {
-    match batch.columns.iter().any(|column| Strings::is_string_type(column.data_type())) {
+    match has_strings(batch) {
         true => batch.compute_row_bytes().into_iter().max().unwrap_or(0),
         false => batch.get_fixed_row_bytes(),
     }

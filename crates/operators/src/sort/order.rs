@@ -5,11 +5,11 @@
 //! rows' range, and a string loses the prefix that they share. Entries are sorted by radix. Rows that tie
 //! are packed again from their own, narrower ranges, so comparisons are left to tiny groups.
 
-use std::mem::take;
+use std::hint::black_box;
 
-use arrow::array::{Array, ArrayRef};
+use arrow::array::{Array, ArrayRef, UInt32Array};
 use arrow::buffer::NullBuffer;
-use arrow::compute::concat;
+use arrow::compute::{concat, take};
 use plimsoll_page::{Batch, Integer, MAX_BATCH_ROWS, Strings, match_values};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::SortKey;
@@ -17,62 +17,65 @@ use plimsoll_protocol::plan::SortKey;
 use super::keys::{KeyColumn, compare_rows, normalize_keys};
 
 /// The bytes a row that sorting needs besides the rows and their normalized keys.
-pub(super) const ENTRY_BYTES: usize = 16;
+pub(super) const ENTRY_BYTES: usize = 20;
 const MAX_COMPARED_ROWS: usize = 12;
 /// Bounds the recursion on keys such as strings that differ only after a long run of zero bytes.
 const MAX_DEPTH: usize = 24;
+/// Fewer rows are in the cache already.
+const MIN_PRELOADED_ROWS: usize = 32 << 10;
+const PRELOAD_ROWS: usize = 256;
 const MIN_RADIX_ROWS: usize = 512;
 const MAX_DIGIT_BITS: u32 = 11;
 
-pub(super) struct SortedRows {
-    pub batch: Batch,
-    /// Indexes into `batch`, in sort order.
-    pub order: Vec<u32>,
+/// Returns the first `limit` rows of one or more batches, in order.
+///
+/// It works a column at a time. That keeps random reads within the cache, and only one column exists twice.
+pub(super) fn sort_batches(mut batches: Vec<Batch>, keys: &[SortKey], limit: usize) -> Result<Batch> {
+    let row_count = batches.iter().map(|batch| batch.row_count).sum();
+    let mut columns = Vec::new();
+    while !batches[0].columns.is_empty() {
+        let parts: Vec<ArrayRef> = batches.iter_mut().filter_map(|batch| batch.columns.pop()).collect();
+        columns.push(concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<&dyn Array>>())?);
+    }
+    columns.reverse();
+    let mut batch = Batch::new(columns, row_count);
+
+    let row_bits = usize::BITS - row_count.leading_zeros();
+    let mut entries: Vec<u64> = (0..row_count as u64).collect();
+    sort_entries(&normalize_keys(&batch, keys), &mut entries, &mut vec![0; row_count], row_bits, 0);
+    entries.truncate(limit);
+    let order =
+        UInt32Array::from_iter_values(entries.iter().map(|entry| (entry & ((1 << row_bits) - 1)) as u32));
+    drop(entries);
+    for column in &mut batch.columns {
+        *column = take(column, &order, None)?;
+    }
+    Ok(Batch::new(batch.columns, order.len()))
 }
 
-impl SortedRows {
-    /// Sorts the rows of one or more batches.
-    pub fn sort(mut batches: Vec<Batch>, keys: &[SortKey]) -> Result<Self> {
-        let row_count = batches.iter().map(|batch| batch.row_count).sum();
-        // Each column is freed once it is copied, so that at most one column exists twice.
-        let mut columns = Vec::new();
-        while !batches[0].columns.is_empty() {
-            let parts: Vec<ArrayRef> = batches.iter_mut().filter_map(|batch| batch.columns.pop()).collect();
-            columns.push(concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<&dyn Array>>())?);
-        }
-        columns.reverse();
-        let batch = Batch::new(columns, row_count);
+/// Yields consecutive slices of at most `limit_bytes`, or else of one row.
+/// Each row counts as its decoded size plus `extra_row_bytes`.
+pub(super) fn iterate_slices(
+    batch: &Batch,
+    limit_bytes: usize,
+    extra_row_bytes: usize,
+) -> impl Iterator<Item = Batch> {
+    let max_row_count =
+        (limit_bytes / (batch.get_fixed_row_bytes() + extra_row_bytes).max(1)).clamp(1, MAX_BATCH_ROWS);
+    let row_bytes = has_strings(batch).then(|| batch.compute_row_bytes());
+    let mut remaining = 0..batch.row_count;
+    std::iter::from_fn(move || {
+        let row_count = row_bytes.as_ref().map_or(max_row_count.min(remaining.len()), |sizes| {
+            let sizes = sizes[remaining.clone()].iter().map(|bytes| bytes + extra_row_bytes);
+            Batch::count_fitting_rows(sizes, limit_bytes).0
+        });
+        remaining.start += row_count;
+        (row_count > 0).then(|| batch.slice(remaining.start - row_count..remaining.start))
+    })
+}
 
-        let row_bits = usize::BITS - row_count.leading_zeros();
-        let mut entries: Vec<u64> = (0..row_count as u64).collect();
-        sort_entries(&normalize_keys(&batch, keys), &mut entries, &mut vec![0; row_count], row_bits, 0);
-        let order = entries.iter().map(|entry| (entry & ((1 << row_bits) - 1)) as u32).collect();
-        Ok(Self { batch, order })
-    }
-
-    /// Yields the rows in order, in batches of at most `limit_bytes` or else of one row.
-    /// Each row counts as its decoded size plus `extra_row_bytes`.
-    pub fn iterate_batches(
-        &self,
-        limit_bytes: usize,
-        extra_row_bytes: usize,
-    ) -> impl Iterator<Item = Result<Batch>> {
-        let fixed_row_bytes = self.batch.get_fixed_row_bytes() + extra_row_bytes;
-        let has_strings = self.batch.columns.iter().any(|column| Strings::is_string_type(column.data_type()));
-        let row_bytes = has_strings.then(|| self.batch.compute_row_bytes());
-        let mut remaining = self.order.as_slice();
-        std::iter::from_fn(move || {
-            let row_count = match &row_bytes {
-                Some(sizes) => {
-                    let sizes = remaining.iter().map(|&row| sizes[row as usize] + extra_row_bytes);
-                    Batch::count_fitting_rows(sizes, limit_bytes).0
-                }
-                None => (limit_bytes / fixed_row_bytes.max(1)).clamp(1, MAX_BATCH_ROWS).min(remaining.len()),
-            };
-            let rows = remaining.split_off(..row_count)?;
-            (row_count > 0).then(|| self.batch.take_rows(rows))
-        })
-    }
+pub(super) fn has_strings(batch: &Batch) -> bool {
+    batch.columns.iter().any(|column| Strings::is_string_type(column.data_type()))
 }
 
 fn sort_entries(keys: &[KeyColumn], entries: &mut [u64], scratch: &mut [u64], row_bits: u32, depth: usize) {
@@ -87,12 +90,41 @@ fn sort_entries(keys: &[KeyColumn], entries: &mut [u64], scratch: &mut [u64], ro
     let packed_key_count = keys.iter().take_while(|key| packer.pack_key(key)).count();
     let key_bits = 64 - packer.shift;
     sort_by_radix(entries, scratch, key_bits);
-    if packed_key_count < keys.len() {
-        for ties in
-            entries.chunk_by_mut(|left, right| (left ^ right) <= row_mask).filter(|ties| ties.len() > 1)
-        {
-            sort_entries(&keys[packed_key_count..], ties, scratch, row_bits, depth + 1);
+    let remaining_keys = &keys[packed_key_count..];
+    if remaining_keys.is_empty() {
+        return;
+    }
+    let (mut start, mut preloaded_end) = (0, 0);
+    while start < entries.len() {
+        let tie_count =
+            entries[start..].iter().take_while(|&entry| entry ^ entries[start] <= row_mask).count();
+        if tie_count > 1 {
+            if start >= preloaded_end && scratch.len() >= MIN_PRELOADED_ROWS {
+                preloaded_end = entries.len().min(start + PRELOAD_ROWS);
+                preload_ties(remaining_keys, &entries[start..preloaded_end], row_mask);
+            }
+            sort_entries(remaining_keys, &mut entries[start..][..tie_count], scratch, row_bits, depth + 1);
         }
+        start += tie_count;
+    }
+}
+
+/// Reads the next keys of the entries that tie. Their cache misses overlap here, but not between comparisons.
+fn preload_ties(keys: &[KeyColumn], entries: &[u64], row_mask: u64) {
+    let (mut rows, mut row_count) = ([0; PRELOAD_ROWS + 1], 0);
+    let mut follows_tie = false;
+    for pair in entries.windows(2) {
+        let precedes_tie = pair[0] ^ pair[1] <= row_mask;
+        rows[row_count] = (pair[0] & row_mask) as usize;
+        row_count += usize::from(precedes_tie | follows_tie);
+        follows_tie = precedes_tie;
+    }
+    let rows = rows[..row_count].iter();
+    for key in keys.iter().take(2) {
+        black_box(match_values!(&key.column.values,
+            integers => rows.clone().fold(0, |bits, &row| bits ^ integers[row].to_word() as u8),
+            strings => rows.clone().fold(0, |bits, &row| bits ^ strings.get_bytes(row).last().unwrap_or(&0)),
+        ));
     }
 }
 
@@ -236,11 +268,7 @@ fn sort_by_radix(entries: &mut [u64], scratch: &mut [u64], key_bits: u32) {
 /// One stable counting pass. `counts` holds the number of entries with each digit.
 fn scatter_entries(source: &[u64], destination: &mut [u64], counts: &mut [u32], shift: u32) {
     let mut total = 0;
-    for count in counts.iter_mut() {
-        let start = total;
-        total += take(count);
-        *count = start;
-    }
+    counts.iter_mut().for_each(|count| total += std::mem::replace(count, total));
     let digit_mask = counts.len() - 1;
     for &entry in source {
         let offset = &mut counts[(entry >> shift) as usize & digit_mask];

@@ -19,7 +19,7 @@ pub(super) struct Run {
     /// The rows of the store's first chunk that have been consumed.
     consumed_row_count: usize,
     max_row_bytes: usize,
-    cursor: Option<Cursor>,
+    cursor: Option<Box<Cursor>>,
 }
 
 /// The run's leading rows, decoded.
@@ -75,12 +75,14 @@ impl Run {
     ) -> Result<()> {
         let mut skipped_row_count = if self.cursor.is_some() { 0 } else { self.consumed_row_count };
         let remaining_row_count = self.get_row_count();
-        let cursor = self.cursor.get_or_insert_with(|| Cursor {
-            batch: Batch::new(Vec::new(), 0),
-            keys: Vec::new(),
-            chunk: Vec::new(),
-            page_offset: 0,
-            next_chunk_index: 0,
+        let cursor = self.cursor.get_or_insert_with(|| {
+            Box::new(Cursor {
+                batch: Batch::new(Vec::new(), 0),
+                keys: Vec::new(),
+                chunk: Vec::new(),
+                page_offset: 0,
+                next_chunk_index: 0,
+            })
         });
         while (cursor.batch.row_count as u64) < remaining_row_count
             && cursor.batch.get_decoded_bytes() + cursor.batch.row_count * extra_row_bytes

@@ -16,7 +16,7 @@ use plimsoll_spill::Extent;
 
 use crate::Context;
 use crate::pipeline::Output;
-use crate::sort::get_retained_bytes;
+use crate::sort::{detach_batch, get_retained_bytes};
 
 /// The blocks that a step keeps decoded: enough for a frame's start, its end and the current row.
 const CACHED_BLOCK_COUNT: usize = 3;
@@ -80,7 +80,7 @@ impl Spool {
 
     /// Appends a block within the limits of one batch.
     pub fn append(&self, block: &Block) -> Result<()> {
-        let batch = block.batch.clone().compact();
+        let batch = detach_batch(block.batch.clone())?;
         let mut reservation = self.context.reservation.create_sibling();
         let content = match reservation.try_grow_revoking(get_retained_bytes(&batch)) {
             true => Content::Resident(batch, reservation),
