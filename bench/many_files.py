@@ -5,7 +5,7 @@ import io
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack
 from pathlib import Path
 
 import pyarrow as pa
@@ -13,9 +13,9 @@ import pyarrow.parquet as pq
 from pyarrow import fs
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.latency_proxy import LatencyProxy
 from harness.minio import BUCKET, Minio
 from harness.process import read_peak_rss_bytes
+from harness.proxy import Proxy
 
 ROWS_PER_FILE = 100
 
@@ -61,8 +61,7 @@ def main() -> None:
         else:
             minio = stack.enter_context(Minio(directory / "minio"))
             write_table(minio.filesystem, f"{BUCKET}/data", partition_count, files_per_partition)
-            proxy = LatencyProxy(minio.port, options.s3_latency_ms / 1000, directory / "proxy.log")
-            stack.enter_context(closing(proxy))
+            proxy = stack.enter_context(Proxy(minio.port, options.s3_latency_ms / 1000))
             environment = minio.client_environment | {"AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
             config = ClusterConfig(data=minio.get_url("data"), worker_count=4, environment=environment)
         cluster = stack.enter_context(Cluster(config, directory / "state"))

@@ -48,6 +48,7 @@ class Minio(Process):
             region="us-east-1",
             endpoint_override=endpoint,
             allow_bucket_creation=True,
+            allow_delayed_open=True,
         )
 
     def get_url(self, prefix: str) -> str:

@@ -2,6 +2,7 @@
 
 import socket
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Self
@@ -15,11 +16,14 @@ def start_thread(function: Callable[..., None], *arguments: object) -> None:
 
 
 class Proxy:
-    """Forwards `port` to `target_port`. During a cut, neither bytes nor a close get through."""
+    """Forwards `port` to `target_port`. During a cut, neither bytes nor a close get through.
 
-    def __init__(self, target_port: int) -> None:
-        self.target_port = target_port
-        self.listener = socket.create_server(("127.0.0.1", 0))
+    Bytes for the target are delayed by `delay_seconds`.
+    """
+
+    def __init__(self, target_port: int, delay_seconds: float = 0) -> None:
+        self.target_port, self.delay_seconds = target_port, delay_seconds
+        self.listener = socket.create_server(("127.0.0.1", 0), backlog=socket.SOMAXCONN)
         self.port: int = self.listener.getsockname()[1]
         self.passes_to_target, self.passes_from_target = threading.Event(), threading.Event()
         self.heal()
@@ -46,7 +50,7 @@ class Proxy:
                 target=forward_bytes, args=(target, client, self.passes_from_target), daemon=True
             )
             replies.start()
-            forward_bytes(client, target, self.passes_to_target)
+            forward_bytes(client, target, self.passes_to_target, self.delay_seconds)
             replies.join()
 
     def __enter__(self) -> Self:
@@ -58,10 +62,14 @@ class Proxy:
         self.listener.close()
 
 
-def forward_bytes(source: socket.socket, destination: socket.socket, passes: threading.Event) -> None:
+def forward_bytes(
+    source: socket.socket, destination: socket.socket, passes: threading.Event, delay_seconds: float = 0
+) -> None:
     with suppress(OSError):
         destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         while (data := source.recv(1 << 18)) and passes.wait():
+            if delay_seconds:
+                time.sleep(delay_seconds)
             destination.sendall(data)
     passes.wait()
     with suppress(OSError):
