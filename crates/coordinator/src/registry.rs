@@ -13,7 +13,7 @@ use crate::Cluster;
 use crate::cluster::State;
 use crate::scheduler::QueryStatistics;
 
-const MAX_ENDED_COUNT: usize = 1000;
+pub(crate) const MAX_ENDED_COUNT: usize = 1000;
 /// Longer statements are listed truncated.
 const MAX_SQL_BYTES: usize = 64 << 10;
 
@@ -68,6 +68,13 @@ pub(crate) struct Registry {
 }
 
 impl Registry {
+    fn add_ended(&mut self, info: QueryInfo) {
+        if self.ended.len() == MAX_ENDED_COUNT {
+            self.ended.pop_front();
+        }
+        self.ended.push_back(info);
+    }
+
     pub fn set_statistics(&mut self, query_id: QueryId, statistics: QueryStatistics) {
         self.live.entry(query_id).and_modify(|(info, _)| info.statistics = statistics);
     }
@@ -124,6 +131,11 @@ impl Cluster {
     /// Calls `observe` for each statement that ends. It runs under the cluster's lock, so it must not block.
     pub fn add_end_observer(&self, observe: impl Fn(&QueryInfo) + Send + 'static) {
         self.shared.update_state(|state, _| state.registry.end_observers.push(Box::new(observe)));
+    }
+
+    /// Lists a query that ended in another process.
+    pub(crate) fn restore_query(&self, info: QueryInfo) {
+        self.shared.update_state(|state, _| state.registry.add_ended(info));
     }
 
     /// Returns the live queries and the last that ended, oldest first.
@@ -184,10 +196,7 @@ impl QueryHandle {
                 Err(error) if error.kind == ErrorKind::Cancelled => QueryState::Cancelled,
                 Err(_) => QueryState::Failed,
             };
-            if state.registry.ended.len() == MAX_ENDED_COUNT {
-                state.registry.ended.pop_front();
-            }
-            state.registry.ended.push_back(info.clone());
+            state.registry.add_ended(info.clone());
             state.registry.end_observers.iter().for_each(|observe| observe(&info));
             Some(info)
         })?;

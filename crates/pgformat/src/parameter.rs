@@ -1,12 +1,13 @@
 //! Statement parameters, decoded to the text that a SQL literal would have.
 
+use arrow::array::Array;
 use plimsoll_protocol::{Result, bail, error};
 use postgres_types::{Kind, Type};
 
-use crate::column::write_hexadecimal;
+use crate::column::{Column, quote_tail, write_hexadecimal};
 use crate::datetime::{self, MICROSECONDS_PER_DAY, POSTGRES_EPOCH_DAYS};
 use crate::number::NUMERIC_NEGATIVE;
-use crate::{ValueFormat, number};
+use crate::{ValueFormat, get_postgres_type, number};
 
 /// Bounds the text that a binary `numeric` of a few bytes may expand to.
 const MAX_NUMERIC_DIGITS: i32 = 100;
@@ -31,6 +32,15 @@ impl Parameter {
             String::from_utf8(text).map_err(|_| error!(InvalidEncoding, "a parameter is not valid UTF-8"))
         };
         Ok(Self { text: content.map(decode_content).transpose()?, value_type })
+    }
+
+    /// Converts the first value of `array`.
+    pub fn from_array(array: &dyn Array) -> Result<Self> {
+        let (column, mut text) = (Column::new(array, "UTC".parse()?)?, Vec::new());
+        let content = (!column.is_null(0)).then(|| column.write_text(&mut text, 0)).map(|()| &text[..]);
+        let value_type =
+            if array.data_type().is_null() { Type::UNKNOWN } else { get_postgres_type(array.data_type()) };
+        Self::decode(value_type, ValueFormat::Text, content)
     }
 
     /// Parses the parameter as a one-dimensional array. A NULL array has no elements.
@@ -171,7 +181,7 @@ fn convert_array(output: &mut Vec<u8>, element_type: &Type, content: &mut &[u8])
         };
         let start = output.len();
         output.extend(convert_binary_to_text(element_type, content.split_off(..length)?)?);
-        crate::column::quote_tail(output, start, b'"', b'\\');
+        quote_tail(output, start, b'"', b'\\');
     }
     output.push(b'}');
     Some(())

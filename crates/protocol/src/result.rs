@@ -19,6 +19,8 @@ pub enum ResultTarget {
     Client,
     /// Parquet files, kept for as long as the catalog refers to them.
     Table,
+    /// Arrow IPC streams that are all inline, and never reach the store. Only the quota bounds them.
+    Memory,
 }
 
 /// One self-contained file of a result. A result is its parts ordered by `(partition, sequence)`.

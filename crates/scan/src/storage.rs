@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, S3CopyIfNotExists};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
@@ -107,10 +107,13 @@ impl Storage {
         if let Some(store) = buckets.get(bucket) {
             return Ok(store.clone());
         }
-        let builder = configure_s3(AmazonS3Builder::from_env())?.with_bucket_name(bucket).with_config(
-            AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost),
-            self.idle_connection_limit.to_string(),
-        );
+        let builder = configure_s3(AmazonS3Builder::from_env())?
+            .with_bucket_name(bucket)
+            .with_copy_if_not_exists(S3CopyIfNotExists::Multipart)
+            .with_config(
+                AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost),
+                self.idle_connection_limit.to_string(),
+            );
         let store: Arc<dyn ObjectStore> = Arc::new(builder.build().map_err(convert_storage_error)?);
         buckets.insert(bucket.to_owned(), store.clone());
         Ok(store)

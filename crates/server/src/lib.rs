@@ -1,6 +1,7 @@
 //! A coordinator process: its configuration, and the protocols that clients speak to it.
 
 mod config;
+mod flight;
 mod http;
 mod postgres;
 mod tls;
@@ -17,6 +18,7 @@ use plimsoll_scan::Storage;
 use plimsoll_store::Store;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use crate::config::{CoordinatorConfig, Endpoint};
@@ -24,6 +26,7 @@ use crate::http::HttpServer;
 use crate::postgres::PostgresServer;
 
 const WORKER_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const FINAL_FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 const LISTEN_BACKLOG: u32 = 4096;
 
 /// A coordinator whose ports are bound. Workers can register, and clients wait for [`Self::serve`].
@@ -35,6 +38,8 @@ pub struct Coordinator {
     sql_address: SocketAddr,
     http: Arc<HttpServer>,
     _http_task: AbortOnDropHandle<()>,
+    flight_listener: TcpListener,
+    flight_address: SocketAddr,
 }
 
 impl Coordinator {
@@ -43,6 +48,8 @@ impl Coordinator {
         let tls_config = tls::load_config(&config)?;
         let (sql_listener, sql_address) = bind_listener(config.get_address(Endpoint::Sql), "--port")?;
         let (http_listener, http_address) = bind_listener(config.get_address(Endpoint::Http), "--http-port")?;
+        let (flight_listener, flight_address) =
+            bind_listener(config.get_address(Endpoint::Flight), "--flight-port")?;
 
         let Some(store_location) = &config.store else { bail!(InvalidArgument, "--store is required") };
         let storage = Storage::new(Handle::current(), || ());
@@ -58,7 +65,17 @@ impl Coordinator {
         tracing::info!(url = format!("{scheme}://{http_address}/"), "serving the web page");
         let _http_task = AbortOnDropHandle::new(tokio::spawn(http.clone().serve(http_listener, http_tls)));
         let postgres = Arc::new(PostgresServer::new(service.clone(), &config, tls_config));
-        Ok(Self { config, service, postgres, sql_listener, sql_address, http, _http_task })
+        Ok(Self {
+            config,
+            service,
+            postgres,
+            sql_listener,
+            sql_address,
+            flight_listener,
+            flight_address,
+            http,
+            _http_task,
+        })
     }
 
     pub fn get_control_address(&self) -> SocketAddr {
@@ -71,26 +88,44 @@ impl Coordinator {
 
     /// Serves clients until `shutdown` completes, and then gives running statements time to finish.
     pub async fn serve(self, shutdown: impl Future<Output = ()>) -> Result<()> {
+        let draining = CancellationToken::new();
+        let flight =
+            flight::build_server(self.service.clone(), &self.config, self.flight_listener, draining.clone())?;
+        let mut flight = std::pin::pin!(flight);
         let accept_clients = async {
-            self.wait_for_workers().await;
-            tracing::info!(sql = %self.sql_address, control = %self.get_control_address(), "coordinator ready");
+            wait_for_workers(self.service.get_cluster(), self.config.min_workers).await;
+            let control = self.service.get_cluster().get_address();
+            tracing::info!(sql = %self.sql_address, %control, flight = %self.flight_address, "coordinator ready");
             self.http.set_accepting_sql(true);
-            self.postgres.accept_clients(&self.sql_listener).await
+            tokio::select! {
+                () = self.postgres.accept_clients(&self.sql_listener) => Ok(()),
+                outcome = &mut flight => outcome,
+            }
         };
         tokio::select! {
-            () = accept_clients => {}
+            outcome = accept_clients => return outcome,
             () = shutdown => {}
         }
         self.http.set_accepting_sql(false);
         drop(self.sql_listener);
-        self.postgres.drain(self.config.shutdown_timeout.into()).await;
+        draining.cancel();
+        let timeout = *self.config.shutdown_timeout;
+        _ = tokio::join!(self.postgres.drain(timeout), tokio::time::timeout(timeout, flight));
+        if !matches!(
+            tokio::time::timeout(FINAL_FLUSH_TIMEOUT, self.service.flush_history()).await,
+            Ok(Ok(()))
+        ) {
+            tracing::warn!(
+                "the latest queries are missing from the history, because the store is unavailable"
+            );
+        }
         Ok(())
     }
+}
 
-    async fn wait_for_workers(&self) {
-        while count_active_workers(self.service.get_cluster()) < self.config.min_workers {
-            tokio::time::sleep(WORKER_POLL_INTERVAL).await;
-        }
+async fn wait_for_workers(cluster: &Cluster, worker_count: usize) {
+    while count_active_workers(cluster) < worker_count {
+        tokio::time::sleep(WORKER_POLL_INTERVAL).await;
     }
 }
 

@@ -39,6 +39,7 @@ pub struct SpillDirectory {
 
 impl SpillDirectory {
     /// Creates the directory if necessary, and checks that it supports unlinked files with direct I/O.
+    /// With a query quota of 0, the disk is never accessed.
     pub fn open(config: SpillConfig) -> Result<Arc<Self>> {
         let (closer, closed_files) = mpsc::channel();
         let directory = Self {
@@ -49,6 +50,9 @@ impl SpillDirectory {
             next_access_id: AtomicU64::new(0),
             closer,
         };
+        if directory.config.query_quota_bytes == 0 {
+            return Ok(Arc::new(directory));
+        }
         directory.access_disk(|| {
             DirBuilder::new().recursive(true).mode(0o700).create(&directory.config.path)?;
             directory.create_file()?;
@@ -143,6 +147,9 @@ impl SpillSpace {
     pub(crate) fn allocate(&self, length: u64) -> Result<FileRange> {
         let (query, directory) = (&self.query, &self.query.directory);
         let config = &directory.config;
+        if config.query_quota_bytes == 0 {
+            bail!(QuotaExceeded, "query needs to spill, and its spill quota is 0");
+        }
         let mut open_segment = query.open_segment.lock();
         let segment_bytes = config.query_quota_bytes / SEGMENTS_PER_QUOTA;
         let segment =

@@ -117,15 +117,17 @@ impl StoredOutcome {
     }
 }
 
-pub(crate) fn get_manifest_key(query_id: QueryId) -> String {
-    format!("manifests/{query_id}")
+pub(crate) const MANIFEST_PREFIX: &str = "manifests";
+
+fn get_manifest_key(query_id: QueryId) -> String {
+    format!("{MANIFEST_PREFIX}/{query_id}")
 }
 
 pub(crate) fn check_quota(byte_count: u64, quota_bytes: u64) -> Result<()> {
     if byte_count > quota_bytes {
         bail!(
             QuotaExceeded,
-            "the result exceeds the quota of {quota_bytes} bytes; select fewer rows or columns, or raise --result-quota"
+            "the result exceeds the quota of {quota_bytes} bytes; select fewer rows or columns, or raise --result-quota or --table-quota"
         );
     }
     Ok(())

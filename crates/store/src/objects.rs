@@ -1,11 +1,12 @@
 //! Access to the store's objects. Every request has a deadline.
 
+use std::io::ErrorKind::{DirectoryNotEmpty, NotFound};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
@@ -68,6 +69,11 @@ impl Store {
     /// Initializes an empty store, and checks its format version and that it honours conditional create.
     pub async fn probe(&self) -> Result<()> {
         let key = "format";
+        if let Some(directory) = &self.directory {
+            // It holds every user's results, and the password hashes.
+            let creation = tokio::fs::DirBuilder::new().recursive(true).mode(0o700).create(directory).await;
+            creation.map_err(|source| self.build_error(key, source))?;
+        }
         self.create_document(key, &Marker {}).await?;
         self.read_document::<Marker>(key).await?;
         match self.put_new(key, Marker {}.encode()?).await? {
@@ -118,6 +124,37 @@ impl Store {
     /// Lists the objects under `prefix`, at any depth.
     pub(crate) async fn list_objects(&self, prefix: &str) -> Result<Vec<ObjectMeta>> {
         self.run_request(prefix, self.objects.list(Some(&Path::from(prefix))).try_collect()).await
+    }
+
+    pub(crate) async fn list_directories(&self, prefix: &str) -> Result<Vec<Path>> {
+        let listing =
+            self.run_request(prefix, self.objects.list_with_delimiter(Some(&Path::from(prefix)))).await?;
+        Ok(listing.common_prefixes)
+    }
+
+    pub(crate) async fn delete_object(&self, key: &str) -> Result<()> {
+        self.run_request(key, async {
+            match self.objects.delete(&Path::from(key)).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(()),
+                response => response,
+            }
+        })
+        .await
+    }
+
+    pub(crate) async fn delete_directory(&self, prefix: &str) -> Result<()> {
+        let Some(directory) = &self.directory else {
+            let paths = self.list_objects(prefix).await?.into_iter().map(|object| Ok(object.location));
+            let deletions = self.objects.delete_stream(futures::stream::iter(paths).boxed());
+            return self.run_request(prefix, deletions.try_collect::<Vec<_>>()).await.map(drop);
+        };
+        match tokio::fs::remove_dir_all(directory.join(prefix)).await {
+            // Another collector may be deleting it, or a worker may still be adding to it.
+            Err(source) if !matches!(source.kind(), NotFound | DirectoryNotEmpty) => {
+                Err(self.build_error(prefix, source))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(crate) async fn run_request<T>(

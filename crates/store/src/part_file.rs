@@ -26,7 +26,7 @@ const UPLOAD_CHUNK_BYTES: u64 = 5 << 20;
 
 pub(crate) fn get_parts_root(target: ResultTarget) -> &'static str {
     match target {
-        ResultTarget::Client => "results",
+        ResultTarget::Client | ResultTarget::Memory => "results",
         ResultTarget::Table => "tables",
     }
 }
@@ -41,7 +41,7 @@ pub(crate) fn get_part_key(
     partition: u32,
     sequence: u32,
 ) -> String {
-    let extension = if target == ResultTarget::Client { "arrows" } else { "parquet" };
+    let extension = if target == ResultTarget::Table { "parquet" } else { "arrows" };
     format!(
         "{}/{partition:04}-{sequence:06}.v{FORMAT_VERSION}.{extension}",
         get_attempt_prefix(target, attempt_id)
@@ -82,7 +82,7 @@ impl PartFile {
     pub fn finish(mut self, row_count: u64) -> Result<ResultPart> {
         let Destination { store, target, partition, .. } = self.destination.clone();
         let is_inline =
-            self.file.is_none() && target == ResultTarget::Client && partition < INLINE_PARTITION_COUNT;
+            self.file.is_none() && target != ResultTarget::Table && partition < INLINE_PARTITION_COUNT;
         if !is_inline {
             self.save().map_err(|source| store.build_error(&self.key, source))?;
         }
@@ -127,7 +127,9 @@ impl PartFile {
 
 impl Write for PartFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if self.buffer.len() + bytes.len() > BUFFER_BYTES {
+        if self.destination.target == ResultTarget::Memory {
+            self.buffer.extend_from_slice(bytes);
+        } else if self.buffer.len() + bytes.len() > BUFFER_BYTES {
             self.destination.store.storage.notify_before_io();
             self.write_buffer()?.write_all(bytes)?;
         } else {

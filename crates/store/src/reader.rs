@@ -31,7 +31,7 @@ impl Store {
         &self,
         manifest: Arc<Manifest>,
     ) -> Result<BoxStream<'static, Result<RecordBatch>>> {
-        if manifest.target != ResultTarget::Client {
+        if manifest.target == ResultTarget::Table {
             bail!(InvalidArgument, "query {} created a table, and has no rows", manifest.attempt_id.query_id);
         }
         let verifications =

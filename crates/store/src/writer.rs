@@ -133,7 +133,7 @@ impl SharedState {
         }
         let file = PartFile::new(self.destination.clone(), state.parts.len() as u32);
         Ok(state.encoder.insert(match self.destination.target {
-            ResultTarget::Client => Encoder::Arrow(Box::new(
+            ResultTarget::Client | ResultTarget::Memory => Encoder::Arrow(Box::new(
                 StreamWriter::try_new(file, &self.schema).map_err(build_write_error)?,
             )),
             ResultTarget::Table => {

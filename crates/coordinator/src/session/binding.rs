@@ -5,21 +5,33 @@
 
 use std::ops::ControlFlow;
 
+use datafusion::common::TableReference;
+use datafusion::sql::parser::Statement as PlannerStatement;
+use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, FunctionArg, FunctionArgExpr,
-    FunctionArguments, Ident, SelectItem, SetExpr, TimezoneInfo, Value, VisitMut, VisitorMut,
+    FunctionArguments, Ident, SelectItem, SetExpr, TableFactor, TimezoneInfo, Value, VisitMut, VisitorMut,
 };
 use plimsoll_pgformat::{Parameter, Type};
+use plimsoll_planner::convert_error;
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::command::{Query, Statement};
 use super::resolver::{CATALOG_NAME, USER_SCHEMA};
-use super::{SERVER_VERSION, Session};
+use super::saved_result::bind_result_call;
+use super::{SERVER_VERSION, Session, pg_catalog};
 
 const MAX_DECIMAL_PRECISION: usize = 38;
 /// Bounds how far repeated references to large parameters expand a query.
 const MAX_BOUND_BYTES: usize = 16 << 20;
 const LITERAL_OVERHEAD_BYTES: usize = 128;
+
+pub struct BoundQuery {
+    /// Always a query.
+    pub statement: PlannerStatement,
+    /// The relations and table functions that it names, other than its own CTEs.
+    pub references: Vec<TableReference>,
+}
 
 impl Statement {
     /// Returns the highest `n` among the statement's `$n`.
@@ -42,12 +54,23 @@ impl Session {
         query: &Query,
         parameters: &[Parameter],
         keeps_untyped: bool,
-    ) -> Result<ast::Query> {
+    ) -> Result<BoundQuery> {
         let mut tree = (*query.tree).clone();
-        match tree.visit(&mut Binder { session: self, parameters, keeps_untyped, bound_bytes: 0 }) {
-            ControlFlow::Break(error) => Err(error),
-            ControlFlow::Continue(()) => Ok(tree),
+        let mut binder = Binder {
+            session: self,
+            parameters,
+            keeps_untyped,
+            bound_bytes: 0,
+            has_relations: false,
+            reads_catalog: false,
+        };
+        tree.visit(&mut binder).break_value().map_or(Ok(()), Err)?;
+        if binder.reads_catalog || !binder.has_relations {
+            pg_catalog::rewrite_query(&mut tree)?;
         }
+        let statement = PlannerStatement::Statement(Box::new(ast::Statement::Query(Box::new(tree))));
+        let (references, _) = resolve_table_references(&statement, true).map_err(convert_error)?;
+        Ok(BoundQuery { statement, references })
     }
 
     /// Returns the value of `expr` if it calls a function whose value depends only on the session.
@@ -98,6 +121,8 @@ struct Binder<'a> {
     parameters: &'a [Parameter],
     keeps_untyped: bool,
     bound_bytes: usize,
+    has_relations: bool,
+    reads_catalog: bool,
 }
 
 impl VisitorMut for Binder<'_> {
@@ -105,6 +130,14 @@ impl VisitorMut for Binder<'_> {
 
     fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
         convert_to_control_flow(self.name_columns(&mut query.body))
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        if let TableFactor::Table { name, .. } = factor {
+            self.has_relations = true;
+            self.reads_catalog |= pg_catalog::is_catalog_relation(name);
+        }
+        convert_to_control_flow(bind_result_call(factor))
     }
 
     /// An array parameter is bound before its placeholder is reached, and everything else afterwards.
@@ -203,7 +236,7 @@ impl<'a> Binder<'a> {
     }
 }
 
-fn get_parameter_number(expr: &Expr) -> Option<usize> {
+pub fn get_parameter_number(expr: &Expr) -> Option<usize> {
     match expr {
         Expr::Value(value) => match &value.value {
             Value::Placeholder(name) => name.strip_prefix('$')?.parse::<u16>().ok().map(usize::from),

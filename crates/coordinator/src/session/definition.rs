@@ -3,15 +3,16 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Schema};
 use plimsoll_planner::get_result_schema;
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::{Catalog, Change, Definition, Relation, Role};
 
 use super::command::{Command, DropRelations, NewRelation, Query};
+use super::export::check_parquet_types;
+use super::pg_catalog;
 use super::query::Execution;
-use super::resolver::{USER_SCHEMA, get_column_names, list_references, wrap_query};
+use super::resolver::{USER_SCHEMA, get_column_names};
 
 fn is_view(definition: &Definition) -> bool {
     matches!(definition, Definition::View { .. })
@@ -35,19 +36,6 @@ fn find_dependents(catalog: &Catalog, mut names: BTreeSet<String>) -> BTreeSet<S
     names
 }
 
-pub fn check_parquet_types(schema: &Schema) -> Result<()> {
-    match schema
-        .fields()
-        .iter()
-        .find(|field| matches!(field.data_type(), DataType::Interval(_) | DataType::Null))
-    {
-        Some(field) => {
-            bail!(Unsupported, "Parquet cannot store the type of column \"{}\"; cast it", field.name())
-        }
-        None => Ok(()),
-    }
-}
-
 impl Execution<'_> {
     /// Returns the command tag.
     pub async fn run_writing_command(&self, command: &Command) -> Result<String> {
@@ -64,6 +52,9 @@ impl Execution<'_> {
                 }
                 Ok("CREATE TABLE".into())
             }
+            Command::CopyToFile { query, location, format } => {
+                self.copy_to_file(query, location, format.as_ref()).await
+            }
             Command::Drop(command) => self.drop_relations(command).await,
             _ => bail!(Internal, "the statement writes nothing"),
         }
@@ -72,14 +63,12 @@ impl Execution<'_> {
     async fn create_view(&self, target: &NewRelation, query: &Query) -> Result<String> {
         if self.check_new_name(target, true).await? {
             self.run_cancellable(self.resolver.plan_view(&query.sql, &target.column_names, 1)).await?;
-            let references = list_references(&wrap_query((*query.tree).clone()))?;
-            let is_relation = |name: &str| !self.resolver.state.table_functions().contains_key(name);
+            let references = self.session.bind_query(query, &[], false)?.references.into_iter();
             let dependencies = references
-                .iter()
-                .filter(|reference| {
-                    matches!(reference.schema(), None | Some(USER_SCHEMA)) && is_relation(reference.table())
-                })
-                .map(|reference| reference.table().into())
+                .filter(|reference| matches!(reference.schema(), None | Some(USER_SCHEMA)))
+                .filter(|reference| pg_catalog::find_view_sql(reference).is_none())
+                .map(|reference| reference.table().to_owned())
+                .filter(|name| !self.resolver.state.table_functions().contains_key(name))
                 .collect();
             let column_names = target.column_names.clone();
             self.commit_relation(

@@ -1,6 +1,8 @@
-//! Statements that read data: each is listed in `system.queries`, planned, and run on the workers.
+//! Statements that read or write data. Each is listed in `system.queries` and runs on the workers, unless the
+//! coordinator can answer it alone.
 
 use arrow::datatypes::SchemaRef;
+use datafusion::common::TableReference;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use plimsoll_pgformat::{Parameter, Type, get_postgres_type};
@@ -10,8 +12,10 @@ use plimsoll_protocol::{Result, bail};
 
 use super::command::{Command, Query, Statement};
 use super::interrupt::run_with_observer;
-use super::resolver::{Resolver, wrap_query};
-use super::{Interrupt, Notice, Response, RowStream, Session};
+use super::local::LOCAL_SHAPE;
+use super::resolver::{Purpose, Resolver, SYSTEM_SCHEMA};
+use super::saved_result::find_whole_result;
+use super::{Interrupt, Notice, Response, RowStream, Session, pg_catalog};
 use crate::{QueryHandle, QueryOutcome};
 
 pub fn build_plan_rows(text: &str) -> Result<RowStream> {
@@ -21,7 +25,7 @@ pub fn build_plan_rows(text: &str) -> Result<RowStream> {
 /// One statement that has a query id.
 pub struct Execution<'a> {
     pub session: &'a Session,
-    pub handle: QueryHandle,
+    pub handle: &'a QueryHandle,
     pub resolver: Resolver<'a>,
     parameters: &'a [Parameter],
 }
@@ -34,9 +38,10 @@ impl Session {
         };
         let parameters: Vec<_> =
             types.iter().cloned().map(|value_type| Parameter { value_type, text: None }).collect();
-        let tree = self.bind_query(query, &parameters, true)?;
+        let (query, resolver) =
+            (self.bind_query(query, &parameters, true), Resolver::new(self, Purpose::Describe)?);
         // A query that cannot be planned with placeholders may well be with values.
-        let plan = Resolver::new(self)?.plan_statement(wrap_query(tree)).await;
+        let plan = async { resolver.plan_query(query?).await }.await;
         let inferred = plan.ok().and_then(|plan| plan.get_parameter_types().ok()).unwrap_or_default();
         for (value_type, number) in
             types.iter_mut().zip(1..).filter(|(value_type, _)| **value_type == Type::UNKNOWN)
@@ -50,9 +55,12 @@ impl Session {
     }
 
     pub(super) async fn describe_query(&self, query: &Query, parameters: &[Parameter]) -> Result<SchemaRef> {
-        let resolver = Resolver::new(self)?;
-        let plan = resolver.plan_statement(wrap_query(self.bind_query(query, parameters, false)?)).await?;
-        get_result_schema(&resolver.state, &plan)
+        let query = self.bind_query(query, parameters, false)?;
+        if let Some(query_id) = find_whole_result(&query) {
+            return Ok(self.read_manifest(query_id).await?.schema.clone());
+        }
+        let resolver = Resolver::new(self, Purpose::Describe)?;
+        get_result_schema(&resolver.state, &resolver.plan_query(query).await?)
     }
 
     pub(super) async fn execute_data_statement(
@@ -61,22 +69,61 @@ impl Session {
         parameters: &[Parameter],
         interrupt: &Interrupt,
     ) -> Result<Response> {
+        let local_outcome = match &statement.command {
+            Command::Query(query) | Command::CopyToClient { query, .. } => {
+                interrupt.run(self.answer_locally(query, parameters)).await
+            }
+            _ => Ok(None),
+        };
+        if let Ok(Some(rows)) = local_outcome {
+            return Ok(build_response(&statement.command, rows));
+        }
         let handle = self.service.cluster.register_query(&self.identity.user_name, &statement.sql);
-        self.send_notice(Notice::QueryStarted(handle.get_id()));
-        let execution = Execution { session: self, handle, resolver: Resolver::new(self)?, parameters };
-        let forward_interrupt = async { execution.handle.cancel(interrupt.wait_for_reason().await) };
-        let response = run_with_observer(execution.run_command(&statement.command), forward_interrupt).await;
-        execution.handle.finish(response.as_ref().map(drop));
+        let response = async {
+            local_outcome?;
+            self.send_notice(Notice::QueryStarted(handle.get_id()));
+            let resolver = Resolver::new(self, Purpose::Run(Some(handle.get_id())))?;
+            let execution = Execution { session: self, handle: &handle, resolver, parameters };
+            let forward_interrupt = async { handle.cancel(interrupt.wait_for_reason().await) };
+            run_with_observer(execution.run_command(&statement.command), forward_interrupt).await
+        }
+        .await;
+        self.service.record_query(handle.finish(response.as_ref().map(drop)));
         response
+    }
+
+    /// Returns `None` if the query needs the cluster. A query that succeeds here has no id and is not saved.
+    async fn answer_locally(&self, query: &Query, parameters: &[Parameter]) -> Result<Option<RowStream>> {
+        let query = self.bind_query(query, parameters, false)?;
+        if let Some(query_id) = find_whole_result(&query) {
+            return RowStream::read_result(&self.service.store, self.read_manifest(query_id).await?)
+                .await
+                .map(Some);
+        }
+        let is_local = |reference: &TableReference| {
+            reference.schema() == Some(SYSTEM_SCHEMA) || pg_catalog::find_view_sql(reference).is_some()
+        };
+        if !query.references.iter().all(is_local) {
+            return Ok(None);
+        }
+        let resolver = Resolver::new(self, Purpose::Run(None))?;
+        let planned = plan_query(&resolver.state, resolver.plan_query(query).await?, &LOCAL_SHAPE).await?;
+        self.service.local_executor.run_query(planned).await
+    }
+}
+
+fn build_response(command: &Command, rows: RowStream) -> Response {
+    match command {
+        Command::CopyToClient { format, .. } => Response::Copy { rows, format: format.clone() },
+        _ => Response::Rows { rows, tag: None },
     }
 }
 
 impl Execution<'_> {
     async fn run_command(&self, command: &Command) -> Result<Response> {
         match command {
-            Command::Query(query) => Ok(Response::Rows { rows: self.fetch_rows(query).await?, tag: None }),
-            Command::CopyToClient { query, format } => {
-                Ok(Response::Copy { rows: self.fetch_rows(query).await?, format: format.clone() })
+            Command::Query(query) | Command::CopyToClient { query, .. } => {
+                Ok(build_response(command, self.fetch_rows(&self.plan_logically(query).await?).await?))
             }
             Command::Explain { query, is_analyzed } => {
                 let rows = build_plan_rows(&self.explain_query(query, *is_analyzed).await?)?;
@@ -96,20 +143,19 @@ impl Execution<'_> {
     }
 
     pub async fn plan_logically(&self, query: &Query) -> Result<LogicalPlan> {
-        let tree = self.session.bind_query(query, self.parameters, false)?;
-        self.run_cancellable(self.resolver.plan_statement(wrap_query(tree))).await
+        let query = self.session.bind_query(query, self.parameters, false)?;
+        self.run_cancellable(self.resolver.plan_query(query)).await
     }
 
-    pub async fn fetch_rows(&self, query: &Query) -> Result<RowStream> {
-        let outcome = self.run_plan(&self.plan_logically(query).await?, self.build_client_spec()).await?;
-        let batches = self.session.service.store.read_result(outcome.manifest.clone()).await?;
-        Ok(RowStream::new(outcome.manifest.schema.clone(), batches))
+    pub async fn fetch_rows(&self, plan: &LogicalPlan) -> Result<RowStream> {
+        let manifest = self.run_plan(plan, self.build_client_spec()).await?.manifest;
+        RowStream::read_result(&self.session.service.store, manifest).await
     }
 
     pub async fn run_plan(&self, plan: &LogicalPlan, spec: ResultSpec) -> Result<QueryOutcome> {
         let state: &SessionState = &self.resolver.state;
         let replan = |shape| async move { plan_query(state, plan.clone(), &shape).await };
-        self.session.service.cluster.run_query(&self.handle, replan, spec).await
+        self.session.service.cluster.run_query(self.handle, replan, spec).await
     }
 
     fn build_client_spec(&self) -> ResultSpec {

@@ -3,28 +3,28 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::datatypes::Field;
+use arrow::datatypes::{Field, SchemaRef};
 use datafusion::catalog::{
     CatalogProvider, CatalogProviderList, MemoryCatalogProvider, MemoryCatalogProviderList,
-    MemorySchemaProvider, SchemaProvider, TableProvider,
+    MemorySchemaProvider, TableProvider,
 };
 use datafusion::common::TableReference;
 use datafusion::datasource::ViewTable;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
-use datafusion::sql::parser::Statement;
-use datafusion::sql::resolve::resolve_table_references;
-use datafusion::sql::sqlparser::ast;
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use plimsoll_planner::{ParquetTable, convert_error, create_logical_plan, get_result_schema};
+use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_scan::{Table, list_tables};
 use plimsoll_store::{Catalog, Definition};
 use tokio::sync::OnceCell;
 
+use super::binding::BoundQuery;
 use super::parser::parse_query;
-use super::{Service, Session, system_tables};
+use super::saved_result::RESULT_SCHEMA;
+use super::{Service, Session, pg_catalog, system_tables};
 
 pub const CATALOG_NAME: &str = "plimsoll";
 pub const USER_SCHEMA: &str = "public";
@@ -40,15 +40,6 @@ pub fn get_relation_name(mut parts: Vec<String>) -> Result<String> {
             bail!(UndefinedSchema, "cannot change schema \"{schema}\"; relations are in \"{USER_SCHEMA}\"")
         }
     }
-}
-
-pub fn wrap_query(tree: ast::Query) -> Statement {
-    Statement::Statement(Box::new(ast::Statement::Query(Box::new(tree))))
-}
-
-/// The relations and table functions that a query names, other than its own CTEs.
-pub fn list_references(statement: &Statement) -> Result<Vec<TableReference>> {
-    Ok(resolve_table_references(statement, true).map_err(convert_error)?.0)
 }
 
 /// The relations that exist when a query starts.
@@ -80,44 +71,58 @@ impl Service {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// Only the columns of the query matter, so relations that are costly to fill stay empty.
+    Describe,
+    /// Holds the query's id, unless it runs on the coordinator.
+    Run(Option<QueryId>),
+}
+
 pub struct Resolver<'a> {
     session: &'a Session,
+    purpose: Purpose,
     pub state: SessionState,
     namespace: OnceCell<Namespace>,
-    user_schema: Arc<MemorySchemaProvider>,
-    system_schema: Arc<MemorySchemaProvider>,
+    schemas: Arc<MemoryCatalogProvider>,
 }
 
 impl<'a> Resolver<'a> {
-    pub fn new(session: &'a Session) -> Result<Self> {
-        let (user_schema, system_schema) =
-            (Arc::<MemorySchemaProvider>::default(), Arc::<MemorySchemaProvider>::default());
-        let (catalog, catalogs) = (MemoryCatalogProvider::new(), MemoryCatalogProviderList::new());
-        catalog.register_schema(USER_SCHEMA, user_schema.clone()).map_err(convert_error)?;
-        catalog.register_schema(SYSTEM_SCHEMA, system_schema.clone()).map_err(convert_error)?;
-        catalogs.register_catalog(CATALOG_NAME.into(), Arc::new(catalog));
+    pub fn new(session: &'a Session, purpose: Purpose) -> Result<Self> {
+        let (schemas, catalogs) = (Arc::new(MemoryCatalogProvider::new()), MemoryCatalogProviderList::new());
+        for name in [USER_SCHEMA, SYSTEM_SCHEMA, RESULT_SCHEMA, "pg_catalog", "information_schema"] {
+            schemas.register_schema(name, Arc::new(MemorySchemaProvider::new())).map_err(convert_error)?;
+        }
+        catalogs.register_catalog(CATALOG_NAME.into(), schemas.clone());
         let mut state = session.service.planner_state.clone();
         state.register_catalog_list(Arc::new(catalogs));
         state.config_mut().options_mut().execution.time_zone =
             Some(session.get_settings().get_time_zone_name().into());
         state.mark_start_execution();
-        Ok(Self { session, state, namespace: OnceCell::new(), user_schema, system_schema })
+        Ok(Self { session, purpose, state, namespace: OnceCell::new(), schemas })
     }
 
     pub async fn get_namespace(&self) -> Result<&Namespace> {
         self.namespace.get_or_try_init(|| self.session.service.read_namespace()).await
     }
 
-    pub async fn plan_statement(&self, statement: Statement) -> Result<LogicalPlan> {
-        self.plan_at_depth(statement, 0).await
+    pub async fn plan_query(&self, query: BoundQuery) -> Result<LogicalPlan> {
+        self.plan_at_depth(query, 0).await
+    }
+
+    pub async fn describe_relation(&self, name: &str) -> Result<SchemaRef> {
+        let provider = self.open_relation(name, 0).await?;
+        provider
+            .get_logical_plan()
+            .map_or_else(|| Ok(provider.schema()), |plan| get_result_schema(&self.state, &plan))
     }
 
     pub async fn plan_view(&self, sql: &str, column_names: &[String], depth: usize) -> Result<LogicalPlan> {
         if depth > MAX_VIEW_DEPTH {
             bail!(StatementTooComplex, "views are nested more than {MAX_VIEW_DEPTH} deep");
         }
-        let tree = self.session.bind_query(&parse_query(sql)?, &[], false)?;
-        let plan = self.plan_at_depth(wrap_query(tree), depth).await?;
+        let query = self.session.bind_query(&parse_query(sql)?, &[], false)?;
+        let plan = self.plan_at_depth(query, depth).await?;
         let names = get_column_names(&self.state, &plan, column_names)?;
         let columns = plan.schema().columns().into_iter().zip(names);
         let renamed = columns.map(|(column, name)| Expr::Column(column).alias(name));
@@ -127,7 +132,7 @@ impl<'a> Resolver<'a> {
             .map_err(convert_error)
     }
 
-    pub async fn open_relation(&self, name: &str, depth: usize) -> Result<Arc<dyn TableProvider>> {
+    async fn open_relation(&self, name: &str, depth: usize) -> Result<Arc<dyn TableProvider>> {
         let namespace = self.get_namespace().await?;
         if let Some(relation) = namespace.catalog.relations.get(name) {
             return self.open_definition(&relation.definition, depth).await;
@@ -153,35 +158,45 @@ impl<'a> Resolver<'a> {
                         .await?;
                 self.open_table(&service.locations.resolve_readable(location)?, &fields).await
             }
-            Definition::View { sql, column_names, .. } => {
-                Ok(Arc::new(ViewTable::new(self.plan_view(sql, column_names, depth + 1).await?, None)))
-            }
+            Definition::View { sql, column_names, .. } => self.open_view(sql, column_names, depth).await,
         }
     }
 
-    fn plan_at_depth(&self, statement: Statement, depth: usize) -> BoxFuture<'_, Result<LogicalPlan>> {
+    async fn open_view(
+        &self,
+        sql: &str,
+        column_names: &[String],
+        depth: usize,
+    ) -> Result<Arc<dyn TableProvider>> {
+        Ok(Arc::new(ViewTable::new(self.plan_view(sql, column_names, depth + 1).await?, None)))
+    }
+
+    fn plan_at_depth(&self, query: BoundQuery, depth: usize) -> BoxFuture<'_, Result<LogicalPlan>> {
         async move {
-            let references = list_references(&statement)?;
-            try_join_all(references.iter().map(|reference| self.register_relation(reference, depth))).await?;
-            create_logical_plan(&self.state, statement).await
+            try_join_all(query.references.iter().map(|reference| self.register_relation(reference, depth)))
+                .await?;
+            create_logical_plan(&self.state, query.statement).await
         }
         .boxed()
     }
 
     async fn register_relation(&self, reference: &TableReference, depth: usize) -> Result<()> {
-        let name = reference.table();
-        let is_system = reference.schema() == Some(SYSTEM_SCHEMA);
-        let schema = if is_system { &self.system_schema } else { &self.user_schema };
+        let build_error = || error!(UndefinedTable, "relation \"{reference}\" does not exist");
+        let (schema_name, name) = (reference.schema().unwrap_or(USER_SCHEMA), reference.table());
+        let schema = self.schemas.schema(schema_name).ok_or_else(build_error)?;
         if schema.table_exist(name) || self.state.table_functions().contains_key(name) {
             return Ok(());
         }
-        let provider = match reference.schema() {
-            None | Some(USER_SCHEMA) => Some(self.open_relation(name, depth).await?),
-            Some(SYSTEM_SCHEMA) => system_tables::build_table(self.session, name)?,
-            Some(_) => None,
+        let provider = match (pg_catalog::find_view_sql(reference), schema_name, self.purpose) {
+            (Some(sql), ..) => self.open_view(sql, &[], depth).await?,
+            (_, USER_SCHEMA, _) => self.open_relation(name, depth).await?,
+            (_, SYSTEM_SCHEMA, _) => {
+                system_tables::build_table(self.session, name, self.purpose).await?.ok_or_else(build_error)?
+            }
+            (_, RESULT_SCHEMA, Purpose::Run(reader)) => self.session.open_result_table(name, reader).await?,
+            (_, RESULT_SCHEMA, Purpose::Describe) => self.session.open_result_table(name, None).await?,
+            _ => return Err(build_error()),
         };
-        let provider =
-            provider.ok_or_else(|| error!(UndefinedTable, "relation \"{reference}\" does not exist"))?;
         // If two views opened the relation at once, both use the one that was registered first.
         _ = schema.register_table(name.into(), provider);
         Ok(())
@@ -198,7 +213,8 @@ impl<'a> Resolver<'a> {
 
     async fn build_field(&self, name: &str, sql_type: &str) -> Result<Field> {
         let query = parse_query(&format!("SELECT CAST(NULL AS {sql_type})"))?;
-        let plan = create_logical_plan(&self.state, wrap_query((*query.tree).clone())).await?;
+        let plan =
+            create_logical_plan(&self.state, self.session.bind_query(&query, &[], false)?.statement).await?;
         Ok(get_result_schema(&self.state, &plan)?.field(0).clone().with_name(name))
     }
 }

@@ -8,6 +8,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use plimsoll_pgformat::RowEncoder;
 use plimsoll_protocol::{Result, error};
+use plimsoll_store::{Manifest, Store};
 
 const ENCODER_CONCURRENCY: usize = 4;
 /// A batch with fewer values is encoded sooner than another thread would wake.
@@ -29,6 +30,11 @@ pub struct EncodedRows {
 impl RowStream {
     pub fn new(schema: SchemaRef, batches: BoxStream<'static, Result<RecordBatch>>) -> Self {
         Self { schema, batches: batches.fuse().boxed(), remainder: None }
+    }
+
+    /// Verifies every part before it returns.
+    pub(super) async fn read_result(store: &Store, manifest: Arc<Manifest>) -> Result<Self> {
+        Ok(Self::new(manifest.schema.clone(), store.read_result(manifest).await?))
     }
 
     pub fn from_batches(schema: SchemaRef, batches: Vec<RecordBatch>) -> Self {

@@ -2,21 +2,28 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use datafusion::execution::SessionState;
 use datafusion::prelude::SessionConfig;
+use parking_lot::Mutex;
 use plimsoll_planner::create_session_state;
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_scan::Storage;
-use plimsoll_store::Store;
+use plimsoll_store::{QueryRecord, Retention, Store};
 
 use super::Identity;
 use super::identity::Credentials;
+use super::local::LocalExecutor;
 use super::locations::Locations;
+use super::maintenance::Activity;
 use super::resolver::{CATALOG_NAME, USER_SCHEMA};
 use crate::{Cluster, QueryInfo};
+
+/// Longer than the interval at which a coordinator claims its live queries.
+const MIN_ORPHAN_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ServiceConfig {
@@ -40,9 +47,31 @@ pub struct ServiceConfig {
     #[arg(long, value_name = "SIZE", default_value = "256GiB")]
     pub table_quota: ByteSize,
 
+    /// How long query_result can return a result
+    #[arg(long, value_name = "DURATION", default_value = "1h")]
+    pub result_retention: humantime::Duration,
+
+    /// How long the store keeps the record of a query
+    #[arg(long, value_name = "DURATION", default_value = "30days")]
+    pub history_retention: humantime::Duration,
+
+    /// How long the files of a dropped table, or of a lost coordinator's query, are kept
+    #[arg(long, value_name = "DURATION", default_value = "20s")]
+    pub orphan_timeout: humantime::Duration,
+
     /// File with the password of the user `admin`. It turns on authentication, and is required off loopback
     #[arg(long, value_name = "FILE")]
     pub admin_password_file: Option<PathBuf>,
+}
+
+impl ServiceConfig {
+    pub(super) fn get_retention(&self) -> Retention {
+        Retention {
+            results: *self.result_retention,
+            history: *self.history_retention,
+            orphan_timeout: *self.orphan_timeout,
+        }
+    }
 }
 
 pub struct Service {
@@ -55,6 +84,10 @@ pub struct Service {
     pub(super) credentials: Option<Credentials>,
     /// Has no tables. Each query adds its own to a clone.
     pub(super) planner_state: SessionState,
+    pub(super) local_executor: LocalExecutor,
+    pub(super) coordinator_id: u64,
+    pub(super) unsaved_history: Mutex<Vec<QueryRecord>>,
+    pub(super) activity: tokio::sync::Mutex<Activity>,
 }
 
 impl Service {
@@ -64,20 +97,28 @@ impl Service {
         store: Store,
         storage: Storage,
     ) -> Result<Arc<Self>> {
+        if *config.orphan_timeout < MIN_ORPHAN_TIMEOUT {
+            bail!(InvalidArgument, "--orphan-timeout must be at least {MIN_ORPHAN_TIMEOUT:?}");
+        }
         store.read_catalog().await?;
         let planner_config = SessionConfig::new().with_default_catalog_and_schema(CATALOG_NAME, USER_SCHEMA);
-        let service = Self {
+        let service = Arc::new(Self {
             locations: Locations::new(&config, &store)?,
             credentials: config.admin_password_file.as_deref().map(Credentials::load).transpose()?,
             planner_state: create_session_state(planner_config),
+            local_executor: LocalExecutor::new(storage.clone(), store.clone())?,
+            coordinator_id: rand::random(),
+            unsaved_history: Mutex::default(),
+            activity: Default::default(),
             config,
             cluster,
             store,
             storage,
-        };
+        });
         // A wrong --data fails the start, not the first query.
         service.list_data_tables().await?;
-        Ok(Arc::new(service))
+        service.start_maintenance().await?;
+        Ok(service)
     }
 
     pub fn get_cluster(&self) -> &Cluster {

@@ -3,28 +3,43 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, Float64Array, Int64Array, RecordBatch, StringViewArray, TimestampMicrosecondArray,
+    ArrayRef, Float64Array, Int32Array, Int64Array, RecordBatch, StringViewArray, TimestampMicrosecondArray,
 };
 use datafusion::catalog::{MemTable, TableProvider};
+use plimsoll_pgformat::{get_postgres_type, get_type_modifier};
 use plimsoll_planner::convert_error;
 use plimsoll_protocol::Result;
+use plimsoll_store::Definition;
 
-use super::Session;
+use super::relations::compute_object_id;
+use super::resolver::Purpose;
+use super::{RelationInfo, Session};
 use crate::{QueryInfo, WorkerInfo};
 
-pub fn build_table(session: &Session, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
+type Columns = Vec<(&'static str, ArrayRef)>;
+
+pub async fn build_table(
+    session: &Session,
+    name: &str,
+    purpose: Purpose,
+) -> Result<Option<Arc<dyn TableProvider>>> {
+    let list_relations = async |with_schemas| match purpose {
+        Purpose::Describe => Ok(Vec::new()),
+        Purpose::Run(_) => session.list_relations(with_schemas).await,
+    };
     let columns = match name {
         "workers" => list_worker_columns(&session.service.cluster.list_workers()),
         "queries" => list_query_columns(&session.service.list_queries(&session.identity)),
         "users" => list_user_columns(session),
+        "settings" => list_setting_columns(session),
+        "relations" => list_relation_columns(&list_relations(false).await?),
+        "columns" => list_field_columns(&list_relations(true).await?),
         _ => return Ok(None),
     };
     build_memory_table(columns).map(Some)
 }
 
-pub type Columns = Vec<(&'static str, ArrayRef)>;
-
-pub fn build_memory_table(columns: Columns) -> Result<Arc<dyn TableProvider>> {
+fn build_memory_table(columns: Columns) -> Result<Arc<dyn TableProvider>> {
     let columns = columns.into_iter().map(|(name, array)| (name, array, true));
     let batch = RecordBatch::try_from_iter_with_nullable(columns)?;
     Ok(Arc::new(MemTable::try_new(batch.schema(), vec![vec![batch]]).map_err(convert_error)?))
@@ -90,5 +105,55 @@ fn list_user_columns(session: &Session) -> Columns {
     vec![
         ("user_name", build_text(&users, |(name, _)| name.to_string())),
         ("role", build_text(&users, |(_, user)| user.role.get_name().to_owned())),
+    ]
+}
+
+fn list_setting_columns(session: &Session) -> Columns {
+    let entries: Vec<_> = session.get_settings().list_entries().collect();
+    vec![
+        ("name", build_text(&entries, |(name, _)| name.to_string())),
+        ("setting", build_text(&entries, |(_, value)| value.to_string())),
+    ]
+}
+
+fn build_small_integers<T>(rows: &[T], get_value: impl Fn(&T) -> i32) -> ArrayRef {
+    Arc::new(Int32Array::from_iter_values(rows.iter().map(get_value)))
+}
+
+fn list_relation_columns(relations: &[RelationInfo]) -> Columns {
+    let describe = |info: &RelationInfo| match &info.relation.definition {
+        Definition::External { location, .. } => ("external table", Some(location.clone()), None),
+        Definition::Managed { .. } => ("table", None, None),
+        Definition::View { sql, .. } => ("view", None, Some(sql.clone())),
+    };
+    vec![
+        ("relation_id", build_small_integers(relations, |info| info.id)),
+        ("name", build_text(relations, |info| info.name.clone())),
+        ("kind", build_text(relations, |info| describe(info).0.to_owned())),
+        ("owner_id", build_small_integers(relations, |info| compute_object_id(&info.relation.owner))),
+        ("owner", build_text(relations, |info| info.relation.owner.clone())),
+        ("location", build_text(relations, |info| describe(info).1)),
+        ("definition", build_text(relations, |info| describe(info).2)),
+    ]
+}
+
+fn list_field_columns(relations: &[RelationInfo]) -> Columns {
+    let fields = relations.iter().flat_map(|info| {
+        info.schema
+            .iter()
+            .flat_map(|schema| schema.fields())
+            .zip(1..)
+            .map(|(field, position)| (info.id, position, field))
+    });
+    let fields: Vec<_> = fields.collect();
+    vec![
+        ("relation_id", build_small_integers(&fields, |(id, ..)| *id)),
+        ("ordinal_position", build_small_integers(&fields, |(_, position, _)| *position)),
+        ("name", build_text(&fields, |(.., field)| field.name().clone())),
+        (
+            "type_id",
+            build_small_integers(&fields, |(.., field)| get_postgres_type(field.data_type()).oid() as i32),
+        ),
+        ("type_modifier", build_small_integers(&fields, |(.., field)| get_type_modifier(field.data_type()))),
     ]
 }

@@ -94,7 +94,7 @@ impl Worker {
                 scratch_bytes: self.budget.scratch_bytes,
                 pool: self.pool.clone(),
                 spill_directory: self.spill_directory.clone(),
-                transport: self.transport.clone(),
+                transport: Some(self.transport.clone()),
                 store: Store::open(&storage, url).await?,
                 storage,
             });

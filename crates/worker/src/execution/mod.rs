@@ -42,7 +42,8 @@ pub struct ExecutorConfig {
     pub scratch_bytes: usize,
     pub pool: Arc<MemoryPool>,
     pub spill_directory: Arc<SpillDirectory>,
-    pub transport: Arc<Transport>,
+    /// Without one, plans must have no exchanges.
+    pub transport: Option<Arc<Transport>>,
     pub storage: Storage,
     pub store: Store,
 }
@@ -178,7 +179,8 @@ impl AttemptState {
 
     /// Opens every exchange before any operator runs, so that each gets its share of the minimum reservation.
     fn open_exchanges(&self) -> Result<()> {
-        let (spec, transport, memory) = (&self.spec, &self.config.transport, &self.client.memory);
+        let Some(transport) = &self.config.transport else { return Ok(()) };
+        let (spec, memory) = (&self.spec, &self.client.memory);
         for ((stage, state), producer) in spec.plan.stages.iter().zip(&self.stages).zip(0..) {
             let Output::Exchange { consumer, .. } = stage.output else { continue };
             let id = ExchangeId { attempt_id: spec.attempt_id, producer };

@@ -1,6 +1,5 @@
 //! Statements that change the catalog.
 
-use datafusion::sql::sqlparser::tokenizer::Token;
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::Role;
 
@@ -52,10 +51,7 @@ fn parse_create(tokens: &mut Tokens) -> Result<Option<Command>> {
 }
 
 fn parse_external_table(tokens: &mut Tokens, target: NewRelation) -> Result<Command> {
-    let parse_column = |tokens: &mut Tokens| {
-        Ok((tokens.parse_identifier()?, tokens.take_until(&[Token::Comma, Token::RParen]).to_owned()))
-    };
-    let (mut columns, mut location) = (tokens.parse_list(parse_column)?, None);
+    let (mut columns, mut location) = (tokens.parse_list(Tokens::parse_column)?, None);
     while let Some(clause) = tokens.take_any(&["stored as", "partitioned by", "location"]) {
         match clause {
             "location" => location = Some(tokens.parse_string()?),
@@ -64,8 +60,9 @@ fn parse_external_table(tokens: &mut Tokens, target: NewRelation) -> Result<Comm
                 format => bail!(Unsupported, "tables stored as {format} are not supported; use Parquet"),
             },
             // A partition column without a type is either declared already, or inferred.
-            _ => columns
-                .extend(tokens.parse_list(parse_column)?.into_iter().filter(|column| !column.1.is_empty())),
+            _ => columns.extend(
+                tokens.parse_list(Tokens::parse_column)?.into_iter().filter(|column| !column.1.is_empty()),
+            ),
         }
     }
     let location = location.ok_or_else(|| tokens.build_error("LOCATION"))?;

@@ -3,7 +3,7 @@
 mod control;
 mod copy;
 mod definition;
-mod tokens;
+pub mod tokens;
 
 use std::sync::Arc;
 

@@ -117,6 +117,11 @@ impl<'a> Tokens<'a> {
         get_relation_name(self.parse_qualified_name()?)
     }
 
+    /// Returns a column's name and the text of its type, which may be empty.
+    pub fn parse_column(&mut self) -> Result<(String, String)> {
+        Ok((self.parse_identifier()?, self.take_until(&[Token::Comma, Token::RParen]).into()))
+    }
+
     pub fn parse_string(&mut self) -> Result<String> {
         self.parse_token("a string", |token| match token {
             Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => Some(text.clone()),

@@ -1,0 +1,200 @@
+-- PostgreSQL's catalog, as far as clients read it, in terms of the schema `system`.
+-- A table here is always empty. A function is a macro over its arguments $1, $2, ...
+-- Columns that are arrays in PostgreSQL are NULL text.
+
+CREATE VIEW pg_catalog.pg_namespace AS
+SELECT oid, nspname, 10 AS nspowner, NULL::text AS nspacl
+FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (13000, 'information_schema')) AS n (oid, nspname);
+
+CREATE VIEW pg_catalog.pg_database AS
+SELECT 1 AS oid, current_database() AS datname, 10 AS datdba, 6 AS encoding, 'c' AS datlocprovider,
+    false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 0 AS dattablespace, 'C' AS datcollate,
+    'C' AS datctype, NULL::text AS daticulocale, NULL::text AS datacl;
+
+CREATE VIEW pg_catalog.pg_roles AS
+SELECT max(oid) AS oid, rolname, false AS rolsuper, true AS rolinherit, false AS rolcreaterole,
+    false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, -1 AS rolconnlimit,
+    NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls
+FROM (
+    SELECT owner_id AS oid, owner AS rolname FROM system.relations
+    UNION ALL VALUES (9, current_user), (10, 'plimsoll')
+) AS roles
+GROUP BY rolname;
+
+CREATE VIEW pg_catalog.pg_user AS
+SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper
+FROM pg_catalog.pg_roles;
+
+CREATE VIEW pg_catalog.pg_settings AS SELECT name, setting FROM system.settings;
+
+CREATE VIEW pg_catalog.pg_class AS
+SELECT relation_id AS oid, name AS relname, 2200 AS relnamespace, 0 AS reltype, 0 AS reloftype,
+    owner_id AS relowner, 0 AS relam, 0 AS reltablespace, 0 AS relpages, -1::real AS reltuples,
+    0 AS reltoastrelid, false AS relhasindex, false AS relisshared, 'p' AS relpersistence,
+    CASE kind WHEN 'view' THEN 'v' ELSE 'r' END AS relkind, 0::smallint AS relchecks, false AS relhasrules,
+    false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity,
+    true AS relispopulated, 'd' AS relreplident, false AS relispartition, NULL::text AS relacl,
+    NULL::text AS reloptions, NULL::text AS relpartbound
+FROM system.relations;
+
+CREATE VIEW pg_catalog.pg_attribute AS
+SELECT relation_id AS attrelid, name AS attname, type_id AS atttypid, -1 AS attstattarget, typlen AS attlen,
+    ordinal_position::smallint AS attnum, 0 AS attndims, type_modifier AS atttypmod, typstorage AS attstorage,
+    '' AS attcompression, false AS attnotnull, false AS atthasdef, '' AS attidentity, '' AS attgenerated,
+    false AS attisdropped, true AS attislocal, 0 AS attinhcount, 0 AS attcollation, NULL::text AS attacl,
+    NULL::text AS attoptions, NULL::text AS attfdwoptions
+FROM system.columns JOIN pg_catalog.pg_type ON oid = type_id;
+
+CREATE VIEW pg_catalog.pg_type AS
+WITH scalars (oid, name, length, category, array_oid) AS (
+    VALUES (16, 'bool', 1, 'B', 1000), (17, 'bytea', -1, 'U', 1001), (19, 'name', 64, 'S', 1003),
+        (20, 'int8', 8, 'N', 1016), (21, 'int2', 2, 'N', 1005), (23, 'int4', 4, 'N', 1007),
+        (25, 'text', -1, 'S', 1009), (26, 'oid', 4, 'N', 1028), (700, 'float4', 4, 'N', 1021),
+        (701, 'float8', 8, 'N', 1022), (1043, 'varchar', -1, 'S', 1015), (1082, 'date', 4, 'D', 1182),
+        (1083, 'time', 8, 'D', 1183), (1114, 'timestamp', 8, 'D', 1115), (1184, 'timestamptz', 8, 'D', 1185),
+        (1186, 'interval', 16, 'T', 1187), (1700, 'numeric', -1, 'N', 1231)
+)
+SELECT oid, name AS typname, 11 AS typnamespace, 10 AS typowner, length::smallint AS typlen, 'b' AS typtype,
+    category AS typcategory, true AS typisdefined, ',' AS typdelim, 0 AS typrelid, 0 AS typelem,
+    array_oid AS typarray, name || 'in' AS typinput,
+    CASE WHEN name IN ('date', 'time', 'timestamp', 'timestamptz', 'interval', 'numeric') THEN name || '_'
+        ELSE name END || 'recv' AS typreceive,
+    name || 'send' AS typsend, CASE WHEN length < 0 THEN 'x' ELSE 'p' END AS typstorage, false AS typnotnull,
+    0 AS typbasetype, -1 AS typtypmod, 0 AS typndims, 0 AS typcollation, NULL::text AS typdefault
+FROM scalars;
+
+CREATE VIEW pg_catalog.pg_tables AS
+SELECT 'public' AS schemaname, name AS tablename, owner AS tableowner, NULL::text AS tablespace,
+    false AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
+FROM system.relations WHERE kind <> 'view';
+
+CREATE VIEW pg_catalog.pg_views AS
+SELECT 'public' AS schemaname, name AS viewname, owner AS viewowner, definition
+FROM system.relations WHERE kind = 'view';
+
+CREATE TABLE pg_catalog.pg_am (oid int, amname text, amtype text);
+CREATE TABLE pg_catalog.pg_attrdef (oid int, adrelid int, adnum smallint, adbin text);
+CREATE TABLE pg_catalog.pg_auth_members (roleid int, member int);
+CREATE TABLE pg_catalog.pg_collation (oid int, collname text, collnamespace int);
+CREATE TABLE pg_catalog.pg_constraint (
+    oid int, conname text, connamespace int, contype text, conrelid int, contypid int, conindid int,
+    confrelid int, conkey text, confkey text
+);
+CREATE TABLE pg_catalog.pg_depend (
+    classid int, objid int, objsubid int, refclassid int, refobjid int, refobjsubid int, deptype text
+);
+CREATE TABLE pg_catalog.pg_description (objoid int, classoid int, objsubid int, description text);
+CREATE TABLE pg_catalog.pg_enum (oid int, enumtypid int, enumsortorder real, enumlabel text);
+CREATE TABLE pg_catalog.pg_extension (oid int, extname text, extnamespace int, extversion text);
+CREATE TABLE pg_catalog.pg_foreign_table (ftrelid int, ftserver int, ftoptions text);
+CREATE TABLE pg_catalog.pg_index (
+    indexrelid int, indrelid int, indisunique boolean, indisprimary boolean, indisvalid boolean, indkey text
+);
+CREATE TABLE pg_catalog.pg_indexes (schemaname text, tablename text, indexname text, indexdef text);
+CREATE TABLE pg_catalog.pg_inherits (inhrelid int, inhparent int, inhseqno int);
+CREATE TABLE pg_catalog.pg_matviews (schemaname text, matviewname text, matviewowner text, definition text);
+CREATE TABLE pg_catalog.pg_opclass (oid int, opcname text, opcdefault boolean);
+CREATE TABLE pg_catalog.pg_partitioned_table (partrelid int, partstrat text);
+CREATE TABLE pg_catalog.pg_policy (oid int, polname text, polrelid int);
+CREATE TABLE pg_catalog.pg_proc (oid int, proname text, pronamespace int, prokind text, prorettype int);
+CREATE TABLE pg_catalog.pg_publication (oid int, pubname text);
+CREATE TABLE pg_catalog.pg_range (rngtypid int, rngsubtype int, rngmultitypid int);
+CREATE TABLE pg_catalog.pg_rewrite (oid int, rulename text, ev_class int);
+CREATE TABLE pg_catalog.pg_sequence (seqrelid int, seqtypid int);
+CREATE TABLE pg_catalog.pg_shdescription (objoid int, classoid int, description text);
+CREATE TABLE pg_catalog.pg_stat_user_tables (relid int, schemaname text, relname text, n_live_tup bigint);
+CREATE TABLE pg_catalog.pg_statistic_ext (oid int, stxrelid int, stxname text);
+CREATE TABLE pg_catalog.pg_tablespace (oid int, spcname text, spcowner int);
+CREATE TABLE pg_catalog.pg_trigger (oid int, tgrelid int, tgname text);
+
+CREATE VIEW information_schema.schemata AS
+SELECT current_database() AS catalog_name, nspname AS schema_name, 'plimsoll' AS schema_owner
+FROM pg_catalog.pg_namespace;
+
+CREATE VIEW information_schema.tables AS
+SELECT current_database() AS table_catalog, 'public' AS table_schema, name AS table_name,
+    CASE kind WHEN 'view' THEN 'VIEW' ELSE 'BASE TABLE' END AS table_type, 'NO' AS is_insertable_into
+FROM system.relations;
+
+CREATE VIEW information_schema.views AS
+SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname AS table_name,
+    definition AS view_definition, 'NO' AS is_updatable
+FROM pg_catalog.pg_views;
+
+CREATE VIEW information_schema.columns AS
+SELECT current_database() AS table_catalog, 'public' AS table_schema, r.name AS table_name,
+    c.name AS column_name, ordinal_position, NULL::text AS column_default, 'YES' AS is_nullable,
+    format_type(type_id, -1) AS data_type, NULL::int AS character_maximum_length,
+    NULL::int AS character_octet_length,
+    CASE typname WHEN 'numeric' THEN (type_modifier - 4) / 65536 WHEN 'int2' THEN 16 WHEN 'int4' THEN 32
+        WHEN 'int8' THEN 64 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53 END AS numeric_precision,
+    CASE WHEN typname = 'numeric' THEN 10 WHEN typcategory = 'N' THEN 2 END AS numeric_precision_radix,
+    CASE WHEN typname = 'numeric' THEN (type_modifier - 4) % 65536
+        WHEN typname IN ('int2', 'int4', 'int8') THEN 0 END AS numeric_scale,
+    CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN 6 END AS datetime_precision,
+    NULL::text AS collation_name, NULL::text AS domain_name, 'pg_catalog' AS udt_schema, typname AS udt_name,
+    'NO' AS is_identity, 'NEVER' AS is_generated, 'NO' AS is_updatable
+FROM system.columns AS c
+JOIN system.relations AS r ON r.relation_id = c.relation_id
+JOIN pg_catalog.pg_type ON oid = type_id;
+
+CREATE TABLE information_schema.table_constraints (
+    constraint_catalog text, constraint_schema text, constraint_name text, table_catalog text,
+    table_schema text, table_name text, constraint_type text
+);
+CREATE TABLE information_schema.key_column_usage (
+    constraint_catalog text, constraint_schema text, constraint_name text, table_catalog text,
+    table_schema text, table_name text, column_name text, ordinal_position int
+);
+CREATE TABLE information_schema.constraint_column_usage (
+    table_schema text, table_name text, column_name text, constraint_schema text, constraint_name text
+);
+CREATE TABLE information_schema.referential_constraints (
+    constraint_schema text, constraint_name text, unique_constraint_schema text, unique_constraint_name text
+);
+CREATE TABLE information_schema.routines (routine_schema text, routine_name text, routine_type text);
+
+CREATE FUNCTION format_type RETURN
+CASE $1 WHEN 16 THEN 'boolean' WHEN 17 THEN 'bytea' WHEN 19 THEN 'name' WHEN 20 THEN 'bigint'
+    WHEN 21 THEN 'smallint' WHEN 23 THEN 'integer' WHEN 25 THEN 'text' WHEN 26 THEN 'oid' WHEN 700 THEN 'real'
+    WHEN 701 THEN 'double precision' WHEN 1043 THEN 'character varying' WHEN 1082 THEN 'date'
+    WHEN 1083 THEN 'time without time zone' WHEN 1114 THEN 'timestamp without time zone'
+    WHEN 1184 THEN 'timestamp with time zone' WHEN 1186 THEN 'interval'
+    WHEN 1700 THEN 'numeric' || CASE WHEN $2::int >= 4
+        THEN '(' || (($2::int - 4) / 65536)::text || ',' || (($2::int - 4) % 65536)::text || ')' ELSE '' END
+END;
+
+-- The inner names cannot occur in an argument, so they capture none of its columns.
+CREATE FUNCTION pg_get_userbyid RETURN (
+    SELECT max("$name") FROM (SELECT oid, rolname FROM pg_catalog.pg_roles) AS "$t" ("$id", "$name")
+    WHERE "$id" = $1
+);
+CREATE FUNCTION pg_get_viewdef RETURN (
+    SELECT max("$sql") FROM (SELECT relation_id, definition FROM system.relations) AS "$t" ("$id", "$sql")
+    WHERE "$id" = $1
+);
+CREATE FUNCTION regclassout RETURN (
+    SELECT max("$name") FROM (SELECT relation_id, name FROM system.relations) AS "$t" ("$id", "$name")
+    WHERE "$id" = $1
+);
+CREATE FUNCTION to_regclass RETURN (
+    SELECT max("$id") FROM (SELECT relation_id, name FROM system.relations) AS "$t" ("$id", "$name")
+    WHERE replace($1::text, '"', '') IN ("$name", 'public.' || "$name", "$id"::text)
+);
+CREATE FUNCTION to_regtype RETURN (
+    SELECT max("$id") FROM (SELECT oid, typname FROM pg_catalog.pg_type) AS "$t" ("$id", "$name")
+    WHERE $1::text IN ("$name", format_type("$id", -1))
+);
+CREATE FUNCTION current_schemas RETURN ARRAY[CASE WHEN $1 THEN 'pg_catalog' ELSE 'public' END, 'public'];
+CREATE FUNCTION array_to_string RETURN $1::text;
+CREATE FUNCTION pg_size_pretty RETURN $1::text || ' bytes';
+CREATE FUNCTION pg_encoding_to_char RETURN CASE $1 WHEN 6 THEN 'UTF8' ELSE '' END;
+CREATE FUNCTION pg_is_in_recovery RETURN false;
+CREATE FUNCTION pg_table_is_visible, pg_type_is_visible, pg_function_is_visible RETURN true;
+CREATE FUNCTION has_database_privilege, has_schema_privilege, has_table_privilege, has_column_privilege,
+    has_any_column_privilege
+RETURN upper(coalesce($3::text, $2::text)) ~ 'SELECT|USAGE|CONNECT';
+CREATE FUNCTION pg_relation_size, pg_table_size, pg_total_relation_size, pg_database_size RETURN NULL::bigint;
+CREATE FUNCTION obj_description, col_description, shobj_description, pg_get_expr, pg_get_constraintdef,
+    pg_get_indexdef, pg_get_partkeydef, pg_get_serial_sequence
+RETURN NULL::text;

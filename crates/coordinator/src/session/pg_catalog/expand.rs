@@ -1,0 +1,144 @@
+//! Translates the functions, types and operators that only catalog queries use.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, Select,
+    SelectItem, Value, VisitMut, VisitorMut,
+};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use plimsoll_protocol::{Error, Result, bail};
+
+use super::{DEFINITIONS, get_base_name, get_column_name};
+use crate::session::binding::convert_to_control_flow;
+
+/// A macro may repeat its arguments, so nested calls could grow without this limit.
+const MAX_EXPANDED_BYTES: usize = 256 << 10;
+
+pub fn expand_query(query: &mut ast::Query) -> Result<()> {
+    query.visit(&mut Expander { expanded_bytes: 0 }).break_value().map_or(Ok(()), Err)
+}
+
+struct Expander {
+    expanded_bytes: usize,
+}
+
+impl VisitorMut for Expander {
+    type Break = Error;
+
+    /// A column that a macro replaces keeps the function's name.
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        for item in &mut select.projection {
+            if let SelectItem::UnnamedExpr(expr @ Expr::Function(_)) = item
+                && DEFINITIONS.macros.contains_key(&get_column_name(expr))
+            {
+                let alias = Ident::with_quote('"', get_column_name(expr));
+                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        convert_to_control_flow(self.translate_expr(expr).map(|replacement| {
+            if let Some(replacement) = replacement {
+                *expr = replacement;
+            }
+        }))
+    }
+}
+
+impl Expander {
+    /// Changes `expr` in place, or returns its replacement.
+    fn translate_expr(&mut self, expr: &mut Expr) -> Result<Option<Expr>> {
+        match expr {
+            Expr::Function(function) => {
+                if function.name.0.len() == 2 && function.name.0[0].to_string() == "pg_catalog" {
+                    function.name.0.remove(0);
+                }
+                return self.expand_macro(&get_base_name(&function.name), &list_arguments(&function.args));
+            }
+            Expr::Cast { expr: operand, data_type, .. } => return self.translate_cast(operand, data_type),
+            Expr::Collate { expr, collation }
+                if ["default", "c"].contains(&get_base_name(collation).as_str()) =>
+            {
+                return Ok(Some((**expr).clone()));
+            }
+            Expr::BinaryOp { op, .. } => {
+                if let BinaryOperator::PGCustomBinaryOperator(parts) = op {
+                    match parts.last().map(String::as_str) {
+                        Some("~") => *op = BinaryOperator::PGRegexMatch,
+                        Some("!~") => *op = BinaryOperator::PGRegexNotMatch,
+                        Some("=") => *op = BinaryOperator::Eq,
+                        _ => {}
+                    }
+                }
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    fn translate_cast(&mut self, operand: &Expr, data_type: &mut DataType) -> Result<Option<Expr>> {
+        let type_name = match &*data_type {
+            DataType::Regclass => "regclass".into(),
+            DataType::Custom(name, modifiers) if modifiers.is_empty() => get_base_name(name),
+            _ => return Ok(None),
+        };
+        // A column holds an id, and is cast to show its name. Anything else is a name to look up.
+        let is_column = matches!(operand, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+        let arguments = std::slice::from_ref(operand);
+        let sql_type = match type_name.as_str() {
+            "regclass" => {
+                return self.expand_macro(if is_column { "regclassout" } else { "to_regclass" }, arguments);
+            }
+            "regtype" => {
+                return self.expand_macro(if is_column { "format_type" } else { "to_regtype" }, arguments);
+            }
+            "oid" => "bigint",
+            "name" | "char" | "regproc" | "regnamespace" => "text",
+            other => other,
+        };
+        let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql_type);
+        if let Ok(parsed) = parser.and_then(|mut parser| parser.parse_data_type()) {
+            *data_type = parsed;
+        }
+        Ok(None)
+    }
+
+    /// An argument that the call omits is NULL.
+    fn expand_macro(&mut self, name: &str, arguments: &[Expr]) -> Result<Option<Expr>> {
+        let Some(mut body) = DEFINITIONS.macros.get(name).cloned() else { return Ok(None) };
+        body.visit(self).break_value().map_or(Ok(()), Err)?;
+        let substitution = ast::visit_expressions_mut(&mut body, |expr| {
+            if let Some(number) = crate::session::binding::get_parameter_number(expr) {
+                let argument = arguments.get(number - 1).cloned();
+                *expr =
+                    argument.map_or(Expr::value(Value::Null), |argument| Expr::Nested(Box::new(argument)));
+                self.expanded_bytes += expr.to_string().len();
+            }
+            if self.expanded_bytes > MAX_EXPANDED_BYTES {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
+        });
+        if substitution.is_break() {
+            bail!(
+                StatementTooComplex,
+                "calls of catalog functions expand to more than {MAX_EXPANDED_BYTES} bytes"
+            );
+        }
+        Ok(Some(body))
+    }
+}
+
+fn list_arguments(arguments: &FunctionArguments) -> Vec<Expr> {
+    let FunctionArguments::List(list) = arguments else { return Vec::new() };
+    let get_expr = |argument: &FunctionArg| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr.clone()),
+        _ => None,
+    };
+    list.args.iter().filter_map(get_expr).collect()
+}

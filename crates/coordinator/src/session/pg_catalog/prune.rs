@@ -1,0 +1,167 @@
+//! Replaces each `SELECT` over a catalog relation that is always empty by one that reads nothing.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident, JoinOperator, Select,
+    SelectItem, SetExpr, TableFactor, TableWithJoins, Value, VisitMut, VisitorMut,
+};
+
+use super::{find_named_view, get_base_name, get_column_name};
+
+pub fn prune_query(query: &mut ast::Query) {
+    _ = query.visit(&mut Pruner);
+}
+
+/// The aggregates whose names do not end in `_agg`.
+const AGGREGATE_NAMES: [&str; 14] = [
+    "avg",
+    "bool_and",
+    "bool_or",
+    "count",
+    "every",
+    "max",
+    "median",
+    "min",
+    "stddev",
+    "stddev_pop",
+    "stddev_samp",
+    "sum",
+    "var_pop",
+    "variance",
+];
+
+struct Pruner;
+
+impl VisitorMut for Pruner {
+    type Break = ();
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        if select.from.iter().any(is_empty_join) {
+            prune_select(select);
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// The sort keys of a pruned query may name what was removed.
+    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+        if is_empty_body(&query.body) {
+            query.order_by = None;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        let is_empty = match expr {
+            Expr::Subquery(query) => is_empty_body(&query.body),
+            // An empty array is NULL, as are the catalog's.
+            Expr::Function(ast::Function { args: FunctionArguments::Subquery(query), .. }) => {
+                is_empty_body(&query.body)
+            }
+            _ => false,
+        };
+        if is_empty {
+            *expr = Expr::value(Value::Null);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// A wildcard needs the relation's columns, and an aggregate with no groups returns a row. Both stay.
+fn prune_select(select: &mut Select) {
+    let is_grouped = matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if is_plain_grouping(keys));
+    let build_null_item = |item: &SelectItem| {
+        let (expr, alias) = match item {
+            SelectItem::UnnamedExpr(expr) => (expr, Ident::with_quote('"', get_column_name(expr))),
+            SelectItem::ExprWithAlias { expr, alias } => (expr, alias.clone()),
+            _ => return None,
+        };
+        let item = SelectItem::ExprWithAlias { expr: Expr::value(Value::Null), alias };
+        (is_grouped || !has_aggregate(expr)).then_some(item)
+    };
+    let projection = select.projection.iter().map(build_null_item).collect::<Option<_>>();
+    if let Some(projection) = projection.filter(|_| is_grouped || select.having.is_none()) {
+        (select.projection, select.from, select.distinct, select.having) =
+            (projection, Vec::new(), None, None);
+        select.group_by = GroupByExpr::Expressions(Vec::new(), Vec::new());
+        select.selection = Some(Expr::value(Value::Boolean(false)));
+    }
+}
+
+/// Looks outside subqueries only.
+fn has_aggregate(expr: &Expr) -> bool {
+    let mut own_expr = expr.clone();
+    _ = own_expr.visit(&mut SubqueryRemover);
+    let found = ast::visit_expressions(&own_expr, |expr| match expr {
+        Expr::Function(function) if function.over.is_none() && is_aggregate(function) => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break()
+}
+
+fn is_aggregate(function: &ast::Function) -> bool {
+    let name = get_base_name(&function.name);
+    name.ends_with("_agg") || !function.within_group.is_empty() || AGGREGATE_NAMES.contains(&name.as_str())
+}
+
+struct SubqueryRemover;
+
+impl VisitorMut for SubqueryRemover {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        (select.projection, select.from, select.selection, select.having) = Default::default();
+        ControlFlow::Continue(())
+    }
+}
+
+/// Grouping sets can return a row for no input.
+fn is_plain_grouping(keys: &[Expr]) -> bool {
+    let is_set =
+        |key: &Expr| matches!(key, Expr::GroupingSets(_) | Expr::Rollup(_) | Expr::Cube(_) | Expr::Tuple(_));
+    !keys.is_empty() && !keys.iter().any(is_set)
+}
+
+fn is_empty_body(body: &SetExpr) -> bool {
+    match body {
+        SetExpr::Select(select) => {
+            let is_null = |item: &SelectItem| matches!(item, SelectItem::ExprWithAlias { expr, .. } if is_literal(expr, Value::Null));
+            select.projection.iter().all(is_null)
+                && select.having.is_none()
+                && select.selection.as_ref().is_some_and(|filter| is_literal(filter, Value::Boolean(false)))
+        }
+        SetExpr::Query(query) => is_empty_body(&query.body),
+        SetExpr::SetOperation { left, right, .. } => is_empty_body(left) && is_empty_body(right),
+        _ => false,
+    }
+}
+
+fn is_literal(expr: &Expr, value: Value) -> bool {
+    matches!(expr, Expr::Value(literal) if literal.value == value)
+}
+
+fn is_empty_join(from: &TableWithJoins) -> bool {
+    use JoinOperator::{CrossJoin, Inner, Join, Left, LeftOuter};
+    from.joins.iter().fold(is_empty_factor(&from.relation), |is_left_empty, join| match join.join_operator {
+        Join(_) | Inner(_) | CrossJoin(_) => is_left_empty || is_empty_factor(&join.relation),
+        Left(_) | LeftOuter(_) => is_left_empty,
+        _ => false,
+    })
+}
+
+fn is_empty_factor(factor: &TableFactor) -> bool {
+    match factor {
+        TableFactor::Table { name, args: None, .. } => {
+            find_named_view(name).is_some_and(|view| view.is_empty)
+        }
+        TableFactor::Table { name, args: Some(arguments), .. } if get_base_name(name) == "unnest" => {
+            matches!(&arguments.args[..], [FunctionArg::Unnamed(FunctionArgExpr::Expr(array))]
+                if get_column_name(array).ends_with("options"))
+        }
+        TableFactor::Derived { subquery, .. } => is_empty_body(&subquery.body),
+        TableFactor::NestedJoin { table_with_joins, .. } => is_empty_join(table_with_joins),
+        _ => false,
+    }
+}
