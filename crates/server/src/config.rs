@@ -48,7 +48,7 @@ pub struct CoordinatorConfig {
     #[arg(long, value_name = "DURATION", default_value = "30s")]
     pub shutdown_timeout: humantime::Duration,
 
-    /// PEM certificate chain that turns on TLS for clients
+    /// PEM certificate chain for clients, which must then use TLS
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     pub tls_certificate: Option<PathBuf>,
 
@@ -90,7 +90,7 @@ impl CoordinatorConfig {
     }
 
     pub(crate) fn is_tls_required(&self) -> bool {
-        !self.listen.is_loopback() && !self.link.allow_plaintext
+        (self.tls_certificate.is_some() || !self.listen.is_loopback()) && !self.link.allow_plaintext
     }
 
     pub(crate) fn check_security(&self) -> Result<()> {
@@ -105,5 +105,32 @@ impl CoordinatorConfig {
             );
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, FromArgMatches};
+
+    use super::*;
+
+    fn parse_config(arguments: &str) -> CoordinatorConfig {
+        let command = CoordinatorConfig::augment_args(clap::Command::new("coordinator").no_binary_name(true));
+        CoordinatorConfig::from_arg_matches(&command.get_matches_from(arguments.split_whitespace())).unwrap()
+    }
+
+    #[test]
+    fn listening_off_loopback_needs_a_password_and_a_choice_about_tls() {
+        let check = |arguments| parse_config(&format!("--listen 0.0.0.0 {arguments}")).check_security();
+        assert!(check("--allow-plaintext").unwrap_err().message.contains("--admin-password-file"));
+        assert!(check("--admin-password-file p").unwrap_err().message.contains("--tls-certificate"));
+        check("--admin-password-file p --allow-plaintext").unwrap();
+        check("--admin-password-file p --tls-certificate c --tls-key k").unwrap();
+    }
+
+    #[test]
+    fn only_the_default_sql_port_has_fixed_neighbours() {
+        let get_port = |arguments| parse_config(arguments).get_address(Endpoint::Control).port();
+        assert_eq!(["", "--port 5434", "--port 5434 --control-port 9"].map(get_port), [7433, 0, 9]);
     }
 }

@@ -16,7 +16,7 @@ pub(crate) const HISTORY_PREFIX: &str = "history";
 pub(crate) const ACTIVITY_PREFIX: &str = "activity";
 const READ_CONCURRENCY: usize = 32;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueryRecord {
     pub query_id: String,
     pub user_name: String,

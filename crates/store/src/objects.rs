@@ -126,6 +126,11 @@ impl Store {
         self.run_request(prefix, self.objects.list(Some(&Path::from(prefix))).try_collect()).await
     }
 
+    pub(crate) async fn measure_directory(&self, prefix: &str) -> Result<u64> {
+        let objects = self.objects.list(Some(&Path::from(prefix)));
+        self.run_request(prefix, objects.try_fold(0, async |sum, object| Ok(sum + object.size))).await
+    }
+
     pub(crate) async fn list_directories(&self, prefix: &str) -> Result<Vec<Path>> {
         let listing =
             self.run_request(prefix, self.objects.list_with_delimiter(Some(&Path::from(prefix)))).await?;

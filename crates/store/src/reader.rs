@@ -84,7 +84,8 @@ impl Store {
         let part = &manifest.parts[index];
         let key = get_part_key(manifest.target, manifest.attempt_id, part.partition, part.sequence);
         let (path, mut digest) = (Path::from(key.as_str()), Digest::new(CrcAlgorithm::Crc64Nvme));
-        for start in (0..part.byte_count).step_by(VERIFY_RANGE_BYTES as usize) {
+        let file_bytes = self.run_request(&key, self.objects.head(&path)).await?.size;
+        for start in (0..file_bytes).step_by(VERIFY_RANGE_BYTES as usize) {
             let _permit = self.part_read_permits.acquire().await;
             let range = start..start + VERIFY_RANGE_BYTES;
             digest.update(&self.run_request(&key, self.objects.get_range(&path, range)).await?);

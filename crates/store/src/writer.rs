@@ -21,11 +21,12 @@ use plimsoll_protocol::{Error, Result, error};
 
 use crate::Store;
 use crate::manifest::check_quota;
-use crate::part_file::{Destination, PartFile};
+use crate::part_file::{Destination, PartFile, get_attempt_prefix};
 
 /// A coordinator holds whole Arrow parts in memory while it delivers them.
 const ARROW_PART_BYTES: u64 = 8 << 20;
 const PARQUET_PART_BYTES: u64 = 128 << 20;
+const MEASUREMENT_INTERVAL_BYTES: u64 = 32 << 20;
 const ROW_GROUP_BYTES: usize = 16 << 20;
 const PARQUET_PAGE_BYTES: usize = 128 << 10;
 /// An upper bound on the heap that a finished column chunk takes until the footer is written.
@@ -46,6 +47,8 @@ struct SharedState {
 struct State {
     encoder: Option<Encoder>,
     row_count: u64,
+    /// This partition's bytes when the parts of all partitions were last measured.
+    measured_at_bytes: u64,
     parts: Vec<ResultPart>,
     reservation: Reservation,
     /// After a failure the open part is incomplete, so every later call fails too.
@@ -79,7 +82,7 @@ impl ResultWriter {
             quota_bytes: spec.quota_bytes,
             state: Mutex::new(State {
                 encoder: None,
-                row_count: 0,
+                row_count: 0, measured_at_bytes: 0,
                 parts: vec![],
                 reservation,
                 failure: None,
@@ -162,11 +165,20 @@ impl SharedState {
             }
         };
         state.row_count += batch.num_rows() as u64;
-        check_quota(
-            part_bytes + state.parts.iter().map(|part| part.byte_count).sum::<u64>(),
-            self.quota_bytes,
-        )?;
+        self.enforce_quota(state, part_bytes)?;
         if part_bytes >= limit_bytes { state.close_part() } else { state.reserve_or_flush() }
+    }
+
+    /// Checks this partition's bytes on every call, and those of all partitions now and then.
+    fn enforce_quota(&self, state: &mut State, open_part_bytes: u64) -> Result<()> {
+        let own_bytes = open_part_bytes + state.parts.iter().map(|part| part.byte_count).sum::<u64>();
+        if own_bytes >= state.measured_at_bytes + MEASUREMENT_INTERVAL_BYTES.max(state.measured_at_bytes / 8) {
+            state.measured_at_bytes = own_bytes;
+            let Destination { store, target, attempt_id, .. } = &self.destination;
+            let prefix = get_attempt_prefix(*target, *attempt_id);
+            check_quota(store.storage.block_on(store.measure_directory(&prefix))?, self.quota_bytes)?;
+        }
+        check_quota(own_bytes, self.quota_bytes)
     }
 }
 

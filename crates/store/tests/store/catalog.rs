@@ -1,0 +1,31 @@
+use futures::future::join_all;
+use plimsoll_protocol::bail;
+use plimsoll_store::{Catalog, Change, Definition, Relation};
+
+use super::*;
+
+pub fn build_table_change(name: &str, directory: &str) -> Change {
+    let relation = Relation { owner: "analyst".into(), definition: Definition::Managed { directory: directory.into() } };
+    Change::SetRelation { name: name.into(), relation: Some(Arc::new(relation)) }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_transactions_are_serialized() {
+    let directory = tempfile::tempdir().unwrap();
+    let stores = join_all((0..4).map(|_| open_store(directory.path()))).await;
+    let add_next_table = |catalog: &Catalog| match catalog.relations.len() {
+        70 => bail!(LimitExceeded, "full"),
+        table_count => Ok(vec![build_table_change(&format!("table_{table_count}"), "")]),
+    };
+    // Equal changes by two processes must not both count as committed.
+    let count_commits = async |store: &Store| {
+        let mut commit_count = 0;
+        while store.update_catalog(add_next_table).await.is_ok() {
+            commit_count += 1;
+        }
+        commit_count
+    };
+    assert_eq!(join_all(stores.iter().map(count_commits)).await.iter().sum::<u32>(), 70);
+    let catalog = open_store(directory.path()).await.read_catalog().await.unwrap();
+    assert_eq!((catalog.version, catalog.relations.len()), (70, 70));
+}

@@ -1,0 +1,72 @@
+use std::time::Duration;
+
+use plimsoll_protocol::ErrorKind;
+use plimsoll_protocol::result::ResultTarget::{Client, Table};
+use plimsoll_store::{Change, Collector, QueryRecord, Retention};
+
+use super::catalog::build_table_change;
+use super::*;
+
+const FOREVER: Duration = Duration::from_secs(1 << 30);
+
+pub fn build_record(query_id: u128) -> QueryRecord {
+    QueryRecord { query_id: QueryId(query_id).to_string(), sql: "SELECT 1".into(), ..QueryRecord::default() }
+}
+
+/// Runs one pass of a new collector, and returns the queries that it found lost.
+async fn collect(store: &Store, results: Duration, orphan_timeout: Duration, live_ids: &[u128]) -> Vec<QueryRecord> {
+    let mut collector = Collector::new(store.clone(), Retention { results, history: FOREVER, orphan_timeout });
+    collector.collect(live_ids.iter().map(|&id| QueryId(id).to_string()).collect()).await.unwrap()
+}
+
+/// Returns each attempt that has parts as `query.attempt`.
+fn list_attempts(directory: &Path, root: &str) -> Vec<String> {
+    let get_name = |path: PathBuf| path.file_name().unwrap().to_str().unwrap().trim_start_matches('0').to_owned();
+    list_entries(&directory.join(root)).into_iter().map(get_name).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn parts_go_only_when_the_manifest_key_excludes_them() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path()).await;
+    let write = |query_id, attempt| write_parts(&store, build_attempt_id(query_id, attempt), Client, 0, 0..2000);
+    let [_, published, _, _, orphaned] = [write(1, 1), write(1, 2), write(2, 1), write(3, 1), write(4, 1)];
+    let manifest = publish_parts(&store, build_attempt_id(1, 2), Client, published).await.unwrap();
+    store.tombstone(QueryId(2)).await.unwrap();
+    store.write_activity(7, &[build_record(1), build_record(4)]).await.unwrap();
+
+    assert_eq!(collect(&store, FOREVER, FOREVER, &[]).await, []);
+    assert_eq!(list_attempts(directory.path(), "results"), ["1.2", "3.1", "4.1"]);
+
+    let lost_queries = collect(&store, FOREVER, Duration::ZERO, &[3]).await;
+    assert_eq!(lost_queries.iter().map(|query| query.error.is_some()).collect::<Vec<_>>(), [false, true]);
+    assert_eq!(list_attempts(directory.path(), "results"), ["1.2", "3.1"]);
+    assert_eq!(read_ids(&store, manifest).await.unwrap().len(), 2000);
+    // The coordinator was only paused.
+    let late_publication = publish_parts(&store, build_attempt_id(4, 1), Client, orphaned).await;
+    assert_eq!(late_publication.unwrap_err().kind, ErrorKind::Cancelled);
+
+    collect(&store, Duration::ZERO, FOREVER, &[3]).await;
+    assert_eq!(list_attempts(directory.path(), "results"), ["3.1"]);
+    assert_eq!(store.read_outcome(QueryId(1)).await, Ok(None));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn table_files_go_only_when_the_catalog_excludes_them() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path()).await;
+    let build_pending = |id| Change::SetPending { query_id: QueryId(id).to_string(), is_pending: true };
+    let committed = build_table_change("kept", &format!("tables/{}.1", QueryId(1)));
+    store.update_catalog(|_| Ok(vec![committed.clone(), build_pending(2), build_pending(3)])).await.unwrap();
+    for query_id in 1..=4 {
+        let attempt_id = build_attempt_id(query_id, 1);
+        publish_parts(&store, attempt_id, Table, write_parts(&store, attempt_id, Table, 0, 0..10)).await.unwrap();
+    }
+
+    // The retention of results does not apply to tables.
+    collect(&store, Duration::ZERO, FOREVER, &[]).await;
+    assert_eq!(list_attempts(directory.path(), "tables"), ["1.1", "2.1", "3.1", "4.1"]);
+    collect(&store, Duration::ZERO, Duration::ZERO, &[2]).await;
+    assert_eq!(list_attempts(directory.path(), "tables"), ["1.1", "2.1"]);
+    assert!(store.read_catalog().await.unwrap().pending_query_ids.iter().eq([&QueryId(2).to_string()]));
+}

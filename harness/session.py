@@ -1,0 +1,92 @@
+"""Support for tests that follow single statements, and that inspect or damage the store."""
+
+from collections.abc import Iterator, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from queue import Queue
+from typing import Any, Self
+
+import psycopg
+import pytest
+from pyarrow import fs
+
+from harness.cluster import Row
+from harness.minio import Minio
+
+ENDLESS_QUERY = "SELECT count(*) FROM numbers a, numbers b WHERE (a.value * b.value) % 1000003 = 17"
+"""Compares 90 billion pairs, so it ends only when it is stopped."""
+
+
+@contextmanager
+def raises_sqlstate(sqlstate: str, fragment: str = "") -> Iterator[None]:
+    with pytest.raises(psycopg.Error) as raised:
+        yield
+    assert raised.value.sqlstate == sqlstate, raised.value
+    assert fragment in str(raised.value)
+
+
+def watch_query_ids(connection: psycopg.Connection[Row]) -> Queue[str]:
+    """Return a queue of the ids that the server announces on `connection` from now on."""
+    query_ids: Queue[str] = Queue()
+
+    def handle_notice(notice: psycopg.errors.Diagnostic) -> None:
+        if (message := notice.message_primary or "").startswith("query id: "):
+            query_ids.put(message.removeprefix("query id: "))
+
+    connection.add_notice_handler(handle_notice)
+    return query_ids
+
+
+def fetch_with_id(connection: psycopg.Connection[Row], sql: str) -> tuple[str, list[Row]]:
+    query_ids = watch_query_ids(connection)
+    rows = connection.execute(sql).fetchall()
+    return query_ids.get_nowait(), rows
+
+
+@contextmanager
+def run_in_background(connection: psycopg.Connection[Row], sql: str) -> Iterator[tuple[str, Future[Any]]]:
+    """Yield the id and the future of a statement that has started. It is cancelled on exit."""
+    query_ids = watch_query_ids(connection)
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(connection.execute, sql)
+        try:
+            yield query_ids.get(timeout=30), future
+        finally:
+            if not future.done():
+                connection.cancel_safe()
+
+
+@dataclass(frozen=True)
+class Store:
+    """A location for `--store`, in a directory or in a bucket."""
+
+    url: str
+    environment: Mapping[str, str]
+    filesystem: Any
+
+    @classmethod
+    def create(cls, directory: Path, minio: Minio | None) -> Self:
+        if minio is None:
+            return cls(str(directory), {}, fs.SubTreeFileSystem(str(directory), fs.LocalFileSystem()))
+        url = minio.get_url(directory.name)
+        return cls(url, minio.client_environment, fs.SubTreeFileSystem(url[len("s3://") :], minio.filesystem))
+
+    def list_keys(self, prefix: str) -> list[str]:
+        try:
+            entries = self.filesystem.get_file_info(fs.FileSelector(prefix, True, recursive=True))
+        except FileNotFoundError:
+            # The collector removed a directory during the listing.
+            return self.list_keys(prefix)
+        return sorted(entry.path for entry in entries if entry.is_file)
+
+    def read_object(self, key: str) -> bytes:
+        with self.filesystem.open_input_stream(key) as stream:
+            return bytes(stream.read())
+
+    def write_object(self, key: str, content: bytes) -> None:
+        if "://" not in self.url:
+            self.filesystem.create_dir(key.rpartition("/")[0])
+        with self.filesystem.open_output_stream(key) as stream:
+            stream.write(content)

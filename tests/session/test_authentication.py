@@ -1,0 +1,116 @@
+"""Passwords, TLS and roles, over the PostgreSQL protocol and Flight SQL."""
+
+import adbc_driver_flightsql.dbapi as flight_sql
+import psycopg
+import pytest
+import trustme
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.process import wait_until
+from harness.session import ENDLESS_QUERY, fetch_with_id, raises_sqlstate, run_in_background
+
+PASSWORD = "correct horse ü"
+
+
+@pytest.fixture(scope="module")
+def secrets(tmp_path_factory):
+    directory, authority = tmp_path_factory.mktemp("secrets"), trustme.CA()
+    certificate = authority.issue_cert("127.0.0.1")
+    authority.cert_pem.write_to_path(directory / "authority.pem")
+    certificate.cert_chain_pems[0].write_to_path(directory / "certificate.pem")
+    certificate.private_key_pem.write_to_path(directory / "key.pem")
+    (directory / "password").write_text(f"{PASSWORD}\n")
+    return directory
+
+
+@pytest.fixture(scope="module")
+def cluster(data, secrets, tmp_path_factory):
+    arguments = [
+        f"--admin-password-file={secrets}/password",
+        f"--tls-certificate={secrets}/certificate.pem",
+        f"--tls-key={secrets}/key.pem",
+    ]
+    config = ClusterConfig(data=data, worker_count=0, coordinator_arguments=arguments)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PGPASSWORD", PASSWORD)
+        patch.setenv("PGSSLMODE", "verify-full")
+        patch.setenv("PGSSLROOTCERT", f"{secrets}/authority.pem")
+        patch.setattr(Cluster, "wait_for_workers", lambda *_: None)
+        with Cluster(config, tmp_path_factory.mktemp("state"), coordinator_count=2) as cluster:
+            cluster.add_worker()
+            with cluster.connect("admin") as admin:
+                for name, role in [("rita", "reader"), ("walter", "writer"), ("wanda", "writer")]:
+                    admin.execute(f"CREATE USER {name} PASSWORD '{PASSWORD}' ROLE {role}")
+                wait_until(lambda: admin.execute("TABLE system.workers").rowcount, "the worker has registered")
+            yield cluster
+
+
+@pytest.mark.parametrize(
+    ("user", "options", "message"),
+    [
+        ("rita", {"password": "wrong password"}, "password authentication failed"),
+        ("nobody", {}, "password authentication failed"),
+        ("rita", {"sslmode": "disable"}, "requires TLS"),
+    ],
+)
+def test_refused_login(cluster, user, options, message):
+    with pytest.raises(psycopg.OperationalError, match=message):
+        cluster.connect(user, **options)
+
+
+def test_roles_and_ownership(cluster):
+    with cluster.connect("rita") as reader, cluster.connect("walter") as owner, cluster.connect("wanda") as other:
+        owner.execute("CREATE TABLE owned AS SELECT 1 AS one")
+        assert reader.execute("SELECT one, current_user FROM owned").fetchall() == [(1, "rita")]
+        for connection, sql in [
+            (reader, "CREATE VIEW refused AS SELECT 1"),
+            (reader, "COPY owned TO 'refused.csv'"),
+            (other, "DROP TABLE owned"),
+            (other, "CREATE OR REPLACE TABLE owned AS SELECT 2"),
+            (other, "ALTER USER wanda ROLE administrator"),
+            (other, "ALTER USER rita PASSWORD 'taken over'"),
+        ]:
+            with raises_sqlstate("42501"):
+                connection.execute(sql)
+    with cluster.connect("admin") as admin:
+        admin.execute("DROP TABLE owned")
+
+
+def test_only_administrators_see_and_cancel_the_queries_of_others(cluster):
+    with cluster.connect("rita") as owner, cluster.connect("wanda") as other, cluster.connect("admin") as admin:
+        saved_id, rows = fetch_with_id(owner, "SELECT count(*) FROM numbers")
+        assert admin.execute(f"SELECT * FROM query_result('{saved_id}')").fetchall() == rows
+        with run_in_background(owner, ENDLESS_QUERY) as (query_id, future):
+            for sql in [f"CANCEL QUERY '{query_id}'", f"SELECT count(*) FROM query_result('{saved_id}')"]:
+                with raises_sqlstate("42704"):
+                    other.execute(sql)
+            assert other.execute("SELECT DISTINCT user_name FROM system.queries").fetchall() == [("wanda",)]
+            admin.execute(f"CANCEL QUERY '{query_id}'")
+            assert future.exception(30).sqlstate == "57014"
+        assert not any(PASSWORD in sql for (sql,) in admin.execute("SELECT sql FROM system.queries"))
+
+
+def test_user_is_added_and_revoked_on_every_coordinator(cluster):
+    with cluster.connect("admin") as admin:
+        admin.execute("CREATE USER visitor PASSWORD 'first password'")
+        with cluster.coordinators[1].connect("visitor", password="first password") as visitor:
+            visitor.execute("ALTER USER visitor PASSWORD 'second password'")
+            cluster.connect("visitor", password="second password").close()
+            visitor.execute("SELECT 1")
+            admin.execute("DROP USER visitor")
+            with raises_sqlstate("28000"):
+                wait_until(lambda: not visitor.execute("SELECT 1").rowcount, "the session is refused", 30)
+
+
+def test_flight_sql_uses_the_same_identities(cluster, secrets):
+    def fetch_user(**credentials):
+        uri = f"grpc+tls://127.0.0.1:{cluster.coordinators[0].flight_port}"
+        roots = {"adbc.flight.sql.client_option.tls_root_certs": (secrets / "authority.pem").read_text()}
+        with flight_sql.connect(uri, roots | credentials, autocommit=True) as client, client.cursor() as cursor:
+            cursor.execute("SELECT current_user")
+            return cursor.fetchall()
+
+    assert fetch_user(username="rita", password=PASSWORD) == [("rita",)]
+    for credentials in [{}, {"username": "rita", "password": "wrong password"}]:
+        with pytest.raises(flight_sql.Error, match="Unauthenticated"):
+            fetch_user(**credentials)

@@ -1,0 +1,161 @@
+"""Real clients browse the catalog and read rows."""
+
+import subprocess
+from datetime import UTC, date, datetime
+from decimal import Decimal
+from pathlib import Path
+
+import adbc_driver_flightsql.dbapi as flight_sql
+import adbc_driver_postgresql.dbapi as adbc_postgresql
+import pandas as pd
+import polars as pl
+import pyarrow.parquet as pq
+import pytest
+import sqlalchemy
+
+from harness.programs import require_program
+from harness.session import ENDLESS_QUERY
+
+FIRST_SHIPMENT = (1, 'Zürich, "HB"', Decimal("12.50"), date(2026, 3, 1), datetime(2026, 3, 1, 12, tzinfo=UTC), True, 1.5)
+SHIPMENT_TYPES = {
+    "id": "integer",
+    "city": "text",
+    "price": "numeric(10,2)",
+    "shipped_on": "date",
+    "scanned_at": "timestamp with time zone",
+    "is_fragile": "boolean",
+    "weight": "double precision",
+}
+
+
+@pytest.fixture(scope="module", autouse=True)
+def view(cluster):
+    cluster.execute("CREATE VIEW prices AS SELECT price FROM shipments")
+
+
+def run_program(*arguments):
+    process = subprocess.run(arguments, capture_output=True, text=True, timeout=120)
+    assert process.returncode == 0, process.stderr
+    return process.stdout.splitlines()
+
+
+@pytest.mark.parametrize(
+    ("command", "expected"),
+    [
+        (r"\dt", ["public|numbers|table|plimsoll", "public|shipments|table|plimsoll"]),
+        (r"\dv+", ["public|prices|view|analyst|permanent||"]),
+        (r"\d shipments", [f"{name}|{sql_type}|||" for name, sql_type in SHIPMENT_TYPES.items()]),
+        (r"\d+ numbers", ["value|bigint||||plain|||"]),
+        (r"\d+ prices", ["price|numeric(10,2)||||extended|"]),
+        (r"\dn", ["public|plimsoll"]),
+        (r"\l", ["plimsoll|plimsoll|UTF8|C|C||libc|"]),
+        (r"\di", []),
+        (r"\df", []),
+    ],
+)
+def test_psql(cluster, command, expected):
+    assert run_program(require_program("psql"), "-XqAt", cluster.get_conninfo(), "-c", command) == expected
+
+
+def test_catalog_answers_correlated_subqueries(connection):
+    sql = """SELECT table_name, (SELECT count(*) FROM information_schema.columns c WHERE c.table_name = t.table_name),
+        (SELECT count(*) FROM pg_index i WHERE i.indrelid = to_regclass(t.table_name))
+        FROM information_schema.tables t ORDER BY 1"""
+    assert connection.execute(sql).fetchall() == [("numbers", 1, 0), ("prices", 1, 0), ("shipments", 7, 0)]
+
+
+def test_pandas_through_sqlalchemy(cluster):
+    engine = sqlalchemy.create_engine(f"postgresql+psycopg://analyst@127.0.0.1:{cluster.port}/any")
+    inspector = sqlalchemy.inspect(engine)
+    assert inspector.get_schema_names() == ["information_schema", "public"]
+    assert sorted(inspector.get_table_names()) == ["numbers", "shipments"]
+    assert inspector.get_view_definition("prices") == "SELECT price FROM shipments"
+    table = sqlalchemy.Table("shipments", sqlalchemy.MetaData(), autoload_with=engine)
+    assert (list(table.columns.keys()), table.c.price.type.scale) == (list(SHIPMENT_TYPES), 2)
+    assert pd.read_sql(table.select().where(table.c.price > 10), engine)["city"].tolist() == [FIRST_SHIPMENT[1]]
+    assert pd.read_sql_table("numbers", engine)["value"].sum() == sum(range(300_000))
+    engine.dispose()
+
+
+def test_jdbc(cluster):
+    driver, source = require_program("/usr/share/java/postgresql.jar"), Path(__file__).with_name("JdbcClient.java")
+    url = f"jdbc:postgresql://127.0.0.1:{cluster.port}/plimsoll?user=analyst"
+    assert run_program(require_program("java"), "-cp", driver, source, url) == [
+        "catalogs: plimsoll;",
+        "schemas: information_schema; pg_catalog; public;",
+        "tables: numbers TABLE; shipments TABLE; prices VIEW;",
+        "columns: id int4 0; city text 0; price numeric 2; shipped_on date 0; is_fragile bool 0; weight float8 17;",
+        "primary keys:",
+        "foreign keys:",
+        "indexes:",
+        "functions:",
+        "types: true",
+        "session: public 2",
+        *["lookup: 12.50 2026-03-01 1.5;"] * 7,
+        f"sum: {sum(range(300_000))} int8",
+    ]
+
+
+def test_odbc(cluster):
+    require_program("odbcinst")
+    import pyodbc
+
+    options = f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={cluster.port};Uid=analyst;Database=plimsoll"
+    with pyodbc.connect(f"{options};UseDeclareFetch=1;Fetch=9000") as client:
+        cursor = client.cursor()
+        assert [row.table_name for row in cursor.tables(tableType="TABLE")] == ["numbers", "shipments"]
+        assert [row.column_name for row in cursor.columns("shipments")] == list(SHIPMENT_TYPES)
+        assert cursor.primaryKeys("shipments").fetchall() == []
+        sql = "SELECT id, city, price, shipped_on FROM shipments WHERE id = ? AND shipped_on = ?"
+        assert tuple(cursor.execute(sql, 1, date(2026, 3, 1)).fetchone()) == FIRST_SHIPMENT[:4]
+        assert sum(value for (value,) in cursor.execute("SELECT value FROM numbers")) == sum(range(300_000))
+
+
+def test_adbc_over_the_postgres_protocol(cluster):
+    with adbc_postgresql.connect(cluster.get_conninfo()) as client, client.cursor() as cursor:
+        cursor.execute("SELECT id, city, shipped_on FROM shipments WHERE id = 1")
+        assert cursor.fetchall() == [(1, FIRST_SHIPMENT[1], FIRST_SHIPMENT[3])]
+
+
+@pytest.fixture
+def flight_client(cluster):
+    with flight_sql.connect(f"grpc://127.0.0.1:{cluster.coordinators[0].flight_port}", autocommit=True) as client:
+        yield client
+
+
+def test_flight_sql_returns_arrow_data(flight_client, data):
+    with flight_client.cursor() as cursor:
+        cursor.execute("SELECT * FROM shipments ORDER BY id")
+        assert cursor.fetch_arrow_table().to_pylist() == pq.read_table(data / "shipments.parquet").to_pylist()
+        cursor.execute("SELECT id FROM shipments WHERE city = $1 AND price = $2", FIRST_SHIPMENT[1:3])
+        assert cursor.fetchall() == [(1,)]
+        cursor.execute("SELECT count(*) FROM system.workers")
+        assert cursor.fetchall() == [(2,)]
+    sql = "SELECT value FROM numbers ORDER BY value DESC"
+    assert pl.read_database(sql, flight_client)["value"].to_list() == list(reversed(range(300_000)))
+    assert pd.read_sql(sql, flight_client)["value"].sum() == sum(range(300_000))
+
+
+def test_flight_sql_metadata_and_definitions(flight_client):
+    with flight_client.cursor() as cursor:
+        cursor.execute("CREATE TABLE through_flight AS SELECT id FROM shipments")
+        assert flight_client.adbc_get_table_schema("through_flight").names == ["id"]
+        cursor.executescript("DROP TABLE through_flight")
+    [catalog] = flight_client.adbc_get_objects().read_all().to_pylist()
+    tables = catalog["catalog_db_schemas"][0]["db_schema_tables"]
+    assert {table["table_name"]: len(table["table_columns"]) for table in tables} == {
+        "numbers": 1,
+        "prices": 1,
+        "shipments": 7,
+    }
+
+
+def test_flight_sql_errors_and_timeouts(cluster, flight_client):
+    with flight_client.cursor() as cursor:
+        with pytest.raises(flight_sql.Error, match="42P01"):
+            cursor.execute("SELECT * FROM missing")
+        cursor.adbc_statement.set_options(**{"adbc.flight.sql.rpc.timeout_seconds.query": "1"})
+        with pytest.raises(flight_sql.Error):
+            cursor.execute(ENDLESS_QUERY)
+    cluster.wait_until_released()
+    assert cluster.fetch_rows("SELECT state FROM system.queries WHERE sql LIKE '%1000003%'") == [("cancelled",)]

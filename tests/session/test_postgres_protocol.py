@@ -1,0 +1,186 @@
+"""Parameters, cursors, transactions, settings and COPY TO STDOUT, as psycopg uses them."""
+
+from datetime import UTC, date, datetime, time, timedelta
+from decimal import Decimal
+
+import psycopg
+import pytest
+
+from harness.session import raises_sqlstate
+
+PARAMETER_VALUES = [
+    True,
+    -7,
+    100_000,
+    2**62,
+    10**25,
+    0.1,
+    float("inf"),
+    Decimal("-12345.00120"),
+    Decimal("0.00000007"),
+    "it's; -- \\ $1 ü",
+    b"\x00\xff'",
+    date(1999, 12, 31),
+    time(23, 59, 59, 1),
+    datetime(1969, 7, 20, 20, 17, 40, 5),
+    datetime(2026, 3, 1, 12, tzinfo=UTC),
+    timedelta(days=-3, seconds=5, microseconds=7),
+    None,
+]
+
+
+@pytest.mark.parametrize("is_binary", [False, True])
+@pytest.mark.parametrize("value", PARAMETER_VALUES, ids=repr)
+def test_parameter_round_trip(connection, value, is_binary):
+    sql = "SELECT %b" if is_binary else "SELECT %t"
+    assert connection.execute(sql, [value], binary=is_binary).fetchall() == [(value,)]
+
+
+def test_untyped_parameters_take_the_type_of_their_context(connection):
+    sql = "SELECT id FROM shipments WHERE shipped_on = %s AND price > %s LIMIT %s"
+    assert connection.execute(sql, ["2026-03-01", "12.49", 5]).fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("placeholder", ["%t", "%b"])
+def test_array_parameters(connection, placeholder):
+    def fetch_ids(condition, values):
+        sql = f"SELECT id FROM shipments WHERE {condition}({placeholder}) ORDER BY id"
+        return [row[0] for row in connection.execute(sql, [values])]
+
+    assert fetch_ids("id = ANY", [2, 3, None]) == [2]
+    assert fetch_ids("id <> ALL", [2]) == [1]
+    assert fetch_ids("id <> ALL", [2, None]) == []
+    assert fetch_ids("city = ANY", ['Zürich, "HB"', "NULL"]) == [1]
+    assert fetch_ids("city <> ALL", []) == [1, 2]
+
+
+def test_describe_infers_parameter_types(connection):
+    connection.pgconn.prepare(b"lookup", b"SELECT city, price FROM shipments WHERE id = $1 AND shipped_on < $2")
+    description = connection.pgconn.describe_prepared(b"lookup")
+    assert [description.param_type(index) for index in range(2)] == [23, 1082]
+    assert [description.ftype(index) for index in range(2)] == [25, 1700]
+    result = connection.pgconn.exec_prepared(b"lookup", [b"\0\0\0\1", b"2027-01-01"], [1, 0])
+    assert result.get_value(0, 1) == b"12.50"
+
+
+def test_prepared_statement_follows_a_replaced_view(connection):
+    connection.execute("CREATE VIEW changing AS SELECT 1 AS value")
+    connection.pgconn.prepare(b"read", b"SELECT * FROM changing")
+    connection.pgconn.describe_prepared(b"read")
+    connection.execute("CREATE OR REPLACE VIEW changing AS SELECT 'one' AS value")
+    # libpq describes each portal again, so it is told of the new type.
+    assert connection.pgconn.exec_prepared(b"read", []).ftype(0) == 25
+
+
+def test_pipeline_discards_statements_after_an_error(connection):
+    with raises_sqlstate("22012"), connection.pipeline():
+        connection.execute("SELECT 1 / %s", [0])
+        connection.execute("SET application_name = 'discarded'")
+    assert connection.execute("SHOW application_name").fetchall() == [("",)]
+
+
+def test_simple_query_with_several_statements(connection):
+    cursor = connection.execute("SELECT 'a;b' ; ; /* ; ü */ SELECT\n2 -- ;")
+    assert cursor.fetchall() == [("a;b",)]
+    assert cursor.nextset()
+    assert cursor.fetchall() == [(2,)]
+    assert connection.execute(" ; ").pgresult.status == psycopg.pq.ExecStatus.EMPTY_QUERY
+
+
+@pytest.mark.parametrize("is_binary", [False, True])
+def test_cursor_returns_each_row_once(connection, is_binary):
+    with connection.transaction(), connection.cursor("rows", binary=is_binary) as cursor:
+        cursor.execute("SELECT value FROM numbers WHERE value >= %s ORDER BY value", [10])
+        assert cursor.fetchmany(3) == [(10,), (11,), (12,)]
+        cursor.scroll(99_987)
+        cursor.itersize = 33_333
+        assert [value for (value,) in cursor] == list(range(100_000, 300_000))
+
+
+def test_only_held_cursors_outlive_their_transaction(connection):
+    with raises_sqlstate("25P01"):
+        connection.execute("DECLARE early CURSOR FOR SELECT 1")
+    with connection.transaction():
+        connection.execute("DECLARE plain CURSOR FOR SELECT 1; DECLARE held CURSOR WITH HOLD FOR SELECT 2")
+    with raises_sqlstate("34000"):
+        connection.execute("FETCH plain")
+    assert connection.execute("FETCH ALL FROM held").fetchall() == [(2,)]
+
+
+def test_failed_transaction_refuses_statements_until_rollback(connection):
+    connection.execute("BEGIN; SET statement_timeout = 60000; SAVEPOINT first; SET TIME ZONE 'asia/tokyo'")
+    assert connection.info.parameter_status("TimeZone") == "Asia/Tokyo"
+    with raises_sqlstate("42P01"):
+        connection.execute("SELECT * FROM missing")
+    with raises_sqlstate("25P02"):
+        connection.execute("SELECT 1")
+    connection.execute("ROLLBACK TO first; SET LOCAL application_name = 'local'; COMMIT")
+    sql = "SELECT current_setting('statement_timeout'), current_setting('timezone'), current_setting('application_name')"
+    assert connection.execute(sql).fetchall() == [("1min", "UTC", "")]
+
+
+def test_rollback_warns_that_a_definition_stays(connection):
+    severities = []
+    connection.add_notice_handler(lambda notice: severities.append(notice.severity))
+    connection.execute("BEGIN; CREATE VIEW kept AS SELECT 1 AS one; ROLLBACK")
+    assert "WARNING" in severities
+    assert connection.execute("SELECT * FROM kept").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize(
+    ("sql", "sqlstate"),
+    [
+        ("SET nonsense = 1", "42704"),
+        ("SET statement_timeout = 'soon'", "22023"),
+        ("SET TIME ZONE 'Mars/Olympus'", "22023"),
+        ("SET client_encoding = 'LATIN1'", "0A000"),
+        ("BEGIN ISOLATION LEVEL SERIALIZABLE", "0A000"),
+        ("BEGIN READ ONLY; CREATE VIEW refused AS SELECT 1", "25006"),
+        ("DECLARE c SCROLL CURSOR FOR SELECT 1", "0A000"),
+        ("SELECT $1", "42P02"),
+        ("COPY numbers FROM STDIN", "0A000"),
+        ("COPY numbers TO PROGRAM 'true'", "42601"),
+        ("SELECT '" + "x" * (1 << 20) + "'", "54000"),
+    ],
+    ids=lambda value: value[:40],
+)
+def test_refused_statement(connection, sql, sqlstate):
+    with raises_sqlstate(sqlstate):
+        connection.execute(sql)
+
+
+def test_startup_options_are_the_defaults_of_the_session(cluster):
+    with cluster.connect(options="-c statement_timeout=90s -c TimeZone=America/New_York") as connection:
+        connection.execute("SET statement_timeout = 0; RESET ALL")
+        assert connection.execute("SHOW statement_timeout").fetchall() == [("90s",)]
+        result = connection.execute("SELECT scanned_at FROM shipments WHERE id = 1").pgresult
+        assert result.get_value(0, 0) == b"2026-03-01 07:00:00-05"
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ("", '1\tZürich, "HB"\ta\\tb\\\\\t\n2\t\\N\ta\\tb\\\\\t\n'),
+        ("CSV HEADER", 'id,city,odd,empty\n1,"Zürich, ""HB""",a\tb\\,""\n2,,a\tb\\,""\n'),
+        ("(FORMAT csv, DELIMITER '|', NULL 'none')", '1|"Zürich, ""HB"""|a\tb\\|\n2|none|a\tb\\|\n'),
+    ],
+)
+def test_copy_to_stdout(connection, options, expected):
+    sql = f"COPY (SELECT id, city, 'a\tb\\' AS odd, '' AS empty FROM shipments ORDER BY id) TO STDOUT {options}"
+    with connection.cursor().copy(sql) as copy:
+        assert b"".join(copy).decode() == expected
+
+
+def test_binary_copy_to_stdout(connection):
+    with connection.cursor().copy("COPY shipments (id, price) TO STDOUT (FORMAT binary)") as copy:
+        copy.set_types(["int4", "numeric"])
+        assert sorted(copy.rows()) == [(1, Decimal("12.50")), (2, None)]
+
+
+def test_explain_runs_the_query_only_with_analyze(connection):
+    sql = "SELECT sum(1 / (value - 7)) FROM numbers"
+    assert any("numbers" in line for (line,) in connection.execute(f"EXPLAIN {sql}"))
+    with raises_sqlstate("22012"):
+        connection.execute(f"EXPLAIN ANALYZE {sql}")
+    lines = connection.execute("EXPLAIN (ANALYZE) SELECT * FROM numbers WHERE value < 1234").fetchall()
+    assert any(line.startswith("Result: 1234 rows") for (line,) in lines)

@@ -1,0 +1,99 @@
+"""Saved results and history, on a directory and on S3."""
+
+import psycopg
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.process import wait_until
+from harness.session import ENDLESS_QUERY, fetch_with_id, raises_sqlstate, run_in_background
+
+LARGE_QUERY = "SELECT value, 'row ' || value::text AS label FROM numbers ORDER BY value DESC"
+
+
+@pytest.fixture
+def store(create_store):
+    return create_store()
+
+
+@pytest.fixture
+def start_cluster(data, store, tmp_path):
+    def start(*arguments, coordinator_count=1):
+        config = ClusterConfig(
+            data=data,
+            store=store.url,
+            environment=store.environment,
+            coordinator_arguments=["--orphan-timeout=3s", *arguments],
+        )
+        return Cluster(config, tmp_path, coordinator_count)
+
+    return start
+
+
+def test_result_outlives_its_coordinator_and_workers(start_cluster):
+    with start_cluster(coordinator_count=2) as cluster:
+        first, second = cluster.coordinators
+        with first.connect() as connection:
+            large_id, large_rows = fetch_with_id(connection, LARGE_QUERY)
+        with first.connect() as connection:
+            small_id, small_rows = fetch_with_id(connection, "SELECT *, id FROM shipments ORDER BY 1")
+        first.kill()
+        assert large_rows == [(value, f"row {value}") for value in reversed(range(300_000))]
+        sql = f"SELECT count(*), max(label) FROM query_result('{large_id}') r JOIN query_result('{small_id}') s"
+        assert second.fetch_rows(f"{sql} ON r.value = s.id") == [(2, "row 2")]
+        for worker in cluster.workers:
+            worker.kill()
+        assert second.fetch_rows(f"SELECT * FROM query_result('{large_id}')") == large_rows
+        assert second.fetch_rows(f"select * from QUERY_RESULT('{small_id}')") == small_rows
+
+
+def test_no_row_of_a_damaged_result_is_delivered(start_cluster, store):
+    with start_cluster() as cluster, cluster.connect() as connection:
+        query_id, _ = fetch_with_id(connection, LARGE_QUERY)
+        for key in (store.list_keys("results")[-1], f"manifests/{query_id}"):
+            content = store.read_object(key)
+            store.write_object(key, content[:-20] + bytes([content[-20] ^ 1]) + content[-19:])
+            with raises_sqlstate("XX001", key):
+                next(connection.cursor().stream(f"SELECT * FROM query_result('{query_id}')"))
+
+
+def test_result_expires(start_cluster, store):
+    with start_cluster("--result-retention=4s") as cluster, cluster.connect() as connection:
+        query_id, _ = fetch_with_id(connection, "SELECT value FROM numbers LIMIT 20000")
+        assert store.list_keys("results")
+        wait_until(lambda: not store.list_keys("results"), "the parts are deleted", 30)
+        with raises_sqlstate("42704", "expired"):
+            connection.execute(f"SELECT * FROM query_result('{query_id}')")
+
+
+def test_quota_fails_the_query_and_its_parts_are_collected(start_cluster, store):
+    with start_cluster("--result-quota=20MB") as cluster, cluster.connect() as connection:
+        with raises_sqlstate("53400", "--result-quota"):
+            connection.execute("SELECT a.value, b.value FROM numbers a, numbers b")
+        wait_until(lambda: not store.list_keys("results"), "the parts are deleted", 30)
+        assert len(connection.execute("SELECT * FROM numbers").fetchall()) == 300_000
+
+
+def test_history_survives_a_restart_and_reports_lost_queries(start_cluster, store):
+    sql = "SELECT sql, state, sqlstate FROM system.queries ORDER BY submitted_at"
+    with start_cluster() as cluster, cluster.connect() as connection:
+        connection.execute("SELECT count(*) FROM numbers")
+        with raises_sqlstate("42P01"):
+            connection.execute("SELECT * FROM missing")
+        with run_in_background(connection, ENDLESS_QUERY) as (query_id, future):
+
+            def is_claimed():
+                return any(query_id.encode() in store.read_object(key) for key in store.list_keys("activity"))
+
+            wait_until(is_claimed, "the coordinator has claimed the query", 30)
+            cluster.coordinators[0].kill()
+            assert isinstance(future.exception(30), psycopg.OperationalError)
+        store.write_object(f"results/{query_id}.1/0000-000000.v1.arrows", b"unpublished")
+        cluster.coordinators[0].start()
+        cluster.coordinators[0].wait_for_port(cluster.port)
+        wait_until(lambda: len(cluster.fetch_rows(sql)) == 3, "the lost query is listed", 30)
+        assert cluster.fetch_rows(sql) == [
+            ("SELECT count(*) FROM numbers", "finished", None),
+            ("SELECT * FROM missing", "failed", "42P01"),
+            (ENDLESS_QUERY, "failed", "08006"),
+        ]
+        wait_until(lambda: not store.list_keys("results"), "the unpublished part is deleted", 30)
