@@ -20,7 +20,7 @@ def store(create_store):
 
 
 @pytest.fixture(scope="module")
-def external(tmp_path_factory):
+def external(store, tmp_path_factory):
     return tmp_path_factory.mktemp("external")
 
 

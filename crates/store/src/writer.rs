@@ -82,7 +82,8 @@ impl ResultWriter {
             quota_bytes: spec.quota_bytes,
             state: Mutex::new(State {
                 encoder: None,
-                row_count: 0, measured_at_bytes: 0,
+                row_count: 0,
+                measured_at_bytes: 0,
                 parts: vec![],
                 reservation,
                 failure: None,
@@ -172,7 +173,8 @@ impl SharedState {
     /// Checks this partition's bytes on every call, and those of all partitions now and then.
     fn enforce_quota(&self, state: &mut State, open_part_bytes: u64) -> Result<()> {
         let own_bytes = open_part_bytes + state.parts.iter().map(|part| part.byte_count).sum::<u64>();
-        if own_bytes >= state.measured_at_bytes + MEASUREMENT_INTERVAL_BYTES.max(state.measured_at_bytes / 8) {
+        if own_bytes >= state.measured_at_bytes + MEASUREMENT_INTERVAL_BYTES.max(state.measured_at_bytes / 8)
+        {
             state.measured_at_bytes = own_bytes;
             let Destination { store, target, attempt_id, .. } = &self.destination;
             let prefix = get_attempt_prefix(*target, *attempt_id);

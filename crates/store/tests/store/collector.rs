@@ -14,14 +14,21 @@ pub fn build_record(query_id: u128) -> QueryRecord {
 }
 
 /// Runs one pass of a new collector, and returns the queries that it found lost.
-async fn collect(store: &Store, results: Duration, orphan_timeout: Duration, live_ids: &[u128]) -> Vec<QueryRecord> {
-    let mut collector = Collector::new(store.clone(), Retention { results, history: FOREVER, orphan_timeout });
+async fn collect(
+    store: &Store,
+    results: Duration,
+    orphan_timeout: Duration,
+    live_ids: &[u128],
+) -> Vec<QueryRecord> {
+    let mut collector =
+        Collector::new(store.clone(), Retention { results, history: FOREVER, orphan_timeout });
     collector.collect(live_ids.iter().map(|&id| QueryId(id).to_string()).collect()).await.unwrap()
 }
 
 /// Returns each attempt that has parts as `query.attempt`.
 fn list_attempts(directory: &Path, root: &str) -> Vec<String> {
-    let get_name = |path: PathBuf| path.file_name().unwrap().to_str().unwrap().trim_start_matches('0').to_owned();
+    let get_name =
+        |path: PathBuf| path.file_name().unwrap().to_str().unwrap().trim_start_matches('0').to_owned();
     list_entries(&directory.join(root)).into_iter().map(get_name).collect()
 }
 
@@ -29,7 +36,8 @@ fn list_attempts(directory: &Path, root: &str) -> Vec<String> {
 async fn parts_go_only_when_the_manifest_key_excludes_them() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_store(directory.path()).await;
-    let write = |query_id, attempt| write_parts(&store, build_attempt_id(query_id, attempt), Client, 0, 0..2000);
+    let write =
+        |query_id, attempt| write_parts(&store, build_attempt_id(query_id, attempt), Client, 0, 0..2000);
     let [_, published, _, _, orphaned] = [write(1, 1), write(1, 2), write(2, 1), write(3, 1), write(4, 1)];
     let manifest = publish_parts(&store, build_attempt_id(1, 2), Client, published).await.unwrap();
     store.tombstone(QueryId(2)).await.unwrap();
@@ -60,7 +68,9 @@ async fn table_files_go_only_when_the_catalog_excludes_them() {
     store.update_catalog(|_| Ok(vec![committed.clone(), build_pending(2), build_pending(3)])).await.unwrap();
     for query_id in 1..=4 {
         let attempt_id = build_attempt_id(query_id, 1);
-        publish_parts(&store, attempt_id, Table, write_parts(&store, attempt_id, Table, 0, 0..10)).await.unwrap();
+        publish_parts(&store, attempt_id, Table, write_parts(&store, attempt_id, Table, 0, 0..10))
+            .await
+            .unwrap();
     }
 
     // The retention of results does not apply to tables.

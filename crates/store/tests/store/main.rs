@@ -51,22 +51,43 @@ fn build_batch(ids: std::ops::Range<i64>) -> Batch {
     Batch::new(vec![Arc::new(Int64Array::from_iter_values(ids.clone())), Arc::new(labels)], ids.count())
 }
 
-fn create_writer(store: &Store, attempt_id: AttemptId, partition: u32, spec: &ResultSpec, memory: &QueryMemory) -> ResultWriter {
+fn create_writer(
+    store: &Store,
+    attempt_id: AttemptId,
+    partition: u32,
+    spec: &ResultSpec,
+    memory: &QueryMemory,
+) -> ResultWriter {
     ResultWriter::new(store.clone(), attempt_id, partition, spec, &TYPES, memory, Path::new(""))
 }
 
 /// Writes the rows with `ids` on a thread outside the runtime, as a worker does.
 fn write_rows(writer: &ResultWriter, ids: std::ops::Range<i64>) -> Result<()> {
-    let write = || ids.clone().step_by(4096).try_for_each(|start| writer.write(build_batch(start..ids.end.min(start + 4096))));
+    let write = || {
+        ids.clone()
+            .step_by(4096)
+            .try_for_each(|start| writer.write(build_batch(start..ids.end.min(start + 4096))))
+    };
     std::thread::scope(|scope| scope.spawn(write).join().unwrap())
 }
 
-fn write_parts(store: &Store, attempt_id: AttemptId, target: ResultTarget, partition: u32, ids: std::ops::Range<i64>) -> Vec<ResultPart> {
+fn write_parts(
+    store: &Store,
+    attempt_id: AttemptId,
+    target: ResultTarget,
+    partition: u32,
+    ids: std::ops::Range<i64>,
+) -> Vec<ResultPart> {
     let writer = create_writer(store, attempt_id, partition, &build_spec(target), &create_memory(0));
     write_rows(&writer, ids).and_then(|()| writer.finish()).unwrap()
 }
 
-async fn publish_parts(store: &Store, attempt_id: AttemptId, target: ResultTarget, parts: Vec<ResultPart>) -> Result<Arc<Manifest>> {
+async fn publish_parts(
+    store: &Store,
+    attempt_id: AttemptId,
+    target: ResultTarget,
+    parts: Vec<ResultPart>,
+) -> Result<Arc<Manifest>> {
     store.publish(attempt_id, "analyst", &build_spec(target), build_schema(), parts).await
 }
 
@@ -75,7 +96,9 @@ fn list_ids(batches: &[RecordBatch]) -> Vec<i64> {
     let rows = batches.iter().flat_map(|batch| {
         batch.column(0).as_primitive::<Int64Type>().values().iter().zip(batch.column(1).as_string_view())
     });
-    rows.inspect(|(id, label)| assert_eq!(*label, Some(&*format!("the label of row {id}")))).map(|(id, _)| *id).collect()
+    rows.inspect(|(id, label)| assert_eq!(*label, Some(&*format!("the label of row {id}"))))
+        .map(|(id, _)| *id)
+        .collect()
 }
 
 async fn read_ids(store: &Store, manifest: Arc<Manifest>) -> Result<Vec<i64>> {
@@ -84,7 +107,8 @@ async fn read_ids(store: &Store, manifest: Arc<Manifest>) -> Result<Vec<i64>> {
 
 /// Returns the entries of `directory` in name order.
 fn list_entries(directory: &Path) -> Vec<PathBuf> {
-    let mut entries: Vec<_> = directory.read_dir().into_iter().flatten().map(|entry| entry.unwrap().path()).collect();
+    let mut entries: Vec<_> =
+        directory.read_dir().into_iter().flatten().map(|entry| entry.unwrap().path()).collect();
     entries.sort();
     entries
 }

@@ -10,13 +10,18 @@ async fn parts_are_read_in_partition_order_by_another_process() {
     let directory = tempfile::tempdir().unwrap();
     let (store, attempt_id) = (open_store(directory.path()).await, build_attempt_id(1, 1));
     let partitions = [(3, 400_010..400_020), (2, 400_010..400_010), (1, 10..400_010), (0, 0..10)];
-    let parts = partitions.into_iter().flat_map(|(partition, ids)| write_parts(&store, attempt_id, Client, partition, ids));
+    let parts = partitions
+        .into_iter()
+        .flat_map(|(partition, ids)| write_parts(&store, attempt_id, Client, partition, ids));
     let manifest = publish_parts(&store, attempt_id, Client, parts.collect()).await.unwrap();
     let inline_flags: Vec<_> = manifest.parts.iter().map(|part| part.inline_content.is_some()).collect();
     assert_eq!(inline_flags, [true, false, false, false, true]);
 
     let reader = open_store(directory.path()).await;
-    assert_eq!(reader.read_outcome(attempt_id.query_id).await, Ok(Some(Outcome::Published(manifest.clone()))));
+    assert_eq!(
+        reader.read_outcome(attempt_id.query_id).await,
+        Ok(Some(Outcome::Published(manifest.clone())))
+    );
     assert!(read_ids(&reader, manifest).await.unwrap().into_iter().eq(0..400_020));
 }
 
@@ -24,7 +29,10 @@ async fn parts_are_read_in_partition_order_by_another_process() {
 async fn a_damaged_last_part_prevents_every_row() {
     let directory = tempfile::tempdir().unwrap();
     let (store, attempt_id) = (open_store(directory.path()).await, build_attempt_id(1, 1));
-    let manifest = publish_parts(&store, attempt_id, Client, write_parts(&store, attempt_id, Client, 0, 0..200_000)).await.unwrap();
+    let manifest =
+        publish_parts(&store, attempt_id, Client, write_parts(&store, attempt_id, Client, 0, 0..200_000))
+            .await
+            .unwrap();
     let path = list_entries(&list_entries(&directory.path().join("results"))[0]).remove(1);
     let content = std::fs::read(&path).unwrap();
     let mut flipped = content.clone();
@@ -40,10 +48,13 @@ async fn two_attempts_and_a_tombstone_agree_on_one_outcome() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_store(directory.path()).await;
     for query_id in 0..40 {
-        let publish = async |attempt| match publish_parts(&store, build_attempt_id(query_id, attempt), Client, vec![]).await {
-            Err(error) if error.kind == ErrorKind::Cancelled => Outcome::Aborted,
-            manifest => Outcome::Published(manifest.unwrap()),
-        };
+        let publish =
+            async |attempt| match publish_parts(&store, build_attempt_id(query_id, attempt), Client, vec![])
+                .await
+            {
+                Err(error) if error.kind == ErrorKind::Cancelled => Outcome::Aborted,
+                manifest => Outcome::Published(manifest.unwrap()),
+            };
         let tombstone = async { store.tombstone(QueryId(query_id)).await.unwrap() };
         let outcomes = <[_; 3]>::from(tokio::join!(publish(1), tombstone, publish(2)));
         let stored = store.read_outcome(QueryId(query_id)).await.unwrap().unwrap();
@@ -88,10 +99,12 @@ async fn a_table_is_written_whole_with_any_memory() {
         write_rows(&writer, 0..200_000).unwrap();
         let manifest = publish_parts(&store, attempt_id, Table, writer.finish().unwrap()).await.unwrap();
         let files = list_entries(&directory.path().join(store.verify_table(&manifest).await.unwrap()));
-        let open_file = |path| ParquetRecordBatchReaderBuilder::try_new(std::fs::File::open(path).unwrap()).unwrap();
+        let open_file =
+            |path| ParquetRecordBatchReaderBuilder::try_new(std::fs::File::open(path).unwrap()).unwrap();
         let batches = files.iter().flat_map(|path| open_file(path).build().unwrap().map(Result::unwrap));
         assert!(list_ids(&batches.collect::<Vec<_>>()).into_iter().eq(0..200_000));
-        row_group_counts.push((files.len(), files.iter().map(|path| open_file(path).metadata().num_row_groups()).sum()));
+        row_group_counts
+            .push((files.len(), files.iter().map(|path| open_file(path).metadata().num_row_groups()).sum()));
 
         std::fs::write(&files[0], [std::fs::read(&files[0]).unwrap(), vec![0]].concat()).unwrap();
         assert_eq!(store.verify_table(&manifest).await.unwrap_err().kind, ErrorKind::DataCorrupted);

@@ -26,6 +26,11 @@ pub fn parse_statements(sql: &str) -> Result<Vec<Statement>> {
 }
 
 pub(super) fn parse_query(sql: &str) -> Result<Query> {
+    if let Some((_, rest)) =
+        sql.split_once(char::is_whitespace).filter(|(word, _)| word.eq_ignore_ascii_case("table"))
+    {
+        return parse_query(&format!("SELECT * FROM {rest}"));
+    }
     if let Ok([PlannerStatement::Statement(statement)]) = <[_; 1]>::try_from(parse_sql(sql)?)
         && let ast::Statement::Query(tree) = *statement
     {

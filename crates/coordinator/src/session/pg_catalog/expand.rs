@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, Select,
-    SelectItem, Value, VisitMut, VisitorMut,
+    self, AccessExpr, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
+    Select, SelectItem, Subscript, Value, VisitMut, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -64,6 +64,9 @@ impl Expander {
                 if ["default", "c"].contains(&get_base_name(collation).as_str()) =>
             {
                 return Ok(Some((**expr).clone()));
+            }
+            Expr::CompoundFieldAccess { root, access_chain } => {
+                return Ok(select_element(root, access_chain));
             }
             Expr::BinaryOp { op, .. } => {
                 if let BinaryOperator::PGCustomBinaryOperator(parts) = op {
@@ -141,4 +144,15 @@ fn list_arguments(arguments: &FunctionArguments) -> Vec<Expr> {
         _ => None,
     };
     list.args.iter().filter_map(get_expr).collect()
+}
+
+/// Evaluates `(ARRAY[...])[n]` for a literal `n`.
+fn select_element(array: &Expr, access_chain: &[AccessExpr]) -> Option<Expr> {
+    match (array, access_chain) {
+        (Expr::Nested(array), _) => select_element(array, access_chain),
+        (Expr::Array(array), [AccessExpr::Subscript(Subscript::Index { index })]) => {
+            array.elem.get(index.to_string().parse::<usize>().ok()?.checked_sub(1)?).cloned()
+        }
+        _ => None,
+    }
 }
