@@ -8,14 +8,14 @@ pub mod state;
 mod worker;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use plimsoll_memory::{BoundedHeap, CapBudget};
 use plimsoll_protocol::control::TICK_INTERVAL;
 use plimsoll_protocol::{Result, error};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior};
 
 pub use config::WorkerConfig;
 use worker::Worker;
@@ -58,9 +58,13 @@ pub fn run_worker(config: WorkerConfig) -> Result<()> {
     outcome
 }
 
+/// All workers tick at the same phase of the wall clock, so that a coordinator reads their heartbeats in one
+/// wake-up. Only the coordinator's CPU use depends on that.
 async fn run_ticks(worker: Arc<Worker>) {
-    let mut ticks = tokio::time::interval(TICK_INTERVAL);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let phase = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() % TICK_INTERVAL.as_nanos();
+    let first_tick = Instant::now() + TICK_INTERVAL - Duration::from_nanos_u128(phase);
+    let mut ticks = tokio::time::interval_at(first_tick, TICK_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
         ticks.tick().await;
         let status = worker.measure_status();
