@@ -51,7 +51,11 @@ pub fn add_worker_options(mut command: clap::Command) -> clap::Command {
         }
     }
     command.mut_args(|arg| match LOCAL_DEFAULTS.iter().find(|(long, _)| arg.get_long() == Some(long)) {
-        Some((_, value)) => arg.required(false).default_value(value),
+        Some((_, value)) => {
+            let help = arg.get_help().map(ToString::to_string).unwrap_or_default();
+            let (help, _replaced_default) = help.split_once(" [default:").unwrap_or((&help, ""));
+            arg.required(false).default_value(value).help(help.to_owned())
+        }
         None => arg,
     })
 }

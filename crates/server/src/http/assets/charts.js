@@ -66,7 +66,7 @@ export function drawHeatmap(canvas, histories, sampleCount, periodSeconds) {
     }
   }
   drawLabel(context, "workers", -6, height / 2, "right");
-  drawLabel(context, `${periodSeconds / 60} min ago`, 0, height + 14, "left");
+  drawLabel(context, `${periodSeconds} s ago`, 0, height + 14, "left");
   drawLabel(context, "now", width, height + 14, "right");
   for (let percent = 0; percent <= 100; percent++) {
     context.fillStyle = getHeatColor(percent);

@@ -4,6 +4,7 @@ import { drawHeatmap, drawRangeChart } from "./charts.js";
 
 const POLL_INTERVAL_MS = 1000;
 const SHOWN_WORKER_COUNT = 10;
+const MIN_SHOWN_SAMPLE_COUNT = 15;
 const SIZE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
 
 const getElement = (id) => document.getElementById(id);
@@ -84,9 +85,14 @@ async function cancelQuery(event) {
 function renderWorkers({ workers, sample_count, period_seconds }) {
   const filter = getElement("worker-filter").value;
   const matches = workers.filter(({ address, state }) => `${address} ${state}`.includes(filter));
-  const histories = matches.map((worker) => worker.rss_percents);
-  drawRangeChart(getElement("range-chart"), histories, sample_count);
-  const workersPerRow = drawHeatmap(getElement("heatmap"), histories, sample_count, period_seconds);
+  // A coordinator that has just started shows a shorter period.
+  const firstIndexes = workers.map((worker) => worker.rss_percents.findIndex((percent) => percent !== null));
+  const start = Math.min(sample_count - MIN_SHOWN_SAMPLE_COUNT, ...firstIndexes.filter((index) => index >= 0));
+  const histories = matches.map((worker) => worker.rss_percents.slice(start));
+  const shownCount = sample_count - start;
+  drawRangeChart(getElement("range-chart"), histories, shownCount);
+  const shownSeconds = (period_seconds * shownCount) / sample_count;
+  const workersPerRow = drawHeatmap(getElement("heatmap"), histories, shownCount, shownSeconds);
   getElement("heatmap-caption").textContent =
     workersPerRow > 1 ? `Each row is the highest of ${workersPerRow} workers. Filter to see fewer.` : "One row a worker.";
 

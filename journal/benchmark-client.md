@@ -1,0 +1,42 @@
+# The benchmark's client, and how every answer is checked
+
+## Problem
+
+`peak` has 31 closed-loop clients, and 13 of them receive 720,000 rows a query. The time must end at the last row of
+a real client, every answer must be checked, and neither may slow the other clients or add think time.
+
+## Measurements
+
+CPU seconds in the client for one `route_day` result (719,972 rows, 6 columns), on a heavily loaded machine:
+
+| Step | CPU s | Holds the GIL |
+|---|---|---|
+| libpq receives all rows | 0.24 | No |
+| psycopg's `fetchall` builds Python values | 0.84 | Yes |
+| Digest: text values, `repr`, XXH3-128 of each row | 1.74 | Yes |
+
+## Options
+
+1. **One thread a client, with `fetchall`.** Rejected by arithmetic: 13 results at 0.84 s each queue on one GIL, which
+   adds up to 11 s to a query, also to a 50 ms `depot_day`.
+2. **Keep each `PGresult` and check at the end.** Rejected by arithmetic: libpq holds 16 bytes a value plus the text,
+   about 100 MB a result, so a few hundred completions need tens of GB.
+3. **One process a client, which digests between queries.** The digest becomes think time, so fewer than 31 queries
+   are in the system, which flatters the engine.
+4. **A pool of client processes (chosen).** The process reports its finish time as soon as `PQexec` returns, and then
+   digests. The logical client takes another idle process at once. Processes run on the cores that the engines do not
+   use, if there are any.
+
+The digest is the sum of the rows' hashes, so it needs no sort; an ordered query hashes the row's index too. DuckDB's
+side casts each column to text, which equals PostgreSQL's text for the workload's types. Reference digests are cached
+by the files' sizes and times and the SQL text, because a run draws up to 600 different `route_day` queries, and each
+takes DuckDB seconds.
+
+## Mistakes
+
+- DuckDB was first timed through `execute(...).to_arrow_table()`. DuckDB warns that this copies the result once more,
+  which biased the ratio in our favour; it is now `sql(...).to_arrow_table()`.
+- The test of 31 running queries first polled `system.queries`. Whether a poll lands in the overlap depends on the
+  machine, so it now compares the recorded admission and end times.
+- That test, at scale 0.01 on 4 workers, found that queries at their minimum reservation overflowed the worker's spill
+  extent index. None of the queries showed it alone at 200 MB.
