@@ -24,6 +24,12 @@ def connect_duckdb(data_directory: Path, thread_count: int = 2) -> duckdb.DuckDB
     return connection
 
 
+def use_postgres_dialect(connection: duckdb.DuckDBPyConnection) -> duckdb.DuckDBPyConnection:
+    """Give `connection` PostgreSQL's integer division and NULL ordering."""
+    connection.execute("SET integer_division = true")
+    return connection.execute("SET default_null_order = 'nulls_last_on_asc_first_on_desc'")
+
+
 def normalize_row(row: Sequence[Any]) -> Row:
     """Replace NaN, which Python considers unequal to itself."""
     return tuple("NaN" if isinstance(value, float) and math.isnan(value) else value for value in row)

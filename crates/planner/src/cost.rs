@@ -5,6 +5,8 @@ use crate::relation::JoinKind;
 
 /// A thread is worth starting for about this much work.
 const MIN_THREAD_COST: f64 = 1e6;
+/// Of starting one more stage, and waiting for it.
+const STAGE_COST: f64 = 2e6;
 /// One operator is planned to use at most this part of a worker's pool, which other queries share.
 const POOL_FRACTION: f64 = 0.25;
 /// A larger hash table does not stay in a core's cache.
@@ -61,23 +63,32 @@ pub enum JoinDistribution {
     Partitioned,
 }
 
-pub struct CostModel(pub ClusterShape);
+pub struct CostModel {
+    pub shape: ClusterShape,
+    /// Runs every stage on all workers, and every join that can be in this way, whatever their sizes.
+    pub forced_distribution: Option<JoinDistribution>,
+}
 
 impl CostModel {
+    fn limit_width(&self, width: f64) -> u32 {
+        let minimum = if self.forced_distribution.is_some() { self.shape.worker_count } else { 1 };
+        (width.ceil() as u32).clamp(minimum, self.shape.worker_count)
+    }
+
     /// Returns the number of workers for an operator of this cost and state.
     pub fn choose_width(&self, cost: f64, state_bytes: f64) -> u32 {
-        let for_cpu = cost / (MIN_THREAD_COST * f64::from(self.0.thread_count));
+        let for_cpu = cost / (MIN_THREAD_COST * f64::from(self.shape.thread_count));
         let for_memory = state_bytes / self.get_operator_bytes();
-        (for_cpu.max(for_memory).ceil() as u32).clamp(1, self.0.worker_count)
+        self.limit_width(for_cpu.max(for_memory))
     }
 
     /// Returns the number of workers that gives each split a thread.
     pub fn choose_scan_width(&self, split_count: u64) -> u32 {
-        split_count.div_ceil(self.0.thread_count.into()).clamp(1, self.0.worker_count.into()) as u32
+        self.limit_width(split_count as f64 / f64::from(self.shape.thread_count))
     }
 
     fn get_operator_bytes(&self) -> f64 {
-        self.0.pool_bytes as f64 * POOL_FRACTION
+        self.shape.pool_bytes as f64 * POOL_FRACTION
     }
 
     pub fn get_output_cost(&self, output: Size) -> f64 {
@@ -103,6 +114,16 @@ impl CostModel {
         let spill_cost =
             spilled_fraction * (build.get_exchange_cost() * copy_count + probe.get_exchange_cost());
         build.get_build_cost() * copy_count + probe.row_count * match_cost + spill_cost
+    }
+
+    /// Whether broadcasting `keys` to keep `fraction` of `target` costs clearly less than processing all of it.
+    pub fn is_reduction_cheaper(&self, keys: Size, target: Size, fraction: f64) -> bool {
+        let width = f64::from(self.choose_width(target.get_exchange_cost(), 0.0));
+        let cost = STAGE_COST
+            + keys.get_exchange_cost() * (width + 1.0)
+            + self.get_local_join_cost(true, keys, target, 1.0, width);
+        let saving = (1.0 - fraction) * (target.get_exchange_cost() + target.get_build_cost());
+        self.forced_distribution.map_or(cost * 2.0 < saving, |forced| forced == JoinDistribution::Broadcast)
     }
 
     /// Returns the cheapest way to join `inputs`, and its cost.
@@ -138,9 +159,12 @@ impl CostModel {
                 shuffle_cost + cost,
             ));
         }
-        methods
-            .into_iter()
-            .min_by(|left, right| left.1.total_cmp(&right.1))
-            .expect("a partitioned join is always possible")
+        let is_excluded = |method: &JoinMethod| {
+            self.forced_distribution.is_some_and(|forced| forced != method.distribution)
+        };
+        let best = methods.into_iter().min_by(|left, right| {
+            is_excluded(&left.0).cmp(&is_excluded(&right.0)).then(left.1.total_cmp(&right.1))
+        });
+        best.expect("a partitioned join is always possible")
     }
 }

@@ -4,7 +4,6 @@
 //! `relation`, with no subqueries left. `optimize` moves predicates and orders joins, and `distribute` cuts
 //! the result into stages.
 
-mod aggregate_types;
 mod analyze;
 mod bind;
 mod cost;
@@ -13,6 +12,7 @@ mod error;
 mod estimate;
 mod explain;
 mod expression;
+mod function_types;
 mod optimize;
 mod relation;
 mod scalar;
@@ -23,7 +23,7 @@ mod table;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
+use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
 use plimsoll_protocol::Result;
@@ -59,24 +59,36 @@ pub struct PlannedQuery {
 }
 
 /// Returns a state with PostgreSQL's dialect, functions and types. The caller adds the catalog.
-pub fn create_session_state(config: SessionConfig) -> SessionState {
+pub fn create_session_state(mut config: SessionConfig) -> SessionState {
+    // As in PostgreSQL, a subquery's ORDER BY holds until an operator reorders the rows.
+    config.options_mut().sql_parser.enable_subquery_sort_elimination = false;
     let builder = SessionStateBuilder::new().with_config(config).with_default_features();
     let mut state = scalar::configure(builder).build();
-    for function in aggregate_types::list_numeric_aggregates() {
-        state.register_udaf(function).expect("SessionState accepts every function");
-    }
+    function_types::declare_functions(&mut state).expect("SessionState accepts every function");
     state
+}
+
+/// Applies the `force_distribution` setting, whose `value` is `off`, `broadcast` or `hash`.
+pub fn set_forced_distribution(state: &mut SessionState, value: &str) {
+    match value {
+        "broadcast" => state.config_mut().set_extension(Arc::new(cost::JoinDistribution::Broadcast)),
+        "hash" => state.config_mut().set_extension(Arc::new(cost::JoinDistribution::Partitioned)),
+        _ => {}
+    }
 }
 
 /// Returns the [`PlannedQuery::schema`] that [`plan_query`] would return.
 pub fn get_result_schema(state: &SessionState, plan: &LogicalPlan) -> Result<SchemaRef> {
-    convert_schema(&analyze::analyze_plan(state, plan.clone())?)
+    stacker::grow(PLANNING_STACK_BYTES, || convert_schema(&analyze::analyze_plan(state, plan.clone())?))
 }
 
 fn convert_schema(plan: &LogicalPlan) -> Result<SchemaRef> {
-    let fields = plan.schema().fields().iter();
-    let fields =
-        fields.map(|field| Ok(Field::new(field.name(), scalar::get_engine_type(field.data_type())?, true)));
+    let fields = plan.schema().fields();
+    let names = sql::restore_output_names(fields.iter().map(|field| field.name()));
+    let fields = fields
+        .iter()
+        .zip(names)
+        .map(|(field, name)| Ok(Field::new(name, scalar::get_engine_type(field.data_type())?, true)));
     Ok(Arc::new(Schema::new(fields.collect::<Result<Vec<_>>>()?)))
 }
 
@@ -86,14 +98,25 @@ pub async fn plan_query(
     plan: LogicalPlan,
     shape: &ClusterShape,
 ) -> Result<PlannedQuery> {
-    let (state, cost_model, runtime) = (state.clone(), cost::CostModel(*shape), Handle::current());
-    let plan_stages = move || {
-        let plan = analyze::analyze_plan(&state, plan)?;
-        let mut query = bind::bind_query(&state, &runtime, &plan)?;
-        let estimator = optimize::optimize_query(&mut query, &cost_model, &runtime)?;
-        let (stages, tables) = distribute::distribute_query(query, estimator, &cost_model);
+    let forced_distribution = state.config().get_extension().as_deref().copied();
+    let cost_model = cost::CostModel { shape: *shape, forced_distribution };
+    run_planning_task(state, move |state, runtime| {
+        let plan = analyze::analyze_plan(state, plan)?;
+        let mut query = bind::bind_query(state, runtime, &plan)?;
+        let estimator = optimize::optimize_query(&mut query, &cost_model, runtime)?;
+        let (stages, tables) = distribute::distribute_query(query, estimator, &cost_model)?;
         Ok(PlannedQuery { plan: stages, tables, schema: convert_schema(&plan)? })
-    };
-    let task = tokio::task::spawn_blocking(|| stacker::grow(PLANNING_STACK_BYTES, plan_stages));
+    })
+    .await
+}
+
+/// Runs `task` on a large stack, and off the threads that serve connections and heartbeats.
+async fn run_planning_task<T: Send + 'static>(
+    state: &SessionState,
+    task: impl FnOnce(&SessionState, &Handle) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let (state, runtime) = (state.clone(), Handle::current());
+    let task =
+        tokio::task::spawn_blocking(move || stacker::grow(PLANNING_STACK_BYTES, || task(&state, &runtime)));
     task.await.map_err(|source| plimsoll_protocol::error!(Internal, "planning failed: {source}"))?
 }

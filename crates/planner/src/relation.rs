@@ -12,6 +12,7 @@ use arrow::datatypes::DataType;
 use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::plan::{Aggregate, SortKey};
 use plimsoll_protocol::scan::{ScanColumn, ScanSpec};
+use plimsoll_protocol::window::WindowSpec;
 use plimsoll_scan::Table;
 
 use crate::expression::{build_conjunction, collect_columns};
@@ -25,7 +26,7 @@ pub struct Query {
     pub root: Relation,
     pub output: Vec<ColumnId>,
     pub order: Vec<SortKey>,
-    /// The relations that are computed once. Each reads only those at lower indexes.
+    /// The relations that are computed once. Until joins are ordered, each reads only those at lower indexes.
     pub shared: Vec<Relation>,
     /// The columns that are read from each shared relation. Optimization sets them.
     pub shared_columns: Vec<ColumnSet>,
@@ -143,6 +144,11 @@ pub enum Operator {
         keys: Vec<ColumnId>,
         aggregates: Vec<(ColumnId, Aggregate)>,
     },
+    /// Adds one column for each function.
+    Window {
+        spec: WindowSpec,
+        outputs: Vec<ColumnId>,
+    },
     Limit {
         order: Vec<SortKey>,
         offset: u64,
@@ -215,7 +221,7 @@ impl Operator {
     pub fn list_definitions(&self) -> Vec<ColumnId> {
         match self {
             Self::Scan(scan) => list_firsts(&scan.columns),
-            Self::Values { columns, .. } => columns.clone(),
+            Self::Values { columns, .. } | Self::Window { outputs: columns, .. } => columns.clone(),
             Self::ReadShared { columns, .. } => list_firsts(columns),
             Self::Map(definitions) => list_firsts(definitions),
             Self::Expand { definitions, .. } => list_firsts(definitions),
@@ -239,7 +245,7 @@ impl Operator {
 
     /// Whether the operator emits the same rows each time it runs on the same input.
     pub fn is_deterministic(&self) -> bool {
-        !matches!(self, Self::Limit { .. })
+        !matches!(self, Self::Limit { .. } | Self::Window { .. })
             && self.list_exprs().into_iter().all(plimsoll_expr::is_deterministic)
     }
 
@@ -251,6 +257,11 @@ impl Operator {
                 keys.iter().copied().chain(aggregates.iter().filter_map(|(_, call)| call.column)).collect()
             }
             Self::Limit { order, .. } => order.iter().map(|key| key.column).collect(),
+            Self::Window { spec, .. } => {
+                let mut columns = ColumnSet::new();
+                spec.clone().visit_columns(|column| _ = columns.insert(*column));
+                columns
+            }
             _ => collect_columns(self.list_exprs()),
         }
     }
@@ -293,6 +304,10 @@ impl Operator {
                 let calls =
                     aggregates.iter_mut().flat_map(|(column, call)| call.column.iter_mut().chain([column]));
                 keys.iter_mut().chain(calls).for_each(rename);
+            }
+            Self::Window { spec, outputs } => {
+                spec.visit_columns(rename);
+                outputs.iter_mut().for_each(rename);
             }
             Self::Limit { order, .. } => order.iter_mut().for_each(|key| rename(&mut key.column)),
         }

@@ -4,9 +4,7 @@
 //! constant that fails is left in place, and fails the query only if a row needs its value.
 
 use arrow::datatypes::DataType;
-use plimsoll_expr::{CompiledExpr, get_scalar, is_deterministic};
-use plimsoll_page::Batch;
-use plimsoll_protocol::Result;
+use plimsoll_expr::{evaluate_constant, is_deterministic, is_lossless_cast};
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 
 use crate::expression::{
@@ -21,14 +19,6 @@ pub fn simplify_expr(expr: Expr, types: &[DataType]) -> Expr {
     let Expr::Call { function, arguments, data_type } = expr else { return expr };
     let arguments = arguments.into_iter().map(|argument| simplify_expr(argument, types)).collect();
     simplify_call(function, arguments, data_type, types)
-}
-
-/// Evaluates an expression that reads no column.
-pub fn evaluate_constant(expr: &Expr) -> Result<Scalar> {
-    match expr {
-        Expr::Literal(value, _) => Ok(value.clone()),
-        _ => Ok(get_scalar(&CompiledExpr::compile(expr, &[])?.evaluate(&Batch::new(vec![], 1))?, 0)),
-    }
 }
 
 /// Whether `predicate` is the constant false or NULL.
@@ -139,11 +129,9 @@ fn simplify_case(mut arguments: Vec<Expr>, data_type: DataType) -> Expr {
 /// Returns the integer digits and the scale that every value of an integer or decimal type fits in.
 pub fn get_digits(data_type: &DataType) -> Option<(i32, i32)> {
     match data_type {
-        DataType::Int8 | DataType::UInt8 => Some((3, 0)),
-        DataType::Int16 | DataType::UInt16 => Some((5, 0)),
-        DataType::Int32 | DataType::UInt32 => Some((10, 0)),
+        DataType::Int16 => Some((5, 0)),
+        DataType::Int32 => Some((10, 0)),
         DataType::Int64 => Some((19, 0)),
-        DataType::UInt64 => Some((20, 0)),
         &DataType::Decimal128(precision, scale) => {
             Some((i32::from(precision) - i32::from(scale), scale.into()))
         }
@@ -155,15 +143,10 @@ pub fn get_digits(data_type: &DataType) -> Option<(i32, i32)> {
 pub fn remove_widening_cast<'a>(expr: &'a Expr, types: &[DataType]) -> &'a Expr {
     let Some((Function::Cast, [operand])) = get_call(expr) else { return expr };
     let (source, target) = (operand.get_type(types), expr.get_type(types));
-    match (get_digits(&source), get_digits(&target)) {
-        (Some(from), Some(to))
-            if from.1 <= to.1
-                && (from.0 < to.0 || from.0 == to.0 && !target.is_integer())
-                && !target.is_unsigned_integer() =>
-        {
-            remove_widening_cast(operand, types)
-        }
-        _ => expr,
+    if get_digits(&target).is_some() && get_digits(&source).is_some() && is_lossless_cast(&source, &target) {
+        remove_widening_cast(operand, types)
+    } else {
+        expr
     }
 }
 

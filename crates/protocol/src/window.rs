@@ -94,7 +94,13 @@ pub enum FrameBound {
 
 impl WindowSpec {
     pub fn get_output_types(&self, input_types: &[DataType]) -> Vec<DataType> {
-        let function_types = self.functions.iter().map(|function| match *function {
+        let function_types =
+            self.functions.iter().map(|&function| self.get_function_type(function, input_types));
+        input_types.iter().cloned().chain(function_types).collect()
+    }
+
+    pub fn get_function_type(&self, function: WindowFunction, input_types: &[DataType]) -> DataType {
+        match function {
             WindowFunction::RowNumber
             | WindowFunction::Rank
             | WindowFunction::DenseRank
@@ -108,8 +114,7 @@ impl WindowSpec {
             }
             WindowFunction::Aggregate { aggregate, .. } => aggregate.get_output_type(input_types),
             WindowFunction::Ordered(_) => input_types[self.order_keys[0].column].clone(),
-        });
-        input_types.iter().cloned().chain(function_types).collect()
+        }
     }
 
     /// Calls `visit` with each reference to an input column.

@@ -14,7 +14,9 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
-use plimsoll_planner::{ParquetTable, convert_error, create_logical_plan, get_result_schema};
+use plimsoll_planner::{
+    ParquetTable, convert_error, create_logical_plan, get_result_schema, set_forced_distribution,
+};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_scan::{Table, list_tables};
@@ -98,6 +100,7 @@ impl<'a> Resolver<'a> {
         state.register_catalog_list(Arc::new(catalogs));
         state.config_mut().options_mut().execution.time_zone =
             Some(session.get_settings().get_time_zone_name().into());
+        set_forced_distribution(&mut state, session.get_settings().get_entry("force_distribution")?.1);
         state.mark_start_execution();
         Ok(Self { session, purpose, state, namespace: OnceCell::new(), schemas })
     }

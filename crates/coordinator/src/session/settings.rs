@@ -46,6 +46,7 @@ const DEFINITIONS: &[Definition] = &[
     define("default_transaction_isolation", "read committed", ISOLATION, false),
     define("default_transaction_read_only", "off", Kind::Boolean, true),
     define("extra_float_digits", "1", Kind::Choice(&["1", "2", "3"]), false),
+    define("force_distribution", "off", Kind::Choice(&["off", "broadcast", "hash"]), false),
     define("integer_datetimes", "on", Kind::ReadOnly, true),
     define("IntervalStyle", "postgres", Kind::Fixed(&["postgres"]), true),
     define("lc_collate", "C", Kind::ReadOnly, false),

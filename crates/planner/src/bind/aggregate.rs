@@ -1,9 +1,8 @@
 //! SQL's aggregate functions, each as an expression over primitive aggregates.
 
 use arrow::datatypes::DataType;
-use datafusion::logical_expr::expr::AggregateFunctionParams;
-use datafusion::logical_expr::{self as logical};
-use plimsoll_protocol::expr::{Expr, Function};
+use datafusion::logical_expr as logical;
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::AggregateFunction;
 use plimsoll_protocol::{Result, bail};
 
@@ -17,7 +16,7 @@ pub type Accumulate<'a> = dyn FnMut(&mut ColumnTypes, AggregateFunction, Option<
 
 /// Whether DISTINCT cannot change the result of the aggregate `name`.
 pub fn ignores_duplicates(name: &str) -> bool {
-    matches!(name, "min" | "max" | "bool_and" | "bool_or" | "any_value")
+    matches!(name, "min" | "max" | "bool_and" | "every" | "bool_or" | "any_value")
 }
 
 impl Binder<'_> {
@@ -25,11 +24,12 @@ impl Binder<'_> {
     pub(super) fn bind_aggregate_argument(
         &mut self,
         name: &str,
-        call: &AggregateFunctionParams,
+        arguments: &[logical::Expr],
+        filter: Option<&logical::Expr>,
         scope: &Scope,
         input: &mut Relation,
     ) -> Result<Option<Expr>> {
-        let argument = match call.args.as_slice() {
+        let argument = match arguments {
             [] => build_boolean(true),
             #[expect(deprecated, reason = "DataFusion can still represent count(*) this way")]
             [logical::Expr::Wildcard { .. }] => build_boolean(true),
@@ -51,20 +51,20 @@ impl Binder<'_> {
             "sum" | "avg" | "count" => remove_widening_cast(&argument, &self.types).clone(),
             _ => argument,
         };
-        Ok(match &call.filter {
+        Ok(match filter {
             Some(filter) => Some(build_conditional(
                 self.bind_predicate(filter, scope, &mut [input])?,
                 argument,
                 &self.types,
             )),
-            None if name == "count" && !call.distinct && is_non_null_literal(&argument) => None,
+            None if name == "count" && is_non_null_literal(&argument) => None,
             None => Some(argument),
         })
     }
 }
 
 fn is_non_null_literal(expr: &Expr) -> bool {
-    matches!(expr, Expr::Literal(value, _) if *value != plimsoll_protocol::expr::Scalar::Null)
+    matches!(expr, Expr::Literal(value, _) if *value != Scalar::Null)
 }
 
 /// Returns the expression for the aggregate `name` over `argument`.
@@ -77,12 +77,15 @@ pub fn compose_aggregate(
 ) -> Result<Expr> {
     use AggregateFunction::{Count, ExactFloatSum, Max, Min, Sum};
     let Some(value) = argument else { return Ok(accumulate(types, Count, None)) };
+    if matches!((name, result_type), ("sum" | "avg", DataType::Interval(_))) {
+        return compose_interval_aggregate(value, name == "avg", types, accumulate);
+    }
     let is_exact = get_digits(&value.get_type(types)).is_some();
     let float = build_cast(value.clone(), &DataType::Float64, types);
     let mut apply = |function, argument: &Expr| accumulate(types, function, Some(argument.clone()));
     let result = match name {
         "count" => apply(Count, &value),
-        "min" | "bool_and" | "any_value" => apply(Min, &value),
+        "min" | "bool_and" | "every" | "any_value" => apply(Min, &value),
         "max" | "bool_or" => apply(Max, &value),
         "sum" if is_exact => apply(Sum, &value),
         "sum" => build_named_call("finish_float_sum", [apply(ExactFloatSum, &float)], DataType::Float64),
@@ -96,10 +99,10 @@ pub fn compose_aggregate(
             [apply(ExactFloatSum, &float), apply(Count, &value)],
             DataType::Float64,
         ),
-        "var" | "var_pop" => compose_variance(&value, name == "var", types, accumulate),
-        "stddev" | "stddev_pop" => build_named_call(
+        "variance" | "var_samp" | "var_pop" => compose_variance(&value, name != "var_pop", types, accumulate),
+        "stddev" | "stddev_samp" | "stddev_pop" => build_named_call(
             "sqrt",
-            [compose_variance(&value, name == "stddev", types, accumulate)],
+            [compose_variance(&value, name != "stddev_pop", types, accumulate)],
             DataType::Float64,
         ),
         _ => bail!(Unsupported, "aggregate function {name} is not supported"),
@@ -134,4 +137,24 @@ fn compose_variance(
     arguments.extend(terms.into_iter().map(|term| accumulate(types, function, Some(term))));
     arguments.push(build_boolean(is_sample));
     build_named_call(name, arguments, DataType::Float64)
+}
+
+/// Sums the months, days and microseconds of intervals separately, as PostgreSQL does.
+fn compose_interval_aggregate(
+    value: Expr,
+    is_average: bool,
+    types: &mut ColumnTypes,
+    accumulate: &mut Accumulate,
+) -> Result<Expr> {
+    let sum_field = |name| {
+        let field = build_named_call(name, [value.clone()], DataType::Int64);
+        accumulate(types, AggregateFunction::Sum, Some(field))
+    };
+    let fields = ["get_interval_months", "get_interval_days", "get_interval_microseconds"].map(sum_field);
+    let sum = build_named_call("build_interval", fields, value.get_type(types));
+    if !is_average {
+        return Ok(sum);
+    }
+    let count = accumulate(types, AggregateFunction::Count, Some(value));
+    plimsoll_expr::Binder { input_types: types, time_zone: "UTC" }.bind_call("/", vec![sum, count])
 }

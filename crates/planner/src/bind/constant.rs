@@ -7,7 +7,7 @@ use datafusion::common::DFSchema;
 use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::physical_plan::execute_stream;
 use futures::StreamExt;
-use plimsoll_expr::get_scalar;
+use plimsoll_expr::{evaluate_constant, get_scalar};
 use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::{Result, bail};
 
@@ -15,10 +15,10 @@ use super::{Binder, Bound, Scope};
 use crate::convert_error;
 use crate::expression::{build_cast, collect_columns};
 use crate::relation::Relation;
-use crate::simplify::{evaluate_constant, simplify_expr};
+use crate::simplify::simplify_expr;
 
-/// The most values that a relation may have if the plan carries them to the workers.
-const MAX_INLINED_VALUES: usize = 1 << 15;
+/// Bounds the planner's memory. The plan carries only the rows and columns that the query uses.
+const MAX_INLINED_VALUES: usize = 1 << 20;
 
 impl Binder<'_> {
     /// Binds `exprs`, which read no input, and returns them with the single row that they apply to.

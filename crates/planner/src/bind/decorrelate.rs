@@ -6,11 +6,12 @@
 //! with the outer row. The values come from a predicate `parameter = expression` if there is one, and
 //! otherwise from the *domain*, the distinct parameter values of the outer rows.
 
+use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Expr, Function};
 use plimsoll_protocol::plan::AggregateFunction;
-use plimsoll_protocol::{Result, bail};
 
 use super::Binder;
+use super::window::limit_groups;
 use crate::expression::{
     build_bigint, build_comparison, build_predicate, collect_columns, get_call, get_equality,
     is_speculatable, reads_any, reads_only,
@@ -163,13 +164,21 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
             Operator::Aggregate { .. } => return self.group_by_parameters(relation),
             Operator::Join { .. } => return self.add_to_join(relation),
             Operator::Union(_) => return self.add_to_union(relation),
-            Operator::Limit { .. } => bail!(Unsupported, "LIMIT in a correlated subquery is not supported"),
             _ => match self.derive_parameters(relation) {
                 Some(columns) => columns,
                 None => self.add_parameters(&mut relation.inputs[0])?,
             },
         };
         self.replace_parameters(&mut relation.operator, &columns);
+        match &mut relation.operator {
+            Operator::Window { spec, .. } => spec.partition_keys.extend(&columns),
+            Operator::Limit { order, offset, count } => {
+                let (order, offset, count) = (std::mem::take(order), *offset, *count);
+                relation.remove_operator();
+                limit_groups(relation, &columns, order, offset, count, &mut self.binder.types);
+            }
+            _ => {}
+        }
         Ok(columns)
     }
 

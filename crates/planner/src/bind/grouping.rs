@@ -5,20 +5,25 @@
 //! are NULL. For grouping sets, each set gets a copy in which the absent keys are NULL; without DISTINCT,
 //! it is the first grouping's groups that are copied, not the input rows.
 
+use std::collections::HashMap;
+
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, powerset};
 use datafusion::logical_expr::{self as logical, GroupingSet};
-use plimsoll_protocol::expr::Expr;
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::{Aggregate, AggregateFunction};
+use plimsoll_protocol::window::WindowFunction;
 use plimsoll_protocol::{Result, bail};
 
 use super::aggregate::{compose_aggregate, ignores_duplicates};
-use super::{Binder, Bound};
+use super::ordered::{finish_ordered_aggregate, is_ordered_aggregate};
+use super::window::Window;
+use super::{Binder, Bound, Scope};
 use crate::convert_error;
-use crate::expression::{build_bigint, build_boolean, build_null, rename_columns};
+use crate::expression::{build_bigint, build_boolean, build_null, build_predicate, rename_columns};
 use crate::relation::{ColumnId, ColumnMap, ColumnSet, ColumnTypes, Operator, Relation};
 use crate::scalar::get_engine_type;
-use crate::simplify::evaluate_constant;
+use crate::simplify::simplify_expr;
 
 const MAX_GROUPING_SETS: usize = 4096;
 
@@ -47,6 +52,17 @@ impl Accumulators {
         };
         self.0.into_iter().map(build).collect()
     }
+}
+
+/// The aggregate calls of one GROUP BY.
+#[derive(Default)]
+struct Calls {
+    plain: Accumulators,
+    /// These read the columns in `distinct_arguments`.
+    distinct: Accumulators,
+    distinct_arguments: HashMap<Expr, ColumnId>,
+    windows: Vec<Window>,
+    window_results: Vec<(ColumnId, Aggregate)>,
 }
 
 /// A grouping under construction.
@@ -79,7 +95,6 @@ fn compose_grouping_call(
     sets: &[Vec<bool>],
     set_index: ColumnId,
 ) -> Result<Expr> {
-    use plimsoll_protocol::expr::Function;
     let mut masks = vec![0; sets.len()];
     for argument in arguments {
         let Some(position) = keys.iter().position(|key| *key == argument).filter(|_| arguments.len() < 32)
@@ -93,10 +108,7 @@ fn compose_grouping_call(
     }
     let last = build_bigint(masks.pop().unwrap_or(0));
     let branches = masks.into_iter().zip(0..).flat_map(|(mask, index)| {
-        let is_current = crate::expression::build_predicate(
-            Function::Equal,
-            [Expr::Column(set_index), build_bigint(index)],
-        );
+        let is_current = build_predicate(Function::Equal, [Expr::Column(set_index), build_bigint(index)]);
         [is_current, build_bigint(mask)]
     });
     Ok(Expr::build_call(Function::Case, branches.chain([last]).collect(), DataType::Int64))
@@ -109,114 +121,111 @@ impl Binder<'_> {
         let sets = list_grouping_sets(&plan.group_expr, &key_exprs)?;
         let keys = self.bind_columns(key_exprs.iter().copied(), &scope, &mut input)?;
         let set_index = self.types.add_column(DataType::Int64);
-        let (mut plain, mut distinct) = (Accumulators::default(), Accumulators::default());
-        let mut distinct_values: Vec<(Expr, ColumnId)> = Vec::new();
-        let mut results = Vec::new();
-        for (expr, field) in plan
-            .aggr_expr
-            .iter()
-            .zip(&plan.schema.fields()[plan.schema.fields().len() - plan.aggr_expr.len()..])
-        {
+        let (mut calls, mut results) = (Calls::default(), Vec::new());
+        let fields = plan.schema.fields();
+        for (expr, field) in plan.aggr_expr.iter().zip(&fields[fields.len() - plan.aggr_expr.len()..]) {
             let logical::Expr::AggregateFunction(call) = expr.clone().unalias_nested().data else {
                 bail!(Unsupported, "{expr} is not supported as an aggregate");
             };
-            let name = call.func.name();
-            if name == "grouping" {
+            results.push(if call.func.name() == "grouping" {
                 let plain_set = [vec![true; keys.len()]];
-                results.push(compose_grouping_call(
+                compose_grouping_call(
                     &call.params.args,
                     &key_exprs,
                     sets.as_deref().unwrap_or(&plain_set),
                     set_index,
-                )?);
-                continue;
-            }
-            let mut argument = self.bind_aggregate_argument(name, &call.params, &scope, &mut input)?;
-            let mut accumulators = &mut plain;
-            if let Some(value) =
-                argument.as_mut().filter(|_| call.params.distinct && !ignores_duplicates(name))
-            {
-                if !distinct_values.iter().any(|known| known.0 == *value) {
-                    distinct_values
-                        .push((value.clone(), self.types.compute_column(&mut input, value.clone())));
-                }
-                *value = Expr::Column(
-                    distinct_values.iter().find(|known| known.0 == *value).map_or(0, |known| known.1),
-                );
-                accumulators = &mut distinct;
-            }
-            let accumulate =
-                &mut |types: &mut _, function, argument| accumulators.add(types, function, argument);
-            results.push(compose_aggregate(
-                name,
-                argument,
-                &get_engine_type(field.data_type())?,
-                &mut self.types,
-                accumulate,
-            )?);
+                )?
+            } else {
+                self.bind_call(&call, &get_engine_type(field.data_type())?, &scope, &mut input, &mut calls)?
+            });
         }
-        let aggregates = plain.compute_arguments(&mut self.types, &mut input);
-        let mut grouping = Grouping { input, keys, aggregates };
-        let distinct_columns = distinct_values.into_iter().map(|(_, column)| column).collect();
-        self.apply_grouping(&mut grouping, sets.as_deref(), distinct, distinct_columns)?;
+        let mut grouping = Grouping { input, keys, aggregates: vec![] };
+        self.apply_grouping(&mut grouping, sets.as_deref(), calls);
         let Grouping { input: mut relation, keys: mut columns, .. } = grouping;
         let renames = ColumnMap::from_iter(columns.last().map(|&column| (set_index, column)));
         let results = results
             .iter()
-            .map(|result| crate::simplify::simplify_expr(rename_columns(result, &renames), &self.types))
+            .map(|result| simplify_expr(rename_columns(result, &renames), &self.types))
             .collect();
         columns.extend(self.types.compute_columns(&mut relation, results));
         Ok(Bound::new(relation, columns))
     }
 
-    /// Replaces `grouping.input` by the groups. With `sets`, the keys end with the index of the set.
-    fn apply_grouping(
+    /// Adds the primitive aggregates of `call` to `calls`, and returns its result in terms of them.
+    fn bind_call(
         &mut self,
-        grouping: &mut Grouping,
-        sets: Option<&[Vec<bool>]>,
-        mut distinct: Accumulators,
-        mut distinct_columns: Vec<ColumnId>,
-    ) -> Result<()> {
+        call: &logical::expr::AggregateFunction,
+        result_type: &DataType,
+        scope: &Scope,
+        input: &mut Relation,
+        calls: &mut Calls,
+    ) -> Result<Expr> {
+        let (name, call) = (call.func.name(), &call.params);
+        if is_ordered_aggregate(name) {
+            let (aggregate, order) = self.bind_ordered_aggregate(name, call, scope, input)?;
+            let window = Window::new(vec![], order).merge_into(&mut calls.windows);
+            let column = window.add_function(WindowFunction::Ordered(aggregate), &mut self.types);
+            let output = self.types.copy_column(column);
+            calls
+                .window_results
+                .push((output, Aggregate { function: AggregateFunction::Min, column: Some(column) }));
+            return Ok(finish_ordered_aggregate(Expr::Column(output), result_type, &self.types));
+        }
+        let mut argument =
+            self.bind_aggregate_argument(name, &call.args, call.filter.as_deref(), scope, input)?;
+        let mut accumulators = &mut calls.plain;
+        if call.distinct && !ignores_duplicates(name) {
+            let compute = |value: &Expr| self.types.compute_column(input, value.clone());
+            let column = calls
+                .distinct_arguments
+                .entry(argument.unwrap_or(build_boolean(true)))
+                .or_insert_with_key(compute);
+            (argument, accumulators) = (Some(Expr::Column(*column)), &mut calls.distinct);
+        }
+        let accumulate = &mut |types: &mut _, function, argument| accumulators.add(types, function, argument);
+        compose_aggregate(name, argument, result_type, &mut self.types, accumulate)
+    }
+
+    /// Replaces `grouping.input` by the groups. With `sets`, the keys end with the index of the set.
+    fn apply_grouping(&mut self, grouping: &mut Grouping, sets: Option<&[Vec<bool>]>, mut calls: Calls) {
+        grouping.aggregates = calls.plain.compute_arguments(&mut self.types, &mut grouping.input);
+        grouping.aggregates.extend(calls.window_results);
+        let mut distinct_columns: ColumnSet = calls.distinct_arguments.into_values().collect();
+        let is_mergeable = distinct_columns.is_empty() && calls.windows.is_empty();
+        if let Some(sets) = sets.filter(|_| !is_mergeable) {
+            grouping.expand_sets(&mut self.types, sets);
+        }
+        calls.windows.into_iter().for_each(|window| window.apply(&mut grouping.input, &grouping.keys));
         if distinct_columns.len() > 1 {
             let renames = grouping.expand_distinct_arguments(&mut self.types, &distinct_columns);
             distinct_columns = renames.values().copied().collect();
-            distinct
-                .0
-                .iter_mut()
-                .flat_map(|(.., argument)| argument)
-                .for_each(|argument| *argument = rename_columns(argument, &renames));
+            let arguments = calls.distinct.0.iter_mut().flat_map(|(.., argument)| argument);
+            arguments.for_each(|argument| *argument = rename_columns(argument, &renames));
         }
-        match sets {
-            None if distinct_columns.is_empty() => {}
-            None => grouping.group_in_advance(&mut self.types, &distinct_columns),
-            Some(sets) if distinct_columns.is_empty() => {
-                grouping.group_in_advance(&mut self.types, &[]);
-                grouping.expand_sets(&mut self.types, sets);
-            }
-            Some(sets) => {
-                grouping.expand_sets(&mut self.types, sets);
-                grouping.group_in_advance(&mut self.types, &distinct_columns);
-            }
+        if sets.is_some() || !distinct_columns.is_empty() {
+            grouping.group_in_advance(&mut self.types, &distinct_columns);
         }
-        grouping.aggregates.extend(distinct.compute_arguments(&mut self.types, &mut grouping.input));
-        self.add_empty_sets(grouping, sets.unwrap_or_default())?;
+        if let Some(sets) = sets.filter(|_| is_mergeable) {
+            grouping.expand_sets(&mut self.types, sets);
+        }
+        grouping.aggregates.extend(calls.distinct.compute_arguments(&mut self.types, &mut grouping.input));
+        self.add_empty_sets(grouping, sets.unwrap_or_default());
         let aggregates = std::mem::take(&mut grouping.aggregates);
-        grouping.add_aggregate(&[], aggregates);
-        Ok(())
+        grouping.add_aggregate(&ColumnSet::new(), aggregates);
     }
 
     /// Adds a row of NULLs for each empty grouping set, which has a group even if there is no input.
-    fn add_empty_sets(&mut self, grouping: &mut Grouping, sets: &[Vec<bool>]) -> Result<()> {
+    fn add_empty_sets(&mut self, grouping: &mut Grouping, sets: &[Vec<bool>]) {
         let arguments = grouping.aggregates.iter().filter_map(|(_, aggregate)| aggregate.column);
         let columns: Vec<_> = grouping.keys.iter().copied().chain(arguments).collect();
         let mut rows = Vec::new();
         for (_, index) in sets.iter().zip(0..).filter(|(set, _)| !set.contains(&true)) {
-            let mut row = vec![plimsoll_protocol::expr::Scalar::Null; columns.len()];
-            row[grouping.keys.len() - 1] = evaluate_constant(&build_bigint(index))?;
+            let mut row = vec![Scalar::Null; columns.len()];
+            row[grouping.keys.len() - 1] = Scalar::Integer(index);
             rows.push(row);
         }
         if rows.is_empty() {
-            return Ok(());
+            return;
         }
         let row_columns: Vec<_> = columns.iter().map(|&column| self.types.copy_column(column)).collect();
         let null_rows = Bound::new(Relation::build_values(row_columns.clone(), rows), row_columns);
@@ -230,18 +239,17 @@ impl Binder<'_> {
             .zip(union.columns)
             .for_each(|(column, merged)| *column = merged);
         grouping.input = union.relation;
-        Ok(())
     }
 }
 
 impl Grouping {
-    fn add_aggregate(&mut self, extra_keys: &[ColumnId], aggregates: Vec<(ColumnId, Aggregate)>) {
+    fn add_aggregate(&mut self, extra_keys: &ColumnSet, aggregates: Vec<(ColumnId, Aggregate)>) {
         let keys = self.keys.iter().chain(extra_keys).copied().collect::<ColumnSet>().into_iter().collect();
         self.input.add_operator(Operator::Aggregate { keys, aggregates });
     }
 
     /// Groups by the keys and `extra_keys`, so that the aggregates only have to be merged.
-    fn group_in_advance(&mut self, types: &mut ColumnTypes, extra_keys: &[ColumnId]) {
+    fn group_in_advance(&mut self, types: &mut ColumnTypes, extra_keys: &ColumnSet) {
         let partials = self.aggregates.iter_mut().map(|(output, aggregate)| {
             let partial = types.copy_column(*output);
             let merge =
@@ -254,7 +262,7 @@ impl Grouping {
 
     /// Copies each row for each of `columns`, and returns their replacements. The other aggregates see
     /// only the first copy.
-    fn expand_distinct_arguments(&mut self, types: &mut ColumnTypes, columns: &[ColumnId]) -> ColumnMap {
+    fn expand_distinct_arguments(&mut self, types: &mut ColumnTypes, columns: &ColumnSet) -> ColumnMap {
         let mut definitions = Vec::new();
         let mut define = |value: Expr, copy_index: usize| {
             let data_type = value.get_type(types);

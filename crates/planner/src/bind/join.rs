@@ -1,10 +1,11 @@
 //! Joins, and the set operations that DataFusion expresses as joins.
 
 use datafusion::common::NullEquality;
-use datafusion::logical_expr::{Join, JoinType, LogicalPlan};
+use datafusion::logical_expr::{Distinct, Join, JoinType, LogicalPlan};
 use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::{Result, bail};
 
+use super::window::add_row_number;
 use super::{Binder, Bound, Scope};
 use crate::expression::{build_predicate, split_conjuncts};
 use crate::relation::JoinKind;
@@ -43,12 +44,23 @@ impl Binder<'_> {
             NullEquality::NullEqualsNothing => Function::Equal,
             NullEquality::NullEqualsNull => Function::IsNotDistinctFrom,
         };
-        let mut conditions = Vec::new();
+        let (mut left_keys, mut right_keys) = (Vec::new(), Vec::new());
         for (left_key, right_key) in &join.on {
-            let left_key = self.bind_expr(left_key, &left_scope, &mut [&mut left.relation])?;
-            let right_key = self.bind_expr(right_key, &right_scope, &mut [&mut right.relation])?;
-            conditions.push(build_predicate(equality.clone(), [left_key, right_key]));
+            left_keys.push(self.bind_expr(left_key, &left_scope, &mut [&mut left.relation])?);
+            right_keys.push(self.bind_expr(right_key, &right_scope, &mut [&mut right.relation])?);
         }
+        // In INTERSECT ALL and EXCEPT ALL, the n-th copy of a row matches only the n-th copy on the other side.
+        if equality == Function::IsNotDistinctFrom
+            && !matches!(*join.left, LogicalPlan::Distinct(Distinct::All(_)))
+        {
+            for (side, keys) in [(&mut left, &mut left_keys), (&mut right, &mut right_keys)] {
+                let columns = self.types.compute_columns(&mut side.relation, keys.clone());
+                keys.push(add_row_number(&mut side.relation, &columns, vec![], &mut self.types));
+            }
+        }
+        let pairs = left_keys.into_iter().zip(right_keys);
+        let mut conditions: Vec<_> =
+            pairs.map(|pair| build_predicate(equality.clone(), <[_; 2]>::from(pair))).collect();
         let columns =
             if kind.emits_pairs() { [&left.columns[..], &right.columns].concat() } else { left.columns };
         let scope = Scope { schema: join.schema.clone(), columns: columns.clone() };

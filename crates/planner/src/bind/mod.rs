@@ -6,7 +6,9 @@ mod decorrelate;
 mod expression;
 mod grouping;
 mod join;
+mod ordered;
 mod subquery;
+mod window;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -119,6 +121,8 @@ impl Binder<'_> {
                 relation.add_distinct(&columns);
                 Ok(Bound::new(relation, columns))
             }
+            LogicalPlan::Distinct(Distinct::On(distinct)) => self.bind_distinct_on(distinct),
+            LogicalPlan::Window(window) => self.bind_window(window),
             LogicalPlan::Aggregate(aggregate) => self.bind_aggregate(aggregate),
             LogicalPlan::Join(join) => self.bind_join(join),
             LogicalPlan::Union(union) => self.bind_union(union),

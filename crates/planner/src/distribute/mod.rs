@@ -3,11 +3,14 @@
 mod aggregate;
 mod fragment;
 mod join;
+mod limits;
 mod order;
 mod resources;
+mod window;
 
 use std::sync::Arc;
 
+use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::plan::{Distribution, NodeKind, Output, QueryPlan, Stage, StageId};
 use plimsoll_protocol::scan::ScanSpec;
@@ -24,7 +27,7 @@ pub fn distribute_query(
     query: Query,
     estimator: Estimator,
     cost_model: &CostModel,
-) -> (QueryPlan, Vec<Arc<Table>>) {
+) -> Result<(QueryPlan, Vec<Arc<Table>>)> {
     let required = query.collect_result_columns();
     let mut distributor = Distributor {
         types: query.types,
@@ -52,7 +55,8 @@ pub fn distribute_query(
         stages: distributor.stages,
         scans: distributor.scans,
     };
-    (plan, distributor.tables)
+    limits::check_plan(&plan)?;
+    Ok((plan, distributor.tables))
 }
 
 #[derive(Clone)]
@@ -106,6 +110,7 @@ impl Distributor<'_> {
             Operator::Aggregate { keys, aggregates } => {
                 self.lower_aggregate(take_input(), keys, aggregates, row_count)
             }
+            Operator::Window { spec, outputs } => self.lower_window(take_input(), spec, outputs),
             Operator::Limit { order, offset, count } => {
                 self.lower_limit(take_input(), order, *offset, *count, row_count)
             }

@@ -170,6 +170,17 @@ impl Estimator {
                 }
                 group_count
             }
+            Operator::Window { outputs, .. } => {
+                self.define_unknown_columns(outputs, types, input_row_count);
+                // Ranks are mostly small, and compared with small constants.
+                outputs.iter().for_each(|column| {
+                    _ = self
+                        .columns
+                        .entry(*column)
+                        .and_modify(|column| column.distinct_count = column.distinct_count.min(10.0))
+                });
+                input_row_count
+            }
             Operator::Limit { offset, count, .. } => {
                 (input_row_count - *offset as f64).min(count.map_or(f64::MAX, |count| count as f64))
             }

@@ -1,7 +1,7 @@
 //! Removes the columns that nothing reads.
 
 use crate::expression::collect_columns;
-use crate::relation::{ColumnSet, JoinKind, Operator, Query, Relation};
+use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Query, Relation};
 
 /// Returns the columns that are read from each shared relation.
 pub fn prune_columns(query: &mut Query) -> Vec<ColumnSet> {
@@ -23,10 +23,7 @@ fn prune_relation(relation: &mut Relation, required: &mut ColumnSet, shared_colu
             false
         }
         Operator::Values { columns, rows } => {
-            for row in rows {
-                let mut columns = columns.iter();
-                row.retain(|_| columns.next().is_some_and(|column| required.contains(column)));
-            }
+            rows.iter_mut().for_each(|row| retain_required(row, columns, required));
             columns.retain(|column| required.contains(column));
             false
         }
@@ -55,6 +52,11 @@ fn prune_relation(relation: &mut Relation, required: &mut ColumnSet, shared_colu
             false
         }
         Operator::Join { kind: JoinKind::Mark(mark), .. } => !required.contains(mark),
+        Operator::Window { spec, outputs } => {
+            retain_required(&mut spec.functions, outputs, required);
+            outputs.retain(|column| required.contains(column));
+            outputs.is_empty()
+        }
         Operator::Filter(predicates) => predicates.is_empty(),
         Operator::Join { .. } | Operator::Limit { .. } => false,
     };
@@ -64,4 +66,10 @@ fn prune_relation(relation: &mut Relation, required: &mut ColumnSet, shared_colu
     }
     required.extend(relation.operator.collect_references());
     relation.inputs.iter_mut().for_each(|input| prune_relation(input, required, shared_columns));
+}
+
+/// Keeps the `items` whose counterpart in `columns` is required.
+fn retain_required<T>(items: &mut Vec<T>, columns: &[ColumnId], required: &ColumnSet) {
+    let mut columns = columns.iter();
+    items.retain(|_| columns.next().is_some_and(|column| required.contains(column)));
 }

@@ -163,27 +163,30 @@ impl<'a> Search<'a> {
         while trees.len() > MAX_SEARCHED_TREES {
             self.join_smallest_pair(&mut trees);
         }
+        let best = self.search_subsets(&trees, false).or_else(|| self.search_subsets(&trees, true));
+        best.expect("the written order is a valid one")
+    }
+
+    /// Returns the cheapest join of all `trees`, from the cheapest join of each subset.
+    fn search_subsets(&self, trees: &[Rc<Tree>], allows_cross_join: bool) -> Option<Rc<Tree>> {
         let mut best: Vec<Option<Rc<Tree>>> = vec![None; 1 << trees.len()];
-        for (index, tree) in trees.into_iter().enumerate() {
-            best[1 << index] = Some(tree);
+        for (index, tree) in trees.iter().enumerate() {
+            best[1 << index] = Some(tree.clone());
         }
         for set in 1..best.len() {
-            // Cross joins are considered only for sets that have no other plan.
-            for allows_cross_join in [false, true] {
-                let mut left = if best[set].is_some() { 0 } else { (set - 1) & set };
-                while left > 0 {
-                    if let (Some(left_tree), Some(right_tree)) = (&best[left], &best[set ^ left])
-                        && (left > set ^ left || self.get_kind(right_tree) != JoinKind::Inner)
-                        && let Some(tree) = self.join_trees(left_tree, right_tree, allows_cross_join)
-                        && best[set].as_ref().is_none_or(|best| tree.cost < best.cost)
-                    {
-                        best[set] = Some(Rc::new(tree));
-                    }
-                    left = (left - 1) & set;
+            let mut left = (set - 1) & set;
+            while left > 0 {
+                if let (Some(left_tree), Some(right_tree)) = (&best[left], &best[set ^ left])
+                    && (left > set ^ left || self.get_kind(right_tree) != JoinKind::Inner)
+                    && let Some(tree) = self.join_trees(left_tree, right_tree, allows_cross_join)
+                    && best[set].as_ref().is_none_or(|best| tree.cost < best.cost)
+                {
+                    best[set] = Some(Rc::new(tree));
                 }
+                left = (left - 1) & set;
             }
         }
-        best.pop().flatten().expect("the written order is a valid one")
+        best.pop().flatten()
     }
 
     /// Joins the two trees whose join has the fewest rows.

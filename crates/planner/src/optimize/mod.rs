@@ -5,6 +5,7 @@ mod join_graph;
 mod join_order;
 mod narrowing;
 mod predicates;
+mod reduction;
 mod sharing;
 
 use plimsoll_protocol::Result;
@@ -22,13 +23,19 @@ pub fn optimize_query(query: &mut Query, cost_model: &CostModel, runtime: &Handl
     let shared_columns = columns::prune_columns(query);
     let mut estimator = Estimator::new(runtime.clone());
     let root_columns = query.collect_result_columns();
+    let (first_index, mut spools) = (query.shared.len(), Vec::new());
+    let types = &mut query.types;
     for (relation, required) in
         query.shared.iter_mut().zip(&shared_columns).chain([(&mut query.root, &root_columns)])
     {
-        join_order::order_joins(relation, required, &query.types, &mut estimator, cost_model)?;
-        narrowing::push_narrowing_exprs(relation, required, &mut query.types, &mut estimator);
+        join_order::order_joins(relation, required, types, &mut estimator, cost_model)?;
+        narrowing::push_narrowing_exprs(relation, required, types, &mut estimator);
+        reduction::Reducer { types, estimator: &mut estimator, cost_model, first_index, spools: &mut spools }
+            .reduce_joins(relation, required);
         estimator.add_shared_relation(relation.row_count);
     }
-    query.shared_columns = shared_columns;
+    let mut shared = (std::mem::take(&mut query.shared), shared_columns);
+    shared.extend(spools);
+    (query.shared, query.shared_columns) = shared;
     Ok(estimator)
 }

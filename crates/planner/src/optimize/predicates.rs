@@ -6,8 +6,11 @@
 use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
-use plimsoll_expr::is_deterministic;
-use plimsoll_protocol::expr::{Expr, Function};
+use plimsoll_expr::{CompiledExpr, build_array, is_deterministic};
+use plimsoll_page::Batch;
+use plimsoll_protocol::Result;
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::window::WindowSpec;
 
 use crate::expression::{
     build_conjunction, build_connective, build_null, collect_columns, count_nodes, get_call,
@@ -47,7 +50,9 @@ impl Pusher<'_> {
         let Relation { operator, inputs, .. } = relation;
         match operator {
             Operator::Scan(scan) => scan.predicates.append(&mut predicates),
-            Operator::Values { .. } => {}
+            Operator::Values { columns, rows } => {
+                predicates.retain(|predicate| filter_values(columns, rows, predicate, self.types).is_err())
+            }
             Operator::ReadShared { index, columns } => {
                 let renames = columns.iter().copied().collect();
                 let usable = predicates.iter().filter(|predicate| self.is_copyable(predicate));
@@ -81,7 +86,8 @@ impl Pusher<'_> {
                 let passing = self.take_predicates(&mut predicates, &inputs[0].collect_columns());
                 self.push(&mut inputs[0], passing);
             }
-            Operator::Aggregate { keys, .. } => {
+            Operator::Aggregate { keys, .. }
+            | Operator::Window { spec: WindowSpec { partition_keys: keys, .. }, .. } => {
                 let keys =
                     keys.iter().copied().filter(|&key| has_identical_equals(&self.types[key])).collect();
                 let passing = self.take_predicates(&mut predicates, &keys);
@@ -261,6 +267,27 @@ fn substitute_definitions(definitions: &[(ColumnId, Expr)], predicates: &mut Vec
         !is_movable
     });
     substituted
+}
+
+/// Applies `predicate` now, so that the plan carries fewer rows. If it fails, `rows` are unchanged.
+fn filter_values(
+    columns: &[ColumnId],
+    rows: &mut Vec<Vec<Scalar>>,
+    predicate: &Expr,
+    types: &[DataType],
+) -> Result<()> {
+    let read_columns = collect_columns([predicate]);
+    let (mut positions, mut arrays, mut array_types) = (ColumnMap::new(), Vec::new(), Vec::new());
+    for (index, &column) in columns.iter().enumerate().filter(|(_, column)| read_columns.contains(column)) {
+        positions.insert(column, arrays.len());
+        arrays.push(build_array(&Vec::from_iter(rows.iter().map(|row| row[index].clone())), &types[column])?);
+        array_types.push(types[column].clone());
+    }
+    let predicate = CompiledExpr::compile(&rename_columns(predicate, &positions), &array_types)?;
+    let mask = predicate.evaluate_predicate(&Batch::new(arrays, rows.len()))?;
+    let mut mask = mask.values().iter();
+    rows.retain(|_| mask.next() == Some(true));
+    Ok(())
 }
 
 fn has_no_rows(relation: &Relation) -> bool {

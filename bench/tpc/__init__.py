@@ -1,0 +1,1 @@
+"""TPC-H and TPC-DS. Data and query text come from the generators at run time."""

@@ -1,0 +1,104 @@
+//! The aggregates that need their group in order: percentiles, `mode` and `string_agg`.
+//!
+//! A window function computes the result in one row of each group, from which `min` collects it. So a group
+//! of any size is sorted externally, and never held in memory.
+
+use arrow::datatypes::DataType;
+use datafusion::logical_expr::expr::AggregateFunctionParams;
+use plimsoll_protocol::expr::{Expr, Scalar};
+use plimsoll_protocol::plan::SortKey;
+use plimsoll_protocol::window::OrderedAggregate;
+use plimsoll_protocol::{Result, bail};
+
+use super::{Binder, Scope};
+use crate::expression::{build_bigint, build_cast, build_named_call};
+use crate::relation::Relation;
+use crate::simplify::simplify_expr;
+
+/// Intervals are interpolated as their lengths in microseconds.
+const LENGTH_TYPE: DataType = DataType::Decimal128(38, 0);
+
+pub fn is_ordered_aggregate(name: &str) -> bool {
+    matches!(name, "median" | "mode" | "percentile_cont" | "percentile_disc" | "string_agg")
+}
+
+/// Converts the window function's result to the aggregate's.
+pub fn finish_ordered_aggregate(value: Expr, result_type: &DataType, types: &[DataType]) -> Expr {
+    match (value.get_type(types), result_type) {
+        (DataType::Float64, DataType::Interval(_)) => {
+            let [zero, length] = [build_bigint(0), value].map(|field| build_cast(field, &LENGTH_TYPE, types));
+            let interval =
+                build_named_call("build_interval", [zero.clone(), zero, length], result_type.clone());
+            build_named_call("justify_hours", [interval], result_type.clone())
+        }
+        _ => build_cast(value, result_type, types),
+    }
+}
+
+impl Binder<'_> {
+    /// Returns the aggregate, and the order in which it needs the rows.
+    pub(super) fn bind_ordered_aggregate(
+        &mut self,
+        name: &str,
+        call: &AggregateFunctionParams,
+        scope: &Scope,
+        input: &mut Relation,
+    ) -> Result<(OrderedAggregate, Vec<SortKey>)> {
+        let value =
+            self.bind_aggregate_argument(name, &call.args[..1], call.filter.as_deref(), scope, input)?;
+        let value = value.expect("only count has no argument");
+        let value = match (name, value.get_type(&self.types)) {
+            ("median" | "percentile_cont", DataType::Interval(_)) => build_cast(
+                build_named_call("get_interval_length", [value], LENGTH_TYPE),
+                &DataType::Float64,
+                &self.types,
+            ),
+            ("median" | "percentile_cont", _) => build_cast(value, &DataType::Float64, &self.types),
+            ("string_agg", _) => build_cast(value, &DataType::Utf8View, &self.types),
+            _ => value,
+        };
+        let column = self.types.compute_column(input, value);
+        let is_descending = call.order_by.first().is_some_and(|key| !key.asc);
+        let mut order = vec![SortKey { column, is_descending, nulls_first: false }];
+        let parameter = self.bind_exprs(call.args.get(1), scope, input)?.pop();
+        let aggregate = match (name, parameter) {
+            ("string_agg", Some(delimiter)) => {
+                if call.distinct
+                    && (!matches!(delimiter, Expr::Literal(..))
+                        || call.order_by.iter().any(|key| key.expr != call.args[0]))
+                {
+                    bail!(
+                        Unsupported,
+                        "string_agg with DISTINCT needs a constant delimiter, and can be ordered only by its value"
+                    );
+                }
+                // The value breaks ties, so that the result does not depend on the order of arrival.
+                order.splice(..0, self.bind_order(&call.order_by, scope, input)?);
+                let delimiter = build_cast(delimiter, &DataType::Utf8View, &self.types);
+                let delimiter_column = self.types.compute_column(input, delimiter);
+                OrderedAggregate::StringAgg { column, delimiter_column, is_distinct: call.distinct }
+            }
+            _ if call.distinct => bail!(Unsupported, "DISTINCT is not supported in {name}"),
+            ("mode", _) => OrderedAggregate::Mode,
+            ("percentile_disc", Some(fraction)) => {
+                OrderedAggregate::PercentileDiscrete { fraction: self.get_fraction(name, fraction)? }
+            }
+            (_, Some(fraction)) => {
+                OrderedAggregate::PercentileContinuous { fraction: self.get_fraction(name, fraction)? }
+            }
+            (_, None) => OrderedAggregate::PercentileContinuous { fraction: 0.5 },
+        };
+        Ok((aggregate, order))
+    }
+
+    fn get_fraction(&self, name: &str, argument: Expr) -> Result<f64> {
+        let argument = simplify_expr(build_cast(argument, &DataType::Float64, &self.types), &self.types);
+        match argument {
+            Expr::Literal(Scalar::Float(bits), _) => match f64::from_bits(bits) {
+                fraction @ 0.0..=1.0 => Ok(fraction),
+                fraction => bail!(NumericOverflow, "percentile value {fraction} is not between 0 and 1"),
+            },
+            _ => bail!(Unsupported, "the fraction of {name} must be a constant that is not NULL"),
+        }
+    }
+}

@@ -1,0 +1,290 @@
+//! Window functions, and the clauses that are expressed with `row_number`.
+
+use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::expr::{NullTreatment, WindowFunctionParams};
+use datafusion::logical_expr::{
+    self as logical, DistinctOn, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition,
+};
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::plan::{Aggregate, SortKey};
+use plimsoll_protocol::window::{Frame, FrameBound, WindowFunction, WindowSpec};
+use plimsoll_protocol::{Result, bail};
+
+use super::aggregate::{compose_aggregate, ignores_duplicates};
+use super::{Binder, Bound, Scope};
+use crate::expression::{build_bigint, build_cast, build_predicate};
+use crate::relation::{ColumnId, ColumnTypes, Operator, Relation};
+use crate::scalar::get_engine_type;
+use crate::simplify::get_digits;
+
+/// The functions over one PARTITION BY and ORDER BY.
+pub struct Window {
+    spec: WindowSpec,
+    outputs: Vec<ColumnId>,
+}
+
+impl Window {
+    pub fn new(mut partition_keys: Vec<ColumnId>, order_keys: Vec<SortKey>) -> Self {
+        partition_keys.sort_unstable();
+        partition_keys.dedup();
+        Self { spec: WindowSpec { partition_keys, order_keys, functions: vec![] }, outputs: vec![] }
+    }
+
+    /// Returns the column of `function`.
+    pub fn add_function(&mut self, function: WindowFunction, types: &mut ColumnTypes) -> ColumnId {
+        if let Some(index) = self.spec.functions.iter().position(|known| *known == function) {
+            return self.outputs[index];
+        }
+        self.spec.functions.push(function);
+        let data_type = self.spec.get_function_type(function, types);
+        self.outputs.push(types.add_column(data_type));
+        self.outputs[self.outputs.len() - 1]
+    }
+
+    /// Returns the member of `windows` that has the keys of this one, adding it if there is none.
+    pub fn merge_into(self, windows: &mut Vec<Window>) -> &mut Window {
+        let has_same_keys = |known: &Window| {
+            known.spec.partition_keys == self.spec.partition_keys
+                && known.spec.order_keys == self.spec.order_keys
+        };
+        let index = windows.iter().position(has_same_keys).unwrap_or_else(|| {
+            windows.push(self);
+            windows.len() - 1
+        });
+        &mut windows[index]
+    }
+
+    /// Extends `relation` with the functions, partitioned by `extra_keys` as well.
+    pub fn apply(mut self, relation: &mut Relation, extra_keys: &[ColumnId]) {
+        self.spec.partition_keys.extend(extra_keys);
+        relation.add_operator(Operator::Window { spec: self.spec, outputs: self.outputs });
+    }
+}
+
+/// Extends `relation` with each row's number, from 1, among the rows that agree on `keys`.
+pub fn add_row_number(
+    relation: &mut Relation,
+    keys: &[ColumnId],
+    order: Vec<SortKey>,
+    types: &mut ColumnTypes,
+) -> Expr {
+    let mut window = Window::new(keys.to_vec(), order);
+    let column = window.add_function(WindowFunction::RowNumber, types);
+    window.apply(relation, &[]);
+    Expr::Column(column)
+}
+
+/// Applies OFFSET and LIMIT to each set of rows that agree on `keys`.
+pub fn limit_groups(
+    relation: &mut Relation,
+    keys: &[ColumnId],
+    order: Vec<SortKey>,
+    offset: u64,
+    count: Option<u64>,
+    types: &mut ColumnTypes,
+) {
+    let number = add_row_number(relation, keys, order, types);
+    let last = count.map_or(u64::MAX, |count| count.saturating_add(offset));
+    let bounds = [(Function::Greater, offset), (Function::LessOrEqual, last)]
+        .into_iter()
+        .filter(|bound| bound != &(Function::Greater, 0));
+    let compare = |(function, bound): (_, u64)| {
+        build_predicate(function, [number.clone(), build_bigint(bound.try_into().unwrap_or(i64::MAX))])
+    };
+    relation.add_filter(bounds.map(compare).collect());
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_distinct_on(&mut self, plan: &DistinctOn) -> Result<Bound> {
+        let (Bound { mut relation, .. }, scope) = self.bind_input(&plan.input)?;
+        let keys = self.bind_columns(&plan.on_expr, &scope, &mut relation)?;
+        let mut order =
+            self.bind_order(plan.sort_expr.as_deref().unwrap_or_default(), &scope, &mut relation)?;
+        // ORDER BY starts with the keys, so the rest of it only chooses each group's row.
+        let choice = order.split_off(order.len().min(keys.len()));
+        limit_groups(&mut relation, &keys, choice, 0, Some(1), &mut self.types);
+        let columns = self.bind_columns(&plan.select_expr, &scope, &mut relation)?;
+        Ok(Bound { relation, columns, order })
+    }
+
+    pub(super) fn bind_window(&mut self, plan: &logical::Window) -> Result<Bound> {
+        let (Bound { mut relation, mut columns, order }, scope) = self.bind_input(&plan.input)?;
+        let (mut windows, mut results) = (Vec::new(), Vec::new());
+        // Equal keys of different calls must become the same column.
+        let mut key_columns = std::collections::HashMap::new();
+        for (expr, field) in plan.window_expr.iter().zip(&plan.schema.fields()[columns.len()..]) {
+            let logical::Expr::WindowFunction(call) = expr.clone().unalias_nested().data else {
+                bail!(Unsupported, "{expr} is not supported as a window function");
+            };
+            let key = (call.params.partition_by.clone(), call.params.order_by.clone());
+            if !key_columns.contains_key(&key) {
+                let partition_keys = self.bind_columns(&key.0, &scope, &mut relation)?;
+                key_columns
+                    .insert(key.clone(), (partition_keys, self.bind_order(&key.1, &scope, &mut relation)?));
+            }
+            let (partition_keys, order_keys) = key_columns[&key].clone();
+            let frame = self.bind_frame(&call.params.window_frame, &order_keys, &mut relation)?;
+            let window = Window::new(partition_keys, order_keys).merge_into(&mut windows);
+            let result_type = get_engine_type(field.data_type())?;
+            let (name, input) = (call.fun.name(), &mut relation);
+            if call.params.null_treatment == Some(NullTreatment::IgnoreNulls) {
+                bail!(Unsupported, "IGNORE NULLS is not supported");
+            }
+            results.push(if let WindowFunctionDefinition::AggregateUDF(_) = call.fun {
+                if call.params.distinct && !ignores_duplicates(name) {
+                    bail!(Unsupported, "DISTINCT is not supported in window function {name}");
+                }
+                let argument = self.bind_aggregate_argument(
+                    name,
+                    &call.params.args,
+                    call.params.filter.as_deref(),
+                    &scope,
+                    input,
+                )?;
+                let accumulate = &mut |types: &mut ColumnTypes, function, argument: Option<Expr>| {
+                    let aggregate = Aggregate {
+                        function,
+                        column: argument.map(|argument| types.compute_column(input, argument)),
+                    };
+                    Expr::Column(window.add_function(WindowFunction::Aggregate { aggregate, frame }, types))
+                };
+                compose_aggregate(name, argument, &result_type, &mut self.types, accumulate)?
+            } else {
+                let function = self.bind_window_function(name, &call.params, frame, &scope, input)?;
+                build_cast(
+                    Expr::Column(window.add_function(function, &mut self.types)),
+                    &result_type,
+                    &self.types,
+                )
+            });
+        }
+        windows.into_iter().for_each(|window| window.apply(&mut relation, &[]));
+        columns.extend(self.types.compute_columns(&mut relation, results));
+        Ok(Bound { relation, columns, order })
+    }
+
+    fn bind_window_function(
+        &mut self,
+        name: &str,
+        call: &WindowFunctionParams,
+        frame: Frame,
+        scope: &Scope,
+        input: &mut Relation,
+    ) -> Result<WindowFunction> {
+        if call.filter.is_some() {
+            bail!(Unsupported, "FILTER is not supported for window function {name}");
+        }
+        let arguments = self.bind_exprs(&call.args, scope, input)?;
+        let get_integer = |index: usize, minimum: i64| match arguments.get(index) {
+            None => Ok(1),
+            Some(&Expr::Literal(Scalar::Integer(value), ref data_type)) if data_type.is_integer() => {
+                match value as i64 {
+                    value if value >= minimum => Ok(value),
+                    _ => {
+                        bail!(InvalidArgument, "argument {} of {name} must be at least {minimum}", index + 1)
+                    }
+                }
+            }
+            Some(_) => bail!(Unsupported, "argument {} of {name} must be an integer constant", index + 1),
+        };
+        let types = &mut self.types;
+        let column = arguments.first().map_or(0, |value| types.compute_column(input, value.clone()));
+        Ok(match name {
+            "row_number" => WindowFunction::RowNumber,
+            "rank" => WindowFunction::Rank,
+            "dense_rank" => WindowFunction::DenseRank,
+            "percent_rank" => WindowFunction::PercentRank,
+            "cume_dist" => WindowFunction::CumulativeDistribution,
+            "ntile" => WindowFunction::Ntile { bucket_count: get_integer(0, 1)? as u64 },
+            "first_value" | "nth_value" => {
+                WindowFunction::NthValue { column, index: get_integer(1, 1)? as u64 - 1, frame }
+            }
+            "last_value" => WindowFunction::LastValue { column, frame },
+            "lag" | "lead" => {
+                let offset = get_integer(1, -i64::MAX)? * if name == "lag" { -1 } else { 1 };
+                let default = arguments
+                    .get(2)
+                    .map(|default| convert_default(default, column, name, types))
+                    .transpose()?;
+                WindowFunction::Shift {
+                    column,
+                    offset,
+                    default_column: default.map(|default| types.compute_column(input, default)),
+                }
+            }
+            _ => bail!(Unsupported, "window function {name} is not supported"),
+        })
+    }
+
+    fn bind_frame(&mut self, frame: &WindowFrame, order: &[SortKey], input: &mut Relation) -> Result<Frame> {
+        let mut bind_bound = |bound: &WindowFrameBound| {
+            let (offset, sign) = match bound {
+                WindowFrameBound::CurrentRow if frame.units == WindowFrameUnits::Rows => {
+                    return Ok(FrameBound::Rows(0));
+                }
+                WindowFrameBound::CurrentRow => return Ok(FrameBound::Groups(0)),
+                WindowFrameBound::Preceding(offset) => (offset, -1),
+                WindowFrameBound::Following(offset) => (offset, 1),
+            };
+            // A larger count is beyond every partition, and keeps the operator's arithmetic from overflowing.
+            let get_count = |count: u64| count.min(1 << 60) as i64 * sign;
+            match (frame.units, offset) {
+                _ if offset.is_null() => Ok(FrameBound::Unbounded),
+                (WindowFrameUnits::Rows, &ScalarValue::UInt64(Some(count))) => {
+                    Ok(FrameBound::Rows(get_count(count)))
+                }
+                (WindowFrameUnits::Groups, &ScalarValue::UInt64(Some(count))) => {
+                    Ok(FrameBound::Groups(get_count(count)))
+                }
+                _ => self.bind_range_bound(offset, sign < 0, order, input),
+            }
+        };
+        Ok(Frame { start: bind_bound(&frame.start_bound)?, end: bind_bound(&frame.end_bound)? })
+    }
+
+    fn bind_range_bound(
+        &mut self,
+        offset: &ScalarValue,
+        is_preceding: bool,
+        order: &[SortKey],
+        input: &mut Relation,
+    ) -> Result<FrameBound> {
+        let [key] = order else {
+            bail!(Syntax, "RANGE with an offset requires exactly one ORDER BY expression")
+        };
+        let offset =
+            crate::scalar::lower_expr(&logical::lit(offset.clone()), &datafusion::common::DFSchema::empty())?;
+        // The bound may lie outside the range of the key's own type.
+        let wide_type = match (&self.types[key.column], get_digits(&self.types[key.column])) {
+            (DataType::Int16 | DataType::Int32, _) => DataType::Int64,
+            (_, Some((_, scale))) => DataType::Decimal128(38, scale as i8),
+            (data_type, None) => data_type.clone(),
+        };
+        let time_zone = self.state.config_options().execution.time_zone.as_deref().unwrap_or("UTC");
+        let binder = plimsoll_expr::Binder { input_types: &self.types, time_zone };
+        let wide_key = binder.cast(Expr::Column(key.column), &wide_type)?;
+        let bound = binder.bind_call(
+            if is_preceding == key.is_descending { "+" } else { "-" },
+            vec![wide_key.clone(), offset],
+        )?;
+        let wide_key = binder.cast(wide_key, &bound.get_type(&self.types))?;
+        let columns = self.types.compute_columns(input, vec![wide_key, bound]);
+        Ok(FrameBound::Value { key_column: columns[0], bound_column: columns[1] })
+    }
+}
+
+/// Converts the default of `lag` or `lead` to the type of `column`, unless that would round it.
+fn convert_default(default: &Expr, column: ColumnId, name: &str, types: &ColumnTypes) -> Result<Expr> {
+    let (source, target) = (default.get_type(types), &types[column]);
+    let get_scale = |data_type: &DataType| get_digits(data_type).map_or(i32::MAX, |(_, scale)| scale);
+    if source.is_numeric() && get_scale(&source) > get_scale(target)
+        || source.is_temporal() && source != *target
+    {
+        bail!(
+            Unsupported,
+            "a default of {name} with a wider type than its first argument is not supported; add a cast"
+        );
+    }
+    plimsoll_expr::Binder { input_types: types, time_zone: "UTC" }.cast(default.clone(), target)
+}

@@ -1,0 +1,136 @@
+//! Declares aggregate and window functions to DataFusion with PostgreSQL's result types. DataFusion's own
+//! `sum` wraps around, its `avg` truncates, and its ranks are unsigned.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::common::{DataFusionError, Result, not_impl_err};
+use datafusion::execution::{FunctionRegistry, SessionState};
+use datafusion::logical_expr::function::{AccumulatorArgs, PartitionEvaluatorArgs, WindowUDFFieldArgs};
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDFImpl, PartitionEvaluator, Signature, TypeSignature, Volatility, WindowUDFImpl,
+};
+use plimsoll_expr::{get_engine_type, get_type_name};
+use plimsoll_protocol::error;
+
+use crate::simplify::get_digits;
+
+/// Each name with its argument counts. The value that WITHIN GROUP orders counts as the first argument.
+const AGGREGATES: &[(&str, &[usize])] = &[
+    ("avg", &[1]),
+    ("every", &[1]),
+    ("median", &[1]),
+    ("mode", &[1]),
+    ("percentile_cont", &[2]),
+    ("percentile_disc", &[2]),
+    ("stddev", &[1]),
+    ("stddev_pop", &[1]),
+    ("stddev_samp", &[1]),
+    ("string_agg", &[2]),
+    ("sum", &[1]),
+    ("var_pop", &[1]),
+    ("var_samp", &[1]),
+    ("variance", &[1]),
+];
+const WINDOW_FUNCTIONS: &[(&str, &[usize])] = &[
+    ("dense_rank", &[0]),
+    ("lag", &[1, 2, 3]),
+    ("lead", &[1, 2, 3]),
+    ("ntile", &[1]),
+    ("rank", &[0]),
+    ("row_number", &[0]),
+];
+
+pub fn declare_functions(state: &mut SessionState) -> Result<()> {
+    for declaration in AGGREGATES.iter().map(Declaration::new) {
+        state.register_udaf(Arc::new(declaration.into()))?;
+    }
+    for declaration in WINDOW_FUNCTIONS.iter().map(Declaration::new) {
+        state.register_udwf(Arc::new(declaration.into()))?;
+    }
+    Ok(())
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Declaration {
+    name: &'static str,
+    signature: Signature,
+}
+
+impl Declaration {
+    fn new(&(name, argument_counts): &(&'static str, &[usize])) -> Self {
+        let forms = argument_counts
+            .iter()
+            .map(|&count| if count == 0 { TypeSignature::Nullary } else { TypeSignature::Any(count) });
+        Self { name, signature: Signature::one_of(forms.collect(), Volatility::Immutable) }
+    }
+
+    fn derive_type(&self, argument_type: Option<&DataType>) -> Result<DataType> {
+        let wrap_error = |error| DataFusionError::External(Box::new(error));
+        let argument_type = get_engine_type(argument_type.unwrap_or(&DataType::Null)).map_err(wrap_error)?;
+        let is_number = argument_type.is_numeric() || argument_type.is_null();
+        let is_interval = matches!(argument_type, DataType::Interval(_));
+        Ok(match (self.name, get_digits(&argument_type)) {
+            ("row_number" | "rank" | "dense_rank", _) => DataType::Int64,
+            ("ntile", _) => DataType::Int32,
+            ("lag" | "lead" | "mode" | "percentile_disc", _) => argument_type,
+            ("every", _) if argument_type == DataType::Boolean => argument_type,
+            ("string_agg", _) if argument_type.is_string() || argument_type.is_null() => DataType::Utf8View,
+            ("sum", Some((digits, _))) if argument_type.is_integer() && digits <= 10 => DataType::Int64,
+            ("sum", Some((_, scale))) => DataType::Decimal128(38, scale as i8),
+            ("avg", Some((digits, scale))) => {
+                DataType::Decimal128(38, scale.max((38 - digits).clamp(16, 20)) as i8)
+            }
+            ("sum" | "avg" | "median" | "percentile_cont", _) if is_interval => argument_type,
+            (name, _) if is_number && !matches!(name, "every" | "string_agg") => DataType::Float64,
+            (name, _) => {
+                let type_name = get_type_name(&argument_type);
+                return Err(wrap_error(error!(
+                    UndefinedFunction,
+                    "function {name}({type_name}) does not exist"
+                )));
+            }
+        })
+    }
+}
+
+impl AggregateUDFImpl for Declaration {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, argument_types: &[DataType]) -> Result<DataType> {
+        self.derive_type(argument_types.first())
+    }
+
+    fn supports_within_group_clause(&self) -> bool {
+        matches!(self.name, "mode" | "percentile_cont" | "percentile_disc")
+    }
+
+    fn accumulator(&self, _arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        not_impl_err!("evaluating {} on the coordinator", self.name)
+    }
+}
+
+impl WindowUDFImpl for Declaration {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn field(&self, call: WindowUDFFieldArgs) -> Result<FieldRef> {
+        let data_type = self.derive_type(call.input_fields().first().map(|field| field.data_type()))?;
+        Ok(Arc::new(Field::new(call.name(), data_type, true)))
+    }
+
+    fn partition_evaluator(&self, _arguments: PartitionEvaluatorArgs) -> Result<Box<dyn PartitionEvaluator>> {
+        not_impl_err!("evaluating {} on the coordinator", self.name)
+    }
+}

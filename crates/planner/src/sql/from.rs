@@ -1,0 +1,160 @@
+//! The columns of a FROM clause. USING and NATURAL become ON, because DataFusion takes a merged column from
+//! whichever side comes first, even where an outer join has set it to NULL.
+
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, Expr, JoinConstraint, JoinOperator, TableFactor,
+};
+use plimsoll_protocol::{Result, bail};
+
+use super::rewrite::Rewriter;
+use super::syntax::{build_binary, fill_expr, normalize_name, quote_name};
+
+#[derive(Clone)]
+pub struct InputColumn {
+    pub name: String,
+    pub value: Expr,
+}
+
+#[derive(Default)]
+pub struct InputColumns {
+    /// The columns of `*`, which are also those that an unqualified name can mean.
+    pub visible: Vec<InputColumn>,
+    /// The columns of each relation, by its name.
+    pub relations: Vec<(String, Vec<InputColumn>)>,
+    pub merged_names: Vec<String>,
+}
+
+impl InputColumns {
+    fn append(&mut self, other: Self) {
+        self.visible.extend(other.visible);
+        self.relations.extend(other.relations);
+        self.merged_names.extend(other.merged_names);
+    }
+
+    pub fn find_unique(&self, name: &str) -> Option<usize> {
+        let mut matches = self.visible.iter().enumerate().filter(|(_, column)| column.name == name);
+        matches.next().filter(|_| matches.next().is_none()).map(|(index, _)| index)
+    }
+
+    /// Replaces `expr` by its value if it names a merged column.
+    pub fn resolve_merged_name(&self, expr: &mut Expr) {
+        if let Some(name) = super::syntax::get_bare_name(expr).filter(|name| self.merged_names.contains(name))
+            && let Some(index) = self.find_unique(&name)
+        {
+            *expr = self.visible[index].value.clone();
+        }
+    }
+}
+
+fn get_constraint(operator: &mut JoinOperator) -> Option<&mut JoinConstraint> {
+    use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+    match operator {
+        Join(constraint)
+        | Inner(constraint)
+        | Left(constraint)
+        | LeftOuter(constraint)
+        | Right(constraint)
+        | RightOuter(constraint)
+        | FullOuter(constraint) => Some(constraint),
+        _ => None,
+    }
+}
+
+pub fn has_merged_columns(table: &mut ast::TableWithJoins) -> bool {
+    let is_nested = |factor: &mut TableFactor| match factor {
+        TableFactor::NestedJoin { table_with_joins, .. } => has_merged_columns(table_with_joins),
+        _ => false,
+    };
+    is_nested(&mut table.relation)
+        || table.joins.iter_mut().any(|join| {
+            matches!(
+                get_constraint(&mut join.join_operator),
+                Some(JoinConstraint::Using(_) | JoinConstraint::Natural)
+            ) || is_nested(&mut join.relation)
+        })
+}
+
+/// Lists the columns of `from`, and rewrites its USING and NATURAL.
+pub fn resolve_from(rewriter: &Rewriter, from: &mut [ast::TableWithJoins]) -> Result<InputColumns> {
+    let mut columns = InputColumns::default();
+    for table in from {
+        let mut joined = resolve_factor(rewriter, &mut table.relation)?;
+        for join in &mut table.joins {
+            let right = resolve_factor(rewriter, &mut join.relation)?;
+            joined = resolve_join(joined, right, &mut join.join_operator)?;
+        }
+        columns.append(joined);
+    }
+    Ok(columns)
+}
+
+fn resolve_factor(rewriter: &Rewriter, factor: &mut TableFactor) -> Result<InputColumns> {
+    let qualifier = match factor {
+        TableFactor::NestedJoin { table_with_joins, alias: None } => {
+            return resolve_from(rewriter, std::slice::from_mut(table_with_joins));
+        }
+        TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. } => {
+            Some(&alias.name)
+        }
+        TableFactor::Table { name, args: None, .. } => name.0.last().and_then(|part| part.as_ident()),
+        _ => None,
+    };
+    let Some(qualifier) = qualifier.map(normalize_name) else {
+        bail!(Unsupported, "{factor} is not supported in a FROM clause that has USING or NATURAL");
+    };
+    let build_column = |name: String| InputColumn {
+        value: Expr::CompoundIdentifier(vec![quote_name(&qualifier), quote_name(&name)]),
+        name,
+    };
+    let visible: Vec<_> = rewriter.list_column_names(factor)?.into_iter().map(build_column).collect();
+    Ok(InputColumns { relations: vec![(qualifier, visible.clone())], visible, merged_names: vec![] })
+}
+
+fn resolve_join(
+    mut left: InputColumns,
+    mut right: InputColumns,
+    operator: &mut JoinOperator,
+) -> Result<InputColumns> {
+    let template = match operator {
+        JoinOperator::FullOuter(_) => "coalesce($1, $2)",
+        JoinOperator::Right(_) | JoinOperator::RightOuter(_) => "$2",
+        _ => "$1",
+    };
+    let mut constraint = get_constraint(operator);
+    let names: Option<Vec<String>> = match constraint.as_deref() {
+        Some(JoinConstraint::Using(names)) => Some(
+            names
+                .iter()
+                .flat_map(|name| &name.0)
+                .filter_map(|part| part.as_ident())
+                .map(normalize_name)
+                .collect(),
+        ),
+        Some(JoinConstraint::Natural) => {
+            let names = left.visible.iter().map(|column| column.name.clone());
+            Some(names.filter(|name| right.visible.iter().any(|column| column.name == *name)).collect())
+        }
+        _ => None,
+    };
+    let mut joined = InputColumns::default();
+    let mut condition = Expr::value(ast::Value::Boolean(true));
+    for name in names.iter().flatten() {
+        let (Some(left_index), Some(right_index)) = (left.find_unique(name), right.find_unique(name)) else {
+            bail!(UndefinedColumn, "column \"{name}\" of USING or NATURAL must be in each side exactly once");
+        };
+        let values = [left.visible.remove(left_index).value, right.visible.remove(right_index).value];
+        joined.visible.push(InputColumn { name: name.clone(), value: fill_expr(template, &values)? });
+        joined.merged_names.push(name.clone());
+        condition = build_binary(condition, BinaryOperator::And, fill_expr("$1 = $2", &values)?);
+    }
+    joined.append(left);
+    joined.append(right);
+    match &mut constraint {
+        Some(constraint) if names.is_some() => **constraint = JoinConstraint::On(condition),
+        Some(JoinConstraint::On(condition)) => {
+            super::syntax::visit_own_exprs(condition, |expr| joined.resolve_merged_name(expr))
+        }
+        _ => {}
+    }
+    Ok(joined)
+}

@@ -1,0 +1,49 @@
+//! SQL text to DataFusion's logical plan.
+
+mod clauses;
+mod from;
+mod limits;
+mod outputs;
+mod rewrite;
+mod syntax;
+
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::sql::parser::{DFParserBuilder, Statement};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use plimsoll_protocol::{Result, bail};
+
+pub use limits::{MAX_NESTING, MAX_SQL_BYTES};
+pub use outputs::restore_output_names;
+
+use crate::{PLANNING_STACK_BYTES, convert_error, run_planning_task};
+
+/// Parses the statements in `sql`, refusing text past the limits on length and nesting.
+pub fn parse_sql(sql: &str) -> Result<Vec<Statement>> {
+    if sql.len() > MAX_SQL_BYTES {
+        bail!(LimitExceeded, "the SQL text has {} bytes; the limit is {MAX_SQL_BYTES}", sql.len());
+    }
+    // Even dropping a tree that is too deep recurses.
+    stacker::grow(PLANNING_STACK_BYTES, || {
+        let builder = DFParserBuilder::new(limits::tokenize(sql)?).with_dialect(&PostgreSqlDialect {});
+        let mut parser = builder.with_recursion_limit(MAX_NESTING).build().map_err(convert_error)?;
+        let mut statements = Vec::from(parser.parse_statements().map_err(convert_error)?);
+        for statement in &mut statements {
+            if let Statement::Statement(statement) = statement {
+                limits::check_statement(statement)?;
+            }
+        }
+        Ok(statements)
+    })
+}
+
+/// Resolves the names in `statement` by PostgreSQL's rules.
+pub async fn create_logical_plan(state: &SessionState, mut statement: Statement) -> Result<LogicalPlan> {
+    run_planning_task(state, move |state, runtime| {
+        if let Statement::Statement(statement) = &mut statement {
+            rewrite::rewrite_statement(state, runtime, statement)?;
+        }
+        runtime.block_on(state.statement_to_plan(statement)).map_err(convert_error)
+    })
+    .await
+}

@@ -1,0 +1,110 @@
+//! Constructors and accessors for the syntax tree.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, Ident, Value, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use plimsoll_protocol::{Error, Result};
+
+use crate::error::convert_parser_error;
+
+/// Returns the name that `identifier` stands for.
+pub fn normalize_name(identifier: &Ident) -> String {
+    if identifier.quote_style.is_some() {
+        identifier.value.clone()
+    } else {
+        identifier.value.to_ascii_lowercase()
+    }
+}
+
+pub fn quote_name(name: &str) -> Ident {
+    Ident::with_quote('"', name)
+}
+
+/// Returns the name of an unqualified column reference.
+pub fn get_bare_name(expr: &Expr) -> Option<String> {
+    match expr {
+        Expr::Identifier(identifier) => Some(normalize_name(identifier)),
+        _ => None,
+    }
+}
+
+pub fn take_expr(expr: &mut Expr) -> Expr {
+    std::mem::replace(expr, Expr::value(Value::Null))
+}
+
+pub fn build_binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
+    Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) }
+}
+
+pub fn convert_to_flow(result: Result<()>) -> ControlFlow<Error> {
+    result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+}
+
+/// Parses `template`, and replaces each placeholder `$n` by `arguments[n - 1]`.
+///
+/// A template holds no text from the statement, so nothing is ever printed and parsed again.
+pub fn fill_template<T: VisitMut>(
+    template: &str,
+    parse: impl FnOnce(&mut Parser) -> Result<T, ParserError>,
+    arguments: &[Expr],
+) -> Result<T> {
+    let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(template);
+    let mut tree =
+        parser.and_then(|mut parser| parse(&mut parser)).map_err(|source| convert_parser_error(&source))?;
+    _ = ast::visit_expressions_mut(&mut tree, |expr| {
+        if let Expr::Value(value) = expr
+            && let Value::Placeholder(name) = &value.value
+            && let Ok(number) = name[1..].parse::<usize>()
+        {
+            *expr = arguments[number - 1].clone();
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    Ok(tree)
+}
+
+pub fn fill_expr(template: &str, arguments: &[Expr]) -> Result<Expr> {
+    fill_template(template, |parser| parser.parse_expr(), arguments)
+}
+
+/// Returns `SELECT * FROM factor`.
+pub fn build_select_all(factor: ast::TableFactor) -> Result<ast::Query> {
+    let mut query = *fill_template("SELECT *", |parser| parser.parse_query(), &[])?;
+    if let ast::SetExpr::Select(select) = &mut *query.body {
+        select.from = vec![ast::TableWithJoins { relation: factor, joins: vec![] }];
+    }
+    Ok(query)
+}
+
+/// Calls `visit` with each expression in `tree` that is not inside a query, operands first.
+pub fn visit_own_exprs(tree: &mut impl VisitMut, visit: impl FnMut(&mut Expr)) {
+    struct Visitor<F> {
+        query_depth: usize,
+        visit: F,
+    }
+
+    impl<F: FnMut(&mut Expr)> VisitorMut for Visitor<F> {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _query: &mut ast::Query) -> ControlFlow<()> {
+            self.query_depth += 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_query(&mut self, _query: &mut ast::Query) -> ControlFlow<()> {
+            self.query_depth -= 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+            if self.query_depth == 0 {
+                (self.visit)(expr);
+            }
+            ControlFlow::Continue(())
+        }
+    }
+
+    _ = tree.visit(&mut Visitor { query_depth: 0, visit });
+}
