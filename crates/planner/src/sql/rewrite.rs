@@ -21,7 +21,7 @@ pub fn rewrite_statement(
 ) -> Result<()> {
     let mut rewriter = Rewriter { state, runtime, scopes: vec![], generated_name_count: 0, copied_bytes: 0 };
     statement.visit(&mut rewriter).break_value().map_or(Ok(()), Err)?;
-    Ok(())
+    crate::scalar::rewrite_statement(statement)
 }
 
 /// What is taken out of a query while its body is visited.
@@ -66,7 +66,8 @@ impl Rewriter<'_> {
         if let Some(with) = &mut query.with {
             with.cte_tables = self.list_ctes().cloned().collect();
         }
-        let statement = ast::Statement::Query(Box::new(query));
+        let mut statement = ast::Statement::Query(Box::new(query));
+        crate::scalar::rewrite_statement(&mut statement)?;
         let planning = self.state.statement_to_plan(Statement::Statement(Box::new(statement)));
         let plan = self.runtime.block_on(planning).map_err(convert_error)?;
         Ok(plan.schema().fields().iter().map(|field| field.name().clone()).collect())
