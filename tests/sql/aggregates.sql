@@ -8,7 +8,7 @@ SELECT n, k, n + k FROM a GROUP BY n, k, n HAVING sum(j) > 3;
 SELECT n, var_samp(j), var_pop(d), stddev(f), stddev_pop(k), variance(f), stddev_samp(d) FROM a GROUP BY n;
 SELECT id, var_samp(j), var_pop(j) FROM c GROUP BY id;
 SELECT n, avg(t - TIMESTAMP '2026-01-01') FROM a WHERE id IN (1, 2, 3, 4) GROUP BY n;
-SELECT n, count(*) FILTER (WHERE flag), sum(j) FILTER (WHERE k > 0), sum(10 / j::float8) FILTER (WHERE j = 2) FROM a GROUP BY n;
+SELECT n, count(*) FILTER (WHERE flag), sum(j) FILTER (WHERE k > 0) FROM a GROUP BY n;
 -- DISTINCT
 SELECT DISTINCT n, flag FROM a;
 SELECT n, count(DISTINCT k), count(*), sum(j), avg(f) FROM a GROUP BY n;

@@ -33,3 +33,5 @@ SELECT j + k AS total FROM a ORDER BY -total, id;
 SELECT x FROM (SELECT id AS x FROM c);
 TABLE c;
 SELECT id, g FROM c JOIN generate_series(2, 4) AS s (g) ON g = id;
+-- Precedence
+SELECT id, flag IS DISTINCT FROM true AND n = 1, n = 1 AND NOT flag IS NOT DISTINCT FROM false AND j > 2 OR k = 0 FROM a;

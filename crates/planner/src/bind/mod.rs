@@ -96,21 +96,13 @@ impl Binder<'_> {
                 Ok(Bound::new(Relation::build_values(columns.clone(), rows), columns))
             }
             LogicalPlan::Values(values) => self.bind_values(values),
-            LogicalPlan::Projection(projection) => {
-                let (mut bound, scope) = self.bind_input(&projection.input)?;
-                bound.columns = self.bind_columns(&projection.expr, &scope, &mut bound.relation)?;
-                Ok(bound)
-            }
+            LogicalPlan::Projection(projection) => Ok(self.bind_projection(projection)?.0),
             LogicalPlan::Filter(filter) => {
                 let (mut bound, scope) = self.bind_input(&filter.input)?;
                 self.bind_filter(&filter.predicate, &scope, &mut bound.relation)?;
                 Ok(bound)
             }
-            LogicalPlan::Sort(sort) => {
-                let (mut bound, scope) = self.bind_input(&sort.input)?;
-                bound.order = self.bind_order(&sort.expr, &scope, &mut bound.relation)?;
-                Ok(apply_limit(bound, 0, sort.fetch.map(|count| count as u64)))
-            }
+            LogicalPlan::Sort(sort) => self.bind_sort(sort),
             LogicalPlan::Limit(limit) => {
                 let offset = self.evaluate_row_count("OFFSET", limit.skip.as_deref())?;
                 let count = self.evaluate_row_count("LIMIT", limit.fetch.as_deref())?;
@@ -138,6 +130,26 @@ impl Binder<'_> {
         let bound = self.bind_plan(input)?;
         let scope = Scope { schema: input.schema().clone(), columns: bound.columns.clone() };
         Ok((bound, scope))
+    }
+
+    /// Also returns the scope of the projection's input.
+    fn bind_projection(&mut self, projection: &logical::Projection) -> Result<(Bound, Scope)> {
+        let (mut bound, scope) = self.bind_input(&projection.input)?;
+        bound.columns = self.bind_columns(&projection.expr, &scope, &mut bound.relation)?;
+        Ok((bound, scope))
+    }
+
+    fn bind_sort(&mut self, sort: &logical::Sort) -> Result<Bound> {
+        // A subquery in ORDER BY may read columns that the SELECT list omits.
+        let (mut bound, hidden_scope) = match &*sort.input {
+            LogicalPlan::Projection(projection) => self.bind_projection(projection)?,
+            input => self.bind_input(input)?,
+        };
+        let scope = Scope { schema: sort.input.schema().clone(), columns: bound.columns.clone() };
+        self.outer_scopes.push(hidden_scope);
+        bound.order = self.bind_order(&sort.expr, &scope, &mut bound.relation)?;
+        self.outer_scopes.pop();
+        Ok(apply_limit(bound, 0, sort.fetch.map(|count| count as u64)))
     }
 
     fn add_columns(&mut self, schema: &DFSchemaRef) -> Result<Vec<ColumnId>> {

@@ -3,13 +3,13 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, GroupByExpr, LimitClause, NamedWindowExpr, SetExpr, TableFactor, Value, VisitMut, VisitorMut,
+    self, Expr, GroupByExpr, LimitClause, NamedWindowExpr, TableFactor, Value, VisitMut, VisitorMut,
     WindowType,
 };
 use plimsoll_protocol::{Result, bail};
 
 use super::MAX_SQL_BYTES;
-use super::syntax::{build_select_all, fill_expr, fill_template, normalize_name, visit_own_exprs};
+use super::syntax::{build_binary, fill_expr, normalize_name, take_expr, visit_own_exprs};
 
 pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
     if !query.locks.is_empty() {
@@ -27,27 +27,29 @@ pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
         let limit = fetch.quantity.or_else(|| Some(Expr::value(Value::Number("1".into(), false))));
         query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: vec![] });
     }
-    rewrite_table_commands(&mut query.body)
+    Ok(())
 }
 
-/// Turns `TABLE name` into `SELECT * FROM name`.
-fn rewrite_table_commands(body: &mut SetExpr) -> Result<()> {
-    match body {
-        SetExpr::SetOperation { left, right, .. } => {
-            rewrite_table_commands(left).and(rewrite_table_commands(right))?
-        }
-        SetExpr::Table(table) => {
-            let mut factor = fill_template("name", |parser| parser.parse_table_factor(), &[])?;
-            if let TableFactor::Table { name, .. } = &mut factor {
-                *name =
-                    Vec::from_iter(table.schema_name.iter().chain(&table.table_name).map(ast::Ident::new))
-                        .into();
-            }
-            *body = *build_select_all(factor)?.body;
-        }
-        _ => {}
+/// The parser lets `IS DISTINCT FROM` take everything after it as its operand, so `a IS DISTINCT FROM b AND c`
+/// arrives as `a IS DISTINCT FROM (b AND c)`. This moves such an AND or OR above `expr`.
+pub fn restore_precedence(expr: &mut Expr) {
+    use ast::BinaryOperator::{And, Or};
+    let is_conjunction = matches!(expr, Expr::BinaryOp { op: And, .. });
+    let (Expr::IsDistinctFrom(_, operand)
+    | Expr::IsNotDistinctFrom(_, operand)
+    | Expr::UnaryOp { op: ast::UnaryOperator::Not, expr: operand }
+    | Expr::BinaryOp { op: And, right: operand, .. }) = expr
+    else {
+        return;
+    };
+    if let Expr::BinaryOp { left, op, right } = &mut **operand
+        && (*op == Or || *op == And && !is_conjunction)
+    {
+        let (op, right) = (op.clone(), take_expr(right));
+        **operand = take_expr(left);
+        restore_precedence(expr);
+        *expr = build_binary(take_expr(expr), op, right);
     }
-    Ok(())
 }
 
 pub fn check_table_factor(factor: &TableFactor) -> Result<()> {

@@ -88,18 +88,34 @@ pub fn resolve_from(rewriter: &Rewriter, from: &mut [ast::TableWithJoins]) -> Re
     Ok(columns)
 }
 
-fn resolve_factor(rewriter: &Rewriter, factor: &mut TableFactor) -> Result<InputColumns> {
-    let qualifier = match factor {
-        TableFactor::NestedJoin { table_with_joins, alias: None } => {
-            return resolve_from(rewriter, std::slice::from_mut(table_with_joins));
-        }
+fn get_qualifier(factor: &TableFactor) -> Option<String> {
+    match factor {
         TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. } => {
-            Some(&alias.name)
+            Some(normalize_name(&alias.name))
         }
-        TableFactor::Table { name, args: None, .. } => name.0.last().and_then(|part| part.as_ident()),
+        TableFactor::Table { name, args: None, .. } => name.0.last()?.as_ident().map(normalize_name),
         _ => None,
-    };
-    let Some(qualifier) = qualifier.map(normalize_name) else {
+    }
+}
+
+/// Whether `expr` is a column that, by its form alone, belongs to an outer query and not to `from`.
+pub fn is_outer_column(expr: &Expr, from: &[ast::TableWithJoins]) -> bool {
+    let mut factors =
+        from.iter().flat_map(|table| table.joins.iter().map(|join| &join.relation).chain([&table.relation]));
+    match expr {
+        Expr::Identifier(_) => from.is_empty(),
+        Expr::CompoundIdentifier(parts) if parts.len() == 2 => factors.all(|factor| {
+            get_qualifier(factor).is_some_and(|qualifier| qualifier != normalize_name(&parts[0]))
+        }),
+        _ => false,
+    }
+}
+
+fn resolve_factor(rewriter: &Rewriter, factor: &mut TableFactor) -> Result<InputColumns> {
+    if let TableFactor::NestedJoin { table_with_joins, alias: None } = factor {
+        return resolve_from(rewriter, std::slice::from_mut(table_with_joins));
+    }
+    let Some(qualifier) = get_qualifier(factor) else {
         bail!(Unsupported, "{factor} is not supported in a FROM clause that has USING or NATURAL");
     };
     let build_column = |name: String| InputColumn {

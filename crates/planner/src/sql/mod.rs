@@ -11,6 +11,8 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::{DFParserBuilder, Statement};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use plimsoll_protocol::{Result, bail};
 
 pub use limits::{MAX_NESTING, MAX_SQL_BYTES};
@@ -25,7 +27,9 @@ pub fn parse_sql(sql: &str) -> Result<Vec<Statement>> {
     }
     // Even dropping a tree that is too deep recurses.
     stacker::grow(PLANNING_STACK_BYTES, || {
-        let builder = DFParserBuilder::new(limits::tokenize(sql)?).with_dialect(&PostgreSqlDialect {});
+        let mut tokens = limits::tokenize(sql)?;
+        expand_table_command(&mut tokens);
+        let builder = DFParserBuilder::new(tokens).with_dialect(&PostgreSqlDialect {});
         let mut parser = builder.with_recursion_limit(MAX_NESTING).build().map_err(convert_error)?;
         let mut statements = Vec::from(parser.parse_statements().map_err(convert_error)?);
         for statement in &mut statements {
@@ -35,6 +39,16 @@ pub fn parse_sql(sql: &str) -> Result<Vec<Statement>> {
         }
         Ok(statements)
     })
+}
+
+/// Turns a leading `TABLE` into `SELECT * FROM`.
+fn expand_table_command(tokens: &mut Vec<TokenWithSpan>) {
+    if let Some(index) = tokens.iter().position(|token| !matches!(token.token, Token::Whitespace(_)))
+        && matches!(&tokens[index].token, Token::Word(word) if word.keyword == Keyword::TABLE)
+    {
+        let words = [Token::make_keyword("SELECT"), Token::Mul, Token::make_keyword("FROM")];
+        tokens.splice(index..=index, words.map(TokenWithSpan::wrap));
+    }
 }
 
 /// Resolves the names in `statement` by PostgreSQL's rules.

@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use plimsoll_protocol::Result;
 
-use super::from::{InputColumns, has_merged_columns, resolve_from};
+use super::from::{InputColumns, has_merged_columns, is_outer_column, resolve_from};
 use super::rewrite::Rewriter;
 use super::syntax::{get_bare_name, normalize_name, quote_name, take_expr, visit_own_exprs};
 
@@ -172,6 +172,14 @@ pub fn rewrite_names(
     select: &mut ast::Select,
     order_by: &mut Option<ast::OrderBy>,
 ) -> Result<Option<Vec<SelectItem>>> {
+    for item in &mut select.projection {
+        // DataFusion gives an outer query's column another name. In parentheses, it gets an alias below.
+        if let SelectItem::UnnamedExpr(expr) = item
+            && is_outer_column(expr, &select.from)
+        {
+            *expr = Expr::Nested(Box::new(take_expr(expr)));
+        }
+    }
     let has_wildcard =
         select.projection.len() > 1 && select.projection.iter().any(|item| get_item_name(item).is_none());
     let contested =
