@@ -12,13 +12,17 @@ from harness.reference import connect_duckdb
 
 
 def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser("python -m fuzz", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser = argparse.ArgumentParser(
+        "python -m fuzz", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
     parser.add_argument("--queries", type=int, default=20_000, help="the number of queries")
     parser.add_argument("--seed", type=int, default=0, help="the first query's seed; each next one is 1 more")
     parser.add_argument("--data-seed", type=int, default=0, help="the seed of the tables")
     parser.add_argument("--workers", type=int, default=3, help="the number of workers")
     parser.add_argument("--clients", type=int, default=8, help="the number of concurrent queries")
-    parser.add_argument("--refusal-probability", type=float, default=0.3, help="the share of memory requests refused")
+    parser.add_argument(
+        "--refusal-probability", type=float, default=0.3, help="the share of memory requests refused"
+    )
     return parser.parse_args()
 
 

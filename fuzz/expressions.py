@@ -78,7 +78,11 @@ class ExpressionGenerator:
             ],
             Kind.DECIMAL: [lambda: f"({build()} - {build()})", lambda: f"round({build()} * 1.5, 1)"],
             Kind.FLOAT: [lambda: f"({build()} + {build()})", lambda: f"abs({build()} - 2)"],
-            Kind.TEXT: [lambda: f"right({build()}, 2)", lambda: f"({build()} || 'x')", lambda: f"upper({build()})"],
+            Kind.TEXT: [
+                lambda: f"right({build()}, 2)",
+                lambda: f"({build()} || 'x')",
+                lambda: f"upper({build()})",
+            ],
             Kind.DATE: [lambda: f"({build()} + 3)", lambda: f"CAST(date_trunc('week', {build()}) AS date)"],
         }
         return self.random.choice(templates + specific[kind])()
@@ -86,7 +90,9 @@ class ExpressionGenerator:
     def build_predicate(self, scope: Scope, depth: int = 1) -> str:
         if depth > 0 and self.draw_chance(0.4):
             left, right = (self.build_predicate(scope, depth - 1) for _ in range(2))
-            return self.random.choice((f"({left} AND {right})", f"({left} OR {right})", f"(NOT {left} OR {right})"))
+            return self.random.choice(
+                (f"({left} AND {right})", f"({left} OR {right})", f"(NOT {left} OR {right})")
+            )
         kind = self.random.choice(scope).kind
         value, other = self.build_scalar(scope, kind, depth), self.choose_column(scope, kind)
         low, high = sorted((self.build_literal(kind), self.build_literal(kind)))
@@ -146,7 +152,9 @@ class ExpressionGenerator:
                 fraction = self.random.choice((0, 0.25, 0.5, 1))
                 return Value(f"percentile_disc({fraction}) WITHIN GROUP (ORDER BY {argument}){suffix}", kind)
             case "string_agg":
-                return Value(f"md5(string_agg(right({argument}, 3), ',' ORDER BY right({argument}, 3)){suffix})", kind)
+                return Value(
+                    f"md5(string_agg(right({argument}, 3), ',' ORDER BY right({argument}, 3)){suffix})", kind
+                )
         return Value(call, kind)
 
     def build_frame(self, unit: str) -> str:
@@ -154,7 +162,10 @@ class ExpressionGenerator:
         starts = ("UNBOUNDED PRECEDING", f"{second} PRECEDING", "CURRENT ROW")
         ends = ("UNBOUNDED FOLLOWING", f"{first} FOLLOWING", "CURRENT ROW")
         bounds = [(start, end) for start in starts for end in ends]
-        bounds += [(f"{second} PRECEDING", f"{first} PRECEDING"), (f"{first} FOLLOWING", f"{second} FOLLOWING")]
+        bounds += [
+            (f"{second} PRECEDING", f"{first} PRECEDING"),
+            (f"{first} FOLLOWING", f"{second} FOLLOWING"),
+        ]
         start, end = self.random.choice(bounds)
         return f"{unit} BETWEEN {start} AND {end}"
 
@@ -163,7 +174,9 @@ class ExpressionGenerator:
         keys = self.sample_values(scope, 0, 2)
         partition = "PARTITION BY " + ", ".join(key.sql for key in keys) if keys else ""
         forms = ["ranking", "whole partition", "running", "RANGE frame"]
-        form = self.choose_feature("window", forms + ["ROWS frame", "position", "offset", "value"] * may_break_ties)
+        form = self.choose_feature(
+            "window", forms + ["ROWS frame", "position", "offset", "value"] * may_break_ties
+        )
         order, total_order = self.build_order(self.sample_values(scope, 1, 2)), self.build_total_order(scope)
         value = self.random.choice(scope)
         match form:
@@ -177,9 +190,13 @@ class ExpressionGenerator:
             case "RANGE frame":
                 kind = self.random.choice(EXACT_KINDS)
                 order = self.build_order([Value(f"({self.choose_column(scope, kind)} + 0)", kind)])
-                return self.build_aggregate(scope, f" OVER ({partition} ORDER BY {order} {self.build_frame('RANGE')})")
+                return self.build_aggregate(
+                    scope, f" OVER ({partition} ORDER BY {order} {self.build_frame('RANGE')})"
+                )
             case "ROWS frame":
-                return self.build_aggregate(scope, f" OVER ({partition} ORDER BY {total_order} {self.build_frame('ROWS')})")
+                return self.build_aggregate(
+                    scope, f" OVER ({partition} ORDER BY {total_order} {self.build_frame('ROWS')})"
+                )
             case "position":
                 call = self.choose_feature("window", ("row_number()", "ntile(7)"))
                 return Value(f"{call} OVER ({partition} ORDER BY {total_order})", Kind.INTEGER)
@@ -189,4 +206,6 @@ class ExpressionGenerator:
                 return Value(f"{call} OVER ({partition} ORDER BY {total_order})", value.kind)
         name = self.choose_feature("window", ("first_value", "last_value", "nth_value"))
         call = f"{name}({value.sql}{', 2' if name == 'nth_value' else ''})"
-        return Value(f"{call} OVER ({partition} ORDER BY {total_order} {self.build_frame('ROWS')})", value.kind)
+        return Value(
+            f"{call} OVER ({partition} ORDER BY {total_order} {self.build_frame('ROWS')})", value.kind
+        )

@@ -82,7 +82,11 @@ class QueryGenerator(ExpressionGenerator):
 
     def build_relation(self, depth: int, max_row_count: float = float("inf")) -> Source:
         """Return one table, CTE or derived table."""
-        if self.common_table and self.common_table.estimated_row_count <= max_row_count and self.draw_chance(0.5):
+        if (
+            self.common_table
+            and self.common_table.estimated_row_count <= max_row_count
+            and self.draw_chance(0.5)
+        ):
             self.features.add("relation: CTE")
             return self.wrap_select(self.common_table, "shared")
         if depth == 0 or self.draw_chance(0.4):
@@ -116,8 +120,12 @@ class QueryGenerator(ExpressionGenerator):
         join_type = self.choose_feature("join", ("INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL", "CROSS"))
         forms = ("one key", "one key", "composite key", "residual", "NULL-safe key", "inequality", "OR")
         form = "none" if join_type == "CROSS" else self.choose_feature("join condition", forms)
-        selectivity = {"none": 1, "inequality": 0.4, "NULL-safe key": 0.08, "OR": 0.08}.get(form, KEY_SELECTIVITY)
-        right = self.build_relation(depth, MAX_JOIN_ROW_COUNT / selectivity / max(left.estimated_row_count, 1))
+        selectivity = {"none": 1, "inequality": 0.4, "NULL-safe key": 0.08, "OR": 0.08}.get(
+            form, KEY_SELECTIVITY
+        )
+        right = self.build_relation(
+            depth, MAX_JOIN_ROW_COUNT / selectivity / max(left.estimated_row_count, 1)
+        )
         scope = [*left.scope, *right.scope]
 
         def compare(operator: str = "=") -> str:
@@ -140,12 +148,18 @@ class QueryGenerator(ExpressionGenerator):
         """Return a subquery's FROM and WHERE clauses."""
         form = self.choose_feature("correlation", ("none", "equality", "equality", "residual", "inequality"))
         selectivity = {"none": 0.001, "inequality": 0.4}.get(form, KEY_SELECTIVITY)
-        inner = self.build_relation(depth, 20 * MAX_JOIN_ROW_COUNT / selectivity / max(outer.estimated_row_count, 1))
+        inner = self.build_relation(
+            depth, 20 * MAX_JOIN_ROW_COUNT / selectivity / max(outer.estimated_row_count, 1)
+        )
         conditions = [self.build_predicate(inner.scope, 0)] * self.draw_chance(0.5)
         if form != "none":
-            conditions.append(self.build_key_condition(inner.scope, outer.scope, "<" if form == "inequality" else "="))
+            conditions.append(
+                self.build_key_condition(inner.scope, outer.scope, "<" if form == "inequality" else "=")
+            )
         if form == "residual":
-            conditions.append(self.build_key_condition(inner.scope, outer.scope, self.random.choice(COMPARISONS)))
+            conditions.append(
+                self.build_key_condition(inner.scope, outer.scope, self.random.choice(COMPARISONS))
+            )
         if depth > 0 and self.draw_chance(0.15):
             self.features.add("subquery: nested")
             conditions.append(self.build_subquery_predicate(inner, depth - 1))
@@ -158,7 +172,9 @@ class QueryGenerator(ExpressionGenerator):
         return Value(f"(SELECT {aggregate.sql} FROM {inner.sql}{where})", aggregate.kind)
 
     def build_subquery_predicate(self, outer: Source, depth: int) -> str:
-        form = self.choose_feature("subquery", ("EXISTS", "NOT EXISTS", "IN", "NOT IN", "ANY", "ALL", "comparison"))
+        form = self.choose_feature(
+            "subquery", ("EXISTS", "NOT EXISTS", "IN", "NOT IN", "ANY", "ALL", "comparison")
+        )
         operator = self.random.choice(COMPARISONS)
         if form == "comparison":
             value = self.build_scalar_subquery(outer, depth)
@@ -174,17 +190,27 @@ class QueryGenerator(ExpressionGenerator):
         conditions = [self.build_predicate(source.scope)] * self.draw_chance(0.4)
         if depth > 0 and self.draw_chance(0.35):
             conditions.append(self.build_subquery_predicate(source, depth - 1))
-        return f" WHERE {self.random.choice((' AND ', ' AND ', ' OR ')).join(conditions)}" if conditions else ""
+        return (
+            f" WHERE {self.random.choice((' AND ', ' AND ', ' OR ')).join(conditions)}" if conditions else ""
+        )
 
     def build_any_select(self, depth: int) -> Select:
         source = self.build_source(depth)
         where = self.build_where(source, depth)
-        values = [Value(self.build_scalar(source.scope, value.kind), value.kind) for value in self.sample_values(source.scope, 2, 5)]
-        match self.random.choice(("plain", "plain", "group", "group", "window", "window", "set", "set", "distinct", "limit")):
+        values = [
+            Value(self.build_scalar(source.scope, value.kind), value.kind)
+            for value in self.sample_values(source.scope, 2, 5)
+        ]
+        match self.random.choice(
+            ("plain", "plain", "group", "group", "window", "window", "set", "set", "distinct", "limit")
+        ):
             case "group":
                 return self.build_grouping(source, where)
             case "window":
-                functions = [self.build_window_function(source.scope, index == 0) for index in range(self.random.randint(1, 3))]
+                functions = [
+                    self.build_window_function(source.scope, index == 0)
+                    for index in range(self.random.randint(1, 3))
+                ]
                 return build_select(values[:3] + functions, source, where)
             case "set":
                 return self.build_set_operation(build_select(values[:3], source, where), depth)
@@ -195,11 +221,17 @@ class QueryGenerator(ExpressionGenerator):
                 order = f" ORDER BY {self.build_order(source.scope)}"
                 return build_select(source.scope, source, order, f"DISTINCT ON ({source.scope[0].sql}) ")
             case "limit":
-                return self.limit_rows(self.wrap_select(build_select(values, source, where)), self.random.choice((1, 20, 2000)))
+                return self.limit_rows(
+                    self.wrap_select(build_select(values, source, where)), self.random.choice((1, 20, 2000))
+                )
         if depth > 0 and self.draw_chance(0.4):
             self.features.add("subquery: in the select list")
             is_scalar = self.draw_chance(0.5)
-            values.append(self.build_scalar_subquery(source, depth - 1) if is_scalar else Value(self.build_subquery_predicate(source, depth - 1), Kind.BOOLEAN))
+            values.append(
+                self.build_scalar_subquery(source, depth - 1)
+                if is_scalar
+                else Value(self.build_subquery_predicate(source, depth - 1), Kind.BOOLEAN)
+            )
         return build_select(values, source, where)
 
     def limit_rows(self, source: Source, row_count: int) -> Select:
@@ -210,7 +242,9 @@ class QueryGenerator(ExpressionGenerator):
         return Select(select.sql, select.kinds, min(row_count, source.estimated_row_count))
 
     def build_grouping(self, source: Source, where: str) -> Select:
-        form = self.choose_feature("grouping", ("no key", "keys", "keys", "keys", "ROLLUP", "CUBE", "GROUPING SETS"))
+        form = self.choose_feature(
+            "grouping", ("no key", "keys", "keys", "keys", "ROLLUP", "CUBE", "GROUPING SETS")
+        )
         keys = [] if form == "no key" else self.sample_values(source.scope, 1, 2)
         key_list = ", ".join(key.sql for key in keys)
         values = keys + [self.build_aggregate(source.scope) for _ in range(self.random.randint(1, 3))]

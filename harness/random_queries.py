@@ -57,7 +57,7 @@ class QueryGenerator:
     def build_query(self, kinds: list[str], outer: Sequence[Column], depth: int) -> str:
         def build_set_operation(operator: str) -> str:
             left, right = (self.build_query(kinds, outer, depth - 1) for _ in range(2))
-            return f"({left}) {operator} {self.rng.choice(['', 'ALL'])} ({right})"
+            return f"SELECT * FROM ({left}) r{next(self.numbers)} {operator} {self.rng.choice(['', 'ALL'])} ({right})"
 
         def build_limit() -> str:
             order = ", ".join(f"{index + 1} {self.draw_direction()}" for index in range(len(kinds)))

@@ -161,7 +161,7 @@ REFUSED_QUERIES = {
     "doubling CTEs": (
         f"WITH w0 AS (SELECT id FROM c), {DOUBLING_CTES} SELECT * FROM w40",
         "54001",
-        "operators",
+        "expanded",
     ),
     "chained CTEs": (f"WITH w0 AS (SELECT id FROM c), {CHAINED_CTES} SELECT * FROM w900", "54001", "depth"),
     "cube": (

@@ -245,8 +245,11 @@ impl Operator {
 
     /// Whether the operator emits the same rows each time it runs on the same input.
     pub fn is_deterministic(&self) -> bool {
-        !matches!(self, Self::Limit { .. } | Self::Window { .. })
-            && self.list_exprs().into_iter().all(plimsoll_expr::is_deterministic)
+        !matches!(self, Self::Limit { .. } | Self::Window { .. }) && self.has_deterministic_exprs()
+    }
+
+    pub fn has_deterministic_exprs(&self) -> bool {
+        self.list_exprs().into_iter().all(plimsoll_expr::is_deterministic)
     }
 
     /// Returns the columns that this operator reads.

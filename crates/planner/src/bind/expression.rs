@@ -5,8 +5,8 @@ use std::sync::Arc;
 use arrow::datatypes::{Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, DataFusionError};
-use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
-use datafusion::logical_expr::{self as logical, ExprSchemable, SortExpr, Volatility};
+
+use datafusion::logical_expr::{self as logical, ExprSchemable, SortExpr};
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::plan::SortKey;
 use plimsoll_protocol::{Result, bail};
@@ -56,7 +56,7 @@ impl Binder<'_> {
         Ok(simplify_expr(lowered, &self.types))
     }
 
-    /// Binds `expr` if it is a column, a subquery or the query's start time.
+    /// Binds `expr` if it is a column or a subquery.
     fn bind_leaf(
         &mut self,
         expr: &logical::Expr,
@@ -67,16 +67,6 @@ impl Binder<'_> {
             logical::Expr::Column(name) => (name, scope.find_column(name)),
             logical::Expr::OuterReferenceColumn(_, name) => {
                 (name, self.outer_scopes.iter().rev().find_map(|scope| scope.find_column(name)))
-            }
-            logical::Expr::ScalarFunction(call)
-                if call.args.is_empty() && call.func.signature().volatility == Volatility::Stable =>
-            {
-                let start_time = self.state.execution_props().query_execution_start_time;
-                let context = SimplifyContext::builder().with_query_execution_start_time(start_time).build();
-                return match call.func.simplify(vec![], &context).map_err(convert_error)? {
-                    ExprSimplifyResult::Simplified(value) => lower_expr(&value, &scope.schema).map(Some),
-                    ExprSimplifyResult::Original(_) => Ok(None),
-                };
             }
             _ => return self.bind_subquery_value(expr, scope, inputs),
         };

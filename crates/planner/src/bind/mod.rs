@@ -248,11 +248,11 @@ impl Binder<'_> {
 
     /// Returns a relation with the same rows as `relation`, and its column for each of `relation`'s.
     fn duplicate_relation(&mut self, relation: &mut Relation) -> Result<(Relation, ColumnMap)> {
-        if !self.share_relation(relation) && !relation.has_only(&Operator::is_deterministic) {
+        if !self.share_relation(relation) && !window::break_ties(relation) {
             bail!(
                 Unsupported,
-                "a correlated subquery with LIMIT, a window function or a volatile function is not supported \
-                 as the operand of IN, ANY or ALL, or as the input of another correlated subquery"
+                "a correlated subquery with a volatile function, or with both a ranking and a row-based function \
+                 over one window, is not supported as the operand of IN, ANY or ALL, or around another subquery"
             );
         }
         Ok(self.types.copy_relation(relation))

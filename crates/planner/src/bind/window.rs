@@ -95,6 +95,36 @@ pub fn limit_groups(
     relation.add_filter(bounds.map(compare).collect());
 }
 
+/// Extends the orders in `relation` so that it emits the same rows each time. Returns whether that succeeded.
+pub fn break_ties(relation: &mut Relation) -> bool {
+    let counts_rows =
+        |frame: &Frame| [frame.start, frame.end].iter().any(|bound| matches!(bound, FrameBound::Rows(_)));
+    let sees_ties = |function: &WindowFunction| match function {
+        WindowFunction::Aggregate { frame, .. } => counts_rows(frame),
+        WindowFunction::RowNumber | WindowFunction::Ntile { .. } | WindowFunction::Shift { .. } => true,
+        WindowFunction::NthValue { .. } | WindowFunction::LastValue { .. } => true,
+        _ => false,
+    };
+    let needs_peers = |function: &WindowFunction| match function {
+        WindowFunction::NthValue { frame, .. } | WindowFunction::LastValue { frame, .. } => {
+            !counts_rows(frame)
+        }
+        _ => !sees_ties(function),
+    };
+    let order = match &mut relation.operator {
+        Operator::Limit { order, .. } => Some(order),
+        Operator::Window { spec, .. } if !spec.functions.iter().any(sees_ties) => None,
+        Operator::Window { spec, .. } if spec.functions.iter().any(needs_peers) => return false,
+        Operator::Window { spec, .. } => Some(&mut spec.order_keys),
+        _ => None,
+    };
+    if let Some(order) = order {
+        let columns = relation.inputs[0].collect_columns().into_iter();
+        order.extend(columns.map(|column| SortKey { column, is_descending: false, nulls_first: false }));
+    }
+    relation.operator.has_deterministic_exprs() && relation.inputs.iter_mut().all(break_ties)
+}
+
 impl Binder<'_> {
     pub(super) fn bind_distinct_on(&mut self, plan: &DistinctOn) -> Result<Bound> {
         let (Bound { mut relation, .. }, scope) = self.bind_input(&plan.input)?;

@@ -43,6 +43,8 @@ impl Distributor<'_> {
         let width = self.cost_model.choose_width(partial.get_build_cost(), groups.get_state_bytes());
         let is_local = layout.match_partitioning(&keys).is_some()
             || layout.width == 1 && (width <= 2 || keys.is_empty());
+        // A partial aggregation that does not halve its input passes rows on, those of hot groups too.
+        let is_partial_bypassed = !keys.is_empty() && partial.row_count * 2.0 > input.get_row_count();
         let mut fragment = input;
         if is_local {
             fragment.layout.is_width_fixed |= fragment.layout.width == 1;
@@ -51,7 +53,12 @@ impl Distributor<'_> {
             spec = partial_spec.build_merge_spec();
             fragment = fragment
                 .add_node(partial.row_count, |input| NodeKind::Aggregate { input, spec: partial_spec });
-            fragment = self.partition(fragment.set_columns(columns.clone(), &self.types), &keys, width);
+            fragment = fragment.set_columns(columns.clone(), &self.types);
+            fragment = if is_partial_bypassed && self.is_skew_costly(&fragment, width) {
+                self.partition_groups(fragment, &spec, &keys, width)
+            } else {
+                self.partition(fragment, &keys, width)
+            };
         }
         self.add_cost(groups.get_build_cost(), groups.get_state_bytes(), fragment.layout.width);
         fragment.layout.order.clear();

@@ -8,7 +8,7 @@ use super::Distributor;
 use super::fragment::{Fragment, Layout};
 use crate::cost::{JoinDistribution, Size};
 use crate::expression::{
-    build_conjunction, build_predicate, collect_columns, has_identical_equals, split_key,
+    build_cast, build_conjunction, build_predicate, collect_columns, has_identical_equals, split_key,
 };
 use crate::relation::{ColumnId, ColumnSet, JoinKind};
 
@@ -16,15 +16,24 @@ use crate::relation::{ColumnId, ColumnSet, JoinKind};
 const MAX_NULL_SKEW: f64 = 0.25;
 
 /// One input of a join.
-struct Side {
-    fragment: Fragment,
-    keys: Vec<ColumnId>,
-    rows: RowOutput,
+pub struct Side {
+    pub fragment: Fragment,
+    pub keys: Vec<ColumnId>,
+    pub rows: RowOutput,
 }
 
 impl Side {
-    fn is_partitioned(&self) -> bool {
+    pub fn is_partitioned(&self) -> bool {
         self.fragment.layout.match_partitioning(&self.keys).is_some()
+    }
+
+    /// Drops the rows whose first key is NULL.
+    pub fn drop_null_keys(self) -> Self {
+        let (predicate, row_count) = (
+            build_predicate(Function::IsNotNull, [Expr::Column(self.keys[0])]),
+            self.fragment.get_row_count(),
+        );
+        Self { fragment: self.fragment.add_filter(&predicate, row_count), ..self }
     }
 }
 
@@ -78,16 +87,15 @@ impl Distributor<'_> {
             + self.cost_model.get_output_cost(Size { row_count, ..probe_size });
         let width = self.cost_model.choose_width(cost, build_size.get_state_bytes());
         let is_broadcast = method.distribution == JoinDistribution::Broadcast;
-        let [build, probe] = match is_broadcast {
-            true => self.broadcast_build(build, probe, width),
-            false => self.partition_sides([build, probe], &nulls_match, width),
+        self.add_cost(cost, build_size.get_state_bytes(), if is_broadcast { 1 } else { width });
+        let mut join = Join { build, probe, kind, nulls_match, residual };
+        [join.build, join.probe] = if is_broadcast {
+            self.broadcast_build(join.build, join.probe, width)
+        } else if self.needs_hot_key_join(&join, width) {
+            return self.join_with_hot_keys(join, width, required, row_count);
+        } else {
+            self.partition_sides([join.build, join.probe], &join.nulls_match, width)
         };
-        self.add_cost(
-            cost,
-            build_size.get_state_bytes(),
-            if is_broadcast { 1 } else { probe.fragment.layout.width },
-        );
-        let join = Join { build, probe, kind, nulls_match, residual };
         join.build_fragment(required, row_count, &self.types)
     }
 
@@ -95,10 +103,7 @@ impl Distributor<'_> {
     fn unify_types(&self, left: &Expr, right: &Expr) -> Option<[Expr; 2]> {
         let data_type =
             plimsoll_expr::get_common_type(&left.get_type(&self.types), &right.get_type(&self.types))?;
-        Some(
-            [left, right]
-                .map(|operand| crate::expression::build_cast(operand.clone(), &data_type, &self.types)),
-        )
+        Some([left, right].map(|operand| build_cast(operand.clone(), &data_type, &self.types)))
     }
 
     fn compute_keys(
@@ -133,7 +138,6 @@ impl Distributor<'_> {
         } else {
             build.fragment =
                 self.exchange(build.fragment, Distribution::Broadcast, probe.fragment.layout.width);
-            build.fragment.layout.width = probe.fragment.layout.width;
         }
         [build, probe]
     }
@@ -161,15 +165,11 @@ impl Distributor<'_> {
                 return side;
             }
             let keys: Vec<_> = indexes.iter().map(|&index| side.keys[index]).collect();
-            if let [key] = keys[..]
-                && !nulls_match[indexes[0]]
+            if let ([key], [false]) = (&side.keys[..], nulls_match)
                 && matches!(side.rows, RowOutput::None | RowOutput::Matched)
-                && self.estimator.get_null_fraction(key) * f64::from(width - 1) > MAX_NULL_SKEW
+                && self.estimator.get_null_fraction(*key) * f64::from(width - 1) > MAX_NULL_SKEW
             {
-                let row_count = side.fragment.get_row_count();
-                side.fragment = side
-                    .fragment
-                    .add_filter(&build_predicate(Function::IsNotNull, [Expr::Column(key)]), row_count);
+                side = side.drop_null_keys();
             }
             Side { fragment: self.partition(side.fragment, &keys, width), ..side }
         })
@@ -177,16 +177,16 @@ impl Distributor<'_> {
 }
 
 /// A join whose inputs are in one stage.
-struct Join {
-    build: Side,
-    probe: Side,
-    kind: JoinKind,
-    nulls_match: Vec<bool>,
-    residual: Vec<Expr>,
+pub struct Join {
+    pub build: Side,
+    pub probe: Side,
+    pub kind: JoinKind,
+    pub nulls_match: Vec<bool>,
+    pub residual: Vec<Expr>,
 }
 
 impl Join {
-    fn build_fragment(self, required: &ColumnSet, row_count: f64, types: &[DataType]) -> Fragment {
+    pub fn build_fragment(self, required: &ColumnSet, row_count: f64, types: &[DataType]) -> Fragment {
         let (build, probe) = (&self.build.fragment.layout, &self.probe.fragment.layout);
         let keys = self.probe.keys.iter().zip(&self.build.keys).zip(&self.nulls_match).map(
             |((&probe_key, &build_key), &nulls_match)| JoinKey {

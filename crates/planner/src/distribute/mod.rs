@@ -2,6 +2,7 @@
 
 mod aggregate;
 mod fragment;
+mod hot_keys;
 mod join;
 mod limits;
 mod order;

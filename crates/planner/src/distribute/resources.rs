@@ -4,7 +4,7 @@ use plimsoll_exchange::{get_inbox_minimum_bytes, get_outbox_minimum_bytes};
 use plimsoll_protocol::plan::{Node, NodeKind, Output, Stage};
 
 /// What lets an operator spill in extents of a useful size. It also finishes with nothing, but slowly.
-const OPERATOR_BYTES: u64 = 256 << 10;
+const OPERATOR_BYTES: u64 = 128 << 10;
 
 /// A worker opens all exchanges of a query at once, but only a chain of operators holds state at once.
 pub fn compute_minimum_reservation(stages: &[Stage]) -> u64 {

@@ -166,7 +166,7 @@ impl Estimator {
             Operator::Aggregate { keys, aggregates } => {
                 let group_count = self.estimate_group_count(keys, input_row_count);
                 for &(column, aggregate) in aggregates.iter() {
-                    self.define_aggregate(column, aggregate, group_count, types);
+                    self.define_aggregate(column, aggregate, input_row_count, group_count, types);
                 }
                 group_count
             }
@@ -224,17 +224,20 @@ impl Estimator {
         &mut self,
         column: ColumnId,
         aggregate: Aggregate,
+        row_count: f64,
         group_count: f64,
         types: &[DataType],
     ) {
+        let unknown = ColumnEstimate::build_unknown(&types[column], group_count);
         let estimate = match (aggregate.function, aggregate.column) {
             (AggregateFunction::Min | AggregateFunction::Max, Some(argument)) => self.get_column(argument),
-            // Counts and sums take far fewer values than there are groups.
-            _ => ColumnEstimate {
-                distinct_count: group_count.powf(0.75),
-                packed_bytes: 4.0,
-                ..ColumnEstimate::build_unknown(&types[column], group_count)
+            // It takes n * n / 2 rows to make n different counts.
+            (AggregateFunction::Count, _) => ColumnEstimate {
+                distinct_count: group_count.min((2.0 * row_count).sqrt()),
+                packed_bytes: 2.0,
+                ..unknown
             },
+            _ => ColumnEstimate { packed_bytes: 4.0, ..unknown },
         };
         self.columns.insert(column, estimate);
     }

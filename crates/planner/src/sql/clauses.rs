@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 use plimsoll_protocol::{Result, bail};
 
 use super::MAX_SQL_BYTES;
-use super::syntax::{build_binary, fill_expr, normalize_name, take_expr, visit_own_exprs};
+use super::syntax::{fill_expr, normalize_name, visit_own_exprs};
 
 pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
     if !query.locks.is_empty() {
@@ -28,28 +28,6 @@ pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
         query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: vec![] });
     }
     Ok(())
-}
-
-/// The parser lets `IS DISTINCT FROM` take everything after it as its operand, so `a IS DISTINCT FROM b AND c`
-/// arrives as `a IS DISTINCT FROM (b AND c)`. This moves such an AND or OR above `expr`.
-pub fn restore_precedence(expr: &mut Expr) {
-    use ast::BinaryOperator::{And, Or};
-    let is_conjunction = matches!(expr, Expr::BinaryOp { op: And, .. });
-    let (Expr::IsDistinctFrom(_, operand)
-    | Expr::IsNotDistinctFrom(_, operand)
-    | Expr::UnaryOp { op: ast::UnaryOperator::Not, expr: operand }
-    | Expr::BinaryOp { op: And, right: operand, .. }) = expr
-    else {
-        return;
-    };
-    if let Expr::BinaryOp { left, op, right } = &mut **operand
-        && (*op == Or || *op == And && !is_conjunction)
-    {
-        let (op, right) = (op.clone(), take_expr(right));
-        **operand = take_expr(left);
-        restore_precedence(expr);
-        *expr = build_binary(take_expr(expr), op, right);
-    }
 }
 
 pub fn check_table_factor(factor: &TableFactor) -> Result<()> {
@@ -117,7 +95,7 @@ fn inline_named_windows(select: &mut ast::Select, order_by: &mut Option<ast::Ord
             && let Some(window) = function.over.take()
         {
             match resolve(&windows, window) {
-                Ok(spec) => function.over = Some(WindowType::WindowSpec(replace_peer_range(spec))),
+                Ok(spec) => function.over = Some(WindowType::WindowSpec(rewrite_frame(spec))),
                 Err(error) => result = Err(error),
             }
         }
@@ -127,19 +105,34 @@ fn inline_named_windows(select: &mut ast::Select, order_by: &mut Option<ast::Ord
     result
 }
 
-/// Without offsets, RANGE means the same as GROUPS, which DataFusion accepts for keys of every type.
-fn replace_peer_range(mut spec: ast::WindowSpec) -> ast::WindowSpec {
+/// DataFusion takes an interval offset only as a string, and RANGE only for some types of key. Without
+/// offsets, RANGE means the same as GROUPS.
+fn rewrite_frame(mut spec: ast::WindowSpec) -> ast::WindowSpec {
     use ast::WindowFrameBound::{Following, Preceding};
-    if !spec.order_by.is_empty() {
-        let frame = spec.window_frame.get_or_insert_default();
-        let has_offset = frame
-            .end_bound
-            .iter()
-            .chain([&frame.start_bound])
-            .any(|bound| matches!(bound, Preceding(Some(_)) | Following(Some(_))));
-        if frame.units == ast::WindowFrameUnits::Range && !has_offset {
-            frame.units = ast::WindowFrameUnits::Groups;
+    if spec.order_by.is_empty() {
+        return spec;
+    }
+    let frame = spec.window_frame.get_or_insert_default();
+    let mut has_offset = false;
+    for bound in frame.end_bound.iter_mut().chain([&mut frame.start_bound]) {
+        let (Preceding(Some(offset)) | Following(Some(offset))) = bound else { continue };
+        has_offset = true;
+        let (value, unit) = match &**offset {
+            Expr::Interval(ast::Interval { value, leading_field, last_field: None, .. }) => {
+                (value, leading_field.as_ref())
+            }
+            Expr::Cast { expr, data_type: ast::DataType::Interval { fields: None, .. }, .. } => (expr, None),
+            _ => continue,
+        };
+        if let Expr::Value(literal) = &**value
+            && let Value::SingleQuotedString(text) = &literal.value
+        {
+            let text = unit.map_or(text.clone(), |unit| format!("{text} {unit}"));
+            **offset = Expr::value(Value::SingleQuotedString(text));
         }
+    }
+    if frame.units == ast::WindowFrameUnits::Range && !has_offset {
+        frame.units = ast::WindowFrameUnits::Groups;
     }
     spec
 }

@@ -1,13 +1,15 @@
 //! The limits on a statement's size, which bound the recursion depth and time of everything after parsing.
 
+use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, SetExpr, VisitMut, VisitorMut};
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use plimsoll_protocol::{Error, Result, bail, error};
 
-use super::syntax::{build_binary, convert_to_flow, take_expr};
+use super::syntax::{build_binary, convert_to_flow, normalize_name, take_expr};
+use crate::scalar::SqlDialect;
 
 pub const MAX_SQL_BYTES: usize = 1 << 20;
 /// Of parentheses, subqueries and function calls.
@@ -16,11 +18,12 @@ pub const MAX_NESTING: usize = 100;
 const MAX_EXPRESSION_DEPTH: usize = 200;
 const MAX_SET_OPERATION_DEPTH: usize = 500;
 const MAX_RELATION_COUNT: usize = 1000;
+const MAX_EXPANDED_RELATION_COUNT: usize = 2000;
 const MAX_COLUMN_COUNT: usize = 1664;
 const MAX_ARRAY_DIMENSIONS: usize = 6;
 
 pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location();
+    let tokens = Tokenizer::new(&SqlDialect, sql).tokenize_with_location();
     let tokens = tokens.map_err(|source| error!(Syntax, "syntax error: {source}"))?;
     // The parser nests a type once for each `[]`, without counting.
     let mut dimension_count = 0;
@@ -53,23 +56,56 @@ fn check_limit(count: usize, limit: usize, subject: &str) -> ControlFlow<Error> 
 #[derive(Default)]
 struct Checker {
     expression_depth: usize,
-    /// For each enclosing query, its depth of set operations plus that of the queries around it.
-    set_operation_depths: Vec<usize>,
+    queries: Vec<QuerySize>,
     relation_count: usize,
+    /// The name of each CTE that is yet to be visited, by the address of its query.
+    cte_names: HashMap<*const ast::Query, String>,
+    /// The expanded relation count of each CTE.
+    cte_sizes: HashMap<String, usize>,
+}
+
+struct QuerySize {
+    /// Including that of the enclosing queries.
+    set_operation_depth: usize,
+    /// With each reference to a CTE expanded, as DataFusion's traversals see it.
+    relation_count: usize,
+}
+
+impl Checker {
+    fn add_relations(&mut self, count: usize) -> ControlFlow<Error> {
+        let Some(query) = self.queries.last_mut() else { return ControlFlow::Continue(()) };
+        query.relation_count += count;
+        check_limit(
+            query.relation_count,
+            MAX_EXPANDED_RELATION_COUNT,
+            "the number of relations, with CTEs expanded,",
+        )
+    }
 }
 
 impl VisitorMut for Checker {
     type Break = Error;
 
     fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
-        let depth = self.set_operation_depths.last().unwrap_or(&0) + measure_set_operations(&query.body);
-        self.set_operation_depths.push(depth);
+        let ctes = query.with.iter().flat_map(|with| &with.cte_tables);
+        self.cte_names.extend(ctes.map(|cte| (&raw const *cte.query, normalize_name(&cte.alias.name))));
+        let depth = self.queries.last().map_or(0, |outer| outer.set_operation_depth)
+            + measure_set_operations(&query.body);
+        self.queries.push(QuerySize { set_operation_depth: depth, relation_count: 0 });
         check_limit(depth, MAX_SET_OPERATION_DEPTH, "the length of a chain of UNION, INTERSECT or EXCEPT")
     }
 
-    fn post_visit_query(&mut self, _query: &mut ast::Query) -> ControlFlow<Error> {
-        self.set_operation_depths.pop();
+    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        let count = self.queries.pop().map_or(0, |query| query.relation_count);
+        let Some(name) = self.cte_names.remove(&&raw const *query) else { return self.add_relations(count) };
+        let size = self.cte_sizes.entry(name).or_default();
+        *size = count.max(*size);
         ControlFlow::Continue(())
+    }
+
+    fn pre_visit_relation(&mut self, relation: &mut ast::ObjectName) -> ControlFlow<Error> {
+        let name = relation.0.last().and_then(|part| part.as_ident()).map(normalize_name);
+        self.add_relations(1 + name.and_then(|name| self.cte_sizes.get(&name)).unwrap_or(&0))
     }
 
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {

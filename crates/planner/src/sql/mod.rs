@@ -10,7 +10,7 @@ mod syntax;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::{DFParserBuilder, Statement};
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use plimsoll_protocol::{Result, bail};
@@ -18,6 +18,7 @@ use plimsoll_protocol::{Result, bail};
 pub use limits::{MAX_NESTING, MAX_SQL_BYTES};
 pub use outputs::restore_output_names;
 
+use crate::scalar::SqlDialect;
 use crate::{PLANNING_STACK_BYTES, convert_error, run_planning_task};
 
 /// Parses the statements in `sql`, refusing text past the limits on length and nesting.
@@ -29,7 +30,7 @@ pub fn parse_sql(sql: &str) -> Result<Vec<Statement>> {
     stacker::grow(PLANNING_STACK_BYTES, || {
         let mut tokens = limits::tokenize(sql)?;
         expand_table_command(&mut tokens);
-        let builder = DFParserBuilder::new(tokens).with_dialect(&PostgreSqlDialect {});
+        let builder = DFParserBuilder::new(tokens).with_dialect(&SqlDialect);
         let mut parser = builder.with_recursion_limit(MAX_NESTING).build().map_err(convert_error)?;
         let mut statements = Vec::from(parser.parse_statements().map_err(convert_error)?);
         for statement in &mut statements {

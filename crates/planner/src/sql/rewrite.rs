@@ -165,7 +165,6 @@ impl VisitorMut for Rewriter<'_> {
     }
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Error> {
-        clauses::restore_precedence(expr);
         convert_to_flow(clauses::rewrite_row_subquery(expr, &mut self.copied_bytes))
     }
 }
