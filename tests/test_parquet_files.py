@@ -5,6 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import duckdb
+import polars as pl
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -43,6 +44,7 @@ def data(tmp_path_factory):
         pq.write_table(rows, directory / f"{name}.parquet", **options)
     for name, options in DUCKDB_OPTIONS.items():
         connection.execute(f"COPY ({MIXED_ROWS}) TO '{directory}/{name}.parquet' ({options})")
+    pl.from_arrow(rows).write_parquet(directory / "polars_default.parquet")
     # DuckDB's default settings put each 100 MB of these strings in one page.
     long_notes = "SELECT id, repeat(md5(id::TEXT), 30) AS note FROM range(130000) AS rows(id)"
     connection.execute(f"COPY ({long_notes}) TO '{directory}/long_notes.parquet'")
@@ -70,7 +72,7 @@ def reference(data):
     return connection
 
 
-@pytest.mark.parametrize("table", [*PYARROW_OPTIONS, *DUCKDB_OPTIONS])
+@pytest.mark.parametrize("table", [*PYARROW_OPTIONS, *DUCKDB_OPTIONS, "polars_default"])
 @pytest.mark.parametrize(
     "condition",
     [

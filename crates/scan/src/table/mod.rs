@@ -88,7 +88,7 @@ impl Table {
         Ok(Arc::new(Self { storage: storage.clone(), root, schema, declared_names, sample }))
     }
 
-    /// Returns the columns in engine types. An unreadable column has type `Null`, and scanning it is refused.
+    /// Returns the columns in engine types. An unreadable column appears as text, and scanning it is refused.
     pub fn get_schema(&self) -> &SchemaRef {
         &self.schema
     }

@@ -67,6 +67,10 @@ fn infer_file_fields(files: &[SampledFile]) -> Vec<Field> {
 }
 
 fn merge_formats(mut formats: Vec<&ColumnFormat>) -> DataType {
+    // A planner could replace a column of type `Null` by a constant, and never scan it.
+    if formats.is_empty() {
+        return DataType::Utf8View;
+    }
     formats.sort_by_key(|format| format.physical_type == PhysicalType::Int96);
     let types = formats.into_iter().filter_map(|format| get_engine_type(&format.stored_type).ok());
     types.fold(DataType::Null, |merged, next| widen_types(&merged, &next).unwrap_or(merged))

@@ -157,6 +157,7 @@ fn nested_and_conflicting_columns_fail_only_the_scans_that_use_them() {
             &ScanSpec { columns: vec![all.columns[index].clone()], output: vec![0], ..all },
         )
     };
+    assert_eq!(list_types(&table)[0], DataType::Utf8View);
     assert!(scan_column(0).unwrap_err().message.contains("/a: column \"tags\" has an unsupported type"));
     assert!(scan_column(1).unwrap_err().message.contains("/b: column \"code\" has type"));
     assert_eq!(format_rows(&scan_column(2).unwrap()), ["1", "2"]);
