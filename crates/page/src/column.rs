@@ -7,7 +7,7 @@ use arrow::array::{
     Array, ArrayData, ArrayRef, AsArray, BinaryViewArray, BooleanArray, NullArray, make_array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
-use arrow::datatypes::{ArrowNativeType, DataType, Float32Type, Float64Type};
+use arrow::datatypes::{ArrowNativeType, DataType, Float32Type, Float64Type, IntervalMonthDayNanoType};
 
 use crate::vectorize;
 
@@ -154,6 +154,16 @@ impl Column {
             ),
             _ => Self::from_array(array),
         }
+    }
+
+    /// Returns the nanoseconds by which intervals compare, a month being 30 days, or `None` for other types.
+    pub fn from_interval_lengths(array: &dyn Array) -> Option<Self> {
+        const NANOSECONDS_PER_DAY: i128 = 86_400_000_000_000;
+        let lengths = array.as_primitive_opt::<IntervalMonthDayNanoType>()?.values().iter().map(|interval| {
+            (i128::from(interval.months) * 30 + i128::from(interval.days)) * NANOSECONDS_PER_DAY
+                + i128::from(interval.nanoseconds)
+        });
+        Some(Self { values: i128::wrap_values(lengths.collect()), ..Self::from_array(array) })
     }
 
     /// # Panics

@@ -46,7 +46,7 @@ fn fold_wide(value: u128) -> u64 {
 pub fn hash_rows<'a>(keys: impl IntoIterator<Item = &'a ArrayRef>, row_count: usize) -> Vec<u64> {
     let mut hashes = vec![0; row_count];
     for key in keys {
-        let column = Column::from_key_array(key);
+        let column = Column::from_interval_lengths(key).unwrap_or_else(|| Column::from_key_array(key));
         let null_hashes: Vec<_> = column
             .nulls
             .iter()

@@ -2,13 +2,10 @@
 
 use std::cmp::Ordering;
 
-use arrow::array::{Array, AsArray};
-use arrow::datatypes::{DataType, IntervalMonthDayNanoType, IntervalUnit};
+use arrow::array::Array;
+use arrow::datatypes::{DataType, IntervalUnit};
 use plimsoll_page::{Batch, Column, Integer, Values, get_decoded_width, match_values};
 use plimsoll_protocol::plan::SortKey;
-
-const NANOSECONDS_PER_DAY: i128 = 86_400_000_000_000;
-const DAYS_PER_MONTH: i128 = 30;
 
 #[derive(Clone)]
 pub(crate) struct KeyColumn {
@@ -27,10 +24,17 @@ impl KeyColumn {
         }
     }
 
-    #[inline]
-    fn compare_rows(&self, row: usize, other: &Self, other_row: usize) -> Ordering {
+    /// Applies the direction and the NULL ordering. `compare` is called only if neither value is NULL.
+    #[inline(always)]
+    pub fn orient(
+        &self,
+        row: usize,
+        other: &Self,
+        other_row: usize,
+        compare: impl FnOnce() -> Ordering,
+    ) -> Ordering {
         let ordering = match (self.column.is_valid(row), other.column.is_valid(other_row)) {
-            (true, true) => compare_values(&self.column.values, row, &other.column.values, other_row),
+            (true, true) => compare(),
             (left, right) if self.nulls_first => return left.cmp(&right),
             (left, right) => return right.cmp(&left),
         };
@@ -60,16 +64,9 @@ pub(crate) fn normalize_keys(batch: &Batch, keys: &[SortKey]) -> Vec<KeyColumn> 
 
 /// Both zeros are equal, all NaNs are equal and above infinity, and a month is 30 days.
 pub(crate) fn normalize_array(array: &dyn Array) -> Column {
-    let mut column = Column::from_key_array(array);
-    let data_type = array.data_type();
-    if data_type.is_floating() {
+    let mut column = Column::from_interval_lengths(array).unwrap_or_else(|| Column::from_key_array(array));
+    if array.data_type().is_floating() {
         column.values = match_values!(&column.values, bits => order_floats(bits), _ => unreachable!());
-    } else if let Some(intervals) = array.as_primitive_opt::<IntervalMonthDayNanoType>() {
-        let durations = intervals.values().iter().map(|interval| {
-            let day_count = i128::from(interval.months) * DAYS_PER_MONTH + i128::from(interval.days);
-            day_count * NANOSECONDS_PER_DAY + i128::from(interval.nanoseconds)
-        });
-        column.values = i128::wrap_values(durations.collect());
     }
     column
 }
@@ -99,7 +96,8 @@ pub(crate) fn compare_rows(
     right_row: usize,
 ) -> Ordering {
     for (left, right) in left.iter().zip(right) {
-        let ordering = left.compare_rows(left_row, right, right_row);
+        let compare = || compare_values(&left.column.values, left_row, &right.column.values, right_row);
+        let ordering = left.orient(left_row, right, right_row, compare);
         if ordering.is_ne() {
             return ordering;
         }

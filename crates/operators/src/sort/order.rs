@@ -14,7 +14,7 @@ use plimsoll_page::{Batch, Integer, MAX_BATCH_ROWS, Strings, match_values};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::SortKey;
 
-use super::keys::{KeyColumn, compare_rows, normalize_keys};
+use super::keys::{KeyColumn, normalize_keys};
 
 /// The bytes a row that sorting needs besides the rows and their normalized keys.
 pub(super) const ENTRY_BYTES: usize = 20;
@@ -81,9 +81,7 @@ pub(super) fn has_strings(batch: &Batch) -> bool {
 fn sort_entries(keys: &[KeyColumn], entries: &mut [u64], scratch: &mut [u64], row_bits: u32, depth: usize) {
     let row_mask = (1 << row_bits) - 1;
     if entries.len() <= MAX_COMPARED_ROWS || depth == MAX_DEPTH {
-        return entries.sort_unstable_by(|left, right| {
-            compare_rows(keys, (left & row_mask) as usize, keys, (right & row_mask) as usize)
-        });
+        return sort_by_comparison(keys, entries, row_mask);
     }
     entries.iter_mut().for_each(|entry| *entry &= row_mask);
     let mut packer = Packer { entries, row_mask, free_bits: 64 - row_bits, shift: 64 };
@@ -106,6 +104,35 @@ fn sort_entries(keys: &[KeyColumn], entries: &mut [u64], scratch: &mut [u64], ro
             sort_entries(remaining_keys, &mut entries[start..][..tie_count], scratch, row_bits, depth + 1);
         }
         start += tie_count;
+    }
+}
+
+/// Sorts by one key at a time, so that the comparison is specialized to its type.
+fn sort_by_comparison(keys: &[KeyColumn], entries: &mut [u64], row_mask: u64) {
+    let Some((key, remaining_keys)) = keys.split_first() else { return };
+    match_values!(&key.column.values,
+        integers => sort_by_key(key, remaining_keys, entries, row_mask, |row| integers[row]),
+        strings => sort_by_key(key, remaining_keys, entries, row_mask, |row| strings.get_bytes(row)),
+    )
+}
+
+#[inline]
+fn sort_by_key<T: Ord>(
+    key: &KeyColumn,
+    remaining_keys: &[KeyColumn],
+    entries: &mut [u64],
+    row_mask: u64,
+    get_value: impl Fn(usize) -> T,
+) {
+    let compare = |left: &u64, right: &u64| {
+        let (left, right) = ((left & row_mask) as usize, (right & row_mask) as usize);
+        key.orient(left, key, right, || get_value(left).cmp(&get_value(right)))
+    };
+    entries.sort_unstable_by(compare);
+    if !remaining_keys.is_empty() {
+        let ties = entries.chunk_by_mut(|left, right| compare(left, right).is_eq());
+        ties.filter(|ties| ties.len() > 1)
+            .for_each(|ties| sort_by_comparison(remaining_keys, ties, row_mask));
     }
 }
 
@@ -163,10 +190,15 @@ impl Packer<'_> {
         nulls: Option<&NullBuffer>,
         is_descending: bool,
     ) -> bool {
-        let (min, max) = (self.iterate_rows(nulls))
-            .fold((T::MAX, T::MIN), |(min, max), row| (min.min(values[row]), max.max(values[row])));
+        let (mut min, mut max, mut common_ones, mut all_ones) = (T::MAX, T::MIN, -1, 0);
+        for value in self.iterate_rows(nulls).map(|row| values[row]) {
+            (min, max) = (min.min(value), max.max(value));
+            (common_ones, all_ones) = (common_ones & value.to_word(), all_ones | value.to_word());
+        }
         let width = 128 - max.into().abs_diff(min.into()).leading_zeros();
-        self.pack_field(width, nulls, is_descending, |row| match size_of::<T>() {
+        // Low bits are constant in floats that hold integers, for example.
+        let varying_width = width.saturating_sub((common_ones ^ all_ones).trailing_zeros());
+        self.pack_field(varying_width, nulls, is_descending, |row| match size_of::<T>() {
             16 => (values[row].into().abs_diff(min.into()) << (128 - width) >> 64) as u64,
             _ => (values[row].to_word().wrapping_sub(min.to_word()) as u64) << (64 - width),
         })

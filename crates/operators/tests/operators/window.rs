@@ -309,7 +309,7 @@ fn draw_table(random: &mut StdRng, order_key: SortKey) -> (Vec<DataType>, Vec<Ro
     let (value_type, row_count) = (draw_value_type(random), *[0, 1, 50, 900, 900].choose(random).unwrap());
     let mut types = vec![DataType::Int64; PADDING + 1];
     (types[PARTITION], types[FLOAT], types[PADDING]) =
-        (draw_value_type(random), DataType::Float64, DataType::Utf8View);
+        (draw_type(random), DataType::Float64, DataType::Utf8View);
     (types[VALUE], types[DEFAULT]) = (value_type.clone(), value_type);
     let mut rows = draw_rows(random, &types, row_count);
     let (key_count, padding_bytes) =
