@@ -10,6 +10,7 @@ use tokio::sync::Notify;
 
 pub(crate) struct Allowance {
     guaranteed_bytes: usize,
+    may_borrow: bool,
     /// Holds the larger of `guaranteed_bytes` and `leased_bytes`.
     reservation: Mutex<Reservation>,
     leased_bytes: AtomicUsize,
@@ -24,18 +25,16 @@ impl Allowance {
         memory: &QueryMemory,
         guaranteed_bytes: usize,
         bookkeeping_bytes: usize,
+        may_borrow: bool,
     ) -> Result<Arc<Self>> {
         let mut reservation = memory.create_reservation(Usage::Stream);
         let bytes = guaranteed_bytes + bookkeeping_bytes;
-        // The last attempt succeeds if only a random refusal defeated the revoking one.
-        if !(reservation.try_grow_guaranteed(bytes)
-            || reservation.try_grow_revoking(bytes)
-            || reservation.try_grow_guaranteed(bytes))
-        {
+        if !reservation.try_grow_guaranteed(bytes) {
             bail!(OutOfMemory, "cannot reserve the minimum of {bytes} bytes for an exchange");
         }
         Ok(Arc::new(Self {
             guaranteed_bytes,
+            may_borrow,
             _bookkeeping: reservation.split(bookkeeping_bytes),
             reservation: Mutex::new(reservation),
             leased_bytes: AtomicUsize::new(0),
@@ -55,7 +54,7 @@ impl Allowance {
     pub(crate) fn try_lease(self: &Arc<Self>, bytes: usize) -> Option<Lease> {
         let mut reservation = self.reservation.lock();
         let missing_bytes = (self.get_leased_bytes() + bytes).saturating_sub(reservation.get_bytes());
-        reservation.try_grow(missing_bytes).then(|| {
+        (missing_bytes == 0 || self.may_borrow && reservation.try_grow(missing_bytes)).then(|| {
             self.leased_bytes.fetch_add(bytes, SeqCst);
             Lease { allowance: self.clone(), bytes }
         })
@@ -64,7 +63,7 @@ impl Allowance {
     /// Makes less deserving holders spill, on the calling thread. Returns whether `bytes` became free.
     pub(crate) fn revoke_others(&self, bytes: usize) -> bool {
         let mut probe = self.reservation.lock().create_sibling();
-        probe.try_grow_revoking(bytes)
+        self.may_borrow && probe.try_grow_revoking(bytes)
     }
 }
 

@@ -48,8 +48,10 @@ impl Inbox {
         space: &SpillSpace,
     ) -> Result<Self> {
         let bookkeeping_bytes = sender_count * Endpoint::REQUEST_STATE_BYTES;
-        let allowance = Allowance::reserve(memory, get_guaranteed_bytes(), bookkeeping_bytes)?;
-        let assembler = Mutex::new(Assembler::new(Allowance::reserve(memory, 0, 0)?, space.clone()));
+        let allowance =
+            Allowance::reserve(memory, get_guaranteed_bytes(), bookkeeping_bytes, hub.may_borrow)?;
+        let assembler =
+            Mutex::new(Assembler::new(Allowance::reserve(memory, 0, 0, hub.may_borrow)?, space.clone()));
         let status = Arc::new(Status { failure: Default::default(), changed: Arc::default() });
         let class = memory.get_priority().class;
         hub.update(|endpoint| endpoint.add_inbox(exchange_id, class, status.clone(), allowance.clone()))?;

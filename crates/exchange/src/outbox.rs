@@ -83,8 +83,12 @@ impl Outbox {
         space: &SpillSpace,
     ) -> Result<Self> {
         let count = destinations.len();
-        let allowance =
-            Allowance::reserve(memory, get_guaranteed_bytes(count), count * DESTINATION_STATE_BYTES)?;
+        let allowance = Allowance::reserve(
+            memory,
+            get_guaranteed_bytes(count),
+            count * DESTINATION_STATE_BYTES,
+            hub.may_borrow,
+        )?;
         let status = Arc::new(Status { failure: Default::default(), changed: allowance.changed.clone() });
         let class = memory.get_priority().class;
         hub.update(|endpoint| endpoint.add_outbox(exchange_id, destinations, class, status.clone()))?;

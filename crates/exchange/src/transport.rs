@@ -38,11 +38,20 @@ pub struct TransportConfig {
     pub socket_bytes: usize,
     /// How long a peer may take to accept a connection, or stay silent while it owes a reply.
     pub peer_timeout: Duration,
+    /// Tests turn it off to confine every outbox and inbox to its minimum reservation.
+    pub may_borrow: bool,
 }
 
 impl TransportConfig {
     pub fn new(worker_id: WorkerId, listen_address: SocketAddr, link: Link) -> Self {
-        Self { worker_id, listen_address, link, socket_bytes: 8 << 20, peer_timeout: Duration::from_secs(10) }
+        Self {
+            worker_id,
+            listen_address,
+            link,
+            socket_bytes: 8 << 20,
+            peer_timeout: Duration::from_secs(10),
+            may_borrow: true,
+        }
     }
 }
 
@@ -51,13 +60,19 @@ type DialFunction = Box<dyn Fn(Peer, ConnectionHandle) + Send + Sync>;
 /// The endpoint behind its lock, shared by outboxes, inboxes and connections.
 pub(crate) struct Hub {
     pub(crate) worker_id: WorkerId,
+    pub(crate) may_borrow: bool,
     endpoint: Mutex<Endpoint>,
     dial: DialFunction,
 }
 
 impl Hub {
-    pub(crate) fn new(worker_id: WorkerId, socket_bytes: usize, dial: DialFunction) -> Self {
-        Self { worker_id, endpoint: Mutex::new(Endpoint::new(worker_id, socket_bytes)), dial }
+    pub(crate) fn new(
+        worker_id: WorkerId,
+        socket_bytes: usize,
+        may_borrow: bool,
+        dial: DialFunction,
+    ) -> Self {
+        Self { worker_id, may_borrow, endpoint: Mutex::new(Endpoint::new(worker_id, socket_bytes)), dial }
     }
 
     /// Runs `update` under the lock, and then performs its effects.
@@ -81,7 +96,8 @@ pub struct Transport {
 impl Transport {
     /// Starts listening. All network tasks run on the Tokio runtime within which this is called.
     pub fn bind(config: TransportConfig) -> Result<Arc<Self>> {
-        let TransportConfig { worker_id, listen_address, link, socket_bytes, peer_timeout } = config;
+        let TransportConfig { worker_id, listen_address, link, socket_bytes, peer_timeout, may_borrow } =
+            config;
         let link =
             link.with_socket_buffer_bytes(2 * MAX_FRAME_BYTES as u32).with_handshake_timeout(peer_timeout);
         let listener = link.listen(listen_address)?;
@@ -94,7 +110,7 @@ impl Transport {
                 }
             });
             Network {
-                hub: Arc::new(Hub::new(worker_id, socket_bytes, dial)),
+                hub: Arc::new(Hub::new(worker_id, socket_bytes, may_borrow, dial)),
                 link,
                 peer_timeout,
                 dial_permits: Semaphore::new(MAX_CONCURRENT_DIALS),
@@ -117,7 +133,7 @@ impl Transport {
     }
 
     /// Must be called before any sender of the exchange pushes. It reserves [`crate::get_inbox_minimum_bytes`],
-    /// and if the pool is full, makes others spill on the calling thread.
+    /// which should be an unused part of the query's minimum.
     pub fn open_inbox(
         &self,
         exchange_id: ExchangeId,
@@ -128,8 +144,8 @@ impl Transport {
         Inbox::open(self.network.hub.clone(), exchange_id, sender_count, memory, space)
     }
 
-    /// `destinations` must be distinct workers. It reserves [`crate::get_outbox_minimum_bytes`], and if the pool
-    /// is full, makes others spill on the calling thread.
+    /// `destinations` must be distinct workers. It reserves [`crate::get_outbox_minimum_bytes`], which
+    /// should be an unused part of the query's minimum.
     pub fn open_outbox(
         &self,
         exchange_id: ExchangeId,

@@ -37,7 +37,7 @@ impl Fixture {
         let memory =
             MemoryPool::new(1 << 30).create_account(0, Priority { class: QueryClass::Long, deadline: 0 });
         let handle = endpoint.accept_connection(WorkerId(1)).unwrap();
-        Self { endpoint, handle, allowance: Allowance::reserve(&memory, 0, 0).unwrap() }
+        Self { endpoint, handle, allowance: Allowance::reserve(&memory, 0, 0, true).unwrap() }
     }
 
     /// Opens an exchange towards `worker_id`, and queues `segment_count` segments.

@@ -95,7 +95,7 @@ impl World {
         let (sender, dials) = mpsc::channel();
         let dial = Box::new(move |peer, handle| drop(sender.send((peer, handle))));
         self.workers.borrow_mut().push(Rc::new(Worker {
-            hub: Arc::new(Hub::new(peer.worker_id, socket_bytes, dial)),
+            hub: Arc::new(Hub::new(peer.worker_id, socket_bytes, true, dial)),
             peer,
             pool: MemoryPool::new(pool_bytes),
             crashed: CancellationToken::new(),

@@ -61,6 +61,10 @@ pub struct WorkerConfig {
     #[arg(long, hide = true, value_name = "P")]
     pub refusal_probability: Option<f64>,
 
+    /// Confine every exchange to its minimum reservation. It only slows queries down, so it is for tests
+    #[arg(long, hide = true)]
+    pub minimum_credit: bool,
+
     #[command(flatten)]
     pub link: LinkConfig,
 }
