@@ -27,8 +27,7 @@ impl Allowance {
         bookkeeping_bytes: usize,
         may_borrow: bool,
     ) -> Result<Arc<Self>> {
-        let mut reservation =
-            memory.create_reservation(if *crate::outbox::IS_SEALED { Usage::State } else { Usage::Stream });
+        let mut reservation = memory.create_reservation(Usage::Stream);
         let bytes = guaranteed_bytes + bookkeeping_bytes;
         if !reservation.try_grow_guaranteed(bytes) {
             bail!(OutOfMemory, "cannot reserve the minimum of {bytes} bytes for an exchange");

@@ -32,10 +32,6 @@ use crate::staging::{Recipients, Sealed, Staging};
 use crate::transport::Hub;
 use crate::wire::ChannelId;
 
-/// An experiment: outboxes announce nothing until their producer has finished.
-pub(crate) static IS_SEALED: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("EXCHANGE_EXPERIMENT_SEALED").is_some());
-
 /// The sealed bytes above which an outbox is congested. It halves along with the frame size.
 const MAX_BACKLOG_BYTES: usize = 6 * MAX_FRAME_BYTES;
 /// Staged pages are sealed once no frame has filled up for this long, plus `LINGER_PER_DESTINATION`.
@@ -71,7 +67,6 @@ pub(crate) struct OutboxCore {
     destination_count: usize,
     next_page_id: AtomicU64,
     has_sealed_recently: AtomicBool,
-    is_held: AtomicBool,
     /// Set if the last reload ran out of memory, in which case the next waits for the backlog to drain.
     was_reload_refused: AtomicBool,
     /// They wake the background task when the staging or the overflow stops being empty.
@@ -111,7 +106,6 @@ impl Outbox {
             has_sealed_recently: AtomicBool::new(false),
             was_reload_refused: AtomicBool::new(false),
             has_staged: Notify::new(),
-            is_held: AtomicBool::new(*IS_SEALED),
             has_spilled: Notify::new(),
         });
         memory.register_holder(Arc::downgrade(&state) as Weak<dyn Revocable>);
@@ -145,9 +139,6 @@ impl Outbox {
     /// Returns whether the producer should call [`Self::wait_until_ready`] before it pushes more.
     pub fn is_congested(&self) -> bool {
         let state = &self.state;
-        if state.is_held.load(SeqCst) {
-            return false;
-        }
         state.get_backlog_bytes() > state.get_backlog_limit_bytes()
             || !state.overflow.is_empty()
             || state.status.failure.get().is_some()
@@ -162,10 +153,6 @@ impl Outbox {
     pub async fn finish(&self) -> Result<Vec<u64>> {
         let state = &self.state;
         state.seal_all();
-        if state.is_held.swap(false, SeqCst) {
-            state.hub.update(|endpoint| endpoint.release_outbox(state.exchange_id));
-            state.has_spilled.notify_one();
-        }
         state.wait_until(|| state.is_drained()).await?;
         Ok(state.staging.lock().list_row_counts())
     }
@@ -227,10 +214,6 @@ impl OutboxCore {
         })?;
         if refused.is_empty() {
             return Ok(());
-        }
-        if self.is_held.load(SeqCst) {
-            self.revoke(usize::MAX);
-            return self.spill(refused.iter().map(|(recipients, piece)| (recipients, *piece)));
         }
         // Other holders spill only for an outbox that its receivers keep up with.
         let refused_bytes = refused.iter().map(|(_, piece)| piece.bytes.len()).sum::<usize>();
@@ -296,7 +279,7 @@ impl OutboxCore {
 
     /// Waits until [`Self::reload`] has something to read, and room for it.
     pub(crate) async fn wait_for_reload(&self) -> Result<()> {
-        while self.overflow.is_empty() || self.is_held.load(SeqCst) {
+        while self.overflow.is_empty() {
             self.has_spilled.notified().await;
         }
         let was_refused = self.was_reload_refused.load(SeqCst);
@@ -344,9 +327,7 @@ impl Revocable for OutboxCore {
     /// Spills the whole backlog.
     fn revoke(&self, _bytes: usize) {
         let mut sealed = Sealed::new();
-        self.update_staging(|staging, _| {
-            if *IS_SEALED { staging.seal_all(&mut sealed) } else { staging.yield_memory(&mut sealed) }
-        });
+        self.update_staging(|staging, _| staging.yield_memory(&mut sealed));
 
         // A broadcast segment is in several queues, and is written once.
         let mut indexes = HashMap::new();

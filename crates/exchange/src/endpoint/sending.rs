@@ -79,12 +79,11 @@ pub(super) struct OutboxState {
     pub(super) channels: Vec<Channel>,
     /// The index of this worker's own channel. Its inbox takes segments straight from the queue.
     local_destination: Option<usize>,
-    is_held: bool,
 }
 
 impl OutboxState {
     pub(super) fn get_local_channel(&mut self) -> Option<&mut Channel> {
-        Some(&mut self.channels[self.local_destination.filter(|_| !self.is_held)?])
+        Some(&mut self.channels[self.local_destination?])
     }
 }
 
@@ -117,24 +116,9 @@ impl Endpoint {
         let local_destination = destinations.iter().position(|peer| peer.worker_id == self.worker_id);
         self.outboxes.insert(
             exchange_id,
-            OutboxState {
-                class,
-                status,
-                channels: channels.collect(),
-                local_destination,
-                is_held: *crate::outbox::IS_SEALED,
-            },
+            OutboxState { class, status, channels: channels.collect(), local_destination },
         );
         Ok(())
-    }
-
-    /// Announces everything that a sealed outbox has held back.
-    pub(crate) fn release_outbox(&mut self, exchange_id: ExchangeId) {
-        let outbox = self.outboxes.get_mut(&exchange_id).expect("the outbox is open");
-        outbox.is_held = false;
-        for destination in 0..outbox.channels.len() as u32 {
-            self.enqueue_segments(ChannelId { exchange_id, destination }, []);
-        }
     }
 
     /// Grants that are still to come are answered with empty frames.
@@ -156,9 +140,6 @@ impl Endpoint {
         for segment in segments {
             channel.queued_bytes += segment.bytes.len();
             channel.queue.push_back(segment);
-        }
-        if outbox.is_held {
-            return;
         }
         if channel.peer.worker_id == self.worker_id {
             match self.inboxes.get(&channel_id.exchange_id) {
