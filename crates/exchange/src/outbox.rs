@@ -28,7 +28,7 @@ use crate::allowance::Allowance;
 use crate::endpoint::{Endpoint, MAX_FRAME_BYTES, Status};
 use crate::overflow::Overflow;
 use crate::segment::{MAX_SEGMENT_BYTES, Piece, Segment};
-use crate::staging::{Recipients, Sealed, Staging};
+use crate::staging::{Recipients, Sealed, Staging, rotate_indexes};
 use crate::transport::Hub;
 use crate::wire::ChannelId;
 
@@ -260,7 +260,9 @@ impl OutboxCore {
             };
             match recipients {
                 Recipients::One(destination) => [destination].into_iter().for_each(enqueue),
-                Recipients::All => (0..self.destination_count as u32).for_each(enqueue),
+                Recipients::All => rotate_indexes(self.destination_count, self.hub.worker_id.0 as usize)
+                    .map(|index| index as u32)
+                    .for_each(enqueue),
                 Recipients::Some(destinations) => destinations.into_iter().for_each(enqueue),
             }
         }

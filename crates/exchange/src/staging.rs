@@ -31,6 +31,12 @@ pub(crate) enum Recipients {
 /// Segments that are ready to be queued.
 pub(crate) type Sealed = Vec<(Recipients, Vec<Arc<Segment>>)>;
 
+/// Returns `0..count` from a start that depends on `seed`, so that senders do not all begin with the same receiver.
+pub(crate) fn rotate_indexes(count: usize, seed: usize) -> impl Iterator<Item = usize> {
+    let start = seed % count.max(1);
+    (start..count).chain(0..start)
+}
+
 #[derive(Default)]
 struct Slot {
     open_segment: Option<Segment>,
@@ -111,7 +117,7 @@ impl Staging {
     }
 
     pub(crate) fn seal_all(&mut self, sealed: &mut Sealed) {
-        (0..self.slots.len()).for_each(|index| self.seal_slot(index, sealed));
+        rotate_indexes(self.slots.len(), self.seed).for_each(|index| self.seal_slot(index, sealed));
     }
 
     /// Seals everything and halves the frame size.
@@ -130,8 +136,8 @@ impl Staging {
     /// Slots fill at equal rates. Staggering their first frames halves the peak memory, and avoids bursts.
     fn stagger_limits(&mut self) {
         let (frame_bytes, slot_count) = (self.get_frame_bytes(), self.slots.len());
-        for (slot, rank) in self.slots.iter_mut().zip(self.seed % slot_count..) {
-            slot.limit_bytes = (frame_bytes * (rank % slot_count + 1) / slot_count) as u32;
+        for (index, rank) in rotate_indexes(slot_count, self.seed).zip(1..) {
+            self.slots[index].limit_bytes = (frame_bytes * rank / slot_count) as u32;
         }
     }
 

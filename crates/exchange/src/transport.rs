@@ -25,8 +25,8 @@ use crate::outbox::OutboxCore;
 use crate::{ExchangeId, Inbox, Outbox, TransportMetrics};
 
 /// Bounds the memory of handshakes, and the burst when every worker dials every other.
-const MAX_CONCURRENT_DIALS: usize = 32;
-const REDIAL_DELAY: Duration = Duration::from_millis(100);
+const MAX_CONCURRENT_DIALS: usize = 8;
+const REDIAL_DELAY: Duration = Duration::from_millis(500);
 /// Bounds the unreserved memory of reloading overflows: one extent for each.
 const MAX_CONCURRENT_RELOADS: usize = 2;
 
@@ -242,31 +242,34 @@ impl Network {
     }
 
     async fn run_dialed_connection(self: Arc<Self>, peer: Peer, handle: ConnectionHandle) {
-        let connect = Box::pin(async {
-            let _permit = self.dial_permits.acquire().await;
-            let stream = timeout(self.peer_timeout, self.dial(&peer)).await.map_err(|_| {
-                error!(
-                    ConnectionFailure,
-                    "no connection to {} within {:?}", peer.exchange_address, self.peer_timeout
-                )
-            })??;
-            self.hub.update(|endpoint| endpoint.establish_connection(&handle))?;
-            Ok(stream)
-        });
-        run_connection(&self.hub, &handle, connect).await;
+        run_connection(&self.hub, &handle, Box::pin(self.dial(&peer, &handle))).await;
     }
 
-    async fn dial(&self, peer: &Peer) -> Result<Connection> {
+    /// Each step has its own timeout, because on an overloaded cluster the sum of the steps proves no fault.
+    async fn dial(&self, peer: &Peer, handle: &ConnectionHandle) -> Result<Connection> {
+        let (address, peer_timeout) = (peer.exchange_address, self.peer_timeout);
         let ids = u128::from(self.hub.worker_id.0) << 64 | u128::from(peer.worker_id.0);
-        loop {
-            let mut stream = self.link.connect(peer.exchange_address).await?;
+        // A peer that still holds a dead connection rejects the dial until its own timeout has passed.
+        for _ in 0..=2 * peer_timeout.as_millis() / REDIAL_DELAY.as_millis() {
+            let permit = self.dial_permits.acquire().await;
+            self.hub.update(|endpoint| endpoint.begin_dial(handle))?;
+            let mut stream = self.link.connect(address).await?;
             write_and_flush(&mut stream, &ids.to_be_bytes()).await?;
-            match stream.read_u8().await.map_err(convert_error)? {
-                verdict if verdict == Verdict::Accepted as u8 => return Ok(stream),
-                verdict if verdict == Verdict::Duplicate as u8 => tokio::time::sleep(REDIAL_DELAY).await,
-                _ => bail!(ConnectionFailure, "another process listens on {}", peer.exchange_address),
+            let verdict = timeout(peer_timeout, stream.read_u8())
+                .await
+                .map_err(|_| error!(ConnectionFailure, "no answer from {address} within {peer_timeout:?}"))?
+                .map_err(convert_error)?;
+            if verdict == Verdict::Accepted as u8 {
+                self.hub.update(|endpoint| endpoint.establish_connection(handle))?;
+                return Ok(stream);
             }
+            if verdict != Verdict::Duplicate as u8 {
+                bail!(ConnectionFailure, "another process listens on {address}");
+            }
+            drop((permit, stream));
+            tokio::time::sleep(REDIAL_DELAY).await;
         }
+        bail!(ConnectionFailure, "{address} rejects every connection as a duplicate, but makes none itself")
     }
 }
 

@@ -21,6 +21,7 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::ExchangeId;
+use crate::allowance::Lease;
 use crate::wire::{Message, Outgoing};
 pub(crate) use receiving::InboxPoll;
 use receiving::{InboxState, IssuedGrant, Request};
@@ -132,9 +133,17 @@ fn compute_frame_cost(byte_count: u32) -> usize {
     byte_count as usize + FRAME_OVERHEAD_BYTES
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ConnectionPhase {
+    /// The driver has yet to start dialing.
+    Queued,
+    Dialing,
+    Established,
+}
+
 struct Connection {
     handle: ConnectionHandle,
-    is_established: bool,
+    phase: ConnectionPhase,
     /// Everything but the frames and announcements of long queries counts as short.
     output: ByClass<VecDeque<Outgoing>>,
     silent_tick_count: u32,
@@ -143,6 +152,8 @@ struct Connection {
     open_announcement_count: usize,
     /// Frames that the peer has yet to acknowledge.
     send_budget: Budget,
+    /// Whether any of them has requested its acknowledgement.
+    awaits_acknowledgement: bool,
     /// Grants from the peer that wait for `send_budget`.
     deferred_grants: Vec<ReceivedGrant>,
 
@@ -184,7 +195,7 @@ impl Connection {
     }
 
     fn is_awaiting_reply(&self) -> bool {
-        self.open_announcement_count + self.send_budget.used_bytes + self.issued_grants.len() > 0
+        self.open_announcement_count > 0 || self.awaits_acknowledgement || !self.issued_grants.is_empty()
     }
 }
 
@@ -235,23 +246,29 @@ impl Endpoint {
     /// smaller id wins. A rejected worker dials again unless the winning socket reaches it first.
     pub(crate) fn accept_connection(&mut self, worker_id: WorkerId) -> Option<ConnectionHandle> {
         let Some(connection) = self.connections.get_mut(&worker_id) else {
-            return Some(self.add_connection(worker_id, true));
+            return Some(self.add_connection(worker_id, ConnectionPhase::Established));
         };
-        if connection.is_established {
+        if connection.phase == ConnectionPhase::Established {
             // If the peer has lost this connection, its kernel answers the ping with a reset.
             connection.send_control(Message::Ping, &mut self.effects);
             return None;
         }
-        (worker_id < self.worker_id).then(|| {
+        (connection.phase == ConnectionPhase::Queued || worker_id < self.worker_id).then(|| {
             std::mem::replace(&mut connection.handle, ConnectionHandle::new(worker_id)).closed.cancel();
-            connection.is_established = true;
+            connection.phase = ConnectionPhase::Established;
             connection.handle.clone()
         })
     }
 
+    /// Must precede the first attempt to dial. Until then, a socket from the peer always wins.
+    pub(crate) fn begin_dial(&mut self, handle: &ConnectionHandle) -> Result<()> {
+        self.get_connection(handle)?.0.phase = ConnectionPhase::Dialing;
+        Ok(())
+    }
+
     /// Records that the peer has accepted a dialed socket.
     pub(crate) fn establish_connection(&mut self, handle: &ConnectionHandle) -> Result<()> {
-        self.get_connection(handle)?.0.is_established = true;
+        self.get_connection(handle)?.0.phase = ConnectionPhase::Established;
         Ok(())
     }
 
@@ -285,7 +302,7 @@ impl Endpoint {
         &mut self,
         handle: &ConnectionHandle,
         message: Message,
-    ) -> Result<Option<crate::allowance::Lease>> {
+    ) -> Result<Option<Lease>> {
         let (connection, effects) = self.get_connection(handle)?;
         connection.silent_tick_count = 0;
         let queue_length = connection.output.get(QueryClass::Short).len() + connection.pending_request_count;
@@ -326,7 +343,8 @@ impl Endpoint {
     pub(crate) fn handle_tick(&mut self) {
         let mut silent_handles = Vec::new();
         for connection in self.connections.values_mut() {
-            let is_waiting = connection.is_established && connection.is_awaiting_reply();
+            let is_waiting =
+                connection.phase == ConnectionPhase::Established && connection.is_awaiting_reply();
             connection.silent_tick_count = if is_waiting { connection.silent_tick_count + 1 } else { 0 };
             match connection.silent_tick_count {
                 PING_TICK_COUNT => connection.send_control(Message::Ping, &mut self.effects),
@@ -339,15 +357,16 @@ impl Endpoint {
         }
     }
 
-    fn add_connection(&mut self, worker_id: WorkerId, is_established: bool) -> ConnectionHandle {
+    fn add_connection(&mut self, worker_id: WorkerId, phase: ConnectionPhase) -> ConnectionHandle {
         let handle = ConnectionHandle::new(worker_id);
         let connection = Connection {
             handle: handle.clone(),
-            is_established,
+            phase,
             output: ByClass::default(),
             silent_tick_count: 0,
             open_announcement_count: 0,
             send_budget: self.send_budget.create_peer_share(),
+            awaits_acknowledgement: false,
             deferred_grants: Vec::new(),
             issued_grants: Vec::new(),
             grant_budget: self.grant_budget.create_peer_share(),

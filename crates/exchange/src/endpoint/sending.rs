@@ -7,7 +7,8 @@ use plimsoll_protocol::execution::{Peer, QueryClass, WorkerId};
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::{
-    ByClass, Connection, Endpoint, MAX_FRAME_BYTES, Status, compute_frame_cost, get_open_connection,
+    ByClass, Connection, ConnectionPhase, Endpoint, MAX_FRAME_BYTES, Status, compute_frame_cost,
+    get_open_connection,
 };
 use crate::ExchangeId;
 use crate::segment::Segment;
@@ -151,7 +152,7 @@ impl Endpoint {
             let message = Message::Announce { channel_id, backlog_bytes: channel.get_backlog_bytes() };
             let (peer, class) = (channel.peer.clone(), outbox.class);
             if !self.connections.contains_key(&peer.worker_id) {
-                let handle = self.add_connection(peer.worker_id, false);
+                let handle = self.add_connection(peer.worker_id, ConnectionPhase::Queued);
                 self.effects.dials.push((peer.clone(), handle));
             }
             let connection = get_open_connection(&mut self.connections, peer.worker_id);
@@ -195,6 +196,7 @@ impl Endpoint {
                     "the peer acknowledged {cost_bytes} of {unacknowledged_bytes} bytes"
                 )
             })?;
+        connection.awaits_acknowledgement &= connection.send_budget.used_bytes > 0;
         self.send_budget.used_bytes -= cost_bytes;
         for grant in std::mem::take(&mut connection.deferred_grants).into_iter().rev() {
             self.blocked_grants.get(grant.class).push_front(grant);
@@ -284,6 +286,7 @@ impl Endpoint {
             requests_acknowledgement: connection.send_budget.is_half_used()
                 || self.send_budget.is_half_used(),
         };
+        connection.awaits_acknowledgement |= header.requests_acknowledgement;
         connection.send(class, Outgoing { message: Message::Frame(header), segments }, &mut self.effects);
     }
 }

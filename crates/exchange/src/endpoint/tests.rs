@@ -106,10 +106,15 @@ fn announcement_follows_the_channels_previous_frame() {
 
 #[test]
 fn socket_of_the_smaller_id_wins_when_both_workers_dial() {
-    for (peer_id, is_accepted) in [(WorkerId(4), true), (WorkerId(6), false)] {
+    for (peer_id, is_dialing, is_accepted) in
+        [(WorkerId(4), true, true), (WorkerId(6), true, false), (WorkerId(6), false, true)]
+    {
         let mut fixture = Fixture::new();
         fixture.open_outbox(0, peer_id, QueryClass::Long, 1);
         let (_, dial_handle) = fixture.endpoint.take_effects().dials.pop().unwrap();
+        if is_dialing {
+            fixture.endpoint.begin_dial(&dial_handle).unwrap();
+        }
         let accepted_handle = fixture.endpoint.accept_connection(peer_id);
         assert_eq!(
             (accepted_handle.is_some(), dial_handle.closed.is_cancelled()),

@@ -171,6 +171,7 @@ impl World {
         handle: ConnectionHandle,
     ) -> Result<DuplexStream> {
         let deadline = self.tick.get() + TIMEOUT_TICK_COUNT;
+        dialer.hub.update(|endpoint| endpoint.begin_dial(&handle))?;
         loop {
             let peer = self.workers.borrow().iter().find(|worker| worker.peer.worker_id == peer_id).cloned();
             let peer = peer.ok_or_else(|| error!(ConnectionFailure, "connection refused"))?;

@@ -88,7 +88,7 @@ async fn shuffle_with_ample_memory_spills_nothing() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn workers_that_dial_at_once_keep_one_tls_connection_per_peer() {
     let shuffle = Shuffle { worker_count: 20, batch_count: 2, ..SHUFFLE };
-    for worker in shuffle.run(WorkerOptions { has_tls: true, ..Default::default() }).await {
+    for worker in &shuffle.run(WorkerOptions { has_tls: true, ..Default::default() }).await {
         assert_eq!(worker.transport.get_metrics().connection_count, 19);
     }
 }
