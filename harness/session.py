@@ -81,6 +81,14 @@ class Store:
             return self.list_keys(prefix)
         return sorted(entry.path for entry in entries if entry.is_file)
 
+    def is_claimed(self, query_id: str) -> bool:
+        """Return whether a coordinator lists the query as live."""
+        try:
+            return any(query_id.encode() in self.read_object(key) for key in self.list_keys("activity"))
+        except OSError:
+            # The coordinator replaced or removed the object after the listing.
+            return False
+
     def read_object(self, key: str) -> bytes:
         with self.filesystem.open_input_stream(key) as stream:
             return bytes(stream.read())

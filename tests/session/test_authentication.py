@@ -84,6 +84,7 @@ def test_only_administrators_see_and_cancel_the_queries_of_others(cluster):
             for sql in [f"CANCEL QUERY '{query_id}'", f"SELECT count(*) FROM query_result('{saved_id}')"]:
                 with raises_sqlstate("42704"):
                     other.execute(sql)
+            assert other.execute(f"SELECT pg_cancel_backend({owner.info.backend_pid})").fetchall() == [(False,)]
             assert other.execute("SELECT DISTINCT user_name FROM system.queries").fetchall() == [("wanda",)]
             admin.execute(f"CANCEL QUERY '{query_id}'")
             assert future.exception(30).sqlstate == "57014"

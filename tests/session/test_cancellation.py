@@ -13,11 +13,20 @@ def wait_for_state(cluster, condition, state):
     wait_until(lambda: cluster.fetch_rows(sql), f"the query is {state}", 30)
 
 
-@pytest.mark.parametrize("method", ["request", "query_id"])
-def test_cancel(cluster, connection, method):
+@pytest.mark.parametrize(
+    "sql",
+    [
+        None,
+        "CANCEL QUERY '{query_id}'",
+        "SELECT pg_cancel_backend({pid})",
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid='{pid}'",
+    ],
+)
+def test_cancel(cluster, connection, sql):
+    [(pid,)] = connection.execute("SELECT pg_backend_pid()")
     with run_in_background(connection, ENDLESS_QUERY) as (query_id, future):
         wait_for_state(cluster, f"query_id = '{query_id}'", "running")
-        connection.cancel_safe() if method == "request" else cluster.execute(f"CANCEL QUERY '{query_id}'")
+        cluster.execute(sql.format(query_id=query_id, pid=pid)) if sql else connection.cancel_safe()
         with raises_sqlstate("57014", "user request"):
             future.result(30)
     wait_for_state(cluster, f"query_id = '{query_id}'", "cancelled")

@@ -53,9 +53,10 @@ def test_table_is_visible_at_once_and_its_files_go_with_it(cluster, connection, 
 def test_failed_or_cancelled_creation_leaves_nothing(cluster, connection, store):
     with raises_sqlstate("22012"):
         connection.execute("CREATE TABLE partial AS SELECT 1 / (value - 299999) AS inverse FROM numbers")
-    with run_in_background(connection, f"CREATE TABLE partial AS {ENDLESS_QUERY}") as (_, future):
-        pass
-    assert future.exception().sqlstate == "57014"
+    with run_in_background(connection, f"CREATE TABLE partial AS {ENDLESS_QUERY}") as (query_id, future):
+        wait_until(lambda: store.is_claimed(query_id), "the coordinator has claimed the query", 30)
+        cluster.coordinators[1].execute(f"CANCEL QUERY '{query_id}'")
+        assert future.exception(30).sqlstate == "57014"
     with raises_sqlstate("42P01"):
         connection.execute("SELECT * FROM partial")
     wait_until(lambda: not store.list_keys("tables"), "the files are deleted", 30)

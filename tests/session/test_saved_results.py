@@ -80,11 +80,7 @@ def test_history_survives_a_restart_and_reports_lost_queries(start_cluster, stor
         with raises_sqlstate("42P01"):
             connection.execute("SELECT * FROM missing")
         with run_in_background(connection, ENDLESS_QUERY) as (query_id, future):
-
-            def is_claimed():
-                return any(query_id.encode() in store.read_object(key) for key in store.list_keys("activity"))
-
-            wait_until(is_claimed, "the coordinator has claimed the query", 30)
+            wait_until(lambda: store.is_claimed(query_id), "the coordinator has claimed the query", 30)
             cluster.coordinators[0].kill()
             assert isinstance(future.exception(30), psycopg.OperationalError)
         store.write_object(f"results/{query_id}.1/0000-000000.v1.arrows", b"unpublished")

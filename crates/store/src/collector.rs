@@ -13,7 +13,7 @@ use plimsoll_protocol::result::ResultTarget;
 use plimsoll_protocol::{Result, error};
 use tokio::time::Instant;
 
-use crate::history::{ACTIVITY_PREFIX, HISTORY_PREFIX, Records};
+use crate::history::{ACTIVITY_PREFIX, CANCELLATION_PREFIX, HISTORY_PREFIX, Records};
 use crate::manifest::MANIFEST_PREFIX;
 use crate::part_file::{get_attempt_prefix, get_parts_root};
 use crate::{Change, Definition, Outcome, QueryRecord, Store};
@@ -110,8 +110,10 @@ impl Collector {
         if Instant::now() < self.next_expiry {
             return Ok(());
         }
+        let Retention { results, history, .. } = self.retention;
+        self.next_expiry = Instant::now() + MAX_EXPIRY_INTERVAL.min(results / 4);
         for (prefix, retention) in
-            [(MANIFEST_PREFIX, self.retention.results), (HISTORY_PREFIX, self.retention.history)]
+            [(MANIFEST_PREFIX, results), (CANCELLATION_PREFIX, results), (HISTORY_PREFIX, history)]
         {
             for object in self.store.list_objects(prefix).await? {
                 if SystemTime::from(object.last_modified).elapsed().is_ok_and(|age| age > retention) {
@@ -121,7 +123,6 @@ impl Collector {
         }
         // Another collector may have expired a manifest, and failed before it deleted the parts.
         self.published.retain(|_| !rand::random_ratio(1, 16));
-        self.next_expiry = Instant::now() + MAX_EXPIRY_INTERVAL.min(self.retention.results / 4);
         Ok(())
     }
 

@@ -1,4 +1,5 @@
 //! The records of queries: `history/` has those that ended, and `activity/` each coordinator's live ones.
+//! `cancellations/` asks other coordinators to stop theirs.
 
 use std::collections::HashSet;
 use std::time::SystemTime;
@@ -6,6 +7,7 @@ use std::time::SystemTime;
 use futures::{StreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +16,7 @@ use crate::document::Document;
 
 pub(crate) const HISTORY_PREFIX: &str = "history";
 pub(crate) const ACTIVITY_PREFIX: &str = "activity";
+pub(crate) const CANCELLATION_PREFIX: &str = "cancellations";
 const READ_CONCURRENCY: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +86,26 @@ impl Store {
             [] => self.delete_object(&key).await,
             _ => self.write_records(&key, &Records::new(queries)).await,
         }
+    }
+
+    /// Returns the queries that any coordinator has claimed as live.
+    pub async fn read_activity(&self) -> Result<Vec<QueryRecord>> {
+        let mut queries = Vec::new();
+        for object in self.list_objects(ACTIVITY_PREFIX).await? {
+            let records = self.read_document::<Records>(object.location.as_ref()).await?;
+            queries.extend(records.into_iter().flat_map(|records| records.queries));
+        }
+        Ok(queries)
+    }
+
+    pub async fn request_cancellation(&self, query_id: QueryId) -> Result<()> {
+        self.write_records(&format!("{CANCELLATION_PREFIX}/{query_id}"), &Records::new(&[])).await
+    }
+
+    /// A request stays listed until the retention of results ends.
+    pub async fn list_cancellations(&self) -> Result<Vec<QueryId>> {
+        let objects = self.list_objects(CANCELLATION_PREFIX).await?;
+        Ok(objects.iter().filter_map(|object| object.location.filename()?.parse().ok()).collect())
     }
 
     async fn write_records(&self, key: &str, records: &Records) -> Result<()> {

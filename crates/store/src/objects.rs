@@ -11,6 +11,7 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
+use plimsoll_protocol::result::ResultTarget;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_scan::{Location, Storage, normalize_url};
 use tokio::sync::Semaphore;
@@ -18,6 +19,7 @@ use tokio::sync::Semaphore;
 use crate::Catalog;
 use crate::commit_content;
 use crate::document::{Document, FORMAT_VERSION};
+use crate::part_file::get_parts_root;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// The bytes of verified parts that one process keeps between verification and delivery.
@@ -71,10 +73,14 @@ impl Store {
         let key = "format";
         if let Some(directory) = &self.directory {
             // It holds every user's results, and the password hashes.
-            let creation = tokio::fs::DirBuilder::new().recursive(true).mode(0o700).create(directory).await;
-            creation.map_err(|source| self.build_error(key, source))?;
+            for target in [ResultTarget::Client, ResultTarget::Table] {
+                let path = directory.join(get_parts_root(target));
+                let creation = tokio::fs::DirBuilder::new().recursive(true).mode(0o700).create(path).await;
+                creation.map_err(|source| self.build_error(key, source))?;
+            }
         }
-        self.create_document(key, &Marker {}).await?;
+        self.put_new(key, Marker {}.encode()?).await?;
+        self.sync_directory(key).await?;
         self.read_document::<Marker>(key).await?;
         match self.put_new(key, Marker {}.encode()?).await? {
             false => Ok(()),

@@ -105,7 +105,7 @@ impl PartFile {
         };
         file.sync_all()?;
         let path = directory.join(&key);
-        path.ancestors().skip(1).take(3).try_for_each(|parent| File::open(parent)?.sync_all())
+        path.ancestors().skip(1).take(2).try_for_each(|parent| File::open(parent)?.sync_all())
     }
 
     fn write_buffer(&mut self) -> io::Result<&mut File> {

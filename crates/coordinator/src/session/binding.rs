@@ -74,7 +74,7 @@ impl Session {
     }
 
     /// Returns the value of `expr` if it calls a function whose value depends only on the session.
-    fn evaluate_function(&self, expr: &Expr) -> Result<Option<(String, String)>> {
+    fn evaluate_function(&self, expr: &Expr) -> Result<Option<(String, Value)>> {
         let (name, arguments) = match expr {
             Expr::Function(function) => {
                 (function.name.0.last().and_then(|part| part.as_ident()), Some(&function.args))
@@ -89,6 +89,9 @@ impl Session {
             }
             ("current_catalog", _) | ("current_database", Some(_)) => CATALOG_NAME,
             ("current_schema", _) => USER_SCHEMA,
+            ("pg_backend_pid", Some(_)) => {
+                return Ok(Some((name, Value::Number(self.backend_pid.to_string(), false))));
+            }
             ("version", Some(_)) => &format!("PostgreSQL {SERVER_VERSION}"),
             ("current_setting", Some(FunctionArguments::List(list))) => match get_string_argument(&list.args)
             {
@@ -97,7 +100,7 @@ impl Session {
             },
             _ => return Ok(None),
         };
-        Ok(Some((name, value.into())))
+        Ok(Some((name, Value::SingleQuotedString(value.into()))))
     }
 }
 
@@ -170,7 +173,7 @@ impl<'a> Binder<'a> {
                 *expr = self.build_literal(parameter)?;
             }
         } else if let Some((_, value)) = self.session.evaluate_function(expr)? {
-            *expr = Expr::value(Value::SingleQuotedString(value));
+            *expr = Expr::value(value);
         }
         Ok(())
     }

@@ -57,6 +57,11 @@ pub enum Command {
     Transaction(TransactionCommand),
     /// Acts on state that belongs to the client protocol, which therefore executes it.
     Connection(ConnectionCommand),
+    /// Cancels the statement of another session. The client protocol executes this too.
+    CancelBackend {
+        function_name: &'static str,
+        backend_pid: i32,
+    },
 }
 
 #[derive(Clone, Debug)]

@@ -3,15 +3,16 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_store::{Collector, QueryRecord};
 use tokio::time::{Instant, sleep};
 
-use super::Service;
+use super::{Identity, Service};
 use crate::registry::MAX_ENDED_COUNT;
 use crate::{QueryInfo, QueryState, QueryStatistics};
 
-/// Also bounds how long another coordinator's change to a user takes to apply.
+/// Also bounds how long another coordinator's change to a user, or its cancellation, takes to apply.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 /// How many times activity is renewed, and collection runs, within one orphan timeout.
 const PASSES_PER_ORPHAN_TIMEOUT: u32 = 5;
@@ -111,6 +112,31 @@ impl Service {
         Ok(())
     }
 
+    async fn synchronize(&self) -> Result<()> {
+        self.store.read_catalog().await?;
+        self.flush_history().await?;
+        if !self.activity.lock().await.query_ids.is_empty() {
+            for query_id in self.store.list_cancellations().await? {
+                self.cluster.cancel_query(query_id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::cancel_query`], but also reaches a query that another coordinator has claimed.
+    pub(super) async fn cancel_query_anywhere(&self, identity: &Identity, query_id: QueryId) -> Result<()> {
+        if self.cluster.find_query(query_id).is_none() {
+            let claimed = self.store.read_activity().await?.into_iter().filter_map(parse_record);
+            if claimed
+                .filter(|info| info.query_id == query_id)
+                .any(|info| identity.may_access(&info.user_name))
+            {
+                return self.store.request_cancellation(query_id).await;
+            }
+        }
+        self.cancel_query(identity, query_id)
+    }
+
     fn get_pass_interval(&self) -> Duration {
         *self.config.orphan_timeout / PASSES_PER_ORPHAN_TIMEOUT
     }
@@ -133,7 +159,7 @@ async fn run_flushes(service: Weak<Service>) -> Option<()> {
     loop {
         sleep(FLUSH_INTERVAL).await;
         let service = service.upgrade()?;
-        if let Err(error) = service.flush_history().await.and(service.store.read_catalog().await) {
+        if let Err(error) = service.synchronize().await {
             tracing::warn!("cannot synchronize with the store: {error}");
         }
     }

@@ -68,6 +68,8 @@ pub enum Response {
 pub struct Session {
     service: Arc<Service>,
     identity: Identity,
+    /// What `pg_backend_pid()` returns.
+    pub backend_pid: i32,
     default_settings: Settings,
     settings: ScopedSettings,
     transaction: Option<Transaction>,
@@ -87,6 +89,7 @@ impl Session {
         let mut session = Self {
             service,
             identity,
+            backend_pid: 0,
             default_settings: settings,
             settings: ScopedSettings::default(),
             transaction: None,
@@ -95,6 +98,12 @@ impl Session {
         };
         session.reset_settings();
         (session, receiver)
+    }
+
+    /// Fails if the user was dropped or has a new password.
+    pub fn refresh_identity(&mut self) -> Result<&Identity> {
+        self.identity = self.service.refresh_identity(&self.identity)?;
+        Ok(&self.identity)
     }
 
     pub fn get_settings(&self) -> &Settings {
@@ -125,7 +134,7 @@ impl Session {
         if !matches!(statement.command, Command::Transaction(_)) {
             self.check_transaction()?;
         }
-        self.identity = self.service.refresh_identity(&self.identity)?;
+        self.refresh_identity()?;
         let tag = match &statement.command {
             Command::Transaction(command) => self.control_transaction(command)?,
             Command::Set { assignments, is_local } => {
@@ -139,10 +148,10 @@ impl Session {
                 return Ok(Response::Rows { rows: self.show_settings(name.as_deref())?, tag: Some("SHOW") });
             }
             Command::CancelQuery(query_id) => {
-                self.service.cancel_query(&self.identity, *query_id).map(|()| "CANCEL")?
+                self.service.cancel_query_anywhere(&self.identity, *query_id).await.map(|()| "CANCEL")?
             }
-            Command::Connection(_) => {
-                bail!(Unsupported, "cursors and DEALLOCATE need the PostgreSQL protocol")
+            Command::Connection(_) | Command::CancelBackend { .. } => {
+                bail!(Unsupported, "this statement needs the PostgreSQL protocol")
             }
             Command::Query(_) | Command::Explain { .. } | Command::CopyToClient { .. } => {
                 return self.execute_data_statement(statement, parameters, interrupt).await;

@@ -23,7 +23,12 @@ pub struct RelationInfo {
     pub schema: Option<SchemaRef>,
 }
 
-pub(super) fn compute_object_id(name: &str) -> i32 {
+/// The owner of `--data` has the id of PostgreSQL's bootstrap user, who owns the schemas.
+pub(super) fn compute_owner_id(owner: &str) -> i32 {
+    if owner == CATALOG_NAME { 10 } else { compute_object_id(owner) }
+}
+
+fn compute_object_id(name: &str) -> i32 {
     (FIRST_OBJECT_ID + (crc_fast::crc32_iscsi(name.as_bytes()) >> 2)) as i32
 }
 

@@ -29,6 +29,7 @@ pub struct EncodedRows {
 
 impl RowStream {
     pub fn new(schema: SchemaRef, batches: BoxStream<'static, Result<RecordBatch>>) -> Self {
+        let batches = batches.try_filter(|batch| std::future::ready(batch.num_rows() > 0));
         Self { schema, batches: batches.fuse().boxed(), remainder: None }
     }
 

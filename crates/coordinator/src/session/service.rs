@@ -52,7 +52,7 @@ pub struct ServiceConfig {
     pub result_retention: humantime::Duration,
 
     /// How long the store keeps the record of a query
-    #[arg(long, value_name = "DURATION", default_value = "30days")]
+    #[arg(long, value_name = "DURATION", default_value = "7days")]
     pub history_retention: humantime::Duration,
 
     /// How long the files of a dropped table, or of a lost coordinator's query, are kept

@@ -11,7 +11,7 @@ use plimsoll_planner::convert_error;
 use plimsoll_protocol::Result;
 use plimsoll_store::Definition;
 
-use super::relations::compute_object_id;
+use super::relations::compute_owner_id;
 use super::resolver::Purpose;
 use super::{RelationInfo, Session};
 use crate::{QueryInfo, WorkerInfo};
@@ -130,7 +130,7 @@ fn list_relation_columns(relations: &[RelationInfo]) -> Columns {
         ("relation_id", build_small_integers(relations, |info| info.id)),
         ("name", build_text(relations, |info| info.name.clone())),
         ("kind", build_text(relations, |info| describe(info).0.to_owned())),
-        ("owner_id", build_small_integers(relations, |info| compute_object_id(&info.relation.owner))),
+        ("owner_id", build_small_integers(relations, |info| compute_owner_id(&info.relation.owner))),
         ("owner", build_text(relations, |info| info.relation.owner.clone())),
         ("location", build_text(relations, |info| describe(info).1)),
         ("definition", build_text(relations, |info| describe(info).2)),

@@ -23,7 +23,7 @@ use super::wire::{Reader, Writer};
 use super::{Registration, build_shutdown_error};
 
 pub(super) struct Connection {
-    registration: Registration,
+    pub registration: Registration,
     pub reader: Reader,
     pub writer: Writer,
     pub session: Session,
@@ -57,7 +57,8 @@ impl Connection {
         reader: Reader,
         writer: Writer,
     ) -> Self {
-        let (session, notices) = Session::new(registration.server.service.clone(), identity, settings);
+        let (mut session, notices) = Session::new(registration.server.service.clone(), identity, settings);
+        session.backend_pid = registration.backend_pid;
         let (statements, portals, reported_settings) = Default::default();
         Self {
             registration,
@@ -123,8 +124,8 @@ impl Connection {
                 self.writer.queue_error("ERROR", &error)?;
                 self.writer.flush().await
             }
-            // Keeps the buffer bounded if a client sends requests and never a `Sync`.
-            outcome => outcome.and(self.writer.write_encoded(&[]).await),
+            // A client may send any number of requests before a `Sync`.
+            outcome => outcome.and(self.writer.flush_if_full().await),
         }
     }
 
@@ -138,6 +139,7 @@ impl Connection {
             let state = PortalState::Bound { statement: Some(Arc::new(statement)), parameters: Vec::new() };
             self.portals.insert(String::new(), Portal::new(state, Vec::new()));
             self.execute_portal("", None, Description::RowsOnly).await?;
+            self.writer.flush_if_full().await?;
         }
         self.portals.remove("");
         Ok(())

@@ -43,6 +43,13 @@ pub fn expand_formats(codes: &[i16], value_count: usize) -> Result<Vec<ValueForm
     (0..value_count).map(get_format).collect()
 }
 
+/// Appends the body of the message `second` to that of the message `first`.
+fn join_messages(first: &mut Vec<u8>, second: &[u8]) {
+    first.extend_from_slice(&second[5..]);
+    let length = first.len() as u32 - 1;
+    first[1..5].copy_from_slice(&length.to_be_bytes());
+}
+
 impl Connection {
     pub fn queue_description(
         &mut self,
@@ -103,9 +110,19 @@ impl Connection {
             vec![code.into(); column_count],
         ))?;
         let encoder = self.build_encoder(format, COPY_DATA);
-        self.writer.write_encoded(&encoder.encode_header(&rows.schema)).await?;
-        let row_count = self.send_encoded(&mut rows, None, encoder.clone(), interrupt).await?;
-        self.writer.write_encoded(&encoder.encode_trailer()).await?;
+        let mut header = encoder.encode_header(&rows.schema);
+        let mut row_count = 0;
+        if encoder.format == RowFormat::BinaryCopy {
+            // Clients expect the binary header in one message with the first row, or else with the trailer.
+            let first_row = interrupt.run(rows.encode_rows(Some(1), encoder.clone()).try_next()).await?;
+            row_count = first_row.as_ref().map_or(0, |row| row.row_count);
+            join_messages(&mut header, &first_row.map_or_else(|| encoder.encode_trailer(), |row| row.bytes));
+        }
+        self.writer.write_encoded(&header).await?;
+        row_count += self.send_encoded(&mut rows, None, encoder.clone(), interrupt).await?;
+        if row_count > 0 {
+            self.writer.write_encoded(&encoder.encode_trailer()).await?;
+        }
         self.writer.queue_message(CopyDone::new()).map(|()| row_count)
     }
 

@@ -29,37 +29,47 @@ const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// How long interrupted statements have to tell their clients.
 const FINAL_MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The process id and the secret of `BackendKeyData`. Both are random.
-type CancelKey = (i32, i32);
+/// What other connections need to cancel a session's statement.
+struct Backend {
+    secret: i32,
+    user_name: String,
+    /// That of the latest statement.
+    interrupt: Interrupt,
+}
 
 pub struct PostgresServer {
     service: Arc<Service>,
     tls_acceptor: Option<TlsAcceptor>,
     is_tls_required: bool,
     max_connections: usize,
-    /// The latest statement of each session.
-    interrupts: Mutex<HashMap<CancelKey, Interrupt>>,
+    /// By the process id that the client was told, which is random.
+    backends: Mutex<HashMap<i32, Backend>>,
     draining: CancellationToken,
     tasks: TaskTracker,
 }
 
-/// A session's entry in [`PostgresServer::interrupts`].
+/// A session's entry in [`PostgresServer::backends`].
 struct Registration {
     server: Arc<PostgresServer>,
-    key: CancelKey,
+    backend_pid: i32,
+    secret: i32,
 }
 
 impl Registration {
     fn start_statement(&self, timeout: Option<Duration>) -> Interrupt {
         let interrupt = Interrupt::new(timeout);
-        self.server.interrupts.lock().insert(self.key, interrupt.clone());
+        self.server
+            .backends
+            .lock()
+            .entry(self.backend_pid)
+            .and_modify(|backend| backend.interrupt = interrupt.clone());
         interrupt
     }
 }
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.server.interrupts.lock().remove(&self.key);
+        self.server.backends.lock().remove(&self.backend_pid);
     }
 }
 
@@ -74,7 +84,7 @@ impl PostgresServer {
             tls_acceptor: tls_config.map(|tls_config| crate::tls::build_acceptor(tls_config, "postgresql")),
             is_tls_required: config.is_tls_required(),
             max_connections: config.max_connections.into(),
-            interrupts: Mutex::default(),
+            backends: Mutex::default(),
             draining: CancellationToken::new(),
             tasks: TaskTracker::new(),
         }
@@ -97,24 +107,38 @@ impl PostgresServer {
         self.draining.cancel();
         self.tasks.close();
         if tokio::time::timeout(timeout, self.tasks.wait()).await.is_err() {
-            self.interrupts.lock().values().for_each(|interrupt| interrupt.trigger(build_shutdown_error()));
+            self.backends
+                .lock()
+                .values()
+                .for_each(|backend| backend.interrupt.trigger(build_shutdown_error()));
             _ = tokio::time::timeout(FINAL_MESSAGE_TIMEOUT, self.tasks.wait()).await;
         }
     }
 
-    fn register_session(self: &Arc<Self>) -> Result<Registration> {
-        let mut interrupts = self.interrupts.lock();
-        if interrupts.len() >= self.max_connections {
+    fn register_session(self: &Arc<Self>, user_name: &str) -> Result<Registration> {
+        let mut backends = self.backends.lock();
+        if backends.len() >= self.max_connections {
             bail!(TooManyConnections, "too many clients: --max-connections is {}", self.max_connections);
         }
-        let key = (rand::random_range(1..i32::MAX), rand::random());
-        interrupts.insert(key, Interrupt::default());
-        Ok(Registration { server: self.clone(), key })
+        let (mut backend_pid, secret) = (0, rand::random());
+        while backend_pid == 0 || backends.contains_key(&backend_pid) {
+            backend_pid = rand::random_range(1..i32::MAX);
+        }
+        backends.insert(
+            backend_pid,
+            Backend { secret, user_name: user_name.into(), interrupt: Interrupt::default() },
+        );
+        Ok(Registration { server: self.clone(), backend_pid, secret })
     }
 
-    fn cancel_statement(&self, key: CancelKey) {
-        if let Some(interrupt) = self.interrupts.lock().get(&key) {
-            interrupt.trigger(error!(Cancelled, "canceling statement due to user request"));
-        }
+    /// Returns whether the session exists and `is_permitted` accepts it.
+    fn cancel_statement(&self, backend_pid: i32, is_permitted: impl Fn(&Backend) -> bool) -> bool {
+        let backends = self.backends.lock();
+        let backend = backends.get(&backend_pid).filter(|backend| is_permitted(backend));
+        backend
+            .inspect(|backend| {
+                backend.interrupt.trigger(error!(Cancelled, "canceling statement due to user request"))
+            })
+            .is_some()
     }
 }

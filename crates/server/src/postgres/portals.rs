@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
 use arrow::datatypes::SchemaRef;
 use futures::TryStreamExt;
 use pgwire::messages::extendedquery::PortalSuspended;
@@ -48,6 +49,11 @@ pub fn list_column_types(schema: &SchemaRef) -> Vec<Type> {
     schema.fields().iter().map(|field| get_postgres_type(field.data_type())).collect()
 }
 
+fn build_boolean_row(name: &str, value: bool) -> Result<RowStream> {
+    let batch = RecordBatch::try_from_iter([(name, Arc::new(BooleanArray::from(vec![value])) as ArrayRef)])?;
+    Ok(RowStream::from_batches(batch.schema(), vec![batch]))
+}
+
 fn build_missing_error(name: &str) -> Error {
     error!(UndefinedCursor, "cursor or portal \"{name}\" does not exist")
 }
@@ -83,6 +89,9 @@ impl Connection {
                     _ => Ok(None),
                 }
             }
+            Command::CancelBackend { function_name, .. } => {
+                Ok(Some(build_boolean_row(function_name, false)?.schema))
+            }
             _ => self.start_statement().run(self.session.describe(statement, parameters)).await,
         }
     }
@@ -117,8 +126,15 @@ impl Connection {
                 return self.writer.queue_message(EmptyQueryResponse::new());
             }
             PortalState::Bound { statement: Some(statement), parameters } => match &statement.command {
+                &Command::CancelBackend { function_name, backend_pid } => {
+                    let (identity, server) = (self.session.refresh_identity()?, &self.registration.server);
+                    let is_cancelled = server
+                        .cancel_statement(backend_pid, |backend| identity.may_access(&backend.user_name));
+                    Response::Rows { rows: build_boolean_row(function_name, is_cancelled)?, tag: None }
+                }
                 Command::Connection(command) => {
                     self.session.check_transaction()?;
+                    self.session.refresh_identity()?;
                     let output = (description, &portal.format_codes[..]);
                     let tag = self.run_connection_command(command, &parameters, output, &interrupt).await?;
                     return self.queue_tag(tag);

@@ -63,10 +63,8 @@ impl Handshake<'_> {
         let startup = match self.reader.read_message().await? {
             PgWireFrontendMessage::Startup(startup) => startup,
             PgWireFrontendMessage::CancelRequest(request) => {
-                request
-                    .secret_key
-                    .as_i32()
-                    .inspect(|&secret| self.server.cancel_statement((request.pid, secret)));
+                let secret = request.secret_key.as_i32();
+                self.server.cancel_statement(request.pid, |backend| Some(backend.secret) == secret);
                 return Ok(None);
             }
             _ => bail!(ProtocolViolation, "expected a start-up message"),
@@ -85,10 +83,12 @@ impl Handshake<'_> {
             None => self.authenticate(user_name).await?,
         };
         let settings = build_settings(&startup.parameters)?;
-        let registration = self.server.register_session()?;
+        let registration = self.server.register_session(user_name)?;
         self.writer.queue_message(Authentication::Ok)?;
-        self.writer
-            .queue_message(BackendKeyData::new(registration.key.0, SecretKey::I32(registration.key.1)))?;
+        self.writer.queue_message(BackendKeyData::new(
+            registration.backend_pid,
+            SecretKey::I32(registration.secret),
+        ))?;
         Ok(Some((registration, identity, settings)))
     }
 

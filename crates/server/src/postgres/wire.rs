@@ -147,6 +147,10 @@ impl Writer {
         self.output.write_all(messages).await.map_err(build_connection_error)
     }
 
+    pub async fn flush_if_full(&mut self) -> Result<()> {
+        if self.buffer.len() > WRITE_BYTES { self.flush().await } else { Ok(()) }
+    }
+
     /// Cancel-safe.
     pub async fn flush(&mut self) -> Result<()> {
         self.output.write_all_buf(&mut self.buffer).await.map_err(build_connection_error)?;

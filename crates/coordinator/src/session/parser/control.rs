@@ -30,7 +30,7 @@ const VERBS: &[&str] = &[
 ];
 
 pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
-    let Some(verb) = tokens.take_any(VERBS) else { return Ok(None) };
+    let Some(verb) = tokens.take_any(VERBS) else { return Ok(parse_cancel_backend(tokens)) };
     Ok(Some(match verb {
         "set" => parse_set(tokens)?,
         "reset" if tokens.take_words("all") => Command::ResetAll,
@@ -51,6 +51,17 @@ pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
         "cancel query" => Command::CancelQuery(tokens.parse_string()?.parse()?),
         _ => Command::Transaction(parse_transaction(tokens, verb)?),
     }))
+}
+
+/// Functions have no side effects in queries, so these two exist only in the statements that tools send.
+fn parse_cancel_backend(tokens: &mut Tokens) -> Option<Command> {
+    tokens.expect_words("select").ok()?;
+    tokens.take_words("pg_catalog .");
+    let function_name = tokens.take_any(&["pg_cancel_backend", "pg_terminate_backend"])?;
+    let prefix = tokens.take_any(&["( pid ) from pg_stat_activity where pid =", "("])?;
+    let backend_pid = tokens.parse_value().ok()?.parse().ok()?;
+    ((prefix != "(" || tokens.take_words(")")) && tokens.is_at_end())
+        .then_some(Command::CancelBackend { function_name, backend_pid })
 }
 
 fn parse_name_or_all(tokens: &mut Tokens) -> Result<Option<String>> {

@@ -185,7 +185,6 @@ CREATE FUNCTION to_regtype RETURN (
     SELECT max("$id") FROM (SELECT oid, typname FROM pg_catalog.pg_type) AS "$t" ("$id", "$name")
     WHERE $1::text IN ("$name", format_type("$id", -1))
 );
-CREATE FUNCTION current_schemas RETURN ARRAY[CASE WHEN $1 THEN 'pg_catalog' ELSE 'public' END, 'public'];
 CREATE FUNCTION array_to_string RETURN $1::text;
 CREATE FUNCTION pg_size_pretty RETURN $1::text || ' bytes';
 CREATE FUNCTION pg_encoding_to_char RETURN CASE $1 WHEN 6 THEN 'UTF8' ELSE '' END;

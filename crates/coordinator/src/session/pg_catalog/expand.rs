@@ -2,16 +2,18 @@
 
 use std::ops::ControlFlow;
 
+use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
-    self, AccessExpr, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
-    Select, SelectItem, Subscript, Value, VisitMut, VisitorMut,
+    self, AccessExpr, BinaryOperator, CaseWhen, DataType, Expr, FunctionArg, FunctionArgExpr,
+    FunctionArguments, Ident, Select, SelectItem, Subscript, Value, VisitMut, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use plimsoll_protocol::{Error, Result, bail};
 
 use super::{DEFINITIONS, get_base_name, get_column_name};
-use crate::session::binding::convert_to_control_flow;
+use crate::session::USER_SCHEMA;
+use crate::session::binding::{convert_to_control_flow, get_parameter_number};
 
 /// A macro may repeat its arguments, so nested calls could grow without this limit.
 const MAX_EXPANDED_BYTES: usize = 256 << 10;
@@ -68,7 +70,13 @@ impl Expander {
             Expr::CompoundFieldAccess { root, access_chain } => {
                 return Ok(select_element(root, access_chain));
             }
-            Expr::BinaryOp { op, .. } => {
+            Expr::BinaryOp { left, op, right } => {
+                // A reference to a function is text here, and PostgreSQL shows the id 0 as a dash.
+                if **right == build_number(0)
+                    && ["typreceive", "typsend"].contains(&get_column_name(left).as_str())
+                {
+                    **right = Expr::value(Value::SingleQuotedString("-".into()));
+                }
                 if let BinaryOperator::PGCustomBinaryOperator(parts) = op {
                     match parts.last().map(String::as_str) {
                         Some("~") => *op = BinaryOperator::PGRegexMatch,
@@ -112,10 +120,12 @@ impl Expander {
 
     /// An argument that the call omits is NULL.
     fn expand_macro(&mut self, name: &str, arguments: &[Expr]) -> Result<Option<Expr>> {
-        let Some(mut body) = DEFINITIONS.macros.get(name).cloned() else { return Ok(None) };
+        let Some(mut body) = DEFINITIONS.macros.get(name).cloned() else {
+            return Ok(evaluate_array_function(name, arguments));
+        };
         body.visit(self).break_value().map_or(Ok(()), Err)?;
         let substitution = ast::visit_expressions_mut(&mut body, |expr| {
-            if let Some(number) = crate::session::binding::get_parameter_number(expr) {
+            if let Some(number) = get_parameter_number(expr) {
                 let argument = arguments.get(number - 1).cloned();
                 *expr =
                     argument.map_or(Expr::value(Value::Null), |argument| Expr::Nested(Box::new(argument)));
@@ -146,13 +156,46 @@ fn list_arguments(arguments: &FunctionArguments) -> Vec<Expr> {
     list.args.iter().filter_map(get_expr).collect()
 }
 
-/// Evaluates `(ARRAY[...])[n]` for a literal `n`.
-fn select_element(array: &Expr, access_chain: &[AccessExpr]) -> Option<Expr> {
-    match (array, access_chain) {
-        (Expr::Nested(array), _) => select_element(array, access_chain),
-        (Expr::Array(array), [AccessExpr::Subscript(Subscript::Index { index })]) => {
-            array.elem.get(index.to_string().parse::<usize>().ok()?.checked_sub(1)?).cloned()
-        }
+fn get_elements(array: &Expr) -> Option<&[Expr]> {
+    match array {
+        Expr::Nested(array) => get_elements(array),
+        Expr::Array(array) => Some(&array.elem),
         _ => None,
     }
+}
+
+fn build_number(value: usize) -> Expr {
+    Expr::value(Value::Number(value.to_string(), false))
+}
+
+/// The engine has no arrays, so the search path exists only as an array literal that is consumed here.
+fn evaluate_array_function(name: &str, arguments: &[Expr]) -> Option<Expr> {
+    match (name, arguments) {
+        ("current_schemas", [Expr::Value(literal)]) => {
+            let names = ["pg_catalog", USER_SCHEMA]
+                .into_iter()
+                .skip(usize::from(literal.value != Value::Boolean(true)));
+            let elem = names.map(|name| Expr::value(Value::SingleQuotedString(name.into()))).collect();
+            Some(Expr::Array(ast::Array { elem, named: true }))
+        }
+        ("array_upper", [array, dimension]) if *dimension == build_number(1) => get_elements(array)
+            .filter(|elements| !elements.is_empty())
+            .map(|elements| build_number(elements.len())),
+        _ => None,
+    }
+}
+
+/// Turns `(ARRAY[...])[index]` into a `CASE`.
+fn select_element(array: &Expr, access_chain: &[AccessExpr]) -> Option<Expr> {
+    let [AccessExpr::Subscript(Subscript::Index { index })] = access_chain else { return None };
+    let elements = get_elements(array)?.iter().cloned().zip(1..);
+    Some(Expr::Case {
+        case_token: AttachedToken::empty(),
+        end_token: AttachedToken::empty(),
+        operand: Some(Box::new(index.clone())),
+        conditions: elements
+            .map(|(result, position)| CaseWhen { condition: build_number(position), result })
+            .collect(),
+        else_result: None,
+    })
 }
