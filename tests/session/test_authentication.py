@@ -41,7 +41,9 @@ def cluster(data, secrets, tmp_path_factory):
             with cluster.connect("admin") as admin:
                 for name, role in [("rita", "reader"), ("walter", "writer"), ("wanda", "writer")]:
                     admin.execute(f"CREATE USER {name} PASSWORD '{PASSWORD}' ROLE {role}")
-                wait_until(lambda: admin.execute("TABLE system.workers").rowcount, "the worker has registered")
+                wait_until(
+                    lambda: admin.execute("TABLE system.workers").rowcount, "the worker has registered"
+                )
             yield cluster
 
 
@@ -59,7 +61,11 @@ def test_refused_login(cluster, user, options, message):
 
 
 def test_roles_and_ownership(cluster):
-    with cluster.connect("rita") as reader, cluster.connect("walter") as owner, cluster.connect("wanda") as other:
+    with (
+        cluster.connect("rita") as reader,
+        cluster.connect("walter") as owner,
+        cluster.connect("wanda") as other,
+    ):
         owner.execute("CREATE TABLE owned AS SELECT 1 AS one")
         assert reader.execute("SELECT one, current_user FROM owned").fetchall() == [(1, "rita")]
         for connection, sql in [
@@ -77,14 +83,20 @@ def test_roles_and_ownership(cluster):
 
 
 def test_only_administrators_see_and_cancel_the_queries_of_others(cluster):
-    with cluster.connect("rita") as owner, cluster.connect("wanda") as other, cluster.connect("admin") as admin:
+    with (
+        cluster.connect("rita") as owner,
+        cluster.connect("wanda") as other,
+        cluster.connect("admin") as admin,
+    ):
         saved_id, rows = fetch_with_id(owner, "SELECT count(*) FROM numbers")
         assert admin.execute(f"SELECT * FROM query_result('{saved_id}')").fetchall() == rows
         with run_in_background(owner, ENDLESS_QUERY) as (query_id, future):
             for sql in [f"CANCEL QUERY '{query_id}'", f"SELECT count(*) FROM query_result('{saved_id}')"]:
                 with raises_sqlstate("42704"):
                     other.execute(sql)
-            assert other.execute(f"SELECT pg_cancel_backend({owner.info.backend_pid})").fetchall() == [(False,)]
+            assert other.execute(f"SELECT pg_cancel_backend({owner.info.backend_pid})").fetchall() == [
+                (False,)
+            ]
             assert other.execute("SELECT DISTINCT user_name FROM system.queries").fetchall() == [("wanda",)]
             admin.execute(f"CANCEL QUERY '{query_id}'")
             assert future.exception(30).sqlstate == "57014"
@@ -107,7 +119,10 @@ def test_flight_sql_uses_the_same_identities(cluster, secrets):
     def fetch_user(**credentials):
         uri = f"grpc+tls://127.0.0.1:{cluster.coordinators[0].flight_port}"
         roots = {"adbc.flight.sql.client_option.tls_root_certs": (secrets / "authority.pem").read_text()}
-        with flight_sql.connect(uri, roots | credentials, autocommit=True) as client, client.cursor() as cursor:
+        with (
+            flight_sql.connect(uri, roots | credentials, autocommit=True) as client,
+            client.cursor() as cursor,
+        ):
             cursor.execute("SELECT current_user")
             return cursor.fetchall()
 

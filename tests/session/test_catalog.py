@@ -27,7 +27,9 @@ def external(store, tmp_path_factory):
 @pytest.fixture(scope="module")
 def cluster(data, store, external, tmp_path_factory):
     arguments = ["--orphan-timeout=3s", f"--external-location={external}"]
-    config = ClusterConfig(data, store=store.url, environment=store.environment, coordinator_arguments=arguments)
+    config = ClusterConfig(
+        data, store=store.url, environment=store.environment, coordinator_arguments=arguments
+    )
     with Cluster(config, tmp_path_factory.mktemp("state"), coordinator_count=2) as cluster:
         yield cluster
         cluster.check_memory_cap()
@@ -123,7 +125,14 @@ def test_sql_reaches_only_configured_locations(connection, data, external, store
     shutil.copy(data / "shipments.parquet", tmp_path)
     (link := external / "link").unlink(missing_ok=True)
     link.symlink_to(tmp_path)
-    for location in [tmp_path, link, f"{external}/../{tmp_path.name}", f"{external}-sibling", store.url, ".."]:
+    for location in [
+        tmp_path,
+        link,
+        f"{external}/../{tmp_path.name}",
+        f"{external}-sibling",
+        store.url,
+        "..",
+    ]:
         with raises_sqlstate("42501"):
             connection.execute(f"CREATE EXTERNAL TABLE outside LOCATION '{location}'")
     for location in [tmp_path, data, external, "../catalog"]:
@@ -143,7 +152,9 @@ def test_copy_is_atomic_and_never_overwrites(cluster, connection, store):
 
     def try_copy(index):
         try:
-            cluster.coordinators[index % 2].execute(f"COPY (SELECT {index} AS writer) TO 'out/race.csv' (HEADER)")
+            cluster.coordinators[index % 2].execute(
+                f"COPY (SELECT {index} AS writer) TO 'out/race.csv' (HEADER)"
+            )
         except psycopg.errors.DuplicateFile:
             return None
         return index
@@ -156,7 +167,9 @@ def test_copy_is_atomic_and_never_overwrites(cluster, connection, store):
 
 
 def test_copy_of_the_store_is_a_complete_backup(cluster, store, data, tmp_path):
-    cluster.execute("CREATE TABLE saved AS SELECT * FROM numbers; CREATE VIEW last AS SELECT max(value) FROM saved")
+    cluster.execute(
+        "CREATE TABLE saved AS SELECT * FROM numbers; CREATE VIEW last AS SELECT max(value) FROM saved"
+    )
     for key in ["format", *store.list_keys("catalog"), *store.list_keys("tables")]:
         (path := tmp_path / "store" / key).parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(store.read_object(key))

@@ -16,7 +16,15 @@ import sqlalchemy
 from harness.programs import require_program
 from harness.session import ENDLESS_QUERY
 
-FIRST_SHIPMENT = (1, 'Zürich, "HB"', Decimal("12.50"), date(2026, 3, 1), datetime(2026, 3, 1, 12, tzinfo=UTC), True, 1.5)
+FIRST_SHIPMENT = (
+    1,
+    'Zürich, "HB"',
+    Decimal("12.50"),
+    date(2026, 3, 1),
+    datetime(2026, 3, 1, 12, tzinfo=UTC),
+    True,
+    1.5,
+)
 SHIPMENT_TYPES = {
     "id": "integer",
     "city": "text",
@@ -72,13 +80,18 @@ def test_pandas_through_sqlalchemy(cluster):
     assert inspector.get_view_definition("prices") == "SELECT price FROM shipments"
     table = sqlalchemy.Table("shipments", sqlalchemy.MetaData(), autoload_with=engine)
     assert (list(table.columns.keys()), table.c.price.type.scale) == (list(SHIPMENT_TYPES), 2)
-    assert pd.read_sql(table.select().where(table.c.price > 10), engine)["city"].tolist() == [FIRST_SHIPMENT[1]]
+    assert pd.read_sql(table.select().where(table.c.price > 10), engine)["city"].tolist() == [
+        FIRST_SHIPMENT[1]
+    ]
     assert pd.read_sql_table("numbers", engine)["value"].sum() == sum(range(300_000))
     engine.dispose()
 
 
 def test_jdbc(cluster):
-    driver, source = require_program("/usr/share/java/postgresql.jar"), Path(__file__).with_name("JdbcClient.java")
+    driver, source = (
+        require_program("/usr/share/java/postgresql.jar"),
+        Path(__file__).with_name("JdbcClient.java"),
+    )
     url = f"jdbc:postgresql://127.0.0.1:{cluster.port}/plimsoll?user=analyst"
     assert run_program(require_program("java"), "-cp", driver, source, url) == [
         "catalogs: plimsoll;",
@@ -100,7 +113,9 @@ def test_odbc(cluster):
     require_program("odbcinst")
     import pyodbc
 
-    options = f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={cluster.port};Uid=analyst;Database=plimsoll"
+    options = (
+        f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={cluster.port};Uid=analyst;Database=plimsoll"
+    )
     with pyodbc.connect(f"{options};UseDeclareFetch=1;Fetch=9000") as client:
         cursor = client.cursor()
         assert [row.table_name for row in cursor.tables(tableType="TABLE")] == ["numbers", "shipments"]
@@ -119,7 +134,9 @@ def test_adbc_over_the_postgres_protocol(cluster):
 
 @pytest.fixture
 def flight_client(cluster):
-    with flight_sql.connect(f"grpc://127.0.0.1:{cluster.coordinators[0].flight_port}", autocommit=True) as client:
+    with flight_sql.connect(
+        f"grpc://127.0.0.1:{cluster.coordinators[0].flight_port}", autocommit=True
+    ) as client:
         yield client
 
 
@@ -158,4 +175,6 @@ def test_flight_sql_errors_and_timeouts(cluster, flight_client):
         with pytest.raises(flight_sql.Error):
             cursor.execute(ENDLESS_QUERY)
     cluster.wait_until_released()
-    assert cluster.fetch_rows("SELECT state FROM system.queries WHERE sql LIKE '%1000003%'") == [("cancelled",)]
+    assert cluster.fetch_rows("SELECT state FROM system.queries WHERE sql LIKE '%1000003%'") == [
+        ("cancelled",)
+    ]

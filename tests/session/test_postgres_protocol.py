@@ -55,7 +55,9 @@ def test_array_parameters(connection, placeholder):
 
 
 def test_describe_infers_parameter_types(connection):
-    connection.pgconn.prepare(b"lookup", b"SELECT city, price FROM shipments WHERE id = $1 AND shipped_on < $2")
+    connection.pgconn.prepare(
+        b"lookup", b"SELECT city, price FROM shipments WHERE id = $1 AND shipped_on < $2"
+    )
     description = connection.pgconn.describe_prepared(b"lookup")
     assert [description.param_type(index) for index in range(2)] == [23, 1082]
     assert [description.ftype(index) for index in range(2)] == [25, 1700]
@@ -166,7 +168,9 @@ def test_startup_options_are_the_defaults_of_the_session(cluster):
     ],
 )
 def test_copy_to_stdout(connection, options, expected):
-    sql = f"COPY (SELECT id, city, 'a\tb\\' AS odd, '' AS empty FROM shipments ORDER BY id) TO STDOUT {options}"
+    sql = (
+        f"COPY (SELECT id, city, 'a\tb\\' AS odd, '' AS empty FROM shipments ORDER BY id) TO STDOUT {options}"
+    )
     with connection.cursor().copy(sql) as copy:
         assert b"".join(copy).decode() == expected
 

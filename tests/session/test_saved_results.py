@@ -38,7 +38,9 @@ def test_result_outlives_its_coordinator_and_workers(start_cluster):
             small_id, small_rows = fetch_with_id(connection, "SELECT *, id FROM shipments ORDER BY 1")
         first.kill()
         assert large_rows == [(value, f"row {value}") for value in reversed(range(300_000))]
-        sql = f"SELECT count(*), max(label) FROM query_result('{large_id}') r JOIN query_result('{small_id}') s"
+        sql = (
+            f"SELECT count(*), max(label) FROM query_result('{large_id}') r JOIN query_result('{small_id}') s"
+        )
         assert second.fetch_rows(f"{sql} ON r.value = s.id") == [(2, "row 2")]
         for worker in cluster.workers:
             worker.kill()

@@ -9,7 +9,7 @@ use super::*;
 
 const FOREVER: Duration = Duration::from_secs(1 << 30);
 
-pub fn build_record(query_id: u128) -> QueryRecord {
+fn build_record(query_id: u128) -> QueryRecord {
     QueryRecord { query_id: QueryId(query_id).to_string(), sql: "SELECT 1".into(), ..QueryRecord::default() }
 }
 
