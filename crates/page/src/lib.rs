@@ -18,4 +18,6 @@ pub use decode::{decode_batch, decode_batches};
 pub use encode::{EncodedPages, Pages, encode_batch, encode_partitions};
 pub use hash::{get_destination, hash_rows, mix, unmix};
 pub use partitioning::Partitioning;
-pub use simd::{dispatch_simd, prefetch};
+#[doc(hidden)]
+pub use multiversion::multiversion;
+pub use simd::prefetch;
