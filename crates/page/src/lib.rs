@@ -17,7 +17,7 @@ pub use column::{Column, Integer, MAX_INLINE_LENGTH, Strings, StringsBuilder, Va
 pub use decode::{decode_batch, decode_batches};
 pub use encode::{EncodedPages, Pages, encode_batch, encode_partitions};
 pub use hash::{get_destination, hash_rows, mix, unmix};
-pub use partitioning::Partitioning;
 #[doc(hidden)]
 pub use multiversion::multiversion;
-pub use simd::prefetch;
+pub use partitioning::Partitioning;
+pub use simd::{prefetch, prefetch_once};

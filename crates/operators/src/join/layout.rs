@@ -15,8 +15,9 @@ use plimsoll_page::{
     vectorize,
 };
 
-/// The bytes after the last row, which let any field be accessed as a whole word.
-pub const ROW_PADDING_BYTES: usize = 8;
+/// The bytes after the last row, which let fields be accessed as whole words and rows be copied in blocks.
+pub const ROW_PADDING_BYTES: usize = 16;
+pub const MAX_COPIED_ROW_BYTES: usize = 64;
 /// The bytes after the last string, which let any string be read as a whole view.
 const STRING_PADDING_BYTES: usize = 16;
 /// Linux maps nothing above this many address bits unless a process asks for it.
@@ -257,6 +258,25 @@ impl RowLayout {
                     strings.push(data);
                 }
                 _ => unreachable!("the column has the layout's type"),
+            }
+        }
+    }
+
+    /// Copies `rows` to the start of `output`, which needs room for them and [`ROW_PADDING_BYTES`].
+    pub fn copy_rows(&self, rows: &[Row], output: &mut [u8]) {
+        let stride = self.stride;
+        let copy_block = |output: &mut [u8], index: usize, row: Row, offset: usize| {
+            // SAFETY: the block starts within the row, and the padding covers the rest.
+            let block = unsafe { row.0.add(offset).cast::<[u8; ROW_PADDING_BYTES]>().read() };
+            output[index * stride + offset..][..ROW_PADDING_BYTES].copy_from_slice(&block);
+        };
+        // A block may overrun its row. The next row then overwrites the excess.
+        for (index, &row) in rows.iter().enumerate() {
+            copy_block(output, index, row, 0);
+            let mut offset = ROW_PADDING_BYTES;
+            while offset < stride {
+                copy_block(output, index, row, offset);
+                offset += ROW_PADDING_BYTES;
             }
         }
     }

@@ -41,7 +41,13 @@ impl<'a> Matcher<'a> {
     /// Matches stored rows of the streamed side, and returns them with their match flags updated.
     pub fn match_batch(&self, mut batch: Batch, hashes: &[u64], output: &mut dyn Output) -> Result<Batch> {
         let side = &self.plan.sides[1 - self.hashed_side];
-        let matches = self.tables.find_matches(hashes, side.get_key_validity(&batch).as_ref());
+        let mut copies = Vec::new();
+        let only_reads_rows = self.plan.emits_pairs && !self.is_hashed_side_tracked();
+        let matches = self.tables.find_matches(
+            hashes,
+            side.get_key_validity(&batch).as_ref(),
+            only_reads_rows.then_some(&mut copies),
+        );
         let max_pair_bytes = batch.bound_row_bytes() + self.max_hashed_row_bytes;
         let fixed_pair_bytes = batch.get_fixed_row_bytes() + self.get_fixed_hashed_bytes();
         let has_outliers = max_pair_bytes > 4 * fixed_pair_bytes;

@@ -11,14 +11,18 @@ use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use arrow::array::Int8Array;
 use arrow::buffer::NullBuffer;
 use plimsoll_memory::get_allocation_bytes;
-use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width, prefetch, unmix, vectorize};
+use plimsoll_page::{
+    Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width, prefetch, prefetch_once, unmix, vectorize,
+};
 use plimsoll_protocol::Result;
 
-use super::layout::{Row, RowLayout};
+use super::layout::{MAX_COPIED_ROW_BYTES, ROW_PADDING_BYTES, Row, RowLayout};
 use super::plan::{Side, get_match_flags};
 
 /// Lookups proceed in blocks whose prefetched lines fit in the first-level cache.
-const BLOCK_ROWS: usize = 256;
+const BLOCK_ROWS: usize = 128;
+/// Lookups in larger tables bypass the cache, which then keeps the state of the following operators.
+const MAX_CACHED_TABLE_BYTES: usize = 8 << 20;
 
 pub struct Table {
     /// One word for each bucket, and a last one that holds the total run count.
@@ -163,8 +167,22 @@ impl<'a> TableSet<'a> {
     }
 
     /// Looks up the rows that are valid in `validity`.
-    pub fn find_matches(&self, hashes: &[u64], validity: Option<&NullBuffer>) -> Matches<'a> {
+    ///
+    /// If `copies` is given, single rows may be copied there while they are in cache. A copy has no flags.
+    pub fn find_matches(
+        &self,
+        hashes: &[u64],
+        validity: Option<&NullBuffer>,
+        copies: Option<&'a mut Vec<u8>>,
+    ) -> Matches<'a> {
         let has_runs = self.tables.iter().any(|table| !table.run_starts.is_empty());
+        let stride = self.layout.stride;
+        let is_large =
+            self.tables.iter().map(|table| table.rows.len()).sum::<usize>() > MAX_CACHED_TABLE_BYTES;
+        let mut copies = copies.filter(|_| is_large && !has_runs && stride <= MAX_COPIED_ROW_BYTES);
+        if let Some(copies) = &mut copies {
+            copies.resize(hashes.len() * stride + ROW_PADDING_BYTES, 0);
+        }
         let mut matches = Matches {
             probe_rows: Vec::with_capacity(hashes.len()),
             first_rows: Vec::with_capacity(hashes.len()),
@@ -181,15 +199,30 @@ impl<'a> TableSet<'a> {
                 valid_words.iter_mut().zip(chunks.iter_padded()).for_each(|(word, bits)| *word = bits);
             }
             let first_probe_row = (block * BLOCK_ROWS) as u32;
-            match has_runs {
-                true => self.find_block::<true>(hashes, &valid_words, first_probe_row, &mut matches),
-                false => self.find_block::<false>(hashes, &valid_words, first_probe_row, &mut matches),
+            let start = matches.first_rows.len();
+            match (has_runs, copies.is_some()) {
+                (true, _) => {
+                    self.find_block::<true, false>(hashes, &valid_words, first_probe_row, &mut matches)
+                }
+                (_, true) => {
+                    self.find_block::<false, true>(hashes, &valid_words, first_probe_row, &mut matches)
+                }
+                _ => self.find_block::<false, false>(hashes, &valid_words, first_probe_row, &mut matches),
+            }
+            if let Some(copies) = &mut copies {
+                self.layout.copy_rows(&matches.first_rows[start..], &mut copies[start * stride..]);
+            }
+        }
+        if let Some(copies) = copies {
+            for (row, position) in matches.first_rows.iter_mut().zip(0..) {
+                // SAFETY: `copies` holds a copy of each row and is padded. It is borrowed for as long as the tables.
+                *row = unsafe { Row::new(copies.as_ptr().add(position * stride)) };
             }
         }
         matches
     }
 
-    fn find_block<const HAS_RUNS: bool>(
+    fn find_block<const HAS_RUNS: bool, const READS_ONCE: bool>(
         &self,
         hashes: &[u64],
         valid_words: &[u64; BLOCK_ROWS / 64],
@@ -201,7 +234,8 @@ impl<'a> TableSet<'a> {
             let (split, stride, fingerprint) = (set.layout.split, set.layout.stride, set.layout.fingerprint);
             let get_first_row = |table: &'a Table, run: u64| table.get_row(if HAS_RUNS { table.get_run_start(run) } else { run as usize }, stride);
             let get_word = |table: &'a Table, hash: u64| &table.directory[split.get_bucket(hash << split.partition_bits)];
-            hashes.iter().for_each(|&hash| prefetch(get_word(set.get_table(hash), hash)));
+            let prefetch = |address: *const u8| if READS_ONCE { prefetch_once(address) } else { prefetch(address) };
+            hashes.iter().for_each(|&hash| prefetch(std::ptr::from_ref(get_word(set.get_table(hash), hash)).cast()));
 
             // The first run at or after the row's slot. Collisions in earlier slots make it a lower bound.
             let (mut indexes, mut runs) = ([0u8; BLOCK_ROWS], [0u32; BLOCK_ROWS]);

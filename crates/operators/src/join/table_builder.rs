@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU8;
 use plimsoll_memory::get_allocation_bytes;
 use plimsoll_page::Batch;
 
-use super::layout::{ROW_PADDING_BYTES, RowLayout};
+use super::layout::{ROW_PADDING_BYTES, Row, RowLayout};
 use super::table::Table;
 
 /// The most rows in one table, whose directory holds 32-bit positions.
@@ -13,8 +13,7 @@ pub const MAX_TABLE_ROWS: u64 = 1 << 30;
 /// The sort uses this many hash bits beyond the bucket's, which leaves few rows in each cell.
 const CELL_BITS: u32 = 3;
 const MAX_INSERTION_SORT_ROWS: u32 = 16;
-/// Rows are copied in whole blocks of this size.
-const COPY_BYTES: usize = 16;
+const COPY_BLOCK_ROWS: usize = 1024;
 
 /// Upper bounds on the memory that building one table takes.
 #[derive(Clone, Copy)]
@@ -28,7 +27,7 @@ impl TableCost {
     pub fn compute(layout: &RowLayout, row_count: usize, string_bytes: usize) -> Self {
         let bucket_count = 1usize << layout.split.bucket_bits;
         let string_bytes = if layout.has_strings() { string_bytes + string_bytes / 8 } else { 0 };
-        let row_bytes = get_allocation_bytes(row_count * layout.stride + COPY_BYTES);
+        let row_bytes = get_allocation_bytes(row_count * layout.stride + ROW_PADDING_BYTES);
         Self {
             // Each row may also have a run start and match flags.
             table_bytes: row_bytes
@@ -59,7 +58,7 @@ impl<'a> TableBuilder<'a> {
     pub fn with_capacity(layout: &'a RowLayout, row_count: usize) -> Self {
         Self {
             layout,
-            rows: Vec::with_capacity(row_count * layout.stride + COPY_BYTES),
+            rows: Vec::with_capacity(row_count * layout.stride + ROW_PADDING_BYTES),
             sort_keys: Vec::with_capacity(row_count),
             strings: Vec::new(),
             sample_hash: 0,
@@ -82,7 +81,7 @@ impl<'a> TableBuilder<'a> {
         let (start, stride, split) = (self.get_row_count(), self.layout.stride, self.layout.split);
         self.sample_hash = hashes.first().copied().unwrap_or(self.sample_hash);
         self.sort_keys.extend(hashes.iter().map(|&hash| split.get_sort_key(hash)));
-        self.rows.resize(self.sort_keys.len() * stride + COPY_BYTES, 0);
+        self.rows.resize(self.sort_keys.len() * stride + ROW_PADDING_BYTES, 0);
         self.layout.write_rows(
             &mut self.rows[start * stride..],
             &self.sort_keys[start..],
@@ -92,18 +91,20 @@ impl<'a> TableBuilder<'a> {
     }
 
     pub fn finish(self, is_tracked: bool) -> Table {
-        const _: () = assert!(COPY_BYTES >= ROW_PADDING_BYTES);
         let (stride, split, row_count) = (self.layout.stride, self.layout.split, self.get_row_count());
         assert!(row_count as u64 <= MAX_TABLE_ROWS, "{row_count} rows exceed one table");
         let sorted = sort_rows(&self.sort_keys, split.bucket_bits + CELL_BITS);
 
-        let mut rows = vec![0; row_count * stride + COPY_BYTES];
-        for (position, entry) in sorted.iter().enumerate() {
-            // A block may overrun its row. The next row then overwrites the excess.
-            for offset in (0..stride).step_by(COPY_BYTES) {
-                rows[position * stride + offset..][..COPY_BYTES]
-                    .copy_from_slice(&self.rows[entry.index as usize * stride + offset..][..COPY_BYTES]);
-            }
+        let mut rows = vec![0; row_count * stride + ROW_PADDING_BYTES];
+        for (block, entries) in sorted.chunks(COPY_BLOCK_ROWS).enumerate() {
+            // SAFETY: `push` wrote a row at each index, and padded the buffer.
+            let get_row = |entry: &SortEntry| unsafe {
+                Row::new(self.rows.as_ptr().add(entry.index as usize * stride))
+            };
+            self.layout.copy_rows(
+                &entries.iter().map(get_row).collect::<Vec<_>>(),
+                &mut rows[block * COPY_BLOCK_ROWS * stride..],
+            );
         }
 
         let is_run_start =

@@ -5,6 +5,9 @@
 //! storage ([`release_cpu`]), and between batches if a better task waits ([`Task::yield_cpu`]). After blocking
 //! it carries on without a CPU until its next yield, so it never waits for one while it holds a lock.
 //!
+//! Scans and drains alternate every few milliseconds. Waking another thread for that would leave a core idle
+//! each time, so a yielding scan runs the drain on its own thread.
+//!
 //! Scratch comes from a static budget that operators cannot borrow, or else from free pool memory. A task
 //! that needs more than the static budget can ever give queues for the pool, which revokes to make room.
 
@@ -192,41 +195,56 @@ impl Scheduler {
 
     fn dispatch(self: &Arc<Self>, mut state: MutexGuard<State>) {
         while let Some((waiter, scratch)) = state.queue.pop() {
-            match waiter.action {
-                Action::Resume(signal) => signal.send(()).expect("a suspended task waits for its signal"),
-                Action::Start(job) => {
-                    let task = Task {
-                        scheduler: self.clone(),
-                        spec: waiter.spec,
-                        sequence: waiter.sequence,
-                        slice_start: Cell::new(Some(Instant::now())),
-                        completed_time: Cell::default(),
-                    };
-                    let thread = state.idle_threads.pop().unwrap_or_else(spawn_thread);
-                    thread
-                        .send((job, task, scratch.expect("a new task gets scratch")))
-                        .expect("compute threads never exit");
-                }
+            self.launch(&mut state, waiter, scratch);
+        }
+    }
+
+    fn launch(self: &Arc<Self>, state: &mut State, waiter: Waiter<Action>, scratch: Option<Scratch>) {
+        match waiter.action {
+            Action::Resume(signal) => signal.send(()).expect("a suspended task waits for its signal"),
+            Action::Start(job) => {
+                let launch = (
+                    job,
+                    Task::new(self, waiter.spec, waiter.sequence, false),
+                    scratch.expect("a new task gets scratch"),
+                );
+                state
+                    .idle_threads
+                    .pop()
+                    .unwrap_or_else(spawn_thread)
+                    .send(launch)
+                    .expect("compute threads never exit");
             }
         }
     }
+}
+
+/// Runs a task on this thread. Then calls `continue_with` with the state in which the task has just ended.
+fn run_task<T>(
+    (job, task, scratch): Launch,
+    continue_with: impl FnOnce(&Arc<Scheduler>, MutexGuard<State>) -> T,
+) -> T {
+    let task = Rc::new(task);
+    let outer_task = CURRENT_TASK.replace(Some(task.clone()));
+    let notify = job(&task);
+    CURRENT_TASK.set(outer_task);
+    let mut state = task.scheduler.state.lock();
+    task.end_slice(&mut state);
+    state.queue.finish_task(&task.spec, scratch);
+    let result = continue_with(&task.scheduler, state);
+    notify();
+    result
 }
 
 fn spawn_thread() -> mpsc::Sender<Launch> {
     let (sender, launches) = mpsc::channel::<Launch>();
     let own_sender = sender.clone();
     let run_tasks = move || {
-        for (job, task, scratch) in launches {
-            let task = Rc::new(task);
-            CURRENT_TASK.set(Some(task.clone()));
-            let notify = job(&task);
-            CURRENT_TASK.set(None);
-            let mut state = task.scheduler.state.lock();
-            task.end_slice(&mut state);
-            state.queue.finish_task(&task.spec, scratch);
-            state.idle_threads.push(own_sender.clone());
-            task.scheduler.dispatch(state);
-            notify();
+        for launch in launches {
+            run_task(launch, |scheduler, mut state| {
+                state.idle_threads.push(own_sender.clone());
+                scheduler.dispatch(state);
+            });
         }
     };
     std::thread::Builder::new()
@@ -241,20 +259,34 @@ pub struct Task {
     scheduler: Arc<Scheduler>,
     spec: Arc<TaskSpec>,
     sequence: u64,
+    /// Whether the task runs on the thread of a scan, which cannot continue until it ends.
+    is_nested: bool,
     /// `None` while the task has no CPU.
     slice_start: Cell<Option<Instant>>,
     completed_time: Cell<Duration>,
 }
 
 impl Task {
+    fn new(scheduler: &Arc<Scheduler>, spec: Arc<TaskSpec>, sequence: u64, is_nested: bool) -> Self {
+        let slice_start = Cell::new(Some(Instant::now()));
+        Self {
+            scheduler: scheduler.clone(),
+            spec,
+            sequence,
+            is_nested,
+            slice_start,
+            completed_time: Cell::default(),
+        }
+    }
+
     /// Returns how long the task has held a CPU.
     pub fn get_cpu_time(&self) -> Duration {
         self.completed_time.get() + self.slice_start.get().map_or(Duration::ZERO, |start| start.elapsed())
     }
 
-    /// Whether another task cannot start until this or some other live task ends.
+    /// Whether another task cannot run until this or some other live task ends.
     pub fn is_blocking_others(&self) -> bool {
-        self.scheduler.state.lock().queue.is_starved() || self.scheduler.pool.has_waiters()
+        self.is_nested || self.scheduler.state.lock().queue.is_starved() || self.scheduler.pool.has_waiters()
     }
 
     pub fn check_cancellation(&self) -> Result<()> {
@@ -268,22 +300,48 @@ impl Task {
     pub fn yield_cpu(&self) -> Result<()> {
         if self.slice_start.get().is_none_or(|start| start.elapsed() >= TIME_SLICE) {
             let (signal, resumed) = mpsc::channel();
-            let mut state = self.scheduler.state.lock();
-            self.end_slice(&mut state);
-            let is_boosted = self.spec.kind == TaskKind::Drain && self.get_cpu_time() < MAX_BOOST_TIME;
-            let action = Action::Resume(signal);
-            state.queue.push(Waiter {
-                spec: self.spec.clone(),
-                sequence: self.sequence,
-                is_started: true,
-                is_boosted,
-                action,
-            });
-            self.scheduler.dispatch(state);
+            let mut nested = self.requeue(self.scheduler.state.lock(), &signal);
+            while let Some(launch) = nested {
+                nested = run_task(launch, |_, state| self.requeue(state, &signal));
+            }
             resumed.recv().expect("the scheduler resumes every suspended task");
             self.slice_start.set(Some(Instant::now()));
         }
         self.check_cancellation()
+    }
+
+    /// Queues for a CPU. If that goes to a task that may run nested, leaves the queue and returns that task.
+    fn requeue(&self, mut state: MutexGuard<State>, signal: &mpsc::Sender<()>) -> Option<Launch> {
+        self.end_slice(&mut state);
+        let is_boosted = self.spec.kind == TaskKind::Drain && self.get_cpu_time() < MAX_BOOST_TIME;
+        let action = Action::Resume(signal.clone());
+        state.queue.push(Waiter {
+            spec: self.spec.clone(),
+            sequence: self.sequence,
+            is_started: true,
+            is_boosted,
+            action,
+        });
+        let nested = match state.queue.pop()? {
+            (Waiter { action: Action::Start(job), spec, sequence, .. }, Some(scratch))
+                if self.can_nest(&spec) =>
+            {
+                state.queue.remove(self.sequence);
+                Some((job, Task::new(&self.scheduler, spec, sequence, true), scratch))
+            }
+            (waiter, scratch) => {
+                self.scheduler.launch(&mut state, waiter, scratch);
+                None
+            }
+        };
+        self.scheduler.dispatch(state);
+        nested
+    }
+
+    /// Whether this task may wait for all of another. No drain depends on a scan, so the wait ends.
+    fn can_nest(&self, other: &TaskSpec) -> bool {
+        matches!((self.spec.kind, other.kind), (TaskKind::Scan(_), TaskKind::Drain))
+            && other.client.get_priority() <= self.spec.client.get_priority()
     }
 
     pub fn release_cpu(&self) {

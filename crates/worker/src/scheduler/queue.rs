@@ -64,6 +64,10 @@ impl<T> Queue<T> {
         self.waiters.push(waiter);
     }
 
+    pub fn remove(&mut self, sequence: u64) {
+        self.waiters.retain(|waiter| waiter.sequence != sequence);
+    }
+
     /// Whether a CPU is idle because live tasks hold the scratch or threads that a waiting task needs.
     pub fn is_starved(&self) -> bool {
         self.is_starved
