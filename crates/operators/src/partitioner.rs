@@ -17,6 +17,8 @@ use crate::Context;
 
 /// The rows of one partition at which its hash table still builds mostly in cache.
 const TARGET_PARTITION_ROWS: u64 = 200_000;
+/// The share of the pool below which a partition's pages and writes would be too small.
+const MIN_PARTITION_BYTES: u64 = 3 << 20;
 const MIN_PARTITION_BITS: u32 = 4;
 const MAX_PARTITION_BITS: u32 = 8;
 
@@ -30,17 +32,18 @@ pub struct Radix {
 }
 
 impl Radix {
-    pub fn for_row_count(row_count: u64) -> Self {
-        let bits = (row_count / TARGET_PARTITION_ROWS).next_power_of_two().ilog2();
+    pub fn for_row_count(context: &Context, row_count: u64) -> Self {
+        let max_partition_count = context.memory.get_pool_capacity_bytes() as u64 / MIN_PARTITION_BYTES;
+        let bits = (row_count / TARGET_PARTITION_ROWS).min(max_partition_count).next_power_of_two().ilog2();
         Self { skipped_bits: 0, bits: bits.clamp(MIN_PARTITION_BITS, MAX_PARTITION_BITS), depth: 0 }
     }
 
     /// Returns the radix that splits one partition of `row_count` rows, unless the hash is used up.
-    pub fn get_child(self, row_count: u64) -> Option<Self> {
+    pub fn get_child(self, context: &Context, row_count: u64) -> Option<Self> {
         let child = Self {
             skipped_bits: self.get_used_bits(),
             depth: self.depth + 1,
-            ..Self::for_row_count(row_count)
+            ..Self::for_row_count(context, row_count)
         };
         (child.get_used_bits() <= 40).then_some(child)
     }
@@ -228,6 +231,9 @@ impl PartitionedPages {
                 && store.get_resident_bytes() + pages.bytes.len() > self.write_buffer_bytes
             {
                 store.spill(space, usize::MAX)?;
+            }
+            if store.get_resident_bytes() == 0 {
+                store.compact(space)?;
             }
             Result::<_>::Ok(store.try_append(pages, &self.reservation))
         })?;

@@ -1,6 +1,6 @@
 //! A column reduced to its physical representation, so that kernels specialize by width and not by type.
 
-use std::ops::Range;
+use std::ops::{BitXor, Range};
 use std::sync::Arc;
 
 use arrow::array::{
@@ -15,7 +15,7 @@ use crate::vectorize;
 pub const MAX_INLINE_LENGTH: usize = 12;
 
 /// The signed integer of one physical width.
-pub trait Integer: ArrowNativeType + Ord + Into<i128> + bytemuck::Pod {
+pub trait Integer: ArrowNativeType + Ord + Into<i128> + BitXor<Output = Self> + bytemuck::Pod {
     const MIN: Self;
     const MAX: Self;
 

@@ -20,4 +20,4 @@ pub use hash::{get_destination, hash_rows, mix, unmix};
 #[doc(hidden)]
 pub use multiversion::multiversion;
 pub use partitioning::Partitioning;
-pub use simd::{prefetch, prefetch_once};
+pub use simd::prefetch;

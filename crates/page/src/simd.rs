@@ -17,27 +17,14 @@ macro_rules! vectorize {
     }};
 }
 
-macro_rules! define_prefetch {
-    ($(#[$attribute:meta])* $name:ident, $hint:ident) => {
-        $(#[$attribute])*
-        #[inline(always)]
-        pub fn $name<T>(address: *const T) {
-            #[cfg(target_arch = "x86_64")]
-            // SAFETY: a prefetch never faults, and SSE is part of the x86-64 baseline.
-            unsafe {
-                std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::$hint)
-            }
-            #[cfg(not(target_arch = "x86_64"))]
-            let _ = address;
-        }
-    };
+/// Hints that the cache line at `address` will soon be read. The address need not be valid.
+#[inline(always)]
+pub fn prefetch<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch never faults, and SSE is part of the x86-64 baseline.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0)
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
 }
-
-define_prefetch!(
-    /// Hints that the cache line at `address` will soon be read. The address need not be valid.
-    prefetch, _MM_HINT_T0
-);
-define_prefetch!(
-    /// Like [`prefetch`], for a line that is read only once and so should displace nothing.
-    prefetch_once, _MM_HINT_NTA
-);

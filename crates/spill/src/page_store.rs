@@ -12,6 +12,7 @@ use crate::{Extent, SpillSpace};
 
 /// The size up to which appends are combined into one chunk, and so into one disk access.
 pub const CHUNK_BYTES: usize = 1008 << 10;
+const COMPACTION_FAN_IN: usize = 8;
 const MIN_BUFFER_BYTES: usize = 1 << 10;
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 
@@ -28,6 +29,8 @@ pub struct Chunk {
 }
 
 impl Chunk {
+    const EMPTY: Self = Self { location: Location::Memory(Vec::new()), byte_count: 0, row_count: 0 };
+
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
     }
@@ -147,11 +150,7 @@ impl PageStore {
             Buffer::try_allocate(&mut grant, capacity)
         };
         if self.get_open_chunk(length).is_none() {
-            self.chunks.push_back(Arc::new(Chunk {
-                location: Location::Memory(Vec::new()),
-                byte_count: 0,
-                row_count: 0,
-            }));
+            self.chunks.push_back(Arc::new(Chunk::EMPTY));
         }
         let Some(Chunk { location: Location::Memory(buffers), byte_count, row_count }) =
             self.get_open_chunk(length)
@@ -177,8 +176,7 @@ impl PageStore {
             *last = last.write(space, pages)?;
             self.resident_bytes -= resident_bytes;
         } else {
-            let empty = Chunk { location: Location::Memory(Vec::new()), byte_count: 0, row_count: 0 };
-            self.chunks.push_back(Arc::new(empty.write(space, pages)?));
+            self.chunks.push_back(Arc::new(Chunk::EMPTY.write(space, pages)?));
         }
         self.byte_count += pages.bytes.len() as u64;
         self.row_count += pages.row_count as u64;
@@ -197,6 +195,36 @@ impl PageStore {
                 self.resident_bytes -= resident_bytes;
             }
         }
+        Ok(())
+    }
+
+    /// Rewrites a series of small chunks at the end of the store as one, which changes the chunks' indexes.
+    /// A writer that has little memory calls it to keep its extents few and its later reads large.
+    pub fn compact(&mut self, space: &SpillSpace) -> Result<()> {
+        let (mut count, mut byte_count, mut merged_count) = (0, 0, 0);
+        for chunk in self.chunks.iter().rev().take_while(|chunk| chunk.get_buffers().is_empty()) {
+            (count, byte_count) = (count + 1, byte_count + chunk.byte_count);
+            if byte_count > self.chunk_bytes {
+                break;
+            }
+            // A chunk is rewritten only into one that is several times larger, so that happens only a few times.
+            if count >= COMPACTION_FAN_IN && byte_count >= COMPACTION_FAN_IN / 2 * chunk.byte_count {
+                merged_count = count;
+            }
+        }
+        if merged_count == 0 {
+            return Ok(());
+        }
+        let (start, mut bytes, mut row_count) = (self.chunks.len() - merged_count, Vec::new(), 0);
+        for chunk in self.chunks.range(start..) {
+            chunk.read(|pages| {
+                bytes.extend_from_slice(pages);
+                Ok(())
+            })?;
+            row_count += chunk.row_count;
+        }
+        self.chunks[start] = Arc::new(Chunk::EMPTY.write(space, Pages { bytes: &bytes, row_count })?);
+        self.chunks.truncate(start + 1);
         Ok(())
     }
 

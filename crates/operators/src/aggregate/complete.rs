@@ -17,13 +17,18 @@ use plimsoll_protocol::plan::{AggregateFunction, AggregateSpec};
 use plimsoll_protocol::{Result, bail, error};
 
 use super::Grouping;
-use super::table::{GroupTable, GrowthLimits, convert_to_state_rows};
+use super::bypass::convert_to_state_rows;
+use super::table::{GroupTable, GrowthLimits};
 use crate::Context;
 use crate::partitioner::{PartitionedPages, Radix};
 use crate::pipeline::{Operator, Output, Source, Step};
 
 /// Pages spill to make room for tables once they hold this many times the tables' memory.
-const MAX_PAGES_TO_TABLES_RATIO: usize = 5;
+const MAX_PAGES_TO_TABLES_RATIO: usize = 4;
+/// The tables of an overflowing aggregation take this fraction of the pool.
+const OVERFLOWING_POOL_DIVISOR: usize = 4;
+/// Enough for one block of rows of any width.
+const MIN_TABLE_BYTES: usize = plimsoll_page::MAX_BATCH_BYTES;
 
 pub struct CompleteAggregate {
     context: Arc<Context>,
@@ -32,6 +37,8 @@ pub struct CompleteAggregate {
     radix: Radix,
     tables: Vec<Mutex<GroupTable>>,
     pages: Arc<PartitionedPages>,
+    /// Whether the groups are known or expected not to fit in tables, which then leave most memory to pages.
+    is_overflowing: AtomicBool,
     has_input: AtomicBool,
     max_row_bytes: AtomicUsize,
     /// After the input has ended, the next table to emit or flush.
@@ -54,10 +61,12 @@ impl CompleteAggregate {
         estimated_group_count: u64,
     ) -> Arc<Self> {
         let grouping = Arc::new(Grouping::new(spec.clone(), input_types.to_vec()));
-        let radix = Radix::for_row_count(estimated_group_count);
+        let radix = Radix::for_row_count(context, estimated_group_count);
+        let pool_bytes = context.memory.get_pool_capacity_bytes();
         // The margin leaves room for the pages that a flush writes before it frees its table.
-        let limits =
-            GrowthLimits { scratch_bytes: 0, margin_bytes: context.memory.get_pool_capacity_bytes() / 32 };
+        let limits = GrowthLimits { margin_bytes: pool_bytes / 16, ..GrowthLimits::NONE };
+        let expected_bytes = GroupTable::new(&grouping, &context.reservation, limits)
+            .estimate_slot_bytes(estimated_group_count as usize);
         let create_table = |_| Mutex::new(GroupTable::new(&grouping, &context.reservation, limits));
         context.register_holder(Self {
             context: context.clone(),
@@ -66,6 +75,7 @@ impl CompleteAggregate {
             tables: (0..radix.get_partition_count()).map(create_table).collect(),
             grouping,
             pages: PartitionedPages::new(context, radix.get_partition_count()),
+            is_overflowing: AtomicBool::new(expected_bytes > pool_bytes),
             has_input: AtomicBool::new(false),
             max_row_bytes: AtomicUsize::new(0),
             next_table: AtomicUsize::new(0),
@@ -80,7 +90,7 @@ impl CompleteAggregate {
     /// Aggregates a batch whose rows are in the order of `partitioning`.
     fn update_tables(&self, batch: &Batch, partitioning: &Partitioning, lane: usize) -> Result<()> {
         let input = self.grouping.prepare_input(batch);
-        let partition_count = self.tables.len();
+        let (partition_count, mut key_words) = (self.tables.len(), Vec::new());
         let first_partition = lane * partition_count / self.context.lane_count;
         for partition in (first_partition..partition_count).chain(0..first_partition) {
             let mut rows = partitioning.get_range(partition);
@@ -88,9 +98,21 @@ impl CompleteAggregate {
                 continue;
             }
             let table = &mut *self.tables[partition].lock();
-            table.update(&input, &mut rows, usize::MAX)?;
+            if self.is_overflowing.load(Relaxed) {
+                let max_slot_bytes = self.context.memory.get_pool_capacity_bytes()
+                    / OVERFLOWING_POOL_DIVISOR
+                    / partition_count;
+                table.limits = GrowthLimits {
+                    max_slot_bytes: max_slot_bytes.max(MIN_TABLE_BYTES),
+                    ..GrowthLimits::NONE
+                };
+                if table.get_slot_bytes() > table.limits.max_slot_bytes {
+                    self.flush_table(partition, table)?;
+                }
+            }
+            table.update(&input, &mut rows, &mut key_words)?;
             while !rows.is_empty() && self.make_room(partition, table)? {
-                table.update(&input, &mut rows, usize::MAX)?;
+                table.update(&input, &mut rows, &mut key_words)?;
             }
             if !rows.is_empty() {
                 convert_to_state_rows(&self.grouping, &batch.slice(rows), |batch| {
@@ -103,6 +125,7 @@ impl CompleteAggregate {
 
     /// Releases memory after `table` was refused it. Returns false if there is nothing to release.
     fn make_room(&self, partition: usize, table: &mut GroupTable) -> Result<bool> {
+        self.is_overflowing.store(true, Relaxed);
         let page_bytes = self.pages.get_revocable_bytes();
         if page_bytes > MAX_PAGES_TO_TABLES_RATIO * self.get_revocable_bytes()
             && self.pages.spill_victim()? > 0
@@ -110,7 +133,7 @@ impl CompleteAggregate {
             return Ok(true);
         }
         let has_groups = table.get_group_count() > 0;
-        self.flush_table(partition, table)?;
+        table.recycle(|batch| self.pages.append_batch(partition, &batch))?;
         Ok(has_groups)
     }
 
@@ -128,12 +151,11 @@ impl CompleteAggregate {
 
     fn merge_partition(&self, merge: Merge, output: &mut dyn Output) -> Result<()> {
         let scratch_bytes = 2 * self.context.table_scratch_bytes + 4 * merge.pages.get_max_row_bytes();
-        let mut table = GroupTable::new(
-            &self.merging,
-            &self.context.reservation,
-            GrowthLimits { scratch_bytes, margin_bytes: 0 },
-        );
         let row_count = merge.pages.get_size(merge.partition).0;
+        let limits =
+            GrowthLimits { scratch_bytes, expected_group_count: row_count as usize, ..GrowthLimits::NONE };
+        let (mut table, mut key_words) =
+            (GroupTable::new(&self.merging, &self.context.reservation, limits), Vec::new());
         let mut children: Option<(Arc<PartitionedPages>, Radix)> = None;
         let repartition = |(pages, radix): &(Arc<PartitionedPages>, Radix), batch: Batch| {
             pages.append_partitioned(&batch, &radix.partition_rows(&self.merging.hash_keys(&batch)))
@@ -144,7 +166,7 @@ impl CompleteAggregate {
             let mut row_limit = rows.len();
             while !rows.is_empty() {
                 let mut block = rows.start..rows.end.min(rows.start + row_limit);
-                table.update(&input, &mut block, usize::MAX)?;
+                table.update(&input, &mut block, &mut key_words)?;
                 rows.start = block.start;
                 if block.is_empty() {
                     continue;
@@ -184,7 +206,7 @@ impl CompleteAggregate {
     }
 
     fn create_children(&self, parent: Radix, row_count: u64) -> Result<(Arc<PartitionedPages>, Radix)> {
-        let radix = parent.get_child(row_count).ok_or_else(|| {
+        let radix = parent.get_child(&self.context, row_count).ok_or_else(|| {
             error!(
                 OutOfMemory,
                 "groups with equal hashes exceed the available memory after {} repartitionings", parent.depth

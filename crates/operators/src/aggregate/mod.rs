@@ -5,10 +5,12 @@
 //! spilling (a table is flushed as packed state rows) and recursion.
 
 mod accumulator;
+mod bypass;
 mod complete;
-mod group_index;
 mod interner;
+mod keys;
 mod partial;
+mod slots;
 mod table;
 
 use arrow::datatypes::DataType;
@@ -16,6 +18,8 @@ pub use complete::CompleteAggregate;
 pub use partial::PartialAggregate;
 use plimsoll_page::{Batch, Column};
 use plimsoll_protocol::plan::{AggregateFunction, AggregateSpec};
+
+use self::accumulator::Argument;
 
 /// An aggregation and the types that it reads and writes.
 struct Grouping {
@@ -28,7 +32,7 @@ struct Grouping {
 struct Input {
     keys: Vec<Column>,
     /// By aggregate. `None` for `count(*)`.
-    arguments: Vec<Option<Column>>,
+    arguments: Vec<Option<Argument>>,
 }
 
 impl Grouping {
@@ -47,10 +51,15 @@ impl Grouping {
     fn prepare_input(&self, batch: &Batch) -> Input {
         let arguments = self.spec.aggregates.iter().map(|aggregate| {
             let array = &batch.columns[aggregate.column?];
-            Some(match aggregate.function {
+            let column = match aggregate.function {
                 AggregateFunction::Min | AggregateFunction::Max => Column::from_key_array(array),
                 _ => Column::from_array(array),
-            })
+            };
+            let range = (aggregate.function == AggregateFunction::Sum).then(|| column.compute_range());
+            let magnitude = range
+                .filter(|range| range.min <= range.max)
+                .map_or(0, |range| range.min.unsigned_abs().max(range.max.unsigned_abs()));
+            Some(Argument { column, magnitude })
         });
         let keys = self.spec.keys.iter().map(|&column| Column::from_key_array(&batch.columns[column]));
         Input { keys: keys.collect(), arguments: arguments.collect() }

@@ -15,16 +15,17 @@ use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::AggregateSpec;
 
 use super::Grouping;
-use super::table::{GroupTable, GrowthLimits, convert_to_state_rows};
+use super::bypass::convert_to_state_rows;
+use super::table::{GroupTable, GrowthLimits};
 use crate::Context;
 use crate::partitioner::PartitionedPages;
 use crate::pipeline::{Operator, Output, Source, Step};
 
-const INITIAL_GROUP_LIMIT: usize = 1 << 16;
+const INITIAL_SLOT_BYTES: usize = 4 << 20;
 /// Below this many rows a group, a full table is not worth its lookups.
 const MIN_REDUCTION: f64 = 2.0;
 /// Above this many rows a group, a larger table would save little.
-const AMPLE_REDUCTION: f64 = 16.0;
+const AMPLE_REDUCTION: f64 = 12.0;
 const INITIAL_BYPASS_ROWS: usize = 1 << 21;
 const MAX_BYPASS_ROWS: usize = 1 << 25;
 
@@ -39,13 +40,11 @@ pub struct PartialAggregate {
 
 struct Lane {
     table: GroupTable,
-    group_limit: usize,
     /// The rows that the table or the bypass has taken since it started.
     row_count: usize,
     /// `Some` during a bypass.
     sketch: Option<DistinctSketch>,
     bypass_row_count: usize,
-    bytes_per_group: usize,
 }
 
 impl PartialAggregate {
@@ -53,12 +52,15 @@ impl PartialAggregate {
         let grouping = Arc::new(Grouping::new(spec.clone(), input_types.to_vec()));
         let create_lane = |_| {
             Mutex::new(Lane {
-                table: GroupTable::new(&grouping, &context.reservation, GrowthLimits::default()),
-                group_limit: INITIAL_GROUP_LIMIT,
+                table: GroupTable::new(
+                    &grouping,
+                    &context.reservation,
+                    GrowthLimits { max_slot_bytes: INITIAL_SLOT_BYTES, ..GrowthLimits::NONE },
+                ),
+
                 row_count: 0,
                 sketch: None,
                 bypass_row_count: INITIAL_BYPASS_ROWS,
-                bytes_per_group: 1,
             })
         };
         let lanes = (0..context.lane_count).map(create_lane).collect();
@@ -72,9 +74,9 @@ impl PartialAggregate {
         })
     }
 
-    /// Returns the most groups that one lane should hold.
-    fn get_max_group_limit(&self, lane: &Lane) -> usize {
-        self.context.memory.get_pool_capacity_bytes() / (2 * self.lanes.len() * lane.bytes_per_group)
+    /// Returns the most slot bytes that one lane should hold.
+    fn get_max_slot_bytes(&self) -> usize {
+        self.context.memory.get_pool_capacity_bytes() / (2 * self.lanes.len())
     }
 
     fn bypass_table(&self, lane: &mut Lane, batch: &Batch, output: &mut dyn Output) -> Result<()> {
@@ -84,14 +86,11 @@ impl PartialAggregate {
         }
         if let Some(sketch) = lane.sketch.take_if(|_| lane.row_count >= lane.bypass_row_count) {
             let group_count = sketch.estimate_count();
-            let group_limit = (1.1 * group_count) as usize;
+            let slot_bytes = lane.table.estimate_slot_bytes((1.1 * group_count) as usize);
             let is_worthwhile = lane.row_count as f64 >= MIN_REDUCTION * group_count
-                && group_limit <= self.get_max_group_limit(lane);
-            lane.group_limit = if is_worthwhile {
-                group_limit.next_power_of_two().max(INITIAL_GROUP_LIMIT)
-            } else {
-                INITIAL_GROUP_LIMIT
-            };
+                && slot_bytes <= self.get_max_slot_bytes();
+            lane.table.limits.max_slot_bytes =
+                if is_worthwhile { slot_bytes.max(INITIAL_SLOT_BYTES) } else { INITIAL_SLOT_BYTES };
             lane.bypass_row_count = (2 * lane.bypass_row_count).min(MAX_BYPASS_ROWS);
             lane.row_count = 0;
         }
@@ -100,17 +99,19 @@ impl PartialAggregate {
 
     /// Decides what follows a table that is at its limit or was refused memory.
     fn handle_full_table(&self, lane: &mut Lane, output: &mut dyn Output) -> Result<()> {
-        let group_count = lane.table.get_group_count();
-        let reduction = lane.row_count as f64 / group_count as f64;
-        lane.bytes_per_group = (lane.table.get_reserved_bytes() / group_count).max(1);
-        let can_double =
-            2 * group_count > lane.group_limit && 2 * lane.group_limit <= self.get_max_group_limit(lane);
+        let reduction = lane.row_count as f64 / lane.table.get_group_count() as f64;
+        let doubled_bytes = 2 * lane.table.get_slot_bytes();
+        let can_double = doubled_bytes > lane.table.limits.max_slot_bytes * 3 / 2
+            && doubled_bytes <= self.get_max_slot_bytes();
         if can_double && (MIN_REDUCTION..AMPLE_REDUCTION).contains(&reduction) {
-            lane.group_limit *= 2;
+            lane.table.limits.max_slot_bytes = doubled_bytes;
             return Ok(());
         }
         lane.row_count = 0;
-        lane.sketch = (reduction < MIN_REDUCTION).then(DistinctSketch::default);
+        if reduction >= MIN_REDUCTION {
+            return lane.table.recycle(|batch| output.emit(batch));
+        }
+        lane.sketch = Some(DistinctSketch::default());
         lane.table.flush(|batch| output.emit(batch))
     }
 }
@@ -120,10 +121,10 @@ impl Operator for PartialAggregate {
         let lane = &mut *self.lanes[output.get_lane()].lock();
         self.max_row_bytes.fetch_max(batch.bound_row_bytes(), Relaxed);
         let input = self.grouping.prepare_input(&batch);
-        let mut rows = 0..batch.row_count;
+        let (mut rows, mut key_words) = (0..batch.row_count, Vec::new());
         while lane.sketch.is_none() {
             let start = rows.start;
-            lane.table.update(&input, &mut rows, lane.group_limit)?;
+            lane.table.update(&input, &mut rows, &mut key_words)?;
             lane.row_count += rows.start - start;
             if rows.is_empty() {
                 return Ok(());

@@ -3,69 +3,106 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use plimsoll_memory::{Reservation, get_allocation_bytes};
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Strings, get_decoded_width};
 use plimsoll_protocol::Result;
 
-use super::accumulator::{Accumulator, Update};
-use super::group_index::{BLOCK_ROWS, GroupIndex, MAX_GROUP_COUNT};
+use super::accumulator::Accumulator;
+use super::keys::KeyCodec;
+use super::slots::{BLOCK_ROWS, MAX_WORD_COUNT, Slots, choose_stride, count_slots};
 use super::{Grouping, Input};
 
+/// Groups are emitted in batches whose slots stay in the second-level cache while each column is read.
+const EMITTED_SLOT_BYTES: usize = 256 << 10;
+
 /// The limits on a table's growth.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct GrowthLimits {
+    /// The most bytes of slots, unless one block of rows needs more.
+    pub max_slot_bytes: usize,
     /// Bytes of task scratch that the table uses before it reserves. Such a table must not outlive the step.
     pub scratch_bytes: usize,
     /// Bytes that must remain free in the pool after the table has grown.
     pub margin_bytes: usize,
+    /// The groups to make room for at once, if that is granted.
+    pub expected_group_count: usize,
+}
+
+impl GrowthLimits {
+    pub const NONE: Self =
+        Self { max_slot_bytes: usize::MAX, scratch_bytes: 0, margin_bytes: 0, expected_group_count: 0 };
 }
 
 pub struct GroupTable {
+    pub limits: GrowthLimits,
     grouping: Arc<Grouping>,
-    index: GroupIndex,
+    codec: KeyCodec,
     accumulators: Vec<Accumulator>,
-    limits: GrowthLimits,
+    /// The words of a slot that are in use.
+    word_count: usize,
+    slots: Slots,
     reservation: Reservation,
 }
 
 impl GroupTable {
     pub fn new(grouping: &Arc<Grouping>, reservation: &Reservation, limits: GrowthLimits) -> Self {
+        let codec = KeyCodec::new(grouping.get_key_types());
+        let mut word_count = codec.get_word_count();
+        let accumulators = grouping
+            .spec
+            .aggregates
+            .iter()
+            .map(|aggregate| {
+                let input_type =
+                    aggregate.column.map_or(&DataType::Null, |column| &grouping.input_types[column]);
+                Accumulator::new(aggregate.function, input_type, &mut word_count)
+            })
+            .collect();
+        let slots = Slots::new(codec.get_word_count());
         Self {
-            grouping: grouping.clone(),
-            index: GroupIndex::new(grouping.get_key_types()),
-            accumulators: create_accumulators(grouping),
             limits,
+            grouping: grouping.clone(),
+            codec,
+            accumulators,
+            word_count,
+            slots,
             reservation: reservation.create_sibling(),
         }
     }
 
     pub fn get_group_count(&self) -> usize {
-        self.index.get_group_count()
+        self.slots.get_group_count()
     }
 
     pub fn get_reserved_bytes(&self) -> usize {
         self.reservation.get_bytes()
     }
 
-    /// Aggregates leading `rows` until memory is refused or the groups might pass `max_group_count`.
-    /// Advances `rows` past those that it consumed.
-    pub fn update(&mut self, input: &Input, rows: &mut Range<usize>, max_group_count: usize) -> Result<()> {
+    pub fn get_slot_bytes(&self) -> usize {
+        8 * self.slots.words.len()
+    }
+
+    /// Returns the slot bytes that `group_count` groups need.
+    pub fn estimate_slot_bytes(&self, group_count: usize) -> usize {
+        count_slots(group_count).saturating_mul(8 * choose_stride(self.word_count))
+    }
+
+    /// Aggregates leading `rows` until the table cannot grow, and advances `rows` past them.
+    /// `key_words` is a temporary buffer.
+    pub fn update(&mut self, input: &Input, rows: &mut Range<usize>, key_words: &mut Vec<u64>) -> Result<()> {
         let mut groups = [0; BLOCK_ROWS];
+        let block_rows = (MAX_BATCH_BYTES / self.estimate_slot_bytes(1).max(1) / 2).clamp(1, BLOCK_ROWS);
         while rows.start < rows.end {
-            let block = rows.start..rows.end.min(rows.start + BLOCK_ROWS);
-            let old_group_count = self.get_group_count();
-            if old_group_count + block.len() > max_group_count.min(MAX_GROUP_COUNT)
-                || !self.try_reserve(input, block.clone())
-            {
+            let block = rows.start..rows.end.min(rows.start + block_rows);
+            if !self.try_reserve(input, block.clone()) {
                 break;
             }
             let groups = &mut groups[..block.len()];
-            self.index.find_or_insert(&input.keys, block.clone(), groups);
-            let update = Update { groups, first_row: block.start, old_group_count, nulls: None };
+            self.codec.encode(&input.keys, block.clone(), key_words);
+            self.slots.find_or_insert(key_words, groups);
             for (accumulator, argument) in self.accumulators.iter_mut().zip(&input.arguments) {
-                accumulator.update(update, argument.as_ref())?;
+                accumulator.update(&mut self.slots.words, groups, block.start, argument.as_ref())?;
             }
             rows.start = block.end;
         }
@@ -73,132 +110,139 @@ impl GroupTable {
     }
 
     /// Emits every group as a state row, and leaves the table empty with nothing reserved.
-    pub fn flush(&mut self, mut emit: impl FnMut(Batch) -> Result<()>) -> Result<()> {
-        let mut table = std::mem::replace(self, Self::new(&self.grouping, &self.reservation, self.limits));
-        table.index.release_slots();
-        table.reservation.shrink_to(table.get_allocated_bytes());
-        let mut start = 0;
-        while start < table.get_group_count() {
-            let groups = start..start + table.count_batch_groups(start);
-            let keys = table.index.emit_keys(table.grouping.get_key_types(), groups.clone());
-            emit(build_state_rows(&table.grouping, keys, &table.accumulators, groups.clone()))?;
-            start = groups.end;
+    pub fn flush(&mut self, emit: impl FnMut(Batch) -> Result<()>) -> Result<()> {
+        let limits = self.limits;
+        std::mem::replace(self, Self::new(&self.grouping, &self.reservation, limits)).emit_groups(emit)
+    }
+
+    /// Like [`Self::flush`], but keeps the slots if they are about as large as they may get.
+    pub fn recycle(&mut self, emit: impl FnMut(Batch) -> Result<()>) -> Result<()> {
+        let max_bytes = self.limits.max_slot_bytes;
+        if !(max_bytes - max_bytes / 8..=max_bytes).contains(&self.get_slot_bytes()) {
+            return self.flush(emit);
+        }
+        let result = self.emit_groups(emit);
+        self.slots.clear();
+        self.codec.interner = Default::default();
+        self.accumulators.iter_mut().for_each(Accumulator::clear);
+        self.reservation.shrink_to(self.get_allocated_bytes());
+        result
+    }
+
+    fn emit_groups(&self, mut emit: impl FnMut(Batch) -> Result<()>) -> Result<()> {
+        let (types, words) = (&self.grouping.output_types, &self.slots.words);
+        let fixed_bytes: usize = types.iter().map(get_decoded_width).sum();
+        let max_count = (MAX_BATCH_BYTES / fixed_bytes.max(1))
+            .min(EMITTED_SLOT_BYTES / (8 * self.word_count))
+            .clamp(1, MAX_BATCH_ROWS);
+        let (mut cursor, mut groups) = (0, Vec::new());
+        while cursor < words.len() {
+            self.slots.list_groups(&mut cursor, max_count, &mut groups);
+            let mut groups = &groups[..];
+            while !groups.is_empty() {
+                let row_bytes = groups
+                    .iter()
+                    .map(|&group| fixed_bytes + self.bound_string_bytes(&words[group as usize..]));
+                let count = match types.iter().any(Strings::is_string_type) {
+                    true => Batch::count_fitting_rows(row_bytes, MAX_BATCH_BYTES).0,
+                    false => groups.len(),
+                };
+                let mut columns = self.codec.decode(words, &groups[..count]);
+                let states = self.accumulators.iter().zip(&types[columns.len()..]);
+                columns.extend(states.map(|(accumulator, data_type)| {
+                    accumulator.emit(words, &groups[..count]).into_array(data_type)
+                }));
+                emit(Batch::new(columns, count))?;
+                groups = &groups[count..];
+            }
         }
         Ok(())
     }
 
-    fn count_batch_groups(&self, start: usize) -> usize {
-        let types = &self.grouping.output_types;
-        let fixed_bytes: usize = types.iter().map(get_decoded_width).sum();
-        let groups = start..self.get_group_count();
-        if !types.iter().any(Strings::is_string_type) {
-            return (MAX_BATCH_BYTES / fixed_bytes.max(1)).clamp(1, MAX_BATCH_ROWS).min(groups.len());
-        }
-        let row_bytes = groups.map(|group| {
-            let state_bytes: usize =
-                self.accumulators.iter().map(|accumulator| accumulator.bound_string_bytes(group)).sum();
-            fixed_bytes + self.index.get_string_bytes(self.grouping.get_key_types(), group) + state_bytes
-        });
-        Batch::count_fitting_rows(row_bytes, MAX_BATCH_BYTES).0
+    fn bound_string_bytes(&self, slot: &[u64]) -> usize {
+        self.codec.get_string_bytes(slot)
+            + self.accumulators.iter().map(|accumulator| accumulator.bound_string_bytes(slot)).sum::<usize>()
     }
 
     fn get_allocated_bytes(&self) -> usize {
-        let state_bytes = self
-            .accumulators
-            .iter()
-            .map(|accumulator| get_allocation_bytes(accumulator.get_allocated_bytes()));
-        get_allocation_bytes(self.index.get_allocated_bytes()) + state_bytes.sum::<usize>()
+        let heap_bytes = self.accumulators.iter().map(Accumulator::get_heap_bytes);
+        heap_bytes
+            .chain([self.get_slot_bytes(), self.codec.interner.get_allocated_bytes()])
+            .map(get_allocation_bytes)
+            .sum()
     }
 
     /// Makes room for the case in which every row is a new group.
     fn try_reserve(&mut self, input: &Input, rows: Range<usize>) -> bool {
-        let old_capacity = self.index.get_capacity();
-        let capacity = (self.get_group_count() + rows.len()).next_power_of_two().max(old_capacity);
-        let demand = self.index.measure_demand(&input.keys, rows.clone());
-        let bound_state_growth = |accumulators: &[Accumulator]| -> usize {
-            let arguments = accumulators.iter().zip(&input.arguments);
-            arguments
-                .map(|(accumulator, argument)| {
-                    accumulator.bound_growth_bytes(capacity, argument.as_ref(), rows.clone())
-                })
-                .sum()
-        };
-        let growth_bytes =
-            self.index.bound_growth_bytes(capacity, &demand) + bound_state_growth(&self.accumulators);
-        if growth_bytes == 0 {
-            return true;
+        let (string_count, string_bytes) = KeyCodec::measure_long_strings(&input.keys, rows.clone());
+        let (mut word_count, mut heap_growth_bytes) =
+            (self.word_count, self.codec.interner.bound_growth_bytes(string_count, string_bytes));
+        for (accumulator, argument) in self.accumulators.iter().zip(&input.arguments) {
+            word_count += accumulator.count_missing_words(argument.as_ref(), rows.clone());
+            heap_growth_bytes += accumulator.bound_heap_growth_bytes(argument.as_ref(), rows.clone());
         }
-        let peak_bytes =
-            (self.get_allocated_bytes() + growth_bytes).saturating_sub(self.limits.scratch_bytes);
-        if peak_bytes > self.reservation.get_bytes() {
-            if !self.reservation.try_resize(peak_bytes + self.limits.margin_bytes) {
+        let (stride, needed_slot_count) =
+            (choose_stride(word_count), count_slots(self.get_group_count() + rows.len()));
+        if needed_slot_count > self.slots.get_slot_count() || stride != self.slots.get_stride() {
+            if !self.try_rebuild(needed_slot_count, stride, heap_growth_bytes) {
                 return false;
             }
-            self.reservation.shrink_to(peak_bytes);
+        } else if heap_growth_bytes > 0 && !self.try_cover(heap_growth_bytes) {
+            return false;
         }
-        self.index.reserve(capacity, &demand);
-        if capacity > old_capacity {
-            self.accumulators.iter_mut().for_each(|accumulator| accumulator.resize(capacity));
-            let bytes = self.get_allocated_bytes() + bound_state_growth(&self.accumulators);
-            self.reservation.shrink_to(bytes.saturating_sub(self.limits.scratch_bytes));
+        self.codec.interner.reserve(string_count, string_bytes);
+        if word_count > self.word_count {
+            for (accumulator, argument) in self.accumulators.iter_mut().zip(&input.arguments) {
+                argument.iter().for_each(|argument| {
+                    accumulator.extend_slots(
+                        argument,
+                        rows.clone(),
+                        &mut self.slots.words,
+                        stride,
+                        &mut self.word_count,
+                    )
+                });
+            }
         }
         true
     }
-}
 
-fn create_accumulators(grouping: &Grouping) -> Vec<Accumulator> {
-    let accumulators = grouping.spec.aggregates.iter().map(|aggregate| {
-        Accumulator::new(
-            aggregate.function,
-            aggregate.column.map_or(&DataType::Null, |column| &grouping.input_types[column]),
-        )
-    });
-    accumulators.collect()
-}
-
-fn build_state_rows(
-    grouping: &Grouping,
-    mut columns: Vec<ArrayRef>,
-    accumulators: &[Accumulator],
-    groups: Range<usize>,
-) -> Batch {
-    let state_types = &grouping.output_types[columns.len()..];
-    columns.extend(
-        accumulators
-            .iter()
-            .zip(state_types)
-            .map(|(accumulator, data_type)| accumulator.emit(groups.clone()).into_array(data_type)),
-    );
-    Batch::new(columns, groups.len())
-}
-
-/// Emits one state row for each input row, using only scratch.
-pub fn convert_to_state_rows(
-    grouping: &Grouping,
-    batch: &Batch,
-    mut emit: impl FnMut(Batch) -> Result<()>,
-) -> Result<()> {
-    let input = grouping.prepare_input(batch);
-    let arguments = || create_accumulators(grouping).into_iter().zip(&input.arguments);
-    let row_bytes: usize = arguments()
-        .map(|(accumulator, argument)| accumulator.bound_growth_bytes(1, argument.as_ref(), 0..1))
-        .sum();
-    let block_rows = (MAX_BATCH_BYTES / row_bytes.max(1)).clamp(1, batch.row_count);
-    let groups: Vec<u32> = (0..block_rows as u32).collect();
-    for first_row in (0..batch.row_count).step_by(block_rows) {
-        let row_count = block_rows.min(batch.row_count - first_row);
-        let update = Update { groups: &groups[..row_count], first_row, old_group_count: 0, nulls: None };
-        let accumulators = arguments()
-            .map(|(mut accumulator, argument)| {
-                accumulator.resize(row_count);
-                accumulator.update(update, argument.as_ref()).map(|()| accumulator)
-            })
-            .collect::<Result<Vec<_>>>()?;
-        let keys = batch.select_columns(&grouping.spec.keys).slice(first_row..first_row + row_count).columns;
-        build_state_rows(grouping, keys, &accumulators, 0..row_count)
-            .split_to_limits()
-            .into_iter()
-            .try_for_each(&mut emit)?;
+    fn try_rebuild(&mut self, needed_slot_count: usize, stride: usize, heap_growth_bytes: usize) -> bool {
+        let old_slot_count = self.slots.get_slot_count();
+        let max_slot_count = (self.limits.max_slot_bytes / 8).min(MAX_WORD_COUNT) / stride;
+        if needed_slot_count > max_slot_count && self.get_group_count() > 0 {
+            return false;
+        }
+        let slot_count = match needed_slot_count <= old_slot_count {
+            true => old_slot_count,
+            // The last doubling goes straight to the limit.
+            false if 3 * old_slot_count > max_slot_count => max_slot_count.max(needed_slot_count),
+            false => needed_slot_count.max(2 * old_slot_count),
+        };
+        let expected_slot_count =
+            count_slots(std::mem::take(&mut self.limits.expected_group_count)).min(max_slot_count);
+        let mut choices =
+            (expected_slot_count > slot_count).then_some(expected_slot_count).into_iter().chain([slot_count]);
+        let Some(slot_count) = choices
+            .find(|count| self.try_cover(get_allocation_bytes(8 * stride * count) + heap_growth_bytes))
+        else {
+            return false;
+        };
+        self.slots.rebuild(slot_count, stride);
+        self.reservation.shrink_to(
+            (self.get_allocated_bytes() + heap_growth_bytes).saturating_sub(self.limits.scratch_bytes),
+        );
+        true
     }
-    Ok(())
+
+    /// Ensures that the reservation and scratch cover what is allocated and `growth_bytes` more.
+    fn try_cover(&mut self, growth_bytes: usize) -> bool {
+        let bytes = (self.get_allocated_bytes() + growth_bytes).saturating_sub(self.limits.scratch_bytes);
+        if bytes <= self.reservation.get_bytes() {
+            return true;
+        }
+        let is_granted = self.reservation.try_resize(bytes + self.limits.margin_bytes);
+        self.reservation.shrink_to(bytes);
+        is_granted
+    }
 }

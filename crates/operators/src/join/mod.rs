@@ -51,7 +51,7 @@ impl HashJoin {
         build_types: &[DataType],
         estimated_build_row_count: u64,
     ) -> Result<Arc<Self>> {
-        let radix = Radix::for_row_count(estimated_build_row_count);
+        let radix = Radix::for_row_count(context, estimated_build_row_count);
         Ok(Arc::new(Self {
             context: context.clone(),
             plan: JoinPlan::new(spec, probe_types, build_types)?,

@@ -111,8 +111,10 @@ impl PairJoiner {
 
         let can_shrink = !plan.sides[BUILD].keys.is_empty()
             && row_count as f64 <= MAX_SHRINK_RATIO * pair.parent_row_count as f64;
-        if let Some(radix) =
-            pair.radix.get_child(row_count).filter(|_| can_shrink && stripe_count > MAX_CHEAP_STRIPE_COUNT)
+        if let Some(radix) = pair
+            .radix
+            .get_child(context, row_count)
+            .filter(|_| can_shrink && stripe_count > MAX_CHEAP_STRIPE_COUNT)
         {
             drop(reservation);
             return self.repartition(pair, radix, row_count, output);

@@ -11,9 +11,7 @@ use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use arrow::array::Int8Array;
 use arrow::buffer::NullBuffer;
 use plimsoll_memory::get_allocation_bytes;
-use plimsoll_page::{
-    Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width, prefetch, prefetch_once, unmix, vectorize,
-};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width, prefetch, unmix, vectorize};
 use plimsoll_protocol::Result;
 
 use super::layout::{MAX_COPIED_ROW_BYTES, ROW_PADDING_BYTES, Row, RowLayout};
@@ -21,7 +19,7 @@ use super::plan::{Side, get_match_flags};
 
 /// Lookups proceed in blocks whose prefetched lines fit in the first-level cache.
 const BLOCK_ROWS: usize = 128;
-/// Lookups in larger tables bypass the cache, which then keeps the state of the following operators.
+/// The matched rows of larger tables would leave the cache before their columns are gathered.
 const MAX_CACHED_TABLE_BYTES: usize = 8 << 20;
 
 pub struct Table {
@@ -200,14 +198,9 @@ impl<'a> TableSet<'a> {
             }
             let first_probe_row = (block * BLOCK_ROWS) as u32;
             let start = matches.first_rows.len();
-            match (has_runs, copies.is_some()) {
-                (true, _) => {
-                    self.find_block::<true, false>(hashes, &valid_words, first_probe_row, &mut matches)
-                }
-                (_, true) => {
-                    self.find_block::<false, true>(hashes, &valid_words, first_probe_row, &mut matches)
-                }
-                _ => self.find_block::<false, false>(hashes, &valid_words, first_probe_row, &mut matches),
+            match has_runs {
+                true => self.find_block::<true>(hashes, &valid_words, first_probe_row, &mut matches),
+                false => self.find_block::<false>(hashes, &valid_words, first_probe_row, &mut matches),
             }
             if let Some(copies) = &mut copies {
                 self.layout.copy_rows(&matches.first_rows[start..], &mut copies[start * stride..]);
@@ -222,7 +215,7 @@ impl<'a> TableSet<'a> {
         matches
     }
 
-    fn find_block<const HAS_RUNS: bool, const READS_ONCE: bool>(
+    fn find_block<const HAS_RUNS: bool>(
         &self,
         hashes: &[u64],
         valid_words: &[u64; BLOCK_ROWS / 64],
@@ -234,8 +227,7 @@ impl<'a> TableSet<'a> {
             let (split, stride, fingerprint) = (set.layout.split, set.layout.stride, set.layout.fingerprint);
             let get_first_row = |table: &'a Table, run: u64| table.get_row(if HAS_RUNS { table.get_run_start(run) } else { run as usize }, stride);
             let get_word = |table: &'a Table, hash: u64| &table.directory[split.get_bucket(hash << split.partition_bits)];
-            let prefetch = |address: *const u8| if READS_ONCE { prefetch_once(address) } else { prefetch(address) };
-            hashes.iter().for_each(|&hash| prefetch(std::ptr::from_ref(get_word(set.get_table(hash), hash)).cast()));
+            hashes.iter().for_each(|&hash| prefetch(get_word(set.get_table(hash), hash)));
 
             // The first run at or after the row's slot. Collisions in earlier slots make it a lower bound.
             let (mut indexes, mut runs) = ([0u8; BLOCK_ROWS], [0u32; BLOCK_ROWS]);

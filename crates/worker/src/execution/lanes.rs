@@ -76,7 +76,8 @@ impl Lanes {
     }
 
     pub async fn run_inbox(self: Arc<Self>, inbox: Arc<Inbox>, types: Arc<[DataType]>) -> Result<()> {
-        self.run_lanes(self.source_context.lane_count, |lane| self.run_inbox_lane(lane, &inbox, &types)).await
+        self.run_lanes(self.attempt.config.thread_count, |lane| self.run_inbox_lane(lane, &inbox, &types))
+            .await
     }
 
     async fn run_inbox_lane(

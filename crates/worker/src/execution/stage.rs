@@ -1,6 +1,7 @@
 //! Runs this worker's partition of one stage: turns its node tree into pipelines, and runs them in turn.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -78,6 +79,7 @@ impl<'a> StageRunner<'a> {
             }
             Output::Result => parts = self.write_result(&root, &context).await?,
         }
+        context.counters.output_row_count.store(root.context.get_metrics().output_row_count, Relaxed);
         let contexts: Vec<_> =
             root.list_pre_order().into_iter().map(|run| &run.context).chain([&context]).collect();
         contexts.iter().try_for_each(|context| context.check_revocations())?;
