@@ -42,7 +42,9 @@ def test_json_log_has_one_record_for_each_query(freight, tmp_path):
             if record.get("user_name") == "ada"
         ]
         assert outcomes == [(query_ids[0], "finished", None), (query_ids[1], "failed", "22012")]
-        assert "registered" in [json.loads(line)["message"] for line in cluster.workers[0].read_log().splitlines()]
+        assert "registered" in [
+            json.loads(line)["message"] for line in cluster.workers[0].read_log().splitlines()
+        ]
 
 
 @pytest.mark.parametrize(
