@@ -112,7 +112,7 @@ impl<'a> Row<'a> {
     pub fn get_zone(&self, argument: usize) -> Result<Zone> {
         let name = self.get_text(argument);
         let zone = match self.last_zone.get() {
-            Some((last_name, zone)) if last_name == name => zone,
+            Some((last_name, zone)) if std::ptr::eq(last_name, name) || last_name == name => zone,
             _ => Zone::parse(name)?,
         };
         self.last_zone.set(Some((name, zone)));

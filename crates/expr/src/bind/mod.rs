@@ -11,7 +11,7 @@ use arrow::datatypes::DataType;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::{Result, bail};
 
-use crate::functions::datetime::get_field_scale;
+use crate::functions::fields::get_field_scale;
 use crate::functions::{Type, list_public_names, select_overload};
 use crate::types::{
     TIMESTAMP, build_decimal_type, build_timestamptz_type, get_engine_type, get_exact_digits,
@@ -68,9 +68,10 @@ impl Binder<'_> {
             ("date_part", 2) => self.bind_date_part(arguments),
             ("power", 2) => self.bind_power(arguments),
             ("date_trunc", 2) => self.bind_date_trunc(arguments),
-            ("concat" | "concat_ws" | "format", _) => {
-                self.bind_overload(name, self.convert_all(arguments, &DataType::Utf8View)?)
-            }
+            ("concat" | "concat_ws" | "format", _) => self.bind_overload(
+                name,
+                arguments.into_iter().map(|argument| self.format_value(argument)).collect::<Result<_>>()?,
+            ),
             _ => self.bind_operator(name, arguments),
         }
     }
@@ -111,6 +112,17 @@ impl Binder<'_> {
             arguments.insert(0, build_text_literal(self.time_zone));
         }
         Ok(build_named_call(name, arguments, data_type))
+    }
+
+    /// Converts a value to the text that a client would see. Only for a boolean does that differ from a cast.
+    fn format_value(&self, value: Expr) -> Result<Expr> {
+        let is_boolean = self.get_known_type(&value)? == DataType::Boolean;
+        let text = self.cast(value, &DataType::Utf8View)?;
+        if is_boolean {
+            self.bind_overload("left", vec![text, Expr::Literal(Scalar::Integer(1), DataType::Int32)])
+        } else {
+            Ok(text)
+        }
     }
 
     /// A small integer power of a decimal is exact.

@@ -42,7 +42,7 @@ fn build_predicate(function: Function, arguments: Vec<Expr>) -> Expr {
 
 impl Binder<'_> {
     pub(super) fn bind_operator(&self, name: &str, mut arguments: Vec<Expr>) -> Result<Expr> {
-        if let (Some(function), 2..) = (find_function(COMPARISONS, name), arguments.len()) {
+        if let Some(function) = find_function(COMPARISONS, name) && (arguments.len() == 2 || function == Function::In && arguments.len() > 2) {
             return Ok(build_predicate(
                 function,
                 self.unify_operands(arguments, if name == "in" { "=" } else { name })?,
@@ -75,6 +75,9 @@ impl Binder<'_> {
                     Function::Or,
                     vec![bind_range(first, second)?, bind_range(second, first)?],
                 ))
+            }
+            ("overlaps", [first_start, first_end, second_start, second_end]) => {
+                self.bind_overlaps([first_start, first_end], [second_start, second_end])
             }
             ("case", _) if arguments.len() % 2 == 1 => self.bind_case(arguments),
             ("simple case", [value, branches @ .., otherwise]) if branches.len() % 2 == 0 => {
@@ -136,6 +139,43 @@ impl Binder<'_> {
             false => self.coerce_to_boolean(argument, "CASE/WHEN"),
         });
         Ok(Expr::build_call(Function::Case, arguments.collect::<Result<_>>()?, data_type))
+    }
+
+    /// A period is a start, and an end or a length. It includes its start but not its end.
+    fn bind_overlaps(&self, first: [&Expr; 2], second: [&Expr; 2]) -> Result<Expr> {
+        let call =
+            |name: &str, left: &Expr, right: &Expr| self.bind_call(name, vec![left.clone(), right.clone()]);
+        let bind_period = |[start, end]: [&Expr; 2]| {
+            let end =
+                if self.get_known_type(end)? == INTERVAL { call("+", start, end)? } else { end.clone() };
+            let later = self.bind_case(vec![
+                call("<=", start, &end)?,
+                end.clone(),
+                call(">", start, &end)?,
+                start.clone(),
+                Expr::Literal(Scalar::Null, Null),
+            ])?;
+            Ok::<_, plimsoll_protocol::Error>((call("least", start, &end)?, later))
+        };
+        let (first, second) = (bind_period(first)?, bind_period(second)?);
+        let true_if_both_end =
+            call("and", &call("=", &first.1, &first.1)?, &call("=", &second.1, &second.1)?)?;
+        // The period that starts later overlaps if it starts before the other ends. If it does not, the answer is unknown without its own end.
+        let bind_later = |later: &(Expr, Expr), earlier: &(Expr, Expr)| {
+            call(
+                "or",
+                &call("<", &later.0, &earlier.1)?,
+                &self.bind_call("not", vec![true_if_both_end.clone()])?,
+            )
+        };
+        let (if_first, if_second) = (bind_later(&first, &second)?, bind_later(&second, &first)?);
+        self.bind_case(vec![
+            call(">", &first.0, &second.0)?,
+            if_first,
+            call("<", &first.0, &second.0)?,
+            if_second,
+            true_if_both_end,
+        ])
     }
 
     fn bind_concatenation(&self, arguments: Vec<Expr>) -> Result<Expr> {

@@ -94,19 +94,31 @@ fn evaluate_like(call: &Call) -> Result<ArrayRef> {
     Ok(Arc::new(BooleanArray::new(bits, call.combine_nulls())))
 }
 
-/// On a mismatch, lets the last `%` take one more character. Earlier ones never need to take more.
 #[inline]
 fn match_row(row: &Row, is_same: impl Fn(char, char) -> bool) -> Result<bool> {
-    let (mut text, mut pattern) = (row.get_text(0).chars(), row.get_text(1).chars());
+    let (text, pattern) = (row.get_text(0), row.get_text(1));
+    match text.is_ascii() && pattern.is_ascii() {
+        true => match_characters(iterate_ascii(text), iterate_ascii(pattern), is_same),
+        false => match_characters(text.chars(), pattern.chars(), is_same),
+    }
+}
+
+fn iterate_ascii(text: &str) -> impl Iterator<Item = char> + Clone {
+    text.bytes().map(|byte| char::from(byte & 0x7f))
+}
+
+/// On a mismatch, lets the last `%` take one more character. Earlier ones never need to take more.
+#[inline]
+fn match_characters<I: Iterator<Item = char> + Clone>(mut text: I, mut pattern: I, is_same: impl Fn(char, char) -> bool) -> Result<bool> {
     let mut retry = None;
     loop {
         let is_matched = match pattern.next() {
-            Some('%') if pattern.as_str().is_empty() => return Ok(true),
             Some('%') => {
+                if pattern.clone().next().is_none() { return Ok(true); }
                 retry = Some((text.clone(), pattern.clone()));
                 true
             }
-            None if text.as_str().is_empty() => return Ok(true),
+            None if text.clone().next().is_none() => return Ok(true),
             None => false,
             Some(symbol) => match (text.next(), symbol) {
                 (None, _) => return Ok(false),
@@ -120,7 +132,11 @@ fn match_row(row: &Row, is_same: impl Fn(char, char) -> bool) -> Result<bool> {
         };
         if !is_matched {
             let Some((retry_text, retry_pattern)) = &mut retry else { return Ok(false) };
+            let first = retry_pattern.clone().next().filter(|symbol| !matches!(symbol, '_' | '\\'));
             retry_text.next();
+            while first.zip(retry_text.clone().next()).is_some_and(|(first, character)| !is_same(character, first)) {
+                retry_text.next();
+            }
             (text, pattern) = (retry_text.clone(), retry_pattern.clone());
         }
     }

@@ -2,8 +2,9 @@
 
 mod aggregate;
 mod binary;
-pub(crate) mod datetime;
+mod datetime;
 mod datetime_template;
+pub(crate) mod fields;
 mod like;
 mod math;
 mod number_template;
@@ -226,7 +227,7 @@ static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
         binary::OVERLOADS,
         datetime::OVERLOADS,
         datetime_template::OVERLOADS,
-        like::OVERLOADS,
+        fields::OVERLOADS, like::OVERLOADS,
         math::OVERLOADS,
         number_template::OVERLOADS,
         regex::OVERLOADS,

@@ -253,10 +253,10 @@ fn select_parser(target: &DataType) -> Option<RowFunction> {
 fn select_formatter(source: &DataType) -> Option<RowFunction> {
     Some(RowFunction::Text(match source {
         Boolean => |row, output| write!(output, "{}", row.get_boolean(0)),
-        Int16 | Int32 | Int64 => |row, output| write!(output, "{}", row.get_integer(0)),
+        Int16 | Int32 | Int64 => |row, output| Decimal::new(row.get_integer(0).into(), 0).write_text(output),
         Float32 => |row, output| text::write_float(row.get_float(0) as f32, f32::DIGITS, output),
         Float64 => |row, output| text::write_float(row.get_float(0), f64::DIGITS, output),
-        Decimal128(..) => |row, output| write!(output, "{}", row.get_decimal(0)),
+        Decimal128(..) => |row, output| row.get_decimal(0).write_text(output),
         Date32 => |row, output| datetime_output::write_date(row.get_integer(0), output),
         Time64(_) => {
             |row, output| write!(output, "{}", datetime_output::Clock(row.get_integer(0).unsigned_abs()))

@@ -107,6 +107,7 @@ pub(crate) struct CivilDate {
 
 impl CivilDate {
     /// Fails if the fields do not name a valid date.
+#[inline]
     pub fn new(year: i64, month: i64, day: i64) -> Result<Self> {
         let civil = Self { year: year as i32, month: month as i32, day: day as i32 };
         let is_plausible =
@@ -146,13 +147,11 @@ impl CivilDate {
         month_start.wrapping_sub(EPOCH_DAY_NUMBER).wrapping_add(self.day as u32 - 1) as i32
     }
 
-    pub fn count_month_days(self) -> i32 {
-        match self.month {
-            2 => 28 + i32::from(self.year % 4 == 0 && (self.year % 100 != 0 || self.year % 400 == 0)),
-            4 | 6 | 9 | 11 => 30,
-            _ => 31,
-        }
-    }
+    #[inline]
+pub fn count_month_days(self) -> i32 {
+ let is_leap_year = (self.year % 4 == 0) & ((self.year % 100 != 0) | (self.year % 400 == 0));
+ if self.month == 2 { 28 + i32::from(is_leap_year) } else { 30 + (self.month + self.month / 8) % 2 }
+}
 
     #[inline(always)]
     pub fn get_day_of_year(self) -> i32 {

@@ -7,6 +7,7 @@ use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::text::build_syntax_error;
 use crate::kernels::arithmetic::build_division_error;
+use crate::text_writer::TextWriter;
 use crate::types::MAX_PRECISION;
 
 const POWERS_OF_TEN: [i128; 39] = {
@@ -56,27 +57,37 @@ fn multiply_wide(left: i256, right: i128) -> Option<i256> {
     }
 }
 
-/// Returns the rounded value of `dividend * 10^exponent / divisor`, which must fit in 38 digits.
-#[inline]
-fn divide_scaled(dividend: i256, divisor: i128, exponent: i32) -> Result<i128> {
-    let dividend = shift_left(dividend, exponent)?;
-    let Ok(divisor) = shift_left(i256::from_i128(divisor), -exponent) else { return Ok(0) };
-    let is_negative = dividend.is_negative() != divisor.is_negative();
-    let magnitude = match (dividend.to_i128(), divisor.to_i128()) {
-        (Some(dividend), Some(1)) => Some(dividend.unsigned_abs()),
-        (Some(dividend), Some(divisor)) => {
-            Some((dividend.unsigned_abs() + divisor.unsigned_abs() / 2) / divisor.unsigned_abs())
-        }
-        _ => {
-            let (dividend, divisor) = (dividend.wrapping_abs(), divisor.wrapping_abs());
-            let quotient = dividend.checked_add(divisor >> 1u8).and_then(|sum| sum.checked_div(divisor));
-            quotient.and_then(i256::to_i128).map(i128::unsigned_abs)
-        }
-    };
-    match magnitude.filter(|&magnitude| magnitude < POWERS_OF_TEN[38] as u128) {
-        Some(magnitude) => Ok(if is_negative { -(magnitude as i128) } else { magnitude as i128 }),
-        None => Err(build_overflow_error()),
+/// Divides in 64 bits where it can, which is several times faster.
+#[inline(always)]
+fn divide_unsigned(dividend: u128, divisor: u128) -> u128 {
+    match (u64::try_from(dividend), u64::try_from(divisor)) {
+        (_, Ok(1)) => dividend,
+        (Ok(dividend), Ok(divisor)) => (dividend / divisor).into(),
+        _ => dividend / divisor,
     }
+}
+
+/// Returns the rounded value of `dividend * 10^exponent / divisor`, which must fit in 38 digits.
+#[inline(always)]
+fn divide_scaled(dividend: i256, divisor: i128, exponent: i32) -> Result<i128> {
+    let scale_magnitude = |value: i128, exponent: i32| value.unsigned_abs().checked_mul(get_power_of_ten(exponent.max(0))? as u128);
+    let divide_narrow = || {
+        let divisor = scale_magnitude(divisor, -exponent)?;
+        let rounded = scale_magnitude(dividend.to_i128()?, exponent)?.checked_add(divisor / 2)?;
+        Some(divide_unsigned(rounded, divisor))
+    };
+    match divide_narrow().or_else(|| divide_wide(dividend, divisor, exponent)) {
+        Some(magnitude) if magnitude < POWERS_OF_TEN[38] as u128 => Ok(if dividend.is_negative() == (divisor < 0) { magnitude as i128 } else { -(magnitude as i128) }),
+        _ => Err(build_overflow_error()),
+    }
+}
+
+/// Returns the magnitude for [`divide_scaled`], unless it overflows.
+#[inline(never)]
+fn divide_wide(dividend: i256, divisor: i128, exponent: i32) -> Option<u128> {
+    let dividend = shift_left(dividend, exponent).ok()?.wrapping_abs();
+    let Ok(divisor) = shift_left(i256::from_i128(divisor).wrapping_abs(), -exponent) else { return Some(0) };
+    dividend.checked_add(divisor >> 1u8)?.checked_div(divisor)?.to_i128().map(i128::unsigned_abs)
 }
 
 impl Decimal {
@@ -149,11 +160,12 @@ impl Decimal {
     /// Returns the exponent and value of the leading digit in base 10,000.
     fn get_leading_group(self) -> (i32, u128) {
         let magnitude = self.unscaled.unsigned_abs();
-        let Some(exponent) = magnitude.checked_ilog10() else { return (0, 0) };
+        let exponent = u64::try_from(magnitude).map_or_else(|_| magnitude.checked_ilog10(), u64::checked_ilog10);
+let Some(exponent) = exponent else { return (0, 0) };
         let weight = (exponent as i32 - i32::from(self.scale)).div_euclid(4);
         let shift = 4 * weight + i32::from(self.scale);
         let power = POWERS_OF_TEN[shift.unsigned_abs() as usize] as u128;
-        (weight, if shift >= 0 { magnitude / power } else { magnitude * power })
+        (weight, if shift >= 0 { divide_unsigned(magnitude, power) } else { magnitude * power })
     }
 
     pub fn compute_remainder(self, divisor: Self, scale: i8) -> Result<i128> {
@@ -186,7 +198,17 @@ impl Decimal {
         Self::new(self.unscaled.div_euclid(POWERS_OF_TEN[self.scale as usize]), 0)
     }
 
-    /// Returns the nearest float.
+    pub fn write_text(self, output: &mut TextWriter) -> Result<()> {
+    let unit = get_power_of_ten(self.scale.into()).and_then(|unit| u64::try_from(unit).ok());
+    let (Ok(magnitude), Some(unit)) = (u64::try_from(self.unscaled.unsigned_abs()), unit) else { return write!(output, "{self}") };
+    if self.unscaled < 0 { output.push_char('-')?; }
+    output.push_digits(magnitude / unit, 1)?;
+    if self.scale == 0 { return Ok(()); }
+    output.push_char('.')?;
+    output.push_digits(magnitude % unit, self.scale as usize)
+}
+
+/// Returns the nearest float.
     pub fn to_float(self) -> f64 {
         if self.scale == 0 {
             return self.unscaled as f64;

@@ -1,10 +1,12 @@
 //! Time zones.
 
+use std::cell::Cell;
+
 use chrono::{DateTime, Offset, TimeZone};
 use chrono_tz::{OffsetName, TZ_VARIANTS, Tz, TzOffset};
 use plimsoll_protocol::{Result, error};
 
-use super::calendar::{MICROSECONDS_PER_DAY, MICROSECONDS_PER_SECOND, check_timestamp};
+use super::calendar::{MICROSECONDS_PER_DAY, MICROSECONDS_PER_SECOND, check_timestamp, split_timestamp};
 use super::text::quote_input;
 
 /// Abbreviations name fixed offsets, in minutes east of UTC. They take precedence over zones of the same name.
@@ -72,7 +74,7 @@ impl Zone {
     pub fn get_offset_seconds(self, timestamp: i64) -> i32 {
         match self {
             Self::Fixed(seconds) => seconds,
-            Self::Named(zone) => find_offset(zone, timestamp).fix().local_minus_utc(),
+            Self::Named(zone) => find_offset_seconds(zone, timestamp),
         }
     }
 
@@ -83,7 +85,7 @@ impl Zone {
         }
     }
 
-    fn get_offset_microseconds(self, timestamp: i64) -> i64 {
+    pub(crate) fn get_offset_microseconds(self, timestamp: i64) -> i64 {
         i64::from(self.get_offset_seconds(timestamp)) * MICROSECONDS_PER_SECOND
     }
 
@@ -99,6 +101,31 @@ impl Zone {
         let is_after = before == after || self.get_offset_microseconds(local - after) == after;
         check_timestamp((local - if is_after { after } else { before }).into())
     }
+}
+
+/// Searching the zone database is slow, so each thread remembers the days that have one offset.
+#[inline]
+fn find_offset_seconds(zone: Tz, timestamp: i64) -> i32 {
+    const CACHED_DAY_COUNT: usize = 2048;
+    type Entry = Cell<Option<(Tz, i32, i32)>>;
+    thread_local! {
+        static CACHE: Box<[Entry]> = vec![Cell::new(None); CACHED_DAY_COUNT].into();
+    }
+    let search = |timestamp| find_offset(zone, timestamp).fix().local_minus_utc();
+    let (date, time) = split_timestamp(timestamp);
+    CACHE.with(|cache| {
+        let entry = &cache[(date as usize).wrapping_add(397 * zone as usize) % CACHED_DAY_COUNT];
+        match entry.get() {
+            Some((cached_zone, cached_date, seconds)) if (cached_zone, cached_date) == (zone, date) => seconds,
+            _ => {
+                let (midnight, seconds) = (timestamp.saturating_sub(time), search(timestamp));
+                if search(midnight) == seconds && search(midnight.saturating_add(MICROSECONDS_PER_DAY)) == seconds {
+                    entry.set(Some((zone, date, seconds)));
+                }
+                seconds
+            }
+        }
+    })
 }
 
 fn find_offset(zone: Tz, timestamp: i64) -> TzOffset {

@@ -19,7 +19,7 @@ use super::lower::convert_argument;
 use super::wrap_error;
 
 /// The operations that only [`super::rewrite_statement`] and the operator conversion call.
-const SYNTAX_NAMES: &[&str] = &["between symmetric", "case", "cast", "numeric", "simple case"];
+const SYNTAX_NAMES: &[&str] = &["between symmetric", "case", "cast", "numeric", "overlaps", "simple case"];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct SqlFunction {

@@ -9,9 +9,11 @@
 
 mod dialect;
 mod function;
+mod literals;
 mod lower;
 mod operators;
 mod resolve;
+mod row_comparison;
 mod sql_types;
 mod syntax;
 

@@ -18,7 +18,8 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
-use plimsoll_expr::Binder;
+use plimsoll_expr::{Binder, get_common_type, get_engine_type, get_type_name};
+use plimsoll_protocol::error;
 use plimsoll_protocol::expr::Expr as EngineExpr;
 
 use super::function::SqlFunction;
@@ -158,9 +159,14 @@ impl Resolver {
             && subquery.schema().fields().len() == 1
         {
             let candidates = [describe_expr(value, schema)?, describe_column(subquery, 0)];
-            let unified = self.unify(&candidates, "subquery comparison")?;
+            let unified = self.unify(&candidates, "IN").map_err(|_| {
+                let [left, right] = candidates.each_ref().map(|(data_type, _)| {
+                    get_engine_type(data_type).map_or("unknown", |data_type| get_type_name(&data_type))
+                });
+                wrap_error(error!(UndefinedFunction, "operator does not exist: {left} = {right}"))
+            })?;
             // Unlike a set operation, a comparison of `real` with another number is in double precision.
-            let common_type = plimsoll_expr::get_common_type(&candidates[0].0, &candidates[1].0)
+            let common_type = get_common_type(&candidates[0].0, &candidates[1].0)
                 .filter(DataType::is_floating)
                 .unwrap_or(unified);
             **value = self.convert((**value).clone(), schema, &common_type)?;

@@ -8,7 +8,8 @@ use datafusion::sql::sqlparser::ast::{
 use plimsoll_expr::build_timestamptz_type;
 use plimsoll_protocol::{Result, bail};
 
-use super::syntax::{build_call, build_number, build_text, list_array_elements};
+use super::row_comparison::list_array_elements;
+use super::syntax::{build_call, build_number, build_text};
 
 const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 

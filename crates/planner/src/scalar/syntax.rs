@@ -4,27 +4,38 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, CastKind, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, Ident, Interval, ObjectName, Statement, Subscript, TrimWhereField, UnaryOperator,
-    Value, ValueWithSpan, visit_expressions_mut,
+    FunctionArguments, Ident, ObjectName, Query, Statement, Subscript, TrimWhereField, UnaryOperator, Value,
+    ValueWithSpan, VisitMut, VisitorMut,
 };
-use plimsoll_protocol::{Result, bail, error};
+use plimsoll_protocol::{Error, Result, bail, error};
 
+use super::literals::{rewrite_interval, rewrite_number, type_output_literals};
+use super::row_comparison::rewrite_comparison;
 use super::sql_types::{build_cast, build_named_cast};
 
 const INTERVAL_PARAMETERS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
-/// A comparison of rows or with an array repeats its operands.
-const MAX_REPEATED_BYTES: usize = 1 << 20;
 
 pub fn rewrite_statement(statement: &mut Statement) -> Result<()> {
-    let result =
-        visit_expressions_mut(statement, |expr| match rewrite_expr(std::mem::replace(expr, build_null())) {
-            Ok(rewritten) => {
-                *expr = rewritten;
-                ControlFlow::Continue(())
-            }
-            Err(error) => ControlFlow::Break(error),
-        });
-    result.break_value().map_or(Ok(()), Err)
+    statement.visit(&mut Rewriter).break_value().map_or(Ok(()), Err)
+}
+
+struct Rewriter;
+
+impl VisitorMut for Rewriter {
+    type Break = Error;
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        match rewrite_expr(std::mem::replace(expr, build_null())) {
+            Ok(rewritten) => *expr = rewritten,
+            Err(error) => return ControlFlow::Break(error),
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        type_output_literals(&mut query.body);
+        ControlFlow::Continue(())
+    }
 }
 
 pub(super) fn build_call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
@@ -54,11 +65,11 @@ pub(super) fn build_number(number: impl ToString) -> Expr {
     Expr::value(Value::Number(number.to_string(), false))
 }
 
-fn build_null() -> Expr {
+pub(super) fn build_null() -> Expr {
     Expr::value(Value::Null)
 }
 
-fn build_operation(left: Expr, operator: BinaryOperator, right: Expr) -> Expr {
+pub(super) fn build_operation(left: Expr, operator: BinaryOperator, right: Expr) -> Expr {
     Expr::Nested(Box::new(Expr::BinaryOp { left: Box::new(left), op: operator, right: Box::new(right) }))
 }
 
@@ -110,37 +121,6 @@ fn rewrite_expr(expr: Expr) -> Result<Expr> {
         Expr::CompoundFieldAccess { root, access_chain } => rewrite_subscript(*root, access_chain),
         other => rewrite_comparison(rewrite_string_syntax(other))?,
     })
-}
-
-/// A number that needs more than 38 digits is a float.
-fn rewrite_number(digits: String) -> Expr {
-    let (mantissa, exponent) = digits.split_once(['e', 'E']).unwrap_or((&digits, "0"));
-    let exponent = exponent.parse::<i32>().unwrap_or(i32::MAX);
-    let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
-    let count_digits = |digits: &str, shift: i64| (digits.len() as i64 + shift).max(0);
-    let digit_count = count_digits(integer.trim_start_matches('0'), exponent.into())
-        + count_digits(fraction, -i64::from(exponent));
-    if digit_count > 38 { build_named_cast(build_text(digits), "Float64") } else { build_number(digits) }
-}
-
-/// A field after the literal is the unit of a bare number, and the precision of anything else.
-fn rewrite_interval(interval: Interval) -> Expr {
-    let unit = interval.last_field.or(interval.leading_field).map(|field| field.to_string().to_lowercase());
-    let value = match (*interval.value, &unit) {
-        (
-            Expr::Value(ValueWithSpan {
-                value: Value::SingleQuotedString(text) | Value::Number(text, _),
-                ..
-            }),
-            Some(unit),
-        ) if text.trim().parse::<f64>().is_ok() => build_text(format!("{text} {unit}")),
-        (value, _) => value,
-    };
-    let value = build_named_cast(value, "Interval(MonthDayNano)");
-    match unit.filter(|unit| !unit.starts_with("second") && !unit.starts_with("week")) {
-        Some(unit) => build_call("date_trunc", [build_text(unit), value]),
-        None => value,
-    }
 }
 
 fn rewrite_string_syntax(expr: Expr) -> Expr {
@@ -206,14 +186,24 @@ fn rewrite_like(
     pattern: Expr,
 ) -> Expr {
     let operator = if is_negated { differs } else { matches };
-    match is_any {
-        true => Expr::AnyOp {
+    // The parser takes `ALL (array)` for a function call.
+    let all_patterns = match &pattern {
+        Expr::Function(function) if get_function_name(&function.name).is_some_and(|name| name == "all") => {
+            list_arguments(function).and_then(|mut arguments| arguments.pop())
+        }
+        _ => None,
+    };
+    match (is_any, all_patterns) {
+        (true, _) => Expr::AnyOp {
             left: Box::new(text),
             compare_op: operator,
             right: Box::new(pattern),
             is_some: false,
         },
-        false => build_operation(text, operator, pattern),
+        (_, Some(patterns)) => {
+            Expr::AllOp { left: Box::new(text), compare_op: operator, right: Box::new(patterns) }
+        }
+        _ => build_operation(text, operator, pattern),
     }
 }
 
@@ -311,116 +301,6 @@ fn rewrite_subscript(root: Expr, access_chain: Vec<AccessExpr>) -> Expr {
     Expr::CompoundFieldAccess { root: Box::new(root), access_chain }
 }
 
-fn remove_parentheses(expr: &Expr) -> &Expr {
+pub(super) fn remove_parentheses(expr: &Expr) -> &Expr {
     if let Expr::Nested(inner) = expr { remove_parentheses(inner) } else { expr }
-}
-
-/// Expands comparisons of rows, and comparisons with the elements of an array literal.
-fn rewrite_comparison(expr: Expr) -> Result<Expr> {
-    use BinaryOperator::{And, Eq, NotEq, Or};
-    let build_in = |value: &Expr, list: &[Expr], negated| Expr::InList {
-        expr: Box::new(value.clone()),
-        list: list.to_vec(),
-        negated,
-    };
-    let array_elements;
-    let (value, operator, elements, connective) = match &expr {
-        Expr::BinaryOp { left, op: operator, right }
-            if matches!((&**left, &**right), (Expr::Tuple(_), Expr::Tuple(_))) =>
-        {
-            (left, operator, std::slice::from_ref(&**right), Or)
-        }
-        Expr::InList { expr: value, list, negated } if matches!(**value, Expr::Tuple(_)) => {
-            if *negated {
-                (value, &NotEq, &list[..], And)
-            } else {
-                (value, &Eq, &list[..], Or)
-            }
-        }
-        Expr::AnyOp { left, compare_op, right, .. } | Expr::AllOp { left, compare_op, right } => {
-            let Some(list) = list_array_elements(right)? else { return Ok(expr) };
-            array_elements = list;
-            match (compare_op, matches!(expr, Expr::AnyOp { .. })) {
-                (Eq, true) | (NotEq, false) if !array_elements.is_empty() => {
-                    return Ok(build_in(left, &array_elements, compare_op == &NotEq));
-                }
-                (_, is_any) => (left, compare_op, &array_elements[..], if is_any { Or } else { And }),
-            }
-        }
-        _ => return Ok(expr),
-    };
-    if count_sql_bytes(value) * elements.len() > MAX_REPEATED_BYTES
-        || elements.iter().any(|element| count_sql_bytes(element) > MAX_REPEATED_BYTES)
-    {
-        bail!(
-            StatementTooComplex,
-            "a comparison with rows or an array expands to more than {MAX_REPEATED_BYTES} bytes"
-        );
-    }
-    let comparisons = elements.iter().map(|element| match (&**value, element) {
-        (Expr::Tuple(left), Expr::Tuple(right)) => compare_rows(left, operator, right),
-        _ => Ok(build_operation((**value).clone(), operator.clone(), element.clone())),
-    });
-    Ok(connect_all(&mut comparisons.collect::<Result<Vec<_>>>()?, &connective))
-}
-
-/// Returns the elements of `ARRAY[a, b]` or `'{a,b}'`.
-pub(super) fn list_array_elements(expr: &Expr) -> Result<Option<Vec<Expr>>> {
-    let text = match remove_parentheses(expr) {
-        Expr::Array(array) => return Ok(Some(array.elem.clone())),
-        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => text.trim(),
-        _ => return Ok(None),
-    };
-    let Some(list) = text.strip_prefix('{').and_then(|text| text.strip_suffix('}')) else {
-        bail!(InvalidText, "malformed array literal: it must be enclosed in braces")
-    };
-    if list.contains(['"', '\\', '{']) {
-        bail!(
-            Unsupported,
-            "quoted and nested elements in an array literal are not supported: use ARRAY[...]"
-        );
-    }
-    let convert_element =
-        |element: &str| if element.eq_ignore_ascii_case("null") { build_null() } else { build_text(element) };
-    Ok(Some(list.trim().split_terminator(',').map(str::trim).map(convert_element).collect()))
-}
-
-fn count_sql_bytes(expr: &Expr) -> usize {
-    expr.to_string().len()
-}
-
-/// Joins `terms` in a balanced tree, so that a long list does not nest deeply.
-fn connect_all(terms: &mut [Expr], connective: &BinaryOperator) -> Expr {
-    match terms {
-        [] => Expr::value(Value::Boolean(connective == &BinaryOperator::And)),
-        [term] => std::mem::replace(term, build_null()),
-        _ => {
-            let (left, right) = terms.split_at_mut(terms.len() / 2);
-            build_operation(connect_all(left, connective), connective.clone(), connect_all(right, connective))
-        }
-    }
-}
-
-fn compare_rows(left: &[Expr], operator: &BinaryOperator, right: &[Expr]) -> Result<Expr> {
-    use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
-    if left.len() != right.len() || left.is_empty() {
-        bail!(Syntax, "unequal number of entries in row expressions");
-    }
-    let compare = |index: usize, operator: &BinaryOperator| {
-        build_operation(left[index].clone(), operator.clone(), right[index].clone())
-    };
-    let strict = match operator {
-        Eq | NotEq => {
-            let mut terms: Vec<_> = (0..left.len()).map(|index| compare(index, operator)).collect();
-            return Ok(connect_all(&mut terms, if operator == &Eq { &And } else { &Or }));
-        }
-        Lt | LtEq => Lt,
-        Gt | GtEq => Gt,
-        _ => bail!(UndefinedFunction, "operator does not exist: record {operator} record"),
-    };
-    // The first pair that is unequal or NULL decides.
-    let last = left.len() - 1;
-    let deciders =
-        (0..last).flat_map(|index| [Expr::IsNotTrue(Box::new(compare(index, &Eq))), compare(index, &strict)]);
-    Ok(build_call("case", deciders.chain([compare(last, operator)])))
 }

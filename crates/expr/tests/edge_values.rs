@@ -1,0 +1,209 @@
+//! Calls every function, operator and cast with extreme arguments. None may panic, and a row's result may
+//! not depend on the rest of its batch or on whether an argument is a literal.
+
+use arrow::datatypes::DataType::{self, *};
+use arrow::datatypes::{IntervalUnit, TimeUnit};
+use plimsoll_expr::{
+    Binder, CompiledExpr, build_array, build_timestamptz_type, evaluate_constant, get_scalar,
+    is_deterministic, is_infallible, list_function_names,
+};
+use plimsoll_page::Batch;
+use plimsoll_protocol::ErrorKind;
+use plimsoll_protocol::expr::{Expr, Scalar};
+use rand::prelude::*;
+
+const OPERATORS: &[&str] = &[
+    "*",
+    "/",
+    "%",
+    "=",
+    "<",
+    ">=",
+    "is distinct from",
+    "in",
+    "between",
+    "and",
+    "or",
+    "not",
+    "is null",
+    "case",
+    "simple case", "overlaps",
+];
+const TEXTS: &[&str] = &[
+    "",
+    "é",
+    "a string of more than twelve bytes, é",
+    "%_\\",
+    "(",
+    "\\",
+    "[[:",
+    "(?é",
+    "-1e99999999999",
+    "9223372036854775807",
+    "0.5",
+    "NaN",
+    "hour",
+    "epoch",
+    "week",
+    "millennium",
+    "julian",
+    "second",
+    "Europe/Berlin",
+    "+15:59",
+    "2020-02-29 24:00 BC",
+    "99999999999-1-1",
+    "1:2:1e999",
+    "9223372036854775807 millennia",
+    "P-.é",
+    "-9223372036854775808:00",
+    "\\xé",
+    "hex",
+    "base64",
+    "utf8",
+    "YYYY-MM-DDth HH12 J Month IYYY-IW DDD TZH FF3 \"é",
+    "FM0.9,9SMIPR",
+    "%2$-3s%",
+    "g",
+    "2147483647 2147483647",
+];
+
+fn list_types() -> Vec<DataType> {
+    let temporal =
+        [Time64(TimeUnit::Microsecond), Timestamp(TimeUnit::Microsecond, None), build_timestamptz_type()];
+    let others = [Boolean, Int16, Int32, Int64, Float32, Float64, Date32, Utf8View, BinaryView, Null];
+    let decimals = [Decimal128(38, 0), Decimal128(38, 38), Decimal128(12, 2), Decimal128(38, 20)];
+    [&temporal[..], &others, &decimals, &[Interval(IntervalUnit::MonthDayNano)]].concat()
+}
+
+fn draw_integer(random: &mut StdRng, max: i128) -> i128 {
+    let (small, any) = (random.random_range(-3..40).min(max), random.random_range(-max..=max));
+    *[0, 1, -1, small, small, max, -max, any, any >> random.random_range(0..64)].choose(random).unwrap()
+}
+
+fn draw_scalar(random: &mut StdRng, data_type: &DataType) -> Scalar {
+    let floats = [0.0, -0.0, 1.0, -2.5, 1e-320, 1e19, f64::MAX, f64::NEG_INFINITY, f64::NAN, -f64::NAN];
+    let mut draw_signed = |byte_count: usize| match (1 << (8 * byte_count - 1)) - 1 {
+        max if random.random_bool(0.1) => -max - 1,
+        max => draw_integer(random, max),
+    };
+    let scalar = match data_type {
+        Null => Scalar::Null,
+        Interval(_) => Scalar::Interval {
+            months: draw_signed(4) as i32,
+            days: draw_signed(4) as i32,
+            nanoseconds: draw_signed(8) as i64,
+        },
+        Boolean => Scalar::Boolean(random.random()),
+        Float32 => Scalar::Float(f64::from(*floats.choose(random).unwrap() as f32).to_bits()),
+        Float64 => Scalar::Float(floats.choose(random).unwrap().to_bits()),
+        Utf8View => Scalar::Text(TEXTS.choose(random).unwrap().to_string()),
+        BinaryView => Scalar::Binary(random.random::<[u8; 20]>()[..random.random_range(0..20)].into()),
+        Decimal128(precision, _) => {
+            Scalar::Integer(draw_integer(random, 10i128.pow((*precision).into()) - 1))
+        }
+        _ => Scalar::Integer(draw_signed(data_type.primitive_width().unwrap())),
+    };
+    if random.random_bool(0.1) { Scalar::Null } else { scalar }
+}
+
+/// Gives every NaN the same bits.
+fn normalize_scalar(scalar: Scalar) -> Scalar {
+    match scalar {
+        Scalar::Float(bits) if f64::from_bits(bits).is_nan() => Scalar::Float(f64::NAN.to_bits()),
+        other => other,
+    }
+}
+
+/// Returns the number of rows that gave a value.
+fn check_expr(expr: &Expr, types: &[DataType], random: &mut StdRng) -> usize {
+    let (mut rows, mut expected) = (Vec::new(), Vec::new());
+    for _ in 0..70 {
+        let row: Vec<_> = types.iter().map(|data_type| draw_scalar(random, data_type)).collect();
+        let constant = expr.replace_columns(&|index| Expr::Literal(row[index].clone(), types[index].clone()));
+        let result = std::panic::catch_unwind(|| evaluate_constant(&constant));
+        match result.unwrap_or_else(|_| panic!("{constant:?} panicked")) {
+            Ok(Scalar::Text(text)) if text.len() > 10_000 => {}
+            Ok(value) => {
+                rows.push(row);
+                expected.push(normalize_scalar(value));
+            }
+            Err(error) => assert!(
+                error.kind != ErrorKind::Internal && !is_infallible(expr, types),
+                "{constant:?}: {error}"
+            ),
+        }
+    }
+    let build_column = |(index, data_type)| {
+        build_array(
+            &rows.iter().map(|row: &Vec<Scalar>| Scalar::clone(&row[index])).collect::<Vec<_>>(),
+            data_type,
+        )
+        .unwrap()
+    };
+    let batch = Batch::new(types.iter().enumerate().map(build_column).collect(), rows.len());
+    let first_row = rows.len().min(3);
+    let array =
+        CompiledExpr::compile(expr, types).unwrap().evaluate(&batch.slice(first_row..rows.len())).unwrap();
+    assert_eq!(array.data_type(), &expr.get_type(types));
+    for row in first_row..rows.len() {
+        assert_eq!(
+            normalize_scalar(get_scalar(&array, row - first_row)),
+            expected[row],
+            "{expr:?} on {:?}",
+            rows[row]
+        );
+    }
+    rows.len()
+}
+
+#[test]
+fn calls_agree_on_columns_and_literals() {
+    let all_types = list_types();
+    let mut names = [list_function_names(), OPERATORS.to_vec()].concat();
+    names.sort_unstable();
+    for (seed, name) in names.into_iter().enumerate() {
+        let mut random = StdRng::seed_from_u64(seed as u64);
+        let (mut bound_count, mut value_count) = (0, 0);
+        for attempt in 0..20_000 {
+            let draw_type = |_| {
+                [
+                    &Utf8View,
+                    &Int32,
+                    all_types.choose(&mut random).unwrap(),
+                    all_types.choose(&mut random).unwrap(),
+                ][random.random_range(0..4)]
+                .clone()
+            };
+            let types: Vec<_> = (0..attempt % 8).map(draw_type).collect();
+            let binder =
+                Binder { input_types: &types, time_zone: ["UTC", "America/New_York"][attempt / 8 % 2] };
+            match binder.bind_call(name, (0..types.len()).map(Expr::Column).collect()) {
+                Ok(expr) if !is_deterministic(&expr) => value_count += 1,
+                Ok(expr) if bound_count < 150 => {
+                    bound_count += 1;
+                    value_count += check_expr(&expr, &types, &mut random);
+                }
+                _ => {}
+            }
+        }
+        assert!(value_count > 0, "no call of {name} gave a value");
+    }
+}
+
+#[test]
+fn casts_agree_on_columns_and_literals() {
+    let mut random = StdRng::seed_from_u64(0);
+    let mut value_count = 0;
+    for (source, target) in list_types()
+        .into_iter()
+        .flat_map(|source| list_types().into_iter().map(move |target| (source.clone(), target)))
+    {
+        let types = [source];
+        for time_zone in ["UTC", "Asia/Kolkata"].repeat(5) {
+            if let Ok(expr) = (Binder { input_types: &types, time_zone }).cast(Expr::Column(0), &target) {
+                value_count += check_expr(&expr, &types, &mut random);
+            }
+        }
+    }
+    assert!(value_count > 50_000, "only {value_count} casts gave a value");
+}

@@ -1,0 +1,96 @@
+//! The types of literals.
+
+use datafusion::sql::sqlparser::ast::{
+    Expr, Interval, SelectItem, SetExpr, UnaryOperator, Value, ValueWithSpan,
+};
+
+use super::sql_types::build_named_cast;
+use super::syntax::{build_call, build_null, build_number, build_text};
+
+/// The longest VALUES entry that is repeated to give its type to the quoted literals of its column.
+const MAX_MODEL_BYTES: usize = 200;
+
+/// A number that needs more than 38 digits is a float.
+pub(super) fn rewrite_number(digits: String) -> Expr {
+    let (mantissa, exponent) = digits.split_once(['e', 'E']).unwrap_or((&digits, "0"));
+    let exponent = exponent.parse::<i32>().unwrap_or(i32::MAX);
+    let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let count_digits = |digits: &str, shift: i64| (digits.len() as i64 + shift).max(0);
+    let digit_count = count_digits(integer.trim_start_matches('0'), exponent.into())
+        + count_digits(fraction, -i64::from(exponent));
+    if digit_count > 38 { build_named_cast(build_text(digits), "Float64") } else { build_number(digits) }
+}
+
+/// A field after the literal is the unit of a bare number, and the precision of anything else.
+pub(super) fn rewrite_interval(interval: Interval) -> Expr {
+    let unit = interval.last_field.or(interval.leading_field).map(|field| field.to_string().to_lowercase());
+    let value = match (*interval.value, &unit) {
+        (
+            Expr::Value(ValueWithSpan {
+                value: Value::SingleQuotedString(text) | Value::Number(text, _),
+                ..
+            }),
+            Some(unit),
+        ) if text.trim().parse::<f64>().is_ok() => build_text(format!("{text} {unit}")),
+        (value, _) => value,
+    };
+    let value = build_named_cast(value, "Interval(MonthDayNano)");
+    match unit.filter(|unit| !unit.starts_with("second") && !unit.starts_with("week")) {
+        Some(unit) => build_call("date_trunc", [build_text(unit), value]),
+        None => value,
+    }
+}
+
+/// Types the literals that are whole output columns, which no operator or function types.
+pub(super) fn type_output_literals(body: &mut SetExpr) {
+    match body {
+        SetExpr::SetOperation { left, right, .. } => {
+            [left, right].into_iter().for_each(|side| type_output_literals(side))
+        }
+        SetExpr::Select(select) => {
+            for item in &mut select.projection {
+                if let SelectItem::ExprWithAlias { expr, .. } = item {
+                    type_integer(expr);
+                }
+            }
+        }
+        SetExpr::Values(values) => {
+            for column in 0..values.rows.first().map_or(0, |row| row.len()) {
+                type_column(values.rows.iter_mut().filter_map(|row| row.get_mut(column)).collect());
+            }
+        }
+        _ => {}
+    }
+}
+
+/// DataFusion makes every integer literal a `bigint`. As an operand, a small one is an `integer`.
+fn type_integer(expr: &mut Expr) {
+    let unsigned = match &*expr {
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => expr,
+        other => other,
+    };
+    if matches!(unsigned, Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. }) if digits.parse::<i32>().is_ok())
+    {
+        *expr = build_call("+", [expr.clone()]);
+    }
+}
+
+/// A quoted literal takes the type of another entry in its column, by sharing a CASE with it.
+fn type_column(mut entries: Vec<&mut Expr>) {
+    let is_quoted = |entry: &Expr| {
+        matches!(entry, Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(_), .. }))
+    };
+    let is_model = |entry: &&&mut Expr| {
+        !is_quoted(entry) && ***entry != build_null() && entry.to_string().len() <= MAX_MODEL_BYTES
+    };
+    let model = entries.iter().find(is_model).map(|entry| (**entry).clone());
+    for entry in &mut entries {
+        match &model {
+            Some(model) if is_quoted(entry) => {
+                **entry =
+                    build_call("case", [Expr::value(Value::Boolean(false)), model.clone(), entry.clone()])
+            }
+            _ => type_integer(entry),
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Comparisons of rows and with arrays. The engine has neither type, so they expand to scalar comparisons.
+
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Value, ValueWithSpan};
+use plimsoll_protocol::{Result, bail};
+
+use super::syntax::{build_call, build_null, build_operation, build_text, remove_parentheses};
+
+/// A comparison of rows or with an array repeats its operands.
+const MAX_REPEATED_BYTES: usize = 1 << 20;
+
+/// Expands comparisons of rows, and comparisons with the elements of an array literal.
+pub(super) fn rewrite_comparison(expr: Expr) -> Result<Expr> {
+    use BinaryOperator::{And, Eq, NotEq, Or};
+    let build_in = |value: &Expr, list: &[Expr], negated| Expr::InList {
+        expr: Box::new(value.clone()),
+        list: list.to_vec(),
+        negated,
+    };
+    let array_elements;
+    let (value, operator, elements, connective) = match &expr {
+        Expr::BinaryOp { left, op: operator, right }
+            if matches!((&**left, &**right), (Expr::Tuple(_), Expr::Tuple(_))) =>
+        {
+            (left, operator, std::slice::from_ref(&**right), Or)
+        }
+        Expr::InList { expr: value, list, negated } if matches!(**value, Expr::Tuple(_)) => {
+            if *negated {
+                (value, &NotEq, &list[..], And)
+            } else {
+                (value, &Eq, &list[..], Or)
+            }
+        }
+        Expr::AnyOp { left, compare_op, right, .. } | Expr::AllOp { left, compare_op, right } => {
+            let Some(list) = list_array_elements(right)? else { return Ok(expr) };
+            array_elements = list;
+            match (compare_op, matches!(expr, Expr::AnyOp { .. })) {
+                (Eq, true) | (NotEq, false) if !array_elements.is_empty() => {
+                    return Ok(build_in(left, &array_elements, compare_op == &NotEq));
+                }
+                (_, is_any) => (left, compare_op, &array_elements[..], if is_any { Or } else { And }),
+            }
+        }
+        _ => return Ok(expr),
+    };
+    if count_sql_bytes(value) * elements.len() > MAX_REPEATED_BYTES
+        || elements.iter().any(|element| count_sql_bytes(element) > MAX_REPEATED_BYTES)
+    {
+        bail!(
+            StatementTooComplex,
+            "a comparison with rows or an array expands to more than {MAX_REPEATED_BYTES} bytes"
+        );
+    }
+    let comparisons = elements.iter().map(|element| match (&**value, element) {
+        (Expr::Tuple(left), Expr::Tuple(right)) => compare_rows(left, operator, right),
+        _ => Ok(build_operation((**value).clone(), operator.clone(), element.clone())),
+    });
+    Ok(connect_all(&mut comparisons.collect::<Result<Vec<_>>>()?, &connective))
+}
+
+/// Returns the elements of `ARRAY[a, b]` or `'{a,b}'`.
+pub(super) fn list_array_elements(expr: &Expr) -> Result<Option<Vec<Expr>>> {
+    let text = match remove_parentheses(expr) {
+        Expr::Array(array) => return Ok(Some(array.elem.clone())),
+        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => text.trim(),
+        _ => return Ok(None),
+    };
+    let Some(list) = text.strip_prefix('{').and_then(|text| text.strip_suffix('}')) else {
+        bail!(InvalidText, "malformed array literal: it must be enclosed in braces")
+    };
+    if list.contains(['"', '\\', '{']) {
+        bail!(
+            Unsupported,
+            "quoted and nested elements in an array literal are not supported: use ARRAY[...]"
+        );
+    }
+    let convert_element =
+        |element: &str| if element.eq_ignore_ascii_case("null") { build_null() } else { build_text(element) };
+    Ok(Some(list.trim().split_terminator(',').map(str::trim).map(convert_element).collect()))
+}
+
+fn count_sql_bytes(expr: &Expr) -> usize {
+    expr.to_string().len()
+}
+
+/// Joins `terms` in a balanced tree, so that a long list does not nest deeply.
+fn connect_all(terms: &mut [Expr], connective: &BinaryOperator) -> Expr {
+    match terms {
+        [] => Expr::value(Value::Boolean(connective == &BinaryOperator::And)),
+        [term] => std::mem::replace(term, build_null()),
+        _ => {
+            let (left, right) = terms.split_at_mut(terms.len() / 2);
+            build_operation(connect_all(left, connective), connective.clone(), connect_all(right, connective))
+        }
+    }
+}
+
+fn compare_rows(left: &[Expr], operator: &BinaryOperator, right: &[Expr]) -> Result<Expr> {
+    use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
+    if left.len() != right.len() || left.is_empty() {
+        bail!(Syntax, "unequal number of entries in row expressions");
+    }
+    let compare = |index: usize, operator: &BinaryOperator| {
+        build_operation(left[index].clone(), operator.clone(), right[index].clone())
+    };
+    let strict = match operator {
+        Eq | NotEq => {
+            let mut terms: Vec<_> = (0..left.len()).map(|index| compare(index, operator)).collect();
+            return Ok(connect_all(&mut terms, if operator == &Eq { &And } else { &Or }));
+        }
+        BinaryOperator::Overlaps => return Ok(build_call("overlaps", [left, right].concat())),
+        Lt | LtEq => Lt,
+        Gt | GtEq => Gt,
+        _ => bail!(UndefinedFunction, "operator does not exist: record {operator} record"),
+    };
+    // The first pair that is unequal or NULL decides.
+    let last = left.len() - 1;
+    let deciders =
+        (0..last).flat_map(|index| [Expr::IsNotTrue(Box::new(compare(index, &Eq))), compare(index, &strict)]);
+    Ok(build_call("case", deciders.chain([compare(last, operator)])))
+}
