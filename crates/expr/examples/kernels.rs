@@ -23,7 +23,9 @@ fn main() -> Result<()> {
     let draw_integer = |limit: i128| Scalar::Integer(rand::random_range(1..limit));
     let columns: [(DataType, &dyn Fn() -> Scalar); 7] = [
         (DataType::Int32, &|| draw_integer(600)),
-        (DataType::Timestamp(TimeUnit::Microsecond, None), &|| Scalar::Integer(1_767_225_600_000_000 + rand::random_range(0..1 << 45))),
+        (DataType::Timestamp(TimeUnit::Microsecond, None), &|| {
+            Scalar::Integer(1_767_225_600_000_000 + rand::random_range(0..1 << 45))
+        }),
         (DataType::Decimal128(12, 2), &|| draw_integer(100_000)),
         (DataType::Decimal128(38, 0), &|| draw_integer(1 << 40)),
         (DataType::Utf8View, &|| Scalar::Text(["arrived", "delivered"][rand::random_range(0..2)].into())),

@@ -99,7 +99,11 @@ impl Call<'_> {
         exact: impl Fn(A) -> Result<O>,
     ) -> Result<ArrayRef> {
         let inputs = self.arguments[self.arguments.len() - 1].get_values::<A>();
-        let values = vectorize!(collect_if_exact(inputs.iter(), #[inline(always)] |&input| fast(input)));
+        let values = vectorize!(collect_if_exact(
+            inputs.iter(),
+            #[inline(always)]
+            |&input| fast(input)
+        ));
         self.finish_values(values, |row| exact(inputs[row]))
     }
 
@@ -109,15 +113,19 @@ impl Call<'_> {
         &self,
         function: impl Fn(A) -> O + Copy,
     ) -> Result<ArrayRef> {
-        self.map_unary(#[inline(always)] |input| (function(input), true), |input| Ok(function(input)))
+        self.map_unary(
+            #[inline(always)]
+            |input| (function(input), true),
+            |input| Ok(function(input)),
+        )
     }
 
     /// Applies `kernel` to `array` alone, in place of the arguments.
-pub fn map_array(&self, array: ArrayRef, kernel: impl Fn(&Call) -> Result<ArrayRef>) -> Result<ArrayRef> {
- kernel(&Call { arguments: &[Operand::from_array(array)], ..*self })
-}
+    pub fn map_array(&self, array: ArrayRef, kernel: impl Fn(&Call) -> Result<ArrayRef>) -> Result<ArrayRef> {
+        kernel(&Call { arguments: &[Operand::from_array(array)], ..*self })
+    }
 
-/// Maps the two arguments with a fast and an exact function.
+    /// Maps the two arguments with a fast and an exact function.
     #[inline]
     pub fn map_binary<A: ArrowNativeType, B: ArrowNativeType, O: ArrowNativeType>(
         &self,
@@ -127,9 +135,21 @@ pub fn map_array(&self, array: ArrayRef, kernel: impl Fn(&Call) -> Result<ArrayR
         let (left, right) = (self.arguments[0].get_values::<A>(), self.arguments[1].get_values::<B>());
         let (first_left, first_right) = (left[0], right[0]);
         let values = vectorize!(match (self.arguments[0].is_scalar, self.arguments[1].is_scalar) {
-            (_, true) => collect_if_exact(left.iter(), #[inline(always)] |&left| fast(left, first_right)),
-            (true, _) => collect_if_exact(right.iter(), #[inline(always)] |&right| fast(first_left, right)),
-            _ => collect_if_exact(left.iter().zip(right.iter()), #[inline(always)] |(&left, &right)| fast(left, right)),
+            (_, true) => collect_if_exact(
+                left.iter(),
+                #[inline(always)]
+                |&left| fast(left, first_right)
+            ),
+            (true, _) => collect_if_exact(
+                right.iter(),
+                #[inline(always)]
+                |&right| fast(first_left, right)
+            ),
+            _ => collect_if_exact(
+                left.iter().zip(right.iter()),
+                #[inline(always)]
+                |(&left, &right)| fast(left, right)
+            ),
         });
         values.map_or_else(|| self.map_binary_exact(exact), |values| Ok(self.wrap_values(values)))
     }
@@ -179,11 +199,14 @@ pub fn map_array(&self, array: ArrayRef, kernel: impl Fn(&Call) -> Result<ArrayR
 }
 
 #[inline(always)]
-fn collect_if_exact<I, O>(inputs: impl ExactSizeIterator<Item = I>, fast: impl Fn(I) -> (O, bool)) -> Option<Vec<O>> {
+fn collect_if_exact<I, O>(
+    inputs: impl ExactSizeIterator<Item = I>,
+    fast: impl Fn(I) -> (O, bool),
+) -> Option<Vec<O>> {
     let mut values = Vec::with_capacity(inputs.len());
     let (mut written_count, mut is_exact) = (0, true);
     for (slot, input) in values.spare_capacity_mut().iter_mut().zip(inputs) {
-let (value, is_value_exact) = fast(input);
+        let (value, is_value_exact) = fast(input);
         slot.write(value);
         written_count += 1;
         is_exact &= is_value_exact;

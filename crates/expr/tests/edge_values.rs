@@ -27,7 +27,8 @@ const OPERATORS: &[&str] = &[
     "not",
     "is null",
     "case",
-    "simple case", "overlaps",
+    "simple case",
+    "overlaps",
 ];
 const TEXTS: &[&str] = &[
     "",
@@ -165,15 +166,13 @@ fn calls_agree_on_columns_and_literals() {
         let mut random = StdRng::seed_from_u64(seed as u64);
         let (mut bound_count, mut value_count) = (0, 0);
         for attempt in 0..20_000 {
-            let draw_type = |_| {
-                [
-                    &Utf8View,
-                    &Int32,
-                    all_types.choose(&mut random).unwrap(),
-                    all_types.choose(&mut random).unwrap(),
-                ][random.random_range(0..4)]
-                .clone()
-            };
+            let common_types = [Utf8View, Int32, Timestamp(TimeUnit::Microsecond, None)];
+            let pool = [
+                common_types.choose(&mut random),
+                all_types.choose(&mut random),
+                all_types.choose(&mut random),
+            ];
+            let draw_type = |_| pool.choose(&mut random).unwrap().unwrap().clone();
             let types: Vec<_> = (0..attempt % 8).map(draw_type).collect();
             let binder =
                 Binder { input_types: &types, time_zone: ["UTC", "America/New_York"][attempt / 8 % 2] };

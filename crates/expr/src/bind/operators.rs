@@ -42,7 +42,9 @@ fn build_predicate(function: Function, arguments: Vec<Expr>) -> Expr {
 
 impl Binder<'_> {
     pub(super) fn bind_operator(&self, name: &str, mut arguments: Vec<Expr>) -> Result<Expr> {
-        if let Some(function) = find_function(COMPARISONS, name) && (arguments.len() == 2 || function == Function::In && arguments.len() > 2) {
+        if let Some(function) = find_function(COMPARISONS, name)
+            && (arguments.len() == 2 || function == Function::In && arguments.len() > 2)
+        {
             return Ok(build_predicate(
                 function,
                 self.unify_operands(arguments, if name == "in" { "=" } else { name })?,

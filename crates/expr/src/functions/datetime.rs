@@ -5,7 +5,9 @@ use plimsoll_protocol::{Result, bail};
 use super::Type::{self, Date, Float, Integer, SessionZone, Text, Time, Timestamp, TimestampTz};
 use super::{Overload, define_boolean, define_integer, define_interval, define_text};
 use crate::row::Row;
-use crate::values::calendar::{CivilDate, MICROSECONDS_PER_SECOND, build_timestamp, check_timestamp, is_valid_timestamp};
+use crate::values::calendar::{
+    CivilDate, MICROSECONDS_PER_SECOND, build_timestamp, check_timestamp, is_valid_timestamp,
+};
 use crate::values::datetime_input::{build_time_of_day, parse_timestamp};
 use crate::values::datetime_output::write_timestamp;
 use crate::values::interval::Interval;
@@ -115,4 +117,3 @@ fn find_bin(row: &Row) -> Result<i64> {
         }
     }
 }
-

@@ -8,7 +8,10 @@ use super::Type::{self, Date, Numeric, Text, Time, Timestamp, TimestampTz};
 use super::{Overload, define_vectorized};
 use crate::operand::{Call, Operand, concatenate_arrays};
 use crate::types::{get_scale, get_type_name};
-use crate::values::calendar::{CivilDate, MICROSECONDS_PER_DAY, MICROSECONDS_PER_HOUR, MICROSECONDS_PER_MINUTE, MIN_DATE, check_date, convert_timestamp_to_date, count_days_since_monday, get_iso_week, is_valid_date, split_timestamp};
+use crate::values::calendar::{
+    CivilDate, MICROSECONDS_PER_DAY, MICROSECONDS_PER_HOUR, MICROSECONDS_PER_MINUTE, MIN_DATE, check_date,
+    convert_timestamp_to_date, count_days_since_monday, get_iso_week, is_valid_date, split_timestamp,
+};
 use crate::values::decimal::Decimal;
 use crate::values::interval::{DAYS_PER_MONTH, Interval};
 use crate::values::unit::Unit;
@@ -92,7 +95,11 @@ fn get_scale_factor(call: &Call, unit: Unit) -> Result<i64> {
 }
 
 /// Computes a field in the narrow type `F`, in which the loop vectorizes, and then widens it to a decimal.
-fn map_field<A: ArrowNativeType, F: ArrowNativeType + Into<i64>>(call: &Call, unit: Unit, get_field: impl Fn(A) -> F + Copy) -> Result<ArrayRef> {
+fn map_field<A: ArrowNativeType, F: ArrowNativeType + Into<i64>>(
+    call: &Call,
+    unit: Unit,
+    get_field: impl Fn(A) -> F + Copy,
+) -> Result<ArrayRef> {
     let factor = get_scale_factor(call, unit)?;
     let narrow_type = if size_of::<F>() == 4 { DataType::Int32 } else { DataType::Int64 };
     let fields = Call { data_type: &narrow_type, ..*call }.map_total(get_field)?;
@@ -102,7 +109,14 @@ fn map_field<A: ArrowNativeType, F: ArrowNativeType + Into<i64>>(call: &Call, un
 /// The last argument of `call` holds dates.
 fn extract_date_field(call: &Call, unit: Unit) -> Option<Result<ArrayRef>> {
     macro_rules! map_dates {
-        ($date:ident => $field:expr) => { map_field(call, unit, #[inline(always)] |$date: i32| $field) };
+        ($date:ident => $field:expr) => {
+            map_field(
+                call,
+                unit,
+                #[inline(always)]
+                |$date: i32| $field,
+            )
+        };
     }
     let skip_year_zero = |year: i32| year - i32::from(year <= 0);
     Some(match unit {
@@ -111,8 +125,12 @@ fn extract_date_field(call: &Call, unit: Unit) -> Option<Result<ArrayRef>> {
         Unit::Quarter => map_dates!(date => (CivilDate::from_date(date).month + 2) / 3),
         Unit::Year => map_dates!(date => skip_year_zero(CivilDate::from_date(date).year)),
         Unit::Decade => map_dates!(date => CivilDate::from_date(date).year.div_euclid(10)),
-        Unit::Century => map_dates!(date => skip_year_zero((CivilDate::from_date(date).year + 99).div_euclid(100))),
-        Unit::Millennium => map_dates!(date => skip_year_zero((CivilDate::from_date(date).year + 999).div_euclid(1000))),
+        Unit::Century => {
+            map_dates!(date => skip_year_zero((CivilDate::from_date(date).year + 99).div_euclid(100)))
+        }
+        Unit::Millennium => {
+            map_dates!(date => skip_year_zero((CivilDate::from_date(date).year + 999).div_euclid(1000)))
+        }
         Unit::Week => map_dates!(date => get_iso_week(date).1),
         Unit::IsoYear => map_dates!(date => skip_year_zero(get_iso_week(date).0)),
         Unit::DayOfWeek => map_dates!(date => (count_days_since_monday(date) + 1) % 7),
@@ -124,7 +142,8 @@ fn extract_date_field(call: &Call, unit: Unit) -> Option<Result<ArrayRef>> {
 
 fn extract_from_dates(call: &Call, unit: Unit) -> Result<ArrayRef> {
     let check = |date: i32| check_date(date.into()).map(|_| date);
-    Call { data_type: &DataType::Date32, ..*call }.map_unary(|date: i32| (date, is_valid_date(date.into())), check)?;
+    Call { data_type: &DataType::Date32, ..*call }
+        .map_unary(|date: i32| (date, is_valid_date(date.into())), check)?;
     match unit {
         Unit::Epoch => map_field(call, unit, |date: i32| i64::from(date) * 86_400),
         Unit::Julian => map_field(call, unit, |date: i32| i64::from(date) - MIN_DATE),
@@ -134,18 +153,26 @@ fn extract_from_dates(call: &Call, unit: Unit) -> Result<ArrayRef> {
 
 fn extract_from_timestamps(call: &Call, unit: Unit) -> Result<ArrayRef> {
     // A minute is a multiple of 2^8 microseconds, so the shifted time divides in 32 bits.
-    let get_minutes = |timestamp| ((split_timestamp(timestamp).1 >> 8) as u32 / (MICROSECONDS_PER_MINUTE >> 8) as u32) as i32;
+    let get_minutes = |timestamp| {
+        ((split_timestamp(timestamp).1 >> 8) as u32 / (MICROSECONDS_PER_MINUTE >> 8) as u32) as i32
+    };
     match unit {
-        Unit::Microsecond | Unit::Millisecond | Unit::Second => map_field(call, unit, |timestamp: i64| timestamp.rem_euclid(MICROSECONDS_PER_MINUTE)),
+        Unit::Microsecond | Unit::Millisecond | Unit::Second => {
+            map_field(call, unit, |timestamp: i64| timestamp.rem_euclid(MICROSECONDS_PER_MINUTE))
+        }
         Unit::Minute => map_field(call, unit, |timestamp| get_minutes(timestamp) % 60),
         Unit::Hour => map_field(call, unit, |timestamp| get_minutes(timestamp) / 60),
         Unit::Epoch => map_field(call, unit, |timestamp: i64| timestamp),
         _ if matches!(call.arguments[1].get_type(), DataType::Time64(_)) => Err(build_unit_error(call, unit)),
-        Unit::Julian => map_field(call, unit, |timestamp: i64| timestamp.div_euclid(86_400) - MIN_DATE * 1_000_000),
+        Unit::Julian => {
+            map_field(call, unit, |timestamp: i64| timestamp.div_euclid(86_400) - MIN_DATE * 1_000_000)
+        }
         _ => {
-            let dates = Call { data_type: &DataType::Date32, ..*call }.map_total(convert_timestamp_to_date)?;
+            let dates =
+                Call { data_type: &DataType::Date32, ..*call }.map_total(convert_timestamp_to_date)?;
             let arguments = [call.arguments[0].clone(), Operand::from_array(dates)];
-            extract_date_field(&Call { arguments: &arguments, ..*call }, unit).unwrap_or_else(|| Err(build_unit_error(call, unit)))
+            extract_date_field(&Call { arguments: &arguments, ..*call }, unit)
+                .unwrap_or_else(|| Err(build_unit_error(call, unit)))
         }
     }
 }
@@ -177,10 +204,13 @@ fn truncate_timestamps(call: &Call, unit: Unit) -> Result<ArrayRef> {
     let truncate = |timestamp: i64, step: i64| timestamp.wrapping_sub(timestamp.rem_euclid(step));
     macro_rules! map_dates {
         ($date:ident => $truncated:expr) => {
-            call.map_total(#[inline(always)] |timestamp: i64| {
-                let $date = convert_timestamp_to_date(timestamp);
-                i64::from($truncated).wrapping_mul(MICROSECONDS_PER_DAY)
-            })
+            call.map_total(
+                #[inline(always)]
+                |timestamp: i64| {
+                    let $date = convert_timestamp_to_date(timestamp);
+                    i64::from($truncated).wrapping_mul(MICROSECONDS_PER_DAY)
+                },
+            )
         };
     }
     match (unit, unit.get_length().ok_or_else(|| build_unit_error(call, unit))?) {
@@ -194,7 +224,9 @@ fn truncate_timestamps(call: &Call, unit: Unit) -> Result<ArrayRef> {
             let civil = CivilDate::from_date(date);
             CivilDate { month: (civil.month - 1) / 3 * 3 + 1, day: 1, ..civil }.to_date()
         }),
-        (Unit::Year, _) => map_dates!(date => CivilDate { month: 1, day: 1, ..CivilDate::from_date(date) }.to_date()),
+        (Unit::Year, _) => {
+            map_dates!(date => CivilDate { month: 1, day: 1, ..CivilDate::from_date(date) }.to_date())
+        }
         (_, [months, ..]) => map_dates!(date => {
             let year = CivilDate::from_date(date).year;
             let year = year - (year - i32::from(unit != Unit::Decade)).rem_euclid(months as i32 / 12);
@@ -214,9 +246,11 @@ fn truncate_in_zone(call: &Call, zone_name: &str) -> Result<ArrayRef> {
         let arguments = [call.arguments[0].clone(), Operand::from_array(local)];
         let truncated = truncate_timestamps(&Call { arguments: &arguments, ..*call }, unit)?;
         let arguments = [Operand::from_array(truncated), call.arguments[1].clone()];
-        Call { arguments: &arguments, ..*call }.map_binary_exact(|truncated: i64, timestamp: i64| match unit < Unit::Day {
-            true => Ok(truncated - zone.get_offset_microseconds(timestamp)),
-            false => zone.convert_to_utc(truncated),
+        Call { arguments: &arguments, ..*call }.map_binary_exact(|truncated: i64, timestamp: i64| {
+            match unit < Unit::Day {
+                true => Ok(truncated - zone.get_offset_microseconds(timestamp)),
+                false => zone.convert_to_utc(truncated),
+            }
         })
     })
 }

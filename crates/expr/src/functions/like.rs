@@ -109,12 +109,18 @@ fn iterate_ascii(text: &str) -> impl Iterator<Item = char> + Clone {
 
 /// On a mismatch, lets the last `%` take one more character. Earlier ones never need to take more.
 #[inline]
-fn match_characters<I: Iterator<Item = char> + Clone>(mut text: I, mut pattern: I, is_same: impl Fn(char, char) -> bool) -> Result<bool> {
+fn match_characters<I: Iterator<Item = char> + Clone>(
+    mut text: I,
+    mut pattern: I,
+    is_same: impl Fn(char, char) -> bool,
+) -> Result<bool> {
     let mut retry = None;
     loop {
         let is_matched = match pattern.next() {
             Some('%') => {
-                if pattern.clone().next().is_none() { return Ok(true); }
+                if pattern.clone().next().is_none() {
+                    return Ok(true);
+                }
                 retry = Some((text.clone(), pattern.clone()));
                 true
             }
@@ -134,7 +140,10 @@ fn match_characters<I: Iterator<Item = char> + Clone>(mut text: I, mut pattern: 
             let Some((retry_text, retry_pattern)) = &mut retry else { return Ok(false) };
             let first = retry_pattern.clone().next().filter(|symbol| !matches!(symbol, '_' | '\\'));
             retry_text.next();
-            while first.zip(retry_text.clone().next()).is_some_and(|(first, character)| !is_same(character, first)) {
+            while first
+                .zip(retry_text.clone().next())
+                .is_some_and(|(first, character)| !is_same(character, first))
+            {
                 retry_text.next();
             }
             (text, pattern) = (retry_text.clone(), retry_pattern.clone());

@@ -107,7 +107,7 @@ pub(crate) struct CivilDate {
 
 impl CivilDate {
     /// Fails if the fields do not name a valid date.
-#[inline]
+    #[inline]
     pub fn new(year: i64, month: i64, day: i64) -> Result<Self> {
         let civil = Self { year: year as i32, month: month as i32, day: day as i32 };
         let is_plausible =
@@ -148,10 +148,10 @@ impl CivilDate {
     }
 
     #[inline]
-pub fn count_month_days(self) -> i32 {
- let is_leap_year = (self.year % 4 == 0) & ((self.year % 100 != 0) | (self.year % 400 == 0));
- if self.month == 2 { 28 + i32::from(is_leap_year) } else { 30 + (self.month + self.month / 8) % 2 }
-}
+    pub fn count_month_days(self) -> i32 {
+        let is_leap_year = (self.year % 4 == 0) & ((self.year % 100 != 0) | (self.year % 400 == 0));
+        if self.month == 2 { 28 + i32::from(is_leap_year) } else { 30 + (self.month + self.month / 8) % 2 }
+    }
 
     #[inline(always)]
     pub fn get_day_of_year(self) -> i32 {

@@ -70,14 +70,18 @@ fn divide_unsigned(dividend: u128, divisor: u128) -> u128 {
 /// Returns the rounded value of `dividend * 10^exponent / divisor`, which must fit in 38 digits.
 #[inline(always)]
 fn divide_scaled(dividend: i256, divisor: i128, exponent: i32) -> Result<i128> {
-    let scale_magnitude = |value: i128, exponent: i32| value.unsigned_abs().checked_mul(get_power_of_ten(exponent.max(0))? as u128);
+    let scale_magnitude = |value: i128, exponent: i32| {
+        value.unsigned_abs().checked_mul(get_power_of_ten(exponent.max(0))? as u128)
+    };
     let divide_narrow = || {
         let divisor = scale_magnitude(divisor, -exponent)?;
         let rounded = scale_magnitude(dividend.to_i128()?, exponent)?.checked_add(divisor / 2)?;
         Some(divide_unsigned(rounded, divisor))
     };
     match divide_narrow().or_else(|| divide_wide(dividend, divisor, exponent)) {
-        Some(magnitude) if magnitude < POWERS_OF_TEN[38] as u128 => Ok(if dividend.is_negative() == (divisor < 0) { magnitude as i128 } else { -(magnitude as i128) }),
+        Some(magnitude) if magnitude < POWERS_OF_TEN[38] as u128 => {
+            Ok(if dividend.is_negative() == (divisor < 0) { magnitude as i128 } else { -(magnitude as i128) })
+        }
         _ => Err(build_overflow_error()),
     }
 }
@@ -160,8 +164,9 @@ impl Decimal {
     /// Returns the exponent and value of the leading digit in base 10,000.
     fn get_leading_group(self) -> (i32, u128) {
         let magnitude = self.unscaled.unsigned_abs();
-        let exponent = u64::try_from(magnitude).map_or_else(|_| magnitude.checked_ilog10(), u64::checked_ilog10);
-let Some(exponent) = exponent else { return (0, 0) };
+        let exponent =
+            u64::try_from(magnitude).map_or_else(|_| magnitude.checked_ilog10(), u64::checked_ilog10);
+        let Some(exponent) = exponent else { return (0, 0) };
         let weight = (exponent as i32 - i32::from(self.scale)).div_euclid(4);
         let shift = 4 * weight + i32::from(self.scale);
         let power = POWERS_OF_TEN[shift.unsigned_abs() as usize] as u128;
@@ -199,16 +204,22 @@ let Some(exponent) = exponent else { return (0, 0) };
     }
 
     pub fn write_text(self, output: &mut TextWriter) -> Result<()> {
-    let unit = get_power_of_ten(self.scale.into()).and_then(|unit| u64::try_from(unit).ok());
-    let (Ok(magnitude), Some(unit)) = (u64::try_from(self.unscaled.unsigned_abs()), unit) else { return write!(output, "{self}") };
-    if self.unscaled < 0 { output.push_char('-')?; }
-    output.push_digits(magnitude / unit, 1)?;
-    if self.scale == 0 { return Ok(()); }
-    output.push_char('.')?;
-    output.push_digits(magnitude % unit, self.scale as usize)
-}
+        let unit = get_power_of_ten(self.scale.into()).and_then(|unit| u64::try_from(unit).ok());
+        let (Ok(magnitude), Some(unit)) = (u64::try_from(self.unscaled.unsigned_abs()), unit) else {
+            return write!(output, "{self}");
+        };
+        if self.unscaled < 0 {
+            output.push_char('-')?;
+        }
+        output.push_digits(magnitude / unit, 1)?;
+        if self.scale == 0 {
+            return Ok(());
+        }
+        output.push_char('.')?;
+        output.push_digits(magnitude % unit, self.scale as usize)
+    }
 
-/// Returns the nearest float.
+    /// Returns the nearest float.
     pub fn to_float(self) -> f64 {
         if self.scale == 0 {
             return self.unscaled as f64;

@@ -116,10 +116,14 @@ fn find_offset_seconds(zone: Tz, timestamp: i64) -> i32 {
     CACHE.with(|cache| {
         let entry = &cache[(date as usize).wrapping_add(397 * zone as usize) % CACHED_DAY_COUNT];
         match entry.get() {
-            Some((cached_zone, cached_date, seconds)) if (cached_zone, cached_date) == (zone, date) => seconds,
+            Some((cached_zone, cached_date, seconds)) if (cached_zone, cached_date) == (zone, date) => {
+                seconds
+            }
             _ => {
                 let (midnight, seconds) = (timestamp.saturating_sub(time), search(timestamp));
-                if search(midnight) == seconds && search(midnight.saturating_add(MICROSECONDS_PER_DAY)) == seconds {
+                if search(midnight) == seconds
+                    && search(midnight.saturating_add(MICROSECONDS_PER_DAY)) == seconds
+                {
                     entry.set(Some((zone, date, seconds)));
                 }
                 seconds

@@ -4,12 +4,12 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, CastKind, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, Ident, ObjectName, Query, Statement, Subscript, TrimWhereField, UnaryOperator, Value,
-    ValueWithSpan, VisitMut, VisitorMut,
+    FunctionArguments, Ident, NamedWindowExpr, ObjectName, Query, Select, Statement, Subscript,
+    TrimWhereField, UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut, WindowType,
 };
 use plimsoll_protocol::{Error, Result, bail, error};
 
-use super::literals::{rewrite_interval, rewrite_number, type_output_literals};
+use super::literals::{quote_frame_offsets, rewrite_interval, rewrite_number, type_output_literals};
 use super::row_comparison::rewrite_comparison;
 use super::sql_types::{build_cast, build_named_cast};
 
@@ -23,6 +23,22 @@ struct Rewriter;
 
 impl VisitorMut for Rewriter {
     type Break = Error;
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        for definition in &mut select.named_window {
+            if let NamedWindowExpr::WindowSpec(window) = &mut definition.1 {
+                quote_frame_offsets(window);
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        if let Expr::Function(Function { over: Some(WindowType::WindowSpec(window)), .. }) = expr {
+            quote_frame_offsets(window);
+        }
+        ControlFlow::Continue(())
+    }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         match rewrite_expr(std::mem::replace(expr, build_null())) {
