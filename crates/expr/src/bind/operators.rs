@@ -59,6 +59,13 @@ impl Binder<'_> {
             ("or", [_, _, ..]) => self.bind_logic(Function::Or, "OR", arguments),
             ("not", [_]) => self.bind_logic(Function::Not, "NOT", arguments),
             ("is null", [_]) => Ok(build_predicate(Function::IsNull, self.resolve_literals(arguments)?)),
+            ("is true" | "is false", [_]) => {
+                let operand = self.coerce_to_boolean(arguments.remove(0), &name.to_uppercase())?;
+                Ok(build_predicate(
+                    Function::IsNotDistinctFrom,
+                    vec![operand, Expr::Literal(Scalar::Boolean(name == "is true"), Boolean)],
+                ))
+            }
             ("is not null", [_]) => {
                 Ok(build_predicate(Function::IsNotNull, self.resolve_literals(arguments)?))
             }

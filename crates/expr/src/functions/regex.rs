@@ -29,9 +29,20 @@ pub(super) const OVERLOADS: &[Overload] = &[
         test_match(row, row.get_or(2, Row::get_text, ""))
     })
     .with_optional(1),
-    define_text("regexp_replace", &[Text, Text, Text, Text], replace_matches).with_optional(1),
+    define_text("regexp_replace", &[Text, Text, Text, Text], |row, output| {
+        replace_matches(row, Some(0), None, row.get_or(3, Row::get_text, ""), output)
+    })
+    .with_optional(1),
+    define_text("regexp_replace", &[Text, Text, Text, Integer, Integer, Text], |row, output| {
+        let occurrence = match row.get_or(4, Row::get_integer, 1) {
+            0 => 0,
+            _ => get_positive_argument(row, 4, "n")? as usize,
+        };
+        replace_matches(row, find_start(row, 3)?, Some(occurrence), row.get_or(5, Row::get_text, ""), output)
+    })
+    .with_optional(2),
     define_integer("regexp_count", &[Text, Text, Integer, Text], |row| {
-        let start = find_start(row)?;
+        let start = find_start(row, 2)?;
         apply_pattern(row, row.get_or(3, Row::get_text, ""), |regex| {
             Ok(start.map_or(0, |start| iterate_matches(regex, row, start).count()) as i64)
         })
@@ -226,9 +237,9 @@ fn get_positive_argument(row: &Row, argument: usize, name: &str) -> Result<i64> 
     }
 }
 
-/// Returns the byte offset of the start position in the third argument, unless it is past the end.
-fn find_start(row: &Row) -> Result<Option<usize>> {
-    let skipped_count = get_positive_argument(row, 2, "start")? - 1;
+/// Returns the byte offset of the start position in `argument`, unless it is past the end.
+fn find_start(row: &Row, argument: usize) -> Result<Option<usize>> {
+    let skipped_count = get_positive_argument(row, argument, "start")? - 1;
     let skipped = split_after(row.get_text(0), skipped_count).0;
     Ok((count_characters(skipped) == skipped_count).then_some(skipped.len()))
 }
@@ -248,7 +259,7 @@ fn find_group<'a>(regex: &Regex, text: &'a str, start: usize, group: usize) -> O
 
 /// The arguments are the text, pattern, start and occurrence, and from `flags_argument` the flags and group.
 fn find_occurrence<'a>(row: &Row<'a>, flags_argument: usize) -> Result<Option<Match<'a>>> {
-    let (start, occurrence) = (find_start(row)?, get_positive_argument(row, 3, "n")?);
+    let (start, occurrence) = (find_start(row, 2)?, get_positive_argument(row, 3, "n")?);
     let group = match row.get_or(flags_argument + 1, Row::get_integer, 0) {
         group @ ..0 => bail!(InvalidArgument, "invalid value for parameter \"subexpr\": {group}"),
         group if group > MAX_GROUP_COUNT as i64 => {
@@ -273,11 +284,21 @@ fn write_match(row: &Row, found: Option<Match>, output: &mut TextWriter) -> Resu
     found.map_or_else(|| row.return_null(), |found| output.push_str(found.as_str()))
 }
 
-fn replace_matches(row: &Row, output: &mut TextWriter) -> Result<()> {
-    let (text, flags) = (row.get_text(0), row.get_or(3, Row::get_text, ""));
+/// Replaces the match numbered `occurrence`, or every match if that is 0. With `None`, the flag `g` decides.
+fn replace_matches(
+    row: &Row,
+    start: Option<usize>,
+    occurrence: Option<usize>,
+    flags: &str,
+    output: &mut TextWriter,
+) -> Result<()> {
+    let (text, occurrence) = (row.get_text(0), occurrence.unwrap_or(usize::from(!flags.contains('g'))));
     apply_pattern(row, flags, |regex| {
         let mut copied_end = 0;
-        for found in iterate_matches(regex, row, 0).take(if flags.contains('g') { usize::MAX } else { 1 }) {
+        let matches = start.into_iter().flat_map(|start| iterate_matches(regex, row, start));
+        for found in
+            matches.skip(occurrence.saturating_sub(1)).take(if occurrence == 0 { usize::MAX } else { 1 })
+        {
             output.push_str(&text[copied_end..found.start()])?;
             copied_end = found.end();
             let (mut rest, mut groups) = (row.get_text(2), None);

@@ -16,10 +16,28 @@ use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::{Result, error};
 
 use super::lower::convert_argument;
+use super::resolve::{build_timestamp_literal, get_time_zone};
+use super::series::SeriesArgument;
 use super::wrap_error;
+use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 
 /// The operations that only [`super::rewrite_statement`] and the operator conversion call.
-const SYNTAX_NAMES: &[&str] = &["between symmetric", "case", "cast", "numeric", "overlaps", "simple case"];
+const SYNTAX_NAMES: &[&str] = &[
+    "and",
+    "between symmetric",
+    "case",
+    "cast",
+    "is distinct from",
+    "is false",
+    "is not distinct from",
+    "is not null",
+    "is null",
+    "is true",
+    "now",
+    "numeric",
+    "overlaps",
+    "simple case",
+];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct SqlFunction {
@@ -31,8 +49,12 @@ pub(super) struct SqlFunction {
 
 pub(super) fn list_functions() -> Vec<Arc<ScalarUDF>> {
     static FUNCTIONS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
-        let names = list_function_names().into_iter().chain(SYNTAX_NAMES.iter().copied()).chain(["now"]);
-        names.map(|name| Arc::new(SqlFunction::new(name).into())).collect()
+        let names = list_function_names().into_iter().chain(SYNTAX_NAMES.iter().copied());
+        names
+            .map(|name| SqlFunction::new(name).into())
+            .chain([SeriesArgument::default().into()])
+            .map(Arc::new)
+            .collect()
     });
     FUNCTIONS.clone()
 }
@@ -82,8 +104,9 @@ impl SqlFunction {
             columns.push(cast(&array, &get_engine_type(array.data_type())?)?);
         }
         let types: Vec<_> = columns.iter().map(|column| column.data_type().clone()).collect();
-        let binder = Binder { input_types: &types, time_zone: &self.time_zone };
-        let expr = binder.cast(self.bind_template(&literals, &types)?, call.return_type())?;
+        let function = Self { time_zone: get_time_zone(&call.config_options), ..self.clone() };
+        let binder = Binder { input_types: &types, time_zone: &function.time_zone };
+        let expr = binder.cast(function.bind_template(&literals, &types)?, call.return_type())?;
         Ok(CompiledExpr::compile(&expr, &types)?.evaluate(&Batch::new(columns, call.number_rows))?.into())
     }
 }
@@ -94,16 +117,13 @@ impl ScalarUDFImpl for SqlFunction {
     }
 
     fn signature(&self) -> &Signature {
-        static SIGNATURES: LazyLock<[Signature; 3]> = LazyLock::new(|| {
-            [Volatility::Volatile, Volatility::Stable, Volatility::Immutable].map(|volatility| {
+        static SIGNATURES: LazyLock<[Signature; 2]> = LazyLock::new(|| {
+            [Volatility::Immutable, Volatility::Volatile].map(|volatility| {
                 Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], volatility)
             })
         });
-        &SIGNATURES[match self.name.as_str() {
-            name if plimsoll_expr::is_volatile_name(name) => 0,
-            "now" => 1,
-            _ => 2,
-        }]
+        // `now` is not evaluated but replaced: by `simplify`, or when types are resolved.
+        &SIGNATURES[usize::from(self.name == "now" || plimsoll_expr::is_volatile_name(&self.name))]
     }
 
     fn return_type(&self, _argument_types: &[DataType]) -> DataFusionResult<DataType> {
@@ -112,8 +132,30 @@ impl ScalarUDFImpl for SqlFunction {
 
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> DataFusionResult<FieldRef> {
         let types: Vec<_> = call.arg_fields.iter().map(|field| field.data_type().clone()).collect();
-        let expr = self.bind_template(call.scalar_arguments, &types).map_err(wrap_error)?;
+        // A column of quoted literals may yet take the type of another input of its UNION. Lowering checks again.
+        let bind_untyped = |error| {
+            let untyped = ScalarValue::Utf8(None);
+            let literals =
+                call.scalar_arguments.iter().zip(&types).map(|(literal, data_type)| {
+                    literal.or((data_type == &DataType::Utf8).then_some(&untyped))
+                });
+            self.bind_template(&literals.collect::<Vec<_>>(), &types).map_err(|_| wrap_error(error))
+        };
+        let expr = self.bind_template(call.scalar_arguments, &types).or_else(bind_untyped)?;
         Ok(Arc::new(Field::new(&self.name, expr.get_type(&types), true)))
+    }
+
+    fn simplify(
+        &self,
+        arguments: Vec<LogicalExpr>,
+        context: &SimplifyContext,
+    ) -> DataFusionResult<ExprSimplifyResult> {
+        Ok(match context.query_execution_start_time().filter(|_| self.name == "now") {
+            Some(start_time) => {
+                ExprSimplifyResult::Simplified(build_timestamp_literal(start_time.timestamp_micros()))
+            }
+            None => ExprSimplifyResult::Original(arguments),
+        })
     }
 
     /// DataFusion evaluates the few expressions that it needs while planning, such as a table function's arguments.

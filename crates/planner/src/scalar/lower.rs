@@ -64,8 +64,8 @@ impl Lowering<'_> {
             }
             LogicalExpr::Literal(value, _) => convert_literal(value),
             LogicalExpr::Not(operand) => self.lower_logic("not", &[operand]),
-            LogicalExpr::BinaryExpr(BinaryExpr { left, op: operator, right }) => {
-                self.lower_logic(if *operator == Operator::And { "and" } else { "or" }, &[left, right])
+            LogicalExpr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
+                self.lower_logic("and", &[left, right])
             }
             LogicalExpr::ScalarFunction(ScalarFunction { func: function, args: arguments }) => {
                 match function.inner().downcast_ref::<SqlFunction>().filter(|function| function.name != "now")

@@ -14,6 +14,7 @@ mod lower;
 mod operators;
 mod resolve;
 mod row_comparison;
+mod series;
 mod sql_types;
 mod syntax;
 

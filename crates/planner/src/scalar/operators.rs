@@ -19,16 +19,21 @@ impl ExprPlanner for OperatorPlanner {
         expr: RawBinaryExpr,
         _schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
-        use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
+        use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq};
         // DataFusion infers a parameter's type from the other operand of its own comparisons.
         let has_parameter =
             [&expr.left, &expr.right].iter().any(|operand| matches!(operand, Expr::Placeholder(_)));
         Ok(match expr.op {
-            And | Or => PlannerResult::Original(expr),
+            And => PlannerResult::Original(expr),
+            BinaryOperator::PGCustomBinaryOperator(name) => PlannerResult::Planned(build_call(
+                name.last().map_or("", String::as_str),
+                vec![expr.left, expr.right],
+            )),
             Eq | NotEq | Lt | LtEq | Gt | GtEq if has_parameter => PlannerResult::Original(expr),
-            operator => {
-                PlannerResult::Planned(build_call(&operator.to_string(), vec![expr.left, expr.right]))
-            }
+            operator => PlannerResult::Planned(build_call(
+                &operator.to_string().to_lowercase(),
+                vec![expr.left, expr.right],
+            )),
         })
     }
 }
@@ -37,16 +42,11 @@ pub(super) fn build_cast(expr: Expr, target: &DataType) -> Expr {
     build_call("cast", vec![expr, lit(target.to_string())])
 }
 
-/// Converts the root of `expr`. AND, OR and NOT stay, since predicates are taken apart at them.
+/// Converts the root of `expr`. AND and NOT stay, since predicates are taken apart at them.
 pub(super) fn convert_operator(expr: Expr) -> Expr {
     let negate_if = |is_negated: bool, expr: Expr| if is_negated { Expr::Not(Box::new(expr)) } else { expr };
-    let test_truth = |name: &str, operand: Expr, value: Option<bool>| {
-        build_call(name, vec![operand, lit(ScalarValue::Boolean(value))])
-    };
     match expr {
-        Expr::BinaryExpr(BinaryExpr { left, op: operator, right })
-            if !matches!(operator, Operator::And | Operator::Or) =>
-        {
+        Expr::BinaryExpr(BinaryExpr { left, op: operator, right }) if operator != Operator::And => {
             let name = if operator == Operator::NotEq {
                 "<>".to_owned()
             } else {
@@ -57,12 +57,6 @@ pub(super) fn convert_operator(expr: Expr) -> Expr {
         Expr::Negative(operand) => build_call("-", vec![*operand]),
         Expr::IsNull(operand) => build_call("is null", vec![*operand]),
         Expr::IsNotNull(operand) => build_call("is not null", vec![*operand]),
-        Expr::IsTrue(operand) => test_truth("is not distinct from", *operand, Some(true)),
-        Expr::IsFalse(operand) => test_truth("is not distinct from", *operand, Some(false)),
-        Expr::IsUnknown(operand) => test_truth("is not distinct from", *operand, None),
-        Expr::IsNotTrue(operand) => test_truth("is distinct from", *operand, Some(true)),
-        Expr::IsNotFalse(operand) => test_truth("is distinct from", *operand, Some(false)),
-        Expr::IsNotUnknown(operand) => test_truth("is distinct from", *operand, None),
         Expr::Between(Between { expr: value, negated, low, high }) => {
             negate_if(negated, build_call("between", vec![*value, *low, *high]))
         }

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
+use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::execution::SessionState;
@@ -34,8 +35,8 @@ pub fn resolve_types(state: &SessionState, plan: LogicalPlan) -> Result<LogicalP
         .query_execution_start_time
         .unwrap_or_else(|| std::time::SystemTime::now().into());
     let resolver = Resolver {
-        time_zone: convert_time_zone(options.execution.time_zone.as_deref().unwrap_or("UTC")),
-        now: ScalarValue::TimestampMicrosecond(Some(start_time.timestamp_micros()), Some("UTC".into())),
+        time_zone: get_time_zone(options),
+        now: build_timestamp_literal(start_time.timestamp_micros()),
     };
     let plan =
         plan.transform_up_with_subqueries(|node| resolver.resolve_node(node).map(Transformed::yes)).data()?;
@@ -43,7 +44,8 @@ pub fn resolve_types(state: &SessionState, plan: LogicalPlan) -> Result<LogicalP
 }
 
 /// A session's offset is east of UTC, and its `CET` is the zone and not the abbreviation.
-fn convert_time_zone(name: &str) -> String {
+pub(super) fn get_time_zone(options: &ConfigOptions) -> String {
+    let name = options.execution.time_zone.as_deref().unwrap_or("UTC");
     match name.split_at_checked(1) {
         Some(("+", offset)) => format!("-{offset}"),
         Some(("-", offset)) => format!("+{offset}"),
@@ -52,9 +54,13 @@ fn convert_time_zone(name: &str) -> String {
     }
 }
 
+pub(super) fn build_timestamp_literal(microseconds: i64) -> Expr {
+    lit(ScalarValue::TimestampMicrosecond(Some(microseconds), Some("UTC".into())))
+}
+
 struct Resolver {
     time_zone: String,
-    now: ScalarValue,
+    now: Expr,
 }
 
 /// A value whose type is to be unified with others: its type, and the value itself if it is a literal.
@@ -93,7 +99,7 @@ impl Resolver {
             && let Some(current) = function.inner().downcast_ref::<SqlFunction>()
         {
             if current.name == "now" && arguments.is_empty() {
-                return lit(self.now.clone());
+                return self.now.clone();
             }
             if current.time_zone != self.time_zone {
                 *function =

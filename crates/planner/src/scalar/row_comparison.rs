@@ -3,7 +3,7 @@
 use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Value, ValueWithSpan};
 use plimsoll_protocol::{Result, bail};
 
-use super::syntax::{build_call, build_null, build_operation, build_text, remove_parentheses};
+use super::syntax::{build_call, build_null, build_operation, build_text, negate_if, remove_parentheses};
 
 /// A comparison of rows or with an array repeats its operands.
 const MAX_REPEATED_BYTES: usize = 1 << 20;
@@ -114,7 +114,8 @@ fn compare_rows(left: &[Expr], operator: &BinaryOperator, right: &[Expr]) -> Res
     };
     // The first pair that is unequal or NULL decides.
     let last = left.len() - 1;
-    let deciders =
-        (0..last).flat_map(|index| [Expr::IsNotTrue(Box::new(compare(index, &Eq))), compare(index, &strict)]);
+    let deciders = (0..last).flat_map(|index| {
+        [negate_if(true, build_call("is true", [compare(index, &Eq)])), compare(index, &strict)]
+    });
     Ok(build_call("case", deciders.chain([compare(last, operator)])))
 }

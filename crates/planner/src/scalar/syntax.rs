@@ -4,13 +4,14 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, CastKind, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, Ident, NamedWindowExpr, ObjectName, Query, Select, Statement, Subscript,
+    FunctionArguments, Ident, NamedWindowExpr, ObjectName, Query, Select, Statement, Subscript, TableFactor,
     TrimWhereField, UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut, WindowType,
 };
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::literals::{quote_frame_offsets, rewrite_interval, rewrite_number, type_output_literals};
 use super::row_comparison::rewrite_comparison;
+use super::series::wrap_series_arguments;
 use super::sql_types::{build_cast, build_named_cast};
 
 const INTERVAL_PARAMETERS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
@@ -45,6 +46,11 @@ impl VisitorMut for Rewriter {
             Ok(rewritten) => *expr = rewritten,
             Err(error) => return ControlFlow::Break(error),
         }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        wrap_series_arguments(factor);
         ControlFlow::Continue(())
     }
 
@@ -120,7 +126,17 @@ fn rewrite_expr(expr: Expr) -> Result<Expr> {
                 bail!(Unsupported, "collation {collation} is not supported: text compares by its UTF-8 bytes")
             }
         },
-        Expr::UnaryOp { op: UnaryOperator::Not, .. } => expr,
+        Expr::UnaryOp { op: UnaryOperator::Not, expr } => negate_if(true, enclose_logic(*expr)),
+        Expr::IsNull(operand) => build_call("is null", [*operand]),
+        Expr::IsNotNull(operand) => build_call("is not null", [*operand]),
+        Expr::IsTrue(operand) => build_call("is true", [*operand]),
+        Expr::IsFalse(operand) => build_call("is false", [*operand]),
+        Expr::IsUnknown(operand) => build_call("is null", [*operand]),
+        Expr::IsNotTrue(operand) => negate_if(true, build_call("is true", [*operand])),
+        Expr::IsNotFalse(operand) => negate_if(true, build_call("is false", [*operand])),
+        Expr::IsNotUnknown(operand) => build_call("is not null", [*operand]),
+        Expr::IsDistinctFrom(left, right) => build_call("is distinct from", [*left, *right]),
+        Expr::IsNotDistinctFrom(left, right) => build_call("is not distinct from", [*left, *right]),
         Expr::UnaryOp { op: UnaryOperator::Minus, expr: ref operand }
             if matches!(**operand, Expr::Value(ValueWithSpan { value: Value::Number(..), .. })) =>
         {
@@ -137,6 +153,17 @@ fn rewrite_expr(expr: Expr) -> Result<Expr> {
         Expr::CompoundFieldAccess { root, access_chain } => rewrite_subscript(*root, access_chain),
         other => rewrite_comparison(rewrite_string_syntax(other))?,
     })
+}
+
+/// DataFusion identifies an aggregate by its text, which it prints with no parentheses. A call keeps
+/// `NOT (a AND b)` apart from `NOT a AND b`.
+fn enclose_logic(operand: Expr) -> Expr {
+    match remove_parentheses(&operand) {
+        Expr::BinaryOp { op: BinaryOperator::And, .. } | Expr::Value(_) => {
+            build_call("and", [operand, Expr::value(Value::Boolean(true))])
+        }
+        _ => operand,
+    }
 }
 
 fn rewrite_string_syntax(expr: Expr) -> Expr {
@@ -224,7 +251,7 @@ fn rewrite_like(
 }
 
 /// Returns the name of a built-in object, with or without its schema.
-fn get_function_name(name: &ObjectName) -> Option<String> {
+pub(super) fn get_function_name(name: &ObjectName) -> Option<String> {
     let normalize = |part: &Ident| {
         if part.quote_style.is_some() { part.value.clone() } else { part.value.to_lowercase() }
     };
@@ -255,7 +282,9 @@ fn rewrite_function(mut function: Function) -> Result<Expr> {
     let list_values =
         || list_arguments(&function).ok_or_else(|| error!(Syntax, "{name} takes only positional arguments"));
     Ok(match name.as_str() {
-        "current_timestamp" | "transaction_timestamp" | "statement_timestamp" => build_call("now", []),
+        "current_timestamp" | "transaction_timestamp" | "statement_timestamp" | "clock_timestamp" => {
+            build_call("now", [])
+        }
         "current_date" => build_now("Date32"),
         "localtimestamp" => build_now("Timestamp(µs)"),
         "current_time" | "localtime" => build_now("Time64(µs)"),
