@@ -5,7 +5,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from fuzz.comparison import compare_queries
+from fuzz.comparison import Outcome, compare_queries
 from fuzz.tables import write_tables
 from harness.cluster import Cluster, ClusterConfig
 from harness.reference import connect_duckdb
@@ -40,10 +40,7 @@ def main() -> int:
     print(*report.differences, sep="\n\n")
     for feature, query_count in sorted(report.feature_counts.items()):
         print(f"{query_count:7} {feature}")
-    print(
-        f"{report.compared_count} queries compared ({report.nonempty_count} equal and not empty), "
-        f"{len(report.differences)} different; DuckDB could not run {report.skipped_count} more"
-    )
+    print(*(f"{report.outcome_counts[outcome]} {outcome.value}" for outcome in Outcome), sep=", ")
     return 1 if report.differences else 0
 
 

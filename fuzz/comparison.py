@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from enum import Enum
 
 import duckdb
 import psycopg
@@ -13,47 +14,55 @@ from harness.cluster import Endpoint
 from harness.reference import assert_same_rows
 
 
+class Outcome(Enum):
+    EQUAL = "equal"
+    EMPTY = "equal and empty"
+    DIFFERENT = "different or failed"
+    UNSUPPORTED = "refused by name"
+    SKIPPED = "not run by DuckDB"
+
+
 @dataclass
 class Report:
-    compared_count: int = 0
-    nonempty_count: int = 0
-    skipped_count: int = 0
-    """Queries that the reference cannot run."""
+    outcome_counts: Counter[Outcome] = field(default_factory=Counter)
     feature_counts: Counter[str] = field(default_factory=Counter)
-    """The compared queries that use each feature."""
+    """The queries with equal results that use each feature."""
     differences: list[str] = field(default_factory=list)
 
 
-def compare_query(endpoint: Endpoint, reference: duckdb.DuckDBPyConnection, query: Query) -> int | str | None:
-    """Return the row count if the results are equal, else the difference; or None if the reference fails."""
+def compare_query(
+    endpoint: Endpoint, reference: duckdb.DuckDBPyConnection, query: Query
+) -> tuple[Outcome, str]:
+    """Return the outcome, and a description of any difference."""
     try:
         expected = reference.cursor().execute(query.sql).fetchall()
     except duckdb.Error:
-        return None
+        return Outcome.SKIPPED, ""
     try:
-        assert_same_rows(endpoint.fetch_rows(query.sql), expected, ordered=query.is_ordered)
+        with endpoint.connect() as connection:
+            connection.execute(f"SET force_distribution = {query.distribution}")
+            rows = connection.execute(query.sql).fetchall()
+        assert_same_rows(rows, expected, ordered=query.is_ordered)
+    except psycopg.errors.FeatureNotSupported:
+        return Outcome.UNSUPPORTED, ""
     except (AssertionError, psycopg.Error) as error:
-        return str(error)
-    return len(expected)
+        return Outcome.DIFFERENT, str(error)
+    return Outcome.EQUAL if expected else Outcome.EMPTY, ""
 
 
 def compare_queries(
     endpoint: Endpoint, reference: duckdb.DuckDBPyConnection, seeds: Iterable[int], client_count: int
 ) -> Report:
-    def compare_seed(seed: int) -> tuple[int, Query, int | str | None]:
+    def compare_seed(seed: int) -> tuple[int, Query, Outcome, str]:
         query = generate_query(seed)
-        return seed, query, compare_query(endpoint, reference, query)
+        return seed, query, *compare_query(endpoint, reference, query)
 
     report = Report()
     with ThreadPoolExecutor(client_count) as clients:
-        for seed, query, outcome in clients.map(compare_seed, seeds):
-            if outcome is None:
-                report.skipped_count += 1
-                continue
-            report.compared_count += 1
-            report.feature_counts.update(query.features)
-            if isinstance(outcome, str):
-                report.differences.append(f"seed {seed}: {query.sql}\n{outcome}")
-            else:
-                report.nonempty_count += outcome > 0
+        for seed, query, outcome, difference in clients.map(compare_seed, seeds):
+            report.outcome_counts[outcome] += 1
+            if outcome in (Outcome.EQUAL, Outcome.EMPTY):
+                report.feature_counts.update(query.features)
+            elif outcome == Outcome.DIFFERENT:
+                report.differences.append(f"seed {seed}, {query.distribution}: {query.sql}\n{difference}")
     return report

@@ -95,11 +95,13 @@ class ExpressionGenerator:
             )
         kind = self.random.choice(scope).kind
         value, other = self.build_scalar(scope, kind, depth), self.choose_column(scope, kind)
+        if other == value and self.draw_chance(0.9):
+            other = self.build_literal(kind)
         low, high = sorted((self.build_literal(kind), self.build_literal(kind)))
         negation = self.random.choice(("", "NOT "))
         tests = [
             f"{value} {self.random.choice(COMPARISONS)} {low}",
-            f"{value} {self.random.choice(COMPARISONS)} {high}",
+            f"{value} {self.random.choice(('<>', '<', '>'))} {high}",
             f"{value} {self.random.choice(COMPARISONS)} {other}",
             f"{value} IS {negation}NULL",
             f"{value} IS {negation}DISTINCT FROM {other}",

@@ -33,6 +33,8 @@ class Select:
 class Query:
     sql: str
     is_ordered: bool
+    distribution: str
+    """The value of `force_distribution`, without which such small tables would need only one worker."""
     features: set[str]
 
 
@@ -66,7 +68,8 @@ class QueryGenerator(ExpressionGenerator):
             self.features.add("order: ORDER BY")
             source = self.wrap_select(select)
             select = build_select(source.scope, source, f" ORDER BY {self.build_total_order(source.scope)}")
-        return Query(prefix + select.sql, is_ordered, self.features)
+        distribution = self.choose_feature("distribution", ("off", "hash", "broadcast"))
+        return Query(prefix + select.sql, is_ordered, distribution, self.features)
 
     def wrap_select(self, select: Select, sql: str = "") -> Source:
         alias = next(self.aliases)
@@ -74,8 +77,12 @@ class QueryGenerator(ExpressionGenerator):
         return Source(f"{sql or f'({select.sql})'} AS {alias}", scope, select.estimated_row_count)
 
     def build_table(self, max_row_count: float = float("inf")) -> Source:
-        names = [name for name, row_count in ROW_COUNTS.items() if row_count <= max(max_row_count, 7)]
-        [name] = self.random.choices(names, [{"empty": 1, "tiny": 4}.get(name, 12) for name in names])
+        names = [
+            name
+            for name, row_count in ROW_COUNTS.items()
+            if row_count <= max(max_row_count, ROW_COUNTS["tiny"])
+        ]
+        [name] = self.random.choices(names, [{"empty": 1, "tiny": 3}.get(name, 20) for name in names])
         alias = next(self.aliases)
         scope = [Value(f"{alias}.{column}", kind) for column, kind in COLUMN_KINDS.items()]
         return Source(f"{name} AS {alias}", scope, ROW_COUNTS[name])
@@ -112,7 +119,10 @@ class QueryGenerator(ExpressionGenerator):
         ]
         if not pairs:
             return "false"
-        weights = [8 if first.sql[-4:] == second.sql[-4:] else 1 for first, second in pairs]
+        weights = [
+            30 if first.sql[-4:] == second.sql[-4:] or first.kind in (Kind.TEXT, Kind.DATE) else 1
+            for first, second in pairs
+        ]
         [(first, second)] = self.random.choices(pairs, weights)
         return f"{first.sql} {operator} {second.sql}"
 
@@ -181,18 +191,21 @@ class QueryGenerator(ExpressionGenerator):
             return f"({self.choose_column(outer.scope, value.kind)} {operator} {value.sql})"
         inner, where = self.build_subquery_source(outer, depth)
         kind = self.random.choice(inner.scope).kind
-        subquery = f"(SELECT {self.build_scalar(inner.scope, kind, 1)} FROM {inner.sql}{where})"
+        column = self.build_scalar(inner.scope, kind, 1)
+        if self.draw_chance(0.6):
+            # One NULL makes NOT IN and ALL unknown for every row.
+            column = f"coalesce({column}, {self.build_literal(kind)})"
+        subquery = f"(SELECT {column} FROM {inner.sql}{where})"
         if form.endswith("EXISTS"):
             return f"({form} {subquery})"
-        return f"({self.choose_column(outer.scope, kind)} {form if form.endswith('IN') else f'{operator} {form}'} {subquery})"
+        comparison = form if form.endswith("IN") else f"{operator} {form}"
+        return f"({self.choose_column(outer.scope, kind)} {comparison} {subquery})"
 
     def build_where(self, source: Source, depth: int) -> str:
-        conditions = [self.build_predicate(source.scope)] * self.draw_chance(0.4)
+        conditions = [self.build_predicate(source.scope)] * self.draw_chance(0.3)
         if depth > 0 and self.draw_chance(0.35):
             conditions.append(self.build_subquery_predicate(source, depth - 1))
-        return (
-            f" WHERE {self.random.choice((' AND ', ' AND ', ' OR ')).join(conditions)}" if conditions else ""
-        )
+        return f" WHERE {self.random.choice((' AND ', ' OR ')).join(conditions)}" if conditions else ""
 
     def build_any_select(self, depth: int) -> Select:
         source = self.build_source(depth)
@@ -235,7 +248,7 @@ class QueryGenerator(ExpressionGenerator):
         return build_select(values, source, where)
 
     def limit_rows(self, source: Source, row_count: int) -> Select:
-        offset = self.random.choice((0, 0, 3, 100))
+        offset = self.random.choice((0, 0, 3, int(source.estimated_row_count) // 50))
         self.features.add("order: OFFSET" if offset else "order: LIMIT")
         clauses = f" ORDER BY {self.build_total_order(source.scope)} LIMIT {row_count} OFFSET {offset}"
         select = build_select(source.scope, source, clauses)

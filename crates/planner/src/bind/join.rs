@@ -11,7 +11,7 @@ use crate::expression::{build_predicate, split_conjuncts};
 use crate::relation::JoinKind;
 
 /// DataFusion wraps the correlated operand of LATERAL in a `Subquery`.
-fn is_lateral(plan: &LogicalPlan) -> bool {
+pub fn is_lateral(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::SubqueryAlias(alias) => is_lateral(&alias.input),
         _ => matches!(plan, LogicalPlan::Subquery(_)),

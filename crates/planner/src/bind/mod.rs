@@ -23,6 +23,7 @@ use plimsoll_protocol::plan::SortKey;
 use plimsoll_protocol::{Result, bail};
 use tokio::runtime::Handle;
 
+pub use self::join::is_lateral;
 use crate::expression::build_cast;
 use crate::relation::{ColumnId, ColumnMap, ColumnTypes, Operator, Query, Relation, Scan};
 use crate::scalar::get_engine_type;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Column, DFSchema, Result, ScalarValue};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, JoinType, NullEquality, Result, ScalarValue};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::{InSubquery, ScalarFunction, SetComparison};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -27,6 +27,7 @@ use super::function::SqlFunction;
 use super::lower::convert_argument;
 use super::operators::{build_cast, convert_operator};
 use super::wrap_error;
+use crate::bind::is_lateral;
 
 pub fn resolve_types(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
     let options = state.config_options();
@@ -38,9 +39,7 @@ pub fn resolve_types(state: &SessionState, plan: LogicalPlan) -> Result<LogicalP
         time_zone: get_time_zone(options),
         now: build_timestamp_literal(start_time.timestamp_micros()),
     };
-    let plan =
-        plan.transform_up_with_subqueries(|node| resolver.resolve_node(node).map(Transformed::yes)).data()?;
-    TypeCoercion::new().analyze(plan, options)
+    TypeCoercion::new().analyze(resolver.resolve_plan(plan, &[])?, options)
 }
 
 /// A session's offset is east of UTC, and its `CET` is the zone and not the abbreviation.
@@ -67,15 +66,46 @@ struct Resolver {
 type Candidate<'a> = (DataType, Option<&'a ScalarValue>);
 
 impl Resolver {
-    fn resolve_node(&self, node: LogicalPlan) -> Result<LogicalPlan> {
-        if let LogicalPlan::Union(union) = node {
-            return self.resolve_union(union);
+    /// `outer_schemas` are the resolved inputs of the enclosing queries, the innermost last.
+    fn resolve_plan(&self, plan: LogicalPlan, outer_schemas: &[&DFSchema]) -> Result<LogicalPlan> {
+        let mut previous_schema: Option<DFSchemaRef> = None;
+        let resolve_input = |input: LogicalPlan| {
+            let lateral_schema = previous_schema.take().filter(|_| is_lateral(&input));
+            let schemas: Vec<_> = outer_schemas.iter().copied().chain(lateral_schema.as_deref()).collect();
+            let resolved = self.resolve_plan(input, &schemas)?;
+            previous_schema = Some(resolved.schema().clone());
+            Ok(Transformed::yes(resolved))
+        };
+        match plan.map_children(resolve_input).data()? {
+            LogicalPlan::Union(union) => {
+                Union::try_new_with_loose_types(self.unify_inputs(union.inputs, "UNION")?)
+                    .map(LogicalPlan::Union)
+            }
+            // Only these two set operations join with NULLs equal.
+            LogicalPlan::Join(mut join) if join.null_equality == NullEquality::NullEqualsNull => {
+                let construct = if join.join_type == JoinType::LeftSemi { "INTERSECT" } else { "EXCEPT" };
+                let mut inputs = self.unify_inputs(vec![join.left, join.right], construct)?;
+                (join.right, join.left) = (inputs.remove(1), inputs.remove(0));
+                LogicalPlan::Join(join).recompute_schema()
+            }
+            node => self.resolve_expressions(node, outer_schemas),
         }
+    }
+
+    fn resolve_expressions(&self, node: LogicalPlan, outer_schemas: &[&DFSchema]) -> Result<LogicalPlan> {
         let (names, schema) = (NamePreserver::new(&node), merge_schema(&node.inputs()));
+        let subquery_schemas = [outer_schemas, &[&schema]].concat();
+        let node = node
+            .map_subqueries(|subquery| self.resolve_plan(subquery, &subquery_schemas).map(Transformed::yes))
+            .data()?;
         let resolve_expr = |expr: Expr| {
             let name = names.save(&expr);
             let resolved = expr.transform_down_up(
-                |expr| Ok(Transformed::yes(self.apply_session(convert_operator(expr)))),
+                |expr| {
+                    Ok(Transformed::yes(
+                        self.apply_session(convert_operator(retype_outer_reference(expr, outer_schemas))),
+                    ))
+                },
                 |expr| self.resolve_subquery_comparison(expr, &schema).map(Transformed::yes),
             )?;
             Ok(resolved.update_data(|expr| name.restore(expr)))
@@ -145,17 +175,16 @@ impl Resolver {
         Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(exprs, plan)?)))
     }
 
-    fn resolve_union(&self, union: Union) -> Result<LogicalPlan> {
+    fn unify_inputs(&self, inputs: Vec<Arc<LogicalPlan>>, construct: &str) -> Result<Vec<Arc<LogicalPlan>>> {
         let unify_column = |index| {
-            let candidates: Vec<_> = union.inputs.iter().map(|input| describe_column(input, index)).collect();
+            let candidates: Vec<_> = inputs.iter().map(|input| describe_column(input, index)).collect();
             match candidates.iter().all(|(data_type, _)| data_type.is_null()) {
                 true => Ok(DataType::Null),
-                false => self.unify(&candidates, "UNION"),
+                false => self.unify(&candidates, construct),
             }
         };
-        let types = (0..union.schema.fields().len()).map(unify_column).collect::<Result<Vec<_>>>()?;
-        let inputs = union.inputs.into_iter().map(|input| self.convert_columns(input, &types));
-        Union::try_new_with_loose_types(inputs.collect::<Result<_>>()?).map(LogicalPlan::Union)
+        let types = (0..inputs[0].schema().fields().len()).map(unify_column).collect::<Result<Vec<_>>>()?;
+        inputs.into_iter().map(|input| self.convert_columns(input, &types)).collect()
     }
 
     fn resolve_subquery_comparison(&self, mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -180,6 +209,19 @@ impl Resolver {
         }
         Ok(expr)
     }
+}
+
+/// An outer reference carries a type, which was recorded before set operations were unified.
+fn retype_outer_reference(mut expr: Expr, outer_schemas: &[&DFSchema]) -> Expr {
+    if let Expr::OuterReferenceColumn(field, column) = &mut expr
+        && let Some(resolved) = outer_schemas
+            .iter()
+            .rev()
+            .find_map(|schema| Some(schema.field(schema.maybe_index_of_column(column)?)))
+    {
+        *field = resolved.clone();
+    }
+    expr
 }
 
 fn describe_expr<'a>(expr: &'a Expr, schema: &DFSchema) -> Result<Candidate<'a>> {

@@ -1,0 +1,70 @@
+-- filter
+SELECT count(*) FROM scan_events WHERE dwell_seconds BETWEEN 100 AND 5000 AND event_type IN ('delivered', 'exception') AND depot_id <> 7
+-- case
+SELECT sum(CASE WHEN dwell_seconds < 60 THEN 1 WHEN dwell_seconds < 600 THEN depot_id ELSE dwell_seconds / 60 END) FROM scan_events
+-- decimal_arithmetic
+SELECT sum(price * 1.19 + weight_grams * 0.001) FROM parcels
+-- decimal_division
+SELECT count(*) FROM parcels WHERE price / (weight_grams + 1) > 0.012345
+-- float_functions
+SELECT round(CAST(sum(sqrt(dwell_seconds) + ln(dwell_seconds + 1)) AS numeric(20, 2)), -3) FROM scan_events
+-- casts_to_text
+SELECT max(CAST(parcel_id AS text)), max(CAST(price AS text)) FROM parcels
+-- date_fields
+SELECT date_trunc('month', scanned_at), extract(dow FROM scanned_at), extract(hour FROM scanned_at), count(*) FROM scan_events GROUP BY 1, 2, 3
+-- interval_arithmetic
+SELECT max(scanned_at + INTERVAL '1 month'), count(*) FILTER (WHERE scanned_at - TIMESTAMP '2026-03-01' > INTERVAL '3 days') FROM scan_events
+-- time_zone
+SELECT CAST(scanned_at AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Berlin' AS date), count(*) FROM scan_events GROUP BY 1
+-- like
+SELECT count(*) FILTER (WHERE tracking_number LIKE '%12%34%'), count(*) FILTER (WHERE tracking_number ILIKE 'k%7_7') FROM parcels
+-- string_functions
+SELECT min(lower(substr(tracking_number, 3, 8)) || '-' || service_level), sum(length(replace(tracking_number, '0', ''))) FROM parcels
+-- regular_expressions
+SELECT count(*) FILTER (WHERE regexp_replace(tracking_number, '[0-4]+$', '') LIKE '%5') FROM parcels
+-- many_table_join
+SELECT r.region, count(*) FROM routes r, customers c, scan_events e, parcels p WHERE e.parcel_id = p.parcel_id AND p.route_id = r.route_id AND p.customer_id = c.customer_id AND c.name LIKE '%7' GROUP BY 1
+-- full_join
+SELECT count(e.parcel_id), count(p.parcel_id) FROM scan_events e FULL JOIN parcels p ON e.parcel_id = p.parcel_id
+-- text_key_join
+SELECT count(*) FROM parcels a JOIN parcels b ON a.tracking_number = b.tracking_number AND a.weight_grams <= b.weight_grams
+-- range_join
+SELECT r.route_id, count(*) FROM parcels p JOIN routes r ON p.weight_grams >= r.route_id * 100 AND p.weight_grams < r.route_id * 100 + 100 WHERE r.route_id <= 300 GROUP BY 1
+-- cross_join
+SELECT max(p.weight_grams + r.route_id) FROM parcels p, routes r WHERE r.route_id <= 20
+-- exists
+SELECT count(*) FROM parcels p WHERE EXISTS (SELECT 1 FROM scan_events e WHERE e.parcel_id = p.parcel_id AND e.dwell_seconds > p.weight_grams)
+-- not_in
+SELECT count(*) FROM parcels WHERE parcel_id NOT IN (SELECT parcel_id FROM scan_events WHERE depot_id < 20 AND parcel_id IS NOT NULL)
+-- scalar_subquery
+SELECT count(*) FROM parcels p WHERE weight_grams > (SELECT 2 * avg(weight_grams) FROM parcels o WHERE o.customer_id = p.customer_id)
+-- shared_cte
+WITH totals AS (SELECT parcel_id, count(*) AS scan_count FROM scan_events GROUP BY 1) SELECT count(*) FROM totals WHERE scan_count > (SELECT avg(scan_count) FROM totals)
+-- union
+SELECT count(*) FROM (SELECT parcel_id FROM scan_events UNION SELECT parcel_id FROM parcels) t
+-- except_all
+SELECT count(*) FROM (SELECT parcel_id FROM scan_events EXCEPT ALL SELECT parcel_id FROM parcels) t
+-- distinct_on
+SELECT count(*), sum(dwell_seconds) FROM (SELECT DISTINCT ON (parcel_id) dwell_seconds FROM scan_events ORDER BY parcel_id, scanned_at, dwell_seconds) t
+-- distinct_aggregates
+SELECT event_type, count(DISTINCT parcel_id), count(DISTINCT depot_id), count(*) FROM scan_events GROUP BY 1
+-- cube
+SELECT depot_id, event_type, count(*), sum(dwell_seconds) FROM scan_events GROUP BY CUBE (depot_id, event_type)
+-- percentile
+SELECT depot_id, percentile_disc(0.9) WITHIN GROUP (ORDER BY dwell_seconds) FROM scan_events GROUP BY 1
+-- variance
+SELECT event_type, round(CAST(stddev(CAST(dwell_seconds AS double precision)) AS numeric(20, 6)), 1) FROM scan_events GROUP BY 1
+-- string_agg
+SELECT max(length(levels)) FROM (SELECT string_agg(service_level, ',' ORDER BY parcel_id) AS levels FROM parcels GROUP BY parcel_id % 100000) t
+-- top_n
+SELECT scanned_at, parcel_id FROM scan_events ORDER BY scanned_at DESC, parcel_id LIMIT 100
+-- sort_with_offset
+SELECT weight_grams, parcel_id FROM parcels ORDER BY weight_grams, parcel_id LIMIT 10 OFFSET 500000
+-- row_number
+SELECT count(*), max(scanned_at) FROM (SELECT scanned_at, row_number() OVER (PARTITION BY parcel_id ORDER BY scanned_at DESC) AS recency FROM scan_events) t WHERE recency = 1
+-- lag
+SELECT count(*) FROM (SELECT scanned_at, lag(scanned_at) OVER (PARTITION BY parcel_id ORDER BY scanned_at) AS previous FROM scan_events) t WHERE scanned_at > previous + INTERVAL '1 day'
+-- moving_frame
+SELECT sum(heaviest) FROM (SELECT max(weight_grams) OVER (PARTITION BY route_id ORDER BY parcel_id ROWS 100 PRECEDING) AS heaviest FROM parcels) t
+-- unpartitioned_window
+SELECT max(total), sum(weight_rank) FROM (SELECT sum(price) OVER (ORDER BY weight_grams) AS total, rank() OVER (ORDER BY weight_grams) AS weight_rank FROM parcels) t

@@ -1,0 +1,64 @@
+# Who types and evaluates scalar expressions
+
+## Problem
+
+DataFusion wraps on integer overflow, truncates decimal casts and divisions, gives infinity for a float divided by
+zero, and casts text to a number when it is compared with one. Constant folding must also obey the same size bounds
+as a worker. Each of these is a silent wrong answer against PostgreSQL.
+
+## Options
+
+1. **Keep DataFusion's operators and functions, and patch the known cases** with an analyzer rule that swaps in
+   checked functions. Rejected without building it: the result type of `a / b` is decided while SQL is planned,
+   before any analyzer rule runs, and the optimizer folds with Arrow's casts. The worker would also link
+   `datafusion-functions`, whose string functions allocate before any bound can be checked.
+2. **Bind every operation ourselves, behind one DataFusion function type.** Chosen. DataFusion only resolves names.
+   `Binder` in the `expr` crate types a call, and the same evaluator folds constants and runs on workers.
+
+The cost of 2 is our own parsers for dates and intervals, and about 100 small functions. Most are one line over a
+row accessor; only operators, casts and calendar fields have vectorized kernels.
+
+## What the comparison with PostgreSQL 15 found
+
+The first build differed on 8 of 175 multi-column statements, and a second list aimed at the seams with DataFusion
+on 20 of 41 (some of them documented limits). The serious defects were all at those seams:
+
+- sqlparser parses `a IS DISTINCT FROM b AND c` as `a IS DISTINCT FROM (b AND c)`, and `-2 ^ 2` as `-(2 ^ 2)`.
+  Rotating the tree afterwards needs three interacting rules, and replacing tokens gives the wrong precedence, so
+  we wrap the dialect.
+- DataFusion identifies an aggregate by its printed text, which has neither casts nor parentheses. `sum(x)` and
+  `sum(x::int)` collide, and so do `NOT (a AND b)` and `NOT a AND b`. Function calls print unambiguously.
+- A correlated reference records its column's type before the inputs of a UNION are unified. The value was then cast
+  back to the first input's type. The random queries found it, as an overflow in 6 of 2,995; with decimals it would
+  have rounded silently. Type resolution now carries the outer schemas.
+- Rewriting every INTERVAL literal broke window frames, where DataFusion accepts only a bare literal.
+
+## Decimal division
+
+PostgreSQL picks each quotient's scale from its operands' values; an Arrow column has one scale. Scale 16 loses digits
+of ordinary ratios (`2 / 3.0` has 20 in PostgreSQL). Scale 20 alone would give `10 / 3.0` four digits more than
+PostgreSQL. We use scale 20 for the type and round each value at PostgreSQL's digit, so quotients from about 0.0001
+to 10^18 are numerically identical. The price is about 50 ns a division.
+
+## Bounding strings
+
+A bound for each function, computed from its arguments before it runs, was the plan. It needs a second implementation
+of every function, and is loose for `replace` and `regexp_replace`. Instead all strings go through one writer that
+checks before it grows. A slice that passes its budget is retried at half the size, which wastes at most 13 attempts
+of 1 MiB a batch.
+
+## Kernel speed
+
+Nanoseconds a row from `examples/kernels.rs`, on a machine shared with other builds, so only the ratios are reliable.
+
+| Change | Before | After |
+|---|---|---|
+| `date_trunc('month')`: force the closure inline, so that it is compiled for AVX-512 | 13.2 | 1.2 |
+| `extract(year)`: the same, and compute in 32 bits before widening to a decimal | 6.9 | 1.5 |
+| Decimal division: 128-bit and 64-bit paths before the 256-bit one | 83 | 52 |
+| Decimal to text: write digits directly, without `fmt` | 113 | 45 |
+| `AT TIME ZONE`: cache each day's offset (the data also changed, from 70 years to one) | 162 | 36 |
+
+Timestamp to date takes 0.2 ns. Vector units have no 64-bit division, so it shifts out the day's factor of 2^13 and
+multiplies by the reciprocal of the rest in floating point; a test checks both sides of every midnight. LLVM does not
+vectorize 128-bit values, so decimal addition, multiplication and narrowing stay at about 2 ns.
