@@ -37,19 +37,23 @@ fn split_interval(interval: Interval) -> (Expr, Option<String>) {
     }
 }
 
-/// DataFusion takes only bare literals as the offsets of a window frame, and types them by the ORDER BY key.
-pub(super) fn quote_frame_offsets(window: &mut WindowSpec) {
+/// DataFusion takes no call as the offset of a window frame. It parses the text of a number token in the type
+/// that the ORDER BY key needs, so an interval is passed as one.
+pub(super) fn protect_frame_offsets(window: &mut WindowSpec) {
     let bounds = window
         .window_frame
         .iter_mut()
         .flat_map(|frame| [&mut frame.start_bound].into_iter().chain(&mut frame.end_bound));
     for bound in bounds {
         if let WindowFrameBound::Preceding(Some(offset)) | WindowFrameBound::Following(Some(offset)) = bound {
-            **offset = match std::mem::replace(&mut **offset, build_null()) {
+            let text = match (**offset).clone() {
                 Expr::Interval(interval) => split_interval(interval).0,
                 Expr::Cast { expr, data_type: SqlType::Interval { .. }, .. } => *expr,
                 other => other,
             };
+            if let Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) = text {
+                **offset = build_number(text);
+            }
         }
     }
 }

@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use plimsoll_protocol::{Error, Result, bail, error};
 
-use super::literals::{quote_frame_offsets, rewrite_interval, rewrite_number, type_output_literals};
+use super::literals::{protect_frame_offsets, rewrite_interval, rewrite_number, type_output_literals};
 use super::row_comparison::rewrite_comparison;
 use super::series::wrap_series_arguments;
 use super::sql_types::{build_cast, build_named_cast};
@@ -28,7 +28,7 @@ impl VisitorMut for Rewriter {
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         for definition in &mut select.named_window {
             if let NamedWindowExpr::WindowSpec(window) = &mut definition.1 {
-                quote_frame_offsets(window);
+                protect_frame_offsets(window);
             }
         }
         ControlFlow::Continue(())
@@ -36,7 +36,7 @@ impl VisitorMut for Rewriter {
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         if let Expr::Function(Function { over: Some(WindowType::WindowSpec(window)), .. }) = expr {
-            quote_frame_offsets(window);
+            protect_frame_offsets(window);
         }
         ControlFlow::Continue(())
     }
