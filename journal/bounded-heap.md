@@ -1,0 +1,60 @@
+# The bounded heap
+
+## Problem
+
+The cap bounds the resident set. The research measured glibc, jemalloc and mimalloc at 2-6 times their live
+bytes, and found that confining them to a fixed region turns fragmentation into failed allocations.
+
+## Options
+
+1. **`rlsf` in a fixed region.** Not built: the research already had failures at 64 MB with 48 MB live.
+2. **One virtual range per size class**, the design's suggestion. Not built, for two reasons found on paper. A
+   cached block that is reused for a smaller request of its class keeps its whole old size resident, so it costs
+   either up to a class step of unreserved memory or an `madvise`. And memory never moves between classes without
+   page faults, although every join turns small page buffers into large tables.
+3. **One huge range of coalescing page runs**, each used, cached or clean. Chosen. A block costs its page-rounded
+   size, freed memory serves any size, and fragmentation costs only addresses.
+
+Small objects use one-page slabs instead of `rlsf`, so that a survivor retains 4 KiB at most.
+
+## Measurements
+
+`cargo bench -p plimsoll-memory`, limit 220 MiB. Single runs on 32 cores at a load average of about 240, so the
+times show only large differences. Times are ns per thread and operation, touching every page.
+
+| Workload | Threads | glibc | Bounded | glibc VmHWM (kB) | Bounded VmHWM (kB) |
+|---|---|---|---|---|---|
+| 16 B - 1 KiB | 2 | 36 | 13 | 3,444 | 3,340 |
+| 16 B - 1 KiB | 8 | 43 | 83 | 4,736 | 3,968 |
+| 8 - 512 KiB | 2 | 6,184 | 1,458 | 17,548 | 19,292 |
+| 8 - 512 KiB | 8 | 33,038 | 7,107 | 20,168 | 27,816 |
+| 4 KiB - 4 MiB | 2 | 29,964 | 23,870 | 209,624 | 197,908 |
+| 4 KiB - 4 MiB | 8 | 109,618 | 36,220 | 236,540 | 227,288 |
+| Random updates of a 128 MiB table | 1 | 18.9 | 11.7 | 133,556 | 135,852 |
+
+- The last row is the gain of huge pages alone.
+- With a third more live blocks in the 4 MiB workload and 2 threads, the heap works at its limit and was slower
+  than glibc (52 against 27 µs), while glibc reached 265 MB. With 8 threads allocations failed, which looked
+  like a bug. The statistics showed 97.9-98.8% of the limit in use at each failure: the live data did not fit.
+- Thread caches of one page a class took 162 ns with 8 threads, from contention for the lock. Two pages took 83-88.
+- In `route_day` (scale 0.01, one worker, 200 MB), the heap's functions were under 1% of the profile, and a run
+  had about 12,000 page faults.
+
+## Huge pages
+
+Leaving `MADV_HUGEPAGE` on would let `khugepaged` fill in purged pages behind the count. So the range is
+`MADV_NOHUGEPAGE`, and the advice is switched on only while counted pages are faulted in or collapsed.
+
+Purging part of a huge page lowers the resident set at once, but a cgroup stays charged until the kernel splits
+the page. The heap's test, with a limit of 64 MiB, peaked at 122 MiB in a roomy cgroup. It survived in one of 67 MiB,
+but took 17 s. With `MADV_COLD` forcing the split first, it peaks at 66 MiB and takes 7 s.
+
+## The budget
+
+Adding 36 MB of mapped code to the socket allowance left a pool of 185 MB at 256 MiB. The resident set does not
+count sockets and a cgroup evicts idle code, so they now share one part. The pool is about 191 MB.
+
+## Not done
+
+Every block over 2 KiB takes the one lock. That was not measured on an idle machine with more than 2 threads a
+worker. If it shows in a profile of large workers, add a per-thread cache of runs, sized from the limit.
