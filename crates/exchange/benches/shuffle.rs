@@ -25,8 +25,7 @@ use plimsoll_spill::{SpillConfig, SpillDirectory};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 
-#[global_allocator]
-static HEAP: BoundedHeap = BoundedHeap;
+plimsoll_memory::install_bounded_heap!();
 
 const CAP_BYTES: usize = 200_000_000;
 const THREAD_COUNT: usize = 2;
@@ -160,7 +159,6 @@ fn create_runtime(thread_count: usize) -> Runtime {
 
 /// Prints each peer's address, and starts sending at the first line of input.
 fn run_peers(options: Options, worker_address: SocketAddr) {
-    HEAP.set_limit(16 << 30);
     let (network, compute) = (create_runtime(4), create_runtime(4));
     let _context = network.enter();
     let (pages, directory) = (Arc::new(partition_batch(&create_batch(), options.peers)), open_directory());
@@ -220,7 +218,7 @@ fn measure_socket_bytes(max_descriptor: usize) -> usize {
 
 fn run_worker(options: Options) {
     let budget = CapBudget::compute(CAP_BYTES, THREAD_COUNT).unwrap();
-    HEAP.set_limit(budget.heap_limit_bytes);
+    BoundedHeap.set_limit(budget.heap_limit_bytes);
     let (network, compute) = (create_runtime(1), create_runtime(THREAD_COUNT));
     let _context = network.enter();
     let transport = bind_transport(0, &options, budget.socket_bytes);
@@ -256,6 +254,7 @@ fn run_worker(options: Options) {
     }
     let (seconds, usage, metrics) =
         (start.elapsed().as_secs_f64(), get_resource_usage(), worker.transport.get_metrics());
+    let heap = BoundedHeap.get_statistics();
     assert!(child.wait().unwrap().success());
 
     let get_seconds = |time: libc::timeval| time.tv_sec as f64 + time.tv_usec as f64 / 1e6;
@@ -264,7 +263,8 @@ fn run_worker(options: Options) {
     println!(
         "{} connections, {seconds:.2} s, {:.0} MB/s each way, mean frame {:.1} KiB, {:.1} messages sent per frame\n\
          CPU per row sent and received: {:.2} ns user, {:.2} ns system\n\
-         peak RSS {:.1} MB, peak socket buffers {:.1} MB, peak spill {:.1} MB",
+         peak RSS {:.1} MB, peak socket buffers {:.1} MB, peak spill {:.1} MB\n\
+         heap: peak {:.1} MB with a pool of {:.1} MB, {:.1} MB after the queries",
         metrics.connection_count,
         metrics.sent_payload_bytes as f64 / seconds / 1e6,
         metrics.sent_payload_bytes as f64 / metrics.sent_frame_count as f64 / 1024.0,
@@ -274,6 +274,7 @@ fn run_worker(options: Options) {
         usage.ru_maxrss as f64 * 1024.0 / 1e6,
         socket_bytes as f64 / 1e6,
         spill_bytes as f64 / 1e6,
+heap.peak_used_bytes as f64 / 1e6, budget.pool_bytes as f64 / 1e6, heap.used_bytes as f64 / 1e6,
     );
 }
 
