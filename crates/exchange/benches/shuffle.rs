@@ -217,7 +217,9 @@ fn measure_socket_bytes(max_descriptor: usize) -> usize {
 }
 
 fn run_worker(options: Options) {
-    let budget = CapBudget::compute(CAP_BYTES, THREAD_COUNT).unwrap();
+    let budget = CapBudget::compute(CAP_BYTES, THREAD_COUNT)
+        .unwrap()
+        .add_unreserved_bytes(options.link.get_tls_heap_bytes());
     BoundedHeap.set_limit(budget.heap_limit_bytes);
     let (network, compute) = (create_runtime(1), create_runtime(THREAD_COUNT));
     let _context = network.enter();
@@ -274,7 +276,9 @@ fn run_worker(options: Options) {
         usage.ru_maxrss as f64 * 1024.0 / 1e6,
         socket_bytes as f64 / 1e6,
         spill_bytes as f64 / 1e6,
-heap.peak_used_bytes as f64 / 1e6, budget.pool_bytes as f64 / 1e6, heap.used_bytes as f64 / 1e6,
+        heap.peak_used_bytes as f64 / 1e6,
+        budget.pool_bytes as f64 / 1e6,
+        heap.used_bytes as f64 / 1e6,
     );
 }
 

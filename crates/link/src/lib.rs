@@ -51,6 +51,13 @@ pub struct LinkConfig {
     pub allow_plaintext: bool,
 }
 
+impl LinkConfig {
+    /// Returns the heap that TLS adds for 1,000 peers: 8 KiB a connection, and the records in flight.
+    pub fn get_tls_heap_bytes(&self) -> usize {
+        if self.cluster_secret_file.is_some() && !self.allow_plaintext { 12 << 20 } else { 0 }
+    }
+}
+
 #[derive(Clone)]
 pub struct Link {
     security: Arc<Security>,

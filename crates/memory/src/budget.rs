@@ -61,6 +61,15 @@ impl CapBudget {
         })
     }
 
+    /// Moves `bytes` from the pool to the unreserved heap.
+    ///
+    /// # Panics
+    /// If `bytes` exceeds half of the smallest pool.
+    pub fn add_unreserved_bytes(self, bytes: usize) -> Self {
+        assert!(bytes <= MIN_POOL_BYTES / 2, "{bytes} bytes would leave too small a pool");
+        Self { pool_bytes: self.pool_bytes - bytes, unreserved_bytes: self.unreserved_bytes + bytes, ..self }
+    }
+
     fn divide_cap(cap_bytes: usize, thread_count: usize, code_bytes: usize) -> Option<Self> {
         let socket_bytes = (cap_bytes / 32).clamp(8 * MIB, 512 * MIB);
         let code_and_kernel_bytes = code_bytes.max(socket_bytes + WORKING_SET_BYTES);

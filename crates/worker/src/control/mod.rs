@@ -27,7 +27,8 @@ const COMPUTE_THREADS_PER_NETWORK_THREAD: usize = 8;
 pub fn run_worker(config: WorkerConfig) -> Result<()> {
     let convert_error = |source: std::io::Error| error!(Io, "cannot start the worker: {source}");
     let thread_count = config.get_thread_count();
-    let budget = CapBudget::compute(config.memory_cap.as_u64() as usize, thread_count)?;
+    let budget = CapBudget::compute(config.memory_cap.as_u64() as usize, thread_count)?
+        .add_unreserved_bytes(config.link.get_tls_heap_bytes());
     BoundedHeap.set_limit(budget.heap_limit_bytes);
     // Each peer takes a socket, and each spill segment a file.
     let mut file_limit = getrlimit(Resource::Nofile);
