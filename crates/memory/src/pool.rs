@@ -20,8 +20,11 @@ use tokio::sync::Notify;
 
 use crate::{Reservation, Usage};
 
-/// [`Usage::State`] may not take the last `1 / HEADROOM_DIVISOR` of the pool.
+/// The [`Usage::State`] of long queries may not take the last `1 / HEADROOM_DIVISOR` of the pool.
 const HEADROOM_DIVISOR: usize = 16;
+
+/// Memory counts as spare while more than `1 / SPARE_DIVISOR` of the pool is uncontested.
+const SPARE_DIVISOR: usize = 6;
 
 thread_local! {
     static IS_REVOKING: Cell<bool> = const { Cell::new(false) };
@@ -184,10 +187,10 @@ impl MemoryPool {
         (ledger.committed_bytes + waiting_bytes).saturating_sub(self.capacity_bytes)
     }
 
-    fn get_limit_bytes(&self, usage: Usage) -> usize {
-        match usage {
-            Usage::State => self.capacity_bytes - self.capacity_bytes / HEADROOM_DIVISOR,
-            Usage::Stream => self.capacity_bytes,
+    fn get_limit_bytes(&self, usage: Usage, class: QueryClass) -> usize {
+        match (usage, class) {
+            (Usage::State, QueryClass::Long) => self.capacity_bytes - self.capacity_bytes / HEADROOM_DIVISOR,
+            _ => self.capacity_bytes,
         }
     }
 }
@@ -277,22 +280,27 @@ impl QueryMemory {
         let contested_bytes = more_urgent.fold(0usize, |sum, account| {
             sum.saturating_add(account.expected_bytes.saturating_sub(account.peak_bytes))
         });
-        pool.get_limit_bytes(Usage::State)
+        pool.get_limit_bytes(Usage::State, priority.class)
             .saturating_sub(ledger.committed_bytes)
             .saturating_sub(contested_bytes)
     }
 
-    /// Whether the query should read more input now. A long query waits while a more urgent long one is
-    /// expected to need all free memory, since what it built meanwhile would only be spilled.
+    /// Whether the query should read more input now. The most urgent long query always may. The others may
+    /// while there is memory to spare, since whatever they built beyond that would only be spilled.
     pub fn is_favoured(&self) -> bool {
-        let is_most_urgent = {
+        let rank = {
             let ledger = self.handle.pool.ledger.lock();
             let priority = ledger.accounts[&self.handle.id].priority;
-            let is_ahead = |other: Priority| other.class == priority.class && other < priority;
-            priority.class == QueryClass::Short
-                || !ledger.accounts.values().any(|other| is_ahead(other.priority))
+            let is_ahead =
+                |other: &&Account| other.priority.class == QueryClass::Long && other.priority < priority;
+            ledger.accounts.values().filter(is_ahead).count()
         };
-        is_most_urgent || self.get_uncontested_bytes() > 0
+        rank == 0 || self.has_spare_memory()
+    }
+
+    /// Whether a good share of the pool is free, and is not expected to be needed by a more urgent query.
+    pub fn has_spare_memory(&self) -> bool {
+        self.get_uncontested_bytes() > self.get_pool_capacity_bytes() / SPARE_DIVISOR
     }
 
     pub(crate) fn draw_refusal(&self) -> bool {
@@ -303,8 +311,9 @@ impl QueryMemory {
         let pool = &self.handle.pool;
         let mut ledger = pool.ledger.lock();
         let awaited_bytes: usize = ledger.waiters.iter().map(|(_, bytes)| bytes).sum();
+        let class = ledger.get_account(self.handle.id).priority.class;
         let borrowable_bytes =
-            pool.get_limit_bytes(usage).saturating_sub(ledger.committed_bytes + awaited_bytes);
+            pool.get_limit_bytes(usage, class).saturating_sub(ledger.committed_bytes + awaited_bytes);
         let account = ledger.get_account(self.handle.id);
         let used_bytes = account.used_bytes.saturating_add(bytes);
         let borrowed_bytes = used_bytes.saturating_sub(account.get_committed_bytes());
@@ -344,7 +353,7 @@ impl QueryMemory {
                 ledger.list_holders(|id, _| id == own_id),
             )
         };
-        let limit_bytes = pool.get_limit_bytes(usage);
+        let limit_bytes = pool.get_limit_bytes(usage, self.update_account(|account| account.priority.class));
         if bytes > limit_bytes {
             return false;
         }

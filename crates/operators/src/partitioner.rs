@@ -1,7 +1,7 @@
 //! Hash partitions of pages, some resident and some on disk.
 //!
-//! A partition becomes *cold* when it first spills. From then on it keeps only a write buffer in memory, so
-//! that the other partitions stay whole.
+//! A partition becomes *cold* when it first spills. From then on, unless there is memory to spare, it keeps
+//! only a write buffer in memory, so that the other partitions stay whole.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -227,9 +227,8 @@ impl PartitionedPages {
         }
         let space = &self.context.spill_space;
         let is_appended = self.access_store(partition, |store| {
-            if self.is_cold(partition)
-                && store.get_resident_bytes() + pages.bytes.len() > self.write_buffer_bytes
-            {
+            let is_buffer_full = store.get_resident_bytes() + pages.bytes.len() > self.write_buffer_bytes;
+            if self.is_cold(partition) && is_buffer_full && !self.context.memory.has_spare_memory() {
                 store.spill(space, usize::MAX)?;
             }
             if store.get_resident_bytes() == 0 {

@@ -23,7 +23,7 @@ pub struct GrowthLimits {
     pub max_slot_bytes: usize,
     /// Bytes of task scratch that the table uses before it reserves. Such a table must not outlive the step.
     pub scratch_bytes: usize,
-    /// Bytes that must remain free in the pool after the table has grown.
+    /// Bytes that must remain free in the pool after the table has grown, once the operator is large.
     pub margin_bytes: usize,
     /// The groups to make room for at once, if that is granted.
     pub expected_group_count: usize,
@@ -241,7 +241,9 @@ impl GroupTable {
         if bytes <= self.reservation.get_bytes() {
             return true;
         }
-        let is_granted = self.reservation.try_resize(bytes + self.limits.margin_bytes);
+        let is_granted = self
+            .reservation
+            .try_resize(bytes + self.limits.margin_bytes.min(self.reservation.get_consumer_bytes() / 4));
         self.reservation.shrink_to(bytes);
         is_granted
     }

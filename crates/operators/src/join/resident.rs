@@ -96,7 +96,8 @@ impl TablePhase {
         loop {
             let (mut table, mut temporary) =
                 (context.reservation.create_sibling(), context.memory.create_reservation(Usage::Stream));
-            if table.try_grow_revoking(cost.table_bytes) && temporary.try_grow(cost.temporary_bytes) {
+            if table.try_grow_revoking(cost.table_bytes) && temporary.try_grow_revoking(cost.temporary_bytes)
+            {
                 return Ok(Some((table, temporary)));
             }
             let unclaimed = &self.order[self.next_index.load(Relaxed).clamp(index + 1, self.order.len())..];
