@@ -26,6 +26,8 @@ const HEADROOM_DIVISOR: usize = 16;
 /// Memory counts as spare while more than `1 / SPARE_DIVISOR` of the pool is uncontested.
 const SPARE_DIVISOR: usize = 6;
 
+const MAX_OVERHEAD_BYTES: usize = 256 << 20;
+
 thread_local! {
     static IS_REVOKING: Cell<bool> = const { Cell::new(false) };
 }
@@ -41,6 +43,7 @@ pub trait Revocable: Send + Sync {
 struct Account {
     minimum_bytes: usize,
     expected_bytes: usize,
+    is_reading: bool,
     used_bytes: usize,
     peak_bytes: usize,
     priority: Priority,
@@ -74,6 +77,14 @@ struct Ledger {
 impl Ledger {
     fn get_account(&mut self, id: u64) -> &mut Account {
         self.accounts.get_mut(&id).expect("an account outlives its handles")
+    }
+
+    /// Returns the long queries that are more urgent than the query of account `id`.
+    fn list_accounts_ahead(&self, id: u64) -> impl Iterator<Item = &Account> {
+        let priority = self.accounts[&id].priority;
+        self.accounts
+            .values()
+            .filter(move |other| other.priority.class == QueryClass::Long && other.priority < priority)
     }
 
     /// Returns the holders of the borrowing accounts that satisfy `filter`, least urgent first.
@@ -153,6 +164,7 @@ impl MemoryPool {
         let account = Account {
             minimum_bytes: 0,
             expected_bytes,
+            is_reading: true,
             used_bytes: 0,
             peak_bytes: 0,
             priority,
@@ -185,6 +197,14 @@ impl MemoryPool {
         let ledger = self.ledger.lock();
         let waiting_bytes = ledger.waiters.front().map_or(0, |(_, bytes)| *bytes);
         (ledger.committed_bytes + waiting_bytes).saturating_sub(self.capacity_bytes)
+    }
+
+    fn estimate_growth_bytes(&self, account: &Account) -> usize {
+        // Plans estimate operator state, but not scratch, exchange buffers or partial aggregation.
+        let overhead_bytes = (self.capacity_bytes / SPARE_DIVISOR).min(MAX_OVERHEAD_BYTES);
+        let peak_bytes =
+            (account.expected_bytes.min(self.capacity_bytes) + overhead_bytes).max(account.peak_bytes);
+        if account.is_reading { peak_bytes.saturating_sub(account.used_bytes) } else { 0 }
     }
 
     fn get_limit_bytes(&self, usage: Usage, class: QueryClass) -> usize {
@@ -271,31 +291,38 @@ impl QueryMemory {
         self.handle.pool.capacity_bytes
     }
 
-    /// Returns the free bytes that no more urgent query is still expected to need.
-    pub fn get_uncontested_bytes(&self) -> usize {
-        let pool = &self.handle.pool;
-        let ledger = pool.ledger.lock();
-        let priority = ledger.accounts[&self.handle.id].priority;
-        let more_urgent = ledger.accounts.values().filter(|account| account.priority < priority);
-        let contested_bytes = more_urgent.fold(0usize, |sum, account| {
-            sum.saturating_add(account.expected_bytes.saturating_sub(account.peak_bytes))
-        });
-        pool.get_limit_bytes(Usage::State, priority.class)
-            .saturating_sub(ledger.committed_bytes)
-            .saturating_sub(contested_bytes)
+    /// Declares that the query has read all its input on this worker, so that it is not expected to grow.
+    pub fn finish_reading(&self) {
+        self.update_account(|account| account.is_reading = false);
     }
 
-    /// Whether the query should read more input now. The most urgent long query always may. The others may
-    /// while there is memory to spare, since whatever they built beyond that would only be spilled.
+    /// Returns the free bytes that no more urgent long query is still expected to need.
+    pub fn get_uncontested_bytes(&self) -> usize {
+        let (pool, ledger) = (&self.handle.pool, self.handle.pool.ledger.lock());
+        let contested_bytes: usize = ledger
+            .list_accounts_ahead(self.handle.id)
+            .map(|account| pool.estimate_growth_bytes(account))
+            .sum();
+        pool.get_limit_bytes(Usage::State, QueryClass::Long)
+            .saturating_sub(ledger.committed_bytes + contested_bytes)
+    }
+
+    /// Whether the query should read more input now. The most urgent long query always may. Another may if it
+    /// is expected to fit beside those ahead, or is next once they have stopped reading. Otherwise whatever it
+    /// built would only be spilled.
     pub fn is_favoured(&self) -> bool {
-        let rank = {
-            let ledger = self.handle.pool.ledger.lock();
-            let priority = ledger.accounts[&self.handle.id].priority;
-            let is_ahead =
-                |other: &&Account| other.priority.class == QueryClass::Long && other.priority < priority;
-            ledger.accounts.values().filter(is_ahead).count()
+        let (is_next, growth_bytes) = {
+            let (pool, ledger) = (&self.handle.pool, self.handle.pool.ledger.lock());
+            let list_ahead = || ledger.list_accounts_ahead(self.handle.id);
+            if list_ahead().next().is_none() {
+                return true;
+            }
+            (
+                !list_ahead().any(|account| account.is_reading),
+                pool.estimate_growth_bytes(&ledger.accounts[&self.handle.id]),
+            )
         };
-        rank == 0 || self.has_spare_memory()
+        (is_next && self.has_spare_memory()) || self.get_uncontested_bytes() > growth_bytes
     }
 
     /// Whether a good share of the pool is free, and is not expected to be needed by a more urgent query.

@@ -107,7 +107,11 @@ impl Lanes {
         let attempt = &self.attempt;
         let scanner =
             Arc::new(Scanner::new(&attempt.spec.plan.scans[scan as usize], attempt.config.storage.clone())?);
-        self.run_lanes(attempt.config.thread_count, |lane| self.run_scan_lane(lane, scan, &scanner)).await
+        let result = self
+            .run_lanes(attempt.config.thread_count, |lane| self.run_scan_lane(lane, scan, &scanner))
+            .await;
+        attempt.finish_scan();
+        result
     }
 
     async fn run_scan_lane(

@@ -12,6 +12,7 @@ mod stage;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,7 +22,7 @@ use plimsoll_memory::{MemoryPool, QueryMemory};
 use plimsoll_operators::pipeline::OPERATOR_SCRATCH_BYTES;
 use plimsoll_operators::spool::Spool;
 use plimsoll_protocol::execution::{AttemptMetrics, AttemptSpec, StageCommand, StageEvent};
-use plimsoll_protocol::plan::{Output, StageId};
+use plimsoll_protocol::plan::{Node, NodeKind, Output, StageId};
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::{Error, Result};
 use plimsoll_scan::Storage;
@@ -81,6 +82,14 @@ impl Executor {
             report: Box::new(report),
             stages: spec.plan.stages.iter().map(|_| StageState::default()).collect(),
             splits: spec.plan.scans.iter().map(|_| async_channel::unbounded()).collect(),
+            pending_scan_count: spec
+                .plan
+                .stages
+                .iter()
+                .filter(|stage| spec.partition < stage.width)
+                .map(|stage| count_scans(&stage.root))
+                .sum::<usize>()
+                .into(),
             spools: Mutex::default(),
             spec,
         });
@@ -89,6 +98,11 @@ impl Executor {
         }
         Attempt { state, runners: Mutex::default() }
     }
+}
+
+fn count_scans(node: &Node) -> usize {
+    usize::from(matches!(node.kind, NodeKind::Scan(_)))
+        + node.get_inputs().into_iter().map(count_scans).sum::<usize>()
 }
 
 async fn serve_revocations(pool: Arc<MemoryPool>) {
@@ -169,6 +183,8 @@ struct AttemptState {
     report: Box<dyn Fn(StageEvent) + Send + Sync>,
     stages: Vec<StageState>,
     splits: Vec<SplitChannel>,
+    /// The scans of this worker's stages that have not finished.
+    pending_scan_count: AtomicUsize,
     spools: Mutex<HashMap<StageId, Arc<Spool>>>,
 }
 
@@ -200,6 +216,12 @@ impl AttemptState {
             }
         }
         Ok(())
+    }
+
+    fn finish_scan(&self) {
+        if self.pending_scan_count.fetch_sub(1, Relaxed) == 1 {
+            self.client.memory.finish_reading();
+        }
     }
 
     fn report_failure(&self, error: Error) {
