@@ -10,7 +10,7 @@ A table may have 300,000 files, and a query on one partition must answer in 2 s 
 **Directories are listed on demand, once for each query.** The partition predicate is applied to a directory's name before
 it is listed. Memoizing each listing freezes the file list for retries without ever building all of it.
 
-**The schema and the estimates come from a sample** of at most 32 directories a level and 256 footers. The price is that a
+**The schema and the estimates come from a sample** once a table has over 32 directories a level or 256 files. The price is that a
 column found only in unsampled files is unknown. That is an error and never a wrong answer, because each file's types are
 checked when its splits are made. The first interface had whole-table statistics too; the planner only ever wanted those of
 the pruned scan, so they were removed.

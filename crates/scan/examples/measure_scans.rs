@@ -65,20 +65,26 @@ fn build_spec(table: &Table, output: &str, comparisons: &[Comparison]) -> Result
 
 #[derive(Default)]
 struct Measurement {
-    /// The sum of each split's fastest repetition, which other load on the machine affects least.
+    /// The mean CPU time of one repetition, in user mode and in the kernel.
     seconds: f64,
     row_count: usize,
     scratch_bytes: usize,
     restart_count: usize,
 }
 
+fn read_cpu_seconds() -> f64 {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is valid for writing.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
 fn measure_splits(scanner: &Scanner, splits: &[Split]) -> Result<Measurement> {
-    let mut best_seconds = vec![f64::INFINITY; splits.len()];
+    let start_seconds = read_cpu_seconds();
     let mut total = Measurement::default();
     for _ in 0..REPETITION_COUNT {
         total.row_count = 0;
-        for (split, best) in splits.iter().zip(&mut best_seconds) {
-            let start = Instant::now();
+        for split in splits {
             let (mut progress, mut scratch_bytes) =
                 (SplitProgress::default(), scanner.estimate_scratch_bytes(split));
             let mut count_rows = |batch: plimsoll_page::Batch| {
@@ -91,10 +97,9 @@ fn measure_splits(scanner: &Scanner, splits: &[Split]) -> Result<Measurement> {
                 (scratch_bytes, total.restart_count) = (bytes, total.restart_count + 1);
             }
             total.scratch_bytes = total.scratch_bytes.max(scratch_bytes);
-            *best = best.min(start.elapsed().as_secs_f64());
         }
     }
-    Ok(Measurement { seconds: best_seconds.iter().sum(), ..total })
+    Ok(Measurement { seconds: (read_cpu_seconds() - start_seconds) / REPETITION_COUNT as f64, ..total })
 }
 
 fn main() -> Result<()> {

@@ -200,7 +200,7 @@ impl Directory {
             weight *= children.len() as f64 / level.len().max(1) as f64;
         }
         let file_count: usize = files.iter().map(|(_, count, _)| count).sum();
-        let file_weight = file_count as f64 / file_count.min(file_limit) as f64;
+        let file_weight = file_count as f64 / spread_indexes(file_count, file_limit).len() as f64;
         let (mut index, mut start) = (0, 0);
         let find_file = |position: usize| {
             while position >= start + files[index].1 {
@@ -225,9 +225,10 @@ impl Listing {
     }
 }
 
-/// Returns at most `limit` evenly spaced indexes below `count`, including the first and the last.
-fn spread_indexes(count: usize, limit: usize) -> impl Iterator<Item = usize> {
-    let chosen_count = count.min(limit);
+/// Returns every index below `count` if there are at most `limit`. Otherwise a sample is incomplete at any size,
+/// so it returns a quarter of `limit`, evenly spaced from the first to the last.
+fn spread_indexes(count: usize, limit: usize) -> impl ExactSizeIterator<Item = usize> {
+    let chosen_count = if count <= limit { count } else { limit / 4 };
     (0..chosen_count).map(move |index| index * (count - 1) / (chosen_count - 1).max(1))
 }
 
