@@ -14,12 +14,15 @@ EVENT_COUNT, PARCEL_COUNT, HOT_KEY = 400_000, 100_000, 7
 SUMMARY = "SELECT count(*), count(e.id), sum(e.id), count(p.id), sum(p.weight)"
 QUERIES = {
     "inner": f"{SUMMARY} FROM events e JOIN parcels p ON e.key = p.key",
-    "left with a residual": f"{SUMMARY} FROM events e LEFT JOIN parcels p ON e.key = p.key AND e.id % 3 < p.weight",
+    "left with a residual": f"""{SUMMARY} FROM events e
+        LEFT JOIN parcels p ON e.key = p.key AND e.id % 3 < p.weight""",
     "right": f"{SUMMARY} FROM events e RIGHT JOIN parcels p ON e.key = p.key",
     "matching NULLs": f"{SUMMARY} FROM events e JOIN parcels p ON e.key IS NOT DISTINCT FROM p.key",
-    "spooled build": f"{SUMMARY} FROM events e JOIN (SELECT * FROM parcels ORDER BY id LIMIT 90000) p ON e.key = p.key",
-    "anti": "SELECT count(*), sum(id) FROM events e WHERE NOT EXISTS (SELECT 1 FROM parcels p WHERE p.key = e.key)",
-    "grouping after a join": "SELECT e.key, count(*) FROM events e JOIN parcels p ON e.key = p.key GROUP BY 1",
+    "spooled build": f"""{SUMMARY} FROM events e
+        JOIN (SELECT * FROM parcels ORDER BY id LIMIT 90000) p ON e.key = p.key""",
+    "anti": """SELECT count(*), sum(id) FROM events e
+        WHERE NOT EXISTS (SELECT 1 FROM parcels p WHERE p.key = e.key)""",
+    "then grouping": "SELECT e.key, count(*) FROM events e JOIN parcels p ON e.key = p.key GROUP BY 1",
 }
 
 
@@ -59,7 +62,8 @@ def test_join_of_hot_rows_is_exact(connection, tables, name):
     "sql",
     [
         "SELECT key, count(*), sum(id), min(id) FROM events GROUP BY key",
-        "SELECT count(*), sum(id) FROM parcels p WHERE id < 9000 AND EXISTS (SELECT 1 FROM events e WHERE e.key = p.key)",
+        """SELECT count(*), sum(id) FROM parcels p
+           WHERE id < 9000 AND EXISTS (SELECT 1 FROM events e WHERE e.key = p.key)""",
     ],
 )
 def test_hot_rows_are_merged_or_dropped_exactly(connection, tables, sql):

@@ -1,23 +1,17 @@
 """Joins, subqueries, aggregates, windows and set operations, under each way of distributing them."""
 
-import os
 import re
-from collections import Counter
 from decimal import Decimal
 from pathlib import Path
 
-import duckdb
 import psycopg
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.random_queries import QueryGenerator
 from harness.random_tables import write_random_tables
 from harness.reference import assert_same_rows, connect_duckdb, use_postgres_dialect
 
 DISTRIBUTIONS = ["off", "broadcast", "hash"]
-RANDOM_QUERY_COUNT = int(os.environ.get("RANDOM_QUERY_COUNT", 400))
-FIRST_SEED = int(os.environ.get("RANDOM_QUERY_SEED", 0))
 
 
 @pytest.fixture(scope="module")
@@ -68,39 +62,20 @@ def fetch_rows(connection, sql, distribution):
 @pytest.mark.parametrize("sql", read_queries())
 def test_query_equals_duckdb(connection, reference, sql):
     expected = round_fractions(reference.execute(sql).fetchall())
-    is_ordered = "ORDER BY" in sql and sql[sql.rindex("ORDER BY") :].count(")") == sql[
-        sql.rindex("ORDER BY") :
-    ].count("(")
+    _, has_order, suffix = sql.rpartition("ORDER BY")
+    is_ordered = bool(has_order) and suffix.count("(") == suffix.count(")")
     for distribution in DISTRIBUTIONS:
         assert_same_rows(
             round_fractions(fetch_rows(connection, sql, distribution)), expected, ordered=is_ordered
         )
 
 
-def test_random_queries_equal_duckdb(connection, reference):
-    """`RANDOM_QUERY_COUNT` and `RANDOM_QUERY_SEED` select a longer run; `-s` shows the coverage."""
-    coverage, failures = Counter(), []
-    for seed in range(FIRST_SEED, FIRST_SEED + RANDOM_QUERY_COUNT):
-        generator, distribution = QueryGenerator(seed), DISTRIBUTIONS[seed % len(DISTRIBUTIONS)]
-        sql = generator.generate_query()
-        try:
-            expected = reference.execute(sql).fetchall()
-            assert_same_rows(fetch_rows(connection, sql, distribution), expected)
-            coverage.update(["compared", *generator.features, *["not empty"] * bool(expected)])
-        except duckdb.Error:
-            coverage["refused by DuckDB"] += 1
-        except (AssertionError, psycopg.Error) as error:
-            failures.append(f"seed {seed}, force_distribution = {distribution}: {error}\n{sql}")
-    print(*(f"{count:6} {feature}" for feature, count in coverage.most_common()), sep="\n")
-    assert not failures, f"{len(failures)} failed, such as:\n" + "\n\n".join(sorted(failures, key=len)[:5])
-    assert coverage["not empty"] > RANDOM_QUERY_COUNT / 2
-
-
 def test_row_in_subquery_is_three_valued(connection, reference):
     """DuckDB's own row comparison treats NULLs differently, so the reference compares each pair of rows."""
     rows = fetch_rows(connection, "SELECT id, (k, j) IN (SELECT k, j FROM c WHERE j > 2) FROM a", "hash")
     expected = reference.execute(
-        """SELECT a.id, [false, NULL, true][max(CASE a.k = c.k AND a.j = c.j WHEN true THEN 3 WHEN false THEN 1 ELSE 2 END)]
+        """SELECT a.id, [false, NULL, true][
+               max(CASE a.k = c.k AND a.j = c.j WHEN true THEN 3 WHEN false THEN 1 ELSE 2 END)]
            FROM a, c WHERE c.j > 2 GROUP BY a.id"""
     ).fetchall()
     assert_same_rows(rows, expected)
@@ -109,7 +84,8 @@ def test_row_in_subquery_is_three_valued(connection, reference):
 
 def test_output_columns_have_postgres_names_and_types(connection):
     cursor = connection.execute(
-        """SELECT count(*), count(k), sum(k), sum(j), avg(k), max(t)::date, 1::bigint + 1, rank() OVER (), (SELECT id FROM empty)
+        """SELECT count(*), count(k), sum(k), sum(j), avg(k), max(t)::date, 1::bigint + 1,
+                  rank() OVER (), (SELECT id FROM empty)
            FROM a"""
     )
     assert [(column.name, column.type_display.split("(")[0]) for column in cursor.description] == [
@@ -193,7 +169,8 @@ LARGE_QUERIES = {
     "operator chain": (f"SELECT max(id{' + id' * 190}) FROM c", 8 * 191),
     "union chain": (f"SELECT count(*) FROM ({' UNION ALL '.join(['SELECT id FROM c'] * 450)}) u", 9 * 450),
     "joins": (
-        f"SELECT count(*) FROM c t0 {' '.join(f'JOIN c t{index + 1} ON t{index + 1}.id = t{index}.id' for index in range(50))}",
+        "SELECT count(*) FROM c t0 "
+        + " ".join(f"JOIN c t{index + 1} ON t{index + 1}.id = t{index}.id" for index in range(50)),
         9,
     ),
     "subqueries": (

@@ -31,3 +31,6 @@ SELECT median(f), string_agg(s, ',' ORDER BY id) FROM empty;
 SELECT mode() WITHIN GROUP (ORDER BY k) FROM a;
 SELECT n, string_agg(s, ', ' ORDER BY id DESC), string_agg(DISTINCT s, '' ORDER BY s), count(DISTINCT k), count(DISTINCT j) FROM a GROUP BY n;
 SELECT n, median(j) FILTER (WHERE flag), count(*) FROM a GROUP BY ROLLUP (n);
+-- Equal intervals
+SELECT count(DISTINCT x) FROM (VALUES (INTERVAL '1 day'), (INTERVAL '24 hours'), (INTERVAL '25 hours')) v (x);
+WITH v (x) AS (VALUES (INTERVAL '1 day'), (INTERVAL '24 hours')) SELECT count(*) FROM v l JOIN v r ON l.x = r.x;

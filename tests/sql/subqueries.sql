@@ -41,3 +41,8 @@ WITH w AS MATERIALIZED (SELECT id, random() AS r FROM a) SELECT count(*) FROM w 
 WITH w AS MATERIALIZED (SELECT id FROM a LIMIT 7) SELECT count(*) FROM w x JOIN w y USING (id);
 WITH w AS (SELECT id FROM c) SELECT * FROM (WITH w AS (SELECT id + 1 AS id FROM w) SELECT id FROM w) x JOIN w USING (id);
 WITH w (x, y) AS (VALUES (1, 'one'), (2, NULL), ((SELECT max(id) FROM c), 'last')) SELECT * FROM w;
+-- Subqueries that differ only inside
+SELECT j IN (SELECT id FROM c), k IN (SELECT id FROM c), count(*) FROM a GROUP BY 1, 2;
+SELECT count(*) FILTER (WHERE EXISTS (SELECT 1 FROM c WHERE c.j = a.j)), count(*) FILTER (WHERE EXISTS (SELECT 1 FROM b WHERE b.k = a.j)),
+       sum((SELECT max(j) FROM b)), sum((SELECT max(j) FROM c)), bool_or(j > ALL (SELECT id FROM c)) FROM a;
+SELECT x.n FROM c, LATERAL (SELECT c.n AS n FROM b WHERE b.id = c.id) x;

@@ -7,6 +7,8 @@ use crate::relation::JoinKind;
 const MIN_THREAD_COST: f64 = 1e6;
 /// Of starting one more stage, and waiting for it.
 const STAGE_COST: f64 = 2e6;
+/// Of each sender and receiver of an exchange, however few rows pass between them.
+const PAIR_COST: f64 = 1e5;
 /// One operator is planned to use at most this part of a worker's pool, which other queries share.
 const POOL_FRACTION: f64 = 0.25;
 /// A larger hash table does not stay in a core's cache.
@@ -78,6 +80,8 @@ impl CostModel {
     /// Returns the number of workers for an operator of this cost and state.
     pub fn choose_width(&self, cost: f64, state_bytes: f64) -> u32 {
         let for_cpu = cost / (MIN_THREAD_COST * f64::from(self.shape.thread_count));
+        // Each pair of a sender and a receiver has a fixed cost, so time is `cost / width + pair cost * width`.
+        let for_cpu = for_cpu.min((cost / (PAIR_COST * f64::from(self.shape.thread_count))).sqrt());
         let for_memory = state_bytes / self.get_operator_bytes();
         self.limit_width(for_cpu.max(for_memory))
     }

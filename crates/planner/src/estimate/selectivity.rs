@@ -125,7 +125,12 @@ impl Estimator {
             .values()
             .map(|sides| (sides[1].distinct_count / sides[0].distinct_count).max(0.01).min(1.0))
             .product();
-        let matched_fraction = match_count.min(coverage);
+        // Fewer rows than values on the foreign-key side means that a filter has removed most of those values.
+        let foreign_keys =
+            keys.values().filter(|sides| sides[1].source_row_count >= sides[0].source_row_count);
+        let kept_fraction =
+            foreign_keys.map(|sides| row_counts[1] / sides[1].distinct_count).fold(1.0, f64::min);
+        let matched_fraction = match_count.min(coverage * kept_fraction);
         let row_count = row_counts[0]
             * match kind {
                 JoinKind::Inner => match_count,

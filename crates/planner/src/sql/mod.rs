@@ -5,7 +5,9 @@ mod from;
 mod limits;
 mod outputs;
 mod rewrite;
+mod subqueries;
 mod syntax;
+mod windows;
 
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;

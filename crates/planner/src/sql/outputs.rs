@@ -174,7 +174,7 @@ pub fn rewrite_names(
 ) -> Result<Option<Vec<SelectItem>>> {
     for item in &mut select.projection {
         // DataFusion gives an outer query's column another name. In parentheses, it gets an alias below.
-        if let SelectItem::UnnamedExpr(expr) = item
+        if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
             && is_outer_column(expr, &select.from)
         {
             *expr = Expr::Nested(Box::new(take_expr(expr)));

@@ -11,7 +11,7 @@ use plimsoll_protocol::{Error, Result};
 use tokio::runtime::Handle;
 
 use super::syntax::{build_select_all, convert_to_flow, normalize_name, quote_name};
-use super::{clauses, outputs};
+use super::{clauses, outputs, subqueries, windows};
 use crate::convert_error;
 
 pub fn rewrite_statement(
@@ -21,7 +21,13 @@ pub fn rewrite_statement(
 ) -> Result<()> {
     let mut rewriter = Rewriter { state, runtime, scopes: vec![], generated_name_count: 0, copied_bytes: 0 };
     statement.visit(&mut rewriter).break_value().map_or(Ok(()), Err)?;
-    crate::scalar::rewrite_statement(statement)
+    rewrite_scalars(statement)
+}
+
+fn rewrite_scalars(statement: &mut ast::Statement) -> Result<()> {
+    crate::scalar::rewrite_statement(statement)?;
+    windows::restore_interval_offsets(statement);
+    Ok(())
 }
 
 /// What is taken out of a query while its body is visited.
@@ -67,7 +73,7 @@ impl Rewriter<'_> {
             with.cte_tables = self.list_ctes().cloned().collect();
         }
         let mut statement = ast::Statement::Query(Box::new(query));
-        crate::scalar::rewrite_statement(&mut statement)?;
+        rewrite_scalars(&mut statement)?;
         let planning = self.state.statement_to_plan(Statement::Statement(Box::new(statement)));
         let plan = self.runtime.block_on(planning).map_err(convert_error)?;
         Ok(plan.schema().fields().iter().map(|field| field.name().clone()).collect())
@@ -96,6 +102,7 @@ impl Rewriter<'_> {
         let mut order_by = self.get_scope().order_by.take();
         clauses::rewrite_select(select, &mut order_by)?;
         let final_projection = outputs::rewrite_names(self, select, &mut order_by)?;
+        subqueries::number_subqueries(select, &mut order_by)?;
         let scope = self.get_scope();
         if scope.has_select_body {
             (scope.order_by, scope.final_projection) = (order_by, final_projection);
@@ -165,6 +172,6 @@ impl VisitorMut for Rewriter<'_> {
     }
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Error> {
-        convert_to_flow(clauses::rewrite_row_subquery(expr, &mut self.copied_bytes))
+        convert_to_flow(subqueries::rewrite_row_subquery(expr, &mut self.copied_bytes))
     }
 }

@@ -53,14 +53,13 @@ pub fn fill_template<T: VisitMut>(
     let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(template);
     let mut tree =
         parser.and_then(|mut parser| parse(&mut parser)).map_err(|source| convert_parser_error(&source))?;
-    _ = ast::visit_expressions_mut(&mut tree, |expr| {
+    visit_all_exprs(&mut tree, |expr| {
         if let Expr::Value(value) = expr
             && let Value::Placeholder(name) = &value.value
             && let Ok(number) = name[1..].parse::<usize>()
         {
             *expr = arguments[number - 1].clone();
         }
-        ControlFlow::<()>::Continue(())
     });
     Ok(tree)
 }
@@ -79,32 +78,39 @@ pub fn build_select_all(factor: ast::TableFactor) -> Result<ast::Query> {
 }
 
 /// Calls `visit` with each expression in `tree` that is not inside a query, operands first.
-pub fn visit_own_exprs(tree: &mut impl VisitMut, visit: impl FnMut(&mut Expr)) {
-    struct Visitor<F> {
-        query_depth: usize,
-        visit: F,
+pub fn visit_own_exprs(tree: &mut impl VisitMut, mut visit: impl FnMut(&mut Expr)) {
+    _ = tree.visit(&mut ExprVisitor { query_depth: 0, max_query_depth: 0, visit: &mut visit });
+}
+
+/// Calls `visit` with each expression in `tree`, operands first.
+pub fn visit_all_exprs(tree: &mut impl VisitMut, mut visit: impl FnMut(&mut Expr)) {
+    _ = tree.visit(&mut ExprVisitor { query_depth: 0, max_query_depth: usize::MAX, visit: &mut visit });
+}
+
+/// It is not generic, because each visitor type compiles a traversal of the whole SQL grammar.
+struct ExprVisitor<'a> {
+    query_depth: usize,
+    max_query_depth: usize,
+    visit: &'a mut dyn FnMut(&mut Expr),
+}
+
+impl VisitorMut for ExprVisitor<'_> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _query: &mut ast::Query) -> ControlFlow<()> {
+        self.query_depth += 1;
+        ControlFlow::Continue(())
     }
 
-    impl<F: FnMut(&mut Expr)> VisitorMut for Visitor<F> {
-        type Break = ();
-
-        fn pre_visit_query(&mut self, _query: &mut ast::Query) -> ControlFlow<()> {
-            self.query_depth += 1;
-            ControlFlow::Continue(())
-        }
-
-        fn post_visit_query(&mut self, _query: &mut ast::Query) -> ControlFlow<()> {
-            self.query_depth -= 1;
-            ControlFlow::Continue(())
-        }
-
-        fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-            if self.query_depth == 0 {
-                (self.visit)(expr);
-            }
-            ControlFlow::Continue(())
-        }
+    fn post_visit_query(&mut self, _query: &mut ast::Query) -> ControlFlow<()> {
+        self.query_depth -= 1;
+        ControlFlow::Continue(())
     }
 
-    _ = tree.visit(&mut Visitor { query_depth: 0, visit });
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        if self.query_depth <= self.max_query_depth {
+            (self.visit)(expr);
+        }
+        ControlFlow::Continue(())
+    }
 }
