@@ -14,6 +14,8 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
 
+import psycopg
+
 from bench.client import ClientPool
 from bench.verification import load_expected_digests
 from harness.cluster import Cluster, ClusterConfig
@@ -24,7 +26,6 @@ from harness.workload import QUERY_NAMES, Query, draw_query
 QUERY_TIMEOUT_SECONDS = 900
 MAX_WARNING_COUNT = 10
 QUERIES = {name: draw_query(name, random.Random(name)) for name in QUERY_NAMES}
-# The planner overestimates the filter, so the range exchange is wide although the result is small.
 QUERIES["full_sort"] = Query(
     "full_sort",
     """SELECT p.tracking_number, e.scanned_at, e.depot_id, e.event_type, p.price
@@ -39,6 +40,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--workers", type=int, default=100)
     parser.add_argument("--coordinators", type=int, default=1)
     parser.add_argument("--tls", action="store_true")
+    parser.add_argument("--all-workers", action="store_true", help="run every stage on every worker")
     parser.add_argument("--minimum-credit", action="store_true", help="confine exchanges to their minimum")
     parser.add_argument("--concurrent", type=int, default=0, help="finally run this many queries at once")
     parser.add_argument("--queries", default="route_day,route_day,full_sort,depot_day", help="run in turn")
@@ -69,7 +71,9 @@ def run_queries(
     cluster.check_memory_cap()
     sql = "SELECT count(*) FROM system.queries WHERE attempt_count > 1"
     retried_count = sum(coordinator.fetch_value(sql) for coordinator in cluster.coordinators)
-    widths = re.findall(r"Stage \d+ on (\d+)", str(cluster.fetch_rows(f"EXPLAIN {queries[0].sql}")))
+    with psycopg.connect(pools[0].conninfo, autocommit=True) as connection:
+        plan = connection.execute(f"EXPLAIN {queries[0].sql}").fetchall()
+    widths = re.findall(r"Stage \d+ on (\d+)", str(plan))
     name = queries[0].name + (f" and {len(queries) - 1} others" if len(queries) > 1 else "")
     print(
         f"{name}: exact, {seconds:.2f} s, {cpu_seconds:.1f} worker CPU s, "
@@ -111,8 +115,9 @@ def main() -> None:
         )
         cluster = stack.enter_context(Cluster(config, directory, options.coordinators))
         stack.callback(print_warnings, cluster)
+        settings = " options=-cforce_distribution=hash" * options.all_workers
         pools = [
-            stack.enter_context(closing(ClientPool(coordinator.get_conninfo(), cores, 1)))
+            stack.enter_context(closing(ClientPool(coordinator.get_conninfo() + settings, cores, 1)))
             for coordinator in cluster.coordinators
         ]
         for queries in rounds:
