@@ -1,0 +1,56 @@
+# The join's hash table
+
+**Problem.** Under a real cap, spilled bytes decide `route_day`: each GB costs over a second of disk time. At scale 0.1
+each of 8 workers gets 11.25 million build rows, and has about 180 MB of pool.
+
+All timings here are CPU time from `perf`, for `route_day` on 8 workers x 2 threads, on a 32-vCPU AMD EPYC VM whose other
+half was saturated by builds. They are single runs and vary by about 10%.
+
+## Size
+
+| Layout | Bytes a row | MB a worker | Source |
+|---|---|---|---|
+| Native columns, 8-byte hash, chain pointer, directory | about 56 | 630 | arithmetic |
+| Bit-packed row with its key, 2-byte directory | 16 | 180 | arithmetic |
+| Bit-packed row, key replaced by the hash bits that its position does not imply | 12.5 | 140 | chosen |
+
+The hash of one integer key is a bijection, so the 21 bits that select the partition and bucket need not be stored, and
+the key is recovered by inverting the hash. The join's measured peak is 162 MiB, which is the packed pages before they
+become tables. It spills 5 to 14 MB in all at 256 MiB. With a pool 8 MB smaller, a 64 MiB partial aggregation and a
+cold partition written out even while memory was free, the same table spilled 620 to 950 MB.
+
+Open addressing with inline rows would take one cache miss instead of two, but needs 15% or more of empty slots and
+degrades with duplicate keys. Rows sorted by hash make duplicates one contiguous run, which semi and anti joins skip.
+
+## Speed
+
+We guessed 10 ns a probe from a microbenchmark of prefetched random reads: 4 to 9 ns a read over 128 MB, with and
+without huge pages. The lookup alone takes 35 ns at scale 0.05. Arithmetic is not the cause: a scatter-add in cache
+takes 0.4 ns on this machine. Each cache line moved costs about 14 ns while all cores are busy, and a lookup moves 2.3.
+
+| Change | Effect by itself, scale 0.05 | Kept |
+|---|---|---|
+| Copy matched rows to a dense buffer after each block of 128 lookups | gathering 5.5 s, to 3.6 s including the copy | yes |
+| Non-temporal prefetch, to spare the aggregation's cache lines | lookup 10.4 s against 10.6 s; aggregation unchanged | no |
+| Probe in slices of 1,024 rows instead of 8,192 | total 57.6 s against 59.4 s | no |
+| Let large allocations purge cached memory to get whole huge pages (scale 0.1) | lookup 34.8 s to 27.7 s, but 4.4 s more of page zeroing; total within noise | no |
+
+The last row shows a remaining loss. When the heap is at its limit, tables are built in memory that small page buffers
+have fragmented, only 25 to 45% of the heap is in huge pages even with that change, and a lookup takes 58 ns instead of 35.
+
+Not tried: buffering about a million probe rows and probing them partition by partition. By arithmetic it moves 1.0
+lines a row instead of 2.3, but adds a partitioning pass and takes 10 MB from the tables.
+
+## Match state
+
+Stripes, eviction during a probe, repartitioning and role reversal all need to know which rows have matched. Separate
+bitmaps would each need their own spilling and their own ordering rule. We store the flag as a last column of the row
+instead. It packs to 0 or 1 bits, and one code path serves all ten join types. The cost is that a striped outer join
+rewrites its streamed side once for each stripe.
+
+## Hot keys across workers
+
+A sampling stage would miss keys that appear late, and would work only where the probe input is a scan. Senders instead
+watch for a destination that gets over twice its share of a batch, find its majority key, and after 2,048 such rows keep
+that key's further rows in a local spool. The planner adds a second join for those rows, which is skipped when no key is
+hot. The first rows always reach the key's owner, which keeps the match flags of a preserved build side right.

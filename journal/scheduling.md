@@ -1,0 +1,38 @@
+# Scheduling CPU and memory on a worker
+
+Timings are single runs at scale 0.05 on 8 workers x 2 threads x 256 MiB, on a loaded 32-vCPU AMD EPYC VM.
+
+## Tasks are threads
+
+The Parquet reader and spill I/O block, and an exploding join must be able to stop in the middle of a batch. With async
+operators every suspended pipeline would hold its batches, and 31 queries would hold too many. So a task is a plain
+closure that gets a CPU and its scratch together, and a queued task holds nothing. An operator's working minimum comes
+from that scratch, so a query's minimum reservation is little more than its exchanges' credit: 1.3 MiB for `route_day`.
+
+**What failed.** A scan and the drain of its exchange alternate every millisecond or two. Handing the CPU to another
+thread each time left virtual CPUs idle, and waking them is slow: 41% of the time was stolen by the host and 29% was idle.
+A yielding scan now runs the drain on its own thread. `route_day` went from 8.5 to 9.5 s to 6.3 to 7.0 s with about the
+same CPU time. That commit also changed how matched rows are gathered, which saved 2 of 56 CPU seconds.
+
+## Equal shares against a few queries at a time
+
+In `peak` the pool has room for about one and a half `route_day` queries.
+
+| Who may read input | Result |
+|---|---|
+| Any query, while some memory is free beyond what more urgent ones have yet to reach (commit 24fdb72) | Many queries built at once, which approaches equal shares: 52 GB spilled in 129 s, 4 GB for each `route_day`, and 10 of 15 missed an 80 s timeout. |
+| The same with a sixth of the pool kept free, and with the two bugs below fixed | Two ran at once. Each spilled 2.6 GB, and one finished every 10 s. |
+| The most urgent query; another only if all of it is expected to fit, or once those ahead have stopped reading | Nothing spilled, and one finished every 5 s. Chosen. |
+
+The second query in the second row progressed on idle CPU alone, reached its probe phase, lost its tables to the first, and
+from then on spilled its probe rows. Using idle CPU is not free if it takes memory. The chosen rule leaves about 12% idle.
+
+Two bugs made it worse. The margin that an aggregation keeps free was requested even by tiny queries, so each `depot_day`
+evicted 11 MB of another query's tables. And the temporary memory for building a table did not revoke, so the most urgent
+query spilled its own partitions while less urgent ones kept theirs.
+
+## Short queries
+
+With strict priority, six closed-loop `depot_day` clients would take nearly the whole cluster. With a quarter of each
+worker's CPU they completed 116 queries a second, at a p95 of 76 ms. That is far inside their limit of five times their idle
+time plus 100 ms, and `route_day` is the number that matters, so they get a sixth.
