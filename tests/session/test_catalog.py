@@ -95,6 +95,8 @@ def test_views_and_their_dependencies(cluster, connection):
         ("CREATE VIEW broken AS SELECT missing FROM numbers", "42703"),
         ("CREATE VIEW twice AS SELECT 1 AS a, 2 AS a", "42701"),
         ("CREATE VIEW numbers AS SELECT 1", "42P07"),
+        ("CREATE VIEW pg_class AS SELECT 1", "42P07"),
+        ("COPY numbers TO ''", "22023"),
         ("DROP TABLE numbers", "42501"),
         ("DROP VIEW total, missing", "42P01"),
     ]:
@@ -103,6 +105,17 @@ def test_views_and_their_dependencies(cluster, connection):
     assert cluster.fetch_value("SELECT total FROM total") == 6
     connection.execute("DROP VIEW small CASCADE")
     assert cluster.fetch_rows("SELECT * FROM information_schema.views") == []
+
+
+def test_names_of_builtin_relations_do_not_hide_rows(connection):
+    connection.execute(
+        'CREATE VIEW generate_series AS SELECT 1 AS n; CREATE VIEW "PG_INDEX" AS SELECT 2 AS n'
+    )
+    sql = """WITH pg_constraint AS (SELECT 3 AS n) SELECT a.n, b.n, c.n
+        FROM generate_series a, "PG_INDEX" b, pg_constraint c, pg_database"""
+    assert connection.execute(sql).fetchall() == [(1, 2, 3)]
+    assert connection.execute('SELECT n FROM "PG_INDEX", pg_database').fetchall() == [(2,)]
+    connection.execute('DROP VIEW generate_series, "PG_INDEX"')
 
 
 def test_external_table_sees_new_files_and_never_deletes_them(connection, external):

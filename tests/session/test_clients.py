@@ -66,7 +66,8 @@ def test_psql(cluster, command, expected):
 
 
 def test_catalog_answers_correlated_subqueries(connection):
-    sql = """SELECT table_name, (SELECT count(*) FROM information_schema.columns c WHERE c.table_name = t.table_name),
+    sql = """SELECT table_name,
+        (SELECT count(*) FROM information_schema.columns c WHERE c.table_name = t.table_name),
         (SELECT count(*) FROM pg_index i WHERE i.indrelid = to_regclass(t.table_name))
         FROM information_schema.tables t ORDER BY 1"""
     assert connection.execute(sql).fetchall() == [("numbers", 1, 0), ("prices", 1, 0), ("shipments", 7, 0)]
@@ -77,6 +78,7 @@ def test_pandas_through_sqlalchemy(cluster):
     inspector = sqlalchemy.inspect(engine)
     assert inspector.get_schema_names() == ["information_schema", "public"]
     assert sorted(inspector.get_table_names()) == ["numbers", "shipments"]
+    assert inspector.get_domains() == []
     assert inspector.get_view_definition("prices") == "SELECT price FROM shipments"
     table = sqlalchemy.Table("shipments", sqlalchemy.MetaData(), autoload_with=engine)
     assert (list(table.columns.keys()), table.c.price.type.scale) == (list(SHIPMENT_TYPES), 2)
@@ -97,7 +99,8 @@ def test_jdbc(cluster):
         "catalogs: plimsoll;",
         "schemas: information_schema; pg_catalog; public;",
         "tables: numbers TABLE; shipments TABLE; prices VIEW;",
-        "columns: id int4 0; city text 0; price numeric 2; shipped_on date 0; is_fragile bool 0; weight float8 17;",
+        "columns: id int4 0; city text 0; price numeric 2; shipped_on date 0; "
+        "is_fragile bool 0; weight float8 17;",
         "primary keys:",
         "foreign keys:",
         "indexes:",
@@ -149,6 +152,9 @@ def test_flight_sql_returns_arrow_data(flight_client, data):
         cursor.execute("SELECT count(*) FROM system.workers")
         assert cursor.fetchall() == [(2,)]
     sql = "SELECT value FROM numbers ORDER BY value DESC"
+    with flight_client.cursor() as cursor:
+        cursor.execute("SELECT value, value + 1, value + 2 FROM numbers")
+        assert len(cursor.fetch_arrow_table().to_batches()) < 100
     assert pl.read_database(sql, flight_client)["value"].to_list() == list(reversed(range(300_000)))
     assert pd.read_sql(sql, flight_client)["value"].sum() == sum(range(300_000))
 

@@ -117,8 +117,9 @@ def test_failed_transaction_refuses_statements_until_rollback(connection):
     with raises_sqlstate("25P02"):
         connection.execute("SELECT 1")
     connection.execute("ROLLBACK TO first; SET LOCAL application_name = 'local'; COMMIT")
-    sql = "SELECT current_setting('statement_timeout'), current_setting('timezone'), current_setting('application_name')"
-    assert connection.execute(sql).fetchall() == [("1min", "UTC", "")]
+    names = ["statement_timeout", "timezone", "application_name"]
+    values = [connection.execute("SELECT current_setting(%s)", [name]).fetchone() for name in names]
+    assert values == [("1min",), ("UTC",), ("",)]
 
 
 def test_rollback_warns_that_a_definition_stays(connection):

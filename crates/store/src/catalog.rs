@@ -25,6 +25,8 @@ pub struct Catalog {
     pub relations: BTreeMap<String, Arc<Relation>>,
     pub users: BTreeMap<String, User>,
     pub pending_query_ids: BTreeSet<String>,
+    /// The queries that were pending once.
+    pub ended_query_ids: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,7 +115,8 @@ impl Catalog {
                     _ = self.pending_query_ids.insert(query_id)
                 }
                 Change::SetPending { query_id, is_pending: false } => {
-                    _ = self.pending_query_ids.remove(&query_id)
+                    self.pending_query_ids.remove(&query_id);
+                    self.ended_query_ids.insert(query_id);
                 }
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! Every coordinator runs a collector. Timeouts decide only *when* it acts. Whether it may delete is decided
 //! by the store: a result's parts go only once the manifest's key excludes them, and a table's files only
-//! once the catalog neither refers to them nor lists their query as pending. A collector that is wrong about
+//! once the catalog records that their query has ended, and does not refer to them. A collector that is wrong about
 //! a coordinator therefore fails that coordinator's query, and loses nothing that was reported as saved.
 
 use std::collections::{HashMap, HashSet};
@@ -167,7 +167,6 @@ impl Collector {
     }
 
     async fn collect_tables(&mut self, pass: &Pass) -> Result<()> {
-        // A query is pending before it writes, so the catalog read after this listing covers all of it.
         let attempts = self.list_attempts(ResultTarget::Table).await?;
         for query_id in self.store.read_catalog().await?.pending_query_ids.clone() {
             let outcome = skip_unreadable(self.store.read_outcome(query_id.parse()?).await)?.flatten();
@@ -181,9 +180,10 @@ impl Collector {
         let referenced: HashSet<_> = definitions.filter_map(Definition::get_managed_directory).collect();
         for attempt_id in attempts {
             let directory = get_attempt_prefix(ResultTarget::Table, attempt_id);
-            let is_pending = catalog.pending_query_ids.contains(&attempt_id.query_id.to_string());
+            // Files that the catalog has never heard of stay: the catalog may be incomplete, as during a restore.
+            let has_ended = catalog.ended_query_ids.contains(&attempt_id.query_id.to_string());
             // The timeout lets most queries that are reading a dropped table finish.
-            if !is_pending
+            if has_ended
                 && !referenced.contains(directory.as_str())
                 && self.is_abandoned(pass, directory.clone())
             {

@@ -20,6 +20,7 @@ use crate::part_file::{get_attempt_prefix, get_part_key};
 use crate::{Manifest, Store};
 
 const VERIFY_CONCURRENCY: usize = 8;
+const LOAD_CONCURRENCY: usize = 2;
 const VERIFY_RANGE_BYTES: u64 = 8 << 20;
 
 /// The content of a verified part, if the process has room to keep it until it is delivered.
@@ -38,17 +39,24 @@ impl Store {
             stream::iter(0..manifest.parts.len()).map(|index| self.cache_part(&manifest, index));
         let cached_parts: Vec<_> = verifications.buffered(VERIFY_CONCURRENCY).try_collect().await?;
         let store = self.clone();
-        let parts = stream::iter(cached_parts).enumerate().then(move |(index, cached_part)| {
-            let (store, manifest) = (store.clone(), manifest.clone());
+        let parts = stream::iter(cached_parts).enumerate().map(move |(index, cached_part)| {
+            let is_inline = manifest.parts[index].inline_content.is_some();
+            let loading = store.clone().load_part(manifest.clone(), index, cached_part);
+            // A task of its own lets the next part load while the caller handles this one.
             async move {
-                let content = match cached_part {
-                    Some((content, _permit)) => content,
-                    None => store.read_part(&manifest, index).await?,
-                };
-                decode_part(content, &manifest.schema).map(|batches| stream::iter(batches).map(Ok))
+                match is_inline {
+                    true => loading.await,
+                    false => tokio::spawn(loading)
+                        .await
+                        .map_err(|_| error!(Internal, "cannot decode a result part"))?,
+                }
             }
         });
-        Ok(parts.try_flatten().boxed())
+        Ok(parts
+            .buffered(LOAD_CONCURRENCY)
+            .map_ok(|batches| stream::iter(batches).map(Ok))
+            .try_flatten()
+            .boxed())
     }
 
     /// Verifies every file of a new table, and returns the key of their directory.
@@ -57,6 +65,19 @@ impl Store {
             stream::iter(0..manifest.parts.len()).map(|index| self.verify_file(manifest, index));
         verifications.buffer_unordered(VERIFY_CONCURRENCY).try_collect::<()>().await?;
         Ok(get_attempt_prefix(manifest.target, manifest.attempt_id))
+    }
+
+    async fn load_part(
+        self,
+        manifest: Arc<Manifest>,
+        index: usize,
+        cached_part: CachedPart,
+    ) -> Result<Vec<RecordBatch>> {
+        let content = match cached_part {
+            Some((content, _permit)) => content,
+            None => self.read_part(&manifest, index).await?,
+        };
+        decode_part(content, &manifest.schema)
     }
 
     async fn cache_part(&self, manifest: &Manifest, index: usize) -> Result<CachedPart> {

@@ -10,7 +10,8 @@ use datafusion::sql::parser::Statement as PlannerStatement;
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, FunctionArg, FunctionArgExpr,
-    FunctionArguments, Ident, SelectItem, SetExpr, TableFactor, TimezoneInfo, Value, VisitMut, VisitorMut,
+    FunctionArguments, Ident, SelectItem, SetExpr, TableFactor, TimezoneInfo, Value, ValueWithSpan, VisitMut,
+    VisitorMut,
 };
 use plimsoll_pgformat::{Parameter, Type};
 use plimsoll_planner::convert_error;
@@ -107,10 +108,17 @@ impl Session {
 /// Returns the only argument, if it is a string literal.
 pub fn get_string_argument(arguments: &[FunctionArg]) -> Option<&str> {
     match arguments {
-        [FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(value)))] => match &value.value {
-            Value::SingleQuotedString(text) => Some(text),
-            _ => None,
-        },
+        [FunctionArg::Unnamed(FunctionArgExpr::Expr(expr))] => get_string_literal(expr),
+        _ => None,
+    }
+}
+
+fn get_string_literal(expr: &Expr) -> Option<&str> {
+    match expr {
+        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => Some(text),
+        Expr::Cast { expr, data_type: DataType::Text | DataType::Varchar(None), .. } | Expr::Nested(expr) => {
+            get_string_literal(expr)
+        }
         _ => None,
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use datafusion::common::TableReference;
 use plimsoll_planner::get_result_schema;
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::{Result, bail};
@@ -64,11 +65,12 @@ impl Execution<'_> {
         if self.check_new_name(target, true).await? {
             self.run_cancellable(self.resolver.plan_view(&query.sql, &target.column_names, 1)).await?;
             let references = self.session.bind_query(query, &[], false)?.references.into_iter();
+            let namespace = self.resolver.get_namespace().await?;
             let dependencies = references
                 .filter(|reference| matches!(reference.schema(), None | Some(USER_SCHEMA)))
                 .filter(|reference| pg_catalog::find_view_sql(reference).is_none())
                 .map(|reference| reference.table().to_owned())
-                .filter(|name| !self.resolver.state.table_functions().contains_key(name))
+                .filter(|name| namespace.has_relation(name))
                 .collect();
             let column_names = target.column_names.clone();
             self.commit_relation(
@@ -102,6 +104,9 @@ impl Execution<'_> {
 
     /// Fails early if the commit would fail now. Returns false if `IF NOT EXISTS` leaves nothing to do.
     async fn check_new_name(&self, target: &NewRelation, is_new_view: bool) -> Result<bool> {
+        if pg_catalog::find_view_sql(&TableReference::bare(target.name.as_str())).is_some() {
+            bail!(DuplicateTable, "relation \"{}\" already exists in pg_catalog", target.name);
+        }
         let namespace = self.run_cancellable(self.resolver.get_namespace()).await?;
         match namespace.find_data_table(&target.name) {
             None => self.check_replacement(&namespace.catalog, target, is_new_view),

@@ -33,7 +33,11 @@ impl Locations {
     }
 
     pub fn resolve_writable(&self, location: &str) -> Result<String> {
-        resolve_location(location, &self.writable, "--export-location")
+        let url = resolve_location(location, &self.writable, "--export-location")?;
+        if location.ends_with('/') || self.writable.contains(&url) {
+            bail!(InvalidArgument, "COPY writes one file, and location \"{location}\" is a directory");
+        }
+        Ok(url)
     }
 }
 

@@ -52,6 +52,10 @@ pub struct Namespace {
 }
 
 impl Namespace {
+    pub fn has_relation(&self, name: &str) -> bool {
+        self.catalog.relations.contains_key(name) || self.find_data_table(name).is_some()
+    }
+
     /// A name in lower case also finds a table whose directory has capitals.
     pub fn find_data_table(&self, name: &str) -> Option<&String> {
         let mut folded = self.data_tables.iter().filter(|(other, _)| other.to_ascii_lowercase() == name);
@@ -187,7 +191,7 @@ impl<'a> Resolver<'a> {
         let build_error = || error!(UndefinedTable, "relation \"{reference}\" does not exist");
         let (schema_name, name) = (reference.schema().unwrap_or(USER_SCHEMA), reference.table());
         let schema = self.schemas.schema(schema_name).ok_or_else(build_error)?;
-        if schema.table_exist(name) || self.state.table_functions().contains_key(name) {
+        if schema.table_exist(name) || self.is_table_function(name).await? {
             return Ok(());
         }
         let provider = match (pg_catalog::find_view_sql(reference), schema_name, self.purpose) {
@@ -203,6 +207,11 @@ impl<'a> Resolver<'a> {
         // If two views opened the relation at once, both use the one that was registered first.
         _ = schema.register_table(name.into(), provider);
         Ok(())
+    }
+
+    /// A relation may have the name of a table function.
+    async fn is_table_function(&self, name: &str) -> Result<bool> {
+        Ok(self.state.table_functions().contains_key(name) && !self.get_namespace().await?.has_relation(name))
     }
 
     async fn open_table(&self, url: &str, columns: &[Field]) -> Result<Arc<dyn TableProvider>> {

@@ -43,6 +43,7 @@ const DEFINITIONS: &[Definition] = &[
     define("client_encoding", "UTF8", Kind::Fixed(&["utf8", "unicode", "sqlascii"]), true),
     define("client_min_messages", "notice", Kind::Choice(MESSAGE_LEVELS), false),
     define("DateStyle", "ISO, MDY", Kind::Fixed(&["iso", "isomdy", "isoymd"]), true),
+    define("default_table_access_method", "parquet", Kind::ReadOnly, false),
     define("default_transaction_isolation", "read committed", ISOLATION, false),
     define("default_transaction_read_only", "off", Kind::Boolean, true),
     define("extra_float_digits", "1", Kind::Choice(&["1", "2", "3"]), false),

@@ -183,7 +183,9 @@ pub fn convert_schema(schema: &Schema) -> SchemaRef {
 
 fn encode_flight_data(rows: RowStream) -> BoxStream<'static, Result<FlightData, FlightError>> {
     let schema = convert_schema(&rows.schema);
-    let encoder = FlightDataEncoderBuilder::new().with_schema(schema.clone());
+    // Batches are small already. The encoder would measure the whole part that each column points into.
+    let encoder =
+        FlightDataEncoderBuilder::new().with_max_flight_data_size(usize::MAX).with_schema(schema.clone());
     let convert_batch = move |batch: Result<RecordBatch>| {
         let batch = batch.map_err(convert_error)?;
         let columns = batch

@@ -64,8 +64,12 @@ async fn table_files_go_only_when_the_catalog_excludes_them() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_store(directory.path()).await;
     let build_pending = |id| Change::SetPending { query_id: QueryId(id).to_string(), is_pending: true };
+    let ended = Change::SetPending { query_id: QueryId(1).to_string(), is_pending: false };
     let committed = build_table_change("kept", &format!("tables/{}.1", QueryId(1)));
-    store.update_catalog(|_| Ok(vec![committed.clone(), build_pending(2), build_pending(3)])).await.unwrap();
+    store
+        .update_catalog(|_| Ok(vec![ended.clone(), committed.clone(), build_pending(2), build_pending(3)]))
+        .await
+        .unwrap();
     for query_id in 1..=4 {
         let attempt_id = build_attempt_id(query_id, 1);
         publish_parts(&store, attempt_id, Table, write_parts(&store, attempt_id, Table, 0, 0..10))
@@ -77,6 +81,6 @@ async fn table_files_go_only_when_the_catalog_excludes_them() {
     collect(&store, Duration::ZERO, FOREVER, &[]).await;
     assert_eq!(list_attempts(directory.path(), "tables"), ["1.1", "2.1", "3.1", "4.1"]);
     collect(&store, Duration::ZERO, Duration::ZERO, &[2]).await;
-    assert_eq!(list_attempts(directory.path(), "tables"), ["1.1", "2.1"]);
+    assert_eq!(list_attempts(directory.path(), "tables"), ["1.1", "2.1", "4.1"]);
     assert!(store.read_catalog().await.unwrap().pending_query_ids.iter().eq([&QueryId(2).to_string()]));
 }

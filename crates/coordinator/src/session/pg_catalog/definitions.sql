@@ -8,8 +8,10 @@ FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (13000, 'information_schema')
 
 CREATE VIEW pg_catalog.pg_database AS
 SELECT 1 AS oid, current_database() AS datname, 10 AS datdba, 6 AS encoding, 'c' AS datlocprovider,
-    false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 0 AS dattablespace, 'C' AS datcollate,
-    'C' AS datctype, NULL::text AS daticulocale, NULL::text AS datacl;
+    false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 1663 AS dattablespace,
+    'C' AS datcollate, 'C' AS datctype, NULL::text AS daticulocale, NULL::text AS datacl;
+
+CREATE VIEW pg_catalog.pg_tablespace AS SELECT 1663 AS oid, 'pg_default' AS spcname, 10 AS spcowner;
 
 CREATE VIEW pg_catalog.pg_roles AS
 SELECT max(oid) AS oid, rolname, false AS rolsuper, true AS rolinherit, false AS rolcreaterole,
@@ -104,7 +106,6 @@ CREATE TABLE pg_catalog.pg_sequence (seqrelid int, seqtypid int);
 CREATE TABLE pg_catalog.pg_shdescription (objoid int, classoid int, description text);
 CREATE TABLE pg_catalog.pg_stat_user_tables (relid int, schemaname text, relname text, n_live_tup bigint);
 CREATE TABLE pg_catalog.pg_statistic_ext (oid int, stxrelid int, stxname text);
-CREATE TABLE pg_catalog.pg_tablespace (oid int, spcname text, spcowner int);
 CREATE TABLE pg_catalog.pg_trigger (oid int, tgrelid int, tgname text);
 
 CREATE VIEW information_schema.schemata AS
@@ -189,7 +190,8 @@ CREATE FUNCTION array_to_string RETURN $1::text;
 CREATE FUNCTION pg_size_pretty RETURN $1::text || ' bytes';
 CREATE FUNCTION pg_encoding_to_char RETURN CASE $1 WHEN 6 THEN 'UTF8' ELSE '' END;
 CREATE FUNCTION pg_is_in_recovery RETURN false;
-CREATE FUNCTION pg_table_is_visible, pg_type_is_visible, pg_function_is_visible RETURN true;
+CREATE FUNCTION pg_table_is_visible, pg_type_is_visible, pg_function_is_visible, pg_collation_is_visible
+RETURN true;
 CREATE FUNCTION has_database_privilege, has_schema_privilege, has_table_privilege, has_column_privilege,
     has_any_column_privilege
 RETURN upper(coalesce($3::text, $2::text)) ~ 'SELECT|USAGE|CONNECT';

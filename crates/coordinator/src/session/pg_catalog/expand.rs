@@ -63,7 +63,7 @@ impl Expander {
             }
             Expr::Cast { expr: operand, data_type, .. } => return self.translate_cast(operand, data_type),
             Expr::Collate { expr, collation }
-                if ["default", "c"].contains(&get_base_name(collation).as_str()) =>
+                if ["default", "C"].contains(&get_base_name(collation).as_str()) =>
             {
                 return Ok(Some((**expr).clone()));
             }

@@ -11,7 +11,8 @@ use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use datafusion::common::TableReference;
-use datafusion::sql::sqlparser::ast::{self, Expr, ObjectName};
+use datafusion::sql::planner::IdentNormalizer;
+use datafusion::sql::sqlparser::ast::{self, Expr, Ident, ObjectName};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use plimsoll_protocol::{Result, error};
@@ -81,9 +82,8 @@ pub fn is_catalog_relation(name: &ObjectName) -> bool {
 }
 
 fn find_named_view(name: &ObjectName) -> Option<&'static View> {
-    let schema = name.0.iter().nth_back(1).and_then(|part| part.as_ident());
-    DEFINITIONS
-        .find_view(schema.map(|schema| schema.value.to_ascii_lowercase()).as_deref(), &get_base_name(name))
+    let schema = name.0.iter().nth_back(1).and_then(|part| part.as_ident()).map(normalize_name);
+    DEFINITIONS.find_view(schema.as_deref(), &get_base_name(name))
 }
 
 /// Rewrites a query that reads the catalog into SQL that the planner supports.
@@ -92,20 +92,20 @@ pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
     expand::expand_query(query)
 }
 
-/// Returns the last part of `name` in lower case.
+fn normalize_name(name: &Ident) -> String {
+    IdentNormalizer::default().normalize(name.clone())
+}
+
+/// Returns the last part of `name`.
 fn get_base_name(name: &ObjectName) -> String {
-    name.0
-        .last()
-        .and_then(|part| part.as_ident())
-        .map(|name| name.value.to_ascii_lowercase())
-        .unwrap_or_default()
+    name.0.last().and_then(|part| part.as_ident()).map(normalize_name).unwrap_or_default()
 }
 
 /// Returns the name that PostgreSQL gives an output column with no alias.
 fn get_column_name(expr: &Expr) -> String {
     match expr {
-        Expr::Identifier(name) => name.value.to_ascii_lowercase(),
-        Expr::CompoundIdentifier(names) => names[names.len() - 1].value.to_ascii_lowercase(),
+        Expr::Identifier(name) => normalize_name(name),
+        Expr::CompoundIdentifier(names) => normalize_name(&names[names.len() - 1]),
         Expr::Function(function) => get_base_name(&function.name),
         Expr::Cast { expr, .. } | Expr::Nested(expr) => get_column_name(expr),
         _ => "?column?".into(),

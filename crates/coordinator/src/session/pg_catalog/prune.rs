@@ -13,28 +13,39 @@ pub fn prune_query(query: &mut ast::Query) {
     _ = query.visit(&mut Pruner);
 }
 
-/// The aggregates whose names do not end in `_agg`.
-const AGGREGATE_NAMES: [&str; 14] = [
+/// How the names of aggregates start, unless they end in `_agg`. A scalar function that matches is harmless.
+const AGGREGATE_PREFIXES: &[&str] = &[
+    "any_value",
+    "arg_",
     "avg",
-    "bool_and",
-    "bool_or",
+    "bit_",
+    "bool_",
+    "corr",
     "count",
+    "covar",
     "every",
     "max",
     "median",
     "min",
+    "regr_",
     "stddev",
-    "stddev_pop",
-    "stddev_samp",
     "sum",
-    "var_pop",
-    "variance",
+    "var",
 ];
 
 struct Pruner;
 
 impl VisitorMut for Pruner {
     type Break = ();
+
+    /// Pruning stops at a CTE that hides a catalog relation, because the name no longer says what is read.
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+        let mut ctes = query.with.iter().flat_map(|with| &with.cte_tables);
+        match ctes.any(|cte| find_named_view(&vec![cte.alias.name.clone()].into()).is_some()) {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        }
+    }
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
         if select.from.iter().any(is_empty_join) {
@@ -103,7 +114,9 @@ fn has_aggregate(expr: &Expr) -> bool {
 
 fn is_aggregate(function: &ast::Function) -> bool {
     let name = get_base_name(&function.name);
-    name.ends_with("_agg") || !function.within_group.is_empty() || AGGREGATE_NAMES.contains(&name.as_str())
+    name.ends_with("_agg")
+        || !function.within_group.is_empty()
+        || AGGREGATE_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
 }
 
 struct SubqueryRemover;

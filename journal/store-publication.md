@@ -1,0 +1,42 @@
+# Saving results, and deleting them safely
+
+## Problem
+
+Thirty-one queries may write results on one 200 MB worker with every reservation refused. A short query should pay one
+durable write. Several coordinators collect garbage on one store with no leader and no trusted clocks.
+
+## Writing parts
+
+| Option | Memory between batches | Why not, or why |
+|---|---|---|
+| Buffer a part, then `put` it | 4 to 8 MiB a writer, 124 MiB or more for 31 | With reservations refused it degenerates to a part for each batch, so the part list grows with the data. |
+| Multipart upload for each writer | 5 MiB a writer, S3's minimum | 155 MiB for 31 writers. |
+| Stage in the spill directory, then upload, for both kinds of store | 32 KiB | One code path, but a directory store would write each byte twice, and short queries would queue for the one upload buffer. |
+| **Append to the part itself in a directory; stage and upload only for S3** | 32 KiB | Nothing reads a part before a manifest names it, so it needs no atomic appearance. |
+
+These sizes are arithmetic; only the last option was built. A part that never outgrows the 32 KiB buffer goes into the
+manifest, so a short query does one conditional create and no other write.
+
+Parts are Arrow IPC and not the engine's pages, which are smaller but may change between builds. They are uncompressed.
+That was reasoned, not measured: the main job's result is about 40 MB beside gigabytes of spill.
+
+The first version checked the quota against the writer's own bytes, and against the total only at publication. A
+runaway query could thus write the quota once for each worker. Writers now list their attempt's directory at
+geometrically growing intervals, which needs no new control message.
+
+## The catalog
+
+A snapshot for each version is quadratic in size unless old versions are deleted, and deleting them breaks conditional
+create: a slow coordinator could create a deleted version again and believe that it committed. So the catalog is a log
+of changes that is never trimmed. Being current costs one GET of the next key. Each transaction has a nonce, because
+the read-back after a lost reply compares content, and two coordinators can commit equal changes.
+
+## Collection
+
+The age of a part cannot tell a dead query from a selective scan that writes rarely, so coordinators claim their live
+queries in `activity/`. Claims and timeouts decide only when a collector acts; a tombstone, or the end of a table's
+pending state, decides whether it may delete.
+
+The first rule for tables was "delete what the catalog does not refer to". Writing the restore procedure showed that
+this turns an incomplete catalog into data loss within 20 seconds. The rule is now "delete what the catalog records as
+ended, and does not refer to".
