@@ -18,7 +18,7 @@ These sizes are arithmetic; only the last option was built. A part that never ou
 manifest, so a short query does one conditional create and no other write.
 
 Parts are Arrow IPC and not the engine's pages, which are smaller but may change between builds. They are uncompressed.
-That was reasoned, not measured: the main job's result is about 40 MB beside gigabytes of spill.
+That was reasoned, not measured: the main job's result is 32 MB beside gigabytes of spill.
 
 The first version checked the quota against the writer's own bytes, and against the total only at publication. A
 runaway query could thus write the quota once for each worker. Writers now list their attempt's directory at

@@ -56,8 +56,7 @@ impl Coordinator {
         let store = Store::open(&storage, store_location).await?;
         store.probe().await?;
         let (address, link) = (config.get_address(Endpoint::Control), Link::new(&config.link)?);
-        let cluster =
-            Cluster::start(ClusterConfig { address, link, limits: config.limits.clone() }, store.clone())?;
+        let cluster = Cluster::start(ClusterConfig { address, link, limits: config.limits }, store.clone())?;
         let service = Service::start(config.service.clone(), cluster, store, storage).await?;
         let http = HttpServer::new(service.clone());
         let http_tls = tls_config.clone().map(|config| tls::build_acceptor(config, "http/1.1"));

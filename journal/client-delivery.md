@@ -1,0 +1,40 @@
+# Delivering rows to clients
+
+## Problem
+
+The main job returns 720,000 rows of six columns, and their delivery is part of its time.
+
+## The message loop
+
+pgwire's handlers take one heap-allocated `DataRow` at a time, do not read the socket while a statement runs (so a
+disconnection cannot cancel it), and accept 1 GB messages before authentication. We therefore use pgwire for messages, TLS
+negotiation and SCRAM, and run our own loop. `arrow-pg` was dropped with those handlers. Neither alternative was timed.
+
+Rows are written from typed slices straight into one buffer for each batch, on up to four threads and in order. The
+bytes of 68 boundary values were recorded from PostgreSQL 15 and are a test.
+
+## Measurements
+
+All were taken on a shared machine with a load average above 100, and with the planner, coordinator and server crates at
+`opt-level = 1`. Wall times are therefore upper bounds; CPU time is the coordinator's. Results were read with
+`query_result`, so they include verification but no execution.
+
+| Statement | Client | Best wall time | CPU |
+|---|---|---|---|
+| `SET` | psycopg | 0.04 ms | 0.06 ms |
+| `SELECT 1` | psycopg | 0.8 ms | 2.4 ms |
+| `SELECT * FROM routes LIMIT 1`, on the cluster | psycopg | 4.9 ms | 6.6 ms |
+| The main job's 720,000 rows, text | psycopg | 410 ms | 165 to 190 ms |
+| The same, binary | psycopg | 300 ms | 90 to 96 ms |
+| 10 million rows of five columns, text | psycopg | 5.2 s and 8.3 s in two runs | 2.9 to 3.2 s |
+| The same over Flight SQL, first version | ADBC | 6.7 s | 2.7 s |
+| The same after the fix below | ADBC | 3.2 s | 1.8 s |
+
+Flight SQL was at first slower than text. The guess was UTF-8 validation and copies, which led the profile, but the
+client had received 38,364 batches for about 1,220. `FlightDataEncoder` sizes a batch by the capacity of its buffers, and
+every column points into an 8 MiB part, so it cut each batch 31 ways. Turning its splitting off, and loading the next part
+in the background, were measured only together. The target of 3 times the PostgreSQL protocol's speed is not shown: the
+ratio within one run was 2.6.
+
+For text, 60% of the CPU is in formatting values. `SELECT 1` has a flat profile: copies of DataFusion's session state,
+the planner's stack mappings, and hand-offs between threads.
