@@ -20,7 +20,7 @@ mod text_writer;
 mod types;
 mod values;
 
-pub use bind::{Binder, list_function_names};
+pub use bind::{Binder, build_equality_key, list_function_names};
 pub use exact_sum::ExactSum;
 pub use projection::{CompiledExpr, Projection, evaluate_constant};
 pub use properties::{is_deterministic, is_infallible, is_volatile_name};

@@ -3,6 +3,7 @@
 use arrow::datatypes::DataType;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 
+use crate::functions::like::MAX_UNCHECKED_PATTERN_BYTES;
 use crate::functions::{Behavior, get_behavior};
 use crate::types::{get_exact_digits, is_lossless_cast};
 
@@ -65,7 +66,7 @@ fn is_infallible_call(
         }
         Function::Negate => !data_type.is_integer() && !data_type.is_temporal(),
         Function::Named(name) if name == "like" || name == "ilike" => {
-            matches!(&arguments[1..], [Expr::Literal(Scalar::Text(pattern), _)] if !pattern.ends_with('\\'))
+            matches!(&arguments[1..], [Expr::Literal(Scalar::Text(pattern), _)] if pattern.len() <= MAX_UNCHECKED_PATTERN_BYTES && !pattern.ends_with('\\'))
         }
         Function::Named(name) => get_behavior(name) == Behavior::Infallible,
         _ => true,

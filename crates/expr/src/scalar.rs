@@ -39,8 +39,11 @@ pub fn build_array(scalars: &[Scalar], data_type: &DataType) -> Result<ArrayRef>
             Scalar::Interval { months, days, nanoseconds } =>
                 IntervalMonthDayNano::new(*months, *days, *nanoseconds)
         )),
-        DataType::Utf8View => Arc::new(collect_values!(StringViewArray, Scalar::Text(text) => text)),
-        DataType::BinaryView => Arc::new(collect_values!(BinaryViewArray, Scalar::Binary(bytes) => bytes)),
+        // A builder's first block has 8 KiB, and an expression can have thousands of literals.
+        DataType::Utf8View => Arc::new(collect_values!(StringViewArray, Scalar::Text(text) => text).gc()),
+        DataType::BinaryView => {
+            Arc::new(collect_values!(BinaryViewArray, Scalar::Binary(bytes) => bytes).gc())
+        }
         _ => {
             let integers = collect_values!(Vec<_>, Scalar::Integer(value) => *value);
             let nulls = Some(integers.iter().map(Option::is_some).collect());

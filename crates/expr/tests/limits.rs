@@ -157,3 +157,19 @@ fn oversized_regular_expressions_are_refused() {
         assert!(peak_bytes < 2 << 20, "held {peak_bytes} bytes");
     }
 }
+
+#[test]
+fn literals_take_little_more_than_their_text() {
+    let literals = vec![build_text("a literal that is not inline"); 1000];
+    USAGE.set((0, 0));
+    let _projection = Projection::compile(&literals, INPUT_TYPES).unwrap();
+    assert!(USAGE.get().1 < 1 << 20, "held {} bytes", USAGE.get().1);
+}
+
+#[test]
+fn a_quadratic_like_match_is_refused() {
+    let pattern = build_text(&format!("%{}y", "_".repeat(100_000)));
+    let (result, _) =
+        measure_projection(&[call("like", [build_repetition(), pattern])], vec![1_000_000], |_| {});
+    assert_eq!(result.unwrap_err().kind, ErrorKind::LimitExceeded);
+}

@@ -9,8 +9,9 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
+use plimsoll_expr::build_equality_key;
 use plimsoll_protocol::expr::{Expr, Scalar};
-use plimsoll_protocol::plan::{Aggregate, SortKey};
+use plimsoll_protocol::plan::{Aggregate, AggregateFunction, SortKey};
 use plimsoll_protocol::scan::{ScanColumn, ScanSpec};
 use plimsoll_protocol::window::WindowSpec;
 use plimsoll_scan::Table;
@@ -80,6 +81,27 @@ impl ColumnTypes {
 
     pub fn compute_column(&mut self, relation: &mut Relation, expr: Expr) -> ColumnId {
         self.compute_columns(relation, vec![expr])[0]
+    }
+
+    /// Groups `relation` by SQL's equality. An interval key is grouped by its length, and its value in the
+    /// output is one of the group's.
+    pub fn add_grouping(
+        &mut self,
+        relation: &mut Relation,
+        keys: ColumnSet,
+        mut aggregates: Vec<(ColumnId, Aggregate)>,
+    ) {
+        let is_interval = |key: &ColumnId| matches!(self[*key], DataType::Interval(_));
+        let (intervals, mut keys): (Vec<_>, Vec<_>) = keys.into_iter().partition(is_interval);
+        for output in intervals {
+            let input = self.copy_column(output);
+            relation.visit_mut(&mut |relation| relation.operator.rename_columns(&[(output, input)].into()));
+            let arguments = aggregates.iter_mut().filter_map(|(_, aggregate)| aggregate.column.as_mut());
+            arguments.filter(|argument| **argument == output).for_each(|argument| *argument = input);
+            keys.push(self.compute_column(relation, build_equality_key(Expr::Column(input), self)));
+            aggregates.push((output, Aggregate { function: AggregateFunction::Min, column: Some(input) }));
+        }
+        relation.add_operator(Operator::Aggregate { keys, aggregates });
     }
 
     /// Returns a copy of `relation` that defines new columns, and the new column for each old one.

@@ -59,6 +59,17 @@ fn build_named_call(name: &str, arguments: Vec<Expr>, data_type: DataType) -> Ex
     Expr::build_call(Function::Named(name.to_owned()), arguments, data_type)
 }
 
+/// Returns a value that has the same bits for equal values of `expr`, as a hash key needs. Only intervals
+/// need one, since 1 day equals 24 hours.
+pub fn build_equality_key(expr: Expr, input_types: &[DataType]) -> Expr {
+    match expr.get_type(input_types) {
+        DataType::Interval(_) => {
+            build_named_call("get_interval_length", vec![expr], DataType::Decimal128(38, 0))
+        }
+        _ => expr,
+    }
+}
+
 impl Binder<'_> {
     /// Binds a function, an operator such as `+`, or a keyword construct such as `case` or `between`.
     pub fn bind_call(&self, name: &str, arguments: Vec<Expr>) -> Result<Expr> {

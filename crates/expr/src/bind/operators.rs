@@ -4,7 +4,7 @@ use arrow::datatypes::DataType::{self, *};
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::{Result, bail};
 
-use super::{Binder, build_named_call};
+use super::{Binder, build_equality_key, build_named_call};
 use crate::types::{
     INTERVAL, MAX_PRECISION, TIMESTAMP, build_decimal_type, get_common_type, get_exact_digits, get_type_name,
 };
@@ -45,10 +45,15 @@ impl Binder<'_> {
         if let Some(function) = find_function(COMPARISONS, name)
             && (arguments.len() == 2 || function == Function::In && arguments.len() > 2)
         {
-            return Ok(build_predicate(
-                function,
-                self.unify_operands(arguments, if name == "in" { "=" } else { name })?,
-            ));
+            let mut operands = self.unify_operands(arguments, if name == "in" { "=" } else { name })?;
+            // An optimizer can turn each of these, or its negation, into a join key.
+            if !name.starts_with(['<', '>']) || function == Function::NotEqual {
+                operands = operands
+                    .into_iter()
+                    .map(|operand| build_equality_key(operand, self.input_types))
+                    .collect();
+            }
+            return Ok(build_predicate(function, operands));
         }
         if let (Some(function), 2) = (find_function(ARITHMETIC, name), arguments.len()) {
             return self.bind_arithmetic(function, name, arguments);

@@ -46,7 +46,8 @@ pub(super) const OVERLOADS: &[Overload] = &[
         .with_result(Bigint),
     define_decimal("get_interval_length", &[IntervalType], |row| {
         Ok(Decimal::new(row.get_interval(0).get_total_microseconds(), 0))
-    }),
+    })
+    .mark_infallible(),
     define_interval("build_interval", &[Numeric, Numeric, Numeric], |row| {
         let [months, days, microseconds] = [0, 1, 2].map(|argument| row.get_decimal(argument).unscaled);
         Interval::from_wide(months, days, microseconds)

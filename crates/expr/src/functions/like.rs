@@ -11,11 +11,16 @@ use plimsoll_protocol::{Result, bail};
 use super::Type::{Boolean, Text};
 use super::string::convert_character_case;
 use super::{Overload, define_boolean, define_text, define_vectorized};
+use crate::MAX_ROW_BYTES;
 use crate::operand::{Call, Operand};
 use crate::row::{Row, RowFunction};
 
 /// The longest pattern that is split into searchers, each of which takes a few hundred bytes.
 const MAX_SPLIT_PATTERN_BYTES: usize = 256;
+
+/// A match can take a step for each pair of text and pattern bytes, and cannot be cancelled. A longer pattern
+/// may therefore meet only a text that is shorter in proportion.
+pub(crate) const MAX_UNCHECKED_PATTERN_BYTES: usize = 256;
 
 pub(super) const OVERLOADS: &[Overload] = &[
     define_vectorized("like", &[Text, Text], Boolean, evaluate_like),
@@ -97,6 +102,17 @@ fn evaluate_like(call: &Call) -> Result<ArrayRef> {
 #[inline]
 fn match_row(row: &Row, is_same: impl Fn(char, char) -> bool) -> Result<bool> {
     let (text, pattern) = (row.get_text(0), row.get_text(1));
+    if pattern.len() > MAX_UNCHECKED_PATTERN_BYTES
+        && text.len() * pattern.len() > MAX_UNCHECKED_PATTERN_BYTES * MAX_ROW_BYTES
+    {
+        bail!(
+            LimitExceeded,
+            "a LIKE pattern of {} bytes is too long for a text of {} bytes: the limit on their product is {}",
+            pattern.len(),
+            text.len(),
+            MAX_UNCHECKED_PATTERN_BYTES * MAX_ROW_BYTES
+        );
+    }
     match text.is_ascii() && pattern.is_ascii() {
         true => match_characters(iterate_ascii(text), iterate_ascii(pattern), is_same),
         false => match_characters(text.chars(), pattern.chars(), is_same),

@@ -5,7 +5,7 @@ mod binary;
 mod datetime;
 mod datetime_template;
 pub(crate) mod fields;
-mod like;
+pub(crate) mod like;
 mod math;
 mod number_template;
 mod regex;

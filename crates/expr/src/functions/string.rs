@@ -80,8 +80,8 @@ pub(super) const OVERLOADS: &[Overload] = &[
         output.push_str(rest)
     }),
     define_text("translate", &[Text, Text, Text], |row, output| {
-        let translate = |character| match row.get_text(1).chars().position(|source| source == character) {
-            Some(index) => row.get_text(2).chars().nth(index),
+        let translate = |character| match row.get_text(1).split_once(character) {
+            Some((before, _)) => split_after(row.get_text(2), count_characters(before)).1.chars().next(),
             None => Some(character),
         };
         row.get_text(0).chars().filter_map(translate).try_for_each(|character| output.push_char(character))
@@ -185,7 +185,9 @@ fn write_substring(row: &Row, output: &mut TextWriter) -> Result<()> {
 
 fn match_trimmed(row: &Row) -> impl Fn(char) -> bool {
     let trimmed = row.get_or(1, Row::get_text, " ");
-    move |character| trimmed.chars().any(|candidate| candidate == character)
+    move |character| {
+        if trimmed.len() == 1 { trimmed.starts_with(character) } else { trimmed.contains(character) }
+    }
 }
 
 fn write_padded(row: &Row, is_left: bool, output: &mut TextWriter) -> Result<()> {

@@ -211,7 +211,7 @@ impl Binder<'_> {
         grouping.aggregates.extend(calls.distinct.compute_arguments(&mut self.types, &mut grouping.input));
         self.add_empty_sets(grouping, sets.unwrap_or_default());
         let aggregates = std::mem::take(&mut grouping.aggregates);
-        grouping.add_aggregate(&ColumnSet::new(), aggregates);
+        grouping.add_aggregate(&mut self.types, &ColumnSet::new(), aggregates);
     }
 
     /// Adds a row of NULLs for each empty grouping set, which has a group even if there is no input.
@@ -243,9 +243,17 @@ impl Binder<'_> {
 }
 
 impl Grouping {
-    fn add_aggregate(&mut self, extra_keys: &ColumnSet, aggregates: Vec<(ColumnId, Aggregate)>) {
-        let keys = self.keys.iter().chain(extra_keys).copied().collect::<ColumnSet>().into_iter().collect();
-        self.input.add_operator(Operator::Aggregate { keys, aggregates });
+    fn add_aggregate(
+        &mut self,
+        types: &mut ColumnTypes,
+        extra_keys: &ColumnSet,
+        aggregates: Vec<(ColumnId, Aggregate)>,
+    ) {
+        types.add_grouping(
+            &mut self.input,
+            self.keys.iter().chain(extra_keys).copied().collect(),
+            aggregates,
+        );
     }
 
     /// Groups by the keys and `extra_keys`, so that the aggregates only have to be merged.
@@ -257,7 +265,7 @@ impl Grouping {
             (partial, std::mem::replace(aggregate, merge))
         });
         let partials = partials.collect();
-        self.add_aggregate(extra_keys, partials);
+        self.add_aggregate(types, extra_keys, partials);
     }
 
     /// Copies each row for each of `columns`, and returns their replacements. The other aggregates see

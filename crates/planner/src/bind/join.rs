@@ -2,6 +2,7 @@
 
 use datafusion::common::NullEquality;
 use datafusion::logical_expr::{Distinct, Join, JoinType, LogicalPlan};
+use plimsoll_expr::build_equality_key;
 use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::{Result, bail};
 
@@ -59,8 +60,14 @@ impl Binder<'_> {
             }
         }
         let pairs = left_keys.into_iter().zip(right_keys);
-        let mut conditions: Vec<_> =
-            pairs.map(|pair| build_predicate(equality.clone(), <[_; 2]>::from(pair))).collect();
+        let mut conditions: Vec<_> = pairs
+            .map(|pair| {
+                build_predicate(
+                    equality.clone(),
+                    <[_; 2]>::from(pair).map(|key| build_equality_key(key, &self.types)),
+                )
+            })
+            .collect();
         let columns =
             if kind.emits_pairs() { [&left.columns[..], &right.columns].concat() } else { left.columns };
         let scope = Scope { schema: join.schema.clone(), columns: columns.clone() };

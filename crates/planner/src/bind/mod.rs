@@ -111,7 +111,7 @@ impl Binder<'_> {
             }
             LogicalPlan::Distinct(Distinct::All(input)) => {
                 let Bound { mut relation, columns, .. } = self.bind_plan(input)?;
-                relation.add_distinct(&columns);
+                self.types.add_grouping(&mut relation, columns.iter().copied().collect(), vec![]);
                 Ok(Bound::new(relation, columns))
             }
             LogicalPlan::Distinct(Distinct::On(distinct)) => self.bind_distinct_on(distinct),

@@ -194,7 +194,9 @@ impl Binder<'_> {
         let (left, right) = (operand.get_type(&self.types), element.get_type(&self.types));
         let data_type = plimsoll_expr::get_common_type(&left, &right)
             .ok_or_else(|| error!(TypeMismatch, "cannot compare {left} with a subquery of {right}"))?;
-        let [mut operand, element] = [operand, element].map(|expr| build_cast(expr, &data_type, &self.types));
+        let [mut operand, element] = [operand, element].map(|expr| {
+            plimsoll_expr::build_equality_key(build_cast(expr, &data_type, &self.types), &self.types)
+        });
         if !plimsoll_expr::is_deterministic(&operand) {
             operand = Expr::Column(
                 self.types.compute_column(choose_input(inputs, &relation, Some(&operand))?, operand),
