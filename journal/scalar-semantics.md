@@ -33,6 +33,10 @@ on 20 of 41 (some of them documented limits). The serious defects were all at th
   have rounded silently. Type resolution now carries the outer schemas.
 - Rewriting every INTERVAL literal broke window frames, where DataFusion accepts only a bare literal.
 
+A throwaway generator then drew 3,000 single calls with random arguments, in two time zones. 26 differed: 10 quotients
+below 0.0001, 8 uses of the template `FMOF`, 4 last-microsecond roundings, 2 intervals past our range, one shortest
+float text, and one invalid number template that we accept.
+
 ## Decimal division
 
 PostgreSQL picks each quotient's scale from its operands' values; an Arrow column has one scale. Scale 16 loses digits

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, StringViewArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use num_traits::NumCast;
 use plimsoll_page::match_physical_type;
 use plimsoll_protocol::{Result, error};
 
@@ -165,7 +166,7 @@ impl RowFunction {
             }
             Self::Integer(function) => match_physical_type!(call.data_type,
                 Native => build_values!(|row| {
-                    Native::try_from(function(row)?).map_err(|_| build_range_error(call.data_type))
+                    <Native as NumCast>::from(function(row)?).ok_or_else(|| build_range_error(call.data_type))
                 }),
                 _ => unreachable!("an integer function has a primitive result"),
             ),

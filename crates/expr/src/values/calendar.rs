@@ -38,12 +38,12 @@ const EPOCH_DAY_NUMBER: u32 = 719_468 + SHIFTED_ERA_COUNT * DAYS_PER_ERA;
 
 #[inline(always)]
 pub(crate) fn is_valid_date(date: i64) -> bool {
-    (date >= MIN_DATE) & (date <= MAX_DATE)
+    (MIN_DATE..=MAX_DATE).contains(&date)
 }
 
 #[inline(always)]
 pub(crate) fn is_valid_timestamp(timestamp: i64) -> bool {
-    (timestamp >= MIN_DATE * MICROSECONDS_PER_DAY) & (timestamp < (MAX_DATE + 1) * MICROSECONDS_PER_DAY)
+    (MIN_DATE * MICROSECONDS_PER_DAY..(MAX_DATE + 1) * MICROSECONDS_PER_DAY).contains(&timestamp)
 }
 
 pub(crate) fn check_date(date: i64) -> Result<i64> {
