@@ -112,6 +112,7 @@ REFUSED_QUERIES = {
         "21000",
         "more than one row",
     ),
+    "whole row": ("SELECT count(b.*) FROM a LEFT JOIN b ON false", "0A000", "b.*"),
     "negative limit": ("SELECT id FROM c LIMIT -1", "22023", "LIMIT"),
     "fraction": ("SELECT percentile_cont(2) WITHIN GROUP (ORDER BY f) FROM a", "22003", "between 0 and 1"),
     "ungrouped column": ("SELECT id FROM a GROUP BY n", "42803", "GROUP BY"),
@@ -155,6 +156,10 @@ def test_refusal_names_its_cause(connection, name):
         connection.execute(sql)
     assert raised.value.sqlstate == sqlstate
     assert connection.execute("SELECT count(*) FROM c").fetchall() == [(9,)]
+
+
+def test_series_column_has_the_name_of_its_alias(connection):
+    assert connection.execute("SELECT sum(g) FROM generate_series(1, 100) g").fetchall() == [(5050,)]
 
 
 LARGE_QUERIES = {

@@ -35,3 +35,15 @@ TABLE c;
 SELECT id, g FROM c JOIN generate_series(2, 4) AS s (g) ON g = id;
 -- Precedence
 SELECT id, flag IS DISTINCT FROM true AND n = 1, n = 1 AND NOT flag IS NOT DISTINCT FROM false AND j > 2 OR k = 0 FROM a;
+-- Positions and column aliases
+SELECT DISTINCT t::date FROM a ORDER BY t::date;
+SELECT DISTINCT -n AS n FROM a ORDER BY -n;
+SELECT DISTINCT ON (1) n, id FROM a ORDER BY 1, 2;
+SELECT count(*) FROM (SELECT DISTINCT ON (1) n, id FROM a) s;
+SELECT n, flag, count(*) FROM a GROUP BY ROLLUP (1, 2);
+SELECT n, flag, k, count(*) FROM a GROUP BY ROLLUP ((n, flag), k);
+SELECT n, flag, count(*) FROM a GROUP BY (n, flag);
+SELECT p, q, j FROM c AS x (p, q);
+-- Dates of timestamps
+SELECT id, t::date = '2026-01-02', t::date <= '2026-01-02', DATE '2026-01-02' < t::date, t::date >= '2026-01-02' FROM a;
+SELECT id FROM a WHERE NOT t::date = DATE '2026-01-01';

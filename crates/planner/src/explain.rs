@@ -195,11 +195,13 @@ fn format_output(output: &Output, names: &[String]) -> String {
     }
 }
 
+type FormatValue = fn(u64) -> String;
+
 fn format_metrics(metrics: &NodeMetrics) -> String {
     let mut text =
         format!("  (rows: {}, CPU: {} ms", metrics.output_row_count, metrics.cpu_microseconds / 1000);
     let format_bytes = |bytes| ByteSize(bytes).to_string();
-    let figures: [(_, _, fn(u64) -> String); 6] = [
+    let figures: [(_, _, FormatValue); 6] = [
         ("credit wait", metrics.credit_wait_microseconds / 1000, |milliseconds| format!("{milliseconds} ms")),
         ("peak memory", metrics.peak_memory_bytes, format_bytes),
         ("spilled", metrics.spilled_bytes, format_bytes),

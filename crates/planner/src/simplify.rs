@@ -3,7 +3,7 @@
 //! Constants are evaluated by the workers' own kernels, so folding changes neither results nor bounds. A
 //! constant that fails is left in place, and fails the query only if a row needs its value.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
 use plimsoll_expr::{evaluate_constant, is_deterministic, is_lossless_cast};
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 
@@ -57,8 +57,9 @@ fn simplify_call(
         (Function::In, _) if is_null(&arguments[0]) => build_null(&data_type),
         (_, Some(mirrored)) if is_literal(&arguments[0]) => {
             arguments.reverse();
-            build_predicate(mirrored, narrow_operands(arguments, types))
+            simplify_call(mirrored, arguments, data_type, types)
         }
+        (function, Some(_)) if let Some(range) = compare_timestamp(&function, &arguments, types) => range,
         (function @ Function::In, _) | (function, Some(_)) => {
             build_predicate(function, narrow_operands(arguments, types))
         }
@@ -167,4 +168,31 @@ fn narrow_operands(operands: Vec<Expr>, types: &[DataType]) -> Vec<Expr> {
     }
     let narrowed = std::iter::once(Some(value.clone())).chain(operands[1..].iter().map(narrow));
     narrowed.collect::<Option<_>>().unwrap_or(operands)
+}
+
+/// Turns `CAST(timestamp AS date) function literal` into bounds on the timestamp, by which statistics prune.
+fn compare_timestamp(function: &Function, operands: &[Expr], types: &[DataType]) -> Option<Expr> {
+    const MICROSECONDS_PER_DAY: i128 = 86_400_000_000;
+    let [cast, Expr::Literal(Scalar::Integer(day), DataType::Date32)] = operands else { return None };
+    let (Function::Cast, [timestamp @ Expr::Column(_)]) = get_call(cast)? else { return None };
+    let data_type @ DataType::Timestamp(TimeUnit::Microsecond, None) = timestamp.get_type(types) else {
+        return None;
+    };
+    let compare = |function, day: i128| {
+        let midnight = i64::try_from(day * MICROSECONDS_PER_DAY).ok()?;
+        Some(build_predicate(
+            function,
+            [timestamp.clone(), Expr::Literal(Scalar::Integer(midnight.into()), data_type.clone())],
+        ))
+    };
+    match function {
+        Function::Less | Function::GreaterOrEqual => compare(function.clone(), *day),
+        Function::LessOrEqual => compare(Function::Less, day + 1),
+        Function::Greater => compare(Function::GreaterOrEqual, day + 1),
+        Function::Equal => Some(build_conjunction(vec![
+            compare(Function::GreaterOrEqual, *day)?,
+            compare(Function::Less, day + 1)?,
+        ])),
+        _ => None,
+    }
 }

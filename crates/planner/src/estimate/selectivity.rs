@@ -123,7 +123,7 @@ impl Estimator {
             * self.estimate_selectivity(&residual);
         let coverage: f64 = keys
             .values()
-            .map(|sides| (sides[1].distinct_count / sides[0].distinct_count).max(0.01).min(1.0))
+            .map(|sides| (sides[1].distinct_count / sides[0].distinct_count).clamp(0.01, 1.0))
             .product();
         // Fewer rows than values on the foreign-key side means that a filter has removed most of those values.
         let foreign_keys =

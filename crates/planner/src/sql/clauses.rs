@@ -1,8 +1,9 @@
 //! Clauses that DataFusion lacks or silently ignores.
 
-use datafusion::sql::sqlparser::ast::{self, Expr, GroupByExpr, LimitClause, TableFactor, Value};
+use datafusion::sql::sqlparser::ast::{self, Expr, GroupByExpr, LimitClause, TableFactor};
 use plimsoll_protocol::{Result, bail};
 
+use super::syntax::build_number;
 use super::windows::inline_named_windows;
 
 pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
@@ -18,7 +19,7 @@ pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
             Some(LimitClause::LimitOffset { limit: None, offset, .. }) => offset,
             Some(_) => bail!(Syntax, "a query cannot have both LIMIT and FETCH"),
         };
-        let limit = fetch.quantity.or_else(|| Some(Expr::value(Value::Number("1".into(), false))));
+        let limit = fetch.quantity.or_else(|| Some(build_number(1)));
         query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: vec![] });
     }
     Ok(())
@@ -41,11 +42,29 @@ pub fn rewrite_select(select: &mut ast::Select, order_by: &mut Option<ast::Order
         bail!(Unsupported, "SELECT INTO is not supported; use CREATE TABLE AS");
     }
     if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
-        for key in keys {
-            if matches!(key, Expr::Tuple(items) if items.is_empty()) {
-                *key = Expr::GroupingSets(vec![vec![]]);
-            }
-        }
+        *keys = std::mem::take(keys).into_iter().flat_map(expand_grouping_lists).collect();
     }
     inline_named_windows(select, order_by)
+}
+
+/// Removes the parenthesized lists from an element of GROUP BY, except in GROUPING SETS.
+fn expand_grouping_lists(key: Expr) -> Vec<Expr> {
+    match key {
+        Expr::Tuple(items) if items.is_empty() => vec![Expr::GroupingSets(vec![vec![]])],
+        Expr::Tuple(items) => items,
+        Expr::Rollup(lists) if lists.iter().any(|list| list.len() > 1) => {
+            vec![Expr::GroupingSets((0..=lists.len()).map(|count| lists[..count].concat()).collect())]
+        }
+        _ => vec![key],
+    }
+}
+
+/// DataFusion would take `count(name.*)` for `count(*)`, which also counts NULL-extended rows.
+pub fn check_expr(expr: &Expr) -> Result<()> {
+    if let Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), .. }) = expr
+        && let [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::QualifiedWildcard(name))] = &list.args[..]
+    {
+        bail!(Unsupported, "{name}.* is not supported as an argument; name a column");
+    }
+    Ok(())
 }

@@ -4,6 +4,7 @@ mod clauses;
 mod from;
 mod limits;
 mod outputs;
+mod positions;
 mod rewrite;
 mod subqueries;
 mod syntax;

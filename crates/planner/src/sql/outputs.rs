@@ -11,6 +11,7 @@ use datafusion::sql::sqlparser::ast::{
 use plimsoll_protocol::Result;
 
 use super::from::{InputColumns, has_merged_columns, is_outer_column, resolve_from};
+use super::positions::resolve_positions;
 use super::rewrite::Rewriter;
 use super::syntax::{get_bare_name, normalize_name, quote_name, take_expr, visit_own_exprs};
 
@@ -182,6 +183,7 @@ pub fn rewrite_names(
     }
     let has_wildcard =
         select.projection.len() > 1 && select.projection.iter().any(|item| get_item_name(item).is_none());
+    resolve_positions(select, order_by)?;
     let contested =
         collect_contested_aliases(&select.projection, list_sort_exprs(&mut select.distinct, order_by));
     let input = if select.from.iter_mut().any(has_merged_columns) {

@@ -14,6 +14,8 @@ use super::syntax::{build_select_all, convert_to_flow, normalize_name, quote_nam
 use super::{clauses, outputs, subqueries, windows};
 use crate::convert_error;
 
+const SERIES_NAME: &str = "generate_series";
+
 pub fn rewrite_statement(
     state: &SessionState,
     runtime: &Handle,
@@ -50,6 +52,15 @@ pub struct Rewriter<'a> {
     copied_bytes: usize,
 }
 
+fn get_column_aliases(factor: &mut TableFactor) -> Option<&mut Vec<ast::TableAliasColumnDef>> {
+    match factor {
+        TableFactor::Table { alias, .. } | TableFactor::Derived { alias, .. } => {
+            alias.as_mut().map(|alias| &mut alias.columns)
+        }
+        _ => None,
+    }
+}
+
 impl Rewriter<'_> {
     /// Returns a name that a statement is not expected to contain.
     pub fn generate_name(&mut self) -> String {
@@ -77,6 +88,19 @@ impl Rewriter<'_> {
         let planning = self.state.statement_to_plan(Statement::Statement(Box::new(statement)));
         let plan = self.runtime.block_on(planning).map_err(convert_error)?;
         Ok(plan.schema().fields().iter().map(|field| field.name().clone()).collect())
+    }
+
+    /// DataFusion requires an alias for every column, or for none.
+    fn complete_column_aliases(&self, factor: &mut TableFactor) {
+        let Some(mut aliases) =
+            get_column_aliases(factor).filter(|aliases| !aliases.is_empty()).map(std::mem::take)
+        else {
+            return;
+        };
+        let names = self.list_column_names(factor).unwrap_or_default().into_iter().skip(aliases.len());
+        aliases
+            .extend(names.map(|name| ast::TableAliasColumnDef { name: quote_name(&name), data_type: None }));
+        get_column_aliases(factor).into_iter().for_each(|own| own.append(&mut aliases));
     }
 
     /// Visits the CTEs of a query in order, so that each can be planned with those before it.
@@ -163,15 +187,28 @@ impl VisitorMut for Rewriter<'_> {
                     alias.get_or_insert(build_alias(std::mem::replace(name, quote_name(replacement))));
                 }
             }
+            TableFactor::Table { name, alias, args: Some(_), .. }
+                if name.to_string().eq_ignore_ascii_case(SERIES_NAME) =>
+            {
+                // The function's only column has the name of its relation.
+                let alias = alias.get_or_insert(build_alias(quote_name(SERIES_NAME)));
+                if alias.columns.is_empty() {
+                    alias
+                        .columns
+                        .push(ast::TableAliasColumnDef { name: alias.name.clone(), data_type: None });
+                }
+            }
             TableFactor::Derived { alias: alias @ None, .. } => {
                 *alias = Some(build_alias(quote_name(&self.generate_name())))
             }
             _ => {}
         }
+        self.complete_column_aliases(factor);
         convert_to_flow(clauses::check_table_factor(factor))
     }
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Error> {
+        convert_to_flow(clauses::check_expr(expr))?;
         convert_to_flow(subqueries::rewrite_row_subquery(expr, &mut self.copied_bytes))
     }
 }

@@ -2,11 +2,11 @@
 
 use std::collections::HashMap;
 
-use datafusion::sql::sqlparser::ast::{self, Expr, TableFactor, Value};
+use datafusion::sql::sqlparser::ast::{self, Expr, TableFactor};
 use plimsoll_protocol::{Result, bail};
 
 use super::MAX_SQL_BYTES;
-use super::syntax::{fill_expr, take_expr, visit_all_exprs, visit_own_exprs};
+use super::syntax::{build_number, fill_expr, take_expr, visit_all_exprs, visit_own_exprs};
 
 /// Stands for the subquery in the template of [`rewrite_row_subquery`].
 const ROW_SOURCE: &str = "SELECT \"?source?\"";
@@ -32,7 +32,7 @@ pub fn number_subqueries(select: &mut ast::Select, order_by: &mut Option<ast::Or
         if let Expr::Case { conditions, .. } = expr
             && let ast::CaseWhen { condition: Expr::BinaryOp { right, .. }, result } = &mut conditions[0]
         {
-            (**right, *result) = (Expr::value(Value::Number(number.to_string(), false)), subquery);
+            (**right, *result) = (build_number(number), subquery);
         }
     };
     let (from, selection) = (std::mem::take(&mut select.from), select.selection.take());

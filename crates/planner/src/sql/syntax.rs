@@ -34,6 +34,10 @@ pub fn take_expr(expr: &mut Expr) -> Expr {
     std::mem::replace(expr, Expr::value(Value::Null))
 }
 
+pub fn build_number(number: usize) -> Expr {
+    Expr::value(Value::Number(number.to_string(), false))
+}
+
 pub fn build_binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
     Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) }
 }

@@ -48,8 +48,15 @@ fn listen_for_shutdown() -> anyhow::Result<impl Future<Output = ()> + Send + 'st
     })
 }
 
-#[tokio::main]
-async fn main() -> anyhow::Result<()> {
+/// Copying or dropping a syntax tree recurses once for each level that the planner's limits admit.
+const THREAD_STACK_BYTES: usize = 32 << 20;
+
+fn main() -> anyhow::Result<()> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.enable_all().thread_stack_size(THREAD_STACK_BYTES).build()?.block_on(run_subcommand())
+}
+
+async fn run_subcommand() -> anyhow::Result<()> {
     let matches =
         parse_options(Subcommand::command().mut_subcommand("cluster", cluster::add_worker_options))?;
     match Subcommand::from_arg_matches(&matches)? {

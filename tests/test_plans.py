@@ -1,0 +1,81 @@
+"""The properties of plans that decide speed, as EXPLAIN shows them."""
+
+import itertools
+import random
+import re
+
+import pytest
+
+from harness.workload import draw_query
+
+
+@pytest.fixture
+def explain(freight_cluster):
+    def fetch_plan(sql, command="EXPLAIN"):
+        return "\n".join(line for (line,) in freight_cluster.fetch_rows(f"{command} {sql}"))
+
+    return fetch_plan
+
+
+def find_line(plan, fragment):
+    [line] = [line for line in plan.splitlines() if fragment in line]
+    return line
+
+
+def test_route_day_sends_dates_and_only_used_columns(explain):
+    plan = explain(draw_query("route_day", random.Random(0)).sql)
+    assert "[parcel_id, route_id, weight_grams, price]" in find_line(plan, "Scan parcels")
+    assert "where depot_id <> " in find_line(plan, "Scan scan_events")
+    assert re.search(r"Project parcel_id, dwell_seconds, CAST\(scanned_at.*\n *Scan scan_events", plan)
+
+
+def test_join_order_does_not_depend_on_the_written_order(explain):
+    conditions = "e.parcel_id = p.parcel_id AND p.route_id = r.route_id AND r.route_id < 10"
+    orders = itertools.permutations(["scan_events e", "parcels p", "routes r"])
+    plans = [explain(f"SELECT count(*) FROM {', '.join(tables)} WHERE {conditions}") for tables in orders]
+    assert len({tuple(re.findall(r"Scan (\w+)", plan)) for plan in plans}) == 1
+    assert not any("Join on true" in plan for plan in plans)
+
+
+@pytest.mark.parametrize("join", ["JOIN", "LEFT JOIN"])
+def test_lookup_filters_both_sides(explain, join):
+    plan = explain(f"SELECT * FROM parcels p {join} scan_events e USING (parcel_id) WHERE p.parcel_id = 42")
+    assert "parcel_id = 42" in find_line(plan, "Scan parcels")
+    assert "parcel_id = 42" in find_line(plan, "Scan scan_events")
+
+
+def test_date_of_timestamp_becomes_a_range(explain):
+    plan = explain("SELECT count(*) FROM scan_events WHERE scanned_at::date = '2026-02-01'")
+    assert "(scanned_at >= 2026-02-01T00:00:00) AND (scanned_at < 2026-02-02T00:00:00)" in plan
+
+
+def test_false_predicate_reads_nothing(explain):
+    assert "Scan" not in explain(
+        "SELECT count(*) FROM scan_events JOIN parcels USING (parcel_id) WHERE 1 = 0"
+    )
+
+
+def test_unfiltered_count_reads_no_column(explain):
+    assert "Scan scan_events []" in explain("SELECT count(*) FROM scan_events")
+
+
+def test_limit_stops_the_scan(explain):
+    line = find_line(explain("SELECT * FROM scan_events LIMIT 10", "EXPLAIN ANALYZE"), "Scan scan_events")
+    assert 10 <= int(re.search(r"\(rows: (\d+)", line)[1]) < 100_000
+
+
+def test_grouping_by_the_join_key_needs_no_further_exchange(freight_cluster):
+    with freight_cluster.connect() as connection:
+        connection.execute("SET force_distribution = hash")
+        sql = "EXPLAIN SELECT parcel_id, count(*) FROM scan_events JOIN parcels USING (parcel_id) GROUP BY 1"
+        plan = "\n".join(line for (line,) in connection.execute(sql))
+    assert plan.count("by hash of") == 2
+    assert "Partial aggregate" not in plan
+
+
+def test_cte_with_an_aggregate_is_computed_once(explain):
+    plan = explain(
+        """WITH totals AS (SELECT route_id, count(*) AS total FROM parcels GROUP BY 1)
+           SELECT * FROM totals WHERE total = (SELECT max(total) FROM totals)"""
+    )
+    assert (plan.count("Scan parcels"), plan.count("Read spool")) == (1, 2)
