@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use arrow::array::Array;
 use arrow::datatypes::{DataType, IntervalUnit};
-use plimsoll_page::{Batch, Column, Integer, Values, get_decoded_width, match_values};
+use plimsoll_page::{Batch, Column, Integer, Values, get_decoded_width, vectorize};
 use plimsoll_protocol::plan::SortKey;
 
 #[derive(Clone)]
@@ -64,16 +64,26 @@ pub(crate) fn normalize_keys(batch: &Batch, keys: &[SortKey]) -> Vec<KeyColumn> 
 
 /// Both zeros are equal, all NaNs are equal and above infinity, and a month is 30 days.
 pub(crate) fn normalize_array(array: &dyn Array) -> Column {
-    let mut column = Column::from_interval_lengths(array).unwrap_or_else(|| Column::from_key_array(array));
-    if array.data_type().is_floating() {
-        column.values = match_values!(&column.values, bits => order_floats(bits), _ => unreachable!());
-    }
+    let mut column = Column::from_interval_lengths(array).unwrap_or_else(|| Column::from_array(array));
+    column.values = match (array.data_type(), column.values) {
+        (DataType::Float32, Values::I32(bits)) => order_floats(&bits, f32::INFINITY.to_bits().into()),
+        (DataType::Float64, Values::I64(bits)) => order_floats(&bits, f64::INFINITY.to_bits() as i64),
+        (_, values) => values,
+    };
     column
 }
 
-fn order_floats<T: Integer>(bits: &[T]) -> Values {
-    let order = |word: i64| T::from_word(word ^ (word >> 63 & T::MAX.to_word()));
-    T::wrap_values(bits.iter().map(|bits| order(bits.to_word())).collect())
+/// Converts sign and magnitude to two's complement. A magnitude above `infinity_bits` is a NaN.
+fn order_floats<T: Integer>(bits: &[T], infinity_bits: i64) -> Values {
+    let mut ordered = bits.to_vec();
+    vectorize! {
+        for value in &mut ordered {
+            let magnitude = value.to_word() & T::MAX.to_word();
+            let signed = if value.to_word() < 0 { -magnitude } else { magnitude };
+            *value = if magnitude > infinity_bits { T::MAX } else { T::from_word(signed) };
+        }
+    }
+    T::wrap_values(ordered)
 }
 
 /// Returns the bytes a row that [`normalize_keys`] keeps allocated.

@@ -178,7 +178,11 @@ impl Sort {
             writer.write(&page)?;
             output.yield_cpu()?;
         }
-        let run = writer.finish()?;
+        let mut run = writer.finish()?;
+        // Runs leave room for the next buffers. A sort cannot spill the runs of another sort in its node.
+        let shortfall_bytes =
+            (2 * self.run_bytes).saturating_sub(self.context.memory.get_uncontested_bytes());
+        run.store.spill(&self.context.spill_space, shortfall_bytes)?;
         self.state.lock().merger.add_run(run, 0);
         Ok(())
     }

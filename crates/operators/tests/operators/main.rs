@@ -7,3 +7,4 @@ mod ordering;
 mod sort;
 mod tables;
 mod window;
+mod window_reference;
