@@ -1,0 +1,175 @@
+"""Runs faults one at a time under load, and lists the violations of each promise in docs/promises.md."""
+
+import os
+import random
+import time
+from contextlib import closing
+from dataclasses import dataclass
+from pathlib import Path
+
+from faults.clients import Clients, Request, compute_expected_digests, send_request
+from faults.injection import Injector, list_open_files
+from faults.testbed import Testbed
+from harness.cluster import Coordinator
+from harness.process import Process, wait_until
+
+RECOVERY_SECONDS = 60
+RELEASE_SECONDS = 30
+MAX_ATTEMPT_COUNT = 4
+LEASE_EXPIRY_SECONDS = 13
+# A query may fail this long after a fault's repair, because a timeout had already started.
+REPAIR_GRACE_SECONDS = 2
+SAVED_RESULT_SAMPLE_COUNT = 200
+# These faults may fail any query. Those of a coordinator may fail its own, and those of a worker none.
+STORE_FAULTS = ("corrupt results", "hang store")
+
+
+@dataclass
+class Fault:
+    name: str
+    target: str | None
+    start_time: float
+    end_time: float
+    recovery_seconds: float | None
+    """Until every query that was in progress had ended or restarted. None if the fault was repaired first."""
+
+
+class Checker:
+    def __init__(self, testbed: Testbed, data_directory: Path, seed: int) -> None:
+        self.testbed, self.cluster, self.rng = testbed, testbed.cluster, random.Random(seed)
+        self.injector = Injector(testbed, self.rng)
+        self.expected_digests = compute_expected_digests(data_directory, self.rng)
+        self.clients = Clients(self.cluster.coordinators, list(self.expected_digests), seed)
+        self.faults: list[Fault] = []
+        self.violations: list[str] = []
+        self.statistics: dict[str, tuple[int, int]] = {}
+        """Attempts and spilled bytes by query id."""
+        self.peak_rss_bytes = 0
+
+    def report_violation(self, message: str) -> None:
+        self.violations.append(message)
+        print(f"VIOLATION: {message}", flush=True)
+
+    def refresh_statistics(self, faulty_process: Process | None = None) -> None:
+        for coordinator in self.cluster.coordinators:
+            if coordinator is not faulty_process:
+                rows = coordinator.fetch_rows(
+                    "SELECT query_id, attempt_count, spilled_bytes FROM system.queries"
+                )
+                for query_id, *figures in rows:
+                    self.statistics[query_id] = max(self.statistics.get(query_id, (0, 0)), tuple(figures))
+
+    def get_attempt_count(self, request: Request) -> int:
+        return self.statistics.get(request.query_id or "", (0, 0))[0]
+
+    def run_fault(self, name: str, is_lasting: bool) -> None:
+        """A lasting fault stays until the cluster has recovered, so that its repair cannot hide a hang."""
+        self.clients.is_submitting.set()
+        time.sleep(self.rng.uniform(0.5, 1.5))
+        self.check_workers()
+        self.refresh_statistics()
+        pending = [(request, self.get_attempt_count(request)) for request in self.clients.list_unfinished()]
+        start_time, recovery_seconds = time.monotonic(), None
+        with closing(self.injector.faults[name]()) as injection:
+            target = next(injection)
+            if is_lasting:
+                recovery_seconds = self.wait_for_recovery(name, target, pending) - start_time
+            else:
+                time.sleep(self.rng.uniform(0.2, 2))
+        self.testbed.wait_until_whole()
+        fault = Fault(
+            name, target.log_path.stem if target else None, start_time, time.monotonic(), recovery_seconds
+        )
+        self.faults.append(fault)
+        print(fault, flush=True)
+
+    def wait_for_recovery(
+        self, name: str, target: Process | None, pending: list[tuple[Request, int]]
+    ) -> float:
+        if isinstance(target, Coordinator) and target.is_running():
+            # A paused coordinator cannot answer its own clients.
+            pending = [entry for entry in pending if entry[0].coordinator != target.log_path.stem]
+            time.sleep(LEASE_EXPIRY_SECONDS)
+
+        def list_stalled() -> list[str | None]:
+            time.sleep(0.2)
+            self.refresh_statistics(target)
+            return [
+                request.query_id
+                for request, attempt_count in pending
+                if request.end_time is None and self.get_attempt_count(request) <= max(attempt_count, 1)
+            ]
+
+        try:
+            wait_until(lambda: not list_stalled(), "the queries recover", RECOVERY_SECONDS)
+        except TimeoutError:
+            self.report_violation(
+                f"{RECOVERY_SECONDS} s after '{name}', not ended or retried: {list_stalled()}"
+            )
+        return time.monotonic()
+
+    def check_workers(self) -> None:
+        for process in self.testbed.processes:
+            process.require_running()
+        self.peak_rss_bytes = max(self.peak_rss_bytes, *self.cluster.read_peak_rss_bytes())
+        self.cluster.check_memory_cap()
+
+    def check_release(self) -> None:
+        """Let all queries end, and then ask both the coordinators and the kernel what is still held."""
+
+        def are_disks_empty() -> bool:
+            for worker, disk in self.testbed.spill_disks.items():
+                status = os.statvfs(disk)
+                if (
+                    list_open_files(worker, disk)
+                    or (status.f_blocks - status.f_bfree) * status.f_frsize > 1 << 20
+                ):
+                    return False
+            return True
+
+        self.clients.is_submitting.clear()
+        sql = "SELECT 1 FROM system.workers WHERE state <> 'lost' AND reserved_bytes + spill_bytes > 0"
+        try:
+            wait_until(lambda: not self.clients.list_unfinished(), "all queries end", 2 * RECOVERY_SECONDS)
+            wait_until(
+                lambda: (
+                    are_disks_empty() and not any(each.fetch_rows(sql) for each in self.cluster.coordinators)
+                ),
+                "all reservations and spill files are released",
+                RELEASE_SECONDS,
+            )
+        except TimeoutError as error:
+            self.report_violation(str(error))
+        self.check_workers()
+        self.refresh_statistics()
+
+    def check_record(self) -> None:
+        for request in self.clients.requests:
+            if request.digest not in (None, self.expected_digests[request.sql]):
+                self.report_violation(f"wrong answer: {request}")
+            if request.error and not self.is_error_allowed(request):
+                self.report_violation(
+                    f"query {request.query_id} failed with {request.sqlstate}: {request.error}"
+                )
+
+    def is_error_allowed(self, request: Request) -> bool:
+        faults = [
+            fault
+            for fault in self.faults
+            if fault.start_time <= (request.end_time or 0)
+            and request.start_time <= fault.end_time + REPAIR_GRACE_SECONDS
+        ]
+        has_used_all_attempts = len(faults) > 1 and self.get_attempt_count(request) >= MAX_ATTEMPT_COUNT
+        return has_used_all_attempts or any(
+            fault.name in STORE_FAULTS or fault.target == request.coordinator for fault in faults
+        )
+
+    def check_saved_results(self) -> None:
+        """A delivered result must still be there. Any other must be whole or absent."""
+        accepted = [request for request in self.clients.requests if request.query_id]
+        for request in self.rng.sample(accepted, min(len(accepted), SAVED_RESULT_SAMPLE_COUNT)):
+            sql = f"SELECT * FROM query_result('{request.query_id}')"
+            saved = send_request(self.rng.choice(self.cluster.coordinators), sql, [])
+            may_be_absent = not request.digest or request.query_id in self.injector.corrupted_query_ids
+            if saved.digest != self.expected_digests[request.sql] and not (saved.error and may_be_absent):
+                self.report_violation(f"the saved result is wrong or lost: {saved}")

@@ -1,0 +1,162 @@
+"""The faults. Each is a generator that injects it, yields its target, and repairs it when it is closed."""
+
+import os
+import random
+import threading
+import time
+from collections.abc import Callable, Generator, Iterable
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+from faults.testbed import Testbed, run_command
+from harness.process import Process
+
+Injection = Generator[Process | None, None, None]
+CORRUPTION_INTERVAL_BYTES = 4096
+
+
+def kill_process(process: Process) -> Injection:
+    process.kill()
+    try:
+        yield process
+    finally:
+        process.start()
+
+
+def pause_process(process: Process) -> Injection:
+    process.pause()
+    try:
+        yield process
+    finally:
+        process.resume()
+
+
+def freeze_disk(directory: Path, target: Process | None) -> Injection:
+    run_command("fsfreeze", "--freeze", directory)
+    try:
+        yield target
+    finally:
+        run_command("fsfreeze", "--unfreeze", directory)
+
+
+def repeat_action(action: Callable[[], None], target: Process | None) -> Injection:
+    is_repaired = threading.Event()
+
+    def run_action() -> None:
+        while not is_repaired.wait(0.05):
+            action()
+
+    thread = threading.Thread(target=run_action)
+    thread.start()
+    try:
+        yield target
+    finally:
+        is_repaired.set()
+        thread.join()
+
+
+def corrupt_files(paths: Iterable[Path], disk: Path) -> None:
+    """Overwrite one byte in every few thousand of each file that still exists on `disk`."""
+    for path in paths:
+        with suppress(OSError):
+            # A path in /proc can come to name another file, so pin the file before checking its device.
+            descriptor = os.open(path, os.O_PATH)
+            try:
+                status = os.fstat(descriptor)
+                if status.st_dev == disk.stat().st_dev:
+                    with open(f"/proc/self/fd/{descriptor}", "r+b", buffering=0) as file:
+                        for offset in range(100, min(status.st_size, 8 << 20), CORRUPTION_INTERVAL_BYTES):
+                            os.pwrite(file.fileno(), b"\xa5", offset)
+            finally:
+                os.close(descriptor)
+
+
+def list_open_files(process: Process, directory: Path) -> list[Path]:
+    """Return the process's descriptors for files below `directory`, unlinked ones included."""
+    descriptors = []
+    for descriptor in Path(f"/proc/{process.pid}/fd").iterdir():
+        with suppress(OSError):
+            if directory in descriptor.readlink().parents and descriptor.stat().st_size > 0:
+                descriptors.append(descriptor)
+    return descriptors
+
+
+class Injector:
+    def __init__(self, testbed: Testbed, rng: random.Random) -> None:
+        self.testbed, self.rng = testbed, rng
+        self.corrupted_query_ids: set[str] = set()
+        self.faults: dict[str, Callable[[], Injection]] = {
+            "kill worker": lambda: kill_process(self.choose_worker()),
+            "pause worker": lambda: pause_process(self.choose_worker()),
+            "cut worker off": partial(self.cut_worker, sent=True, received=True),
+            "cut what a worker sends": partial(self.cut_worker, sent=True, received=False),
+            "cut what a worker receives": partial(self.cut_worker, sent=False, received=True),
+            "cut two workers apart": partial(self.cut_worker, sent=True, received=True, is_pairwise=True),
+            "fill spill disk": self.fill_spill_disk,
+            "slow spill disk": self.slow_spill_disk,
+            "hang spill disk": self.hang_spill_disk,
+            "corrupt spill files": self.corrupt_spill_files,
+            "kill coordinator": lambda: kill_process(rng.choice(testbed.cluster.coordinators)),
+            "pause coordinator": lambda: pause_process(rng.choice(testbed.cluster.coordinators)),
+            "corrupt results": self.corrupt_results,
+            "hang store": lambda: freeze_disk(testbed.store, None),
+        }
+
+    def choose_worker(self) -> Process:
+        return self.rng.choice(self.testbed.cluster.workers)
+
+    def cut_worker(self, *, sent: bool, received: bool, is_pairwise: bool = False) -> Injection:
+        worker, other_worker = self.rng.sample(self.testbed.cluster.workers, 2)
+        peers = [other_worker] if is_pairwise else [peer for peer in self.testbed.processes if peer != worker]
+        links = [(worker, peer) for peer in peers if sent] + [(peer, worker) for peer in peers if received]
+        self.testbed.cut_links(links)
+        try:
+            yield worker
+        finally:
+            self.testbed.cut_links([])
+
+    def fill_spill_disk(self) -> Injection:
+        worker = self.choose_worker()
+        path = self.testbed.spill_disks[worker] / "filler"
+        with path.open("wb") as filler:
+            path.unlink()
+
+            def take_free_space() -> None:
+                status = os.fstatvfs(filler.fileno())
+                with suppress(OSError):
+                    size = os.fstat(filler.fileno()).st_size
+                    os.posix_fallocate(filler.fileno(), size, status.f_bavail * status.f_frsize)
+
+            yield from repeat_action(take_free_space, worker)
+
+    def slow_spill_disk(self) -> Injection:
+        worker = self.choose_worker()
+
+        def stall_briefly() -> None:
+            for _ in freeze_disk(self.testbed.spill_disks[worker], worker):
+                time.sleep(0.3)
+
+        return repeat_action(stall_briefly, worker)
+
+    def hang_spill_disk(self) -> Injection:
+        worker = self.choose_worker()
+        return freeze_disk(self.testbed.spill_disks[worker], worker)
+
+    def corrupt_spill_files(self) -> Injection:
+        worker = self.choose_worker()
+        disk = self.testbed.spill_disks[worker]
+        return repeat_action(lambda: corrupt_files(list_open_files(worker, disk), disk), worker)
+
+    def corrupt_results(self) -> Injection:
+        """Corrupt the parts that appear from now on, before or after their publication."""
+        results = self.testbed.store / "results"
+        old_directories = set(results.glob("*"))
+
+        def corrupt_new_parts() -> None:
+            for directory in set(results.glob("*")) - old_directories:
+                self.corrupted_query_ids.add(directory.stem)
+                with suppress(OSError):
+                    corrupt_files(directory.iterdir(), self.testbed.store)
+
+        return repeat_action(corrupt_new_parts, None)
