@@ -24,4 +24,7 @@ conjuncts that statistics did not prove. The price is that a cold scan of every 
 damaged files agreed. Reading the crate showed that it reserves memory for any list length that a footer claims and recurses
 over the schema; both abort the process, and neither unwinds.
 
-The measured figures are in `docs/tables.md`.
+The first version sampled 32 directories and 256 footers of any large table. On MinIO a cold one-partition query then took
+5.5 s, in one run on a heavily loaded machine. With 8 directories and 64 footers it took 1.5-3.4 s in four runs, under a
+different load, so the gain is not isolated. What remains is mostly the listing of the 3,000 partitions. An equality on a
+partition column could list its one prefix instead; that is not built.
