@@ -20,7 +20,7 @@ The first version allowed 32 dials at a time, each with 10 s in all. On an overl
 | Version | 100 workers | 400 workers |
 |---|---|---|
 | First | 1 retry | 2 retries, "no connection within 10s" |
-| Final | 0 retries | 0 retries in 3 runs |
+| Final | 0 retries | 0 retries in 3 runs; 1 more, at minimum credit, was stopped unfinished at 200 s |
 
 I had assumed that handshakes were simply slow. Reading the code showed a convoy as well: a worker whose own dial was
 still waiting for a permit rejected its peer's socket, and the peer held its permit while it repeated the whole TLS
