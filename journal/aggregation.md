@@ -9,7 +9,7 @@ Timings are single runs at scale 0.05 on 8 workers x 2 threads x 256 MiB, on a l
 
 | Design | `parcel_rollup` | Spilled | `route_day` partial aggregation |
 |---|---|---|---|
-| One vector for each state; tables take all memory until refused (commit 24fdb72) | 95 CPU s, 8.2 s | 490 to 530 MB | 15.6 s, 47 MiB |
+| One vector for each state; tables take all memory until refused (as in commit 24fdb72) | 95 CPU s, 8.2 s | 490 to 530 MB | 15.6 s, 47 MiB |
 | Key and states in one prefetched slot; tables limited to a quarter of the pool once they overflow | 49 CPU s, 3.4 s | 0 | 14.3 s, 24 MiB |
 
 These changes were made together, so their separate gains were not measured:

@@ -20,7 +20,7 @@ In `peak` the pool has room for about one and a half `route_day` queries.
 
 | Who may read input | Result |
 |---|---|
-| Any query, while some memory is free beyond what more urgent ones have yet to reach (commit 24fdb72) | Many queries built at once, which approaches equal shares: 52 GB spilled in 129 s, 4 GB for each `route_day`, and 10 of 15 missed an 80 s timeout. |
+| Any query, while some memory is free beyond what more urgent ones have yet to reach (as in commit 24fdb72) | Many queries built at once, which approaches equal shares: 52 GB spilled in 129 s, 4 GB for each `route_day`, and 10 of 15 missed an 80 s timeout. |
 | The same with a sixth of the pool kept free, and with the two bugs below fixed | Two ran at once. Each spilled 2.6 GB, and one finished every 10 s. |
 | The most urgent query; another only if all of it is expected to fit, or once those ahead have stopped reading | Nothing spilled, and one finished every 5 s. Chosen. |
 

@@ -15,7 +15,7 @@ use plimsoll_protocol::Result;
 use super::HashJoin;
 use super::layout::RowLayout;
 use super::matcher::Matcher;
-use super::plan::{BUILD, PROBE};
+use super::plan::{BUILD, PROBE, get_match_flags};
 use super::table::TableSet;
 use super::table_builder::{MAX_TABLE_ROWS, TableBuilder, TableCost};
 use crate::partitioner::{PartitionedPages, Radix};
@@ -96,10 +96,15 @@ impl PairJoiner {
         let hashed_side = if costs[PROBE] < costs[BUILD] { PROBE } else { BUILD };
         let row_count = pair.get_size(hashed_side).0;
 
-        // A pair's table cannot be revoked, so it takes a limited share of the pool.
+        let can_shrink = !plan.sides[BUILD].keys.is_empty()
+            && row_count as f64 <= MAX_SHRINK_RATIO * pair.parent_row_count as f64;
+
+        // A pair's table cannot be revoked, so it takes a limited share of the pool. Each stripe reads the
+        // streamed side again, so a pair that cannot be split gets a larger one.
+        let pool_divisor = if can_shrink { 2 * context.lane_count } else { 2 };
         let mut reserved_bytes = costs[hashed_side]
             .saturating_sub(context.table_scratch_bytes)
-            .min(context.memory.get_pool_capacity_bytes() / (2 * context.lane_count));
+            .min(context.memory.get_pool_capacity_bytes() / pool_divisor);
         let mut reservation = context.reservation.create_sibling();
         while !reservation.try_grow_revoking(reserved_bytes) {
             reserved_bytes =
@@ -109,8 +114,6 @@ impl PairJoiner {
         let stripe_count =
             costs[hashed_side].div_ceil(budget_bytes).max(row_count.div_ceil(MAX_TABLE_ROWS / 2) as usize);
 
-        let can_shrink = !plan.sides[BUILD].keys.is_empty()
-            && row_count as f64 <= MAX_SHRINK_RATIO * pair.parent_row_count as f64;
         if let Some(radix) = pair
             .radix
             .get_child(context, row_count)
@@ -229,7 +232,16 @@ impl PairJoiner {
         } else if streamed_side.is_tracked() {
             let rewritten = PartitionedPages::new(context, 1);
             pages.drain_batches(*partition, &streamed_side.types, |batch| {
-                rewritten.append_batch(0, &match_batch(batch, output)?)
+                let batch = match_batch(batch, output)?;
+                if plan.emits_pairs || plan.sides[hashed_side].is_tracked() {
+                    return rewritten.append_batch(0, &batch);
+                }
+                // One match settles a row of a semi, anti or mark join.
+                let flags = get_match_flags(&batch.columns[batch.columns.len() - 1]);
+                let select =
+                    |flag| batch.filter_rows(&flags.iter().map(|&other| Some(other == flag)).collect());
+                plan.emit_rows(1 - hashed_side, &select(1)?, output)?;
+                rewritten.append_batch(0, &select(0)?)
             })?;
             *streamed = StreamedRows { pages: rewritten, partition: 0 };
         } else {
