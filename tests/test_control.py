@@ -24,7 +24,7 @@ from harness.workload import draw_query
 
 JOIN_SQL = draw_query("top_customers", random.Random(0)).sql
 # It compares 36 trillion pairs of rows, so it runs until it is cancelled.
-ENDLESS_SQL = "SELECT count(*) FROM scan_events a JOIN scan_events b ON a.parcel_id + b.parcel_id = -1"
+ENDLESS_SQL = "SELECT count(*) FROM scan_events a JOIN scan_events b ON a.depot_id + b.depot_id = -1"
 SPILLING = ("--refusal-probability=0.2",)
 CLIENT_COUNT = 6
 
@@ -252,6 +252,19 @@ def test_cancellation_releases_everything(config, tmp_path, method):
 def test_runaway_query_does_not_starve_later_queries(config, expected_rows, tmp_path):
     with Cluster(config, tmp_path) as cluster, run_endless_query(cluster):
         assert_same_rows(cluster.fetch_rows(JOIN_SQL), expected_rows, ordered=True)
+
+
+def test_query_past_its_spill_quota_fails_alone(config, expected_rows, tmp_path):
+    config = replace(config, worker_arguments=[*SPILLING, "--query-spill-quota=64MB"])
+    sql = "SELECT count(DISTINCT concat(repeat(md5(parcel_id::text), 20), scanned_at::text)) FROM scan_events"
+    with Cluster(config, tmp_path) as cluster:
+        with run_load(cluster, expected_rows), pytest.raises(psycopg.Error, match="spill quota") as failure:
+            cluster.fetch_rows(sql)
+        assert failure.value.sqlstate == "53400"
+        assert set(list_queries(cluster, "attempt_count") + list_queries(cluster, "attempt_count", sql)) == {
+            (1,)
+        }
+        cluster.wait_until_released()
 
 
 def test_300_queries_at_once_finish_or_are_refused(config, expected_rows, tmp_path):
