@@ -31,6 +31,9 @@ on 20 of 41 (some of them documented limits). The serious defects were all at th
 - A correlated reference records its column's type before the inputs of a UNION are unified. The value was then cast
   back to the first input's type. The random queries found it, as an overflow in 6 of 2,995; with decimals it would
   have rounded silently. Type resolution now carries the outer schemas.
+- sqlparser's PostgreSQL dialect parses each function argument twice, to see whether it is a name. 16 nested calls
+  took 0.75 s and 22 took 38 s. I first blamed our own type inference; a profile showed the parser. The dialect now
+  omits that feature and limits the parser's steps.
 - Rewriting every INTERVAL literal broke window frames, where DataFusion accepts only a bare literal.
 
 A throwaway generator then drew 3,000 single calls with random arguments, in two time zones. 26 differed: 10 quotients

@@ -1,6 +1,7 @@
 //! sqlparser's PostgreSQL dialect, with the operators that it lacks or gives the wrong precedence.
 
 use std::any::TypeId;
+use std::cell::Cell;
 
 use datafusion::sql::sqlparser::ast::{Expr, UnaryOperator};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
@@ -12,8 +13,18 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::syntax::{build_call, negate_if};
 
+/// The parser backtracks, which takes exponential time on some nested input. The dialect therefore limits
+/// its steps, and lacks `supports_named_fn_args_with_expr_name`, which parses each argument twice.
 #[derive(Debug)]
-pub struct SqlDialect;
+pub struct SqlDialect {
+    remaining_operand_count: Cell<usize>,
+}
+
+impl SqlDialect {
+    pub fn new(sql: &str) -> Self {
+        Self { remaining_operand_count: Cell::new(10_000 + 2 * sql.len()) }
+    }
+}
 
 macro_rules! delegate_methods {
     ($($name:ident($($argument:ident: $argument_type:ty)?) -> $result:ty,)*) => {$(
@@ -43,7 +54,7 @@ impl Dialect for SqlDialect {
         supports_filter_during_aggregation() -> bool,
         supports_group_by_expr() -> bool,
         supports_interval_options() -> bool,
-        supports_named_fn_args_with_expr_name() -> bool,
+
         supports_nested_comments() -> bool,
         supports_notnull_operator() -> bool,
         supports_numeric_literal_underscores() -> bool,
@@ -60,6 +71,10 @@ impl Dialect for SqlDialect {
     }
 
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        let Some(remaining_count) = self.remaining_operand_count.get().checked_sub(1) else {
+            return Some(Err(ParserError::RecursionLimitExceeded));
+        };
+        self.remaining_operand_count.set(remaining_count);
         // A sign binds more tightly than `^`.
         if parser.consume_token(&Token::Minus) {
             let operand = parser.parse_subexpr(self.prec_value(Precedence::AtTz));

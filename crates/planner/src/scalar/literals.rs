@@ -1,8 +1,7 @@
 //! The types of literals.
 
 use datafusion::sql::sqlparser::ast::{
-    DataType as SqlType, Expr, Interval, SelectItem, SetExpr, UnaryOperator, Value, ValueWithSpan,
-    WindowFrameBound, WindowSpec,
+    Expr, Interval, SelectItem, SetExpr, UnaryOperator, Value, ValueWithSpan,
 };
 
 use super::sql_types::build_named_cast;
@@ -22,45 +21,19 @@ pub(super) fn rewrite_number(digits: String) -> Expr {
     if digit_count > 38 { build_named_cast(build_text(digits), "Float64") } else { build_number(digits) }
 }
 
-/// Returns the text of an interval literal, and the field after it, which is the unit of a bare number.
-fn split_interval(interval: Interval) -> (Expr, Option<String>) {
+/// A field after the literal is the unit of a bare number, and the precision of the value.
+pub(super) fn rewrite_interval(interval: Interval) -> Expr {
     let unit = interval.last_field.or(interval.leading_field).map(|field| field.to_string().to_lowercase());
-    match (*interval.value, &unit) {
+    let value = match (*interval.value, &unit) {
         (
             Expr::Value(ValueWithSpan {
                 value: Value::SingleQuotedString(text) | Value::Number(text, _),
                 ..
             }),
-            Some(name),
-        ) if text.trim().parse::<f64>().is_ok() => (build_text(format!("{text} {name}")), unit),
-        (value, _) => (value, unit),
-    }
-}
-
-/// DataFusion takes no call as the offset of a window frame. It parses the text of a number token in the type
-/// that the ORDER BY key needs, so an interval is passed as one.
-pub(super) fn protect_frame_offsets(window: &mut WindowSpec) {
-    let bounds = window
-        .window_frame
-        .iter_mut()
-        .flat_map(|frame| [&mut frame.start_bound].into_iter().chain(&mut frame.end_bound));
-    for bound in bounds {
-        if let WindowFrameBound::Preceding(Some(offset)) | WindowFrameBound::Following(Some(offset)) = bound {
-            let text = match (**offset).clone() {
-                Expr::Interval(interval) => split_interval(interval).0,
-                Expr::Cast { expr, data_type: SqlType::Interval { .. }, .. } => *expr,
-                other => other,
-            };
-            if let Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) = text {
-                **offset = build_number(text);
-            }
-        }
-    }
-}
-
-/// The field after the literal is also the value's precision.
-pub(super) fn rewrite_interval(interval: Interval) -> Expr {
-    let (value, unit) = split_interval(interval);
+            Some(unit),
+        ) if text.trim().parse::<f64>().is_ok() => build_text(format!("{text} {unit}")),
+        (value, _) => value,
+    };
     let value = build_named_cast(value, "Interval(MonthDayNano)");
     match unit.filter(|unit| !unit.starts_with("second") && !unit.starts_with("week")) {
         Some(unit) => build_call("date_trunc", [build_text(unit), value]),

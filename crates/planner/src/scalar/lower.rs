@@ -15,7 +15,7 @@ use super::operators::convert_operator;
 use crate::convert_error;
 
 /// BETWEEN, NULLIF and simple CASE repeat an operand, so nesting them grows an expression exponentially.
-const MAX_EXPRESSION_NODES: usize = 1 << 20;
+const MAX_EXPRESSION_NODES: usize = 1 << 18;
 const COMPARISONS: &[&str] = &["=", "<>", "<", "<=", ">", ">=", "between", "in"];
 
 /// Binds `expr`, which has no subquery, aggregate or window function, to the columns of `schema`.

@@ -4,12 +4,12 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, CastKind, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, Ident, NamedWindowExpr, ObjectName, Query, Select, Statement, Subscript, TableFactor,
-    TrimWhereField, UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut, WindowType,
+    FunctionArguments, Ident, ObjectName, Query, Statement, Subscript, TableFactor, TrimWhereField,
+    UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut,
 };
 use plimsoll_protocol::{Error, Result, bail, error};
 
-use super::literals::{protect_frame_offsets, rewrite_interval, rewrite_number, type_output_literals};
+use super::literals::{rewrite_interval, rewrite_number, type_output_literals};
 use super::row_comparison::rewrite_comparison;
 use super::series::wrap_series_arguments;
 use super::sql_types::{build_cast, build_named_cast};
@@ -24,22 +24,6 @@ struct Rewriter;
 
 impl VisitorMut for Rewriter {
     type Break = Error;
-
-    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
-        for definition in &mut select.named_window {
-            if let NamedWindowExpr::WindowSpec(window) = &mut definition.1 {
-                protect_frame_offsets(window);
-            }
-        }
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        if let Expr::Function(Function { over: Some(WindowType::WindowSpec(window)), .. }) = expr {
-            protect_frame_offsets(window);
-        }
-        ControlFlow::Continue(())
-    }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         match rewrite_expr(std::mem::replace(expr, build_null())) {
@@ -312,8 +296,7 @@ fn order_interval_arguments(arguments: FunctionArguments) -> Result<Vec<Expr>> {
     };
     for (position, argument) in list.args.into_iter().enumerate() {
         let (index, value) = match argument {
-            FunctionArg::Named { name, arg, .. }
-            | FunctionArg::ExprNamed { name: Expr::Identifier(name), arg, .. } => (find_parameter(name), arg),
+            FunctionArg::Named { name, arg, .. } => (find_parameter(name), arg),
             FunctionArg::ExprNamed { arg, .. } => (None, arg),
             FunctionArg::Unnamed(arg) => (Some(position), arg),
         };

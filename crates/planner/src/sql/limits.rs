@@ -23,7 +23,7 @@ const MAX_COLUMN_COUNT: usize = 1664;
 const MAX_ARRAY_DIMENSIONS: usize = 6;
 
 pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
-    let tokens = Tokenizer::new(&SqlDialect, sql).tokenize_with_location();
+    let tokens = Tokenizer::new(&SqlDialect::new(sql), sql).tokenize_with_location();
     let tokens = tokens.map_err(|source| error!(Syntax, "syntax error: {source}"))?;
     // The parser nests a type once for each `[]`, without counting.
     let mut dimension_count = 0;

@@ -33,7 +33,8 @@ pub fn parse_sql(sql: &str) -> Result<Vec<Statement>> {
     stacker::grow(PLANNING_STACK_BYTES, || {
         let mut tokens = limits::tokenize(sql)?;
         expand_table_command(&mut tokens);
-        let builder = DFParserBuilder::new(tokens).with_dialect(&SqlDialect);
+        let dialect = SqlDialect::new(sql);
+        let builder = DFParserBuilder::new(tokens).with_dialect(&dialect);
         let mut parser = builder.with_recursion_limit(MAX_NESTING).build().map_err(convert_error)?;
         let mut statements = Vec::from(parser.parse_statements().map_err(convert_error)?);
         for statement in &mut statements {
