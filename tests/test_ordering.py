@@ -1,0 +1,44 @@
+"""Sorts, windows and ordered aggregates equal DuckDB's answers when one partition exceeds a worker's pool."""
+
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.reference import assert_matches_duckdb
+
+ORDER = "ORDER BY dwell_seconds DESC, parcel_id NULLS FIRST, scanned_at, depot_id, event_type"
+# Widens the 6 million events to several times the pool.
+EVENTS = "(SELECT *, repeat(CAST(scanned_at AS TEXT), 2) AS note FROM scan_events) events"
+
+QUERIES = {
+    "offset": f"SELECT * FROM {EVENTS} {ORDER} OFFSET 5000000 LIMIT 1000",
+    "ranking": f"""
+        SELECT * FROM (
+            SELECT parcel_id, note, row_number() OVER w AS n, cume_dist() OVER w, ntile(7) OVER w,
+                   lag(note, 1000000) OVER w, sum(dwell_seconds) OVER w
+            FROM {EVENTS} WINDOW w AS ({ORDER})) numbered
+        WHERE n % 10007 = 0 ORDER BY n""",
+    "percentiles": f"""
+        SELECT percentile_disc(0.9) WITHIN GROUP (ORDER BY note),
+               percentile_cont(0.5) WITHIN GROUP (ORDER BY dwell_seconds), count(*)
+        FROM {EVENTS}""",
+}
+
+
+@pytest.fixture(scope="module")
+def cluster(freight, tmp_path_factory):
+    with Cluster(ClusterConfig(data=freight), tmp_path_factory.mktemp("state")) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("name", QUERIES)
+def test_spilled_answer_matches_duckdb(cluster, freight_reference, name):
+    assert assert_matches_duckdb(cluster, freight_reference, QUERIES[name], ordered=True)
+    spilled_bytes_by_sql = dict(cluster.fetch_rows("SELECT sql, spilled_bytes FROM system.queries"))
+    assert spilled_bytes_by_sql[QUERIES[name].strip()] > 0
+    cluster.check_memory_cap()
+    cluster.wait_until_released()
+
+
+def test_a_full_sort_is_ordered_across_workers(cluster, freight_reference):
+    sql = "SELECT tracking_number, price FROM parcels ORDER BY price DESC, tracking_number"
+    assert_matches_duckdb(cluster, freight_reference, sql, ordered=True)
