@@ -28,7 +28,13 @@ workers: two counts over the subquery decide the third truth value.
 ## Results
 
 On the first run in which the scalar functions and the window operator existed, all 22 TPC-H and all 99 TPC-DS queries
-equalled DuckDB, at scale factors 0.1 and 1.
+equalled DuckDB, at scale factors 0.1 and 1. TPC-H at scale factor 10 did too, on 4 workers at 200 MB. Its geometric
+mean was 1.05 times DuckDB's time, and TPC-DS's 1.24 and 1.48 in two runs; all three are single runs on a machine at a
+load of over 100, with the planner compiled without full optimization, so they show only that no plan is far off.
+
+A throw-away generator of deeply correlated queries (in commit `cdb4ee7`) then found no wrong answer in 3,100 queries,
+and 3 refusals with one cause, since fixed. A list of everyday statements found two misreadings that it could not: `DISTINCT ON (1)` taken
+for a constant, and `count(t.*)` taken for `count(*)`.
 
 ## Wrong guesses
 

@@ -37,3 +37,13 @@ with a broadcast of the matching build rows. That costs two more exchanges in ev
 stateful operator went from 256 to 128 KiB. If a join emits build rows, only the first branch can do so. That is right
 only if every probe key reaches it once, which needs distinct hashes: one integer key, with NULLs dropped first, because
 NULL shares its hash with one integer. `tests/test_hot_keys.py` checks the answers; the speed-up is not measured.
+
+The first version failed with "spool is missing" if the build side was empty: the join then skips its probe stage, which
+had been assumed to run. The tests with hot keys all had build rows; running the SQL files on 16 workers found it.
+On the freight data with 16 workers the 5% key stays under the router's threshold of twice the mean share, and the
+second branch reads nothing.
+
+## Memory estimates
+
+They are rough. At scale 0.05, `parcel_rollup` is estimated at 529 MiB a worker against 120 measured, because footers
+make `parcel_id` look unique, and `undelivered` at 45 against 85. A partial aggregation's table is not counted.

@@ -64,8 +64,12 @@ def test_join_of_hot_rows_is_exact(connection, tables, name):
         "SELECT key, count(*), sum(id), min(id) FROM events GROUP BY key",
         """SELECT count(*), sum(id) FROM parcels p
            WHERE id < 9000 AND EXISTS (SELECT 1 FROM events e WHERE e.key = p.key)""",
+        # The build side is empty, so the probe stage never starts; and then empty on all workers but one.
+        f"{SUMMARY} FROM events e JOIN parcels p ON e.key = p.key WHERE p.weight * p.weight = 3",
+        f"{SUMMARY} FROM events e JOIN parcels p ON e.key = p.key WHERE p.id * p.id = {4 * HOT_KEY**2}",
+        "SELECT count(*) FROM (SELECT e.id FROM events e JOIN parcels p ON e.key = p.key LIMIT 200000) s",
     ],
 )
-def test_hot_rows_are_merged_or_dropped_exactly(connection, tables, sql):
+def test_hot_rows_are_merged_or_skipped_exactly(connection, tables, sql):
     assert_same_rows(connection.execute(sql).fetchall(), connect_duckdb(tables).execute(sql).fetchall())
     assert "hot" in explain(connection, "EXPLAIN", sql)

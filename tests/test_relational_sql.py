@@ -59,7 +59,7 @@ def fetch_rows(connection, sql, distribution):
     return connection.execute(sql).fetchall()
 
 
-@pytest.mark.parametrize("sql", read_queries())
+@pytest.mark.parametrize("sql", list(read_queries()))
 def test_query_equals_duckdb(connection, reference, sql):
     expected = round_fractions(reference.execute(sql).fetchall())
     _, has_order, suffix = sql.rpartition("ORDER BY")

@@ -250,14 +250,13 @@ impl<'a> StageRunner<'a> {
                 NodeKind::Values(rows) => run_source(Arc::new(Values::new(rows, types)?)).await,
                 NodeKind::Receive(producer) => self.receive(run, *producer, output).await,
                 NodeKind::ReadSpool(stage) => {
-                    let spool = self
-                        .attempt
-                        .spools
-                        .lock()
-                        .get(stage)
-                        .cloned()
-                        .ok_or_else(|| error!(Internal, "spool {stage} is missing"))?;
-                    run_source(spool.create_reader()).await
+                    let spool = self.attempt.spools.lock().get(stage).cloned();
+                    match (spool, &self.attempt.spec.plan.stages[*stage as usize].output) {
+                        (Some(spool), _) => run_source(spool.create_reader()).await,
+                        // An exchange that every consumer closed before it started has kept no hot rows.
+                        (None, Output::Exchange { .. }) => Ok(()),
+                        (None, _) => Err(error!(Internal, "spool {stage} is missing")),
+                    }
                 }
                 NodeKind::Filter { input, predicate } => {
                     run_input(Link::new_streaming(Filter::new(predicate, &input.types)?, context)).await
