@@ -3,7 +3,7 @@
 use std::io::ErrorKind::{DirectoryNotEmpty, NotFound};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -38,6 +38,8 @@ pub struct Store {
     pub(crate) part_cache_bytes: Arc<Semaphore>,
     pub(crate) part_read_permits: Arc<Semaphore>,
     pub(crate) catalog: Arc<Mutex<Arc<Catalog>>>,
+    /// When each blocking file access that is in progress started.
+    access_starts: Arc<Mutex<Vec<Instant>>>,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -61,11 +63,31 @@ impl Store {
             part_cache_bytes: Arc::new(Semaphore::new(PART_CACHE_BYTES)),
             part_read_permits: Arc::new(Semaphore::new(MAX_PART_READ_COUNT)),
             catalog: Arc::default(),
+            access_starts: Arc::default(),
         })
     }
 
     pub fn get_url(&self) -> &str {
         &self.url
+    }
+
+    /// Returns whether a file access has outlasted the timeout of a request. Such an access cannot be
+    /// interrupted, so a worker reports this instead, and its coordinators move or fail its queries.
+    pub fn is_stalled(&self) -> bool {
+        self.access_starts.lock().iter().any(|start| start.elapsed() > REQUEST_TIMEOUT)
+    }
+
+    /// Runs a blocking file access on a compute thread.
+    pub(crate) fn access_file<T>(&self, access: impl FnOnce() -> T) -> T {
+        self.storage.notify_before_io();
+        let start = Instant::now();
+        self.access_starts.lock().push(start);
+        let value = access();
+        let mut starts = self.access_starts.lock();
+        if let Some(index) = starts.iter().position(|other| *other == start) {
+            starts.swap_remove(index);
+        }
+        value
     }
 
     /// Initializes an empty store, and checks its format version and that it honours conditional create.

@@ -98,14 +98,15 @@ impl PartFile {
 
     fn save(&mut self) -> io::Result<()> {
         let (store, key) = (self.destination.store.clone(), self.key.clone());
-        let file = self.write_buffer()?;
-        store.storage.notify_before_io();
+        let file = store.access_file(|| self.write_buffer())?;
         let Some(directory) = &store.directory else {
             return store.storage.block_on(upload_file(&store, &key, file)).map_err(io::Error::other);
         };
-        file.sync_all()?;
-        let path = directory.join(&key);
-        path.ancestors().skip(1).take(2).try_for_each(|parent| File::open(parent)?.sync_all())
+        store.access_file(|| {
+            file.sync_all()?;
+            let path = directory.join(&key);
+            path.ancestors().skip(1).take(2).try_for_each(|parent| File::open(parent)?.sync_all())
+        })
     }
 
     fn write_buffer(&mut self) -> io::Result<&mut File> {
@@ -130,8 +131,7 @@ impl Write for PartFile {
         if self.destination.target == ResultTarget::Memory {
             self.buffer.extend_from_slice(bytes);
         } else if self.buffer.len() + bytes.len() > BUFFER_BYTES {
-            self.destination.store.storage.notify_before_io();
-            self.write_buffer()?.write_all(bytes)?;
+            self.destination.store.clone().access_file(|| self.write_buffer()?.write_all(bytes))?;
         } else {
             self.buffer.reserve_exact(BUFFER_BYTES - self.buffer.len());
             self.buffer.extend_from_slice(bytes);

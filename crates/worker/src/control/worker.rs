@@ -49,7 +49,7 @@ pub struct Worker {
     spill_directory: Arc<SpillDirectory>,
     transport: Arc<Transport>,
     /// The store's URL comes from the first coordinator that answers.
-    executor: OnceCell<(String, Executor)>,
+    executor: OnceCell<(Store, Executor)>,
     control: Mutex<Control>,
 }
 
@@ -90,18 +90,19 @@ impl Worker {
         let create_executor = async || {
             let storage =
                 Storage::new(Handle::current(), crate::release_cpu).fit_to_scratch(self.budget.scratch_bytes);
+            let store = Store::open(&storage, url).await?;
             let executor = Executor::new(ExecutorConfig {
                 thread_count: self.config.get_thread_count(),
                 scratch_bytes: self.budget.scratch_bytes,
                 pool: self.pool.clone(),
                 spill_directory: self.spill_directory.clone(),
                 transport: Some(self.transport.clone()),
-                store: Store::open(&storage, url).await?,
+                store: store.clone(),
                 storage,
             });
-            Result::<_>::Ok((url.to_owned(), executor))
+            Result::<_>::Ok((store, executor))
         };
-        let (own_url, _) = self.executor.get_or_try_init(create_executor).await?;
+        let own_url = self.executor.get_or_try_init(create_executor).await?.0.get_url();
         if own_url != url {
             bail!(
                 InvalidArgument,
@@ -139,7 +140,8 @@ impl Worker {
             reserved_bytes: self.pool.get_reserved_bytes() as u64,
             spill_bytes: self.spill_directory.get_used_bytes(),
             is_draining: self.draining.is_cancelled(),
-            is_disk_stalled: self.spill_directory.get_stall_duration() > DISK_STALL_TIMEOUT,
+            is_disk_stalled: self.spill_directory.get_stall_duration() > DISK_STALL_TIMEOUT
+                || self.executor.get().is_some_and(|(store, _)| store.is_stalled()),
         }
     }
 
