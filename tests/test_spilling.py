@@ -13,7 +13,7 @@ import pytest
 from harness.cluster import Cluster, ClusterConfig
 from harness.reference import assert_matches_duckdb, connect_duckdb
 
-ROW_BYTES = 100_000
+ROW_BYTES = 200_000
 HOT_ROW_COUNT = int(os.environ.get("PLIMSOLL_TEST_HOT_KEY_MB", "220")) * 1_000_000 // ROW_BYTES
 # Few pairs pass, and both wide columns must reach the join's output.
 PAIRS = """SELECT count(*), count(a.id), count(b.id), sum(a.id - b.id), count(*) FILTER (WHERE a.text < b.text)
