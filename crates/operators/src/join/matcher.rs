@@ -34,6 +34,8 @@ struct Probe<'a, 'b> {
     /// The decoded bytes of each streamed row, if pairs vary too much in size to be limited by count.
     row_bytes: Option<Vec<usize>>,
     max_pair_count: usize,
+    /// The pairs that fit in a batch without their strings.
+    max_fixed_pair_count: usize,
     output: &'b mut dyn Output,
 }
 
@@ -51,6 +53,7 @@ impl<'a> Matcher<'a> {
         let max_pair_bytes = batch.bound_row_bytes() + self.max_hashed_row_bytes;
         let fixed_pair_bytes = batch.get_fixed_row_bytes() + self.get_fixed_hashed_bytes();
         let has_outliers = max_pair_bytes > 4 * fixed_pair_bytes;
+        let count_pairs = |pair_bytes: usize| (MAX_BATCH_BYTES / pair_bytes.max(1)).clamp(1, MAX_BATCH_ROWS);
         let mut probe = Probe {
             matcher: self,
             batch: &batch,
@@ -61,9 +64,8 @@ impl<'a> Matcher<'a> {
                 .filter(|_| side.is_tracked())
                 .map_or(Vec::new(), |column| get_match_flags(column).to_vec()),
             row_bytes: has_outliers.then(|| batch.compute_row_bytes()),
-            max_pair_count: (MAX_BATCH_BYTES
-                / if has_outliers { fixed_pair_bytes } else { max_pair_bytes }.max(1))
-            .clamp(1, MAX_BATCH_ROWS),
+            max_pair_count: count_pairs(if has_outliers { fixed_pair_bytes } else { max_pair_bytes }),
+            max_fixed_pair_count: count_pairs(fixed_pair_bytes),
             output,
         };
         match &matches.run_lengths {
@@ -166,9 +168,25 @@ impl<'a> Probe<'a, '_> {
         is_matched
     }
 
-    /// Processes candidate pairs in slices that fit in a batch.
-    fn process_pairs(&mut self, mut probe_rows: &[u32], mut rows: &[Row<'a>]) -> Result<()> {
+    fn process_pairs(&mut self, probe_rows: &[u32], rows: &[Row<'a>]) -> Result<()> {
         self.matcher.counters.pair_count.fetch_add(rows.len() as u64, Relaxed);
+        if self.matcher.plan.condition.as_ref().is_some_and(|condition| condition.reads_strings) {
+            return self.split_pairs(probe_rows, rows, Self::test_pairs);
+        }
+        let count = self.max_fixed_pair_count;
+        probe_rows
+            .chunks(count)
+            .zip(rows.chunks(count))
+            .try_for_each(|(probe_rows, rows)| self.test_pairs(probe_rows, rows))
+    }
+
+    /// Calls `visit` with slices of the pairs whose whole rows fit in a batch.
+    fn split_pairs(
+        &mut self,
+        mut probe_rows: &[u32],
+        mut rows: &[Row<'a>],
+        visit: impl Fn(&mut Self, &[u32], &[Row<'a>]) -> Result<()>,
+    ) -> Result<()> {
         while !rows.is_empty() {
             let count = match &self.row_bytes {
                 None => rows.len().min(self.max_pair_count),
@@ -182,7 +200,7 @@ impl<'a> Probe<'a, '_> {
                     Batch::count_fitting_rows(pair_bytes, MAX_BATCH_BYTES).0
                 }
             };
-            self.test_pairs(&probe_rows[..count], &rows[..count])?;
+            visit(self, &probe_rows[..count], &rows[..count])?;
             (probe_rows, rows) = (&probe_rows[count..], &rows[count..]);
         }
         Ok(())
@@ -222,8 +240,10 @@ impl<'a> Probe<'a, '_> {
         if !plan.emits_pairs || rows.is_empty() {
             return self.output.yield_cpu();
         }
-        let batch = self.gather_pairs(plan.output.iter().flatten(), probe_rows, rows)?;
-        batch.split_to_limits().into_iter().try_for_each(|batch| self.output.emit(batch))
+        self.split_pairs(probe_rows, rows, |probe, probe_rows, rows| {
+            let batch = probe.gather_pairs(plan.output.iter().flatten(), probe_rows, rows)?;
+            batch.split_to_limits().into_iter().try_for_each(|batch| probe.output.emit(batch))
+        })
     }
 
     fn gather_pairs<'c>(

@@ -37,6 +37,7 @@ pub struct Side {
 pub struct Condition {
     pub predicate: CompiledExpr,
     pub inputs: Vec<SideColumn>,
+    pub reads_strings: bool,
 }
 
 pub struct JoinPlan {
@@ -215,6 +216,7 @@ fn compile_condition(
     });
     Ok(Some(Condition {
         predicate: CompiledExpr::compile(&predicate, &input_types)?,
+        reads_strings: input_types.iter().any(Strings::is_string_type),
         inputs: inputs.collect(),
     }))
 }
