@@ -40,3 +40,16 @@ pending state, decides whether it may delete.
 The first rule for tables was "delete what the catalog does not refer to". Writing the restore procedure showed that
 this turns an incomplete catalog into data loss within 20 seconds. The rule is now "delete what the catalog records as
 ended, and does not refer to".
+
+## Power loss, on one machine
+
+The store was put on a loop-mounted ext4. Eight clients saved results and created tables, and the file system was shut
+down without flushing its journal (`EXT4_IOC_SHUTDOWN` with `NOLOGFLUSH`), eight times. After each remount everything
+that had been reported as saved was read back in full: 366 results and 145 tables, none missing or wrong. A file written
+without `fsync` just before each shutdown was lost all eight times, so the check can fail. This does not cover separate
+machines, a network file system or S3.
+
+## A hung directory
+
+A worker's writes to a directory store block, and had no deadline, so queries hung while the file system was frozen. The
+worker now reports a write of over 20 seconds as a stalled disk. In the fault test every query then ended within 31 seconds.
