@@ -1,14 +1,17 @@
 //! The types of literals.
 
+use std::collections::BTreeSet;
+
 use datafusion::sql::sqlparser::ast::{
-    Expr, Interval, SelectItem, SetExpr, UnaryOperator, Value, ValueWithSpan,
+    DateTimeField, Expr, Interval, SelectItem, SetExpr, UnaryOperator, Value, ValueWithSpan,
 };
 
 use super::sql_types::build_named_cast;
-use super::syntax::{build_call, build_null, build_number, build_text};
+use super::syntax::{build_call, build_null, build_number, build_text, get_function_name, list_arguments};
 
 /// The longest VALUES entry that is repeated to give its type to the quoted literals of its column.
 const MAX_MODEL_BYTES: usize = 200;
+const MAX_MODEL_COUNT: usize = 8;
 
 /// A number that needs more than 38 digits is a float.
 pub(super) fn rewrite_number(digits: String) -> Expr {
@@ -23,6 +26,7 @@ pub(super) fn rewrite_number(digits: String) -> Expr {
 
 /// A field after the literal is the unit of a bare number, and the precision of the value.
 pub(super) fn rewrite_interval(interval: Interval) -> Expr {
+    let has_no_hours = interval.leading_field == Some(DateTimeField::Minute) && interval.last_field.is_some();
     let unit = interval.last_field.or(interval.leading_field).map(|field| field.to_string().to_lowercase());
     let value = match (*interval.value, &unit) {
         (
@@ -32,6 +36,12 @@ pub(super) fn rewrite_interval(interval: Interval) -> Expr {
             }),
             Some(unit),
         ) if text.trim().parse::<f64>().is_ok() => build_text(format!("{text} {unit}")),
+        (Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }), _)
+            if has_no_hours && text.matches(':').count() == 1 =>
+        {
+            let (sign, clock) = text.split_at(text.rfind([' ', '+', '-']).map_or(0, |index| index + 1));
+            build_text(format!("{sign}0:{clock}"))
+        }
         (value, _) => value,
     };
     let value = build_named_cast(value, "Interval(MonthDayNano)");
@@ -75,22 +85,37 @@ fn type_integer(expr: &mut Expr) {
     }
 }
 
-/// A quoted literal takes the type of another entry in its column, by sharing a CASE with it.
-fn type_column(mut entries: Vec<&mut Expr>) {
+/// Gives the entries of a VALUES column PostgreSQL's common type, by making each share a CASE with *models*:
+/// a NULL of each type that an entry is cast to and, for a quoted literal, another entry.
+fn type_column(entries: Vec<&mut Expr>) {
     let is_quoted = |entry: &Expr| {
         matches!(entry, Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(_), .. }))
     };
     let is_model = |entry: &&&mut Expr| {
         !is_quoted(entry) && ***entry != build_null() && entry.to_string().len() <= MAX_MODEL_BYTES
     };
-    let model = entries.iter().find(is_model).map(|entry| (**entry).clone());
-    for entry in &mut entries {
-        match &model {
-            Some(model) if is_quoted(entry) => {
-                **entry =
-                    build_call("case", [Expr::value(Value::Boolean(false)), model.clone(), entry.clone()])
-            }
-            _ => type_integer(entry),
+    let first_model = entries.iter().find(is_model).map(|entry| (**entry).clone());
+    let cast_types: BTreeSet<_> = entries.iter().filter_map(|entry| get_cast_type(entry)).collect();
+    for entry in entries {
+        let own_type = get_cast_type(entry);
+        let other_types = cast_types.iter().filter(|&cast_type| Some(cast_type) != own_type.as_ref());
+        let nulls = other_types
+            .take(MAX_MODEL_COUNT)
+            .map(|cast_type| build_call("cast", [build_null(), cast_type.clone()]));
+        let models: Vec<_> = nulls.chain(first_model.iter().filter(|_| is_quoted(entry)).cloned()).collect();
+        if models.is_empty() {
+            type_integer(entry);
+        } else {
+            let branches = models.into_iter().flat_map(|model| [Expr::value(Value::Boolean(false)), model]);
+            *entry = build_call("case", branches.chain([entry.clone()]));
         }
     }
+}
+
+/// Returns the type argument of a rewritten cast.
+fn get_cast_type(expr: &Expr) -> Option<Expr> {
+    let Expr::Function(function) = expr else { return None };
+    get_function_name(&function.name)
+        .filter(|name| name == "cast")
+        .and_then(|_| list_arguments(function)?.pop())
 }

@@ -5,11 +5,11 @@ use plimsoll_protocol::{Result, bail};
 
 use super::syntax::{build_call, build_null, build_operation, build_text, negate_if, remove_parentheses};
 
-/// A comparison of rows or with an array repeats its operands.
+/// The comparisons repeat their left operands. This limits the copies in one statement.
 const MAX_REPEATED_BYTES: usize = 1 << 20;
 
 /// Expands comparisons of rows, and comparisons with the elements of an array literal.
-pub(super) fn rewrite_comparison(expr: Expr) -> Result<Expr> {
+pub(super) fn rewrite_comparison(expr: Expr, repeated_bytes: &mut usize) -> Result<Expr> {
     use BinaryOperator::{And, Eq, NotEq, Or};
     let build_in = |value: &Expr, list: &[Expr], negated| Expr::InList {
         expr: Box::new(value.clone()),
@@ -42,12 +42,13 @@ pub(super) fn rewrite_comparison(expr: Expr) -> Result<Expr> {
         }
         _ => return Ok(expr),
     };
-    if count_sql_bytes(value) * elements.len() > MAX_REPEATED_BYTES
-        || elements.iter().any(|element| count_sql_bytes(element) > MAX_REPEATED_BYTES)
-    {
+    // An ordering of rows uses each entry of both twice.
+    *repeated_bytes += elements.len() * value.to_string().len()
+        + elements.iter().map(|element| element.to_string().len()).sum::<usize>();
+    if *repeated_bytes > MAX_REPEATED_BYTES {
         bail!(
             StatementTooComplex,
-            "a comparison with rows or an array expands to more than {MAX_REPEATED_BYTES} bytes"
+            "comparisons with rows and arrays expand to more than {MAX_REPEATED_BYTES} bytes"
         );
     }
     let comparisons = elements.iter().map(|element| match (&**value, element) {
@@ -76,10 +77,6 @@ pub(super) fn list_array_elements(expr: &Expr) -> Result<Option<Vec<Expr>>> {
     let convert_element =
         |element: &str| if element.eq_ignore_ascii_case("null") { build_null() } else { build_text(element) };
     Ok(Some(list.trim().split_terminator(',').map(str::trim).map(convert_element).collect()))
-}
-
-fn count_sql_bytes(expr: &Expr) -> usize {
-    expr.to_string().len()
 }
 
 /// Joins `terms` in a balanced tree, so that a long list does not nest deeply.

@@ -17,16 +17,20 @@ use super::sql_types::{build_cast, build_named_cast};
 const INTERVAL_PARAMETERS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
 
 pub fn rewrite_statement(statement: &mut Statement) -> Result<()> {
-    statement.visit(&mut Rewriter).break_value().map_or(Ok(()), Err)
+    statement.visit(&mut Rewriter::default()).break_value().map_or(Ok(()), Err)
 }
 
-struct Rewriter;
+#[derive(Default)]
+struct Rewriter {
+    repeated_bytes: usize,
+}
 
 impl VisitorMut for Rewriter {
     type Break = Error;
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        match rewrite_expr(std::mem::replace(expr, build_null())) {
+        let rewritten = rewrite_expr(std::mem::replace(expr, build_null()));
+        match rewritten.and_then(|rewritten| rewrite_comparison(rewritten, &mut self.repeated_bytes)) {
             Ok(rewritten) => *expr = rewritten,
             Err(error) => return ControlFlow::Break(error),
         }
@@ -135,7 +139,7 @@ fn rewrite_expr(expr: Expr) -> Result<Expr> {
         }
         Expr::Function(function) => rewrite_function(function)?,
         Expr::CompoundFieldAccess { root, access_chain } => rewrite_subscript(*root, access_chain),
-        other => rewrite_comparison(rewrite_string_syntax(other))?,
+        other => rewrite_string_syntax(other),
     })
 }
 
@@ -248,7 +252,7 @@ pub(super) fn get_function_name(name: &ObjectName) -> Option<String> {
 }
 
 /// Returns the arguments of a call that has only positional expressions.
-fn list_arguments(function: &Function) -> Option<Vec<Expr>> {
+pub(super) fn list_arguments(function: &Function) -> Option<Vec<Expr>> {
     let get_expr = |argument: &FunctionArg| match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr.clone()),
         _ => None,
