@@ -97,14 +97,14 @@ impl ControlState {
         self.report_status(status);
     }
 
-    /// Sends a heartbeat. If the spill disk is stalled, every attempt is reported as failed: any of them may
+    /// Sends a heartbeat. If a disk is stalled, every attempt is reported as failed: any of them may
     /// be waiting for the disk, or for memory that a stalled write holds.
     pub fn report_status(&mut self, status: WorkerStatus) {
         for &connection in self.silent_tick_counts.keys() {
             self.effects.push(Effect::Send(connection, WorkerMessage::Heartbeat(status)));
             if status.is_disk_stalled {
                 for attempt_id in self.admission.list_attempts(connection) {
-                    let error = error!(SpillFailure, "a worker's spill disk does not respond");
+                    let error = error!(SpillFailure, "a worker's spill disk or store does not respond");
                     let event = StageEvent::Failed { error, peer: None };
                     self.effects.push(Effect::Send(connection, WorkerMessage::Event(attempt_id, event)));
                 }
