@@ -48,3 +48,6 @@ for a constant, and `count(t.*)` taken for `count(*)`.
   were refusals: `IN` evaluates a correlated subquery twice, which is wrong if `LIMIT` breaks ties differently each
   time. Such orders are now extended with all columns.
 - Small test tables ran every stage on one worker, so they tested no exchange. `force_distribution` exists for that.
+- A further 2,800 random queries found one wrong answer. DataFusion records an outer column's type before a `UNION`
+  widens it, and the binder cast the column to that type, rounding 3.75 to 4. Type resolution now updates the record,
+  and the binder refuses a lossy cast of this kind instead of making it.

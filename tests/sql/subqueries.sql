@@ -46,3 +46,6 @@ SELECT j IN (SELECT id FROM c), k IN (SELECT id FROM c), count(*) FROM a GROUP B
 SELECT count(*) FILTER (WHERE EXISTS (SELECT 1 FROM c WHERE c.j = a.j)), count(*) FILTER (WHERE EXISTS (SELECT 1 FROM b WHERE b.k = a.j)),
        sum((SELECT max(j) FROM b)), sum((SELECT max(j) FROM c)), bool_or(j > ALL (SELECT id FROM c)) FROM a;
 SELECT x.n FROM c, LATERAL (SELECT c.n AS n FROM b WHERE b.id = c.id) x;
+-- Outer columns whose type a set operation has widened, and that only a nested subquery reads
+SELECT x FROM (SELECT n AS x FROM c UNION SELECT d FROM c) u WHERE EXISTS (SELECT 1 FROM a WHERE a.j = u.x);
+SELECT c.id, x.total FROM c, LATERAL (SELECT (SELECT count(*) FROM a WHERE a.n = c.n) AS total) x;

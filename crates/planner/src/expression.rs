@@ -103,14 +103,6 @@ pub fn has_identical_equals(data_type: &DataType) -> bool {
     !data_type.is_floating() && !matches!(data_type, DataType::Interval(_))
 }
 
-/// Returns a value whose bits are equal exactly where `expr` is equal in SQL, as hash tables need.
-pub fn build_hash_key(expr: Expr, types: &[DataType]) -> Expr {
-    match expr.get_type(types) {
-        DataType::Interval(_) => build_named_call("get_interval_length", [expr], DataType::Decimal128(38, 0)),
-        _ => expr,
-    }
-}
-
 /// Returns the comparison that gives the same result with its operands exchanged.
 pub fn mirror_comparison(function: &Function) -> Option<Function> {
     Some(match function {

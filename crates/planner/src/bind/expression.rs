@@ -36,8 +36,18 @@ impl Binder<'_> {
         let mut replace_leaf = |expr: logical::Expr| -> Result<_> {
             let Some(leaf) = self.bind_leaf(&expr, scope, inputs)? else { return Ok(Transformed::no(expr)) };
             let data_type = expr.get_type(&scope.schema).map_err(convert_error)?;
+            let (source, target) = (leaf.get_type(&self.types), get_engine_type(&data_type)?);
+            // An outer column has the type that DataFusion recorded for it, which must not round its value.
+            if matches!(expr, logical::Expr::OuterReferenceColumn(..))
+                && !plimsoll_expr::is_lossless_cast(&source, &target)
+            {
+                bail!(
+                    Unsupported,
+                    "{expr} is not supported here without a cast: it is {source}, but was taken for {target}"
+                );
+            }
             let name = leaves.len().to_string();
-            leaves.push(build_cast(leaf, &get_engine_type(&data_type)?, &self.types));
+            leaves.push(build_cast(leaf, &target, &self.types));
             fields.push(Arc::new(Field::new(&name, data_type, true)));
             Ok(Transformed::new(
                 logical::Expr::Column(Column::from_name(name)),

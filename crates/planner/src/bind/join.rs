@@ -22,12 +22,13 @@ pub fn is_lateral(plan: &LogicalPlan) -> bool {
 impl Binder<'_> {
     pub(super) fn bind_join(&mut self, join: &Join) -> Result<Bound> {
         let (mut left, left_scope) = self.bind_input(&join.left)?;
-        let depth = self.outer_scopes.len();
-        if is_lateral(&join.right) {
-            self.outer_scopes.push(left_scope.clone());
-        }
+        // DataFusion omits the wrapper if only a nested subquery reads the left side, so that is searched last.
+        let depth = if is_lateral(&join.right) { self.outer_scopes.len() } else { 0 };
+        self.outer_scopes.insert(depth, left_scope.clone());
         let (mut right, right_scope) = self.bind_input(&join.right)?;
-        let is_lateral = self.outer_scopes.drain(depth..).len() > 0;
+        self.outer_scopes.remove(depth);
+        let is_lateral =
+            right.relation.collect_outer_columns().iter().any(|column| left.columns.contains(column));
         let kind = match join.join_type {
             JoinType::Inner => JoinKind::Inner,
             JoinType::Left => JoinKind::Left,

@@ -11,7 +11,7 @@ use plimsoll_protocol::window::OrderedAggregate;
 use plimsoll_protocol::{Result, bail};
 
 use super::{Binder, Scope};
-use crate::expression::{build_bigint, build_cast, build_hash_key, build_named_call};
+use crate::expression::{build_bigint, build_cast, build_named_call};
 use crate::relation::Relation;
 use crate::simplify::simplify_expr;
 
@@ -48,9 +48,11 @@ impl Binder<'_> {
             self.bind_aggregate_argument(name, &call.args[..1], call.filter.as_deref(), scope, input)?;
         let value = value.expect("only count has no argument");
         let value = match (name, value.get_type(&self.types)) {
-            ("median" | "percentile_cont", DataType::Interval(_)) => {
-                build_cast(build_hash_key(value, &self.types), &DataType::Float64, &self.types)
-            }
+            ("median" | "percentile_cont", DataType::Interval(_)) => build_cast(
+                plimsoll_expr::build_equality_key(value, &self.types),
+                &DataType::Float64,
+                &self.types,
+            ),
             ("median" | "percentile_cont", _) => build_cast(value, &DataType::Float64, &self.types),
             ("string_agg", _) => build_cast(value, &DataType::Utf8View, &self.types),
             _ => value,

@@ -1,38 +1,15 @@
 //! Aggregation: in place if each group's rows are on one worker, and otherwise partial and then complete.
 
-use plimsoll_protocol::expr::Expr;
-use plimsoll_protocol::plan::{Aggregate, AggregateFunction, AggregateSpec, NodeKind};
+use plimsoll_protocol::plan::{Aggregate, AggregateSpec, NodeKind};
 
 use super::Distributor;
 use super::fragment::Fragment;
 use crate::cost::Size;
-use crate::expression::build_hash_key;
+
 use crate::relation::{ColumnId, ColumnSet};
 
 impl Distributor<'_> {
     pub(super) fn lower_aggregate(
-        &mut self,
-        mut input: Fragment,
-        keys: &[ColumnId],
-        aggregates: &[(ColumnId, Aggregate)],
-        group_count: f64,
-    ) -> Fragment {
-        let (mut keys, mut aggregates) = (keys.to_vec(), aggregates.to_vec());
-        // A key that has several forms is grouped by a canonical one, and its group shows the least form.
-        for key in &mut keys {
-            let hash_key @ Expr::Call { .. } = build_hash_key(Expr::Column(*key), &self.types) else {
-                continue;
-            };
-            aggregates.push((*key, Aggregate { function: AggregateFunction::Min, column: Some(*key) }));
-            *key = self.types.add_column(hash_key.get_type(&self.types));
-            self.estimator.define_column(*key, &hash_key, &self.types);
-            let columns = input.layout.list_columns().into_iter().collect();
-            input = input.extend(&columns, &[(*key, hash_key)], &self.types);
-        }
-        self.group_rows(input, &keys, &aggregates, group_count)
-    }
-
-    fn group_rows(
         &mut self,
         input: Fragment,
         keys: &[ColumnId],

@@ -8,8 +8,7 @@ use super::Distributor;
 use super::fragment::{Fragment, Layout};
 use crate::cost::{JoinDistribution, Size};
 use crate::expression::{
-    build_cast, build_conjunction, build_hash_key, build_predicate, collect_columns, has_identical_equals,
-    split_key,
+    build_cast, build_conjunction, build_predicate, collect_columns, has_identical_equals, split_key,
 };
 use crate::relation::{ColumnId, ColumnSet, JoinKind};
 
@@ -104,11 +103,7 @@ impl Distributor<'_> {
     fn unify_types(&self, left: &Expr, right: &Expr) -> Option<[Expr; 2]> {
         let data_type =
             plimsoll_expr::get_common_type(&left.get_type(&self.types), &right.get_type(&self.types))?;
-        Some(
-            [left, right].map(|operand| {
-                build_hash_key(build_cast(operand.clone(), &data_type, &self.types), &self.types)
-            }),
-        )
+        Some([left, right].map(|operand| build_cast(operand.clone(), &data_type, &self.types)))
     }
 
     fn compute_keys(
