@@ -1,11 +1,12 @@
 //! The resources and statistics of one plan node.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use plimsoll_memory::{QueryMemory, Reservation, Revocable, Usage};
 use plimsoll_protocol::execution::NodeMetrics;
-use plimsoll_protocol::{Error, Result};
+use plimsoll_protocol::{Error, Result, error};
 use plimsoll_spill::SpillSpace;
 
 use crate::pipeline::OPERATOR_SCRATCH_BYTES;
@@ -64,9 +65,16 @@ impl Context {
         }
     }
 
+    /// Runs a revocation that removes rows from an operator before it stores them elsewhere, and records its
+    /// failure or panic. Call it under the operator's lock, so that whoever misses the rows also sees the error.
+    pub fn move_revoked_rows(&self, move_rows: impl FnOnce() -> Result<()>) {
+        let outcome = catch_unwind(AssertUnwindSafe(move_rows));
+        self.record_revocation(outcome.unwrap_or_else(|_| Err(error!(Internal, "a revocation panicked"))));
+    }
+
     /// Records the outcome of a revocation, which may have run in another query's task.
     /// After a failure the node's state is incomplete, so [`Self::check_revocations`] fails from then on.
-    pub fn record_revocation(&self, result: Result<()>) {
+    fn record_revocation(&self, result: Result<()>) {
         if let Err(error) = result {
             self.revocation_error.get_or_init(|| error);
         }

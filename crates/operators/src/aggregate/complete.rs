@@ -281,7 +281,8 @@ impl Revocable for CompleteAggregate {
         self.context.revoke_until(bytes, || {
             let Some((partition, mut table)) = tables.next() else { return Ok(0) };
             let bytes = table.get_reserved_bytes();
-            self.flush_table(partition, &mut table).map(|()| bytes)
+            self.context.move_revoked_rows(|| self.flush_table(partition, &mut table));
+            Ok(bytes)
         });
     }
 }

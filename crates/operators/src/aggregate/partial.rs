@@ -168,7 +168,8 @@ impl Revocable for PartialAggregate {
             let Some((index, mut lane)) = lanes.next() else { return Ok(0) };
             let bytes = lane.table.get_reserved_bytes();
             lane.row_count = 0;
-            lane.table.flush(|batch| self.revoked.append_batch(index, &batch))?;
+            self.context
+                .move_revoked_rows(|| lane.table.flush(|batch| self.revoked.append_batch(index, &batch)));
             Ok(bytes)
         });
     }

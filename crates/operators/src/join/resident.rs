@@ -281,6 +281,6 @@ impl Revocable for ProbePhase {
             let Some(victim) = victim else { break };
             handover.evicted.push(victim);
         }
-        self.join.context.record_revocation(self.write_evicted_tables(&mut handover));
+        self.join.context.move_revoked_rows(|| self.write_evicted_tables(&mut handover));
     }
 }

@@ -291,7 +291,7 @@ impl Revocable for Sort {
 
     fn revoke(&self, bytes: usize) {
         if let Some(mut state) = self.state.try_lock() {
-            self.context.record_revocation(self.release_memory(&mut state, bytes));
+            self.context.move_revoked_rows(|| self.release_memory(&mut state, bytes));
         }
     }
 }

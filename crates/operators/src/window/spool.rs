@@ -138,7 +138,7 @@ impl Revocable for Spool {
 
     fn revoke(&self, bytes: usize) {
         if let Some(mut entries) = self.entries.try_lock() {
-            self.context.record_revocation(self.spill_entries(&mut entries, bytes));
+            self.context.move_revoked_rows(|| self.spill_entries(&mut entries, bytes));
         }
     }
 }

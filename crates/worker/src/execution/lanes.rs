@@ -12,7 +12,7 @@ use plimsoll_operators::pipeline::{OPERATOR_SCRATCH_BYTES, Output, SOURCE_SCRATC
 use plimsoll_page::decode_batches;
 use plimsoll_protocol::execution::StageEvent;
 use plimsoll_protocol::plan::{ScanId, StageId};
-use plimsoll_protocol::{Result, bail};
+use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use plimsoll_scan::{ScanOutcome, Scanner, SplitProgress};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -130,6 +130,7 @@ impl Lanes {
             let assignment = self.wait_unless_stopped(attempt.splits[scan as usize].1.recv()).await?;
             let Some(split) = assignment.expect("the attempt holds the sender") else { return Ok(()) };
             let mut outcome = ScanOutcome::NeedsScratch(scanner.estimate_scratch_bytes(&split));
+            let url = split.row_groups.first().map(|row_group| row_group.url.clone());
             let (split, mut progress) = (Arc::new(split), SplitProgress::default());
             while let ScanOutcome::NeedsScratch(scan_bytes) = outcome {
                 let (scanner, split) = (scanner.clone(), split.clone());
@@ -139,9 +140,14 @@ impl Lanes {
                     Ok((outcome, progress))
                 };
                 let kind = TaskKind::Scan(attempt.client.get_priority().class);
-                (outcome, progress) = self
-                    .run_task(lane, kind, scan_bytes + self.pipeline.get_scratch_bytes(0), produce)
-                    .await?;
+                let result =
+                    self.run_task(lane, kind, scan_bytes + self.pipeline.get_scratch_bytes(0), produce).await;
+                (outcome, progress) = result.map_err(|error| match (error.kind, &url) {
+                    (ErrorKind::OutOfMemory, Some(url)) => {
+                        error!(OutOfMemory, "while reading {url}: {error}")
+                    }
+                    _ => error,
+                })?;
             }
         }
     }
