@@ -16,8 +16,10 @@ from harness.reference import assert_matches_duckdb, connect_duckdb
 ROW_BYTES = 200_000
 HOT_ROW_COUNT = int(os.environ.get("PLIMSOLL_TEST_HOT_KEY_MB", "220")) * 1_000_000 // ROW_BYTES
 # Few pairs pass, and both wide columns must reach the join's output.
-PAIRS = """SELECT count(*), count(a.id), count(b.id), sum(a.id - b.id), count(*) FILTER (WHERE a.text < b.text)
-           FROM {a} a %s JOIN {b} b ON a.key = b.key AND a.id - b.id BETWEEN 1 AND 25 AND a.id %% 3 > b.id %% 2"""
+PAIRS = """
+    SELECT count(*), count(a.id), count(b.id), sum(a.id - b.id), count(*) FILTER (WHERE a.text < b.text)
+    FROM {a} a %s JOIN {b} b
+    ON a.key = b.key AND a.id - b.id BETWEEN 1 AND 25 AND a.id %% 3 > b.id %% 2"""
 MATCH = "(SELECT 1 FROM {b} b WHERE a.key = b.key AND a.text <> b.text)"
 JOINS = {
     **{kind: PAIRS % kind for kind in ["inner", "left", "right", "full"]},
@@ -37,7 +39,8 @@ def write_tables(directory, row_bytes):
     ]:
         rows = f"SELECT id, {key} AS key FROM range({20 * HOT_ROW_COUNT}) AS ids(id)"
         duckdb.execute(
-            f"COPY (SELECT id, key, {text} FROM ({rows})) TO '{directory / name}.parquet' (ROW_GROUP_SIZE 2048)"
+            f"COPY (SELECT id, key, {text} FROM ({rows}))"
+            f" TO '{directory / name}.parquet' (ROW_GROUP_SIZE 2048)"
         )
 
 
@@ -111,7 +114,8 @@ def test_joins_a_key_larger_than_the_cap(cluster, reference, join, a, b):
             "SELECT id % 50, id % 101, count(*), min(id) FROM even GROUP BY 1, 2", id="recurring-groups"
         ),
         pytest.param(
-            "SELECT count(*), sum(length(longest)) FROM (SELECT max(concat(id, repeat('y', 10000))) AS longest"
+            "SELECT count(*), sum(length(longest))"
+            " FROM (SELECT max(concat(id, repeat('y', 10000))) AS longest"
             " FROM even WHERE id < 10000 AND key > 0 GROUP BY id % 5000) AS groups",
             id="string-states",
         ),
