@@ -1,6 +1,7 @@
 """Child processes with a log file, and the kernel's figures for any process."""
 
 import os
+import random
 import signal
 import socket
 import subprocess
@@ -34,9 +35,23 @@ def run_plimsoll(
     return result
 
 
+port_claims: list[socket.socket] = []
+
+
 def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return int(listener.getsockname()[1])
+    """Return a port that neither an outgoing connection nor a concurrent test can take before it is used."""
+    first_ephemeral_port = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+    for port in random.SystemRandom().sample(range(10_000, first_ephemeral_port), 100):
+        claim = socket.socket(socket.AF_UNIX)
+        try:
+            claim.bind(f"\0plimsoll-harness-port-{port}")
+            socket.create_server(("127.0.0.1", port)).close()
+        except OSError:
+            claim.close()
+        else:
+            port_claims.append(claim)
+            return port
+    raise RuntimeError(f"found no free port between 10000 and {first_ephemeral_port}")
 
 
 def is_listening(port: int) -> bool:

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
+use plimsoll_memory::Revocable;
 use plimsoll_page::{Batch, MAX_BATCH_BYTES};
 use plimsoll_protocol::Result;
 
@@ -107,8 +108,10 @@ impl PairJoiner {
             .min(context.memory.get_pool_capacity_bytes() / pool_divisor);
         let mut reservation = context.reservation.create_sibling();
         while !reservation.try_grow_revoking(reserved_bytes) {
-            reserved_bytes =
-                if reserved_bytes > context.table_scratch_bytes { reserved_bytes / 2 } else { 0 };
+            if self.spill_waiting_pages(pair)? == 0 {
+                reserved_bytes =
+                    if reserved_bytes > context.table_scratch_bytes { reserved_bytes / 2 } else { 0 };
+            }
         }
         let budget_bytes = reserved_bytes + context.table_scratch_bytes;
         let stripe_count =
@@ -124,6 +127,16 @@ impl PairJoiner {
         }
         context.counters.role_reversal_count.fetch_add(u64::from(hashed_side == PROBE), Relaxed);
         self.join_in_stripes(pair, hashed_side, stripe_count, budget_bytes, output)
+    }
+
+    /// Spills one partition of this pair's siblings or of a queued pair, which costs less than a smaller table
+    /// would. Returns the bytes released.
+    fn spill_waiting_pages(&self, pair: &Pair) -> Result<usize> {
+        let pending = self.pending.lock();
+        let candidates = pending.iter().chain([pair]).flat_map(|pair| &pair.pages);
+        let victim = candidates.max_by_key(|pages| pages.get_revocable_bytes()).cloned();
+        drop(pending);
+        victim.map_or(Ok(0), |pages| pages.spill_victim())
     }
 
     /// Returns the layout for hashing `side` in `stripe_count` equal stripes, and the bytes to build one.
