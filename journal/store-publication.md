@@ -49,6 +49,23 @@ that had been reported as saved was read back in full: 366 results and 145 table
 without `fsync` just before each shutdown was lost all eight times, so the check can fail. This does not cover separate
 machines, a network file system or S3.
 
+## Power loss, on separate machines
+
+Four machines of 2 cores ran the store, a coordinator and two workers, at scale 0.001. Clients recorded a checksum of each
+result and table that was reported as saved, and read them all back after the power losses.
+
+| Store | Power losses | Items checked | Lost |
+|---|---|---|---|
+| MinIO 2025-01-20 on ext4 | 7 | 1,236 | 2 tables |
+| MinIO with `chattr +D`, one worker | 13 | 480 | 0 |
+| A directory, under `plimsoll cluster` on one machine | 13 | 1,294 | 0 |
+
+All 132 tables that were not reported were absent or complete. The two lost tables were acknowledged about 0.1 s before
+MinIO lost power. Their catalog commits vanished, probably because MinIO does not sync the directory after a rename, and the
+collector then deleted their files. The run also left a gap in the catalog's versions, which hid every later version
+until a new transaction reused the number. Start-up now refuses a gap. A running coordinator does not notice that a
+version which it has already read has vanished.
+
 ## A hung directory
 
 A worker's writes to a directory store block, and had no deadline, so queries hung while the file system was frozen. The

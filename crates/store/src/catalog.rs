@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use plimsoll_protocol::Result;
+use plimsoll_protocol::{Result, bail};
 use serde::{Deserialize, Serialize};
 
 use crate::Store;
@@ -152,6 +152,23 @@ impl Store {
             }
             request_count = CATCH_UP_CONCURRENCY;
         }
+    }
+
+    /// Reads the catalog at start-up, and fails if the store has lost a version that later ones follow.
+    /// Reading stops at such a gap, which would hide the later tables until a new transaction filled it.
+    pub async fn verify_catalog(&self) -> Result<()> {
+        let objects = self.list_objects("catalog").await?;
+        let last_version =
+            objects.iter().filter_map(|object| object.location.filename()?.parse::<u64>().ok()).max();
+        let next_version = self.read_catalog().await?.version + 1;
+        if let Some(last_version) = last_version.filter(|&version| version > next_version) {
+            bail!(
+                DataCorrupted,
+                "the store lacks {}, but has catalog versions up to {last_version}: restore it from a backup",
+                get_version_key(next_version)
+            );
+        }
+        Ok(())
     }
 
     /// Commits the changes that `plan_changes` returns for the current catalog, atomically and durably.

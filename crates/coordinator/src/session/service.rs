@@ -100,7 +100,7 @@ impl Service {
         if *config.orphan_timeout < MIN_ORPHAN_TIMEOUT {
             bail!(InvalidArgument, "--orphan-timeout must be at least {MIN_ORPHAN_TIMEOUT:?}");
         }
-        store.read_catalog().await?;
+        store.verify_catalog().await?;
         let planner_config = SessionConfig::new().with_default_catalog_and_schema(CATALOG_NAME, USER_SCHEMA);
         let service = Arc::new(Self {
             locations: Locations::new(&config, &store)?,

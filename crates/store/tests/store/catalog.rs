@@ -30,3 +30,17 @@ async fn concurrent_transactions_are_serialized() {
     let catalog = open_store(directory.path()).await.read_catalog().await.unwrap();
     assert_eq!((catalog.version, catalog.relations.len()), (70, 70));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_missing_version_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path()).await;
+    for name in ["a", "b", "c"] {
+        store.update_catalog(|_| Ok(vec![build_table_change(name, "")])).await.unwrap();
+    }
+    open_store(directory.path()).await.verify_catalog().await.unwrap();
+    let key = "catalog/00000000000000000002";
+    std::fs::remove_file(directory.path().join(key)).unwrap();
+    let error = open_store(directory.path()).await.verify_catalog().await.unwrap_err();
+    assert!(error.message.contains(key), "{error}");
+}
