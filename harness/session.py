@@ -84,7 +84,9 @@ class Store:
     def is_claimed(self, query_id: str) -> bool:
         """Return whether a coordinator lists the query as live."""
         try:
-            return any(query_id.encode() in self.read_object(key) for key in self.list_keys("activity"))
+            # A name with "#" is a directory store's staging file, which is not yet an object.
+            keys = [key for key in self.list_keys("activity") if "#" not in key]
+            return any(query_id.encode() in self.read_object(key) for key in keys)
         except OSError:
             # The coordinator replaced or removed the object after the listing.
             return False
