@@ -17,6 +17,8 @@ from harness.process import read_cpu_seconds, read_peak_rss_bytes, read_written_
 from harness.reference import connect_duckdb
 from harness.workload import Query
 
+PLIMSOLL, BASELINE, DUCKDB = "plimsoll", "baseline", "duckdb"
+
 
 @dataclass
 class Sample:
@@ -47,9 +49,8 @@ class Engine(Protocol):
 
 
 class PlimsollEngine:
-    name = "plimsoll"
-
-    def __init__(self, cluster: Cluster, clients: ClientPool, timeout_seconds: float) -> None:
+    def __init__(self, name: str, cluster: Cluster, clients: ClientPool, timeout_seconds: float) -> None:
+        self.name = name
         self.cluster, self.clients, self.timeout_seconds = cluster, clients, timeout_seconds
         self.usage_by_pid: dict[int, Usage] = {}
 
@@ -109,7 +110,7 @@ class DuckDbEngine:
     def __init__(
         self, connection: duckdb.DuckDBPyConnection, cores: Collection[int], concurrency_limit: int
     ) -> None:
-        self.name = f"duckdb x{concurrency_limit}"
+        self.name = f"{DUCKDB} x{concurrency_limit}"
         self.connection = connection
         self.executor = create_pinned_executor(concurrency_limit, cores)
 

@@ -2,7 +2,7 @@
 
 import random
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
@@ -60,9 +60,9 @@ def create_single_query_load(query: Query) -> Load:
     return lambda engine: [engine.run_query(query, time.monotonic())]
 
 
-def create_closed_load(query_names: Collection[str], duration_seconds: float, seed: str) -> Load:
+def create_closed_load(client_counts: Mapping[str, int], duration_seconds: float, seed: str) -> Load:
     """Each client submits its next query as soon as the last one ends, until `duration_seconds` pass."""
-    clients = [(name, index) for name in query_names for index in range(PEAK_CLIENT_COUNTS[name])]
+    clients = [(name, index) for name, count in client_counts.items() for index in range(count)]
     random.Random(seed).shuffle(clients)
 
     def run_load(engine: Engine) -> list[Sample]:

@@ -1,15 +1,16 @@
 """Markdown tables and JSON from measured runs."""
 
+import itertools
 import json
 import math
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from statistics import geometric_mean, mean, median
 
-from bench.engines import PlimsollEngine, Sample
+from bench.engines import DUCKDB, Sample
 from bench.loads import Run
 
-PLIMSOLL = PlimsollEngine.name
 MINIMUM_SAMPLE_COUNT = 100
 
 
@@ -47,25 +48,25 @@ def describe_run(run: Run) -> str:
     )
 
 
-def print_solo_report(runs: list[Run], query_names: Sequence[str]) -> None:
-    rows, ratios = [], []
-    for name in query_names:
-        query_runs = [run for run in runs if run.samples[0].query.name == name]
-        medians = {}
-        for engine_name in dict.fromkeys(run.engine_name for run in reversed(query_runs)):
-            samples = select_samples(runs, engine_name, [name])
-            seconds = [sample.seconds for sample in samples]
-            cpu_seconds = median(run.cpu_seconds for run in query_runs if run.engine_name == engine_name)
-            medians[engine_name] = median(seconds)
-            ratio = "-"
-            if engine_name == PLIMSOLL and len(medians) == 2:
-                ratios.append(median(seconds) / next(iter(medians.values())))
-                ratio = f"{ratios[-1]:.2f}"
-            times = [f"{median(seconds):.3f}", f"{min(seconds):.3f}-{max(seconds):.3f}", f"{cpu_seconds:.2f}"]
-            rows.append([name, engine_name, *times, format_spilled_megabytes(samples), ratio])
+def print_solo_report(runs: list[Run], query_names: Iterable[str]) -> None:
+    engine_names = list(dict.fromkeys(run.engine_name for run in runs))
+    duckdb_name = next((name for name in engine_names if name.startswith(DUCKDB)), None)
+    rows, ratios = [], defaultdict(list)
+    for name, engine_name in itertools.product(query_names, engine_names):
+        samples = select_samples(runs, engine_name, [name])
+        seconds = [sample.seconds for sample in samples]
+        cpu_seconds = median(run.cpu_seconds for run in runs if select_samples([run], engine_name, [name]))
+        ratio = "-"
+        if duckdb_name and engine_name != duckdb_name:
+            duckdb_seconds = median(sample.seconds for sample in select_samples(runs, duckdb_name, [name]))
+            ratios[engine_name].append(median(seconds) / duckdb_seconds)
+            ratio = f"{ratios[engine_name][-1]:.2f}"
+        times = [f"{median(seconds):.3f}", f"{min(seconds):.3f}-{max(seconds):.3f}", f"{cpu_seconds:.2f}"]
+        rows.append([name, engine_name, *times, format_spilled_megabytes(samples), ratio])
     print_table(["query", "engine", "median s", "range s", "CPU s", "spilled MB", "ratio"], rows)
-    if ratios:
-        print(f"\nGeometric mean of the ratios to DuckDB: {geometric_mean(ratios):.2f}")
+    print()
+    for engine_name, values in ratios.items():
+        print(f"{engine_name}: geometric mean of the ratios to DuckDB {geometric_mean(values):.2f}")
 
 
 def print_load_report(
@@ -75,7 +76,7 @@ def print_load_report(
     engine_names = list(dict.fromkeys(run.engine_name for run in runs))
     main_group = next(iter(groups.values()))
     best_duckdb = min(
-        (name for name in engine_names if name != PLIMSOLL),
+        (name for name in engine_names if name.startswith(DUCKDB)),
         key=lambda name: compute_percentile(select_samples(runs, name, main_group), 95),
         default=None,
     )
@@ -88,7 +89,7 @@ def print_load_report(
             counts = [f"{completed_count}{'*' * (completed_count < MINIMUM_SAMPLE_COUNT)}", str(miss_count)]
             times = [f"{compute_percentile(samples, percent):.3f}" for percent in percents]
             ratio = "-"
-            if engine_name == PLIMSOLL and best_duckdb:
+            if best_duckdb and not engine_name.startswith(DUCKDB):
                 duckdb_p95 = compute_percentile(select_samples(runs, best_duckdb, query_names), 95)
                 ratio = f"{compute_percentile(samples, 95) / duckdb_p95:.3f}"
             rows.append([group_name, engine_name, *counts, *times, format_spilled_megabytes(samples), ratio])

@@ -20,7 +20,6 @@ from bench.client import ClientPool
 from bench.verification import load_expected_digests
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import read_cpu_seconds
-from harness.reference import connect_duckdb
 from harness.workload import QUERY_NAMES, Query, draw_query
 
 QUERY_TIMEOUT_SECONDS = 900
@@ -99,8 +98,7 @@ def main() -> None:
     if options.concurrent:
         mix = list(reversed(QUERIES.values()))
         rounds.append([mix[index % len(mix)] for index in range(options.concurrent)])
-    with connect_duckdb(options.data, len(cores)) as reference:
-        digests = load_expected_digests(set().union(*rounds), reference, options.data, cores)
+    digests = load_expected_digests(set().union(*rounds), options.data)
 
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.state_dir)))

@@ -36,6 +36,7 @@ class ClusterConfig:
     """Whether each worker of a `Cluster` runs in a memory cgroup of its cap."""
     admin_password: str | None = None
     """Turns on authentication in a `Cluster`, whose methods then connect as `admin` by default."""
+    binary_directory: Path | None = None
     coordinator_arguments: Sequence[str] = ()
     worker_arguments: Sequence[str] = ()
     environment: Mapping[str, str] = field(default_factory=dict)
@@ -98,7 +99,12 @@ class Coordinator(Process, Endpoint):
             store=config.store or state_directory / "store",
         )
         super().__init__(
-            [str(get_binary_path("plimsoll")), "coordinator", *options, *config.coordinator_arguments],
+            [
+                str(get_binary_path("plimsoll", config.binary_directory)),
+                "coordinator",
+                *options,
+                *config.coordinator_arguments,
+            ],
             state_directory / f"coordinator-{index}.log",
             environment=config.environment,
             cores=config.cores,
@@ -137,7 +143,12 @@ class Cluster(Endpoint):
             spill_dir=self.state_directory / "spill" / name,
         )
         worker = Process(
-            [str(get_binary_path("plimsoll-worker")), *options, *config.worker_arguments, *arguments],
+            [
+                str(get_binary_path("plimsoll-worker", config.binary_directory)),
+                *options,
+                *config.worker_arguments,
+                *arguments,
+            ],
             self.state_directory / f"{name}.log",
             environment=config.environment,
             cores=config.cores,
@@ -200,7 +211,12 @@ class SupervisedCluster(Process, Endpoint):
             store=config.store,
         )
         super().__init__(
-            [str(get_binary_path("plimsoll")), "cluster", *options, *config.coordinator_arguments],
+            [
+                str(get_binary_path("plimsoll", config.binary_directory)),
+                "cluster",
+                *options,
+                *config.coordinator_arguments,
+            ],
             state_directory / "cluster.log",
             environment=config.environment,
             cores=config.cores,

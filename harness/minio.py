@@ -2,6 +2,7 @@
 
 import os
 import secrets
+from collections.abc import Collection
 from pathlib import Path
 from typing import Self
 
@@ -18,7 +19,7 @@ os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 class Minio(Process):
     """Pass `client_environment` as `ClusterConfig.environment`, and `get_url(...)` as a location."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, cores: Collection[int] | None = None) -> None:
         self.port = find_free_port()
         access_key, secret_key = "plimsoll", secrets.token_hex(16)
         endpoint = f"http://127.0.0.1:{self.port}"
@@ -41,6 +42,7 @@ class Minio(Process):
                 "MINIO_CALLHOME_ENABLE": "off",
                 "MINIO_UPDATE": "off",
             },
+            cores=cores,
         )
         self.filesystem = fs.S3FileSystem(
             access_key=access_key,

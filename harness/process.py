@@ -17,9 +17,10 @@ REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
 T = TypeVar("T")
 
 
-def get_binary_path(name: str) -> Path:
-    """Return the path of `plimsoll` or `plimsoll-worker`; `HARNESS_BINARY_DIRECTORY` overrides it."""
-    return Path(os.environ.get("HARNESS_BINARY_DIRECTORY", REPOSITORY_ROOT / "target/release")) / name
+def get_binary_path(name: str, directory: Path | None = None) -> Path:
+    """Return the path of binary `name`. `HARNESS_BINARY_DIRECTORY` overrides the default `directory`."""
+    default_directory = os.environ.get("HARNESS_BINARY_DIRECTORY", REPOSITORY_ROOT / "target/release")
+    return Path(directory or default_directory) / name
 
 
 def run_plimsoll(

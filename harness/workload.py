@@ -1,13 +1,16 @@
-"""The six queries over the freight data set, with their parameters."""
+"""The six queries over the freight data set and their variants, with their parameters."""
 
 import random
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 from datetime import date, timedelta
 from functools import cache
 
 from harness.process import REPOSITORY_ROOT
 
 QUERY_NAMES = ("route_day", "parcel_rollup", "undelivered", "top_customers", "depot_week", "depot_day")
+# Variants with other keys and payloads, for the tables that `bench.data.rewrite_tables` writes.
+SHAPE_NAMES = ("string_join", "composite_join", "wide_join", "string_rollup", "duplicate_scans")
 DEPOT_COUNT = 600
 FIRST_DATE, LAST_DATE = date(2026, 1, 10), date(2026, 6, 1)
 # Runs until it is cancelled: it enumerates every pair of events.
@@ -18,6 +21,7 @@ ENDLESS_SQL = "SELECT sum(a.dwell_seconds % (b.dwell_seconds + 1)) FROM scan_eve
 class Query:
     name: str
     sql: str
+    parameters: Mapping[str, object] = field(default_factory=dict, compare=False)
 
     @property
     def is_ordered(self) -> bool:
@@ -26,10 +30,12 @@ class Query:
 
 @cache
 def read_template(name: str) -> str:
-    return (REPOSITORY_ROOT / "workload" / f"{name}.sql").read_text().strip()
+    directory = REPOSITORY_ROOT / ("workload/shapes" if name in SHAPE_NAMES else "workload")
+    return (directory / f"{name}.sql").read_text().strip()
 
 
 def draw_query(name: str, rng: random.Random) -> Query:
     """Return query `name` with a random depot and date."""
     scan_date = FIRST_DATE + timedelta(days=rng.randint(0, (LAST_DATE - FIRST_DATE).days))
-    return Query(name, read_template(name).format(depot_id=rng.randint(1, DEPOT_COUNT), date=scan_date))
+    parameters = {"depot_id": rng.randint(1, DEPOT_COUNT), "date": scan_date}
+    return Query(name, read_template(name).format(**parameters), parameters)

@@ -15,17 +15,19 @@ from bench.client import compute_digest
 from bench.engines import Sample
 from bench.report import compute_percentile
 from harness.process import REPOSITORY_ROOT
-from harness.workload import QUERY_NAMES, draw_query
+from harness.reference import connect_duckdb
+from harness.workload import QUERY_NAMES, SHAPE_NAMES, draw_query
 
 
 @pytest.mark.parametrize(
     "arguments",
     [
         ["solo", "--repeats=1"],
+        ["solo", "--repeats=2", f"--queries={','.join(SHAPE_NAMES)}"],
         ["peak", "--duration=1", "--kill-worker-after=0.5"],
         ["workday", "--duration=1", "--rate=20"],
     ],
-    ids=lambda arguments: arguments[0],
+    ids=["solo", "shapes", "peak", "workday"],
 )
 def test_benchmark_checks_every_answer(tmp_path, arguments):
     options = ["--scale=0.00001", "--workers=2", "--duckdb-limits=2", f"--work-dir={tmp_path}"]
@@ -64,10 +66,18 @@ def test_wrong_answer_is_found(
     digest = Future()
     digest.set_result(compute_digest(change_rows(rows), query.is_ordered))
     samples = [Sample(query, 1.0, digest=digest)]
-    wrong_answers = verification.find_wrong_answers(
-        samples, freight_reference, freight, os.sched_getaffinity(0)
-    )
+    wrong_answers = verification.find_wrong_answers(samples, freight)
     assert len(wrong_answers) == expected_wrong_count
+
+
+@pytest.mark.parametrize("name", [path.stem for path in verification.REFERENCE_DIRECTORY.iterdir()])
+def test_answers_from_subtotals_equal_those_of_the_query(freight, name):
+    rng, reference = random.Random(1), connect_duckdb(freight)
+    queries = [draw_query(name, rng) for _ in range(4)]
+    for query, digest in verification.compute_expected_digests(queries, reference):
+        rows = reference.cursor().execute(f"SELECT COLUMNS(*)::VARCHAR FROM ({query.sql})").fetchall()
+        assert rows
+        assert digest == compute_digest(rows, query.is_ordered)
 
 
 def test_misses_rank_as_slowest():

@@ -1,0 +1,43 @@
+"""Generates the freight tables, and rewrites them with DuckDB's Parquet writer and further join keys."""
+
+import argparse
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import duckdb
+
+from bench.machine import load_into_page_cache
+from bench.tpc.suite import create_directory_once
+from harness.process import run_plimsoll
+
+# Each of the two keys identifies a parcel, as parcel_id does.
+COMPOSITE_KEY = "(parcel_id % 1000)::INTEGER AS carrier_id, parcel_id // 1000 AS serial_number"
+ADDED_COLUMNS = {
+    "parcels": COMPOSITE_KEY,
+    "scan_events": f"{COMPOSITE_KEY}, 'KF' || parcel_id AS tracking_number",
+}
+
+
+def rewrite_tables(source_directory: Path, output_directory: Path) -> None:
+    def rewrite_file(path: Path) -> None:
+        output_path = output_directory / path.relative_to(source_directory)
+        output_path.parent.mkdir(parents=True, exist_ok=True)
+        with duckdb.connect(config={"threads": 1}) as connection:
+            connection.execute("SET enable_progress_bar = false")
+            columns = f"*, {ADDED_COLUMNS.get(path.parent.name, '')}"
+            connection.read_parquet(str(path)).select(columns).write_parquet(str(output_path))
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(rewrite_file, source_directory.rglob("*.parquet")))
+
+
+def prepare_data(options: argparse.Namespace) -> Path:
+    directory: Path = options.data or options.work_dir / f"freight-{options.scale}-{options.seed}"
+    if not options.data:
+        arguments = ["--scale", options.scale, "--seed", options.seed]
+        create_directory_once(directory, lambda target: run_plimsoll("generate", target, *arguments))
+    if options.rewrite:
+        source_directory, directory = directory, options.work_dir / f"{directory.resolve().name}-rewritten"
+        create_directory_once(directory, lambda target: rewrite_tables(source_directory, Path(target)))
+    load_into_page_cache(directory)
+    return directory.resolve()

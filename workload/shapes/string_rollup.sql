@@ -1,0 +1,8 @@
+SELECT scan_count, count(*) AS parcel_count, sum(dwell_seconds) AS dwell_seconds
+FROM (
+    SELECT tracking_number, count(*) AS scan_count, sum(dwell_seconds) AS dwell_seconds
+    FROM scan_events
+    WHERE depot_id <> {depot_id}
+    GROUP BY tracking_number
+) AS parcel_totals
+GROUP BY scan_count
