@@ -263,6 +263,7 @@ impl RowLayout {
     }
 
     /// Copies `rows` to the start of `output`, which needs room for them and [`ROW_PADDING_BYTES`].
+    #[inline(always)]
     pub fn copy_rows(&self, rows: &[Row], output: &mut [u8]) {
         let stride = self.stride;
         let copy_block = |output: &mut [u8], index: usize, row: Row, offset: usize| {

@@ -10,7 +10,8 @@ use plimsoll_protocol::Result;
 
 use super::layout::Row;
 use super::plan::{JoinPlan, SideColumn, get_match_flags};
-use super::table::{Flag, Matches, TableSet, get_run_row};
+use super::lookup::{Matches, TableSet};
+use super::table::{Flag, get_run_row};
 use crate::Counters;
 use crate::pipeline::Output;
 

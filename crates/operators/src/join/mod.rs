@@ -14,6 +14,7 @@
 //! repartitioning, role reversal and stripes, and a row is emitted only when it has met all its candidates.
 
 mod layout;
+mod lookup;
 mod matcher;
 mod pairs;
 mod plan;

@@ -17,7 +17,7 @@ use super::HashJoin;
 use super::layout::RowLayout;
 use super::matcher::Matcher;
 use super::plan::{BUILD, PROBE, get_match_flags};
-use super::table::TableSet;
+use super::lookup::TableSet;
 use super::table_builder::{MAX_TABLE_ROWS, TableBuilder, TableCost};
 use crate::partitioner::{PartitionedPages, Radix};
 use crate::pipeline::{Output, Step};
@@ -223,7 +223,7 @@ impl PairJoiner {
     ) -> Result<()> {
         let (plan, context) = (&self.join.plan, &self.join.context);
         let (layout, streamed_side) = (builder.get_layout(), &plan.sides[1 - hashed_side]);
-        let table = builder.finish(plan.sides[hashed_side].is_tracked());
+        let table = builder.finish(plan.get_row_use(hashed_side));
         let matcher = Matcher {
             plan,
             hashed_side,

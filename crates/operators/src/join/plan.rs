@@ -40,6 +40,15 @@ pub struct Condition {
     pub reads_strings: bool,
 }
 
+/// What a join does with the rows of a side that it hashes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RowUse {
+    /// It asks only whether a key exists, so one row for each key is enough.
+    Existence,
+    Read,
+    Tracked,
+}
+
 pub struct JoinPlan {
     pub sides: [Side; 2],
     /// Whether the key is one integer of at most 64 bits, so that equal hashes imply equal keys.
@@ -123,6 +132,14 @@ impl JoinPlan {
             emits_pairs: spec.emits_pairs,
             output: output.collect(),
         })
+    }
+
+    pub fn get_row_use(&self, hashed_side: usize) -> RowUse {
+        match (self.sides[hashed_side].is_tracked(), self.emits_pairs || self.condition.is_some()) {
+            (true, _) => RowUse::Tracked,
+            (false, true) => RowUse::Read,
+            (false, false) => RowUse::Existence,
+        }
     }
 
     pub fn emits_unmatched_rows(&self, side: usize) -> bool {

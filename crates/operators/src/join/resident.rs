@@ -17,8 +17,9 @@ use super::HashJoin;
 use super::layout::RowLayout;
 use super::matcher::Matcher;
 use super::pairs::{Pair, PairJoiner};
-use super::plan::{BUILD, PROBE};
-use super::table::{Table, TableSet};
+use super::plan::{BUILD, PROBE, RowUse};
+use super::lookup::TableSet;
+use super::table::Table;
 use super::table_builder::{MAX_TABLE_ROWS, TableBuilder, TableCost};
 use crate::partitioner::PartitionedPages;
 use crate::pipeline::{Operator, Output, Source, Step};
@@ -78,7 +79,7 @@ impl TablePhase {
         );
         probe_pages.make_all_cold();
         let probe_phase = context.register_holder(ProbePhase {
-            empty_table: TableBuilder::with_capacity(&layout, 0).finish(false),
+            empty_table: TableBuilder::with_capacity(&layout, 0).finish(RowUse::Read),
             layout,
             max_build_row_bytes: statistics.max_row_bytes,
             tables: Mutex::new(vec![None; partition_count]),
@@ -131,7 +132,7 @@ impl Source for TablePhase {
             builder.push(&batch, &side.hash_keys(&batch));
             output.yield_cpu()
         })?;
-        let table = builder.finish(side.is_tracked());
+        let table = builder.finish(join.plan.get_row_use(BUILD));
         reservation.shrink_to(table.get_allocated_bytes());
         self.probe_phase.tables.lock()[partition] = Some(Arc::new(ResidentTable { table, reservation }));
         Ok(Step::Continue)

@@ -1,4 +1,4 @@
-//! An immutable hash table of packed rows in hash order, and its lookup.
+//! An immutable hash table of packed rows in hash order.
 //!
 //! Rows with equal bucket and fingerprint form a *run*. The directory has one word for each bucket: a bitmap
 //! of the occupied slots, and the number of runs in all earlier buckets. The bitmap rejects most misses, and
@@ -9,22 +9,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use arrow::array::Int8Array;
-use arrow::buffer::NullBuffer;
 use plimsoll_memory::get_allocation_bytes;
-use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width, prefetch, unmix, vectorize};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width, unmix};
 use plimsoll_protocol::Result;
 
-use super::layout::{MAX_COPIED_ROW_BYTES, ROW_PADDING_BYTES, Row, RowLayout};
+use super::layout::{Row, RowLayout};
 use super::plan::{Side, get_match_flags};
-
-/// Lookups proceed in blocks whose prefetched lines fit in the first-level cache.
-const BLOCK_ROWS: usize = 128;
-/// The matched rows of larger tables would leave the cache before their columns are gathered.
-const MAX_CACHED_TABLE_BYTES: usize = 8 << 20;
 
 pub struct Table {
     /// One word for each bucket, and a last one that holds the total run count.
-    pub(super) directory: Vec<u64>,
+    pub(super) directory: Vec<Bucket>,
     /// The first row of each run, followed by the row count. It is empty if every run is one row.
     pub(super) run_starts: Vec<u32>,
     pub(super) rows: Vec<u8>,
@@ -41,12 +35,46 @@ pub enum Flag {
     RunMatched = 2,
 }
 
-/// The runs that the hashes of a batch select.
-pub struct Matches<'table> {
-    pub probe_rows: Vec<u32>,
-    pub first_rows: Vec<Row<'table>>,
-    /// `None` if every run is one row.
-    pub run_lengths: Option<Vec<u32>>,
+/// A directory entry: from the top, 30 bits of first run, 2 of collision count, and the bitmap of 32 slots.
+#[derive(Clone, Copy, Default)]
+pub struct Bucket(u64);
+
+impl Bucket {
+    /// Adds a row, while the first run still counts the bucket's own runs.
+    #[inline(always)]
+    pub fn add_row(&mut self, slot: u32, is_run_start: bool) {
+        self.0 = (self.0 | 1 << slot) + (u64::from(is_run_start) << 34);
+    }
+
+    /// Ends the additions. `run_count` is the runs of all earlier buckets, and gains this one's.
+    pub fn finish(&mut self, run_count: &mut u32) {
+        let (bitmap, own_count) = (self.0 as u32, self.get_first_run());
+        let collision_count = (own_count - bitmap.count_ones()).min(3);
+        self.0 = u64::from(bitmap) | u64::from(*run_count << 2 | collision_count) << 32;
+        *run_count += own_count;
+    }
+
+    #[inline(always)]
+    pub fn get_first_run(self) -> u32 {
+        (self.0 >> 34) as u32
+    }
+
+    /// Returns the runs that share a slot with an earlier one, or 3 if there are more.
+    #[inline(always)]
+    pub fn get_collision_count(self) -> u32 {
+        (self.0 >> 32) as u32 & 3
+    }
+
+    #[inline(always)]
+    pub fn has_slot(self, slot: u32) -> bool {
+        self.0 as u32 >> slot & 1 != 0
+    }
+
+    /// Returns the first run of `slot`, or with collisions in earlier slots a lower bound on it.
+    #[inline(always)]
+    pub fn estimate_run(self, slot: u32) -> u32 {
+        self.get_first_run() + (self.0 as u32 & ((1 << slot) - 1)).count_ones()
+    }
 }
 
 impl Table {
@@ -126,19 +154,19 @@ impl Table {
     /// Returns each row with its bucket.
     fn iterate_rows<'a>(&'a self, layout: &'a RowLayout) -> impl Iterator<Item = (usize, Row<'a>)> {
         self.directory.windows(2).enumerate().flat_map(move |(bucket, words)| {
-            let positions = self.get_run_start(words[0] >> 32)..self.get_run_start(words[1] >> 32);
+            let positions = self.get_run_start(words[0].get_first_run())..self.get_run_start(words[1].get_first_run());
             positions.map(move |position| (bucket, self.get_row(position, layout.stride)))
         })
     }
 
     #[inline(always)]
-    fn get_run_start(&self, run: u64) -> usize {
+    pub(super) fn get_run_start(&self, run: u32) -> usize {
         self.run_starts.get(run as usize).map_or(run as usize, |&start| start as usize)
     }
 
     /// `position` is at most the row count. At that value the row is the padding, which is never gathered.
     #[inline(always)]
-    fn get_row(&self, position: usize, stride: usize) -> Row<'_> {
+    pub(super) fn get_row(&self, position: usize, stride: usize) -> Row<'_> {
         // SAFETY: `TableBuilder` wrote a row at each position below the row count, and padded the buffer.
         unsafe { Row::new(self.rows.as_ptr().wrapping_add(position * stride)) }
     }
@@ -148,142 +176,6 @@ impl Table {
         // Dividing by a power of two no larger than the stride keeps the indexes of rows distinct.
         let index = (row.get_address().addr() - self.rows.as_ptr().addr()) >> layout.stride.ilog2();
         (&self.flags[index / 4], (flag as u8) << (index % 4 * 2))
-    }
-}
-
-/// The tables that one probe consults, all of one layout.
-pub struct TableSet<'a> {
-    pub layout: &'a RowLayout,
-    /// A power-of-two count of tables, selected by the last partition bits of a hash.
-    pub tables: &'a [&'a Table],
-}
-
-impl<'a> TableSet<'a> {
-    #[inline(always)]
-    pub fn get_table(&self, hash: u64) -> &'a Table {
-        self.tables[(hash >> (64 - self.layout.split.partition_bits)) as usize & (self.tables.len() - 1)]
-    }
-
-    /// Looks up the rows that are valid in `validity`.
-    ///
-    /// If `copies` is given, single rows may be copied there while they are in cache. A copy has no flags.
-    pub fn find_matches(
-        &self,
-        hashes: &[u64],
-        validity: Option<&NullBuffer>,
-        copies: Option<&'a mut Vec<u8>>,
-    ) -> Matches<'a> {
-        let has_runs = self.tables.iter().any(|table| !table.run_starts.is_empty());
-        let stride = self.layout.stride;
-        let is_large =
-            self.tables.iter().map(|table| table.rows.len()).sum::<usize>() > MAX_CACHED_TABLE_BYTES;
-        let mut copies = copies.filter(|_| is_large && !has_runs && stride <= MAX_COPIED_ROW_BYTES);
-        if let Some(copies) = &mut copies {
-            copies.resize(hashes.len() * stride + ROW_PADDING_BYTES, 0);
-        }
-        let mut matches = Matches {
-            probe_rows: Vec::with_capacity(hashes.len()),
-            first_rows: Vec::with_capacity(hashes.len()),
-            run_lengths: has_runs.then(|| Vec::with_capacity(hashes.len())),
-        };
-        for (block, hashes) in hashes.chunks(BLOCK_ROWS).enumerate() {
-            let mut valid_words = [u64::MAX; BLOCK_ROWS / 64];
-            if let Some(validity) = validity {
-                let chunks = arrow::util::bit_chunk_iterator::BitChunks::new(
-                    validity.validity(),
-                    validity.offset() + block * BLOCK_ROWS,
-                    hashes.len(),
-                );
-                valid_words.iter_mut().zip(chunks.iter_padded()).for_each(|(word, bits)| *word = bits);
-            }
-            let first_probe_row = (block * BLOCK_ROWS) as u32;
-            let start = matches.first_rows.len();
-            match has_runs {
-                true => self.find_block::<true>(hashes, &valid_words, first_probe_row, &mut matches),
-                false => self.find_block::<false>(hashes, &valid_words, first_probe_row, &mut matches),
-            }
-            if let Some(copies) = &mut copies {
-                self.layout.copy_rows(&matches.first_rows[start..], &mut copies[start * stride..]);
-            }
-        }
-        if let Some(copies) = copies {
-            for (row, position) in matches.first_rows.iter_mut().zip(0..) {
-                // SAFETY: `copies` holds a copy of each row and is padded. It is borrowed for as long as the tables.
-                *row = unsafe { Row::new(copies.as_ptr().add(position * stride)) };
-            }
-        }
-        matches
-    }
-
-    fn find_block<const HAS_RUNS: bool>(
-        &self,
-        hashes: &[u64],
-        valid_words: &[u64; BLOCK_ROWS / 64],
-        first_probe_row: u32,
-        matches: &mut Matches<'a>,
-    ) {
-        vectorize! {
-            let set = Self { layout: self.layout, tables: self.tables };
-            let (split, stride, fingerprint) = (set.layout.split, set.layout.stride, set.layout.fingerprint);
-            let get_first_row = |table: &'a Table, run: u64| table.get_row(if HAS_RUNS { table.get_run_start(run) } else { run as usize }, stride);
-            let get_word = |table: &'a Table, hash: u64| &table.directory[split.get_bucket(hash << split.partition_bits)];
-            hashes.iter().for_each(|&hash| prefetch(get_word(set.get_table(hash), hash)));
-
-            // The first run at or after the row's slot. Collisions in earlier slots make it a lower bound.
-            let (mut indexes, mut runs) = ([0u8; BLOCK_ROWS], [0u32; BLOCK_ROWS]);
-            let mut rows = [set.tables[0].get_row(0, stride); BLOCK_ROWS];
-            let mut count = 0;
-            for (index, &hash) in hashes.iter().enumerate() {
-                let table = set.get_table(hash);
-                let (word, slot) = (*get_word(table, hash), split.get_slot(hash << split.partition_bits));
-                let run = (word >> 32) + u64::from((word as u32 & ((1 << slot) - 1)).count_ones());
-                let row = get_first_row(table, run);
-                prefetch(row.get_address());
-                prefetch(row.get_address().wrapping_add(stride + 7));
-                let position = count % BLOCK_ROWS;
-                (indexes[position], runs[position], rows[position]) = (index as u8, run as u32, row);
-                count += (word >> slot & valid_words[index / 64 % valid_words.len()] >> (index % 64) & 1) as usize;
-            }
-
-            let (mut retries, mut retry_count) = ([0u8; BLOCK_ROWS], 0);
-            let get_fingerprint = |index: u8| split.get_fingerprint(hashes[index as usize] << split.partition_bits);
-            for candidate in 0..count.min(BLOCK_ROWS) {
-                retries[retry_count % BLOCK_ROWS] = candidate as u8;
-                retry_count += usize::from(fingerprint.read(rows[candidate]) != get_fingerprint(indexes[candidate]));
-            }
-
-            let (mut is_match, mut miss_count) = ([true; BLOCK_ROWS], 0);
-            for candidate in retries[..retry_count].iter().map(|&candidate| candidate as usize) {
-                let (hash, expected) = (hashes[indexes[candidate] as usize], get_fingerprint(indexes[candidate]));
-                let table = set.get_table(hash);
-                let end = table.directory[split.get_bucket(hash << split.partition_bits) + 1] >> 32;
-                let found = (u64::from(runs[candidate]) + 1..end).map(|run| (run, get_first_row(table, run)))
-                    .find(|&(_, row)| fingerprint.read(row) >= expected)
-                    .filter(|&(_, row)| fingerprint.read(row) == expected);
-                match found {
-                    Some((run, row)) => (runs[candidate], rows[candidate]) = (run as u32, row),
-                    None => (is_match[candidate], miss_count) = (false, miss_count + 1),
-                }
-            }
-            if miss_count > 0 {
-                let mut kept = 0;
-                for candidate in 0..count.min(BLOCK_ROWS) {
-                    let position = kept % BLOCK_ROWS;
-                    (indexes[position], runs[position], rows[position]) = (indexes[candidate], runs[candidate], rows[candidate]);
-                    kept += usize::from(is_match[candidate]);
-                }
-                count = kept;
-            }
-
-            matches.probe_rows.extend(indexes[..count].iter().map(|&index| first_probe_row + u32::from(index)));
-            matches.first_rows.extend_from_slice(&rows[..count]);
-            if let Some(run_lengths) = &mut matches.run_lengths {
-                run_lengths.extend(indexes[..count].iter().zip(&runs).map(|(&index, &run)| {
-                    let table = set.get_table(hashes[index as usize]);
-                    (table.get_run_start(u64::from(run) + 1) - table.get_run_start(run.into())) as u32
-                }));
-            }
-        }
     }
 }
 

@@ -6,10 +6,11 @@ use plimsoll_memory::get_allocation_bytes;
 use plimsoll_page::Batch;
 
 use super::layout::{ROW_PADDING_BYTES, Row, RowLayout};
-use super::table::Table;
+use super::plan::RowUse;
+use super::table::{Bucket, Table};
 
-/// The most rows in one table, whose directory holds 32-bit positions.
-pub const MAX_TABLE_ROWS: u64 = 1 << 30;
+/// The most rows in one table, whose directory holds 30-bit positions.
+pub const MAX_TABLE_ROWS: u64 = (1 << 30) - 1;
 /// The sort uses this many hash bits beyond the bucket's, which leaves few rows in each cell.
 const CELL_BITS: u32 = 3;
 const MAX_INSERTION_SORT_ROWS: u32 = 16;
@@ -90,10 +91,14 @@ impl<'a> TableBuilder<'a> {
         );
     }
 
-    pub fn finish(self, is_tracked: bool) -> Table {
-        let (stride, split, row_count) = (self.layout.stride, self.layout.split, self.get_row_count());
-        assert!(row_count as u64 <= MAX_TABLE_ROWS, "{row_count} rows exceed one table");
-        let sorted = sort_rows(&self.sort_keys, split.bucket_bits + CELL_BITS);
+    pub fn finish(self, row_use: RowUse) -> Table {
+        let (stride, split) = (self.layout.stride, self.layout.split);
+        assert!(self.get_row_count() as u64 <= MAX_TABLE_ROWS, "the rows exceed one table");
+        let mut sorted = sort_rows(&self.sort_keys, split.bucket_bits + CELL_BITS);
+        if row_use == RowUse::Existence {
+            sorted.dedup_by_key(|entry| entry.key);
+        }
+        let row_count = sorted.len();
 
         let mut rows = vec![0; row_count * stride + ROW_PADDING_BYTES];
         for (block, entries) in sorted.chunks(COPY_BLOCK_ROWS).enumerate() {
@@ -109,19 +114,14 @@ impl<'a> TableBuilder<'a> {
 
         let is_run_start =
             |position: usize| position == 0 || { sorted[position].key } != { sorted[position - 1].key };
-        let mut directory = vec![0u64; (1 << split.bucket_bits) + 1];
+        let mut directory = vec![Bucket::default(); (1 << split.bucket_bits) + 1];
         for (position, entry) in sorted.iter().enumerate() {
-            let word = &mut directory[split.get_bucket(entry.key)];
-            *word = (*word | 1 << split.get_slot(entry.key)) + (u64::from(is_run_start(position)) << 32);
+            directory[split.get_bucket(entry.key)].add_row(split.get_slot(entry.key), is_run_start(position));
         }
         let mut run_count = 0;
-        for word in &mut directory {
-            let bucket_run_count = *word >> 32;
-            *word = u64::from(*word as u32) | run_count << 32;
-            run_count += bucket_run_count;
-        }
+        directory.iter_mut().for_each(|bucket| bucket.finish(&mut run_count));
         let mut run_starts = Vec::new();
-        if run_count < row_count as u64 {
+        if (run_count as usize) < row_count {
             run_starts.reserve_exact(run_count as usize + 1);
             run_starts.extend(
                 (0..row_count)
@@ -130,7 +130,7 @@ impl<'a> TableBuilder<'a> {
                     .map(|position| position as u32),
             );
         }
-        let flag_bytes = if is_tracked { (rows.len() >> stride.ilog2()).div_ceil(4) } else { 0 };
+        let flag_bytes = if row_use == RowUse::Tracked { (rows.len() >> stride.ilog2()).div_ceil(4) } else { 0 };
         Table {
             directory,
             run_starts,
