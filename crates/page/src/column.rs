@@ -207,19 +207,33 @@ impl Column {
 }
 
 fn compute_bounds<T: Integer>(values: &[T], nulls: Option<&NullBuffer>) -> (i128, i128) {
-    let mut bounds = (T::MAX, T::MIN);
-    vectorize! {
-        let mut include = |values: &[T]| {
-            bounds = values.iter().fold(bounds, |(min, max), &value| (min.min(value), max.max(value)));
-        };
-        match nulls {
-            None => include(values),
-            Some(nulls) => for (start, end) in nulls.valid_slices() {
-                include(&values[start..end]);
-            },
-        }
+    // Comparisons of 128 bits do not vectorize, and most decimals need only 64.
+    let is_wide = |&value: &T| value.into() != i128::from(value.to_word());
+    if size_of::<T>() > 8 && !vectorize!(values.iter().fold(false, |any, value| any | is_wide(value))) {
+        return fold_bounds(values, nulls, T::to_word);
     }
-    if bounds.0 > bounds.1 { (i128::MAX, i128::MIN) } else { (bounds.0.into(), bounds.1.into()) }
+    fold_bounds(values, nulls, |value| value)
+}
+
+fn fold_bounds<T: Integer, Key: Integer>(values: &[T], nulls: Option<&NullBuffer>, get_key: impl Fn(T) -> Key) -> (i128, i128) {
+    let (min, max) = vectorize! {
+        let include = |(min, max): (Key, Key), (low, high): (Key, Key)| (min.min(low), max.max(high));
+        let empty = (Key::MAX, Key::MIN);
+        match nulls {
+            None => values.iter().map(|&value| (get_key(value), get_key(value))).fold(empty, include),
+            Some(nulls) => {
+                let mut bounds = [[Key::MAX; 64], [Key::MIN; 64]];
+                for (values, word) in values.chunks(64).zip(nulls.inner().bit_chunks().iter_padded()) {
+                    for (index, &value) in values.iter().take(64).enumerate() {
+                        let pair = if word >> index & 1 != 0 { (get_key(value), get_key(value)) } else { empty };
+                        (bounds[0][index], bounds[1][index]) = include((bounds[0][index], bounds[1][index]), pair);
+                    }
+                }
+                bounds[0].into_iter().zip(bounds[1]).fold(empty, include)
+            }
+        }
+    };
+    if min > max { (i128::MAX, i128::MIN) } else { (min.into(), max.into()) }
 }
 
 macro_rules! implement_from_buffer {

@@ -16,7 +16,7 @@ use plimsoll_page::{Batch, Partitioning};
 use plimsoll_protocol::plan::{AggregateFunction, AggregateSpec};
 use plimsoll_protocol::{Result, bail, error};
 
-use super::Grouping;
+use super::{Grouping, revoke_tables};
 use super::bypass::convert_to_state_rows;
 use super::table::{GroupTable, GrowthLimits};
 use crate::Context;
@@ -272,17 +272,6 @@ impl Revocable for CompleteAggregate {
     }
 
     fn revoke(&self, bytes: usize) {
-        let mut tables = self
-            .tables
-            .iter()
-            .enumerate()
-            .filter_map(|(partition, table)| Some((partition, table.try_lock()?)))
-            .filter(|(_, table)| table.get_reserved_bytes() > 0);
-        self.context.revoke_until(bytes, || {
-            let Some((partition, mut table)) = tables.next() else { return Ok(0) };
-            let bytes = table.get_reserved_bytes();
-            self.context.move_revoked_rows(|| self.flush_table(partition, &mut table));
-            Ok(bytes)
-        });
+        revoke_tables(&self.context, bytes, &self.tables, |table| table, |partition, table| self.flush_table(partition, table));
     }
 }

@@ -16,10 +16,14 @@ mod table;
 use arrow::datatypes::DataType;
 pub use complete::CompleteAggregate;
 pub use partial::PartialAggregate;
+use parking_lot::Mutex;
 use plimsoll_page::{Batch, Column};
+use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::{AggregateFunction, AggregateSpec};
 
 use self::accumulator::Argument;
+use self::table::GroupTable;
+use crate::Context;
 
 /// An aggregation and the types that it reads and writes.
 struct Grouping {
@@ -64,6 +68,26 @@ impl Grouping {
         let keys = self.spec.keys.iter().map(|&column| Column::from_key_array(&batch.columns[column]));
         Input { keys: keys.collect(), arguments: arguments.collect() }
     }
+}
+
+/// Serves a revocation of `bytes` by calling `flush` on the `owners` of tables that are not locked.
+fn revoke_tables<T>(
+    context: &Context,
+    bytes: usize,
+    owners: &[Mutex<T>],
+    get_table: impl Fn(&mut T) -> &mut GroupTable,
+    flush: impl Fn(usize, &mut T) -> Result<()>,
+) {
+    let mut victims = owners.iter().enumerate().filter_map(|(index, owner)| {
+        let mut owner = owner.try_lock()?;
+        let reserved_bytes = get_table(&mut owner).get_reserved_bytes();
+        (reserved_bytes > 0).then_some((index, owner, reserved_bytes))
+    });
+    context.revoke_until(bytes, || {
+        let Some((index, mut owner, reserved_bytes)) = victims.next() else { return Ok(0) };
+        context.move_revoked_rows(|| flush(index, &mut owner));
+        Ok(reserved_bytes)
+    });
 }
 
 /// Returns the bytes that `vector` newly allocates if it reserves `additional` more elements.

@@ -2,6 +2,8 @@
 //!
 //! Cache misses dominate aggregation, and this layout needs one for each row, which is prefetched. A group is
 //! identified by the word offset of its slot. An empty slot is all zero, which is also every initial state.
+//!
+//! A *direct* table has a slot for every possible key, so it neither hashes nor compares.
 
 use std::hash::{BuildHasher, RandomState};
 
@@ -21,6 +23,8 @@ pub struct Slots {
     group_count: usize,
     /// Tables emit in hash order, which would make one long cluster in a table with the same hash function.
     seed: u64,
+    /// `Some` for a direct table: the number of possible keys, which are one word with bit 0 set.
+    pub direct_slot_count: Option<usize>,
 }
 
 /// Returns the slots that hold `group_count` groups at the highest allowed load.
@@ -43,6 +47,7 @@ impl Slots {
             slot_count: 0,
             group_count: 0,
             seed,
+            direct_slot_count: None,
         }
     }
 
@@ -62,7 +67,10 @@ impl Slots {
     pub fn rebuild(&mut self, slot_count: usize, stride: usize) {
         let mut words = vec![0; slot_count * stride];
         for old_slot in self.words.chunks_exact(self.stride).filter(|slot| slot[0] != 0) {
-            let mut offset = locate_key(&old_slot[..self.key_word_count], self.seed, slot_count) * stride;
+            let mut offset = stride * match self.direct_slot_count {
+                Some(_) => old_slot[0] as usize / 2,
+                None => locate_key(&old_slot[..self.key_word_count], self.seed, slot_count),
+            };
             while words[offset] != 0 {
                 offset = if offset + stride == words.len() { 0 } else { offset + stride };
             }
@@ -91,6 +99,9 @@ impl Slots {
 
     /// Writes the group of each key to `groups`. There must be room for every key to be new.
     pub fn find_or_insert(&mut self, keys: &[u64], groups: &mut [u32]) {
+        if self.direct_slot_count.is_some() {
+            return self.index_directly(keys, groups);
+        }
         assert!(
             count_slots(self.group_count + groups.len()) <= self.slot_count && groups.len() <= BLOCK_ROWS,
             "rows exceed the capacity"
@@ -105,6 +116,16 @@ impl Slots {
         }
     }
 
+    fn index_directly(&mut self, keys: &[u64], groups: &mut [u32]) {
+        let (words, stride) = (&mut self.words[..], self.stride as u32);
+        self.group_count += vectorize! {
+            let (words, groups, stride) = (words, groups, stride);
+            groups.iter_mut().zip(keys).for_each(|(group, &key)| *group = key as u32 / 2 * stride);
+            prefetch_slots(words, groups, stride as usize);
+            groups.iter().zip(keys).filter(|&(&group, &key)| std::mem::replace(&mut words[group as usize], key) == 0).count()
+        };
+    }
+
     /// `WORD_COUNT` is the key's word count, or 0 to read it at run time.
     fn look_up<const WORD_COUNT: usize>(&mut self, keys: &[u64], groups: &mut [u32]) {
         let Self { key_word_count, stride, slot_count, seed, .. } = *self;
@@ -113,14 +134,10 @@ impl Slots {
             let (words, keys, groups, stride, slot_count, seed) = (words, keys, groups, stride, slot_count, seed);
             let word_count = if WORD_COUNT == 0 { key_word_count } else { WORD_COUNT };
             let is_equal = |slot: &[u64], key: &[u64]| slot[..word_count].iter().zip(key).fold(0, |difference, (a, b)| difference | (a ^ b)) == 0;
-            let may_straddle = !CACHE_LINE_WORDS.is_multiple_of(stride);
             for (group, key) in groups.iter_mut().zip(keys.chunks_exact(word_count)) {
                 *group = (locate_key(key, seed, slot_count) * stride) as u32;
-                prefetch(words.as_ptr().wrapping_add(*group as usize));
-                if may_straddle {
-                    prefetch(words.as_ptr().wrapping_add(*group as usize + stride - 1));
-                }
             }
+            prefetch_slots(words, groups, stride);
 
             // Most keys are in their first slot. The others wait for the next slot's line without branching.
             let (mut retries, mut retry_count) = ([0u16; BLOCK_ROWS], 0);
@@ -147,6 +164,18 @@ impl Slots {
             }
             inserted_count
         };
+    }
+}
+
+/// A prefetch that misses the TLB holds up the instructions after it, so this loop does nothing else.
+#[inline(always)]
+fn prefetch_slots(words: &[u64], groups: &[u32], stride: usize) {
+    let may_straddle = !CACHE_LINE_WORDS.is_multiple_of(stride);
+    for slot in groups.iter().map(|&group| words.as_ptr().wrapping_add(group as usize)) {
+        prefetch(slot);
+        if may_straddle {
+            prefetch(slot.wrapping_add(stride - 1));
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use plimsoll_memory::{Reservation, get_allocation_bytes};
-use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Strings, get_decoded_width};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Strings, ValueRange, get_decoded_width};
 use plimsoll_protocol::Result;
 
 use super::accumulator::Accumulator;
@@ -47,7 +47,10 @@ pub struct GroupTable {
 
 impl GroupTable {
     pub fn new(grouping: &Arc<Grouping>, reservation: &Reservation, limits: GrowthLimits) -> Self {
-        let codec = KeyCodec::new(grouping.get_key_types());
+        Self::with_codec(grouping, reservation, limits, KeyCodec::new(grouping.get_key_types()))
+    }
+
+    fn with_codec(grouping: &Arc<Grouping>, reservation: &Reservation, limits: GrowthLimits, codec: KeyCodec) -> Self {
         let mut word_count = codec.get_word_count();
         let accumulators = grouping
             .spec
@@ -69,6 +72,32 @@ impl GroupTable {
             slots,
             reservation: reservation.create_sibling(),
         }
+    }
+
+    /// Returns the slots and their bytes that a direct table for keys within `ranges` needs.
+    pub fn measure_direct_slots(&self, ranges: &[ValueRange]) -> Option<(usize, usize)> {
+        let slot_count = 1usize << KeyCodec::count_narrow_bits(ranges)?;
+        let stride = choose_stride(self.word_count + 1 - self.codec.get_word_count());
+        let word_count = slot_count.checked_mul(stride).filter(|&count| count <= MAX_WORD_COUNT / 4)?;
+        Some((slot_count, 8 * word_count))
+    }
+
+    /// Gives the empty table a slot for each key within `ranges`, until it is next flushed.
+    pub fn make_direct(&mut self, ranges: &[ValueRange]) {
+        assert_eq!(self.get_group_count(), 0, "the table has groups");
+        let (slot_count, _) = self.measure_direct_slots(ranges).expect("the ranges are narrow");
+        let codec = KeyCodec::new_narrow(self.grouping.get_key_types(), ranges);
+        *self = Self::with_codec(&self.grouping, &self.reservation, self.limits, codec);
+        self.slots.direct_slot_count = Some(slot_count);
+    }
+
+    pub fn get_direct_slot_count(&self) -> Option<usize> {
+        self.slots.direct_slot_count
+    }
+
+    /// Returns whether the table is direct and can take keys within `ranges`, which must include its groups' keys.
+    pub fn try_move_ranges(&mut self, ranges: &[ValueRange]) -> bool {
+        self.slots.direct_slot_count.is_some() && self.codec.try_move_ranges(ranges)
     }
 
     pub fn get_group_count(&self) -> usize {
@@ -118,7 +147,8 @@ impl GroupTable {
     /// Like [`Self::flush`], but keeps the slots if they are about as large as they may get.
     pub fn recycle(&mut self, emit: impl FnMut(Batch) -> Result<()>) -> Result<()> {
         let max_bytes = self.limits.max_slot_bytes;
-        if !(max_bytes - max_bytes / 8..=max_bytes).contains(&self.get_slot_bytes()) {
+        let is_full_size = (max_bytes - max_bytes / 8..=max_bytes).contains(&self.get_slot_bytes());
+        if !is_full_size && self.slots.direct_slot_count.is_none() {
             return self.flush(emit);
         }
         let result = self.emit_groups(emit);
@@ -181,8 +211,9 @@ impl GroupTable {
             word_count += accumulator.count_missing_words(argument.as_ref(), rows.clone());
             heap_growth_bytes += accumulator.bound_heap_growth_bytes(argument.as_ref(), rows.clone());
         }
-        let (stride, needed_slot_count) =
-            (choose_stride(word_count), count_slots(self.get_group_count() + rows.len()));
+        let stride = choose_stride(word_count);
+        let needed_slot_count =
+            self.slots.direct_slot_count.unwrap_or(count_slots(self.get_group_count() + rows.len()));
         if needed_slot_count > self.slots.get_slot_count() || stride != self.slots.get_stride() {
             if !self.try_rebuild(needed_slot_count, stride, heap_growth_bytes) {
                 return false;
@@ -209,7 +240,7 @@ impl GroupTable {
 
     fn try_rebuild(&mut self, needed_slot_count: usize, stride: usize, heap_growth_bytes: usize) -> bool {
         let old_slot_count = self.slots.get_slot_count();
-        let max_slot_count = (self.limits.max_slot_bytes / 8).min(MAX_WORD_COUNT) / stride;
+        let max_slot_count = self.slots.direct_slot_count.unwrap_or((self.limits.max_slot_bytes / 8).min(MAX_WORD_COUNT) / stride);
         if needed_slot_count > max_slot_count && self.get_group_count() > 0 {
             return false;
         }
