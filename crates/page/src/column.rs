@@ -208,14 +208,23 @@ impl Column {
 
 fn compute_bounds<T: Integer>(values: &[T], nulls: Option<&NullBuffer>) -> (i128, i128) {
     // Comparisons of 128 bits do not vectorize, and most decimals need only 64.
-    let is_wide = |&value: &T| value.into() != i128::from(value.to_word());
-    if size_of::<T>() > 8 && !vectorize!(values.iter().fold(false, |any, value| any | is_wide(value))) {
+    let is_narrow = || {
+        vectorize! {
+            let (halves, _) = bytemuck::cast_slice::<T, i64>(values).as_chunks::<2>();
+            halves.iter().map(|&[low, high]| high ^ (low >> 63)).fold(0, |any, bits| any | bits) == 0
+        }
+    };
+    if size_of::<T>() > 8 && cfg!(target_endian = "little") && is_narrow() {
         return fold_bounds(values, nulls, T::to_word);
     }
     fold_bounds(values, nulls, |value| value)
 }
 
-fn fold_bounds<T: Integer, Key: Integer>(values: &[T], nulls: Option<&NullBuffer>, get_key: impl Fn(T) -> Key) -> (i128, i128) {
+fn fold_bounds<T: Integer, Key: Integer>(
+    values: &[T],
+    nulls: Option<&NullBuffer>,
+    get_key: impl Fn(T) -> Key,
+) -> (i128, i128) {
     let (min, max) = vectorize! {
         let include = |(min, max): (Key, Key), (low, high): (Key, Key)| (min.min(low), max.max(high));
         let empty = (Key::MAX, Key::MIN);

@@ -181,17 +181,23 @@ impl Arena {
             let run_start = self.clean_runs[Zone::Large as usize].find_fit(self.tags, min_length)?;
             let (start, previous) = (run_start.next_multiple_of(HUGE_PAGE_COUNT), &self.tags[run_start - 1]);
             let cached_count = previous.length as usize;
-            let is_extension = start == run_start && previous.state == State::Cached && cached_count < page_count;
+            let is_extension =
+                start == run_start && previous.state == State::Cached && cached_count < page_count;
             let cached_count = if is_extension { cached_count } else { 0 };
             let end = start + (page_count - cached_count).next_multiple_of(HUGE_PAGE_COUNT);
-            (end <= run_start + self.tags[run_start].length as usize).then_some((run_start, start..end, cached_count))
+            (end <= run_start + self.tags[run_start].length as usize).then_some((
+                run_start,
+                start..end,
+                cached_count,
+            ))
         })
     }
 
     /// Returns the resident bytes that using clean `pages` adds.
     fn compute_cost_bytes(&self, pages: &Range<usize>) -> usize {
         let metadata_bytes = get_metadata_bytes(pages.end % ZONE_PAGE_COUNT);
-        pages.len() * PAGE_BYTES + metadata_bytes.saturating_sub(self.metadata_bytes[Zone::find(pages.start) as usize])
+        pages.len() * PAGE_BYTES
+            + metadata_bytes.saturating_sub(self.metadata_bytes[Zone::find(pages.start) as usize])
     }
 
     fn get_excess_bytes(&self, additional_bytes: usize) -> usize {

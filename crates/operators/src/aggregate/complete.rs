@@ -16,9 +16,9 @@ use plimsoll_page::{Batch, Partitioning};
 use plimsoll_protocol::plan::{AggregateFunction, AggregateSpec};
 use plimsoll_protocol::{Result, bail, error};
 
-use super::{Grouping, revoke_tables};
 use super::bypass::convert_to_state_rows;
 use super::table::{GroupTable, GrowthLimits};
+use super::{Grouping, revoke_tables};
 use crate::Context;
 use crate::partitioner::{PartitionedPages, Radix};
 use crate::pipeline::{Operator, Output, Source, Step};
@@ -272,6 +272,12 @@ impl Revocable for CompleteAggregate {
     }
 
     fn revoke(&self, bytes: usize) {
-        revoke_tables(&self.context, bytes, &self.tables, |table| table, |partition, table| self.flush_table(partition, table));
+        revoke_tables(
+            &self.context,
+            bytes,
+            &self.tables,
+            |table| table,
+            |partition, table| self.flush_table(partition, table),
+        );
     }
 }

@@ -77,7 +77,8 @@ impl KeyCodec {
 
     /// Returns the bits above bit 0 that a narrow key within `ranges` takes, unless that is more than a word has.
     pub fn count_narrow_bits(ranges: &[ValueRange]) -> Option<u32> {
-        let widths = ranges.iter().map(|range| Some(range.get_base_and_width()?.1 + u32::from(range.has_nulls)));
+        let widths =
+            ranges.iter().map(|range| Some(range.get_base_and_width()?.1 + u32::from(range.has_nulls)));
         widths.sum::<Option<u32>>().filter(|&bit_count| bit_count < 64)
     }
 
@@ -102,7 +103,8 @@ impl KeyCodec {
     pub fn try_move_ranges(&mut self, ranges: &[ValueRange]) -> bool {
         let bases = self.columns.iter().zip(ranges).map(|(column, range)| {
             let (base, width) = range.get_base_and_width()?;
-            (width <= column.value.width && u32::from(range.has_nulls) <= column.is_null.width).then_some(base)
+            (width <= column.value.width && u32::from(range.has_nulls) <= column.is_null.width)
+                .then_some(base)
         });
         let Some(bases) = bases.collect::<Option<Vec<_>>>() else { return false };
         self.columns.iter_mut().zip(bases).for_each(|(column, base)| column.base = base);
@@ -186,7 +188,8 @@ impl KeyCodec {
             );
             let is_valid =
                 |index: usize| words[offsets[index] as usize + is_null.word] >> is_null.shift & 1 == 0;
-            let nulls = (is_null.width > 0).then(|| NullBuffer::new(BooleanBuffer::collect_bool(offsets.len(), is_valid)))
+            let nulls = (is_null.width > 0)
+                .then(|| NullBuffer::new(BooleanBuffer::collect_bool(offsets.len(), is_valid)))
                 .filter(|nulls| nulls.null_count() > 0);
             Column { values, nulls }.into_array(data_type)
         };

@@ -15,8 +15,8 @@ mod table;
 
 use arrow::datatypes::DataType;
 pub use complete::CompleteAggregate;
-pub use partial::PartialAggregate;
 use parking_lot::Mutex;
+pub use partial::PartialAggregate;
 use plimsoll_page::{Batch, Column};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::{AggregateFunction, AggregateSpec};

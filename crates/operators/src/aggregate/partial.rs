@@ -17,9 +17,9 @@ use plimsoll_page::{Batch, Column, Strings, ValueRange};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::AggregateSpec;
 
-use super::{Grouping, revoke_tables};
 use super::bypass::convert_to_state_rows;
 use super::table::{GroupTable, GrowthLimits};
+use super::{Grouping, revoke_tables};
 use crate::Context;
 use crate::partitioner::PartitionedPages;
 use crate::pipeline::{Operator, Output, Source, Step};
@@ -104,7 +104,8 @@ impl PartialAggregate {
         let (slot_count, bytes) = table.measure_direct_slots(&ranges).unwrap_or((usize::MAX, usize::MAX));
         let (old_slot_count, group_count) = (table.get_direct_slot_count(), table.get_group_count());
         let is_ample = bytes > AMPLE_DIRECT_BYTES.min(self.get_max_slot_bytes());
-        let has_paid_off = lane.row_count as f64 >= AMPLE_REDUCTION * old_slot_count.unwrap_or(usize::MAX) as f64;
+        let has_paid_off =
+            lane.row_count as f64 >= AMPLE_REDUCTION * old_slot_count.unwrap_or(usize::MAX) as f64;
         if is_ample && has_paid_off {
             lane.row_count = 0;
             table.recycle(|batch| output.emit(batch))?;
@@ -113,7 +114,8 @@ impl PartialAggregate {
                 return Ok(());
             }
         }
-        let is_possible = !is_ample || (bytes <= self.get_max_slot_bytes() && slot_count <= MAX_DIRECT_SPARSITY * group_count);
+        let is_possible = !is_ample
+            || (bytes <= self.get_max_slot_bytes() && slot_count <= MAX_DIRECT_SPARSITY * group_count);
         let is_direct = is_possible && slot_count <= MAX_DIRECT_SPARSITY * lane.total_row_count;
         if is_direct || old_slot_count.is_some() {
             lane.row_count = 0;
@@ -213,10 +215,16 @@ impl Revocable for PartialAggregate {
     }
 
     fn revoke(&self, bytes: usize) {
-        revoke_tables(&self.context, bytes, &self.lanes, |lane| &mut lane.table, |index, lane| {
-            lane.row_count = 0;
-            lane.table.flush(|batch| self.revoked.append_batch(index, &batch))
-        });
+        revoke_tables(
+            &self.context,
+            bytes,
+            &self.lanes,
+            |lane| &mut lane.table,
+            |index, lane| {
+                lane.row_count = 0;
+                lane.table.flush(|batch| self.revoked.append_batch(index, &batch))
+            },
+        );
     }
 }
 

@@ -67,10 +67,11 @@ impl Slots {
     pub fn rebuild(&mut self, slot_count: usize, stride: usize) {
         let mut words = vec![0; slot_count * stride];
         for old_slot in self.words.chunks_exact(self.stride).filter(|slot| slot[0] != 0) {
-            let mut offset = stride * match self.direct_slot_count {
-                Some(_) => old_slot[0] as usize / 2,
-                None => locate_key(&old_slot[..self.key_word_count], self.seed, slot_count),
-            };
+            let mut offset = stride
+                * match self.direct_slot_count {
+                    Some(_) => old_slot[0] as usize / 2,
+                    None => locate_key(&old_slot[..self.key_word_count], self.seed, slot_count),
+                };
             while words[offset] != 0 {
                 offset = if offset + stride == words.len() { 0 } else { offset + stride };
             }

@@ -50,7 +50,12 @@ impl GroupTable {
         Self::with_codec(grouping, reservation, limits, KeyCodec::new(grouping.get_key_types()))
     }
 
-    fn with_codec(grouping: &Arc<Grouping>, reservation: &Reservation, limits: GrowthLimits, codec: KeyCodec) -> Self {
+    fn with_codec(
+        grouping: &Arc<Grouping>,
+        reservation: &Reservation,
+        limits: GrowthLimits,
+        codec: KeyCodec,
+    ) -> Self {
         let mut word_count = codec.get_word_count();
         let accumulators = grouping
             .spec
@@ -240,7 +245,10 @@ impl GroupTable {
 
     fn try_rebuild(&mut self, needed_slot_count: usize, stride: usize, heap_growth_bytes: usize) -> bool {
         let old_slot_count = self.slots.get_slot_count();
-        let max_slot_count = self.slots.direct_slot_count.unwrap_or((self.limits.max_slot_bytes / 8).min(MAX_WORD_COUNT) / stride);
+        let max_slot_count = self
+            .slots
+            .direct_slot_count
+            .unwrap_or((self.limits.max_slot_bytes / 8).min(MAX_WORD_COUNT) / stride);
         if needed_slot_count > max_slot_count && self.get_group_count() > 0 {
             return false;
         }

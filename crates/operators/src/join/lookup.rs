@@ -79,7 +79,10 @@ impl<'a> TableSet<'a> {
         validity: Option<&NullBuffer>,
         copies: Option<&'a mut [u8]>,
     ) -> Matches<'a> {
-        let valid_words: Vec<_> = validity.iter().flat_map(|nulls| nulls.inner().bit_chunks().iter_padded().collect::<Vec<_>>()).collect();
+        let valid_words: Vec<_> = validity
+            .iter()
+            .flat_map(|nulls| nulls.inner().bit_chunks().iter_padded().collect::<Vec<_>>())
+            .collect();
         let placeholder = self.tables[0].get_row(0, 0);
         let (mut probe_rows, mut first_rows) = (vec![0; hashes.len()], vec![placeholder; hashes.len()]);
         let mut run_lengths = vec![0; if HAS_RUNS { hashes.len() } else { 0 }];
@@ -176,7 +179,9 @@ impl<'a> TableSet<'a> {
         let next_bucket: Bucket = table.directory[layout.split.get_bucket(sort_key) + 1];
         loop {
             let row = table.get_row(table.get_run_start(run), layout.stride);
-            if layout.fingerprint.read(row) >= layout.split.get_fingerprint(sort_key) || run + 1 == next_bucket.get_first_run() {
+            if layout.fingerprint.read(row) >= layout.split.get_fingerprint(sort_key)
+                || run + 1 == next_bucket.get_first_run()
+            {
                 return (run, row);
             }
             run += 1;

@@ -9,8 +9,8 @@ use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
 use plimsoll_protocol::Result;
 
 use super::layout::Row;
-use super::plan::{JoinPlan, SideColumn, get_match_flags};
 use super::lookup::{Matches, TableSet};
+use super::plan::{JoinPlan, SideColumn, get_match_flags};
 use super::table::{Flag, get_run_row};
 use crate::Counters;
 use crate::pipeline::Output;

@@ -15,9 +15,9 @@ use plimsoll_protocol::Result;
 
 use super::HashJoin;
 use super::layout::RowLayout;
+use super::lookup::TableSet;
 use super::matcher::Matcher;
 use super::plan::{BUILD, PROBE, get_match_flags};
-use super::lookup::TableSet;
 use super::table_builder::{MAX_TABLE_ROWS, TableBuilder, TableCost};
 use crate::partitioner::{PartitionedPages, Radix};
 use crate::pipeline::{Output, Step};

@@ -15,10 +15,10 @@ use plimsoll_protocol::Result;
 
 use super::HashJoin;
 use super::layout::RowLayout;
+use super::lookup::TableSet;
 use super::matcher::Matcher;
 use super::pairs::{Pair, PairJoiner};
 use super::plan::{BUILD, PROBE, RowUse};
-use super::lookup::TableSet;
 use super::table::Table;
 use super::table_builder::{MAX_TABLE_ROWS, TableBuilder, TableCost};
 use crate::partitioner::PartitionedPages;

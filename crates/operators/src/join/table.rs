@@ -154,7 +154,8 @@ impl Table {
     /// Returns each row with its bucket.
     fn iterate_rows<'a>(&'a self, layout: &'a RowLayout) -> impl Iterator<Item = (usize, Row<'a>)> {
         self.directory.windows(2).enumerate().flat_map(move |(bucket, words)| {
-            let positions = self.get_run_start(words[0].get_first_run())..self.get_run_start(words[1].get_first_run());
+            let positions =
+                self.get_run_start(words[0].get_first_run())..self.get_run_start(words[1].get_first_run());
             positions.map(move |position| (bucket, self.get_row(position, layout.stride)))
         })
     }

@@ -130,7 +130,8 @@ impl<'a> TableBuilder<'a> {
                     .map(|position| position as u32),
             );
         }
-        let flag_bytes = if row_use == RowUse::Tracked { (rows.len() >> stride.ilog2()).div_ceil(4) } else { 0 };
+        let flag_bytes =
+            if row_use == RowUse::Tracked { (rows.len() >> stride.ilog2()).div_ceil(4) } else { 0 };
         Table {
             directory,
             run_starts,
