@@ -132,7 +132,12 @@ class Cluster(Endpoint):
             self.wait_for_workers(self.workers)
             on_failure.pop_all()
 
-    def add_worker(self, *arguments: str, coordinator_ports: Iterable[int] | None = None) -> Process:
+    def add_worker(
+        self,
+        *arguments: str,
+        coordinator_ports: Iterable[int] | None = None,
+        environment: Mapping[str, str] | None = None,
+    ) -> Process:
         """Start a worker without waiting for it. `coordinator_ports` can route it through a proxy."""
         config, name = self.config, f"worker-{len(self.workers)}"
         ports = coordinator_ports or [coordinator.control_port for coordinator in self.coordinators]
@@ -150,7 +155,7 @@ class Cluster(Endpoint):
                 *arguments,
             ],
             self.state_directory / f"{name}.log",
-            environment=config.environment,
+            environment={**config.environment, **(environment or {})},
             cores=config.cores,
             cgroup=MemoryCgroup(config.memory_cap_bytes) if config.use_cgroups else None,
         )

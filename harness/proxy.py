@@ -85,3 +85,11 @@ def add_proxied_worker(cluster: Cluster) -> tuple[Process, Proxy]:
     worker = cluster.add_worker(f"--exchange-port={proxy.target_port}", f"--advertise=127.0.0.1:{proxy.port}")
     cluster.wait_for_workers([worker])
     return worker, proxy
+
+
+def add_worker_with_s3_proxy(cluster: Cluster, s3_port: int, delay_seconds: float = 0) -> Proxy:
+    """Add a worker that reaches the S3 server through the returned proxy, which the caller closes."""
+    proxy = Proxy(s3_port, delay_seconds)
+    worker = cluster.add_worker(environment={"AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"})
+    cluster.wait_for_workers([worker])
+    return proxy

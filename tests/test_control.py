@@ -18,8 +18,9 @@ import pytest
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import read_cpu_seconds, wait_until
-from harness.proxy import Proxy, add_proxied_worker
+from harness.proxy import Proxy, add_proxied_worker, add_worker_with_s3_proxy
 from harness.reference import assert_same_rows
+from harness.session import raises_sqlstate, run_in_background, watch_query_ids
 from harness.workload import draw_query
 
 JOIN_SQL = draw_query("top_customers", random.Random(0)).sql
@@ -27,6 +28,8 @@ JOIN_SQL = draw_query("top_customers", random.Random(0)).sql
 ENDLESS_SQL = "SELECT count(*) FROM scan_events a JOIN scan_events b ON a.depot_id + b.depot_id = -1"
 SPILLING = ("--refusal-probability=0.2",)
 CLIENT_COUNT = 6
+# Its rows take about 30 MB, which is more than the sockets buffer.
+LARGE_SQL = "SELECT parcel_id, repeat(tracking_number, 4) FROM parcels WHERE parcel_id % 2 = 0"
 
 
 @pytest.fixture
@@ -191,6 +194,68 @@ def test_lost_coordinator_costs_only_its_own_queries(config, expected_rows, tmp_
         finally:
             victim.kill()
         assert isinstance(future.exception(), psycopg.OperationalError)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_coordinator_lost_during_publication_saves_nothing(config, tmp_path, fault):
+    config = replace(config, coordinator_arguments=["--orphan-timeout=3s"])
+    with Cluster(config, tmp_path, coordinator_count=2) as cluster:
+        survivor, victim = cluster.coordinators
+        # A file in place of the directory makes the coordinator repeat its conditional create.
+        (obstacle := tmp_path / "store" / "manifests").touch()
+        with victim.connect() as connection, run_in_background(connection, LARGE_SQL) as (query_id, future):
+            wait_until(lambda: list_queries(victim, "1", LARGE_SQL, "progress = 1"), "the parts are written")
+            getattr(victim, fault)()
+            try:
+                obstacle.unlink()
+                wait_until(lambda: not any((tmp_path / "store" / "results").iterdir()), "they are collected")
+            finally:
+                victim.resume()
+            assert future.exception(60).sqlstate == {"kill": None, "pause": "40001"}[fault]
+        with raises_sqlstate("42704"):
+            survivor.execute(f"SELECT * FROM query_result('{query_id}')")
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_coordinator_lost_during_delivery_keeps_the_result(config, freight_reference, tmp_path, fault):
+    expected = freight_reference.execute(LARGE_SQL).fetchall()
+    with Cluster(config, tmp_path, coordinator_count=2) as cluster:
+        survivor, victim = cluster.coordinators
+        with victim.connect() as connection:
+            query_ids, stream = watch_query_ids(connection), connection.cursor().stream(LARGE_SQL)
+            first_row = next(stream)
+            getattr(victim, fault)()
+            saved_rows = survivor.fetch_rows(f"SELECT * FROM query_result('{query_ids.get_nowait()}')")
+            assert_same_rows(saved_rows, expected)
+            if fault == "pause":
+                victim.resume()
+                assert [first_row, *stream] == saved_rows
+            else:
+                with pytest.raises(psycopg.OperationalError):
+                    list(stream)
+
+
+def test_31_queries_write_results_to_s3_at_once(freight, freight_reference, minio, tmp_path):
+    store, environment = minio.get_url(tmp_path.name), minio.client_environment
+    config = ClusterConfig(data=freight, worker_count=0, store=store, environment=environment)
+    # Each result has a part of 8 MiB, which takes a multipart upload, and a smaller one.
+    sql = "SELECT repeat(md5(tracking_number), 40) FROM parcels WHERE parcel_id % 100 = 0"
+    expected = sorted(freight_reference.execute(sql).fetchall())
+    with (
+        ThreadPoolExecutor(31) as executor,
+        Cluster(config, tmp_path) as cluster,
+        add_worker_with_s3_proxy(cluster, minio.port) as proxy,
+    ):
+        # The cut keeps the first queries from finishing before the last have started.
+        proxy.cut()
+        checks = [executor.submit(lambda: sorted(cluster.fetch_rows(sql)) == expected) for _ in range(31)]
+        wait_until(
+            lambda: len(list_queries(cluster, "1", sql, "attempt_count > 0")) == 31, "all have started"
+        )
+        proxy.heal()
+        assert all(check.result() for check in checks)
+        cluster.check_memory_cap()
+        cluster.wait_until_released()
 
 
 def test_query_without_workers_fails_clearly(config, tmp_path):

@@ -8,9 +8,12 @@ import re
 from dataclasses import replace
 
 import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
+from harness.proxy import add_worker_with_s3_proxy
 from harness.reference import assert_matches_duckdb, connect_duckdb
 
 ROW_BYTES = 200_000
@@ -98,6 +101,9 @@ def test_joins_a_key_larger_than_the_cap(cluster, reference, join, a, b):
             id="few-keys",
         ),
         pytest.param(
+            "SELECT count(*), sum(id) FROM hot WHERE id % 50 IN (SELECT id % 25 FROM even)", id="few-keys-in"
+        ),
+        pytest.param(
             "SELECT id FROM hot WHERE nullif(id, 4) NOT IN (SELECT nullif(id, 2) FROM even WHERE id < 3)",
             id="not-in-with-null",
         ),
@@ -128,3 +134,27 @@ def test_joins_a_key_larger_than_the_cap(cluster, reference, join, a, b):
 def test_is_exact_when_every_reservation_is_refused(refusing_cluster, reference, sql):
     assert_matches_duckdb(refusing_cluster, reference, sql)
     assert "spilled" in explain_analyze(refusing_cluster, sql)
+
+
+def test_delayed_prefetch_gets_memory_from_an_aggregation_that_fills_the_pool(minio, tmp_path):
+    """The files with one large page come last, and need more memory than the worker's static scratch has."""
+    (table := tmp_path / "data" / "events").mkdir(parents=True)
+    for index in range(6):
+        rows = pa.table({"id": range(index * 20_000, (index + 1) * 20_000), "text": ["x"] * 20_000})
+        pq.write_table(rows, table / f"early-{index}.parquet")
+    for index in range(2):
+        rows = pa.table({"id": [index] * 8, "text": [letter * 3_000_000 for letter in "abcdefgh"]})
+        pq.write_table(rows, table / f"late-{index}.parquet", write_statistics=False)
+    sql = """
+        SELECT count(*), sum(byte_count) FROM (
+            SELECT sum(length(text)) AS byte_count FROM events GROUP BY concat(id, repeat('k', 1200))) AS groups"""
+    url = minio.upload_directory(table.parent, tmp_path.name)
+    config = ClusterConfig(data=url, worker_count=0, environment=minio.client_environment)
+    with Cluster(config, tmp_path) as cluster, add_worker_with_s3_proxy(cluster, minio.port, 0.1):
+        assert cluster.fetch_rows(sql) == [(120_000, 48_120_000)]
+        [(attempt_count, spilled_bytes)] = cluster.fetch_rows(
+            "SELECT attempt_count, spilled_bytes FROM system.queries"
+        )
+        assert (attempt_count, spilled_bytes > 0) == (1, True)
+        cluster.check_memory_cap()
+        cluster.wait_until_released()

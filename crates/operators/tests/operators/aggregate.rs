@@ -1,12 +1,12 @@
 //! Every aggregate against a reference that collects each group's values.
 
 use std::cmp::Ordering;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::DataType;
 use plimsoll_expr::evaluate_constant;
 use plimsoll_operators::aggregate::{CompleteAggregate, PartialAggregate};
-use plimsoll_page::Batch;
+use plimsoll_page::{Batch, hash_rows, mix};
 use plimsoll_protocol::execution::NodeMetrics;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::{Aggregate, AggregateFunction, AggregateSpec};
@@ -193,6 +193,25 @@ fn groups_by_keys_of_every_type() {
             random.random(),
             seed,
         );
+    }
+}
+
+#[test]
+fn emits_each_group_once_when_hashes_collide_across_spills() {
+    const HASH_COUNT: u64 = 16;
+    let (random, types) = (&mut StdRng::seed_from_u64(150), [DataType::Int64, DataType::Int64]);
+    let mut case = Case::draw(random, &types, &[DataType::Int32], 15_000, 1);
+    for (row, key) in case.rows.iter_mut().zip((0..5000).cycle()) {
+        // The second column cancels the first in the hash.
+        let second_key = mix(key).rotate_left(23) ^ (key % HASH_COUNT);
+        row[..2].clone_from_slice(&[key, second_key].map(|key| Scalar::Integer((key as i64).into())));
+    }
+    let batches = build_batches(random, &case.types, &case.rows);
+    let hashes = batches.iter().flat_map(|batch| hash_rows(&batch.columns[..2], batch.row_count));
+    assert_eq!(hashes.collect::<HashSet<_>>().len() as u64, HASH_COUNT);
+    // The scratch of `Mode::Starved` cannot hold the groups of one hash, which is an error.
+    for (mode, seed) in MODES.into_iter().filter(|mode| *mode != Mode::Starved).zip(150..) {
+        assert_eq!(case.check(mode, seed % 2 == 1, seed).spilled_bytes > 0, mode != Mode::Roomy, "{mode:?}");
     }
 }
 

@@ -256,6 +256,22 @@ fn stripes_a_join_without_keys() {
     });
 }
 
+/// Sorted values make rows match only in the first stripe, only in the last, or in none. The smaller side's 360
+/// rows divide evenly into up to six stripes, and 359 and 361 do not.
+#[test]
+fn keeps_unmatched_rows_at_stripe_boundaries() {
+    for (join_type, seed) in JOIN_TYPES.into_iter().zip(3500..) {
+        for (row_count, direction) in [(359, 1), (360, 1), (360, -1), (361, -1)] {
+            let random = &mut StdRng::seed_from_u64(seed);
+            let mut case = Case { has_residual: true, ..Case::draw(random, &[], [400, row_count], 1) };
+            for rows in [&mut case.probe, &mut case.build] {
+                rows.iter_mut().zip(0..).for_each(|(row, index)| row[0] = Scalar::Integer(index * direction));
+            }
+            assert!(case.check(join_type, Mode::Starved, seed).stripe_count > 1);
+        }
+    }
+}
+
 #[test]
 fn reverses_roles_when_the_build_side_is_hot() {
     for_each_join_type(4000, |random, join_type, has_residual, seed| {
