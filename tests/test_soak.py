@@ -15,10 +15,11 @@ from harness.reference import assert_same_rows
 from harness.workload import QUERY_NAMES, draw_query
 
 SOAK_SECONDS = float(os.environ.get("SOAK_SECONDS", 15))
-ROUND_COUNT = 5
+IS_LONG = SOAK_SECONDS >= 1800
+ROUND_COUNT = 10 if IS_LONG else 4
 CLIENT_COUNT = 4
-# The coordinator keeps its last 1,000 queries and caches footers, and its allocator retains freed memory.
-COORDINATOR_GROWTH_LIMIT_BYTES = 100 << 20
+# For each process, over the second half. The short form ends before the history and the allocator are warm.
+GROWTH_LIMIT_BYTES = (3 if IS_LONG else 50) << 20
 
 
 def count_descriptors(process):
@@ -54,7 +55,7 @@ def test_nothing_grows(freight, freight_reference, tmp_path):
     with Cluster(config, tmp_path) as cluster, ThreadPoolExecutor(CLIENT_COUNT) as executor:
         processes = [*cluster.coordinators, *cluster.workers]
         idle_descriptor_count = sum(map(count_descriptors, processes))
-        counts, coordinator_rss_bytes = [], []
+        counts, rss_history = [], []
         for round_index in range(ROUND_COUNT):
             seeds = [f"{round_index} {index}" for index in range(CLIENT_COUNT)]
             counts += executor.map(lambda seed: run_client(cluster, expected_rows, seed), seeds)
@@ -66,12 +67,13 @@ def test_nothing_grows(freight, freight_reference, tmp_path):
                 30,
             )
             rss_bytes = [read_proc_field(process.pid, "status", "VmRSS") << 10 for process in processes]
-            coordinator_rss_bytes.append(rss_bytes[0])
+            rss_history.append(rss_bytes)
             print(
                 f"round {round_index}: RSS {rss_bytes}, {list(map(sum, zip(*counts, strict=True)))} queries"
             )
 
         assert all(map(sum, zip(*counts, strict=True))), "expected both finished and cancelled queries"
-        assert coordinator_rss_bytes[-1] < coordinator_rss_bytes[1] + COORDINATOR_GROWTH_LIMIT_BYTES
+        for process_rss_bytes in zip(*rss_history, strict=True):
+            assert process_rss_bytes[-1] < max(process_rss_bytes[: ROUND_COUNT // 2]) + GROWTH_LIMIT_BYTES
         cluster.check_memory_cap()
         wait_until(lambda: not any((tmp_path / "store" / "results").glob("*/*")), "parts are deleted", 90)

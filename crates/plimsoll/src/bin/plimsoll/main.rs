@@ -51,7 +51,18 @@ fn listen_for_shutdown() -> anyhow::Result<impl Future<Output = ()> + Send + 'st
 /// Copying or dropping a syntax tree recurses once for each level that the planner's limits admit.
 const THREAD_STACK_BYTES: usize = 32 << 20;
 
+/// By default glibc gives each new thread an arena, up to eight a CPU, and each retains its peak. Memory would
+/// then creep up as threads for blocking calls come and go. See `journal/coordinator-memory.md`.
+#[cfg(target_env = "gnu")]
+fn limit_malloc_arenas() {
+    let cpu_count = std::thread::available_parallelism().map_or(1, usize::from);
+    // SAFETY: `mallopt` only sets a parameter, and no other thread exists yet.
+    unsafe { libc::mallopt(libc::M_ARENA_MAX, cpu_count as libc::c_int) };
+}
+
 fn main() -> anyhow::Result<()> {
+    #[cfg(target_env = "gnu")]
+    limit_malloc_arenas();
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.enable_all().thread_stack_size(THREAD_STACK_BYTES).build()?.block_on(run_subcommand())
 }
