@@ -28,8 +28,8 @@ def parse_options() -> argparse.Namespace:
         help="the share of faults that last until recovery (default: 0.5)",
     )
     add("--only", action="append", metavar="NAME", help="inject only this kind of fault; may be repeated")
-    add("--scale", type=float, default=0.001, help="of the freight data (default: 0.001)")
-    add("--refusal-probability", default="0.02", help="of memory growth, to force spilling (default: 0.02)")
+    add("--scale", type=float, default=0.002, help="of the freight data (default: 0.002)")
+    add("--refusal-probability", default="0", help="of memory growth, to spill at a small scale (default: 0)")
     add("--seed", type=int, default=1)
     add(
         "--work-dir", type=Path, help="an empty directory for logs and record.json (default: a temporary one)"

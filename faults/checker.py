@@ -159,7 +159,11 @@ class Checker:
             if fault.start_time <= (request.end_time or 0)
             and request.start_time <= fault.end_time + REPAIR_GRACE_SECONDS
         ]
-        has_used_all_attempts = len(faults) > 1 and self.get_attempt_count(request) >= MAX_ATTEMPT_COUNT
+        has_used_all_attempts = (
+            len(faults) > 1
+            and self.get_attempt_count(request) >= MAX_ATTEMPT_COUNT
+            and f"failed {MAX_ATTEMPT_COUNT} times" in str(request.error)
+        )
         return has_used_all_attempts or any(
             fault.name in STORE_FAULTS or fault.target == request.coordinator for fault in faults
         )

@@ -14,7 +14,7 @@ from harness.cluster import Cluster, ClusterConfig
 from harness.process import Process
 
 FIRST_GROUP_ID = 60_000
-DISK_BYTES = 2 << 30
+DISK_BYTES = 8 << 30
 
 
 def run_command(*arguments: object, stdin: str = "") -> None:
@@ -57,7 +57,8 @@ class Testbed:
         run_command("nft", "-f", "-", stdin=f"table ip plimsoll {{\n{chains}\n}}\n")
         for index, process in enumerate(self.processes):
             process.kill()
-            process.command[:0] = ["setpriv", f"--regid={FIRST_GROUP_ID + index}", "--clear-groups"]
+            # When a shell's exit orphans a process group with a paused member, the kernel sends it SIGHUP.
+            process.command[:0] = ["setsid", "setpriv", f"--regid={FIRST_GROUP_ID + index}", "--clear-groups"]
             process.start()
         self.wait_until_whole()
 
