@@ -43,3 +43,15 @@ would remove that, and was not built: it is about 14 ms at 10 Gbit/s, for a quer
 The first simulation ran the store on Tokio's paused clock. That needs Tokio's `test-util` feature, which made test
 builds recompile DataFusion. The commit loop now takes its I/O and its timer as parameters, and the simulation polls it
 by hand. That also lets a paused coordinator stop in the middle of a commit.
+
+## A query that kills workers
+
+Four attempts bounded the damage, but every neighbour on those workers lost the same four. A dying worker cannot say who
+killed it. Bisecting 31 queries takes five crashes, and more attempts for everyone let the culprit kill more workers. So only the
+last attempt is isolated: queries with three lost workers run one at a time, for up to 30 s, which keeps the 60 s promise. In the
+simulation all 30 neighbours then succeed. Coordinators do not talk, so one neighbour on each other coordinator can still fail.
+
+## Old faults hid new ones
+
+The vertex cover broke ties by connection number, and stops at half of the workers. After two repaired disk faults on four
+workers, a third faulty worker could stay in use and take all four attempts of a query. The newest fault now goes first.

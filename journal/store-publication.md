@@ -63,10 +63,39 @@ result and table that was reported as saved, and read them all back after the po
 All 132 tables that were not reported were absent or complete. The two lost tables were acknowledged about 0.1 s before
 MinIO lost power. Their catalog commits vanished, probably because MinIO does not sync the directory after a rename, and the
 collector then deleted their files. The run also left a gap in the catalog's versions, which hid every later version
-until a new transaction reused the number. Start-up now refuses a gap. A running coordinator does not notice that a
-version which it has already read has vanished.
+until a new transaction reused the number. Start-up now refuses a gap.
 
 ## A hung directory
 
 A worker's writes to a directory store block, and had no deadline, so queries hung while the file system was frozen. The
 worker now reports a write of over 20 seconds as a stalled disk. In the fault test every query then ended within 31 seconds.
+
+## MinIO's own setting
+
+The binary of RELEASE.2025-01-20 has no `MINIO_DRIVE_SYNC`, but has `MINIO_FS_OSYNC`. On one machine, MinIO's ext4 was shut
+down without flushing its journal right after the eighth of a series of PUTs (300 bytes and 1 MiB), five times for each setting.
+
+| Setting | Cuts that lost an acknowledged object | Median PUT, on a loaded machine |
+|---|---|---|
+| Default | 5 of 5, one object each | 15 ms |
+| `MINIO_FS_OSYNC=on` | 0 of 5 | 18 ms |
+| `dirsync` | 0 of 5 | 30 ms |
+
+## A lost catalog version, in a running coordinator
+
+A coordinator could rewrite the versions that it has in memory, but another may have reused their numbers, and the table
+files may be gone too. It could keep answering from memory, but that is stale as soon as another coordinator commits. So it
+fails queries until the object is back. It compares the newest version's nonce before each commit and in each pass of the collector,
+and lists the whole log once a minute. Queries pay nothing.
+
+## Claims during a store outage
+
+Queries that nobody had cancelled failed with 57014. A frozen file system serves reads and blocks writes, so collectors saw
+claims that were not renewed for 20 s, and their tombstones landed at the thaw. A collector now writes a probe in each pass,
+counts time only if that succeeded, and counts at most a quarter of the timeout for one pass. A coordinator that is itself paused
+past the timeout still loses its queries, now with 40001. A retry would need a new query id, because the tombstone is final.
+
+## Staging files
+
+Deleting every old `KEY#1` is unsafe. Its writer may only be paused, a rival may then create the same name, and the first
+would link the rival's bytes as its own commit. That link fails once `KEY` exists, which is the condition for early deletion.

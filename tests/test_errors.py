@@ -1,4 +1,9 @@
-"""Bad statements and damaged files give a clear error, and the cluster carries on."""
+"""Bad statements and damaged or hung files give a clear error, and the cluster carries on."""
+
+import fcntl
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import psycopg
 import pyarrow as pa
@@ -6,6 +11,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
+from harness.process import wait_until
+from harness.proxy import add_worker_with_s3_proxy
 
 ROW_COUNT = 100_000
 
@@ -68,3 +75,45 @@ def test_damaged_file_is_named(cluster, table):
     error = fail_then_recover(cluster, f"SELECT sum(value) FROM {table}")
     assert f"{table}-part.parquet" in str(error)
     assert error.sqlstate == "XX001"
+
+
+@contextmanager
+def block_opening(path):
+    """Make each `open` of the file block, as on a hung mount. The kernel ends that after 45 s by default."""
+    with path.open("rb") as file:
+        # The kernel signals the lease's holder, and SIGURG is ignored.
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        yield
+
+
+def test_hung_source_fails_or_restarts_its_queries(minio, tmp_path):
+    """The three faults run at once, because each waits for a timeout."""
+    data = tmp_path / "data"
+    known_path, unknown_path = (data / table / f"{table}.parquet" for table in ("known", "unknown"))
+    for path in (known_path, unknown_path):
+        path.parent.mkdir(parents=True)
+        pq.write_table(pa.table({"value": range(ROW_COUNT)}), path)
+    sql, expected_rows = "SELECT sum(value) FROM {}", [(sum(range(ROW_COUNT)),)]
+    s3_url = minio.upload_directory(data, "hung")
+    s3_config = ClusterConfig(data=s3_url, worker_count=0, environment=minio.client_environment)
+    with (
+        ThreadPoolExecutor() as executor,
+        Cluster(ClusterConfig(data=data), tmp_path / "directory") as cluster,
+        Cluster(s3_config, tmp_path / "s3") as s3_cluster,
+        add_worker_with_s3_proxy(s3_cluster, minio.port) as proxy,
+    ):
+        proxy.cut()
+        # The coordinator caches this footer, so only a worker opens the file again.
+        assert cluster.fetch_rows(sql.format("known")) == expected_rows
+        with block_opening(known_path), block_opening(unknown_path):
+            reads = [executor.submit(each.fetch_rows, sql.format("known")) for each in (cluster, s3_cluster)]
+            planning = executor.submit(cluster.fetch_rows, sql.format("unknown"))
+            retry_sql = "SELECT retry_reason FROM system.queries WHERE attempt_count > 1"
+            assert "does not respond" in wait_until(lambda: cluster.fetch_rows(retry_sql), "a retry")[0][0]
+            assert "known.parquet" in wait_until(lambda: s3_cluster.fetch_rows(retry_sql), "a retry")[0][0]
+            error = planning.exception(60)
+            assert (error.sqlstate, "unknown.parquet" in str(error)) == ("58030", True), error
+        proxy.heal()
+        assert [read.result(60) for read in reads] == [expected_rows] * 2
+        assert cluster.fetch_rows(sql.format("unknown")) == expected_rows

@@ -91,6 +91,20 @@ pub struct WorkerStatus {
     /// The worker exits when its attempts have ended.
     pub is_draining: bool,
     pub is_disk_stalled: bool,
+    /// It is last in its messages, so that a coordinator from before it was added ignores it.
+    pub spill_disk: DiskCounters,
+}
+
+/// Totals since the worker started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskCounters {
+    /// The time in which at least one access was in progress.
+    pub busy_duration: Duration,
+    /// The reads and writes that have completed, and their bytes.
+    pub access_count: u64,
+    pub byte_count: u64,
+    /// The accesses that took longer than [`crate::access::LONG_ACCESS_DURATION`].
+    pub long_access_count: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

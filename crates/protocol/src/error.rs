@@ -61,7 +61,7 @@ define_error_kinds! {
     UndefinedCursor = "34000",
     UndefinedSavepoint = "3B001",
     UndefinedSchema = "3F000",
-    /// A source file was replaced or removed while the query was reading it.
+    /// A source file was replaced or removed, or the query's parts were collected. It may succeed if run again.
     SourceChanged = "40001",
     CommitOutcomeUnknown = "40003",
     PermissionDenied = "42501",

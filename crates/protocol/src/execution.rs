@@ -33,7 +33,7 @@ pub struct Peer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Priority {
     pub class: QueryClass,
-    /// The submission time plus a multiple of the query's cost, in microseconds since the Unix epoch.
+    /// The admission time plus a multiple of the query's cost, in microseconds since the Unix epoch.
     pub deadline: u64,
 }
 

@@ -12,5 +12,5 @@ mod types;
 mod varint;
 
 pub use read::{ScanOutcome, Scanner, SplitProgress};
-pub use storage::{Location, Storage, convert_storage_error, normalize_url};
+pub use storage::{Location, Storage, convert_storage_error, limit_file_request, normalize_url};
 pub use table::{ColumnStatistics, ScanEstimate, Table, list_tables};

@@ -11,6 +11,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
+use plimsoll_protocol::access::{Access, AccessTracker};
 use plimsoll_protocol::{Error, Result, bail, error};
 use tokio::runtime::Handle;
 
@@ -28,10 +29,16 @@ const CLIENT_DEFAULTS: [(ClientConfigKey, &str); 4] = [
     (ClientConfigKey::PoolIdleTimeout, "5s"),
 ];
 
+/// A file system has no timeouts. A blocking access that outlasts this counts as stalled.
+const STALL_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a coordinator waits for a directory's listing or a file's footer.
+const METADATA_TIMEOUT: Duration = Duration::from_secs(30);
+
 #[derive(Clone)]
 pub struct Storage {
     runtime: Handle,
     before_io: fn(),
+    accesses: Arc<AccessTracker>,
     /// The bytes that one scan requests ahead of its decoders.
     pub(crate) prefetch_bytes: usize,
     idle_connection_limit: usize,
@@ -55,6 +62,7 @@ impl Storage {
         Self {
             runtime,
             before_io,
+            accesses: Arc::default(),
             prefetch_bytes: 4 << 20,
             idle_connection_limit: 256,
             directories,
@@ -92,14 +100,28 @@ impl Storage {
         (self.before_io)();
     }
 
-    /// Blocks the calling thread, which must not belong to a runtime, until `future` completes.
-    pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
-        self.announce_wait();
-        self.runtime.block_on(future)
+    /// Runs a file access that will probably block the calling thread.
+    pub fn access_file<T>(&self, access: impl FnOnce() -> T) -> T {
+        self.notify_before_io();
+        let _access = self.start_access();
+        access()
     }
 
-    pub(crate) fn announce_wait(&self) {
-        (self.before_io)();
+    /// Starts a file access that blocks only if the file system hangs.
+    pub(crate) fn start_access(&self) -> Access<'_> {
+        self.accesses.start_access()
+    }
+
+    /// Returns whether a file access has outlasted `STALL_TIMEOUT`. It cannot be interrupted, so a worker
+    /// reports this instead, and its coordinators move or fail its queries.
+    pub fn is_stalled(&self) -> bool {
+        self.accesses.get_stall_duration() > STALL_TIMEOUT
+    }
+
+    /// Blocks the calling thread, which must not belong to a runtime, until `future` completes.
+    pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        self.notify_before_io();
+        self.runtime.block_on(future)
     }
 
     fn connect_bucket(&self, bucket: &str) -> Result<Arc<dyn ObjectStore>> {
@@ -163,6 +185,17 @@ pub fn normalize_url(url: &str) -> Result<String> {
         }
     }
     Ok(format!("{FILE_SCHEME}{}", normalized.display()))
+}
+
+/// Fails if `request` outlasts `METADATA_TIMEOUT`. A bucket's client has its own timeouts for each page of a
+/// listing, however many there are.
+pub async fn limit_file_request<T>(url: &str, request: impl Future<Output = T>) -> Result<T> {
+    if is_local(url) { limit_request(url, request).await } else { Ok(request.await) }
+}
+
+pub(crate) async fn limit_request<T>(url: &str, request: impl Future<Output = T>) -> Result<T> {
+    let response = tokio::time::timeout(METADATA_TIMEOUT, request).await;
+    response.map_err(|_| error!(Io, "no answer from {url} within {METADATA_TIMEOUT:?}"))
 }
 
 pub fn convert_storage_error(source: object_store::Error) -> Error {

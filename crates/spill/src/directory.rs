@@ -1,15 +1,16 @@
 //! Allocation of file space under the worker's and the query's quotas.
 
-use std::collections::BTreeMap;
 use std::fs::{DirBuilder, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use plimsoll_protocol::access::AccessTracker;
+use plimsoll_protocol::control::DiskCounters;
 use plimsoll_protocol::{Error, Result, bail, error};
 
 /// A query's quota is divided into this many files, so that space returns while it runs.
@@ -30,9 +31,9 @@ pub struct SpillDirectory {
     config: SpillConfig,
     used_bytes: AtomicU64,
     extent_count: AtomicU64,
-    /// The start time of each disk access in progress.
-    accesses: Mutex<BTreeMap<u64, Instant>>,
-    next_access_id: AtomicU64,
+    accesses: AccessTracker,
+    transfer_count: AtomicU64,
+    transferred_bytes: AtomicU64,
     /// Closing a large file takes long, so a background thread does it.
     closer: mpsc::Sender<(File, DiskCharge)>,
 }
@@ -46,8 +47,9 @@ impl SpillDirectory {
             config,
             used_bytes: AtomicU64::new(0),
             extent_count: AtomicU64::new(0),
-            accesses: Mutex::default(),
-            next_access_id: AtomicU64::new(0),
+            accesses: AccessTracker::default(),
+            transfer_count: AtomicU64::new(0),
+            transferred_bytes: AtomicU64::new(0),
             closer,
         };
         if directory.config.query_quota_bytes == 0 {
@@ -74,7 +76,16 @@ impl SpillDirectory {
 
     /// Returns how long the oldest disk access in progress has taken, which reveals a hung disk.
     pub fn get_stall_duration(&self) -> Duration {
-        self.accesses.lock().values().next().map_or(Duration::ZERO, Instant::elapsed)
+        self.accesses.get_stall_duration()
+    }
+
+    pub fn get_counters(&self) -> DiskCounters {
+        DiskCounters {
+            busy_duration: self.accesses.get_busy_duration(),
+            access_count: self.transfer_count.load(Relaxed),
+            byte_count: self.transferred_bytes.load(Relaxed),
+            long_access_count: self.accesses.get_long_access_count(),
+        }
     }
 
     /// Creates the space for one query attempt.
@@ -96,11 +107,8 @@ impl SpillDirectory {
 
     fn access_disk<T>(&self, access: impl FnOnce() -> io::Result<T>) -> Result<T> {
         (self.config.before_io)();
-        let id = self.next_access_id.fetch_add(1, Relaxed);
-        self.accesses.lock().insert(id, Instant::now());
-        let result = access();
-        self.accesses.lock().remove(&id);
-        result.map_err(|source| self.convert_error(source))
+        let _access = self.accesses.start_access();
+        access().map_err(|source| self.convert_error(source))
     }
 
     fn convert_error(&self, source: io::Error) -> Error {
@@ -232,9 +240,18 @@ pub(crate) struct FileRange {
 }
 
 impl FileRange {
-    pub(crate) fn access(&self, access: impl FnOnce(&File, u64) -> io::Result<()>) -> Result<()> {
+    /// Runs `access`, which reads or writes `length` bytes.
+    pub(crate) fn access(
+        &self,
+        length: usize,
+        access: impl FnOnce(&File, u64) -> io::Result<()>,
+    ) -> Result<()> {
         let file = self.segment.file.as_ref().expect("a live segment has its file");
-        self.segment.query.directory.access_disk(|| access(file, self.offset))
+        let directory = &self.segment.query.directory;
+        directory.access_disk(|| access(file, self.offset))?;
+        directory.transfer_count.fetch_add(1, Relaxed);
+        directory.transferred_bytes.fetch_add(length as u64, Relaxed);
+        Ok(())
     }
 }
 

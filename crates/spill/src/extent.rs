@@ -31,7 +31,7 @@ impl Extent {
         let checksum = crc_fast::crc32_iscsi(&buffer[start..]);
         buffer.resize(start + padded_length, 0);
         let range = space.allocate(padded_length as u64)?;
-        range.access(|file, offset| file.write_all_at(&buffer[start..], offset))?;
+        range.access(padded_length, |file, offset| file.write_all_at(&buffer[start..], offset))?;
         Ok(Self { range, length: u32::try_from(length).expect("an extent is under 4 GiB"), checksum })
     }
 
@@ -44,7 +44,7 @@ impl Extent {
         let padded_length = self.get_length().next_multiple_of(BLOCK_BYTES);
         let (mut buffer, start) = allocate_aligned(padded_length);
         buffer.resize(start + padded_length, 0);
-        self.range.access(|file, offset| file.read_exact_at(&mut buffer[start..], offset))?;
+        self.range.access(padded_length, |file, offset| file.read_exact_at(&mut buffer[start..], offset))?;
         let bytes = ExtentBytes { buffer, range: start..start + self.get_length() };
         if crc_fast::crc32_iscsi(&bytes) != self.checksum {
             bail!(SpillFailure, "checksum mismatch in a spill extent of {} bytes", self.length);

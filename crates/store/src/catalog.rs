@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use plimsoll_protocol::{Result, bail};
+use plimsoll_protocol::{Error, Result, error};
 use serde::{Deserialize, Serialize};
 
 use crate::Store;
@@ -22,6 +22,8 @@ const CATCH_UP_CONCURRENCY: u64 = 32;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Catalog {
     pub version: u64,
+    /// That of the transaction that made `version`.
+    nonce: u64,
     pub relations: BTreeMap<String, Arc<Relation>>,
     pub users: BTreeMap<String, User>,
     pub pending_query_ids: BTreeSet<String>,
@@ -103,6 +105,7 @@ impl Document for Transaction {
 impl Catalog {
     fn apply_transaction(&mut self, transaction: Transaction) {
         self.version += 1;
+        self.nonce = transaction.nonce;
         for change in transaction.changes {
             match change {
                 Change::SetRelation { name, relation: Some(relation) } => {
@@ -123,8 +126,10 @@ impl Catalog {
     }
 }
 
+pub(crate) const CATALOG_PREFIX: &str = "catalog";
+
 fn get_version_key(version: u64) -> String {
-    format!("catalog/{version:020}")
+    format!("{CATALOG_PREFIX}/{version:020}")
 }
 
 impl Store {
@@ -135,6 +140,13 @@ impl Store {
 
     /// Returns a catalog with every transaction that committed before the call.
     pub async fn read_catalog(&self) -> Result<Arc<Catalog>> {
+        if let Some(error) = self.catalog_error.lock().clone() {
+            return Err(error);
+        }
+        self.read_new_versions().await
+    }
+
+    async fn read_new_versions(&self) -> Result<Arc<Catalog>> {
         let mut catalog = self.get_cached_catalog();
         let mut request_count = 1;
         loop {
@@ -145,6 +157,7 @@ impl Store {
             let is_current = transactions.len() < keys.len();
             if !transactions.is_empty() {
                 self.sync_directory(&keys[0]).await?;
+                self.verify_version(&catalog).await?;
                 catalog = self.install_transactions(catalog, transactions);
             }
             if is_current {
@@ -154,21 +167,46 @@ impl Store {
         }
     }
 
-    /// Reads the catalog at start-up, and fails if the store has lost a version that later ones follow.
+    /// Fails if the store has lost a version that this process has read, or one that later ones follow.
     /// Reading stops at such a gap, which would hide the later tables until a new transaction filled it.
+    ///
+    /// After a loss is found, [`Self::read_catalog`] fails until this succeeds.
     pub async fn verify_catalog(&self) -> Result<()> {
-        let objects = self.list_objects("catalog").await?;
-        let last_version =
-            objects.iter().filter_map(|object| object.location.filename()?.parse::<u64>().ok()).max();
-        let next_version = self.read_catalog().await?.version + 1;
-        if let Some(last_version) = last_version.filter(|&version| version > next_version) {
-            bail!(
-                DataCorrupted,
-                "the store lacks {}, but has catalog versions up to {last_version}: restore it from a backup",
-                get_version_key(next_version)
-            );
+        let known = self.get_cached_catalog();
+        let objects = self.list_objects(CATALOG_PREFIX).await?;
+        let versions: BTreeSet<u64> =
+            objects.iter().filter_map(|object| object.location.filename()?.parse().ok()).collect();
+        if let Some(version) = (1..=known.version).find(|version| !versions.contains(version)) {
+            return Err(self.record_loss(version));
         }
+        self.verify_version(&known).await?;
+        let next_version = self.read_new_versions().await?.version + 1;
+        if versions.last().is_some_and(|last_version| *last_version > next_version) {
+            return Err(self.record_loss(next_version));
+        }
+        *self.catalog_error.lock() = None;
         Ok(())
+    }
+
+    /// Fails unless the store still holds the transaction that made `catalog`.
+    pub(crate) async fn verify_version(&self, catalog: &Catalog) -> Result<()> {
+        if catalog.version == 0 {
+            return Ok(());
+        }
+        match self.read_document::<Transaction>(&get_version_key(catalog.version)).await? {
+            Some(transaction) if transaction.nonce == catalog.nonce => Ok(()),
+            _ => Err(self.record_loss(catalog.version)),
+        }
+    }
+
+    fn record_loss(&self, version: u64) -> Error {
+        let error = error!(
+            DataCorrupted,
+            "store {} has lost the committed transaction {}: restore it from a backup",
+            self.url,
+            get_version_key(version)
+        );
+        self.catalog_error.lock().insert(error).clone()
     }
 
     /// Commits the changes that `plan_changes` returns for the current catalog, atomically and durably.
@@ -179,6 +217,7 @@ impl Store {
             if transaction.changes.is_empty() {
                 return Ok(());
             }
+            self.verify_version(&catalog).await?;
             if self.create_document(&get_version_key(catalog.version + 1), &transaction).await?.is_none() {
                 self.install_transactions(catalog, vec![transaction]);
                 return Ok(());

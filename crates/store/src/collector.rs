@@ -19,6 +19,8 @@ use crate::part_file::{get_attempt_prefix, get_parts_root};
 use crate::{Change, Definition, Outcome, QueryRecord, Store};
 
 const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
+/// An orphan timeout takes at least this many passes, so that one pass that the store delays cannot end it.
+const MIN_ORPHAN_PASS_COUNT: u32 = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Retention {
@@ -31,8 +33,9 @@ pub struct Retention {
 pub struct Collector {
     store: Store,
     retention: Retention,
-    /// When each thing that may be abandoned was first seen in its present state, by this process's clock.
-    suspects: HashMap<String, Instant>,
+    /// For how long each thing that may be abandoned has been seen in its present state.
+    suspects: HashMap<String, Duration>,
+    previous_pass_time: Instant,
     /// The attempts whose manifests were read already.
     published: HashSet<AttemptId>,
     next_expiry: Instant,
@@ -41,7 +44,9 @@ pub struct Collector {
 /// What one pass knows.
 struct Pass {
     live_query_ids: HashSet<String>,
-    previous_suspects: HashMap<String, Instant>,
+    previous_suspects: HashMap<String, Duration>,
+    /// The time since the previous pass that counts toward the orphan timeout.
+    elapsed: Duration,
 }
 
 impl Collector {
@@ -50,6 +55,7 @@ impl Collector {
             store,
             retention,
             suspects: HashMap::new(),
+            previous_pass_time: Instant::now(),
             published: HashSet::new(),
             next_expiry: Instant::now(),
         }
@@ -57,8 +63,11 @@ impl Collector {
 
     /// Runs one pass. `live_query_ids` are this coordinator's. Returns the queries of coordinators that were lost.
     pub async fn collect(&mut self, live_query_ids: HashSet<String>) -> Result<Vec<QueryRecord>> {
-        let mut pass = Pass { live_query_ids, previous_suspects: std::mem::take(&mut self.suspects) };
+        let elapsed = self.measure_writable_time().await;
+        let mut pass =
+            Pass { live_query_ids, previous_suspects: std::mem::take(&mut self.suspects), elapsed };
         let collection = async {
+            self.verify_catalog().await?;
             let lost_queries = self.collect_activity(&mut pass).await?;
             self.expire_objects().await?;
             self.collect_results(&pass).await?;
@@ -68,10 +77,31 @@ impl Collector {
         collection.await.inspect_err(|_| self.suspects.clear())
     }
 
+    /// Returns the time since the previous pass in which a coordinator could have renewed its claim. It cannot
+    /// while the store serves reads and blocks or refuses writes, as a frozen or full file system does.
+    async fn measure_writable_time(&mut self) -> Duration {
+        let is_counted = !self.suspects.is_empty() && self.store.is_writable().await;
+        let elapsed = std::mem::replace(&mut self.previous_pass_time, Instant::now()).elapsed();
+        if is_counted {
+            elapsed.min(self.retention.orphan_timeout / MIN_ORPHAN_PASS_COUNT)
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// Checks the newest version in each pass, and the whole log when objects expire or once a loss is known.
+    async fn verify_catalog(&self) -> Result<()> {
+        let is_loss_known = self.store.catalog_error.lock().is_some();
+        match is_loss_known || Instant::now() >= self.next_expiry {
+            true => self.store.verify_catalog().await,
+            false => self.store.verify_version(&self.store.get_cached_catalog()).await,
+        }
+    }
+
     fn is_abandoned(&mut self, pass: &Pass, name: String) -> bool {
-        let first_seen = pass.previous_suspects.get(&name).copied().unwrap_or_else(Instant::now);
-        self.suspects.insert(name, first_seen);
-        first_seen.elapsed() >= self.retention.orphan_timeout
+        let age = pass.previous_suspects.get(&name).map_or(Duration::ZERO, |age| *age + pass.elapsed);
+        self.suspects.insert(name, age);
+        age >= self.retention.orphan_timeout
     }
 
     fn is_orphan(&mut self, pass: &Pass, query_id: String) -> bool {
@@ -110,8 +140,9 @@ impl Collector {
         if Instant::now() < self.next_expiry {
             return Ok(());
         }
-        let Retention { results, history, .. } = self.retention;
+        let Retention { results, history, orphan_timeout } = self.retention;
         self.next_expiry = Instant::now() + MAX_EXPIRY_INTERVAL.min(results / 4);
+        self.store.delete_staging_files(orphan_timeout).await?;
         for (prefix, retention) in
             [(MANIFEST_PREFIX, results), (CANCELLATION_PREFIX, results), (HISTORY_PREFIX, history)]
         {

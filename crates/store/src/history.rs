@@ -5,8 +5,6 @@ use std::collections::HashSet;
 use std::time::SystemTime;
 
 use futures::{StreamExt, stream};
-use object_store::ObjectStoreExt;
-use object_store::path::Path;
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, Result};
 use serde::{Deserialize, Serialize};
@@ -58,7 +56,7 @@ impl Store {
     pub async fn append_history(&self, queries: &[QueryRecord]) -> Result<()> {
         let records = Records::new(queries);
         let key = format!("{HISTORY_PREFIX}/{:020}-{:08x}", records.written_at, rand::random::<u32>());
-        self.write_records(&key, &records).await
+        self.overwrite_document(&key, &records).await
     }
 
     /// Returns the last `limit` queries that ended on any coordinator, newest first.
@@ -84,7 +82,7 @@ impl Store {
         let key = format!("{ACTIVITY_PREFIX}/{coordinator_id:016x}");
         match queries {
             [] => self.delete_object(&key).await,
-            _ => self.write_records(&key, &Records::new(queries)).await,
+            _ => self.overwrite_document(&key, &Records::new(queries)).await,
         }
     }
 
@@ -99,16 +97,12 @@ impl Store {
     }
 
     pub async fn request_cancellation(&self, query_id: QueryId) -> Result<()> {
-        self.write_records(&format!("{CANCELLATION_PREFIX}/{query_id}"), &Records::new(&[])).await
+        self.overwrite_document(&format!("{CANCELLATION_PREFIX}/{query_id}"), &Records::new(&[])).await
     }
 
     /// A request stays listed until the retention of results ends.
     pub async fn list_cancellations(&self) -> Result<Vec<QueryId>> {
         let objects = self.list_objects(CANCELLATION_PREFIX).await?;
         Ok(objects.iter().filter_map(|object| object.location.filename()?.parse().ok()).collect())
-    }
-
-    async fn write_records(&self, key: &str, records: &Records) -> Result<()> {
-        self.run_request(key, self.objects.put(&Path::from(key), records.encode()?.into())).await.map(drop)
     }
 }

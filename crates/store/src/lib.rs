@@ -11,6 +11,7 @@ mod manifest;
 mod objects;
 mod part_file;
 mod reader;
+mod staging;
 mod upload;
 mod writer;
 

@@ -136,7 +136,7 @@ pub(crate) fn check_quota(byte_count: u64, quota_bytes: u64) -> Result<()> {
 impl Store {
     /// Publishes the result of one attempt, given the parts of all its partitions in any order.
     ///
-    /// It fails with `Cancelled` if a tombstone exists, and with `CommitOutcomeUnknown` if the store cannot
+    /// It fails with `SourceChanged` if a collector has given the query up, and with `CommitOutcomeUnknown` if the store cannot
     /// say who won. If another attempt has published, that manifest is returned.
     pub async fn publish(
         &self,
@@ -154,9 +154,10 @@ impl Store {
         match self.create_outcome(query_id, manifest.build_stored()).await? {
             None => Ok(Arc::new(manifest)),
             Some(Outcome::Published(existing)) => Ok(existing),
-            Some(Outcome::Aborted) => {
-                bail!(Cancelled, "query {query_id} was cancelled before it was published")
-            }
+            Some(Outcome::Aborted) => bail!(
+                SourceChanged,
+                "the result of query {query_id} was collected, because its coordinator was unresponsive for longer than --orphan-timeout; run it again"
+            ),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::io::ErrorKind::{DirectoryNotEmpty, NotFound};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -38,8 +38,8 @@ pub struct Store {
     pub(crate) part_cache_bytes: Arc<Semaphore>,
     pub(crate) part_read_permits: Arc<Semaphore>,
     pub(crate) catalog: Arc<Mutex<Arc<Catalog>>>,
-    /// When each blocking file access that is in progress started.
-    access_starts: Arc<Mutex<Vec<Instant>>>,
+    /// Set while the store lacks a catalog version that it once had.
+    pub(crate) catalog_error: Arc<Mutex<Option<Error>>>,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -63,7 +63,7 @@ impl Store {
             part_cache_bytes: Arc::new(Semaphore::new(PART_CACHE_BYTES)),
             part_read_permits: Arc::new(Semaphore::new(MAX_PART_READ_COUNT)),
             catalog: Arc::default(),
-            access_starts: Arc::default(),
+            catalog_error: Arc::default(),
         })
     }
 
@@ -71,23 +71,8 @@ impl Store {
         &self.url
     }
 
-    /// Returns whether a file access has outlasted the timeout of a request. Such an access cannot be
-    /// interrupted, so a worker reports this instead, and its coordinators move or fail its queries.
-    pub fn is_stalled(&self) -> bool {
-        self.access_starts.lock().iter().any(|start| start.elapsed() > REQUEST_TIMEOUT)
-    }
-
-    /// Runs a blocking file access on a compute thread.
-    pub(crate) fn access_file<T>(&self, access: impl FnOnce() -> T) -> T {
-        self.storage.notify_before_io();
-        let start = Instant::now();
-        self.access_starts.lock().push(start);
-        let value = access();
-        let mut starts = self.access_starts.lock();
-        if let Some(index) = starts.iter().position(|other| *other == start) {
-            starts.swap_remove(index);
-        }
-        value
+    pub fn get_storage(&self) -> &Storage {
+        &self.storage
     }
 
     /// Initializes an empty store, and checks its format version and that it honours conditional create.
@@ -112,6 +97,15 @@ impl Store {
                 self.url
             ),
         }
+    }
+
+    /// Returns whether the store accepts a write now.
+    pub(crate) async fn is_writable(&self) -> bool {
+        self.overwrite_document("probe", &Marker {}).await.is_ok()
+    }
+
+    pub(crate) async fn overwrite_document(&self, key: &str, document: &impl Document) -> Result<()> {
+        self.run_request(key, self.objects.put(&Path::from(key), document.encode()?.into())).await.map(drop)
     }
 
     pub(crate) async fn read_object(&self, key: &str) -> Result<Option<Bytes>> {
@@ -181,19 +175,20 @@ impl Store {
             let deletions = self.objects.delete_stream(futures::stream::iter(paths).boxed());
             return self.run_request(prefix, deletions.try_collect::<Vec<_>>()).await.map(drop);
         };
-        match tokio::fs::remove_dir_all(directory.join(prefix)).await {
-            // Another collector may be deleting it, or a worker may still be adding to it.
-            Err(source) if !matches!(source.kind(), NotFound | DirectoryNotEmpty) => {
-                Err(self.build_error(prefix, source))
+        let removal = async {
+            match tokio::fs::remove_dir_all(directory.join(prefix)).await {
+                // Another collector may be deleting it, or a worker may still be adding to it.
+                Err(source) if matches!(source.kind(), NotFound | DirectoryNotEmpty) => Ok(()),
+                response => response,
             }
-            _ => Ok(()),
-        }
+        };
+        self.run_request(prefix, removal).await
     }
 
-    pub(crate) async fn run_request<T>(
+    pub(crate) async fn run_request<T, E: std::fmt::Display>(
         &self,
         key: &str,
-        request: impl Future<Output = object_store::Result<T>>,
+        request: impl Future<Output = Result<T, E>>,
     ) -> Result<T> {
         match tokio::time::timeout(REQUEST_TIMEOUT, request).await {
             Ok(response) => response.map_err(|source| self.build_error(key, source)),
@@ -222,7 +217,6 @@ impl Store {
             return Ok(());
         };
         path.pop();
-        let result = async { tokio::fs::File::open(path).await?.sync_all().await }.await;
-        result.map_err(|source| self.build_error(key, source))
+        self.run_request(key, async { tokio::fs::File::open(path).await?.sync_all().await }).await
     }
 }

@@ -98,11 +98,11 @@ impl PartFile {
 
     fn save(&mut self) -> io::Result<()> {
         let (store, key) = (self.destination.store.clone(), self.key.clone());
-        let file = store.access_file(|| self.write_buffer())?;
+        let file = store.storage.access_file(|| self.write_buffer())?;
         let Some(directory) = &store.directory else {
             return store.storage.block_on(upload_file(&store, &key, file)).map_err(io::Error::other);
         };
-        store.access_file(|| {
+        store.storage.access_file(|| {
             file.sync_all()?;
             let path = directory.join(&key);
             path.ancestors().skip(1).take(2).try_for_each(|parent| File::open(parent)?.sync_all())
@@ -131,7 +131,7 @@ impl Write for PartFile {
         if self.destination.target == ResultTarget::Memory {
             self.buffer.extend_from_slice(bytes);
         } else if self.buffer.len() + bytes.len() > BUFFER_BYTES {
-            self.destination.store.clone().access_file(|| self.write_buffer()?.write_all(bytes))?;
+            self.destination.store.storage.clone().access_file(|| self.write_buffer()?.write_all(bytes))?;
         } else {
             self.buffer.reserve_exact(BUFFER_BYTES - self.buffer.len());
             self.buffer.extend_from_slice(bytes);

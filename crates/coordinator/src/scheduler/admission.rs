@@ -68,8 +68,11 @@ impl Scheduler {
         Ok(())
     }
 
-    /// Issues tickets to queued queries while few enough wait at the workers.
+    /// Starts the next suspect if none is running, and issues tickets while few enough queries wait at the workers.
     pub(super) fn dispatch_queued(&mut self, now: Duration) {
+        for query_id in self.find_queries(|query| query.is_suspect() && !query.is_running()) {
+            self.start_if_granted(query_id, now);
+        }
         for class in [QueryClass::Short, QueryClass::Long] {
             while self.queue.get_length() > 0
                 && self.count_ticketed_waiters(class) < MAX_TICKETED_WAITER_COUNT
@@ -122,9 +125,9 @@ impl Scheduler {
         if self.workerless_duration < WORKER_WAIT_TIMEOUT {
             return;
         }
-        for query_id in self.find_queries(|query| {
-            !matches!(query.phase, Phase::Running { .. }) && now >= query.submitted_at + WORKER_WAIT_TIMEOUT
-        }) {
+        for query_id in
+            self.find_queries(|query| !query.is_running() && now >= query.submitted_at + WORKER_WAIT_TIMEOUT)
+        {
             let mut error = build_no_worker_error();
             if let Some(retry) = &self.queries[&query_id].retry {
                 error.message = format!("{}, and {error}", retry.cause);
@@ -193,8 +196,7 @@ impl Scheduler {
         value: bool,
         now: Duration,
     ) {
-        let Some(query) = self.queries.get_mut(&attempt_id.query_id) else { return };
-        let Some(partition) = query.find_partition(attempt_id, from) else { return };
+        let Some((query, partition)) = self.find_partition(attempt_id, from) else { return };
         let Phase::Requesting { is_granted, granted_count } = &mut query.phase else { return };
         *granted_count -= usize::from(std::mem::replace(&mut is_granted[partition as usize], value));
         *granted_count += usize::from(value);
@@ -215,6 +217,7 @@ impl Scheduler {
                 None => format!("waiting for worker memory, in a queue of {}", self.queue.get_length()),
             },
             Phase::Requesting { is_granted, granted_count } => match is_granted.len() - granted_count {
+                0 if query.is_suspect() => "waiting to retry alone, after three lost workers".into(),
                 0 => "waiting to retry".into(),
                 count => format!("waiting for worker memory on {count} of {} workers", is_granted.len()),
             },

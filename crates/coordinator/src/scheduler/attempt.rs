@@ -8,12 +8,16 @@ use plimsoll_protocol::plan::ScanId;
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::{Error, ErrorKind};
 
-use super::query::{Completion, Phase, Placement, Retry};
+use super::query::{Completion, Phase, Placement, Query, Retry};
 use super::stages::{StageAction, StageDriver};
 use super::{Directive, Effect, Scheduler};
 
 /// Bounds the harm that a query does if it is what makes workers fail.
-const MAX_ATTEMPT_COUNT: u32 = 4;
+const MAX_FAILURE_COUNT: u32 = 4;
+/// How long a suspect's last attempt waits for those of other suspects. It then starts regardless.
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often one query is restarted to avoid a slow disk. That does not count as a failure.
+const MAX_MOVE_COUNT: u32 = 3;
 /// The delay before the first retry after a storage error. It doubles with each attempt.
 const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -22,11 +26,19 @@ pub(super) fn build_release(placement: Placement) -> Effect {
 }
 
 /// Returns the delay before the next attempt, or `None` if another attempt would fail in the same way.
-fn get_retry_delay(kind: ErrorKind, attempt_count: u32) -> Option<Duration> {
+fn get_retry_delay(kind: ErrorKind, failure_count: u32) -> Option<Duration> {
     match kind {
         ErrorKind::ConnectionFailure | ErrorKind::SpillFailure | ErrorKind::DiskFull => Some(Duration::ZERO),
-        ErrorKind::Io => Some(STORAGE_RETRY_DELAY * (1 << (attempt_count - 1))),
+        ErrorKind::Io => Some(STORAGE_RETRY_DELAY * (1 << (failure_count - 1))),
         _ => None,
+    }
+}
+
+impl Query {
+    /// Returns whether each attempt but the last has lost a worker. The query then either kills workers, or has
+    /// shared them with one that does. Suspects run one at a time, so that only the former fails.
+    pub(super) fn is_suspect(&self) -> bool {
+        self.loss_count == MAX_FAILURE_COUNT - 1
     }
 }
 
@@ -54,7 +66,19 @@ impl Scheduler {
         self.drive_stages(attempt_id, now, |driver| driver.end_spreading(scan));
     }
 
+    fn is_retry_delayed(&self, query: &Query, now: Duration) -> bool {
+        query.retry.as_ref().is_some_and(|retry| {
+            now < retry.start_time
+                || query.is_suspect()
+                    && now < retry.failed_at + ISOLATION_TIMEOUT
+                    && self.queries.values().any(|other| other.is_suspect() && other.is_running())
+        })
+    }
+
     pub(super) fn start_if_granted(&mut self, query_id: QueryId, now: Duration) {
+        if self.is_retry_delayed(&self.queries[&query_id], now) {
+            return;
+        }
         let query = self.queries.get_mut(&query_id).expect("a requesting query exists");
         let (Phase::Requesting { granted_count, .. }, Some(placement), Some(plan), Some(urgency)) =
             (&query.phase, &query.placement, &query.plan, &query.urgency)
@@ -62,9 +86,7 @@ impl Scheduler {
             return;
         };
         let Placement { attempt_id, ref connections, .. } = *placement;
-        if *granted_count < connections.len()
-            || query.retry.as_ref().is_some_and(|retry| now < retry.start_time)
-        {
+        if *granted_count < connections.len() {
             return;
         }
         let start = AttemptStart {
@@ -95,9 +117,11 @@ impl Scheduler {
         event: StageEvent,
         now: Duration,
     ) {
-        let query = self.queries.get(&attempt_id.query_id);
-        let query = query.filter(|query| matches!(query.phase, Phase::Running { .. }));
-        let Some(partition) = query.and_then(|query| query.find_partition(attempt_id, from)) else { return };
+        let Some((_, partition)) =
+            self.find_partition(attempt_id, from).filter(|(query, _)| query.is_running())
+        else {
+            return;
+        };
         match event {
             StageEvent::Failed { error, peer } => {
                 self.record_fault(from, error.kind, peer, now);
@@ -115,34 +139,51 @@ impl Scheduler {
         metrics: AttemptMetrics,
         now: Duration,
     ) {
-        let Some(query) = self.queries.get_mut(&attempt_id.query_id) else { return };
-        let Some(partition) = query.find_partition(attempt_id, from) else { return };
+        let Some((query, partition)) = self.find_partition(attempt_id, from) else { return };
         query.record_metrics(partition, metrics);
         let cpu_time = Duration::from_micros(query.cpu_microseconds);
         if let (Some(urgency), Some(placement)) = (&mut query.urgency, &query.placement)
             && let Some(priority) = urgency.demote_on_overrun(cpu_time, now)
         {
+            let connections = placement.connections.clone();
             let message = CoordinatorMessage::Command(attempt_id, StageCommand::SetPriority(priority));
-            self.effects.push(Effect::Send(placement.connections.clone(), message));
+            self.effects.push(Effect::Send(connections, message));
         }
     }
 
     /// Retries a running query or ends it. The caller then calls [`Self::dispatch_queued`].
     pub(super) fn fail_attempt(&mut self, query_id: QueryId, mut error: Error, now: Duration) {
         let query = self.queries.get_mut(&query_id).expect("a running query exists");
-        let attempt_count = query.statistics.attempt_count;
-        let Some(delay) = get_retry_delay(error.kind, attempt_count) else {
+        query.failure_count += 1;
+        query.loss_count += u32::from(error.kind == ErrorKind::ConnectionFailure);
+        let Some(delay) = get_retry_delay(error.kind, query.failure_count) else {
             return self.end_query(query_id, Err(error), now);
         };
-        if attempt_count == MAX_ATTEMPT_COUNT {
-            error.message += &format!("; the query has failed {MAX_ATTEMPT_COUNT} times and is not retried");
+        if query.failure_count == MAX_FAILURE_COUNT {
+            error.message += &format!("; the query has failed {MAX_FAILURE_COUNT} times and is not retried");
             return self.end_query(query_id, Err(error), now);
         }
-        tracing::warn!(%query_id, attempt_count, %error, "retrying a query");
+        tracing::warn!(%query_id, attempt_count = query.statistics.attempt_count, %error, "retrying a query");
         query.statistics.retry_reason = Some(error.message.clone());
         let failed_width = query.plan.as_ref().map_or(0, |plan| plan.width);
         query.retry = Some(Retry { cause: error, failed_at: now, start_time: now + delay, failed_width });
         self.place_query(query_id, now);
+    }
+
+    /// Restarts the queries that use a worker whose spill disk has become slow, without it.
+    pub(super) fn move_queries(&mut self, connection: ConnectionId, now: Duration) {
+        let address = self.membership.get_peer(connection).exchange_address;
+        for query_id in self.find_queries(|query| query.uses_worker(connection)) {
+            let query = self.queries.get_mut(&query_id).expect("a found query exists");
+            if query.is_running() {
+                if query.statistics.attempt_count - query.failure_count > MAX_MOVE_COUNT {
+                    continue;
+                }
+                query.statistics.retry_reason = Some(format!("the spill disk of worker {address} is slow"));
+            }
+            self.place_query(query_id, now);
+        }
+        self.dispatch_queued(now);
     }
 
     fn record_fault(

@@ -9,6 +9,8 @@ use plimsoll_protocol::control::{ConnectionId, LEASE_TICK_COUNT, Registration, W
 use plimsoll_protocol::execution::{Peer, WorkerId};
 use serde::Serialize;
 
+use super::disk_speed::{DiskMonitor, compute_median_speed};
+
 /// A worker that has been silent for this many ticks gets no new attempts, although its lease still holds.
 const UNRESPONSIVE_TICK_COUNT: u32 = 4;
 /// How long a reported fault keeps a worker out of new attempts.
@@ -52,6 +54,12 @@ pub struct WorkerInfo {
 struct Member {
     registration: Registration,
     silent_tick_count: u32,
+    disk: DiskMonitor,
+}
+
+struct Fault {
+    reported_at: Duration,
+    expiry: Duration,
 }
 
 impl Member {
@@ -83,8 +91,10 @@ pub struct Membership {
     connections: BTreeMap<WorkerId, ConnectionId>,
     /// Each lost worker, with the time at which it leaves the list.
     lost: BTreeMap<WorkerId, (WorkerInfo, Duration)>,
-    /// The expiry of each (reporter, peer) pair that could not talk. A disk fault pairs a worker with itself.
-    faults: BTreeMap<(ConnectionId, ConnectionId), Duration>,
+    /// Each (reporter, peer) pair that could not talk. A disk fault pairs a worker with itself.
+    faults: BTreeMap<(ConnectionId, ConnectionId), Fault>,
+    /// As of the last tick.
+    median_disk_speed: f64,
     rotation: usize,
 }
 
@@ -100,7 +110,8 @@ impl Membership {
     pub fn add_worker(&mut self, connection: ConnectionId, registration: Registration) {
         self.lost.remove(&registration.peer.worker_id);
         self.connections.insert(registration.peer.worker_id, connection);
-        self.members.insert(connection, Member { registration, silent_tick_count: 0 });
+        self.members
+            .insert(connection, Member { registration, silent_tick_count: 0, disk: DiskMonitor::default() });
     }
 
     pub fn remove_worker(&mut self, connection: ConnectionId, now: Duration) -> Option<Peer> {
@@ -118,8 +129,21 @@ impl Membership {
         self.members.get_mut(&connection).map(|member| member.silent_tick_count = 0).is_some()
     }
 
-    pub fn set_status(&mut self, connection: ConnectionId, status: WorkerStatus) {
-        self.members.entry(connection).and_modify(|member| member.registration.status = status);
+    /// Returns whether the worker is left out from now on, because its spill disk has become slow.
+    pub fn record_heartbeat(
+        &mut self,
+        connection: ConnectionId,
+        status: WorkerStatus,
+        now: Duration,
+    ) -> bool {
+        let Some(member) = self.members.get_mut(&connection) else { return false };
+        let previous = std::mem::replace(&mut member.registration.status, status).spill_disk;
+        let exclusion =
+            member.disk.record_heartbeat(previous, status.spill_disk, self.median_disk_speed, now);
+        let Some(duration) = exclusion else { return false };
+        tracing::warn!(address = %member.registration.peer.exchange_address, ?duration, "avoiding a slow spill disk");
+        self.faults.insert((connection, connection), Fault { reported_at: now, expiry: now + duration });
+        !self.list_usable().contains(&connection)
     }
 
     pub fn is_healthy(&self, connection: ConnectionId) -> bool {
@@ -127,12 +151,13 @@ impl Membership {
     }
 
     pub fn record_fault(&mut self, reporter: ConnectionId, peer: ConnectionId, now: Duration) {
-        self.faults.insert((reporter, peer), now + FAULT_RETENTION);
+        self.faults.insert((reporter, peer), Fault { reported_at: now, expiry: now + FAULT_RETENTION });
     }
 
     /// Ages every lease by one tick, and returns the connections whose lease has expired.
     pub fn advance_tick(&mut self, now: Duration) -> Vec<ConnectionId> {
-        self.faults.retain(|_, expiry| now < *expiry);
+        self.faults.retain(|_, fault| now < fault.expiry);
+        self.median_disk_speed = compute_median_speed(self.members.values().map(|member| &member.disk));
         self.lost.retain(|_, (_, expiry)| now < *expiry);
         self.members.values_mut().for_each(|member| member.silent_tick_count += 1);
         let expired = self.members.iter().filter(|(_, member)| member.silent_tick_count > LEASE_TICK_COUNT);
@@ -150,21 +175,27 @@ impl Membership {
 
     /// Returns the healthy workers, less enough of them that no reported fault lies within the rest.
     ///
-    /// The worker in most reports goes first, and on a tie the one that was reported. At least half stay,
-    /// because a fault that so many workers share is not theirs.
+    /// At least half stay, because a fault that so many workers share is not theirs. The newest fault therefore
+    /// goes first. Of its two workers, the one in more reports is left out, and on a tie the one that was reported.
     pub fn list_usable(&self) -> Vec<ConnectionId> {
         let healthy = self.members.iter().filter(|(_, member)| member.is_healthy());
         let mut usable: Vec<_> = healthy.map(|(connection, _)| *connection).collect();
         for _ in 0..usable.len() / 2 {
             let mut scores = BTreeMap::<ConnectionId, (u32, u32)>::new();
             let is_usable = |connection| usable.binary_search(connection).is_ok();
-            for (reporter, peer) in self.faults.keys().filter(|(a, b)| is_usable(a) && is_usable(b)) {
+            let faults =
+                self.faults.iter().filter(|((reporter, peer), _)| is_usable(reporter) && is_usable(peer));
+            let Some(((reporter, peer), _)) = faults.clone().max_by_key(|(_, fault)| fault.reported_at)
+            else {
+                break;
+            };
+            for ((reporter, peer), _) in faults {
                 scores.entry(*reporter).or_default().0 += 1;
                 let (report_count, reported_count) = scores.entry(*peer).or_default();
                 *report_count += 1;
                 *reported_count += 1;
             }
-            let Some((excluded, _)) = scores.into_iter().max_by_key(|(_, score)| *score) else { break };
+            let excluded = *std::cmp::max_by_key(reporter, peer, |connection| scores[connection]);
             usable.retain(|connection| *connection != excluded);
         }
         usable

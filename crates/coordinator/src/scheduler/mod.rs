@@ -18,6 +18,7 @@
 
 mod admission;
 mod attempt;
+mod disk_speed;
 mod membership;
 mod priority;
 mod query;
@@ -38,8 +39,8 @@ use plimsoll_protocol::{Result, error};
 pub(crate) use admission::{WORKER_WAIT_TIMEOUT, build_no_worker_error};
 use membership::Membership;
 pub use membership::{WorkerInfo, WorkerState};
+use query::Query;
 pub use query::{Completion, QueryStatistics};
-use query::{Phase, Query};
 use queue::FairQueue;
 pub use queue::QueueLimits;
 pub use splits::{SPLIT_BATCH_LENGTH, SPREAD_DURATION};
@@ -129,11 +130,7 @@ impl Scheduler {
         let error = error!(ConnectionFailure, "worker {} was lost: {reason}", peer.exchange_address);
         tracing::info!("{error}");
         self.effects.push(Effect::Close(connection));
-        let is_affected = |query: &Query| {
-            matches!(query.phase, Phase::Running { .. })
-                && query.get_live_placement().is_some_and(|live| live.partitions.contains_key(&connection))
-        };
-        for query_id in self.find_queries(is_affected) {
+        for query_id in self.find_queries(|query| query.is_running() && query.uses_worker(connection)) {
             self.fail_attempt(query_id, error.clone(), now);
         }
         self.revisit_waiting(now);
@@ -145,7 +142,9 @@ impl Scheduler {
         }
         match message {
             WorkerMessage::Heartbeat(status) => {
-                self.membership.set_status(connection, status);
+                if self.membership.record_heartbeat(connection, status, now) {
+                    self.move_queries(connection, now);
+                }
                 if !self.membership.is_healthy(connection) {
                     self.revisit_waiting(now);
                 }
@@ -166,6 +165,18 @@ impl Scheduler {
         self.effects.push(Effect::Send(self.membership.list_connections(), CoordinatorMessage::Heartbeat));
         self.expire_unplaceable(now);
         self.revisit_waiting(now);
+    }
+
+    /// Returns the query of `attempt_id` and the partition that `connection` has, unless that attempt is over.
+    fn find_partition(
+        &mut self,
+        attempt_id: AttemptId,
+        connection: ConnectionId,
+    ) -> Option<(&mut Query, u32)> {
+        let query = self.queries.get_mut(&attempt_id.query_id)?;
+        let placement = query.get_live_placement().filter(|placement| placement.attempt_id == attempt_id)?;
+        let partition = *placement.partitions.get(&connection)?;
+        Some((query, partition))
     }
 
     /// Returns the matching queries, oldest ticket first.

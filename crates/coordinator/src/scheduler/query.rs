@@ -89,6 +89,9 @@ pub(super) struct Query {
     pub placement: Option<Placement>,
     pub placement_count: u32,
     pub retry: Option<Retry>,
+    /// The attempts that failed, and how many of them lost a worker or a connection.
+    pub failure_count: u32,
+    pub loss_count: u32,
     pub cpu_microseconds: u64,
     pub statistics: QueryStatistics,
 }
@@ -106,6 +109,8 @@ impl Query {
             placement: None,
             placement_count: 0,
             retry: None,
+            failure_count: 0,
+            loss_count: 0,
             cpu_microseconds: 0,
             statistics: QueryStatistics::default(),
         }
@@ -121,10 +126,12 @@ impl Query {
         self.placement.as_ref().filter(|_| is_live)
     }
 
-    /// Returns the partition that `connection` has in `attempt_id`, unless that attempt is over.
-    pub fn find_partition(&self, attempt_id: AttemptId, connection: ConnectionId) -> Option<u32> {
-        let placement = self.get_live_placement().filter(|placement| placement.attempt_id == attempt_id)?;
-        placement.partitions.get(&connection).copied()
+    pub fn is_running(&self) -> bool {
+        matches!(self.phase, Phase::Running { .. })
+    }
+
+    pub fn uses_worker(&self, connection: ConnectionId) -> bool {
+        self.get_live_placement().is_some_and(|placement| placement.partitions.contains_key(&connection))
     }
 
     pub fn record_metrics(&mut self, partition: u32, current: AttemptMetrics) {

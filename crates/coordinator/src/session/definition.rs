@@ -46,7 +46,7 @@ impl Execution<'_> {
             Command::CreateView { target, query } => self.create_view(target, query).await,
             Command::CreateExternalTable { target, location, columns } => {
                 if self.check_new_name(target, false).await? {
-                    let location = self.session.service.locations.resolve_readable(location)?;
+                    let location = self.session.service.locations.resolve_readable(location).await?;
                     let definition = Definition::External { location, columns: columns.clone() };
                     self.run_cancellable(self.resolver.open_definition(&definition, 0)).await?;
                     self.commit_relation(target, definition).await?;

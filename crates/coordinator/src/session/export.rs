@@ -39,7 +39,7 @@ impl Execution<'_> {
         format: Option<&RowFormat>,
     ) -> Result<String> {
         let service = &self.session.service;
-        let url = service.locations.resolve_writable(location)?;
+        let url = service.locations.resolve_writable(location).await?;
         self.run_cancellable(FileUpload::check_absent(&service.storage, &url)).await?;
         let plan = self.plan_logically(query).await?;
         if format.is_none() {

@@ -113,14 +113,14 @@ impl Service {
     }
 
     async fn synchronize(&self) -> Result<()> {
-        self.store.read_catalog().await?;
+        let catalog = self.store.read_catalog().await;
         self.flush_history().await?;
         if !self.activity.lock().await.query_ids.is_empty() {
             for query_id in self.store.list_cancellations().await? {
                 self.cluster.cancel_query(query_id);
             }
         }
-        Ok(())
+        catalog.map(drop)
     }
 
     /// Like [`Self::cancel_query`], but also reaches a query that another coordinator has claimed.

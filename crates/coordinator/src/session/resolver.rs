@@ -163,7 +163,7 @@ impl<'a> Resolver<'a> {
                 let fields =
                     try_join_all(columns.iter().map(|(name, sql_type)| self.build_field(name, sql_type)))
                         .await?;
-                self.open_table(&service.locations.resolve_readable(location)?, &fields).await
+                self.open_table(&service.locations.resolve_readable(location).await?, &fields).await
             }
             Definition::View { sql, column_names, .. } => self.open_view(sql, column_names, depth).await,
         }

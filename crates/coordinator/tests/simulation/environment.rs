@@ -22,6 +22,7 @@ pub enum Fault {
     PauseCoordinator(usize),
     DrainWorker(usize),
     StallDisk(usize),
+    SlowDisk(usize),
     FillDisk(usize),
     CutPeers(usize, usize),
     /// Holds up what a worker sends to a coordinator.

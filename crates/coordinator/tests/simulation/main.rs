@@ -46,6 +46,7 @@ fn draw_fault(random: &mut StdRng, (coordinator_count, worker_count): (usize, us
         Fault::PauseCoordinator(coordinator),
         Fault::DrainWorker(worker),
         Fault::StallDisk(worker),
+        Fault::SlowDisk(worker),
         Fault::FillDisk(worker),
         Fault::CutPeers(worker.min(peer), worker.max(peer)),
         Fault::CutUpstream { worker, coordinator },

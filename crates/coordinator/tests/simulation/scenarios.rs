@@ -135,6 +135,63 @@ fn a_query_that_keeps_killing_workers_fails() {
 }
 
 #[test]
+fn the_neighbours_of_a_query_that_kills_workers_survive() {
+    let mut world = start_world(1, 8);
+    // The stall keeps the neighbours running through the first three crashes.
+    world.inject_fault(Fault::StallDisk(7), Duration::from_secs(4));
+    let query_ids = submit_queries(&mut world, 31, "ann", WIDE);
+    let killer = query_ids[15];
+    while world.records[&killer].response.is_none() {
+        if let Some((start_time, workers)) = world.records[&killer].starts.last()
+            && let delay = Duration::from_secs(u64::from(world.records[&killer].starts.len() < 4))
+            && world.environment.now >= *start_time + delay
+        {
+            world.inject_fault(Fault::CrashWorker(*workers.iter().min().unwrap()), HOUR);
+        }
+        world.step();
+    }
+    world.check_final_state();
+    let record = world.records.remove(&killer).unwrap();
+    assert!(get_error_message(&record, ErrorKind::ConnectionFailure).contains("failed 4 times"));
+    check_all_succeeded(&world);
+    assert!(world.records.values().all(|record| record.starts.len() == 4));
+}
+
+#[test]
+fn a_slow_disk_is_avoided_unless_all_are_as_slow() {
+    for (slow_workers, expected_widths) in [(1..2, &[4, 3][..]), (0..4, &[4])] {
+        let mut world = start_world(1, 4);
+        let query_ids = start_queries(&mut world, 31, WIDE);
+        let deadline = world.environment.now + Duration::from_secs(8);
+        slow_workers.for_each(|worker| world.inject_fault(Fault::SlowDisk(worker), HOUR));
+        world.run_for(Duration::from_secs(8));
+        assert!(
+            query_ids.iter().any(|query_id| world.records[query_id].starts.len() == expected_widths.len())
+        );
+        world.check_final_state();
+        check_all_succeeded(&world);
+        for record in world.records.values().filter(|record| record.ended_at > Some(deadline)) {
+            assert_eq!(
+                record.starts.iter().map(|(_, workers)| workers.len()).collect::<Vec<_>>(),
+                expected_widths
+            );
+        }
+    }
+}
+
+#[test]
+fn earlier_faults_do_not_keep_a_faulty_worker_in_use() {
+    let mut world = start_world(1, 4);
+    for worker in [3, 2, 1, 0] {
+        world.inject_fault(Fault::FillDisk(worker), Duration::from_secs(3));
+        submit_queries(&mut world, 4, "ann", WIDE);
+        world.run_for(Duration::from_secs(3));
+    }
+    world.check_final_state();
+    check_all_succeeded(&world);
+}
+
+#[test]
 fn queries_fail_within_seconds_when_every_worker_is_gone() {
     let mut world = start_world(1, 2);
     start_queries(&mut world, 200, WIDE);

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use plimsoll_protocol::control::{ConnectionId, Registration, TICK_INTERVAL, WorkerMessage, WorkerStatus};
+use plimsoll_protocol::control::{
+    ConnectionId, DiskCounters, Registration, TICK_INTERVAL, WorkerMessage, WorkerStatus,
+};
 use plimsoll_protocol::error;
 use plimsoll_protocol::execution::{AttemptId, Peer, StageEvent, WorkerId};
 use plimsoll_worker::control::state::{ControlState, Effect};
@@ -11,10 +13,13 @@ use rand::Rng;
 
 use crate::environment::{Environment, Fault, Upstream};
 use crate::executor::Attempt;
+use crate::world::STEP_DURATION;
 
 pub const POOL_BYTES: u64 = 112 << 20;
 /// How long the transport and the stall detector take to notice a fault.
 const DETECTION_DURATION: Duration = Duration::from_secs(10);
+const DISK_BYTES_PER_STEP: u64 = 4 << 20;
+const SLOW_DISK_FACTOR: u32 = 200;
 
 pub struct Worker {
     index: usize,
@@ -24,6 +29,7 @@ pub struct Worker {
     connections: Vec<Option<ConnectionId>>,
     pub attempts: BTreeMap<AttemptId, Attempt>,
     next_tick_time: Duration,
+    spill_disk: DiskCounters,
 }
 
 impl Worker {
@@ -37,6 +43,7 @@ impl Worker {
             connections: vec![None; environment.accepted.len()],
             attempts: BTreeMap::new(),
             next_tick_time: environment.now,
+            spill_disk: DiskCounters::default(),
         }
     }
 
@@ -80,6 +87,7 @@ impl Worker {
         WorkerStatus {
             is_draining: environment.has_fault(Fault::DrainWorker(self.index)),
             is_disk_stalled: environment.has_lasted(Fault::StallDisk(self.index), DETECTION_DURATION),
+            spill_disk: self.spill_disk,
             ..WorkerStatus::default()
         }
     }
@@ -126,7 +134,16 @@ impl Worker {
     }
 
     fn advance_attempts(&mut self, environment: &mut Environment) {
+        if self.attempts.is_empty() {
+            return;
+        }
+        self.spill_disk.busy_duration += STEP_DURATION;
         if environment.has_fault(Fault::StallDisk(self.index)) {
+            return;
+        }
+        let slowdown = if environment.has_fault(Fault::SlowDisk(self.index)) { SLOW_DISK_FACTOR } else { 1 };
+        self.spill_disk.byte_count += DISK_BYTES_PER_STEP / u64::from(slowdown);
+        if !environment.random.random_ratio(1, slowdown) {
             return;
         }
         let find_cut = |fault: &Fault| match *fault {

@@ -23,7 +23,8 @@ pub enum Input<'a> {
 
 pub struct LocalFile<'a> {
     storage: &'a Storage,
-    file: File,
+    /// `None` only while it is being dropped.
+    file: Option<File>,
     metadata: object_store::ObjectMeta,
 }
 
@@ -38,12 +39,13 @@ impl<'a> Input<'a> {
         }
         // Outside a runtime, the local store opens the file on the calling thread.
         let options = GetOptions::new().with_if_match(Some(&*row_group.version));
+        let _access = storage.start_access();
         let result = futures::executor::block_on(location.store.get_opts(&location.path, options))
             .map_err(convert_read_error)?;
         let GetResultPayload::File(file, _) = result.payload else {
             bail!(Internal, "the local store returned a stream")
         };
-        Ok(Self::Local(LocalFile { storage, file, metadata: result.meta }))
+        Ok(Self::Local(LocalFile { storage, file: Some(file), metadata: result.meta }))
     }
 
     pub fn read_at(&self, offset: u64, output: &mut [u8]) -> Result<()> {
@@ -56,8 +58,9 @@ impl<'a> Input<'a> {
 
     /// Fails if the file was modified in place since it was opened. An object store checks every request.
     pub fn verify_version(&self) -> Result<()> {
-        let Self::Local(LocalFile { file, metadata, .. }) = self else { return Ok(()) };
-        let current = file.metadata().map_err(convert_io_error)?;
+        let Self::Local(file @ LocalFile { storage, metadata, .. }) = self else { return Ok(()) };
+        let _access = storage.start_access();
+        let current = file.get_file().metadata().map_err(convert_io_error)?;
         if current.len() != metadata.size || current.modified().ok() != Some(metadata.last_modified.into()) {
             bail!(SourceChanged, "the file was modified during the query");
         }
@@ -66,16 +69,30 @@ impl<'a> Input<'a> {
 }
 
 impl LocalFile<'_> {
+    fn get_file(&self) -> &File {
+        self.file.as_ref().expect("the file is open")
+    }
+
     /// Keeps the CPU if the bytes are in the page cache.
     fn read_at(&self, offset: u64, output: &mut [u8]) -> Result<()> {
+        let file = self.get_file();
         let cached_bytes =
-            preadv2(&self.file, &mut [IoSliceMut::new(output)], offset, ReadWriteFlags::NOWAIT).unwrap_or(0);
+            preadv2(file, &mut [IoSliceMut::new(output)], offset, ReadWriteFlags::NOWAIT).unwrap_or(0);
         if cached_bytes == output.len() {
             return Ok(());
         }
-        self.storage.announce_wait();
         let remainder = &mut output[cached_bytes..];
-        self.file.read_exact_at(remainder, offset + cached_bytes as u64).map_err(convert_io_error)
+        self.storage
+            .access_file(|| file.read_exact_at(remainder, offset + cached_bytes as u64))
+            .map_err(convert_io_error)
+    }
+}
+
+impl Drop for LocalFile<'_> {
+    /// Closing a file is a request to a network file system.
+    fn drop(&mut self) {
+        let _access = self.storage.start_access();
+        self.file = None;
     }
 }
 

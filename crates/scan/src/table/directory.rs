@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::footer::MAGIC;
 use super::summary::Footer;
-use crate::storage::{is_local, name_file, normalize_url};
+use crate::storage::{is_local, limit_file_request, limit_request, name_file, normalize_url};
 use crate::{Location, Storage, convert_storage_error};
 
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
@@ -60,8 +60,9 @@ impl File {
         }
         let (url, version, bytes) = (self.url.clone(), self.version.clone(), self.bytes);
         let location = storage.resolve_url(&url)?;
-        let footer =
-            run_in_parallel(async move { cache.load_footer(url, version, location, bytes).await }).await;
+        // Queries that need the same footer try in turn, so a bucket's timeouts do not bound the wait either.
+        let loading = run_in_parallel(async move { cache.load_footer(url, version, location, bytes).await });
+        let footer = limit_request(&self.url, loading).await?;
         Ok((self.clone(), footer.map_err(|error| name_file(&self.url, error))?))
     }
 }
@@ -80,9 +81,9 @@ impl Directory {
         let url = normalize_url(url)?;
         let location = storage.resolve_url(&url)?;
         let root = Self { url, location, partition: Vec::new(), listing: OnceCell::new() };
-        let (object, listing) =
-            tokio::join!(root.location.store.head(&root.location.path), root.get_listing());
-        let entry = match object {
+        let head = limit_file_request(&root.url, root.location.store.head(&root.location.path));
+        let (object, listing) = tokio::join!(head, root.get_listing());
+        let entry = match object? {
             Ok(object) => describe_file(object),
             Err(_) if listing.as_ref().is_ok_and(|listing| !listing.is_empty()) => None,
             // A missing mount must not pass for an empty table.
@@ -103,7 +104,7 @@ impl Directory {
     }
 
     pub async fn get_listing(&self) -> Result<&Listing> {
-        self.listing.get_or_try_init(|| self.read_listing()).await
+        limit_file_request(&self.url, self.listing.get_or_try_init(|| self.read_listing())).await?
     }
 
     /// Returns the subdirectories, if the directory was listed.
@@ -264,7 +265,12 @@ pub async fn list_tables(storage: &Storage, url: &str) -> Result<Vec<(String, St
         let Location { store, path } = storage.resolve_url(&url)?;
         let name = match entry.name.rsplit_once('.') {
             Some((stem, "parquet" | "parq")) => stem,
-            None if store.get_range(&path, 0..4).await.is_ok_and(|bytes| bytes == MAGIC[..]) => &entry.name,
+            None if limit_file_request(&url, store.get_range(&path, 0..4))
+                .await?
+                .is_ok_and(|bytes| bytes == MAGIC[..]) =>
+            {
+                &entry.name
+            }
             _ => continue,
         };
         tables.push((name.to_owned(), url));

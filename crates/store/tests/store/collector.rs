@@ -1,8 +1,8 @@
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use plimsoll_protocol::ErrorKind;
 use plimsoll_protocol::result::ResultTarget::{Client, Table};
-use plimsoll_store::{Change, Collector, QueryRecord, Retention};
+use plimsoll_store::{Change, Collector, Outcome, QueryRecord, Retention};
 
 use super::catalog::build_table_change;
 use super::*;
@@ -52,7 +52,7 @@ async fn parts_go_only_when_the_manifest_key_excludes_them() {
     assert_eq!(read_ids(&store, manifest).await.unwrap().len(), 2000);
     // The coordinator was only paused.
     let late_publication = publish_parts(&store, build_attempt_id(4, 1), Client, orphaned).await;
-    assert_eq!(late_publication.unwrap_err().kind, ErrorKind::Cancelled);
+    assert_eq!(late_publication.unwrap_err().kind, ErrorKind::SourceChanged);
 
     collect(&store, Duration::ZERO, FOREVER, &[3]).await;
     assert_eq!(list_attempts(directory.path(), "results"), ["3.1"]);
@@ -83,4 +83,76 @@ async fn table_files_go_only_when_the_catalog_excludes_them() {
     collect(&store, Duration::ZERO, Duration::ZERO, &[2]).await;
     assert_eq!(list_attempts(directory.path(), "tables"), ["1.1", "2.1", "4.1"]);
     assert!(store.read_catalog().await.unwrap().pending_query_ids.iter().eq([&QueryId(2).to_string()]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_claim_does_not_expire_while_the_store_refuses_writes() {
+    const TIMEOUT: Duration = Duration::from_millis(20);
+    let directory = tempfile::tempdir().unwrap();
+    let (store, obstacle) = (open_store(directory.path()).await, directory.path().join("probe"));
+    store.write_activity(7, &[build_record(1)]).await.unwrap();
+    let mut collector =
+        Collector::new(store, Retention { results: FOREVER, history: FOREVER, orphan_timeout: TIMEOUT });
+    let mut count_lost_queries = async |pass_count| {
+        let mut lost_count = 0;
+        for _ in 0..pass_count {
+            tokio::time::sleep(TIMEOUT).await;
+            lost_count += collector.collect([].into()).await.unwrap().len();
+        }
+        lost_count
+    };
+    std::fs::create_dir(&obstacle).unwrap();
+    assert_eq!(count_lost_queries(8).await, 0);
+    std::fs::remove_dir(&obstacle).unwrap();
+    assert_eq!((count_lost_queries(3).await, count_lost_queries(1).await), (0, 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_staging_file_goes_once_its_writer_cannot_commit_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, manifests) = (open_store(directory.path()).await, directory.path().join("manifests"));
+    store.tombstone(QueryId(1)).await.unwrap();
+    let create_staging_file = |query_id, number, age_hours: u64| {
+        let path = manifests.join(format!("{}#{number}", QueryId(query_id)));
+        let modified = SystemTime::now() - Duration::from_secs(3600 * age_hours);
+        std::fs::File::create(&path).unwrap().set_modified(modified).unwrap();
+        path
+    };
+    let paths = [(1, 1, 0), (1, 2, 2), (2, 1, 2), (2, 2, 25)]
+        .map(|(id, number, age)| create_staging_file(id, number, age));
+    collect(&store, FOREVER, Duration::from_secs(3600), &[]).await;
+    assert_eq!(paths.map(|path| path.exists()), [true, false, true, false]);
+    assert_eq!(store.read_outcome(QueryId(1)).await, Ok(Some(Outcome::Aborted)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_process_notices_a_lost_catalog_version() {
+    for (lost_version, is_reused) in [(1, false), (2, false), (2, true)] {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store(directory.path()).await;
+        let create_table = async |store: &Store, name| {
+            store.update_catalog(|_| Ok(vec![build_table_change(name, "")])).await
+        };
+        create_table(&store, "a").await.unwrap();
+        create_table(&store, "b").await.unwrap();
+        let key = format!("catalog/{lost_version:020}");
+        let (path, backup) = (directory.path().join(&key), directory.path().join("backup"));
+        std::fs::rename(&path, &backup).unwrap();
+        if is_reused {
+            create_table(&open_store(directory.path()).await, "other").await.unwrap();
+        }
+        if lost_version == 2 {
+            assert_eq!(create_table(&store, "c").await.unwrap_err().kind, ErrorKind::DataCorrupted);
+        }
+        let mut collector = Collector::new(
+            store.clone(),
+            Retention { results: FOREVER, history: FOREVER, orphan_timeout: FOREVER },
+        );
+        assert!(collector.collect([].into()).await.unwrap_err().message.contains(&key));
+        assert!(store.read_catalog().await.unwrap_err().message.contains(&key));
+
+        std::fs::rename(&backup, &path).unwrap();
+        collector.collect([].into()).await.unwrap();
+        assert!(store.read_catalog().await.unwrap().relations.keys().eq(["a", "b"]));
+    }
 }

@@ -52,7 +52,7 @@ async fn two_attempts_and_a_tombstone_agree_on_one_outcome() {
             async |attempt| match publish_parts(&store, build_attempt_id(query_id, attempt), Client, vec![])
                 .await
             {
-                Err(error) if error.kind == ErrorKind::Cancelled => Outcome::Aborted,
+                Err(error) if error.kind == ErrorKind::SourceChanged => Outcome::Aborted,
                 manifest => Outcome::Published(manifest.unwrap()),
             };
         let tombstone = async { store.tombstone(QueryId(query_id)).await.unwrap() };

@@ -141,7 +141,8 @@ impl Worker {
             spill_bytes: self.spill_directory.get_used_bytes(),
             is_draining: self.draining.is_cancelled(),
             is_disk_stalled: self.spill_directory.get_stall_duration() > DISK_STALL_TIMEOUT
-                || self.executor.get().is_some_and(|(store, _)| store.is_stalled()),
+                || self.executor.get().is_some_and(|(store, _)| store.get_storage().is_stalled()),
+            spill_disk: self.spill_directory.get_counters(),
         }
     }
 
