@@ -147,7 +147,8 @@ def test_delayed_prefetch_gets_memory_from_an_aggregation_that_fills_the_pool(mi
         pq.write_table(rows, table / f"late-{index}.parquet", write_statistics=False)
     sql = """
         SELECT count(*), sum(byte_count) FROM (
-            SELECT sum(length(text)) AS byte_count FROM events GROUP BY concat(id, repeat('k', 1200))) AS groups"""
+            SELECT sum(length(text)) AS byte_count FROM events GROUP BY concat(id, repeat('k', 1200))
+        ) AS groups"""
     url = minio.upload_directory(table.parent, tmp_path.name)
     config = ClusterConfig(data=url, worker_count=0, environment=minio.client_environment)
     with Cluster(config, tmp_path) as cluster, add_worker_with_s3_proxy(cluster, minio.port, 0.1):
