@@ -145,3 +145,19 @@ def test_unresponsive_s3_fails_the_query_in_time(minio, tmp_path):
         finally:
             minio.resume()
         assert connection.execute("SELECT value FROM numbers").fetchall() == [(7,)]
+
+
+def test_statistics_in_an_unknown_order_are_ignored(tmp_path):
+    value, sink = 0x1122334455667788, pa.BufferOutputStream()
+    pq.write_table(pa.table({"value": [value]}), sink, store_schema=False)
+    content = sink.getvalue().to_pybytes()
+    footer_start = len(content) - 8 - int.from_bytes(content[-8:-4], "little")
+    footer = content[footer_start:].replace(value.to_bytes(8, "little"), bytes(8))
+    # The last field is a list of one `ColumnOrder`, a union whose field 1 is TYPE_ORDER.
+    (tmp_path / "data").mkdir()
+    for name, order in [("known", b"\x1c"), ("unknown", b"\xfc")]:
+        patched = footer.replace(b"\x19\x1c\x1c\0\0\0", b"\x19\x1c" + order + b"\0\0\0")
+        (tmp_path / f"data/{name}.parquet").write_bytes(content[:footer_start] + patched)
+    with Cluster(ClusterConfig(data=tmp_path / "data", worker_count=1), tmp_path / "state") as cluster:
+        sql = "SELECT count(*) FROM {} WHERE value > 0"
+        assert [cluster.fetch_value(sql.format(name)) for name in ("known", "unknown")] == [0, 1]

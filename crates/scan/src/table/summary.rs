@@ -1,7 +1,7 @@
 //! Reduces a file's metadata to what planning and scanning need.
 
 use arrow::datatypes::{DataType, TimeUnit};
-use parquet::basic::{Compression, Encoding, PageType, Repetition, SortOrder};
+use parquet::basic::{ColumnOrder, Compression, Encoding, PageType, Repetition, SortOrder};
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
 use parquet::file::statistics::Statistics;
 use plimsoll_protocol::expr::Scalar;
@@ -77,14 +77,15 @@ pub fn summarize_file(metadata: &ParquetMetaData, data_end: u64) -> Result<Foote
             if chunk.file_path().is_some_and(|path| !path.is_empty()) {
                 bail!(Unsupported, "column chunks in other files are not supported");
             }
+            let column_order = metadata.file_metadata().column_order(*leaf);
             let order = match metadata.file_metadata().created_by() {
                 // Arrow before version 4 misordered negative decimals.
                 Some(writer)
                     if writer.starts_with("parquet-cpp version") && format.stored_type.is_decimal() =>
                 {
-                    SortOrder::UNDEFINED
+                    Some(SortOrder::UNDEFINED)
                 }
-                _ => metadata.file_metadata().column_order(*leaf).sort_order(),
+                _ => (column_order != ColumnOrder::UNKNOWN).then(|| column_order.sort_order()),
             };
             let summary =
                 summarize_chunk(chunk, format, order, data_end).filter(|_| chunk.num_values() == row_count);
@@ -98,10 +99,11 @@ pub fn summarize_file(metadata: &ParquetMetaData, data_end: u64) -> Result<Foote
     Ok(Footer { columns, row_groups })
 }
 
+/// `order` is `None` if it is from a later version of Parquet, whose statistics a reader must ignore.
 fn summarize_chunk(
     chunk: &ColumnChunkMetaData,
     format: &ColumnFormat,
-    order: SortOrder,
+    order: Option<SortOrder>,
     data_end: u64,
 ) -> Option<ChunkSummary> {
     let data_offset = u64::try_from(chunk.data_page_offset()).ok()?;
@@ -117,7 +119,7 @@ fn summarize_chunk(
         } else {
             Some(0)
         },
-        bounds: statistics.and_then(|statistics| convert_bounds(statistics, format, order)),
+        bounds: statistics.and_then(|statistics| convert_bounds(statistics, format, order?)),
         sizes: ChunkSizes::default(),
         distinct_count: None,
         mean_length: 0.0,
