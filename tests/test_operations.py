@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -90,7 +91,10 @@ def test_store_is_restored_from_a_copy_at_another_location(freight, freight_refe
 
 
 def test_rolling_upgrade_under_load_fails_no_query(freight, freight_reference, tmp_path, monkeypatch):
-    """Upgrades from the build in HARNESS_PREVIOUS_BINARY_DIRECTORY. Without one, it restarts this build."""
+    """Upgrades from the build in HARNESS_PREVIOUS_BINARY_DIRECTORY, whatever its protocol version.
+
+    Without one, it restarts this build.
+    """
     queries = [
         draw_query(name, random.Random(name)) for name in ("parcel_rollup", "undelivered", "depot_week")
     ]
@@ -121,18 +125,22 @@ def test_rolling_upgrade_under_load_fails_no_query(freight, freight_reference, t
             "queries complete",
         )
 
-    config = ClusterConfig(data=freight, worker_count=3)
+    def upgrade_process(process):
+        assert process.stop() == 0
+        log_length = len(process.read_log())
+        process.command[0] = str(new_directory / Path(process.command[0]).name)
+        process.start()
+        pattern = "registered" if process in cluster.coordinators else "registered|has protocol version"
+        wait_until(lambda: re.search(pattern, process.read_log()[log_length:]), "the process has a peer")
+
+    config = ClusterConfig(data=freight, worker_count=4)
     with ThreadPoolExecutor() as executor, Cluster(config, tmp_path, coordinator_count=2) as cluster:
         clients = [executor.submit(run_client, query) for query in queries]
         try:
-            for process in (*cluster.workers, *cluster.coordinators):
+            for process in (*cluster.workers[:2], *cluster.coordinators, *cluster.workers[2:]):
                 wait_for_completions()
-                assert process.stop() == 0
-                process.command[0] = str(new_directory / Path(process.command[0]).name)
-                process.start()
-                if process in cluster.coordinators:
-                    process.wait_for_port(process.port)
-                cluster.wait_for_workers(cluster.workers)
+                upgrade_process(process)
+            cluster.wait_for_workers(cluster.workers)
             wait_for_completions()
         finally:
             is_done.set()

@@ -15,7 +15,7 @@ use crate::{Connection, LinkConfig};
 
 const MAGIC: [u8; 8] = *b"PLIMSOLL";
 /// Increases with every incompatible change to the control messages, the exchange or the page format.
-const PROTOCOL_VERSION: u8 = 1;
+const PROTOCOL_VERSION: u8 = 2;
 const MODE_NAMES: [&str; 3] =
     ["no cluster secret", "a cluster secret with --allow-plaintext", "a cluster secret with TLS"];
 
@@ -116,7 +116,10 @@ async fn exchange_bytes<const LENGTH: usize>(stream: &mut TcpStream, bytes: &[u8
 }
 
 pub(crate) fn convert_error(source: io::Error) -> Error {
-    error!(ConnectionFailure, "{source}")
+    match source.kind() {
+        io::ErrorKind::UnexpectedEof => error!(ConnectionFailure, "the connection was closed"),
+        _ => error!(ConnectionFailure, "{source}"),
+    }
 }
 
 /// Workers abandon connection attempts routinely, so only a mismatch deserves a warning.
