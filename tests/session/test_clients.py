@@ -5,16 +5,12 @@ from datetime import UTC, date, datetime
 from decimal import Decimal
 from pathlib import Path
 
-import adbc_driver_flightsql.dbapi as flight_sql
 import adbc_driver_postgresql.dbapi as adbc_postgresql
 import pandas as pd
-import polars as pl
-import pyarrow.parquet as pq
 import pytest
 import sqlalchemy
 
 from harness.programs import require_program
-from harness.session import ENDLESS_QUERY
 
 FIRST_SHIPMENT = (
     1,
@@ -133,54 +129,3 @@ def test_adbc_over_the_postgres_protocol(cluster):
     with adbc_postgresql.connect(cluster.get_conninfo()) as client, client.cursor() as cursor:
         cursor.execute("SELECT id, city, shipped_on FROM shipments WHERE id = 1")
         assert cursor.fetchall() == [(1, FIRST_SHIPMENT[1], FIRST_SHIPMENT[3])]
-
-
-@pytest.fixture
-def flight_client(cluster):
-    with flight_sql.connect(
-        f"grpc://127.0.0.1:{cluster.coordinators[0].flight_port}", autocommit=True
-    ) as client:
-        yield client
-
-
-def test_flight_sql_returns_arrow_data(flight_client, data):
-    with flight_client.cursor() as cursor:
-        cursor.execute("SELECT * FROM shipments ORDER BY id")
-        assert cursor.fetch_arrow_table().to_pylist() == pq.read_table(data / "shipments.parquet").to_pylist()
-        cursor.execute("SELECT id FROM shipments WHERE city = $1 AND price = $2", FIRST_SHIPMENT[1:3])
-        assert cursor.fetchall() == [(1,)]
-        cursor.execute("SELECT count(*) FROM system.workers")
-        assert cursor.fetchall() == [(2,)]
-    sql = "SELECT value FROM numbers ORDER BY value DESC"
-    with flight_client.cursor() as cursor:
-        cursor.execute("SELECT value, value + 1, value + 2 FROM numbers")
-        assert len(cursor.fetch_arrow_table().to_batches()) < 100
-    assert pl.read_database(sql, flight_client)["value"].to_list() == list(reversed(range(300_000)))
-    assert pd.read_sql(sql, flight_client)["value"].sum() == sum(range(300_000))
-
-
-def test_flight_sql_metadata_and_definitions(flight_client):
-    with flight_client.cursor() as cursor:
-        cursor.execute("CREATE TABLE through_flight AS SELECT id FROM shipments")
-        assert flight_client.adbc_get_table_schema("through_flight").names == ["id"]
-        cursor.executescript("DROP TABLE through_flight")
-    [catalog] = flight_client.adbc_get_objects().read_all().to_pylist()
-    tables = catalog["catalog_db_schemas"][0]["db_schema_tables"]
-    assert {table["table_name"]: len(table["table_columns"]) for table in tables} == {
-        "numbers": 1,
-        "prices": 1,
-        "shipments": 7,
-    }
-
-
-def test_flight_sql_errors_and_timeouts(cluster, flight_client):
-    with flight_client.cursor() as cursor:
-        with pytest.raises(flight_sql.Error, match="42P01"):
-            cursor.execute("SELECT * FROM missing")
-        cursor.adbc_statement.set_options(**{"adbc.flight.sql.rpc.timeout_seconds.query": "1"})
-        with pytest.raises(flight_sql.Error):
-            cursor.execute(ENDLESS_QUERY)
-    cluster.wait_until_released()
-    assert cluster.fetch_rows("SELECT state FROM system.queries WHERE sql LIKE '%1000003%'") == [
-        ("cancelled",)
-    ]

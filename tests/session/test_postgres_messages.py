@@ -1,9 +1,14 @@
 """Message sequences that drivers do not send. A bad one costs its own connection at most."""
 
+import contextlib
+import random
+import select
 import socket
 import struct
 
 import pytest
+
+from harness.cluster import Cluster, ClusterConfig
 
 
 def build_message(tag, body=b""):
@@ -53,6 +58,88 @@ def exchange_messages(cluster, request):
 def test_malformed_message_ends_only_its_connection(cluster, connection, request_bytes, sqlstate):
     assert exchange_messages(cluster, request_bytes) == ("E", [sqlstate])
     assert connection.execute("SELECT count(*) FROM shipments").fetchall() == [(2,)]
+
+
+def test_data_for_a_refused_copy_is_ignored(cluster):
+    copy = (
+        build_message(b"Q", b"COPY numbers FROM STDIN\0") + build_message(b"d", b"1\n") + build_message(b"c")
+    )
+    assert exchange_messages(cluster, STARTUP + copy + build_message(b"Q", b"SELECT 1\0")) == (
+        "EZTDCZ",
+        ["0A000"],
+    )
+
+
+def damage_bytes(generator, content):
+    index = generator.randrange(len(content) + 1)
+    replacement = generator.choice([b"", b"\0", b"\xff\xff", b"\x7f\xff\xff\xff", generator.randbytes(3)])
+    return content[:index] + replacement + content[index + generator.choice([0, 1, len(replacement), 99]) :]
+
+
+def test_damaged_messages_give_no_internal_error(cluster, connection):
+    """Fuzzes the bodies of valid sequences. Their lengths stay right, so that the server reads on."""
+    messages = [
+        (b"P", b"s\0SELECT $1, $2\0" + struct.pack("!H2I", 2, 23, 1700)),
+        (b"D", b"Ss\0"),
+        (b"B", b"p\0s\0" + struct.pack("!3H2iI5H2H", 1, 1, 2, 4, 7, 10, 1, 0, 0, 0, 5, 1, 1)),
+        (b"D", b"Pp\0"),
+        (b"E", b"p\0\0\0\0\1"),
+        (b"C", b"Pp\0"),
+        (b"S", b""),
+        (b"Q", b"SET timezone = 2; FETCH 1 FROM p\0"),
+    ]
+    outcomes = set()
+    for seed in range(900):
+        generator, damaged = random.Random(seed), list(messages)
+        for index in generator.sample(range(len(messages)), seed % 3):
+            damaged[index] = (messages[index][0], damage_bytes(generator, messages[index][1]))
+        tags, sqlstates = exchange_messages(
+            cluster, STARTUP + b"".join(build_message(*pair) for pair in damaged)
+        )
+        assert seed % 3 or tags == "1tT2TDs3ZCEZ", seed
+        assert not any(sqlstate.startswith("XX") for sqlstate in sqlstates), seed
+        outcomes.update(sqlstates)
+    assert outcomes >= {"08P01", "22P03", "26000", "42601"}
+    assert connection.execute("SELECT count(*) FROM shipments").fetchall() == [(2,)]
+
+
+@pytest.mark.parametrize(
+    ("port_name", "opening"),
+    [
+        ("port", STARTUP),
+        ("control_port", b"PLIMSOLL"),
+        ("http_port", b"GET /api/queries HTTP/1.1\r\nHost: localhost\r\n"),
+        ("flight_port", b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"),
+    ],
+)
+def test_random_bytes_on_a_port_end_only_their_connection(cluster, connection, port_name, opening):
+    address = ("127.0.0.1", getattr(cluster.coordinators[0], port_name))
+    for seed in range(200):
+        generator = random.Random(seed)
+        with socket.create_connection(address, timeout=30) as client, contextlib.suppress(ConnectionError):
+            # A cluster port speaks first. Its greeting is the one that it expects.
+            prefix = client.recv(10) if port_name == "control_port" else opening
+            assert prefix.startswith(opening)
+            prefix = prefix if seed % 2 else damage_bytes(generator, prefix)
+            length = generator.choice([3, 100, 5 << 20 if seed < 10 else 20_000])
+            client.sendall(prefix + struct.pack("!I", length) + generator.randbytes(length))
+    assert connection.execute("SELECT count(*) FROM shipments").fetchall() == [(2,)]
+    assert len(cluster.list_worker_pids()) == 2
+
+
+def test_login_during_a_shutdown_is_told_to_try_another_host(tmp_path):
+    with Cluster(ClusterConfig(worker_count=0), tmp_path) as cluster:
+        coordinator = cluster.coordinators[0]
+        with socket.create_connection(("127.0.0.1", cluster.port), timeout=30) as client:
+            # The refusal of TLS shows that the connection was accepted.
+            client.sendall(build_message(b"", struct.pack("!I", 80877103)))
+            assert client.recv(1) == b"N"
+            client.sendall(STARTUP[:-1])
+            with cluster.connect() as idle_connection:
+                coordinator.popen.terminate()
+                assert select.select([idle_connection], [], [], 30)[0]
+            client.sendall(STARTUP[-1:])
+            assert b"C57P03\0" in client.makefile("rb").read()
 
 
 def test_row_limit_suspends_a_portal(cluster):

@@ -65,6 +65,28 @@ def test_describe_infers_parameter_types(connection):
     assert result.get_value(0, 1) == b"12.50"
 
 
+@pytest.mark.parametrize(
+    ("clauses", "expected"),
+    [
+        ("$1::int, $2::text, $3::numeric, $4::timestamptz, $5", "int4 text numeric timestamptz text"),
+        ("$1 + id, price * $2, scanned_at + $3, city || $4", "int4 numeric interval text"),
+        ("lower($1), substr(city, $2), round(price, $3), coalesce(weight, $4)", "text int4 int4 float8"),
+        ("date_trunc($1, scanned_at), CASE WHEN is_fragile THEN id ELSE $2 END", "text int4"),
+        ("id BETWEEN $1 AND $2, shipped_on IN ($3, $4), city LIKE $5", "int4 int4 date date text"),
+        ("id = ANY($1), shipped_on <> ALL($2), city = ANY($3::text[])", "int4[] date[] text[]"),
+        ("(SELECT max(value - $1) FROM numbers WHERE value > $2 LIMIT $3)", "int8 int8 int8"),
+    ],
+)
+def test_parameter_types_are_those_that_postgres_infers(connection, clauses, expected):
+    connection.pgconn.prepare(b"", f"SELECT {clauses} FROM shipments".encode())
+    description = connection.pgconn.describe_prepared(b"")
+    assert description.error_message == b""
+    types = psycopg.postgres.types
+    assert [description.param_type(index) for index in range(description.nparams)] == [
+        types.get_oid(name) for name in expected.split()
+    ]
+
+
 def test_prepared_statement_follows_a_replaced_view(connection):
     connection.execute("CREATE VIEW changing AS SELECT 1 AS value")
     connection.pgconn.prepare(b"read", b"SELECT * FROM changing")
@@ -87,6 +109,34 @@ def test_simple_query_with_several_statements(connection):
     assert cursor.nextset()
     assert cursor.fetchall() == [(2,)]
     assert connection.execute(" ; ").pgresult.status == psycopg.pq.ExecStatus.EMPTY_QUERY
+
+
+def test_statements_of_one_message_are_a_transaction(connection):
+    def fetch_last_rows(sql):
+        return connection.execute(sql).set_result(-1).fetchall()
+
+    with raises_sqlstate("22012"):
+        connection.execute("SET application_name = 'kept'; COMMIT; SET application_name = 'x'; SELECT 1 / 0")
+    assert fetch_last_rows("SET LOCAL application_name = 'local'; SHOW application_name") == [("local",)]
+    connection.execute("SET application_name = 'undone'; BEGIN")
+    assert fetch_last_rows("ROLLBACK; SHOW application_name") == [("kept",)]
+    assert fetch_last_rows("DECLARE implicit CURSOR FOR SELECT 1; FETCH implicit") == [(1,)]
+    with raises_sqlstate("34000"):
+        connection.execute("FETCH implicit")
+    with raises_sqlstate("25P01"):
+        connection.execute("SELECT 1; SAVEPOINT implicit")
+
+
+@pytest.mark.parametrize(
+    ("value", "reported", "offset"),
+    [("2", "<+02>-02", "+02"), ("-5.5", "<-05:30>+05:30", "-05:30"), ("'GMT+3'", "<-03>+03", "-03")],
+)
+def test_reported_time_zone_can_be_set_again(connection, value, reported, offset):
+    for sql in [f"SET TIME ZONE {value}", f"SET TIME ZONE '{reported}'"]:
+        connection.execute(sql)
+        assert connection.info.parameter_status("TimeZone") == reported
+        result = connection.execute("SELECT timestamp '2026-03-01'::timestamptz").pgresult
+        assert result.get_value(0, 0).decode() == f"2026-03-01 00:00:00{offset}"
 
 
 @pytest.mark.parametrize("is_binary", [False, True])
@@ -150,6 +200,16 @@ def test_rollback_warns_that_a_definition_stays(connection):
 def test_refused_statement(connection, sql, sqlstate):
     with raises_sqlstate(sqlstate):
         connection.execute(sql)
+
+
+def test_reports_have_the_fields_of_postgres_15(connection):
+    names = ["in_hot_standby", "is_superuser", "session_authorization"]
+    assert [connection.info.parameter_status(name) for name in names] == ["off", "on", "analyst"]
+    assert connection.execute("RESET timezone").statusmessage == "RESET"
+    assert connection.execute("START TRANSACTION").statusmessage == "START TRANSACTION"
+    with pytest.raises(psycopg.Error) as raised:
+        connection.execute("SELECT 1 / 0")
+    assert raised.value.diag.severity_nonlocalized == "ERROR"
 
 
 def test_startup_options_are_the_defaults_of_the_session(cluster):

@@ -34,6 +34,11 @@ impl Parameter {
         Ok(Self { text: content.map(decode_content).transpose()?, value_type })
     }
 
+    /// Returns a NULL of each type, with which a statement can be described.
+    pub fn build_nulls(types: &[Type]) -> Vec<Self> {
+        types.iter().cloned().map(|value_type| Self { value_type, text: None }).collect()
+    }
+
     /// Converts the first value of `array`.
     pub fn from_array(array: &dyn Array) -> Result<Self> {
         let (column, mut text) = (Column::new(array, "UTC".parse()?)?, Vec::new());

@@ -92,6 +92,7 @@ define_error_kinds! {
     StatementTooComplex = "54001",
     Cancelled = "57014",
     Shutdown = "57P01",
+    CannotConnectNow = "57P03",
     Io = "58030",
     /// A spill file failed, timed out or did not verify. Another worker can redo the work.
     SpillFailure = "58030",

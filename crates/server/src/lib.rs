@@ -1,6 +1,7 @@
 //! A coordinator process: its configuration, and the protocols that clients speak to it.
 
 mod config;
+mod credentials;
 mod flight;
 mod http;
 mod postgres;

@@ -32,6 +32,8 @@ pub struct BoundQuery {
     pub statement: PlannerStatement,
     /// The relations and table functions that it names, other than its own CTEs.
     pub references: Vec<TableReference>,
+    /// The numbers of the array parameters that were kept. Each stands in the statement for one element.
+    pub untyped_array_numbers: Vec<usize>,
 }
 
 impl Statement {
@@ -61,6 +63,7 @@ impl Session {
             session: self,
             parameters,
             keeps_untyped,
+            untyped_array_numbers: Vec::new(),
             bound_bytes: 0,
             has_relations: false,
             reads_catalog: false,
@@ -71,7 +74,7 @@ impl Session {
         }
         let statement = PlannerStatement::Statement(Box::new(ast::Statement::Query(Box::new(tree))));
         let (references, _) = resolve_table_references(&statement, true).map_err(convert_error)?;
-        Ok(BoundQuery { statement, references })
+        Ok(BoundQuery { statement, references, untyped_array_numbers: binder.untyped_array_numbers })
     }
 
     /// Returns the value of `expr` if it calls a function whose value depends only on the session.
@@ -131,6 +134,7 @@ struct Binder<'a> {
     session: &'a Session,
     parameters: &'a [Parameter],
     keeps_untyped: bool,
+    untyped_array_numbers: Vec<usize>,
     bound_bytes: usize,
     has_relations: bool,
     reads_catalog: bool,
@@ -198,6 +202,10 @@ impl<'a> Binder<'a> {
         }
         let Some(parameter) = self.find_parameter(right)? else { return Ok(()) };
         *expr = match parameter.list_elements()? {
+            None if self.keeps_untyped && parameter.value_type == Type::UNKNOWN => {
+                self.untyped_array_numbers.extend(get_parameter_number(right));
+                Expr::BinaryOp { left: left.clone(), op: BinaryOperator::Eq, right: right.clone() }
+            }
             None => build_cast(Value::Null, DataType::Boolean),
             Some(elements) if elements.is_empty() => Expr::value(Value::Boolean(negated)),
             Some(elements) => {

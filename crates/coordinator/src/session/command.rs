@@ -51,8 +51,8 @@ pub enum Command {
         assignments: Vec<(String, Option<String>)>,
         is_local: bool,
     },
-    ResetAll,
-    /// `None` shows all settings.
+    /// `None` stands for all settings, here and in `Show`.
+    Reset(Option<String>),
     Show(Option<String>),
     Transaction(TransactionCommand),
     /// Acts on state that belongs to the client protocol, which therefore executes it.
@@ -94,7 +94,7 @@ pub enum UserCommand {
 
 #[derive(Clone, Debug)]
 pub enum TransactionCommand {
-    Begin { assignments: Vec<(String, Option<String>)> },
+    Begin { assignments: Vec<(String, Option<String>)>, tag: &'static str },
     Commit,
     Rollback,
     Savepoint(String),

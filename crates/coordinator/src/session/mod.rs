@@ -11,6 +11,7 @@ mod interrupt;
 mod local;
 mod locations;
 mod maintenance;
+mod parameter_types;
 mod parser;
 mod pg_catalog;
 mod query;
@@ -37,7 +38,7 @@ pub use self::interrupt::{Interrupt, run_with_observer};
 pub use self::parser::parse_statements;
 pub use self::relations::RelationInfo;
 pub use self::resolver::{CATALOG_NAME, USER_SCHEMA};
-pub use self::rows::{EncodedRows, RowStream};
+pub use self::rows::{EncodedRows, RowStream, encode_batches};
 pub use self::service::{Service, ServiceConfig};
 pub use self::settings::{SERVER_VERSION, Settings};
 pub use self::transaction::TransactionStatus;
@@ -70,6 +71,8 @@ pub struct Session {
     identity: Identity,
     /// What `pg_backend_pid()` returns.
     pub backend_pid: i32,
+    /// Whether a query that ran on the cluster returns no rows, because the client will use `query_result`.
+    pub omits_saved_rows: bool,
     default_settings: Settings,
     settings: ScopedSettings,
     transaction: Option<Transaction>,
@@ -90,6 +93,7 @@ impl Session {
             service,
             identity,
             backend_pid: 0,
+            omits_saved_rows: false,
             default_settings: settings,
             settings: ScopedSettings::default(),
             transaction: None,
@@ -140,7 +144,10 @@ impl Session {
             Command::Set { assignments, is_local } => {
                 self.assign_settings(assignments, *is_local).map(|()| "SET")?
             }
-            Command::ResetAll => {
+            Command::Reset(Some(name)) => {
+                self.assign_settings(&[(name.clone(), None)], false).map(|()| "RESET")?
+            }
+            Command::Reset(None) => {
                 self.reset_settings();
                 "RESET"
             }

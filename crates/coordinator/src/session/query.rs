@@ -5,7 +5,7 @@ use arrow::datatypes::SchemaRef;
 use datafusion::common::TableReference;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
-use plimsoll_pgformat::{Parameter, Type, get_postgres_type};
+use plimsoll_pgformat::Parameter;
 use plimsoll_planner::{format_plan, get_result_schema, plan_query};
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::{Result, bail};
@@ -31,29 +31,6 @@ pub struct Execution<'a> {
 }
 
 impl Session {
-    /// Replaces each `Type::UNKNOWN` by the type that the parameter's context implies, or by `text`.
-    pub async fn infer_parameter_types(&self, statement: &Statement, types: &mut [Type]) -> Result<()> {
-        let Some(query) = statement.command.get_query().filter(|_| types.contains(&Type::UNKNOWN)) else {
-            return Ok(());
-        };
-        let parameters: Vec<_> =
-            types.iter().cloned().map(|value_type| Parameter { value_type, text: None }).collect();
-        let (query, resolver) =
-            (self.bind_query(query, &parameters, true), Resolver::new(self, Purpose::Describe)?);
-        // A query that cannot be planned with placeholders may well be with values.
-        let plan = async { resolver.plan_query(query?).await }.await;
-        let inferred = plan.ok().and_then(|plan| plan.get_parameter_types().ok()).unwrap_or_default();
-        for (value_type, number) in
-            types.iter_mut().zip(1..).filter(|(value_type, _)| **value_type == Type::UNKNOWN)
-        {
-            *value_type = inferred
-                .get(&format!("${number}"))
-                .and_then(Option::as_ref)
-                .map_or(Type::TEXT, get_postgres_type);
-        }
-        Ok(())
-    }
-
     pub(super) async fn describe_query(&self, query: &Query, parameters: &[Parameter]) -> Result<SchemaRef> {
         let query = self.bind_query(query, parameters, false)?;
         if let Some(query_id) = find_whole_result(&query) {
@@ -122,6 +99,14 @@ fn build_response(command: &Command, rows: RowStream) -> Response {
 impl Execution<'_> {
     async fn run_command(&self, command: &Command) -> Result<Response> {
         match command {
+            Command::Query(query) if self.session.omits_saved_rows => {
+                let outcome =
+                    self.run_plan(&self.plan_logically(query).await?, self.build_client_spec()).await?;
+                Ok(build_response(
+                    command,
+                    RowStream::from_batches(outcome.manifest.schema.clone(), Vec::new()),
+                ))
+            }
             Command::Query(query) | Command::CopyToClient { query, .. } => {
                 Ok(build_response(command, self.fetch_rows(&self.plan_logically(query).await?).await?))
             }

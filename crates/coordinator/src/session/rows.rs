@@ -76,28 +76,33 @@ impl RowStream {
         .boxed()
     }
 
-    /// Like [`Self::take_rows`], and encodes several batches at once on other threads, keeping their order.
+    /// Like [`Self::take_rows`], in one of PostgreSQL's formats.
     pub fn encode_rows(
         &mut self,
         row_limit: Option<u64>,
         encoder: RowEncoder,
     ) -> BoxStream<'_, Result<EncodedRows>> {
-        let encoder = Arc::new(encoder);
-        let encode_batch = move |batch: RecordBatch| {
-            let is_small = batch.num_rows() * batch.num_columns() < MIN_OFFLOADED_VALUE_COUNT;
-            let encoder = encoder.clone();
-            let encode = move || {
-                Ok(EncodedRows { row_count: batch.num_rows() as u64, bytes: encoder.encode_batch(&batch)? })
-            };
-            async move {
-                if is_small {
-                    return encode();
-                }
-                tokio::task::spawn_blocking(encode)
-                    .await
-                    .map_err(|_| error!(Internal, "cannot encode a row"))?
-            }
-        };
-        self.take_rows(row_limit).map_ok(encode_batch).try_buffered(ENCODER_CONCURRENCY).boxed()
+        encode_batches(self.take_rows(row_limit), move |batch| {
+            Ok(EncodedRows { row_count: batch.num_rows() as u64, bytes: encoder.encode_batch(batch)? })
+        })
     }
+}
+
+/// Applies `encode` to several batches at once on other threads, and keeps their order.
+pub fn encode_batches<'a, Encoded: Send + 'static>(
+    batches: BoxStream<'a, Result<RecordBatch>>,
+    encode: impl Fn(&RecordBatch) -> Result<Encoded> + Send + Sync + 'static,
+) -> BoxStream<'a, Result<Encoded>> {
+    let encode = Arc::new(encode);
+    let encode_batch = move |batch: RecordBatch| {
+        let encode = encode.clone();
+        async move {
+            if batch.num_rows() * batch.num_columns() < MIN_OFFLOADED_VALUE_COUNT {
+                return encode(&batch);
+            }
+            let encoding = tokio::task::spawn_blocking(move || encode(&batch));
+            encoding.await.map_err(|_| error!(Internal, "cannot encode a row"))?
+        }
+    };
+    batches.map_ok(encode_batch).try_buffered(ENCODER_CONCURRENCY).boxed()
 }

@@ -48,6 +48,8 @@ const DEFINITIONS: &[Definition] = &[
     define("default_transaction_read_only", "off", Kind::Boolean, true),
     define("extra_float_digits", "1", Kind::Choice(&["1", "2", "3"]), false),
     define("force_distribution", "off", Kind::Choice(&["off", "broadcast", "hash"]), false),
+    define("idle_in_transaction_session_timeout", "0", Kind::Fixed(&["0"]), false),
+    define("in_hot_standby", "off", Kind::ReadOnly, true),
     define("integer_datetimes", "on", Kind::ReadOnly, true),
     define("IntervalStyle", "postgres", Kind::Fixed(&["postgres"]), true),
     define("lc_collate", "C", Kind::ReadOnly, false),
@@ -100,8 +102,10 @@ impl Settings {
         Ok(())
     }
 
+    /// Returns an IANA name, or an ISO offset such as `+05:30`.
     pub fn get_time_zone_name(&self) -> &str {
-        self.0.get("TimeZone").map_or("UTC", String::as_str)
+        let value = self.0.get("TimeZone").map_or("UTC", String::as_str);
+        value.strip_prefix('<').and_then(|rest| rest.split_once('>')).map_or(value, |(offset, _)| offset)
     }
 
     pub fn get_time_zone(&self) -> Tz {
@@ -192,6 +196,7 @@ fn format_duration(duration: Duration) -> String {
 }
 
 /// Accepts a name from the IANA database in any case, a number of hours east, or a POSIX offset (west).
+/// An offset becomes POSIX text with the ISO offset as its name, so that setting it again changes nothing.
 fn normalize_time_zone(value: &str) -> Option<String> {
     if let Some(zone) = chrono_tz::TZ_VARIANTS.iter().find(|zone| zone.name().eq_ignore_ascii_case(value)) {
         return Some(zone.name().into());
@@ -199,13 +204,16 @@ fn normalize_time_zone(value: &str) -> Option<String> {
     let minutes_east = match value.parse::<f64>() {
         Ok(hours) if hours.is_finite() => (hours * 60.0) as i32,
         _ => {
-            let offset = value.strip_prefix("GMT").or(value.strip_prefix("UTC")).unwrap_or(value);
+            let offset = value.strip_prefix("GMT").or(value.strip_prefix("UTC"));
+            let offset = offset.unwrap_or_else(|| value.split_once('>').map_or(value, |(_, offset)| offset));
             let (hours, minutes) = offset.split_once(':').unwrap_or((offset, "0"));
             let magnitude =
                 i32::from(hours.parse::<i8>().ok()?).abs() * 60 + i32::from(minutes.parse::<u8>().ok()?);
             if offset.starts_with('-') { magnitude } else { -magnitude }
         }
     };
-    let (sign, magnitude) = (if minutes_east < 0 { '-' } else { '+' }, minutes_east.unsigned_abs());
-    (magnitude < 16 * 60).then(|| format!("{sign}{:02}:{:02}", magnitude / 60, magnitude % 60))
+    let (hours, minutes) = (minutes_east.unsigned_abs() / 60, minutes_east.unsigned_abs() % 60);
+    let (iso_sign, posix_sign) = if minutes_east < 0 { ('-', '+') } else { ('+', '-') };
+    let magnitude = if minutes == 0 { format!("{hours:02}") } else { format!("{hours:02}:{minutes:02}") };
+    (hours < 16).then(|| format!("<{iso_sign}{magnitude}>{posix_sign}{magnitude}"))
 }

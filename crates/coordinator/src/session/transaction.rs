@@ -31,6 +31,8 @@ pub(super) struct Transaction {
     /// The first is the start of the block, and has an empty name.
     savepoints: Vec<Savepoint>,
     has_failed: bool,
+    /// Whether it encloses the statements of one message, and no `BEGIN` has extended it.
+    is_implicit: bool,
 }
 
 impl Session {
@@ -45,6 +47,26 @@ impl Session {
     /// Makes an open transaction refuse statements until it ends. The protocol calls this for every error.
     pub fn fail_transaction(&mut self) {
         self.transaction.iter_mut().for_each(|transaction| transaction.has_failed = true);
+    }
+
+    /// Starts a transaction that lasts until [`Self::end_implicit_transaction`], unless one is open.
+    pub fn begin_implicit_transaction(&mut self) {
+        let start = self.build_savepoint("");
+        self.transaction.get_or_insert(Transaction {
+            savepoints: vec![start],
+            has_failed: false,
+            is_implicit: true,
+        });
+    }
+
+    /// Commits an implicit transaction, or rolls it back if it has failed.
+    pub fn end_implicit_transaction(&mut self) {
+        if let Some(transaction) = self.transaction.take_if(|transaction| transaction.is_implicit) {
+            if transaction.has_failed {
+                self.settings = transaction.savepoints[0].settings.clone();
+            }
+            self.settings.current = self.settings.committed.clone();
+        }
     }
 
     pub fn check_transaction(&self) -> Result<()> {
@@ -102,12 +124,17 @@ impl Session {
                 self.transaction = None;
                 Ok("ROLLBACK")
             }
+            Savepoint(_) | Release(_) | RollbackTo(_)
+                if self.transaction.as_ref().is_none_or(|transaction| transaction.is_implicit) =>
+            {
+                bail!(NoActiveTransaction, "savepoints can only be used in transaction blocks")
+            }
             RollbackTo(name) => self.roll_back(name).map(|()| "ROLLBACK"),
             _ if status == TransactionStatus::Failed => self.check_transaction().map(|()| ""),
-            Begin { assignments } => {
-                let start = self.build_savepoint("");
-                self.transaction.get_or_insert(Transaction { savepoints: vec![start], has_failed: false });
-                self.assign_settings(assignments, true).map(|()| "BEGIN")
+            Begin { assignments, tag } => {
+                self.begin_implicit_transaction();
+                self.find_savepoint("")?.0.is_implicit = false;
+                self.assign_settings(assignments, true).map(|()| *tag)
             }
             Savepoint(name) => {
                 let savepoint = self.build_savepoint(name);
@@ -131,9 +158,7 @@ impl Session {
     }
 
     fn find_savepoint(&mut self, name: &str) -> Result<(&mut Transaction, usize)> {
-        let Some(transaction) = &mut self.transaction else {
-            bail!(NoActiveTransaction, "savepoints can only be used in transaction blocks");
-        };
+        let transaction = self.transaction.as_mut().expect("the caller has checked for a transaction");
         let index = transaction.savepoints.iter().rposition(|savepoint| savepoint.name == name);
         Ok((
             transaction,

@@ -2,26 +2,20 @@
 
 use std::collections::HashMap;
 
-use base64::Engine;
-use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
 use parking_lot::Mutex;
 use plimsoll_coordinator::session::{Identity, Session, Settings};
 use plimsoll_protocol::{Result, bail, error};
 use tonic::metadata::MetadataMap;
 
 use super::FlightServer;
+use crate::credentials::Credentials;
 
-/// Some drivers omit the padding.
-const BASE64: GeneralPurpose = GeneralPurpose::new(
-    &base64::alphabet::STANDARD,
-    GeneralPurposeConfig::new().with_decode_padding_mode(DecodePaddingMode::Indifferent),
-);
 const ANONYMOUS_USER: &str = "anonymous";
 const MAX_LOGIN_COUNT: usize = 10_000;
 /// Headers with this prefix set a parameter for one request, as in `plimsoll-set-timezone`.
 const SETTING_PREFIX: &str = "plimsoll-set-";
 
-/// One token for each user, so that the table grows with users, not with logins.
+/// One token for each user and role, so that the table grows with users, not with logins.
 #[derive(Default)]
 pub struct Logins(Mutex<HashMap<String, Identity>>);
 
@@ -31,6 +25,9 @@ impl Logins {
         if let Some((token, _)) = logins.iter().find(|(_, existing)| **existing == identity) {
             return Ok(token.clone());
         }
+        // The user's earlier token with this role is for a password that has changed.
+        logins
+            .retain(|_, existing| existing.user_name != identity.user_name || existing.role != identity.role);
         if logins.len() >= MAX_LOGIN_COUNT {
             bail!(TooManyConnections, "more than {MAX_LOGIN_COUNT} users have logged in to Flight SQL");
         }
@@ -42,19 +39,13 @@ impl Logins {
 
 impl FlightServer {
     pub async fn authenticate(&self, headers: &MetadataMap) -> Result<Identity> {
-        let header = headers.get("authorization").and_then(|value| value.to_str().ok());
-        let identity = match header.and_then(|header| header.split_once(' ')) {
-            Some(("Basic", encoded)) => {
-                let decoded = BASE64.decode(encoded).ok().and_then(|bytes| String::from_utf8(bytes).ok());
-                match decoded.as_deref().and_then(|text| text.split_once(':')) {
-                    Some((user_name, password)) => {
-                        Some(self.service.authenticate(user_name, password).await?)
-                    }
-                    None => None,
-                }
+        let header = headers.get("authorization");
+        let identity = match header.and_then(|header| Credentials::parse(header.as_bytes())) {
+            Some(Credentials::Password { user_name, password }) => {
+                Some(self.service.authenticate(&user_name, &password).await?)
             }
-            Some(("Bearer", token)) => self.logins.0.lock().get(token).cloned(),
-            _ => self.service.find_trusted_identity(ANONYMOUS_USER),
+            Some(Credentials::Token(token)) => self.logins.0.lock().get(&token).cloned(),
+            None => self.service.find_trusted_identity(ANONYMOUS_USER),
         };
         let identity =
             identity.ok_or_else(|| error!(InvalidAuthorization, "log in with a user name and password"))?;

@@ -1,7 +1,7 @@
 //! The answers to Flight SQL's metadata commands.
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::Schema;
+use arrow::datatypes::{DataType, Field, Schema};
 use arrow_flight::error::FlightError;
 use arrow_flight::sql::metadata::SqlInfoDataBuilder;
 use arrow_flight::sql::{Command, SqlInfo};
@@ -9,9 +9,33 @@ use plimsoll_coordinator::session::{CATALOG_NAME, RelationInfo, Session, USER_SC
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::Definition;
 
-use super::statements::convert_schema;
+use super::encoding::convert_schema;
 
 const TABLE_TYPES: [&str; 2] = ["TABLE", "VIEW"];
+/// Each column's name and type, and whether it is nullable. No table has a key.
+const PRIMARY_KEY_COLUMNS: [(&str, DataType, bool); 6] = [
+    ("catalog_name", DataType::Utf8, true),
+    ("db_schema_name", DataType::Utf8, true),
+    ("table_name", DataType::Utf8, false),
+    ("column_name", DataType::Utf8, false),
+    ("key_name", DataType::Utf8, true),
+    ("key_sequence", DataType::Int32, false),
+];
+const FOREIGN_KEY_COLUMNS: [(&str, DataType, bool); 13] = [
+    ("pk_catalog_name", DataType::Utf8, true),
+    ("pk_db_schema_name", DataType::Utf8, true),
+    ("pk_table_name", DataType::Utf8, false),
+    ("pk_column_name", DataType::Utf8, false),
+    ("fk_catalog_name", DataType::Utf8, true),
+    ("fk_db_schema_name", DataType::Utf8, true),
+    ("fk_table_name", DataType::Utf8, false),
+    ("fk_column_name", DataType::Utf8, false),
+    ("key_sequence", DataType::Int32, false),
+    ("fk_key_name", DataType::Utf8, true),
+    ("pk_key_name", DataType::Utf8, true),
+    ("update_rule", DataType::UInt8, false),
+    ("delete_rule", DataType::UInt8, false),
+];
 
 pub async fn build_metadata(session: &Session, command: Command) -> Result<RecordBatch> {
     let batch = match command {
@@ -42,10 +66,19 @@ pub async fn build_metadata(session: &Session, command: Command) -> Result<Recor
                 });
             appended.and_then(|()| builder.build())
         }
+        Command::CommandGetPrimaryKeys(_) => Ok(build_empty_batch(PRIMARY_KEY_COLUMNS)),
+        Command::CommandGetImportedKeys(_)
+        | Command::CommandGetExportedKeys(_)
+        | Command::CommandGetCrossReference(_) => Ok(build_empty_batch(FOREIGN_KEY_COLUMNS)),
         Command::CommandGetSqlInfo(command) => build_server_info(command.info),
         other => bail!(Unsupported, "Flight SQL command {} is not supported", other.type_url()),
     };
     batch.map_err(|source| error!(InvalidArgument, "invalid metadata request: {source}"))
+}
+
+fn build_empty_batch<const COUNT: usize>(columns: [(&str, DataType, bool); COUNT]) -> RecordBatch {
+    let fields = columns.map(|(name, data_type, is_nullable)| Field::new(name, data_type, is_nullable));
+    RecordBatch::new_empty(Schema::new(fields.to_vec()).into())
 }
 
 fn build_server_info(codes: Vec<u32>) -> Result<RecordBatch, FlightError> {

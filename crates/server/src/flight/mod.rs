@@ -5,6 +5,7 @@
 //! hold their rows. Prepared statements and tickets are self-contained: the server keeps only logins.
 
 mod authentication;
+mod encoding;
 mod metadata;
 mod service;
 mod statements;

@@ -1,261 +1,210 @@
 //! The gRPC methods. Each authenticates its request, and then delegates.
 
-use std::pin::Pin;
-
-use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema};
-use arrow_flight::sql::server::{FlightSqlService, PeekableFlightDataStream};
-use arrow_flight::sql::*;
-use arrow_flight::utils::flight_data_to_batches;
-use arrow_flight::{
-    Action, FlightData, FlightDescriptor, FlightInfo, HandshakeRequest, HandshakeResponse, IpcMessage,
-    SchemaAsIpc, Ticket,
+use arrow_flight::flight_service_server::FlightService;
+use arrow_flight::sql::{
+    ActionCreatePreparedStatementRequest, ActionCreatePreparedStatementResult, Any, Command,
+    DoPutPreparedStatementResult, DoPutUpdateResult, ProstMessageExt,
 };
-use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt};
-use plimsoll_coordinator::session::{self, RowStream};
+use arrow_flight::{
+    Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightInfo, HandshakeRequest,
+    HandshakeResponse, PollInfo, PutResult, SchemaResult, Ticket,
+};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use plimsoll_coordinator::session::{RowStream, Session};
 use plimsoll_protocol::{Error, Result, bail, error};
 use prost::Message;
-use tonic::metadata::MetadataMap;
 use tonic::{Request, Response, Status, Streaming};
 
+use super::encoding::{decode_parameters, encode_schema};
 use super::metadata::build_metadata;
-use super::statements::{Handle, build_inline_info, convert_schema};
+use super::statements::{Handle, build_inline_info};
 use super::{FlightServer, convert_error};
 
 /// A row of parameters needs a descriptor, a schema and a batch.
-const MAX_PARAMETER_MESSAGE_COUNT: usize = 8;
+const MAX_PUT_MESSAGE_COUNT: usize = 8;
+const CREATE_ACTION: &str = "CreatePreparedStatement";
+const CLOSE_ACTION: &str = "ClosePreparedStatement";
 
 type Reply<T> = Result<Response<T>, Status>;
-type ReplyStream<T> = Pin<Box<dyn Stream<Item = Result<T, Status>> + Send>>;
-type InfoRequest = Request<FlightDescriptor>;
-type PutRequest = Request<PeekableFlightDataStream>;
+type ReplyStream<T> = BoxStream<'static, Result<T, Status>>;
 
 async fn build_reply<T>(work: impl Future<Output = Result<T>>) -> Reply<T> {
     work.await.map(Response::new).map_err(convert_error)
 }
 
-fn encode_schema(schema: &Schema) -> Result<Bytes> {
-    Ok(IpcMessage::try_from(SchemaAsIpc::new(&convert_schema(schema), &Default::default()))?.0)
+fn build_stream<T: Send + 'static>(messages: impl IntoIterator<Item = T>) -> ReplyStream<T> {
+    stream::iter(Vec::from_iter(messages)).map(Ok).boxed()
 }
 
-fn build_parameter_error(cause: impl std::fmt::Display) -> Error {
-    error!(InvalidArgument, "invalid parameters: {cause}")
+fn build_request_error(cause: impl std::fmt::Display) -> Error {
+    error!(InvalidArgument, "invalid Flight SQL request: {cause}")
 }
 
-fn decode_parameters(mut messages: Vec<FlightData>) -> Result<Vec<RecordBatch>> {
-    if messages.len() > MAX_PARAMETER_MESSAGE_COUNT {
-        bail!(Unsupported, "a statement takes one row of parameters");
-    }
-    messages.retain(|message| !message.data_header.is_empty());
-    for message in &messages {
-        let header = arrow::ipc::root_as_message(&message.data_header).map_err(build_parameter_error)?;
-        // Decompression would allocate whatever size the client states.
-        if header.header_as_record_batch().is_some_and(|batch| batch.compression().is_some()) {
-            bail!(Unsupported, "compressed parameters are not supported");
+fn refuse_method<T>(name: &str) -> Reply<T> {
+    Err(convert_error(error!(Unsupported, "Flight method {name} is not supported")))
+}
+
+fn decode_command(bytes: &[u8]) -> Result<Command> {
+    Command::try_from(Any::decode(bytes).map_err(build_request_error)?).map_err(build_request_error)
+}
+
+/// Returns the statement of a command that executes one.
+fn find_statement(command: &Command) -> Result<Option<Handle>> {
+    Ok(Some(match command {
+        Command::CommandStatementQuery(command) => Handle::from_sql(command.query.clone()),
+        Command::CommandStatementUpdate(command) => Handle::from_sql(command.query.clone()),
+        Command::CommandPreparedStatementQuery(command) => Handle::parse(&command.prepared_statement_handle)?,
+        Command::CommandPreparedStatementUpdate(command) => {
+            Handle::parse(&command.prepared_statement_handle)?
         }
-    }
-    if messages.is_empty() {
-        Ok(Vec::new())
-    } else {
-        flight_data_to_batches(&messages).map_err(build_parameter_error)
-    }
+        _ => return Ok(None),
+    }))
 }
 
-impl FlightServer {
-    async fn run_statement(&self, handle: Result<Handle>, request: InfoRequest) -> Reply<FlightInfo> {
-        build_reply(async {
-            let session = self.open_session(request.metadata()).await?;
-            handle?.build_flight_info(session).await
-        })
-        .await
-    }
-
-    async fn answer_metadata(&self, command: Command, request: InfoRequest) -> Reply<FlightInfo> {
-        build_reply(async {
-            let batch = build_metadata(&self.open_session(request.metadata()).await?.0, command).await?;
-            build_inline_info(RowStream::from_batches(batch.schema(), vec![batch]), None).await
-        })
-        .await
-    }
-
-    /// Returns the row count in the command tag, or -1.
-    async fn run_update(&self, handle: Handle, headers: &MetadataMap) -> Result<i64> {
-        Ok(match handle.execute(self.open_session(headers).await?).await?.0 {
-            session::Response::Done(tag) => {
-                tag.rsplit(' ').next().and_then(|word| word.parse().ok()).unwrap_or(-1)
-            }
-            _ => -1,
-        })
-    }
-
-    /// Adds the parameters that the request streams, if any, to a prepared statement's handle.
-    async fn read_parameters(&self, handle: Bytes, request: PutRequest) -> Result<(Handle, MetadataMap)> {
-        let (headers, _, messages) = request.into_parts();
-        self.authenticate(&headers).await?;
-        let messages: Vec<_> = messages
-            .take(MAX_PARAMETER_MESSAGE_COUNT + 1)
-            .try_collect()
-            .await
-            .map_err(build_parameter_error)?;
-        let batches = decode_parameters(messages)?;
-        let mut handle = Handle::parse(handle)?;
-        handle.bind_parameters(&batches).map(|()| (handle, headers))
-    }
-
-    async fn prepare_statement(
-        &self,
-        sql: String,
-        headers: &MetadataMap,
-    ) -> Result<ActionCreatePreparedStatementResult> {
-        let ((session, _), handle) = (self.open_session(headers).await?, Handle::from_sql(sql));
-        let statement = handle.parse_statement()?;
-        // The types of the columns can depend on those of the parameters, which the client chooses later.
-        let parameter_fields = (1..=statement.count_parameters())
-            .map(|number| Field::new(format!("${number}"), DataType::Null, true));
-        let parameter_schema = Schema::new(parameter_fields.collect::<Vec<_>>());
-        let schema = match parameter_schema.fields().is_empty() {
-            true => session.describe(&statement, &[]).await?,
-            false => None,
-        };
-        Ok(ActionCreatePreparedStatementResult {
-            prepared_statement_handle: handle.encode_to_vec().into(),
-            dataset_schema: schema.as_deref().map(encode_schema).transpose()?.unwrap_or_default(),
-            parameter_schema: encode_schema(&parameter_schema)?,
-        })
-    }
+async fn prepare_statement(session: &Session, action_body: &[u8]) -> Result<Any> {
+    let message = Any::decode(action_body).map_err(build_request_error)?;
+    let request: Option<ActionCreatePreparedStatementRequest> =
+        message.unpack().map_err(build_request_error)?;
+    let handle = Handle::from_sql(request.ok_or_else(|| build_request_error(&message.type_url))?.query);
+    // The null type stands for any type: the client chooses each parameter's.
+    let parameter_count = handle.parse_statement()?.count_parameters();
+    let parameter_fields: Vec<_> =
+        (1..=parameter_count).map(|number| Field::new(format!("${number}"), DataType::Null, true)).collect();
+    let schema = match handle.describe(session).await {
+        // The statement may be valid only with the parameter types that the client will send.
+        Err(_) if parameter_count > 0 => None,
+        schema => schema?,
+    };
+    let result = ActionCreatePreparedStatementResult {
+        prepared_statement_handle: handle.encode_to_vec().into(),
+        dataset_schema: schema.as_deref().map(encode_schema).transpose()?.unwrap_or_default(),
+        parameter_schema: encode_schema(&Schema::new(parameter_fields))?,
+    };
+    Ok(result.as_any())
 }
 
 #[tonic::async_trait]
-impl FlightSqlService for FlightServer {
-    type FlightService = Self;
+impl FlightService for FlightServer {
+    type HandshakeStream = ReplyStream<HandshakeResponse>;
+    type ListFlightsStream = ReplyStream<FlightInfo>;
+    type DoGetStream = ReplyStream<FlightData>;
+    type DoPutStream = ReplyStream<PutResult>;
+    type DoExchangeStream = ReplyStream<FlightData>;
+    type DoActionStream = ReplyStream<arrow_flight::Result>;
+    type ListActionsStream = ReplyStream<ActionType>;
 
-    async fn do_handshake(
-        &self,
-        request: Request<Streaming<HandshakeRequest>>,
-    ) -> Reply<ReplyStream<HandshakeResponse>> {
+    async fn handshake(&self, request: Request<Streaming<HandshakeRequest>>) -> Reply<Self::HandshakeStream> {
         let headers = request.into_parts().0;
         let token = self.authenticate(&headers).await.and_then(|identity| self.logins.issue_token(identity));
         let token = token.map_err(convert_error)?;
         let header = format!("Bearer {token}").parse().map_err(|_| Status::internal("invalid token"))?;
-        let message = HandshakeResponse { protocol_version: 0, payload: token.into() };
-        let mut response = Response::new(futures::stream::iter([Ok(message)]).boxed());
+        let mut response =
+            Response::new(build_stream([HandshakeResponse { protocol_version: 0, payload: token.into() }]));
         response.metadata_mut().insert("authorization", header);
         Ok(response)
     }
 
-    async fn get_flight_info_statement(
-        &self,
-        command: CommandStatementQuery,
-        request: InfoRequest,
-    ) -> Reply<FlightInfo> {
-        self.run_statement(Ok(Handle::from_sql(command.query)), request).await
-    }
-
-    async fn get_flight_info_prepared_statement(
-        &self,
-        command: CommandPreparedStatementQuery,
-        request: InfoRequest,
-    ) -> Reply<FlightInfo> {
-        self.run_statement(Handle::parse(command.prepared_statement_handle), request).await
-    }
-
-    async fn get_flight_info_catalogs(
-        &self,
-        command: CommandGetCatalogs,
-        request: InfoRequest,
-    ) -> Reply<FlightInfo> {
-        self.answer_metadata(Command::CommandGetCatalogs(command), request).await
-    }
-
-    async fn get_flight_info_schemas(
-        &self,
-        command: CommandGetDbSchemas,
-        request: InfoRequest,
-    ) -> Reply<FlightInfo> {
-        self.answer_metadata(Command::CommandGetDbSchemas(command), request).await
-    }
-
-    async fn get_flight_info_tables(
-        &self,
-        command: CommandGetTables,
-        request: InfoRequest,
-    ) -> Reply<FlightInfo> {
-        self.answer_metadata(Command::CommandGetTables(command), request).await
-    }
-
-    async fn get_flight_info_table_types(
-        &self,
-        command: CommandGetTableTypes,
-        request: InfoRequest,
-    ) -> Reply<FlightInfo> {
-        self.answer_metadata(Command::CommandGetTableTypes(command), request).await
-    }
-
-    async fn get_flight_info_sql_info(
-        &self,
-        command: CommandGetSqlInfo,
-        request: InfoRequest,
-    ) -> Reply<FlightInfo> {
-        self.answer_metadata(Command::CommandGetSqlInfo(command), request).await
-    }
-
-    async fn do_get_statement(
-        &self,
-        ticket: TicketStatementQuery,
-        request: Request<Ticket>,
-    ) -> Reply<ReplyStream<FlightData>> {
+    async fn get_flight_info(&self, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
         build_reply(async {
             let session = self.open_session(request.metadata()).await?;
-            Handle::parse(ticket.statement_handle)?.redeem_ticket(session).await
+            let command = decode_command(&request.get_ref().cmd)?;
+            let info = match find_statement(&command)? {
+                Some(handle) => handle.build_flight_info(session).await?,
+                None => {
+                    let batch = build_metadata(&session.0, command).await?;
+                    build_inline_info(RowStream::from_batches(batch.schema(), vec![batch]), None).await?
+                }
+            };
+            Ok(info.with_descriptor(request.into_inner()))
         })
         .await
     }
 
-    async fn do_put_statement_update(
-        &self,
-        command: CommandStatementUpdate,
-        request: PutRequest,
-    ) -> Result<i64, Status> {
-        self.run_update(Handle::from_sql(command.query), &request.into_parts().0).await.map_err(convert_error)
+    async fn get_schema(&self, request: Request<FlightDescriptor>) -> Reply<SchemaResult> {
+        build_reply(async {
+            let (session, _) = self.open_session(request.metadata()).await?;
+            let command = decode_command(&request.get_ref().cmd)?;
+            let schema = match find_statement(&command)? {
+                Some(handle) => handle.describe(&session).await?,
+                None => Some(build_metadata(&session, command).await?.schema()),
+            };
+            Ok(SchemaResult { schema: encode_schema(schema.as_deref().unwrap_or(&Schema::empty()))? })
+        })
+        .await
     }
 
-    async fn do_put_prepared_statement_update(
-        &self,
-        command: CommandPreparedStatementUpdate,
-        request: PutRequest,
-    ) -> Result<i64, Status> {
-        let (handle, headers) =
-            self.read_parameters(command.prepared_statement_handle, request).await.map_err(convert_error)?;
-        self.run_update(handle, &headers).await.map_err(convert_error)
+    async fn do_get(&self, request: Request<Ticket>) -> Reply<Self::DoGetStream> {
+        build_reply(async {
+            let session = self.open_session(request.metadata()).await?;
+            let Command::TicketStatementQuery(ticket) = decode_command(&request.get_ref().ticket)? else {
+                return Err(build_request_error("the ticket is not a TicketStatementQuery"));
+            };
+            let messages = Handle::parse(&ticket.statement_handle)?.redeem_ticket(session).await?;
+            Ok(messages.map_err(convert_error).boxed())
+        })
+        .await
     }
 
-    async fn do_put_prepared_statement_query(
-        &self,
-        command: CommandPreparedStatementQuery,
-        request: PutRequest,
-    ) -> Result<DoPutPreparedStatementResult, Status> {
-        let (handle, _) =
-            self.read_parameters(command.prepared_statement_handle, request).await.map_err(convert_error)?;
-        Ok(DoPutPreparedStatementResult { prepared_statement_handle: Some(handle.encode_to_vec().into()) })
+    /// Binds parameters, and then returns the new handle of a query or runs an update.
+    async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
+        let (headers, _, messages) = request.into_parts();
+        build_reply(async {
+            let session = self.open_session(&headers).await?;
+            let messages = messages.take(MAX_PUT_MESSAGE_COUNT + 1).try_collect();
+            let messages: Vec<FlightData> = messages.await.map_err(build_request_error)?;
+            let descriptor = messages.first().and_then(|message| message.flight_descriptor.as_ref());
+            let descriptor = descriptor.ok_or_else(|| build_request_error("DoPut needs a descriptor"))?;
+            let command = decode_command(&descriptor.cmd)?;
+            let Some(mut handle) = find_statement(&command)? else {
+                bail!(Unsupported, "Flight SQL command {} is not supported", command.type_url());
+            };
+            if messages.len() > MAX_PUT_MESSAGE_COUNT {
+                bail!(Unsupported, "a statement takes one row of parameters");
+            }
+            handle.bind_parameters(&decode_parameters(messages)?)?;
+            let result = match command {
+                Command::CommandPreparedStatementQuery(_) => {
+                    let prepared_statement_handle = Some(handle.encode_to_vec().into());
+                    DoPutPreparedStatementResult { prepared_statement_handle }.encode_to_vec()
+                }
+                _ => DoPutUpdateResult { record_count: handle.run_update(session).await? }.encode_to_vec(),
+            };
+            Ok(build_stream([PutResult { app_metadata: result.into() }]))
+        })
+        .await
     }
 
-    async fn do_action_create_prepared_statement(
-        &self,
-        action: ActionCreatePreparedStatementRequest,
-        request: Request<Action>,
-    ) -> Result<ActionCreatePreparedStatementResult, Status> {
-        self.prepare_statement(action.query, request.metadata()).await.map_err(convert_error)
+    async fn do_action(&self, request: Request<Action>) -> Reply<Self::DoActionStream> {
+        build_reply(async {
+            let (session, _) = self.open_session(request.metadata()).await?;
+            let action = request.get_ref();
+            let result = match action.r#type.as_str() {
+                CREATE_ACTION => Some(prepare_statement(&session, &action.body).await?),
+                // A handle refers to nothing on the server.
+                CLOSE_ACTION => None,
+                other => bail!(Unsupported, "Flight SQL action {other} is not supported"),
+            };
+            Ok(build_stream(result.map(|result| arrow_flight::Result::new(result.encode_to_vec()))))
+        })
+        .await
     }
 
-    /// A handle refers to nothing on the server.
-    async fn do_action_close_prepared_statement(
-        &self,
-        _action: ActionClosePreparedStatementRequest,
-        _request: Request<Action>,
-    ) -> Result<(), Status> {
-        Ok(())
+    async fn list_actions(&self, _request: Request<Empty>) -> Reply<Self::ListActionsStream> {
+        let describe = |name: &str| ActionType { r#type: name.into(), description: String::new() };
+        Ok(Response::new(build_stream([CREATE_ACTION, CLOSE_ACTION].map(describe))))
     }
 
-    async fn register_sql_info(&self, _id: i32, _result: &SqlInfo) {}
+    async fn list_flights(&self, _request: Request<Criteria>) -> Reply<Self::ListFlightsStream> {
+        refuse_method("ListFlights")
+    }
+
+    async fn poll_flight_info(&self, _request: Request<FlightDescriptor>) -> Reply<PollInfo> {
+        refuse_method("PollFlightInfo")
+    }
+
+    async fn do_exchange(&self, _request: Request<Streaming<FlightData>>) -> Reply<Self::DoExchangeStream> {
+        refuse_method("DoExchange")
+    }
 }

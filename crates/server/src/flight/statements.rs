@@ -1,29 +1,24 @@
-//! Statements, their tickets, and their rows as Flight data.
+//! Statements and their tickets.
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, Schema, SchemaRef};
-use arrow_flight::encode::FlightDataEncoderBuilder;
-use arrow_flight::error::FlightError;
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Schema, SchemaRef};
 use arrow_flight::sql::{ProstMessageExt, TicketStatementQuery};
 use arrow_flight::{FlightData, FlightEndpoint, FlightInfo, Ticket};
-use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use plimsoll_coordinator::session::{
-    Command, Interrupt, Notice, Response, RowStream, Statement, parse_statements,
+    Command, Interrupt, Notice, Response, RowStream, Session, Statement, parse_statements, run_with_observer,
 };
 use plimsoll_pgformat::{Parameter, Type};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
 use prost::Message;
 use tokio_util::sync::CancellationToken;
-use tonic::Status;
 
 use super::authentication::RequestSession;
-use super::convert_error;
+use super::encoding::{convert_schema, encode_rows};
 
 /// gRPC's default limit on a message is 4 MiB.
 const MAX_TICKET_BYTES: usize = 3 << 20;
@@ -54,7 +49,7 @@ impl Handle {
         Self { sql, ..Self::default() }
     }
 
-    pub fn parse(bytes: Bytes) -> Result<Self> {
+    pub fn parse(bytes: &[u8]) -> Result<Self> {
         Self::decode(bytes)
             .map_err(|_| error!(InvalidArgument, "invalid ticket or prepared statement handle"))
     }
@@ -86,17 +81,37 @@ impl Handle {
         Ok(())
     }
 
-    /// Returns the response, and the query id if there is one. Dropping the future cancels the statement.
-    pub async fn execute(
-        &self,
-        (mut session, mut notices): RequestSession,
-    ) -> Result<(Response, Option<QueryId>)> {
-        let statement = self.parse_statement()?;
+    fn list_parameters(&self) -> Vec<Parameter> {
         let parameters = self.parameters.iter().map(|HandleParameter { type_oid, text }| Parameter {
             value_type: Type::from_oid(*type_oid).unwrap_or(Type::UNKNOWN),
             text: text.clone(),
         });
-        let parameters: Vec<_> = parameters.collect();
+        parameters.collect()
+    }
+
+    /// Returns the columns of the statement's rows. Until they are bound, parameters have their inferred types.
+    pub async fn describe(&self, session: &Session) -> Result<Option<SchemaRef>> {
+        let (statement, mut parameters) = (self.parse_statement()?, self.list_parameters());
+        if parameters.is_empty() {
+            let mut types = vec![Type::UNKNOWN; statement.count_parameters()];
+            session.infer_parameter_types(&statement, &mut types).await?;
+            parameters = Parameter::build_nulls(&types);
+        }
+        session.describe(&statement, &parameters).await
+    }
+
+    /// Returns the row count in the command tag, or -1.
+    pub async fn run_update(&self, session: RequestSession) -> Result<i64> {
+        let Response::Done(tag) = self.execute(session).await?.0 else { return Ok(-1) };
+        Ok(tag.rsplit(' ').next().and_then(|word| word.parse().ok()).unwrap_or(-1))
+    }
+
+    /// Returns the response, and the query id if there is one. Dropping the future cancels the statement.
+    async fn execute(
+        &self,
+        (mut session, mut notices): RequestSession,
+    ) -> Result<(Response, Option<QueryId>)> {
+        let (statement, parameters) = (self.parse_statement()?, self.list_parameters());
         let abandoned = CancellationToken::new();
         let _guard = abandoned.clone().drop_guard();
         let execution = tokio::spawn(async move {
@@ -109,7 +124,7 @@ impl Handle {
                 ));
             };
             let execution = session.execute(&statement, &parameters, &interrupt);
-            plimsoll_coordinator::session::run_with_observer(execution, observe_client).await
+            run_with_observer(execution, observe_client).await
         });
         let response = execution
             .await
@@ -121,7 +136,8 @@ impl Handle {
         Ok((response, query_id))
     }
 
-    pub async fn build_flight_info(&self, session: RequestSession) -> Result<FlightInfo> {
+    pub async fn build_flight_info(&self, mut session: RequestSession) -> Result<FlightInfo> {
+        session.0.omits_saved_rows = true;
         let (response, query_id) = self.execute(session).await?;
         let info = match (response, query_id) {
             (Response::Rows { rows, tag: None }, Some(query_id)) => build_ticket_info(
@@ -139,12 +155,12 @@ impl Handle {
     pub async fn redeem_ticket(
         self,
         session: RequestSession,
-    ) -> Result<BoxStream<'static, Result<FlightData, Status>>> {
+    ) -> Result<BoxStream<'static, Result<FlightData>>> {
         if self.sql.is_empty() {
             return Ok(futures::stream::iter(self.messages).map(Ok).boxed());
         }
         match self.execute(session).await?.0 {
-            Response::Rows { rows, .. } => Ok(encode_flight_data(rows).map_err(Status::from).boxed()),
+            Response::Rows { rows, .. } => Ok(encode_rows(rows)),
             _ => bail!(InvalidArgument, "the ticket's statement returns no rows"),
         }
     }
@@ -153,8 +169,8 @@ impl Handle {
 /// If the rows are too large for a ticket, it holds `statement`, which then runs again.
 pub async fn build_inline_info(rows: RowStream, statement: Option<&Handle>) -> Result<FlightInfo> {
     let (schema, mut ticket) = (rows.schema.clone(), Handle::default());
-    let mut messages = encode_flight_data(rows);
-    while let Some(message) = messages.try_next().await.map_err(|source| error!(Io, "{source}"))? {
+    let mut messages = encode_rows(rows);
+    while let Some(message) = messages.try_next().await? {
         ticket.messages.push(message);
         if ticket.encoded_len() > MAX_TICKET_BYTES {
             let too_large =
@@ -169,32 +185,4 @@ fn build_ticket_info(schema: &Schema, handle: &Handle) -> Result<FlightInfo> {
     let command = TicketStatementQuery { statement_handle: handle.encode_to_vec().into() };
     let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(command.as_any().encode_to_vec()));
     Ok(FlightInfo::new().try_with_schema(&convert_schema(schema))?.with_endpoint(endpoint).with_ordered(true))
-}
-
-/// Replaces the view types, which many Arrow libraries cannot read yet.
-pub fn convert_schema(schema: &Schema) -> SchemaRef {
-    let fields = schema.fields().iter().map(|field| match field.data_type() {
-        DataType::Utf8View => Arc::new(field.as_ref().clone().with_data_type(DataType::Utf8)),
-        DataType::BinaryView => Arc::new(field.as_ref().clone().with_data_type(DataType::Binary)),
-        _ => field.clone(),
-    });
-    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
-}
-
-fn encode_flight_data(rows: RowStream) -> BoxStream<'static, Result<FlightData, FlightError>> {
-    let schema = convert_schema(&rows.schema);
-    // Batches are small already. The encoder would measure the whole part that each column points into.
-    let encoder =
-        FlightDataEncoderBuilder::new().with_max_flight_data_size(usize::MAX).with_schema(schema.clone());
-    let convert_batch = move |batch: Result<RecordBatch>| {
-        let batch = batch.map_err(convert_error)?;
-        let columns = batch
-            .columns()
-            .iter()
-            .zip(schema.fields())
-            .map(|(column, field)| cast(column, field.data_type()));
-        let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-        Ok(RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &options)?)
-    };
-    encoder.build(rows.into_batches().map(convert_batch)).boxed()
 }

@@ -8,8 +8,9 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use base64::prelude::{BASE64_STANDARD, Engine};
 use plimsoll_coordinator::session::Service;
+
+use crate::credentials::Credentials;
 
 /// Another site cannot add a custom header without a CORS preflight, which is never granted.
 const REQUEST_HEADER: &str = "x-plimsoll-request";
@@ -26,18 +27,22 @@ pub async fn check_access(State(service): State<Arc<Service>>, mut request: Requ
         return (StatusCode::FORBIDDEN, format!("this request needs the header {REQUEST_HEADER}"))
             .into_response();
     }
-    let identity = match (service.find_trusted_identity("http"), parse_credentials(headers)) {
+    let credentials =
+        headers.get(header::AUTHORIZATION).and_then(|value| Credentials::parse(value.as_bytes()));
+    let identity = match (service.find_trusted_identity("http"), credentials) {
         (Some(identity), _) if is_host_local(headers) => identity,
         // Otherwise a site whose name resolves to loopback could read every query.
         (Some(_), _) => {
             let message = "without --admin-password-file, the host must be localhost or a loopback address";
             return (StatusCode::FORBIDDEN, message).into_response();
         }
-        (None, Some((user_name, password))) => match service.authenticate(&user_name, &password).await {
-            Ok(identity) => identity,
-            Err(error) => return build_challenge(error.message),
-        },
-        (None, None) => return build_challenge("a user name and password are required".into()),
+        (None, Some(Credentials::Password { user_name, password })) => {
+            match service.authenticate(&user_name, &password).await {
+                Ok(identity) => identity,
+                Err(error) => return build_challenge(error.message),
+            }
+        }
+        (None, _) => return build_challenge("a user name and password are required".into()),
     };
     request.extensions_mut().insert(identity);
     (RESPONSE_HEADERS, next.run(request).await).into_response()
@@ -46,13 +51,6 @@ pub async fn check_access(State(service): State<Arc<Service>>, mut request: Requ
 fn build_challenge(message: String) -> Response {
     let challenge = [(header::WWW_AUTHENTICATE, r#"Basic realm="Plimsoll", charset="UTF-8""#)];
     (StatusCode::UNAUTHORIZED, challenge, message).into_response()
-}
-
-fn parse_credentials(headers: &HeaderMap) -> Option<(String, String)> {
-    let (scheme, encoded) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    let decoded = String::from_utf8(BASE64_STANDARD.decode(encoded).ok()?).ok()?;
-    let (user_name, password) = decoded.split_once(':')?;
-    scheme.eq_ignore_ascii_case("basic").then(|| (user_name.into(), password.into()))
 }
 
 fn is_host_local(headers: &HeaderMap) -> bool {

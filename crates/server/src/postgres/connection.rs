@@ -92,6 +92,8 @@ impl Connection {
                 Request::Terminate(_) => return Ok(()),
                 Request::Sync(_) => self.send_ready().await?,
                 _ if self.phase == Phase::Failed => {}
+                // A client may send its data before it learns that `COPY FROM STDIN` was refused.
+                Request::CopyData(_) | Request::CopyDone(_) | Request::CopyFail(_) => {}
                 Request::Flush(_) => self.writer.flush().await?,
                 Request::Query(_) => {
                     self.handle_request(request).await?;
@@ -135,7 +137,11 @@ impl Connection {
         if statements.is_empty() {
             self.writer.queue_message(EmptyQueryResponse::new())?;
         }
+        let is_block = statements.len() > 1;
         for statement in statements {
+            if is_block {
+                self.session.begin_implicit_transaction();
+            }
             let state = PortalState::Bound { statement: Some(Arc::new(statement)), parameters: Vec::new() };
             self.portals.insert(String::new(), Portal::new(state, Vec::new()));
             self.execute_portal("", None, Description::RowsOnly).await?;
@@ -188,6 +194,7 @@ impl Connection {
     }
 
     async fn send_ready(&mut self) -> Result<()> {
+        self.session.end_implicit_transaction();
         for (name, value) in self.session.get_settings().list_reported_entries() {
             if self.reported_settings.get(name).is_none_or(|reported| reported != value) {
                 self.reported_settings.insert(name, value.into());

@@ -119,8 +119,7 @@ impl Connection {
         let mut prepared = self.find_statement(&name)?;
         self.infer_parameter_types(&mut prepared).await?;
         let types = &prepared.parameter_types;
-        let nulls: Vec<_> =
-            types.iter().cloned().map(|value_type| Parameter { value_type, text: None }).collect();
+        let nulls = Parameter::build_nulls(types);
         let schema = self.describe_statement(prepared.statement.as_deref(), &nulls).await?;
         self.writer.queue_message(ParameterDescription::new(types.iter().map(Type::oid).collect()))?;
         self.queue_description(Description::Always, schema.as_deref(), &[])?;

@@ -26,7 +26,7 @@ use tokio_util::task::TaskTracker;
 use crate::CoordinatorConfig;
 
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// How long interrupted statements have to tell their clients.
+/// How long a shutdown waits to tell a client that its statement or its login has failed.
 const FINAL_MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What other connections need to cancel a session's statement.

@@ -11,18 +11,20 @@ use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use pgwire::error::PgWireError;
 use pgwire::messages::PgWireFrontendMessage;
 use pgwire::messages::startup::{
-    Authentication, BackendKeyData, NegotiateProtocolVersion, PasswordMessageFamily, SecretKey, Startup,
+    Authentication, BackendKeyData, NegotiateProtocolVersion, ParameterStatus, PasswordMessageFamily,
+    SecretKey, Startup,
 };
 use pgwire::tokio::server::negotiate_tls;
 use plimsoll_coordinator::session::{Identity, SCRAM_ITERATION_COUNT, Service, Settings};
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
+use plimsoll_store::Role;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
 
 use super::connection::Connection;
 use super::wire::{Reader, Writer, split_socket};
-use super::{PostgresServer, Registration};
+use super::{FINAL_MESSAGE_TIMEOUT, PostgresServer, Registration};
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
 /// Detects a client whose machine has gone within about 30 seconds, which cancels its statement.
@@ -37,7 +39,14 @@ pub async fn serve_client(server: Arc<PostgresServer>, socket: TcpStream) -> Opt
     let deadline = Instant::now() + STARTUP_TIMEOUT;
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE).ok()?;
     let negotiation = timeout_at(deadline, negotiate_tls::<()>(socket, server.tls_acceptor.clone()));
-    let framed = server.draining.run_until_cancelled(negotiation).await?.ok()?.ok()??;
+    let drain_deadline = async {
+        server.draining.cancelled().await;
+        tokio::time::sleep(FINAL_MESSAGE_TIMEOUT).await;
+    };
+    let framed = tokio::select! {
+        framed = negotiation => framed.ok()?.ok()??,
+        () = drain_deadline => return None,
+    };
     let (is_secure, parts) = (framed.is_secure(), framed.into_parts());
     let (mut reader, mut writer) = split_socket(parts.io, parts.read_buf);
     let mut handshake = Handshake { server: &server, reader: &mut reader, writer: &mut writer };
@@ -82,9 +91,17 @@ impl Handshake<'_> {
             Some(identity) => identity,
             None => self.authenticate(user_name).await?,
         };
+        // This SQLSTATE, unlike a closed connection, makes libpq try its next host.
+        if self.server.draining.is_cancelled() {
+            bail!(CannotConnectNow, "the coordinator is shutting down");
+        }
         let settings = build_settings(&startup.parameters)?;
         let registration = self.server.register_session(user_name)?;
         self.writer.queue_message(Authentication::Ok)?;
+        let is_superuser = if identity.role == Role::Administrator { "on" } else { "off" };
+        for (name, value) in [("is_superuser", is_superuser), ("session_authorization", user_name)] {
+            self.writer.queue_message(ParameterStatus::new(name.into(), value.into()))?;
+        }
         self.writer.queue_message(BackendKeyData::new(
             registration.backend_pid,
             SecretKey::I32(registration.secret),

@@ -170,5 +170,7 @@ impl Writer {
 fn build_report(severity: &str, sqlstate: &str, message: &str) -> ErrorInfo {
     const MAX_TEXT_BYTES: usize = 8 << 10;
     let text = message[..message.floor_char_boundary(MAX_TEXT_BYTES)].replace('\0', "\\0");
-    ErrorInfo::new(severity.into(), sqlstate.into(), text)
+    let mut report = ErrorInfo::new(severity.into(), sqlstate.into(), text);
+    report.severity_nonlocalized = Some(severity.into());
+    report
 }

@@ -33,8 +33,8 @@ pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
     let Some(verb) = tokens.take_any(VERBS) else { return Ok(parse_cancel_backend(tokens)) };
     Ok(Some(match verb {
         "set" => parse_set(tokens)?,
-        "reset" if tokens.take_words("all") => Command::ResetAll,
-        "reset" => Command::Set { assignments: vec![(parse_setting_name(tokens)?, None)], is_local: false },
+        "reset" if tokens.take_words("all") => Command::Reset(None),
+        "reset" => Command::Reset(Some(parse_setting_name(tokens)?)),
         "show" if tokens.take_words("all") => Command::Show(None),
         "show" if tokens.take_words("tables") => Command::Query(parse_query(
             "SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = 'public' ORDER BY 1",
@@ -134,7 +134,8 @@ fn parse_transaction(tokens: &mut Tokens, verb: &str) -> Result<TransactionComma
     };
     Ok(match verb {
         "begin" | "start transaction" => {
-            TransactionCommand::Begin { assignments: parse_transaction_modes(tokens, "")? }
+            let tag = if verb == "begin" { "BEGIN" } else { "START TRANSACTION" };
+            TransactionCommand::Begin { assignments: parse_transaction_modes(tokens, "")?, tag }
         }
         "commit" | "end" => TransactionCommand::Commit,
         "savepoint" => TransactionCommand::Savepoint(tokens.parse_identifier()?),

@@ -1,0 +1,105 @@
+"""Arrow Flight SQL, through the ADBC driver and, for what that does not send, a plain Flight client."""
+
+from decimal import Decimal
+
+import adbc_driver_flightsql.dbapi as flight_sql
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from pyarrow import flight
+
+from harness.session import ENDLESS_QUERY
+
+
+@pytest.fixture
+def flight_client(cluster):
+    with flight_sql.connect(
+        f"grpc://127.0.0.1:{cluster.coordinators[0].flight_port}", autocommit=True
+    ) as client:
+        yield client
+
+
+def test_arrow_data(flight_client, data):
+    with flight_client.cursor() as cursor:
+        cursor.execute("SELECT * FROM shipments ORDER BY id")
+        assert cursor.fetch_arrow_table().to_pylist() == pq.read_table(data / "shipments.parquet").to_pylist()
+        cursor.execute(
+            "SELECT id FROM shipments WHERE city = $1 AND price = $2", ('Zürich, "HB"', Decimal("12.50"))
+        )
+        assert cursor.fetchall() == [(1,)]
+        cursor.execute("SELECT count(*) FROM system.workers")
+        assert cursor.fetchall() == [(2,)]
+    sql = "SELECT value FROM numbers ORDER BY value DESC"
+    with flight_client.cursor() as cursor:
+        cursor.execute("SELECT value, value + 1, value + 2 FROM numbers")
+        assert len(cursor.fetch_arrow_table().to_batches()) < 100
+    assert pl.read_database(sql, flight_client)["value"].to_list() == list(reversed(range(300_000)))
+    assert pd.read_sql(sql, flight_client)["value"].sum() == sum(range(300_000))
+
+
+def test_metadata_and_definitions(flight_client):
+    with flight_client.cursor() as cursor:
+        cursor.execute("CREATE TABLE through_flight AS SELECT id FROM shipments")
+        assert flight_client.adbc_get_table_schema("through_flight").names == ["id"]
+        cursor.executescript("DROP TABLE through_flight")
+    [catalog] = flight_client.adbc_get_objects().read_all().to_pylist()
+    tables = catalog["catalog_db_schemas"][0]["db_schema_tables"]
+    assert {table["table_name"]: len(table["table_columns"]) for table in tables} == {
+        "numbers": 1,
+        "shipments": 7,
+    }
+
+
+def test_errors_and_timeouts(cluster, flight_client):
+    with flight_client.cursor() as cursor:
+        with pytest.raises(flight_sql.Error, match="42P01"):
+            cursor.execute("SELECT * FROM missing")
+        cursor.adbc_statement.set_options(**{"adbc.flight.sql.rpc.timeout_seconds.query": "1"})
+        with pytest.raises(flight_sql.Error):
+            cursor.execute(ENDLESS_QUERY)
+    cluster.wait_until_released()
+    assert cluster.fetch_rows("SELECT state FROM system.queries WHERE sql LIKE '%1000003%'") == [
+        ("cancelled",)
+    ]
+
+
+def test_statement_with_parameters_is_described_without_running(flight_client):
+    with flight_client.cursor() as cursor:
+        schema = cursor.adbc_execute_schema("SELECT city, 1 / (id - id) AS failure FROM shipments")
+        assert schema == pa.schema({"city": pa.string(), "failure": pa.int32()})
+        sql = "SELECT id + $1 AS total FROM shipments"
+        cursor.adbc_prepare(sql)
+        assert cursor.adbc_execute_schema(sql) == pa.schema({"total": pa.int32()})
+
+
+@pytest.fixture
+def plain_client(cluster):
+    with flight.connect(f"grpc://127.0.0.1:{cluster.coordinators[0].flight_port}") as client:
+        yield client
+
+
+def build_descriptor(command_name):
+    """Return a descriptor whose command is a `google.protobuf.Any` with an empty message."""
+    type_url = f"type.googleapis.com/arrow.flight.protocol.sql.{command_name}".encode()
+    return flight.FlightDescriptor.for_command(bytes([0x0A, len(type_url)]) + type_url)
+
+
+@pytest.mark.parametrize(
+    ("command_name", "column_count", "row_count"),
+    [("CommandGetTableTypes", 1, 2), ("CommandGetPrimaryKeys", 6, 0), ("CommandGetImportedKeys", 13, 0)],
+)
+def test_flight_info_repeats_its_descriptor(plain_client, command_name, column_count, row_count):
+    descriptor = build_descriptor(command_name)
+    info = plain_client.get_flight_info(descriptor)
+    table = plain_client.do_get(info.endpoints[0].ticket).read_all()
+    assert (info.descriptor, table.shape) == (descriptor, (row_count, column_count))
+    assert table.schema == info.schema == plain_client.get_schema(descriptor).schema
+
+
+def test_only_supported_actions_are_listed(plain_client):
+    names = [action.type for action in plain_client.list_actions()]
+    assert names == ["CreatePreparedStatement", "ClosePreparedStatement"]
+    with pytest.raises(pa.ArrowNotImplementedError, match="0A000"):
+        list(plain_client.do_action("BeginTransaction"))
