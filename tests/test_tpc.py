@@ -1,5 +1,7 @@
 """Every TPC-H and TPC-DS query, at a small scale."""
 
+import re
+
 import pytest
 
 from bench.tpc.suite import check_query, prepare_suite
@@ -17,3 +19,13 @@ def test_answers_equal_duckdb(name, scale, query_count, tmp_path):
         cluster.check_memory_cap()
     assert {number: outcome.failure for number, outcome in outcomes.items() if outcome.failure} == {}
     assert len(outcomes) == query_count
+
+
+def test_composite_key_of_several_tables_is_estimated(tmp_path):
+    """Query 9 compares the key of partsupp with one column of part and one of lineitem."""
+    suite = prepare_suite("tpch", 0.1)
+    with Cluster(ClusterConfig(data=suite.table_directory, worker_count=1), tmp_path) as cluster:
+        plan = [line for (line,) in cluster.fetch_rows(f"EXPLAIN ANALYZE {suite.queries[9]}")]
+    last_join = next(line for line in plan if "Join on" in line)
+    estimated_count, row_count = map(int, re.findall(r"rows: (\d+)", last_join))
+    assert row_count / 5 < estimated_count < row_count * 5

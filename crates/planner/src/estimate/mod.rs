@@ -44,6 +44,17 @@ fn convert_to_number(value: &Scalar) -> Option<f64> {
     }
 }
 
+/// Returns the combinations of columns, given each one's source row count and distinct count.
+/// The columns of one source have no more combinations than it has rows.
+fn multiply_distinct_counts(columns: impl Iterator<Item = (f64, f64)>) -> f64 {
+    let mut sources = std::collections::BTreeMap::new();
+    for (source_row_count, distinct_count) in columns {
+        let count = sources.entry(source_row_count as u64).or_insert(1.0);
+        *count = source_row_count.min(*count * distinct_count);
+    }
+    sources.values().product()
+}
+
 fn count_daily_ticks(unit: TimeUnit) -> f64 {
     86_400.0 * 1e3_f64.powi(unit as i32)
 }
@@ -113,13 +124,10 @@ impl Estimator {
 
     /// Returns the number of distinct combinations of `keys` in `row_count` rows.
     pub fn estimate_group_count(&self, keys: &[ColumnId], row_count: f64) -> f64 {
-        // The columns of one source have no more combinations than it has rows.
-        let mut sources = std::collections::BTreeMap::new();
-        for key in keys.iter().map(|&key| self.get_column(key)) {
-            let count = sources.entry(key.source_row_count as u64).or_insert(1.0);
-            *count = key.source_row_count.min(*count * key.distinct_count);
-        }
-        sources.values().product::<f64>().min(row_count).max(1.0)
+        let columns = keys.iter().map(|&key| self.get_column(key));
+        multiply_distinct_counts(columns.map(|key| (key.source_row_count, key.distinct_count)))
+            .min(row_count)
+            .max(1.0)
     }
 
     /// Sets `relation.row_count` and describes its new columns. Its inputs must have been estimated.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 
-use super::{ColumnEstimate, Estimator, MAX_ROW_COUNT, convert_to_number};
+use super::{ColumnEstimate, Estimator, MAX_ROW_COUNT, convert_to_number, multiply_distinct_counts};
 use crate::expression::{collect_columns, get_call, split_key};
 use crate::relation::{ColumnId, JoinKind};
 
@@ -119,7 +119,12 @@ impl Estimator {
             let shared_count = sides[0].distinct_count.min(sides[1].distinct_count);
             shared_count.max(sides[primary].distinct_count.min(row_counts[primary]))
         };
-        let match_count = row_counts[1] / keys.values().map(count_values).product::<f64>()
+        // A composite key of one source can be compared with columns of several sources.
+        let count_combinations = |side: usize| {
+            let counts = keys.values().map(|sides| (sides[side].source_row_count, count_values(sides)));
+            multiply_distinct_counts(counts)
+        };
+        let match_count = row_counts[1] / count_combinations(0).min(count_combinations(1))
             * self.estimate_selectivity(&residual);
         let coverage: f64 = keys
             .values()
