@@ -43,7 +43,9 @@ def main() -> None:
     ):
         psql = ["psql", cluster.get_conninfo(), "--no-psqlrc", "--no-align", "--tuples-only", "--command"]
         clients: dict[str, Callable[[str], int]] = {
-            "psql, with its start": lambda sql: subprocess.check_output([*psql, sql]).count(b"\n"),
+            "psql, with its start": lambda sql: subprocess.check_output(
+                [*psql, sql], stderr=subprocess.PIPE
+            ).count(b"\n"),
             "psycopg, last row received": lambda sql: connection.execute(sql).rowcount,
             "psycopg, Python tuples": lambda sql: len(connection.execute(sql).fetchall()),
             "DuckDB, Python tuples": lambda sql: len(reference.execute(sql).fetchall()),
