@@ -1,59 +1,111 @@
 //! Unique offsets for the strings that are too long to be stored in a group's key words.
 
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
+use std::ops::Range;
+
+use plimsoll_page::{MAX_INLINE_LENGTH, Strings, prefetch};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::bound_growth_bytes;
+use super::slots::count_slots;
+
+/// The low half of a string's hash, its length, and its offset in `data`. An empty entry has length 0.
+type Entry = (u32, u32, u64);
 
 #[derive(Default)]
 pub struct Interner {
-    /// The low half of the hash, the length and the offset in `data` of each string.
-    entries: HashTable<(u32, u32, u64)>,
+    /// An open-addressing table. A library's table would not let its cache misses be prefetched.
+    entries: Vec<Entry>,
+    string_count: usize,
     data: Vec<u8>,
-}
-
-fn expand_hash(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
 }
 
 impl Interner {
     pub fn get_allocated_bytes(&self) -> usize {
-        self.entries.allocation_size() + self.data.capacity()
+        size_of_val(&self.entries[..]) + self.data.capacity()
+    }
+
+    /// Returns the size of the new table if `string_count` further strings need one, or else 0.
+    fn count_new_entries(&self, string_count: usize) -> usize {
+        match count_slots(self.string_count + string_count) {
+            count if count <= self.entries.len() => 0,
+            // A search ends only at an empty entry.
+            count => (count + 1).max(2 * self.entries.len()),
+        }
     }
 
     /// Bounds the bytes that [`Self::reserve`] allocates.
     pub fn bound_growth_bytes(&self, string_count: usize, total_length: usize) -> usize {
-        let entry_count = self.entries.len() + string_count;
-        let bucket_count = if entry_count <= self.entries.capacity() {
-            0
-        } else {
-            (entry_count * 8 / 7 + 8).next_power_of_two()
-        };
-        bucket_count * (size_of::<(u32, u32, u64)>() + 1) + bound_growth_bytes(&self.data, total_length)
+        self.count_new_entries(string_count) * size_of::<Entry>()
+            + bound_growth_bytes(&self.data, total_length)
     }
 
     pub fn reserve(&mut self, string_count: usize, total_length: usize) {
-        self.entries.reserve(string_count, |entry| expand_hash(entry.0));
+        if let entry_count @ 1.. = self.count_new_entries(string_count) {
+            let old_entries = std::mem::replace(&mut self.entries, vec![(0, 0, 0); entry_count]);
+            for entry in old_entries.into_iter().filter(|entry| entry.1 > 0) {
+                let index = self.find_entry(entry.0, |_| false);
+                self.entries[index] = entry;
+            }
+        }
         self.data.reserve(total_length);
     }
 
-    /// Returns the string's offset, which is equal only for equal strings.
-    pub fn intern(&mut self, bytes: &[u8]) -> u64 {
-        let (hash, length) = (xxh3_64(bytes) as u32, bytes.len() as u32);
-        let data = &mut self.data;
-        let is_equal = |entry: &(u32, u32, u64)| {
-            (entry.0, entry.1) == (hash, length) && data[entry.2 as usize..].starts_with(bytes)
-        };
-        match self.entries.entry(expand_hash(hash), is_equal, |entry| expand_hash(entry.0)) {
-            Entry::Occupied(entry) => entry.get().2,
-            Entry::Vacant(entry) => {
-                let offset = data.len() as u64;
-                data.extend_from_slice(bytes);
-                entry.insert((hash, length, offset));
-                offset
-            }
+    fn locate_hash(&self, hash: u32) -> usize {
+        (hash as usize * self.entries.len()) >> 32
+    }
+
+    /// Returns the index of the first entry for `hash` that is empty or satisfies `is_match`.
+    #[inline(always)]
+    fn find_entry(&self, hash: u32, is_match: impl Fn(Entry) -> bool) -> usize {
+        let mut index = self.locate_hash(hash);
+        while self.entries[index].1 > 0 && !is_match(self.entries[index]) {
+            index = if index + 1 == self.entries.len() { 0 } else { index + 1 };
         }
+        index
+    }
+
+    /// Calls `emit` with each of `rows` whose string is not inline, and with an offset that is equal only for
+    /// equal strings of one length. [`Self::reserve`] must have made room for all of them.
+    pub fn intern_strings(
+        &mut self,
+        strings: &Strings,
+        rows: Range<usize>,
+        mut emit: impl FnMut(usize, u64),
+    ) {
+        let lengths = rows.clone().zip(strings.iterate_lengths_in(rows));
+        let hashes: Vec<_> = lengths
+            .filter(|&(_, length)| length > MAX_INLINE_LENGTH)
+            .map(|(row, _)| (row, xxh3_64(strings.get_bytes(row)) as u32))
+            .collect();
+        assert!(self.count_new_entries(hashes.len()) == 0, "rows exceed the capacity");
+        for &(_, hash) in &hashes {
+            prefetch(self.entries.as_ptr().wrapping_add(self.locate_hash(hash)));
+        }
+        for &(_, hash) in &hashes {
+            let (_, length, offset) = self.entries[self.find_entry(hash, |entry| entry.0 == hash)];
+            self.prefetch_string(offset, length as usize);
+        }
+        for (row, hash) in hashes {
+            let bytes = strings.get_bytes(row);
+            let length = bytes.len() as u32;
+            let index = self.find_entry(hash, |entry| {
+                (entry.0, entry.1) == (hash, length) && self.get_suffix(entry.2).starts_with(bytes)
+            });
+            if self.entries[index].1 == 0 {
+                self.entries[index] = (hash, length, self.data.len() as u64);
+                self.data.extend_from_slice(bytes);
+                self.string_count += 1;
+            }
+            emit(row, self.entries[index].2);
+        }
+    }
+
+    #[inline(always)]
+    pub fn prefetch_string(&self, offset: u64, length: usize) {
+        let start = self.data.as_ptr().wrapping_add(offset as usize);
+        prefetch(start);
+        // Comparisons load at least 32 bytes.
+        prefetch(start.wrapping_add(length.max(32) - 1));
     }
 
     /// Returns the bytes from `offset` to the end of all strings.

@@ -142,11 +142,14 @@ impl KeyCodec {
                 }
                 values => match_values!(values,
                     integers => encode_integers(&integers[rows.clone()], field, words, word_count),
-                    strings => for (words, row) in encoded_rows {
-                        field.write_wide(words, strings.get_inline_view(row).unwrap_or_else(|| {
-                            let bytes = strings.get_bytes(row);
-                            bytes.len() as u128 | u128::from(self.interner.intern(bytes)) << 64
-                        }));
+                    strings => {
+                        for (words, row) in encoded_rows {
+                            let view = strings.get_inline_view(row);
+                            field.write_wide(words, view.unwrap_or_else(|| strings.get_bytes(row).len() as u128));
+                        }
+                        self.interner.intern_strings(strings, rows.clone(), |row, offset| {
+                            words[(row - rows.start) * word_count + field.word + 1] = offset
+                        });
                     },
                 ),
             }
@@ -196,7 +199,10 @@ impl KeyCodec {
         self.columns.iter().map(decode_column).collect()
     }
 
-    fn decode_strings(&self, views: impl ExactSizeIterator<Item = u128>) -> Values {
+    fn decode_strings(&self, views: impl ExactSizeIterator<Item = u128> + Clone) -> Values {
+        for view in views.clone().filter(|&view| view as u32 as usize > MAX_INLINE_LENGTH) {
+            self.interner.prefetch_string((view >> 64) as u64, view as u32 as usize);
+        }
         let mut builder = StringsBuilder::with_capacity(views.len());
         for view in views {
             match view as u32 as usize {

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
-use plimsoll_page::{Integer, StringsBuilder, Values, match_physical_type};
+use plimsoll_page::{Integer, StringsBuilder, Values, match_physical_type, prefetch};
 use plimsoll_protocol::Result;
 
 use super::{Position, States, Update, get_strings, list_states};
@@ -102,6 +102,12 @@ impl States for StringExtremes {
         let (strings, data) = (get_strings(argument), &mut self.data);
         let rows = update.first_row..update.first_row + update.groups.len();
         data.reserve(strings.iterate_lengths_in(rows.clone()).map(choose_capacity).sum());
+        update.apply(position.state, rows.clone(), |state, _| {
+            let start = data.as_ptr().wrapping_add(state[0] as usize);
+            prefetch(start);
+            // Comparisons load at least 32 bytes.
+            prefetch(start.wrapping_add(31));
+        });
         update.apply(position.state, rows, |state, row| {
             let (mut offset, length, mut capacity) =
                 (state[0] as usize, state[1] as u32 as usize, (state[1] >> 32) as usize);
