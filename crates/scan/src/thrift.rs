@@ -14,9 +14,10 @@ const SET: u8 = 10;
 const STRUCT: u8 = 12;
 const MAX_DEPTH: usize = 16;
 
-/// Consumes a struct. Calls `visit` with the path of field ids and the value of each integer, boolean (0 or 1)
-/// and binary (its length) in it. Returns `None` if the struct is truncated or invalid, or if `visit` does.
-pub fn walk_struct(input: &mut &[u8], visit: impl FnMut(&[i16], i64) -> Option<()>) -> Option<()> {
+/// Consumes a struct. Calls `visit` with the path of field ids, the value and the bytes of each integer, boolean
+/// (0 or 1) and binary (its length) in it. Only a binary has bytes. Returns `None` if the struct is truncated or
+/// invalid, or if `visit` does.
+pub fn walk_struct(input: &mut &[u8], visit: impl FnMut(&[i16], i64, &[u8]) -> Option<()>) -> Option<()> {
     Walker { input, visit, path: [0; MAX_DEPTH] }.walk_fields(0)
 }
 
@@ -26,7 +27,7 @@ struct Walker<'a, 'b, Visit> {
     path: [i16; MAX_DEPTH],
 }
 
-impl<Visit: FnMut(&[i16], i64) -> Option<()>> Walker<'_, '_, Visit> {
+impl<Visit: FnMut(&[i16], i64, &[u8]) -> Option<()>> Walker<'_, '_, Visit> {
     fn walk_fields(&mut self, depth: usize) -> Option<()> {
         let mut field = 0i16;
         loop {
@@ -38,7 +39,7 @@ impl<Visit: FnMut(&[i16], i64) -> Option<()>> Walker<'_, '_, Visit> {
             };
             *self.path.get_mut(depth)? = field;
             match byte & 0x0f {
-                kind @ (TRUE | FALSE) => (self.visit)(&self.path[..=depth], i64::from(kind == TRUE))?,
+                kind @ (TRUE | FALSE) => (self.visit)(&self.path[..=depth], i64::from(kind == TRUE), &[])?,
                 LIST | SET => self.walk_list(depth + 1)?,
                 kind => self.walk_value(kind, depth + 1)?,
             }
@@ -59,11 +60,11 @@ impl<Visit: FnMut(&[i16], i64) -> Option<()>> Walker<'_, '_, Visit> {
             DOUBLE => return self.input.split_off(..8).map(|_| ()),
             BINARY => {
                 let length = read_unsigned(self.input)? as usize;
-                self.input.split_off(..length)?.len() as i64
+                return (self.visit)(&self.path[..depth], length as i64, self.input.split_off(..length)?);
             }
             STRUCT => return self.walk_fields(depth),
             _ => return None,
         };
-        (self.visit)(&self.path[..depth], value)
+        (self.visit)(&self.path[..depth], value, &[])
     }
 }

@@ -3,19 +3,22 @@
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, new_null_array};
-use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use plimsoll_expr::get_scalar;
 use plimsoll_page::{MAX_BATCH_BYTES, MAX_BATCH_ROWS, vectorize};
 use plimsoll_protocol::Result;
-use plimsoll_protocol::scan::{ColumnChunk, ColumnFormat, ScanColumn};
+use plimsoll_protocol::scan::{ColumnChunk, ColumnFormat, PhysicalType, ScanColumn};
 
 use super::convert::build_array;
 use super::decoder::{ChunkDecoder, Segment, SegmentValues};
+use super::header::PageHeader;
 use super::mask::Mask;
 use super::page::ChunkContext;
 use super::scratch::Charge;
-use super::selection::Selection;
+use super::selection::{Selection, is_sparse};
 use super::values::Values;
 use crate::conjunct::Conjunct;
+use crate::table::{Domain, ValueSet};
 
 pub struct ColumnReader<'a, 'b> {
     pub column: &'b ScanColumn,
@@ -68,10 +71,10 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
     /// Appends the selected rows of the segment to the output, which will hold at most `capacity` rows.
     pub fn append_rows(&mut self, row_count: usize, selection: &Selection, capacity: usize) -> Result<()> {
         let expected_bytes = capacity * self.get_mean_data_bytes();
-        let segment = self.decoder.decode_segment(row_count)?;
+        let (segment, selection) = self.decoder.decode_selection(row_count, selection)?;
         self.output.reserve_data(&segment, expected_bytes, &mut self.output_charge)?;
         self.output.values.reserve(capacity);
-        self.output.append_rows(self.format, &segment, selection)
+        self.output.append_rows(self.format, &segment, &selection)
     }
 
     pub fn take_output(&mut self) -> Result<ArrayRef> {
@@ -81,11 +84,11 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
 
     /// Returns the selected rows of the segment.
     pub fn read_rows(&mut self, row_count: usize, selection: &Selection) -> Result<ArrayRef> {
-        let segment = self.decoder.decode_segment(row_count)?;
+        let (segment, selection) = self.decoder.decode_selection(row_count, selection)?;
         let mut builder = ColumnBuilder::new(self.format);
         builder.reserve_data(&segment, 0, &mut self.filter_charge)?;
         builder.values.reserve(selection.get_count());
-        builder.append_rows(self.format, &segment, selection)?;
+        builder.append_rows(self.format, &segment, &selection)?;
         self.finish_array(builder)
     }
 
@@ -122,14 +125,20 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
         Ok(DictionaryFilter { entries, matches_null })
     }
 
-    /// Returns which rows of a dictionary-encoded segment match.
-    pub fn apply_filter(&mut self, row_count: usize, filter: &DictionaryFilter) -> Result<Mask> {
+    /// Returns which of the `candidates` of a dictionary-encoded segment match.
+    pub fn apply_filter(&mut self, candidates: &Mask, filter: &DictionaryFilter) -> Result<Mask> {
+        let row_count = candidates.get_length();
         if matches!(&filter.entries, MatchingEntries::Inside(range) if range.is_empty())
             && !filter.matches_null
         {
             return Ok(Mask::fill(false, row_count));
         }
-        let segment = self.decoder.decode_segment(row_count)?;
+        let selection = if is_sparse(candidates.count_set(), row_count) {
+            Selection::from_mask(candidates)
+        } else {
+            Selection::select_all(row_count)
+        };
+        let (segment, _) = self.decoder.decode_selection(row_count, &selection)?;
         let indexes =
             if let SegmentValues::Entries(entries) = segment.values { entries.get_indexes() } else { &[] };
         let find_within = |&Range { start, end }: &Range<u32>| {
@@ -140,11 +149,39 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
             MatchingEntries::Outside(range) => find_within(range).invert(),
             MatchingEntries::Table(table) => Mask::test_values(indexes, |index| table[index as usize]),
         };
-        Ok(match segment.validity {
+        let mut matches = match segment.validity {
             None => matches,
             Some(validity) if filter.matches_null => matches.invert().scatter(validity).invert(),
             Some(validity) => matches.scatter(validity),
-        })
+        };
+        if matches.get_length() < row_count {
+            return Ok(matches.scatter(candidates));
+        }
+        matches.intersect(candidates);
+        Ok(matches)
+    }
+
+    /// Returns the values that a page may hold, by the statistics in its header. Only signed integers are
+    /// trusted, because no writer disagrees about their order.
+    pub fn get_page_domain(&self, header: &PageHeader) -> Domain {
+        let convert_bounds = || {
+            let bounds = [header.min_value?, header.max_value?];
+            let is_signed = matches!(self.format.physical_type, PhysicalType::Int32 | PhysicalType::Int64)
+                && !self.format.stored_type.is_unsigned_integer();
+            let values = match Values::new(self.format) {
+                _ if !is_signed || !bounds.is_sorted() => return None,
+                Values::Narrow(_) => {
+                    Values::Narrow(vec![bounds[0].try_into().ok()?, bounds[1].try_into().ok()?])
+                }
+                Values::Wide(_) => Values::Wide(bounds.into()),
+                _ => Values::Decimals(bounds.map(i128::from).into()),
+            };
+            let array =
+                build_array(values, Buffer::default(), None, self.format, &self.column.data_type).ok()?;
+            Some(ValueSet::Between(get_scalar(&array, 0), get_scalar(&array, 1)))
+        };
+        let may_be_null = self.format.is_nullable && header.null_count != Some(0);
+        convert_bounds().map_or(Domain::UNKNOWN, |values| Domain { may_be_null, values })
     }
 }
 

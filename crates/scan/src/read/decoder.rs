@@ -4,18 +4,20 @@
 //! copies no value, so that a caller pays only for the rows that it selects. Rows that are never decoded cost
 //! nothing if they fill a page.
 
+use std::borrow::Cow;
+
 use arrow::buffer::Buffer;
 use plimsoll_expr::MAX_ROW_BYTES;
 use plimsoll_protocol::scan::{ColumnChunk, PhysicalType};
 use plimsoll_protocol::{Result, bail};
 
-use super::header::{encoding, page_type};
+use super::header::{PageHeader, encoding, page_type};
 use super::input::Input;
 use super::mask::Mask;
 use super::page::{ChunkContext, Page, PageReader, create_truncation_error};
 use super::rle::{LevelDecoder, RleDecoder};
 use super::scratch::{Charge, ScratchBuffer};
-use super::selection::Selection;
+use super::selection::{Selection, is_sparse};
 use super::transcode::Transcoder;
 use super::values::{Dictionary, Entries, PlainValues, Values};
 
@@ -27,6 +29,7 @@ pub struct ChunkDecoder<'a, 'b> {
     chunk: &'b ColumnChunk,
     pages: PageReader<'a, 'b>,
     page: Page,
+    is_header_new: bool,
     /// The first row of the current segment, within `page`.
     page_row: usize,
     /// The rows of `page` that were decoded, or `None` if it is not loaded.
@@ -39,6 +42,7 @@ pub struct ChunkDecoder<'a, 'b> {
     levels: LevelDecoder,
     encoding: PageEncoding,
     indexes: RleDecoder,
+    peeked_indexes: Vec<u32>,
     transcoded: ScratchBuffer<'a>,
     /// The last segment's PLAIN values: a range of `transcoded`, or the length of the last bytes of `pages`.
     plain_range: std::ops::Range<usize>,
@@ -56,7 +60,7 @@ enum PageEncoding {
 }
 
 pub struct Segment<'a> {
-    /// `None` if no row is NULL.
+    /// `None` only if no row is NULL.
     pub validity: Option<&'a Mask>,
     /// The values of the rows that are not NULL.
     pub values: SegmentValues<'a>,
@@ -76,6 +80,7 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
             chunk,
             pages: PageReader::new(context, chunk),
             page: Page::default(),
+            is_header_new: false,
             page_row: 0,
             decoded_row_count: None,
             dictionary_page: None,
@@ -87,6 +92,7 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
             levels: LevelDecoder::default(),
             encoding: PageEncoding::Unopened,
             indexes: RleDecoder::default(),
+            peeked_indexes: Vec::new(),
             transcoded: context.scratch.create_buffer(),
             plain_range: 0..0,
             offsets: Vec::new(),
@@ -107,7 +113,7 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
             match page.header.page_type {
                 page_type::DATA | page_type::DATA_V2 => {
                     self.page_row -= self.page.header.value_count;
-                    (self.page, self.decoded_row_count) = (page, None);
+                    (self.page, self.decoded_row_count, self.is_header_new) = (page, None, true);
                 }
                 page_type::DICTIONARY if self.dictionary_page.is_none() => {
                     self.dictionary_page = Some(page);
@@ -121,6 +127,11 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
             }
         }
         Ok(self.page.header.value_count - self.page_row)
+    }
+
+    /// Returns the header of the current page, once for each page.
+    pub fn take_new_header(&mut self) -> Option<PageHeader> {
+        std::mem::take(&mut self.is_header_new).then_some(self.page.header)
     }
 
     pub fn has_indexes(&self) -> bool {
@@ -178,18 +189,8 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
     /// Returns the segment of `row_count` rows, which may not exceed what [`Self::seek_page`] returned.
     /// Until the next [`Self::advance`], repeated calls return the same segment.
     pub fn decode_segment(&mut self, row_count: usize) -> Result<Segment<'_>> {
-        let mut decoded_row_count = match self.decoded_row_count {
-            Some(count) => count,
-            None => self.load_page().map(|()| 0)?,
-        };
-        if decoded_row_count <= self.page_row {
-            let step_count = (STEP_BYTES / self.get_mean_value_bytes().max(4)).clamp(1, row_count.max(256));
-            while decoded_row_count < self.page_row {
-                let count = step_count.min(self.page_row - decoded_row_count);
-                self.decode_rows(count)?;
-                decoded_row_count += count;
-            }
-            self.decode_rows(row_count)?;
+        if self.skip_to_segment(row_count)? {
+            self.decode_rows(row_count, RleDecoder::decode)?;
             self.decoded_row_count = Some(self.page_row + row_count);
         }
         let values = match (&self.encoding, &self.dictionary) {
@@ -200,6 +201,63 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
             _ => SegmentValues::Plain(self.get_plain()),
         };
         Ok(Segment { validity: self.validity.as_ref(), values })
+    }
+
+    /// Like [`Self::decode_segment`], but if `selection` is sparse, the segment may hold only the selected rows.
+    /// Also returns the selection within that segment.
+    pub fn decode_selection<'s>(
+        &mut self,
+        row_count: usize,
+        selection: &'s Selection,
+    ) -> Result<(Segment<'_>, Cow<'s, Selection>)> {
+        let selected_count = selection.get_count();
+        let is_peekable = matches!(selection, Selection::Indexes(_))
+            && is_sparse(selected_count, row_count)
+            && self.has_indexes();
+        if is_peekable && self.skip_to_segment(row_count)? {
+            Ok((self.peek_rows(row_count, selection)?, Cow::Owned(Selection::select_all(selected_count))))
+        } else {
+            Ok((self.decode_segment(row_count)?, Cow::Borrowed(selection)))
+        }
+    }
+
+    /// Loads the page and skips the rows before the segment. Returns `false` if the segment is already decoded.
+    fn skip_to_segment(&mut self, row_count: usize) -> Result<bool> {
+        let mut decoded_row_count = match self.decoded_row_count {
+            Some(count) if count > self.page_row => return Ok(false),
+            Some(count) => count,
+            None => self.load_page().map(|()| 0)?,
+        };
+        let step_count = (STEP_BYTES / self.get_mean_value_bytes().max(4)).clamp(1, row_count.max(256));
+        while decoded_row_count < self.page_row {
+            let count = step_count.min(self.page_row - decoded_row_count);
+            self.decode_rows(count, RleDecoder::skip)?;
+            decoded_row_count += count;
+        }
+        self.decoded_row_count = Some(decoded_row_count);
+        Ok(true)
+    }
+
+    /// Returns the listed rows of a dictionary-encoded segment, and leaves the segment undecoded.
+    fn peek_rows(&mut self, row_count: usize, selection: &Selection) -> Result<Segment<'_>> {
+        let saved_levels = (self.levels.clone(), self.unread_levels.clone());
+        let validity = self.decode_validity(row_count)?;
+        (self.levels, self.unread_levels) = saved_levels;
+        let located = validity.as_ref().map(|validity| selection.locate_values(validity));
+        let Selection::Indexes(offsets) = located.as_ref().unwrap_or(selection) else {
+            unreachable!("a sparse selection is a list of indexes")
+        };
+        self.validity = validity.map(|validity| selection.select_bits(&validity));
+        if offsets.is_empty() {
+            return Ok(Segment { validity: self.validity.as_ref(), values: SegmentValues::Empty });
+        }
+        self.open_values_once()?;
+        let input = self.pages.fetch(self.indexes.get_max_input_bytes(row_count))?;
+        self.peeked_indexes.clear();
+        self.indexes.peek(input, offsets, &mut self.peeked_indexes)?;
+        let dictionary = self.dictionary.as_ref().expect("loading the page loaded the dictionary");
+        let entries = Entries::from_indexes(&self.peeked_indexes, &dictionary.values)?;
+        Ok(Segment { validity: self.validity.as_ref(), values: SegmentValues::Entries(entries) })
     }
 
     fn load_page(&mut self) -> Result<()> {
@@ -234,21 +292,31 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
         Ok(PageEncoding::Indexes)
     }
 
-    fn decode_rows(&mut self, row_count: usize) -> Result<()> {
+    fn open_values_once(&mut self) -> Result<()> {
+        if matches!(self.encoding, PageEncoding::Unopened) {
+            self.encoding = self.open_values()?;
+        }
+        Ok(())
+    }
+
+    /// `read_indexes` either decodes or skips dictionary indexes.
+    fn decode_rows(
+        &mut self,
+        row_count: usize,
+        read_indexes: fn(&mut RleDecoder, &mut &[u8], usize) -> Result<()>,
+    ) -> Result<()> {
         self.validity = self.decode_validity(row_count)?;
         self.value_count = self.validity.as_ref().map_or(row_count, Mask::count_set);
         if self.value_count == 0 {
             return Ok(());
         }
-        if matches!(self.encoding, PageEncoding::Unopened) {
-            self.encoding = self.open_values()?;
-        }
+        self.open_values_once()?;
         if !matches!(self.encoding, PageEncoding::Indexes) {
             return self.locate_plain(self.value_count);
         }
         let mut input = self.pages.fetch(self.indexes.get_max_input_bytes(self.value_count))?;
         let fetched_bytes = input.len();
-        self.indexes.decode(&mut input, self.value_count)?;
+        read_indexes(&mut self.indexes, &mut input, self.value_count)?;
         let consumed_bytes = fetched_bytes - input.len();
         self.pages.consume(consumed_bytes);
         Ok(())

@@ -37,6 +37,10 @@ pub struct PageHeader {
     pub definition_bytes: usize,
     /// Whether the values are stored as they are, whatever the column's codec.
     pub is_uncompressed: bool,
+    /// The page's statistics. The bounds are meaningful only for a column of signed integers.
+    pub min_value: Option<i64>,
+    pub max_value: Option<i64>,
+    pub null_count: Option<usize>,
 }
 
 impl PageHeader {
@@ -44,7 +48,7 @@ impl PageHeader {
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let mut header = Self { level_encoding: encoding::RLE, ..Self::default() };
         let mut input = bytes;
-        walk_struct(&mut input, |path, value| header.set_field(path, value))?;
+        walk_struct(&mut input, |path, value, binary| header.set_field(path, value, binary))?;
         header.header_bytes = bytes.len() - input.len();
         let level_bytes = header.repetition_bytes + header.definition_bytes;
         (level_bytes <= header.compressed_bytes.min(header.uncompressed_bytes)).then_some(header)
@@ -54,7 +58,7 @@ impl PageHeader {
         matches!(self.encoding, encoding::PLAIN_DICTIONARY | encoding::RLE_DICTIONARY)
     }
 
-    fn set_field(&mut self, path: &[i16], value: i64) -> Option<()> {
+    fn set_field(&mut self, path: &[i16], value: i64, binary: &[u8]) -> Option<()> {
         // The fields of `PageHeader` in parquet.thrift that hold each page type's own header.
         const DATA: i16 = 5;
         const DICTIONARY: i16 = 7;
@@ -71,8 +75,17 @@ impl PageHeader {
             [DATA_V2, 5] => self.definition_bytes = size?,
             [DATA_V2, 6] => self.repetition_bytes = size?,
             [DATA_V2, 7] => self.is_uncompressed = value == 0,
+            [DATA, 5, 3] | [DATA_V2, 8, 3] => self.null_count = size,
+            [DATA, 5, 5] | [DATA_V2, 8, 5] => self.max_value = parse_integer(binary),
+            [DATA, 5, 6] | [DATA_V2, 8, 6] => self.min_value = parse_integer(binary),
             _ => {}
         }
         Some(())
     }
+}
+
+/// Parses an INT32 or INT64 in the PLAIN encoding.
+fn parse_integer(bytes: &[u8]) -> Option<i64> {
+    let narrow = bytes.try_into().map(|bytes| i32::from_le_bytes(bytes).into());
+    narrow.or(bytes.try_into().map(i64::from_le_bytes)).ok()
 }

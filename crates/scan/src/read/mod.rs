@@ -31,6 +31,7 @@ mod values;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use arrow::datatypes::DataType;
 use plimsoll_page::{Batch, MAX_BATCH_BYTES};
 use plimsoll_protocol::scan::{Codec, ColumnChunk, RowGroup, ScanSpec, Split};
 use plimsoll_protocol::{ErrorKind, Result};
@@ -72,6 +73,7 @@ pub struct SplitProgress {
 
 pub struct Scanner {
     spec: ScanSpec,
+    types: Vec<DataType>,
     conjuncts: Vec<Conjunct>,
     distinct_output: Vec<usize>,
     storage: Storage,
@@ -87,6 +89,7 @@ impl Scanner {
         let conjuncts = Conjunct::split_filter(spec)?;
         Ok(Self {
             spec: spec.clone(),
+            types: spec.columns.iter().map(|column| column.data_type.clone()).collect(),
             conjuncts,
             distinct_output,
             storage,

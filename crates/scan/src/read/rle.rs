@@ -92,6 +92,60 @@ impl RleDecoder {
         Ok(())
     }
 
+    /// Advances by `count` values, and unpacks at most one group of them.
+    pub fn skip(&mut self, input: &mut &[u8], mut count: usize) -> Result<()> {
+        let unpacked_count = count.min(self.surplus.len());
+        self.surplus.start += unpacked_count;
+        count -= unpacked_count;
+        while count >= GROUP_SIZE {
+            self.run.refill(input, self.unpacker.bit_width)?;
+            match &mut self.run {
+                Run::Repeated { count: run_count, .. } => {
+                    let length = count.min(*run_count);
+                    (count, *run_count) = (count - length, *run_count - length);
+                }
+                Run::Packed { group_count } => {
+                    let skipped_count = (count / GROUP_SIZE).min(*group_count);
+                    let skipped_bytes = skipped_count * self.unpacker.bit_width;
+                    input.split_off(..skipped_bytes).ok_or_else(create_truncation_error)?;
+                    (count, *group_count) =
+                        (count - skipped_count * GROUP_SIZE, *group_count - skipped_count);
+                }
+            }
+        }
+        self.decode(input, count)
+    }
+
+    /// Appends the values at the ascending `offsets` from the next value to `output`, without advancing.
+    pub fn peek(&self, mut input: &[u8], offsets: &[u32], output: &mut Vec<u32>) -> Result<()> {
+        let (unpacked, bit_width) = (&self.values[self.surplus.clone()], self.unpacker.bit_width);
+        let mut offsets = offsets.iter().map(|&offset| offset as usize).peekable();
+        while let Some(offset) = offsets.next_if(|&offset| offset < unpacked.len()) {
+            output.push(unpacked[offset]);
+        }
+        let (mut run, mut start) = (self.run, unpacked.len());
+        while offsets.peek().is_some() {
+            run.refill(&mut input, bit_width)?;
+            let (length, run_bytes) = match run {
+                Run::Repeated { count, .. } => (count, 0),
+                Run::Packed { group_count } => {
+                    (group_count.saturating_mul(GROUP_SIZE), group_count.saturating_mul(bit_width))
+                }
+            };
+            while let Some(offset) = offsets.next_if(|&offset| offset - start < length) {
+                let bit_offset = (offset - start) * bit_width;
+                output.push(match run {
+                    Run::Repeated { value, .. } => value,
+                    _ if bit_offset + bit_width > input.len() * 8 => return Err(create_truncation_error()),
+                    _ => read_bits(input, bit_offset, bit_width) as u32,
+                });
+            }
+            input = input.get(run_bytes..).unwrap_or_default();
+            (run, start) = (Run::default(), start.saturating_add(length));
+        }
+        Ok(())
+    }
+
     pub fn get_values(&self) -> &[u32] {
         &self.values[..self.surplus.start]
     }
@@ -99,8 +153,12 @@ impl RleDecoder {
     /// Returns whether every value that [`Self::get_values`] returns is less than `limit`.
     pub fn is_below(&self, limit: usize) -> bool {
         // `max_value` includes the padding of a last group, which some writers leave arbitrary.
-        (self.max_value as usize) < limit || self.get_values().iter().all(|&value| (value as usize) < limit)
+        (self.max_value as usize) < limit || are_below(self.get_values(), limit)
     }
+}
+
+pub fn are_below(values: &[u32], limit: usize) -> bool {
+    values.iter().all(|&value| (value as usize) < limit)
 }
 
 impl Run {
@@ -122,7 +180,7 @@ impl Run {
 }
 
 /// Decodes definition levels, which have one bit each, straight into a mask.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct LevelDecoder {
     run: Run,
     /// The bits of a packed run's first byte that were decoded.

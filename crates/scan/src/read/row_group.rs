@@ -1,7 +1,8 @@
 //! Filters and projects one row group.
 //!
-//! The rows are processed in segments that cross no page boundary of any column. The filter decodes the columns
-//! that it needs. The other columns then copy only the rows that passed, into a batch that spans segments.
+//! The rows are processed in segments that cross no page boundary of any column. Page statistics may decide a
+//! conjunct for a whole segment. The other conjuncts decode the columns that they need, the most selective first.
+//! The output columns then copy only the rows that passed, into a batch that spans segments.
 
 use arrow::array::{ArrayRef, NullArray, UInt32Array};
 use arrow::compute::take;
@@ -19,6 +20,7 @@ use super::selection::Selection;
 use super::values::Values;
 use super::{OVERSIZE_ROW_COPIES, Scanner};
 use crate::conjunct::Conjunct;
+use crate::table::{Domain, Pruner};
 
 /// A column's levels, its indexes or offsets, and a selection of them.
 const DECODER_ROW_BYTES: usize = 12;
@@ -36,10 +38,21 @@ enum Column<'a, 'b> {
     Stored(Box<ColumnReader<'a, 'b>>),
 }
 
+struct ConjunctState<'b> {
+    conjunct: &'b Conjunct,
+    dictionary_filter: Option<DictionaryFilter>,
+    /// The conjunct's value for every row of the current pages, if their statistics decide it.
+    proven_value: Option<bool>,
+    /// The fraction of its candidates that `dictionary_filter` last kept.
+    selectivity: f32,
+}
+
 pub struct RowGroupReader<'a, 'b> {
     scanner: &'b Scanner,
     columns: Vec<Column<'a, 'b>>,
-    conjuncts: Vec<(&'b Conjunct, Option<DictionaryFilter>)>,
+    conjuncts: Vec<ConjunctState<'b>>,
+    /// By column, the values that its current page may hold.
+    page_domains: Vec<Domain>,
     fixed_row_bytes: usize,
     end_row: u64,
     /// The first row that is not yet filtered.
@@ -92,10 +105,17 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
                 Ok(Column::Stored(Box::new(ColumnReader::new(context, column, chunk))))
             }
         };
+        let create_state = |&index: &usize| ConjunctState {
+            conjunct: &scanner.conjuncts[index],
+            dictionary_filter: None,
+            proven_value: None,
+            selectivity: 1.0,
+        };
         let mut reader = Self {
             scanner,
             columns: specs.iter().zip(&row_group.columns).map(open_column).collect::<Result<_>>()?,
-            conjuncts: row_group.conjuncts.iter().map(|&index| (&scanner.conjuncts[index], None)).collect(),
+            conjuncts: row_group.conjuncts.iter().map(create_state).collect(),
+            page_domains: vec![Domain::UNKNOWN; specs.len()],
             fixed_row_bytes: get_fixed_row_bytes(specs, row_group),
             end_row: row_group.rows.end,
             row: 0,
@@ -127,6 +147,11 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
             if output_count * 8 >= capacity * 7 || data_bytes >= MAX_BATCH_BYTES {
                 break;
             }
+            self.apply_page_statistics();
+            if self.conjuncts.iter().any(|state| state.proven_value == Some(false)) {
+                self.advance(row_count);
+                continue;
+            }
             let row_count = row_count.min(capacity - output_count);
             let selection = self.filter_segment(row_count)?;
             let selected_count = selection.get_count();
@@ -139,6 +164,25 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
             self.advance(row_count);
         }
         self.finish_batches(output_count)
+    }
+
+    fn apply_page_statistics(&mut self) {
+        let mut has_changed = false;
+        for &index in self.conjuncts.iter().flat_map(|state| &state.conjunct.columns) {
+            if let Column::Stored(reader) = &mut self.columns[index]
+                && let Some(header) = reader.decoder.take_new_header()
+            {
+                let domain = reader.get_page_domain(&header);
+                has_changed |= domain != self.page_domains[index];
+                self.page_domains[index] = domain;
+            }
+        }
+        let pruner = Pruner { types: &self.scanner.types, domains: &self.page_domains };
+        for state in self.conjuncts.iter_mut().filter(|state| has_changed && state.conjunct.is_pure) {
+            let outcomes = pruner.bound_conjunct(state.conjunct);
+            state.proven_value =
+                (!outcomes.may_be_true || outcomes.is_always_true()).then_some(outcomes.may_be_true);
+        }
     }
 
     fn advance(&mut self, row_count: usize) {
@@ -178,15 +222,20 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
     }
 
     fn filter_segment(&mut self, row_count: usize) -> Result<Selection> {
-        if self.conjuncts.is_empty() {
+        if self.conjuncts.iter().all(|state| state.proven_value.is_some()) {
             return Ok(Selection::select_all(row_count));
         }
+        // The sort is stable and only pure conjuncts have a selectivity below 1, so the others stay last, in order.
+        self.conjuncts.sort_by(|left, right| left.selectivity.total_cmp(&right.selectivity));
         let mut mask = Mask::fill(true, row_count);
         let mut row_conjuncts = Vec::new();
         for index in 0..self.conjuncts.len() {
-            match self.filter_by_dictionary(index, row_count)? {
-                Some(matches) => mask.intersect(&matches),
-                None => row_conjuncts.push(self.conjuncts[index].0),
+            if self.conjuncts[index].proven_value.is_some() {
+                continue;
+            }
+            match self.filter_by_dictionary(index, &mask)? {
+                Some(matches) => mask = matches,
+                None => row_conjuncts.push(self.conjuncts[index].conjunct),
             }
             if mask.count_set() == 0 {
                 return Ok(Selection::Indexes(Vec::new()));
@@ -218,8 +267,9 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
     }
 
     /// Returns `None` unless the conjunct can be evaluated on the dictionary of the segment's one column.
-    fn filter_by_dictionary(&mut self, conjunct_index: usize, row_count: usize) -> Result<Option<Mask>> {
-        let (conjunct, filter) = &mut self.conjuncts[conjunct_index];
+    fn filter_by_dictionary(&mut self, conjunct_index: usize, candidates: &Mask) -> Result<Option<Mask>> {
+        let ConjunctState { conjunct, dictionary_filter: filter, selectivity, .. } =
+            &mut self.conjuncts[conjunct_index];
         let (&[index], true) = (&conjunct.columns[..], conjunct.is_pure) else { return Ok(None) };
         let Column::Stored(reader) = &mut self.columns[index] else { return Ok(None) };
         if !reader.decoder.has_indexes() {
@@ -230,7 +280,10 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
                 Some(filter) => filter,
                 None => filter.insert(reader.build_filter(&mut self.charge, conjunct)?),
             };
-            reader.apply_filter(row_count, filter).map(Some)
+            let matches = reader.apply_filter(candidates, filter)?;
+            // The smoothing keeps a few candidates that all fail from outranking a conjunct that saw many.
+            *selectivity = (matches.count_set() + 1) as f32 / (candidates.count_set() + 1) as f32;
+            Ok(Some(matches))
         })
     }
 

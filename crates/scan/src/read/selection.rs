@@ -8,7 +8,10 @@ use super::mask::Mask;
 
 /// Copying ranges beats copying rows if at most one row in this many interrupts a range.
 const MIN_MEAN_RANGE_LENGTH: usize = 32;
+/// Reading one bit-packed value costs about as much as unpacking this many.
+const MIN_SPARSE_ROW_DISTANCE: usize = 32;
 
+#[derive(Clone)]
 pub enum Selection {
     Ranges(Vec<Range<usize>>),
     Indexes(Vec<u32>),
@@ -16,6 +19,11 @@ pub enum Selection {
 
 fn is_dense(mask: &Mask) -> bool {
     (mask.get_length() - mask.count_set()) * MIN_MEAN_RANGE_LENGTH <= mask.get_length()
+}
+
+/// Returns whether to read `selected_count` of `row_count` dictionary indexes one by one instead of unpacking all.
+pub fn is_sparse(selected_count: usize, row_count: usize) -> bool {
+    selected_count * MIN_SPARSE_ROW_DISTANCE <= row_count
 }
 
 impl Selection {

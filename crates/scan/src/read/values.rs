@@ -10,7 +10,7 @@ use plimsoll_protocol::scan::{ColumnFormat, PhysicalType};
 use plimsoll_protocol::{Result, bail};
 
 use super::mask::Mask;
-use super::rle::RleDecoder;
+use super::rle::{RleDecoder, are_below};
 use super::selection::Selection;
 
 /// The longest string that an Arrow view holds inline.
@@ -46,10 +46,18 @@ pub struct Entries<'a> {
 
 impl<'a> Entries<'a> {
     pub fn new(indexes: &'a RleDecoder, dictionary: &'a Values) -> Result<Self> {
-        if !indexes.is_below(dictionary.get_count()) {
+        Self::check(indexes.is_below(dictionary.get_count()), indexes.get_values(), dictionary)
+    }
+
+    pub fn from_indexes(indexes: &'a [u32], dictionary: &'a Values) -> Result<Self> {
+        Self::check(are_below(indexes, dictionary.get_count()), indexes, dictionary)
+    }
+
+    fn check(is_in_range: bool, indexes: &'a [u32], dictionary: &'a Values) -> Result<Self> {
+        if !is_in_range {
             bail!(DataCorrupted, "an index is outside the dictionary of {} entries", dictionary.get_count());
         }
-        Ok(Self { indexes: indexes.get_values(), dictionary })
+        Ok(Self { indexes, dictionary })
     }
 
     pub fn get_indexes(&self) -> &'a [u32] {
@@ -135,7 +143,7 @@ impl Values {
         macro_rules! append {
             ($output:ident, $dictionary:ident) => {{
                 let dictionary = &$dictionary[..];
-                // SAFETY: `Entries::new` checked the indexes against this dictionary.
+                // SAFETY: `Entries::check` checked the indexes against this dictionary.
                 selection.gather(entries.indexes, $output, |&index| unsafe {
                     *dictionary.get_unchecked(index as usize)
                 })

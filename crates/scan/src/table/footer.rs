@@ -158,7 +158,7 @@ fn check_structure(mut bytes: &[u8]) -> Option<()> {
     let max_child_count = bytes.len() as i64;
     // For each group above the current element, the children that are yet to come.
     let mut open_groups: Vec<i64> = Vec::new();
-    walk_struct(&mut bytes, |path, value| {
+    walk_struct(&mut bytes, |path, value, _| {
         if path == SCHEMA_ELEMENT_NAME {
             while open_groups.pop_if(|count| *count <= 0).is_some() {}
             open_groups.last_mut().into_iter().for_each(|count| *count -= 1);

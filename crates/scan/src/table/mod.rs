@@ -23,6 +23,7 @@ use plimsoll_protocol::{Result, bail};
 pub use self::directory::list_tables;
 use self::directory::{Directory, DirectoryFilter, File};
 pub(crate) use self::footer::FooterCache;
+pub(crate) use self::prune::{Domain, Pruner, ValueSet};
 use self::selector::{SelectedRowGroup, Selector};
 use self::splits::{SplitSizer, group_into_splits};
 pub use self::statistics::ColumnStatistics;

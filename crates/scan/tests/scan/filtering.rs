@@ -114,6 +114,64 @@ fn statistics_drop_row_groups_and_proven_conjuncts() {
 }
 
 #[test]
+fn page_statistics_decide_conjuncts_without_reading_values() {
+    let rows =
+        RecordBatch::try_from_iter([("id", Arc::new(Int64Array::from_iter_values(0..1000)) as _)]).unwrap();
+    // The altered values are in a page without matches and in a page of matches, and would add 2 - 1 rows.
+    for (has_statistics, expected_count) in [(true, 400), (false, 401)] {
+        let properties = WriterProperties::builder()
+            .set_dictionary_enabled(false)
+            .set_write_batch_size(100)
+            .set_data_page_row_count_limit(100)
+            .set_write_page_header_statistics(has_statistics);
+        let mut bytes = encode_file(&rows, properties.build());
+        for (stored, altered) in [(850i64, 300i64), (851, 300), (450, 900)] {
+            let offset = bytes.windows(8).position(|window| window == stored.to_le_bytes()).unwrap();
+            bytes[offset..offset + 8].copy_from_slice(&altered.to_le_bytes());
+        }
+        let fixture = Fixture::new();
+        fixture.write_bytes("file", &bytes);
+        let table = fixture.open_table().unwrap();
+        let mut spec = select_all(&table);
+        let bounds = vec![
+            compare_column(&spec, 0, Function::GreaterOrEqual, Scalar::Integer(250)),
+            compare_column(&spec, 0, Function::Less, Scalar::Integer(650)),
+        ];
+        spec.filter = Some(build_predicate(Function::And, bounds));
+        assert_eq!(fixture.scan_table(&table, &spec).unwrap().row_count, expected_count);
+    }
+}
+
+#[test]
+fn sparse_selections_read_the_same_rows_as_plain_evaluation() {
+    for seed in 0..12 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let rows = generate_rows(random, 30_000);
+        let tags = Int64Array::from_iter_values((0..rows.num_rows()).map(|_| random.random_range(0..60)));
+        let names = rows.schema_ref().fields().iter().map(|field| field.name().as_str());
+        let columns = names.zip(rows.columns().iter().cloned()).chain([("tag", Arc::new(tags) as _)]);
+        let rows = RecordBatch::try_from_iter(columns).unwrap();
+        let properties = generate_properties(random, &rows, Compression::SNAPPY)
+            .into_builder()
+            .set_column_dictionary_enabled("tag".into(), true);
+        let fixture = Fixture::new();
+        fixture.write_bytes("file", &encode_file(&rows, properties.build()));
+        let (table, rows) = (fixture.open_table().unwrap(), convert_to_engine_types(&rows));
+        for tag in 0..20 {
+            let mut spec = select_all(&table);
+            let selective =
+                compare_column(&spec, rows.columns.len() - 1, Function::Equal, Scalar::Integer(tag));
+            let filter =
+                build_predicate(Function::And, vec![generate_predicate(random, &rows, 1), selective]);
+            let expected = rows.filter_rows(arrow::array::as_boolean_array(&evaluate_expr(&filter, &rows)));
+            let context = format!("seed {seed}, filter {filter:?}");
+            spec.filter = Some(filter);
+            assert_batches_equal(&fixture.scan_table(&table, &spec).unwrap(), &expected.unwrap(), &context);
+        }
+    }
+}
+
+#[test]
 fn fallible_conjunct_sees_only_the_rows_that_passed_earlier_ones() {
     let fixture = Fixture::new();
     write_sorted_table(&fixture);
