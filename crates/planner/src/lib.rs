@@ -20,7 +20,7 @@ mod simplify;
 mod sql;
 mod table;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::execution::{SessionState, SessionStateBuilder};
@@ -29,7 +29,7 @@ use datafusion::prelude::SessionConfig;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_scan::Table;
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle, Runtime};
 
 pub use error::convert_error;
 pub use explain::format_plan;
@@ -38,6 +38,14 @@ pub use table::ParquetTable;
 
 /// Address space for recursion over the largest plan that the limits admit. Only touched pages take memory.
 const PLANNING_STACK_BYTES: usize = 256 << 20;
+
+/// Only its blocking threads are used. They keep their stacks between plans, which spares page faults and TLB
+/// shootdowns, and there are only as many as plan at once (journal/short-queries.md).
+static PLANNING_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_current_thread();
+    builder.thread_name("planning").thread_stack_size(PLANNING_STACK_BYTES);
+    builder.build().expect("a runtime without drivers opens no resource")
+});
 
 /// The workers that a query may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,7 +102,7 @@ fn convert_schema(plan: &LogicalPlan) -> Result<SchemaRef> {
 
 /// Plans `plan`, which comes from [`create_logical_plan`] and has no placeholders left.
 pub async fn plan_query(
-    state: &SessionState,
+    state: &Arc<SessionState>,
     plan: LogicalPlan,
     shape: &ClusterShape,
 ) -> Result<PlannedQuery> {
@@ -112,11 +120,10 @@ pub async fn plan_query(
 
 /// Runs `task` on a large stack, and off the threads that serve connections and heartbeats.
 async fn run_planning_task<T: Send + 'static>(
-    state: &SessionState,
+    state: &Arc<SessionState>,
     task: impl FnOnce(&SessionState, &Handle) -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let (state, runtime) = (state.clone(), Handle::current());
-    let task =
-        tokio::task::spawn_blocking(move || stacker::grow(PLANNING_STACK_BYTES, || task(&state, &runtime)));
+    let task = PLANNING_THREADS.spawn_blocking(move || task(&state, &runtime));
     task.await.map_err(|source| plimsoll_protocol::error!(Internal, "planning failed: {source}"))?
 }

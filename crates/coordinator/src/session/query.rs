@@ -3,7 +3,6 @@
 
 use arrow::datatypes::SchemaRef;
 use datafusion::common::TableReference;
-use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use plimsoll_pgformat::Parameter;
 use plimsoll_planner::{format_plan, get_result_schema, plan_query};
@@ -138,7 +137,7 @@ impl Execution<'_> {
     }
 
     pub async fn run_plan(&self, plan: &LogicalPlan, spec: ResultSpec) -> Result<QueryOutcome> {
-        let state: &SessionState = &self.resolver.state;
+        let state = &self.resolver.state;
         let replan = |shape| async move { plan_query(state, plan.clone(), &shape).await };
         self.session.service.cluster.run_query(self.handle, replan, spec).await
     }

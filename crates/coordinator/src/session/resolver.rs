@@ -88,7 +88,7 @@ pub enum Purpose {
 pub struct Resolver<'a> {
     session: &'a Session,
     purpose: Purpose,
-    pub state: SessionState,
+    pub state: Arc<SessionState>,
     namespace: OnceCell<Namespace>,
     schemas: Arc<MemoryCatalogProvider>,
 }
@@ -106,7 +106,7 @@ impl<'a> Resolver<'a> {
             Some(session.get_settings().get_time_zone_name().into());
         set_forced_distribution(&mut state, session.get_settings().get_entry("force_distribution")?.1);
         state.mark_start_execution();
-        Ok(Self { session, purpose, state, namespace: OnceCell::new(), schemas })
+        Ok(Self { session, purpose, state: Arc::new(state), namespace: OnceCell::new(), schemas })
     }
 
     pub async fn get_namespace(&self) -> Result<&Namespace> {

@@ -10,6 +10,8 @@ mod subqueries;
 mod syntax;
 mod windows;
 
+use std::sync::Arc;
+
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::{DFParserBuilder, Statement};
@@ -24,13 +26,17 @@ pub use outputs::restore_output_names;
 use crate::scalar::SqlDialect;
 use crate::{PLANNING_STACK_BYTES, convert_error, run_planning_task};
 
+/// The stack for parsing [`MAX_NESTING`] levels. Chains of operators need more, in proportion to their text.
+const NESTING_STACK_BYTES: usize = 24 << 20;
+
 /// Parses the statements in `sql`, refusing text past the limits on length and nesting.
 pub fn parse_sql(sql: &str) -> Result<Vec<Statement>> {
     if sql.len() > MAX_SQL_BYTES {
         bail!(LimitExceeded, "the SQL text has {} bytes; the limit is {MAX_SQL_BYTES}", sql.len());
     }
     // Even dropping a tree that is too deep recurses.
-    stacker::grow(PLANNING_STACK_BYTES, || {
+    let required_bytes = NESTING_STACK_BYTES + sql.len() * (PLANNING_STACK_BYTES / MAX_SQL_BYTES);
+    stacker::maybe_grow(required_bytes, PLANNING_STACK_BYTES, || {
         let mut tokens = limits::tokenize(sql)?;
         expand_table_command(&mut tokens);
         let dialect = SqlDialect::new(sql);
@@ -57,7 +63,7 @@ fn expand_table_command(tokens: &mut Vec<TokenWithSpan>) {
 }
 
 /// Resolves the names in `statement` by PostgreSQL's rules.
-pub async fn create_logical_plan(state: &SessionState, mut statement: Statement) -> Result<LogicalPlan> {
+pub async fn create_logical_plan(state: &Arc<SessionState>, mut statement: Statement) -> Result<LogicalPlan> {
     run_planning_task(state, move |state, runtime| {
         if let Statement::Statement(statement) = &mut statement {
             rewrite::rewrite_statement(state, runtime, statement)?;
