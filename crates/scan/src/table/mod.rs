@@ -53,6 +53,8 @@ pub struct Table {
     schema: SchemaRef,
     /// The columns whose types were declared, and not inferred.
     declared_names: Arc<[String]>,
+    /// Whether the columns were inferred without reading every footer.
+    may_lack_columns: bool,
     sample: Vec<SampledFile>,
 }
 
@@ -83,10 +85,18 @@ impl Table {
         if columns.is_empty() && sample.is_empty() {
             bail!(UndefinedTable, "there is no Parquet file at {url}");
         }
-        let fields = schema::choose_fields(&root, &sample, columns)?;
+        let (fields, is_inferred) = schema::choose_fields(&root, &sample, columns)?;
+        let may_lack_columns = is_inferred && root.count_known_files() != Some(sample.len());
         let declared_names = columns.iter().map(|column| column.name().clone()).collect();
         let schema = Arc::new(Schema::new(fields));
-        Ok(Arc::new(Self { storage: storage.clone(), root, schema, declared_names, sample }))
+        Ok(Arc::new(Self {
+            storage: storage.clone(),
+            root,
+            schema,
+            declared_names,
+            may_lack_columns,
+            sample,
+        }))
     }
 
     /// Returns the columns in engine types. An unreadable column appears as text, and scanning it is refused.
@@ -115,12 +125,19 @@ impl Table {
             Err(error) => return stream::iter([Err(error)]).boxed(),
         };
         let storage = self.storage.clone();
+        // A query that reads every known column may have asked for `*`.
+        let all_columns = (self.may_lack_columns && spec.columns.len() == self.schema.fields().len())
+            .then(|| spec.columns.clone());
         let footers =
             self.root.clone().walk_files(filter).map_ok(move |file| file.load_footer(storage.clone()));
         let row_groups = footers.try_buffered(CONCURRENT_FOOTER_READS).map(move |loaded| {
             let (file, footer) = loaded?;
-            let selected = selector.select_row_groups(&file, &footer)?.into_iter();
+            let selected = selector.select_row_groups(&file, &footer)?;
+            if let Some(columns) = all_columns.as_ref().filter(|_| !selected.is_empty()) {
+                schema::check_no_other_column(&file, &footer, columns)?;
+            }
             let row_groups: Vec<_> = selected
+                .into_iter()
                 .flat_map(|row_group| selector.describe_row_group(&file, &row_group))
                 .map(Ok)
                 .collect();

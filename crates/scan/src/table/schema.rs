@@ -11,19 +11,23 @@ use plimsoll_protocol::scan::{ColumnFormat, PhysicalType, ScanColumn};
 use plimsoll_protocol::{Result, bail, error};
 
 use super::SampledFile;
-use super::directory::Directory;
+use super::directory::{Directory, File};
 use super::summary::{FileColumn, Footer};
 use crate::types::{convert_array, get_engine_type, is_convertible, widen_types};
 
 /// Returns the declared columns, unless they are all partition columns. Otherwise returns the files' columns and
-/// then the partition columns, each with its declared type if it has one.
-pub fn choose_fields(root: &Directory, files: &[SampledFile], declared: &[Field]) -> Result<Vec<Field>> {
+/// then the partition columns, each with its declared type if it has one. The flag is set in the second case.
+pub fn choose_fields(
+    root: &Directory,
+    files: &[SampledFile],
+    declared: &[Field],
+) -> Result<(Vec<Field>, bool)> {
     let convert = |field: &Field| Ok(Field::new(field.name(), get_engine_type(field.data_type())?, true));
     let declared: Vec<_> = declared.iter().map(convert).collect::<Result<_>>()?;
     let mut partitions = Vec::new();
     collect_partition_values(root, &mut partitions);
     if !declared.iter().all(|field| partitions.iter().any(|(key, _)| is_same_name(key, field.name()))) {
-        return Ok(declared);
+        return Ok((declared, false));
     }
     let mut fields = infer_file_fields(files);
     for (key, values) in partitions {
@@ -35,7 +39,7 @@ pub fn choose_fields(root: &Directory, files: &[SampledFile], declared: &[Field]
             fields[index] = field.clone();
         }
     }
-    Ok(fields)
+    Ok((fields, true))
 }
 
 /// Returns columns in order of first appearance. A column whose files disagree keeps the first type, so that only
@@ -164,6 +168,26 @@ pub fn find_column<'a>(footer: &'a Footer, column: &ScanColumn) -> Result<Option
             TypeMismatch,
             "column \"{name}\" has type {} in this file, but {data_type} in the table",
             format.stored_type
+        ),
+    }
+}
+
+/// Fails if the file, or its path, has a column that is not among `columns`.
+pub fn check_no_other_column(file: &File, footer: &Footer, columns: &[ScanColumn]) -> Result<()> {
+    let has_stored_name = |name: &str| footer.columns.iter().any(|stored| stored.name == name);
+    let is_known = |name: &&String| {
+        columns.iter().any(|column| column.name == **name)
+            || columns.iter().any(|column| is_same_name(&column.name, name) && !has_stored_name(&column.name))
+    };
+    let is_known_key = |key: &&String| columns.iter().any(|column| is_same_name(&column.name, key));
+    let keys = file.directory.partition.iter().map(|(key, _)| key).filter(|key| !is_known_key(key));
+    match footer.columns.iter().map(|stored| &stored.name).filter(|name| !is_known(name)).chain(keys).next() {
+        None => Ok(()),
+        Some(name) => bail!(
+            TypeMismatch,
+            "{} has a column \"{name}\" that the sampled files lack, so a query of all columns would omit it: \
+             declare the table's columns in CREATE EXTERNAL TABLE",
+            file.url
         ),
     }
 }

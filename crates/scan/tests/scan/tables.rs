@@ -108,6 +108,29 @@ fn query_on_one_partition_does_not_visit_the_others() {
 }
 
 #[test]
+fn unsampled_file_with_another_schema_is_read_exactly_or_refused() {
+    let build_long = |value: i64| Arc::new(Int64Array::from(vec![value])) as ArrayRef;
+    let text: ArrayRef = Arc::new(StringArray::from(vec!["7"]));
+    let (id, code) = (("id", build_integers(&[1])), ("code", build_integers(&[1])));
+    let fixture = Fixture::new();
+    (100..400).for_each(|index| _ = fixture.write_columns(&index.to_string(), &[id.clone(), code.clone()]));
+    // The sample does not include the second file.
+    let scan_with_second_file = |columns: &[(&str, ArrayRef)]| {
+        fixture.write_columns("101", columns);
+        fixture.scan_all().map(|batch| format_rows(&batch).swap_remove(1)).map_err(|error| error.kind)
+    };
+    assert_eq!(scan_with_second_file(&[("ID", build_long(5))]), Ok("5|NULL".into()));
+    assert_eq!(scan_with_second_file(&[("id", build_long(1 << 40))]), Err(ErrorKind::InvalidData));
+    assert_eq!(scan_with_second_file(&[("id", text.clone())]), Err(ErrorKind::TypeMismatch));
+    assert_eq!(scan_with_second_file(&[id, code, ("note", text)]), Err(ErrorKind::TypeMismatch));
+
+    let table = fixture.open_table().unwrap();
+    let all = select_all(&table);
+    let one_column = ScanSpec { columns: vec![all.columns[0].clone()], output: vec![0], ..all };
+    assert_eq!(fixture.scan_table(&table, &one_column).unwrap().row_count, 300);
+}
+
+#[test]
 fn merges_drifting_schemas_by_name() {
     let fixture = Fixture::new();
     let build_price = |value, precision, scale| -> ArrayRef {
