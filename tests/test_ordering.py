@@ -10,7 +10,7 @@ ORDER = "ORDER BY dwell_seconds DESC, parcel_id NULLS FIRST, scanned_at, depot_i
 EVENTS = "(SELECT *, repeat(CAST(scanned_at AS TEXT), 2) AS note FROM scan_events) events"
 
 QUERIES = {
-    "offset": f"SELECT * FROM {EVENTS} {ORDER} OFFSET 5000000 LIMIT 1000",
+    "offset": f"SELECT * FROM {EVENTS} {ORDER.replace('BY', 'BY note,')} OFFSET 5000000 LIMIT 1000",
     "ranking": f"""
         SELECT * FROM (
             SELECT parcel_id, note, row_number() OVER w AS n, cume_dist() OVER w, ntile(7) OVER w,
@@ -21,6 +21,22 @@ QUERIES = {
         SELECT percentile_disc(0.9) WITHIN GROUP (ORDER BY note),
                percentile_cont(0.5) WITHIN GROUP (ORDER BY dwell_seconds), count(*)
         FROM {EVENTS}""",
+}
+HISTOGRAM_QUERIES = {
+    "offset": f"SELECT * FROM scan_events {ORDER} OFFSET 5000000 LIMIT 1000",
+    "running": """
+        SELECT * FROM (
+            SELECT parcel_id, row_number() OVER w, dense_rank() OVER w, sum(price) OVER w
+            FROM parcels WINDOW w AS (ORDER BY weight_grams DESC, parcel_id)) numbered
+        WHERE parcel_id % 1009 = 0 ORDER BY 1""",
+    "neighbors": """
+        SELECT sum(previous % 1009 * (parcel_id % 1013)), sum(moving * (parcel_id % 1013)) FROM (
+            SELECT parcel_id, lag(parcel_id, 2) OVER w AS previous,
+                   sum(price) OVER (w ROWS 6 PRECEDING) AS moving
+            FROM parcels WINDOW w AS (ORDER BY created_at, parcel_id)) shifted""",
+    "percentiles": """
+        SELECT event_type, percentile_disc(0.9) WITHIN GROUP (ORDER BY scanned_at), median(dwell_seconds)
+        FROM scan_events GROUP BY 1 ORDER BY 1""",
 }
 
 
@@ -37,6 +53,12 @@ def test_spilled_answer_matches_duckdb(cluster, freight_reference, name):
     assert spilled_bytes_by_sql[QUERIES[name].strip()] > 0
     cluster.check_memory_cap()
     cluster.wait_until_released()
+
+
+@pytest.mark.parametrize("name", HISTOGRAM_QUERIES)
+def test_histogram_answer_matches_duckdb(cluster, freight_reference, name):
+    assert "get_bucket" in str(cluster.fetch_rows(f"EXPLAIN {HISTOGRAM_QUERIES[name]}"))
+    assert assert_matches_duckdb(cluster, freight_reference, HISTOGRAM_QUERIES[name], ordered=True)
 
 
 def test_a_full_sort_is_ordered_across_workers(cluster, freight_reference):

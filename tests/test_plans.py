@@ -79,3 +79,27 @@ def test_cte_with_an_aggregate_is_computed_once(explain):
            SELECT * FROM totals WHERE total = (SELECT max(total) FROM totals)"""
     )
     assert (plan.count("Scan parcels"), plan.count("Read spool")) == (1, 2)
+
+
+def count_sorted_rows(plan):
+    return sum(int(count) for count in re.findall(r"(?:Window|Sort) .*\(rows: (\d+)", plan))
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT median(dwell_seconds) FROM scan_events",
+        "SELECT DISTINCT sum(dwell_seconds) OVER (PARTITION BY event_type) FROM scan_events",
+        "SELECT parcel_id FROM scan_events ORDER BY scanned_at LIMIT 10 OFFSET 300000",
+    ],
+)
+def test_histogram_avoids_sorting_most_rows(freight_cluster, explain, sql):
+    row_count = freight_cluster.fetch_value("SELECT count(*) FROM scan_events")
+    assert 0 < count_sorted_rows(explain(sql, "EXPLAIN ANALYZE")) < row_count / 20
+
+
+def test_unpartitioned_ranking_is_divided_among_workers(explain):
+    plan = explain(
+        "SELECT max(number) FROM (SELECT rank() OVER (ORDER BY scanned_at) AS number FROM scan_events)"
+    )
+    assert "get_bucket" in plan and "by hash of" in plan

@@ -14,3 +14,4 @@ SELECT id, rank() OVER (ORDER BY t - TIMESTAMP '2026-01-02') FROM a;
 SELECT n, sum(j), rank() OVER (ORDER BY sum(j) DESC), sum(count(*)) OVER () FROM a GROUP BY n;
 SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY n ORDER BY id) AS position FROM a) r WHERE position <= 2 AND n > 0 AND j > 0;
 SELECT id FROM a QUALIFY row_number() OVER (PARTITION BY n ORDER BY id DESC) = 1;
+SELECT id, count(DISTINCT k) OVER (PARTITION BY n), sum(DISTINCT j) FILTER (WHERE flag) OVER (ORDER BY k) FROM a;

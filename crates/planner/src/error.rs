@@ -47,6 +47,11 @@ pub fn convert_error(source: DataFusionError) -> Error {
 
 pub(crate) fn convert_parser_error(source: &ParserError) -> Error {
     match source {
+        ParserError::ParserError(message)
+            if message.to_ascii_lowercase().starts_with("expected: ), found: exclude ") =>
+        {
+            error!(Unsupported, "EXCLUDE is not supported in a window frame")
+        }
         ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
             error!(Syntax, "syntax error: {message}")
         }

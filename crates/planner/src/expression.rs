@@ -13,6 +13,10 @@ pub fn build_bigint(value: i64) -> Expr {
     Expr::Literal(Scalar::Integer(value.into()), DataType::Int64)
 }
 
+pub fn build_float(value: f64) -> Expr {
+    Expr::Literal(Scalar::Float(value.to_bits()), DataType::Float64)
+}
+
 pub fn build_null(data_type: &DataType) -> Expr {
     Expr::Literal(Scalar::Null, data_type.clone())
 }

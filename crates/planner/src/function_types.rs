@@ -13,6 +13,7 @@ use datafusion::logical_expr::{
 use plimsoll_expr::{get_engine_type, get_type_name};
 use plimsoll_protocol::error;
 
+use crate::bind::PAIR_AGGREGATES;
 use crate::simplify::get_digits;
 
 /// Each name with its argument counts. The value that WITHIN GROUP orders counts as the first argument.
@@ -42,7 +43,8 @@ const WINDOW_FUNCTIONS: &[(&str, &[usize])] = &[
 ];
 
 pub fn declare_functions(state: &mut SessionState) -> Result<()> {
-    for declaration in AGGREGATES.iter().map(Declaration::new) {
+    let pair_aggregates: Vec<_> = PAIR_AGGREGATES.iter().map(|&name| (name, &[2][..])).collect();
+    for declaration in AGGREGATES.iter().chain(&pair_aggregates).map(Declaration::new) {
         state.register_udaf(Arc::new(declaration.into()))?;
     }
     for declaration in WINDOW_FUNCTIONS.iter().map(Declaration::new) {
@@ -71,7 +73,7 @@ impl Declaration {
         let is_number = argument_type.is_numeric() || argument_type.is_null();
         let is_interval = matches!(argument_type, DataType::Interval(_));
         Ok(match (self.name, get_digits(&argument_type)) {
-            ("row_number" | "rank" | "dense_rank", _) => DataType::Int64,
+            ("row_number" | "rank" | "dense_rank" | "regr_count", _) => DataType::Int64,
             ("ntile", _) => DataType::Int32,
             ("lag" | "lead" | "mode" | "percentile_disc", _) => argument_type,
             ("every", _) if argument_type == DataType::Boolean => argument_type,

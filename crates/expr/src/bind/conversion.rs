@@ -144,7 +144,25 @@ impl Binder<'_> {
         let narrowed = narrow_type.and_then(|narrow_type| {
             operands.iter().map(|operand| self.narrow_operand(operand, narrow_type, &common_type)).collect()
         });
-        narrowed.map_or_else(|| self.convert_all(operands, &common_type), Ok)
+        match (narrowed, operands.len()) {
+            (Some(narrowed), _) => Ok(narrowed),
+            (None, 2) => {
+                operands.into_iter().map(|operand| self.widen_operand(operand, &common_type)).collect()
+            }
+            (None, _) => self.convert_all(operands, &common_type),
+        }
+    }
+
+    /// Of two decimals, only the one with the smaller scale can overflow `common_type`, so it may saturate.
+    fn widen_operand(&self, operand: Expr, common_type: &DataType) -> Result<Expr> {
+        let source = self.get_known_type(&operand)?;
+        if get_exact_digits(&source).is_none()
+            || !matches!(common_type, Decimal128(..))
+            || is_lossless_cast(&source, common_type)
+        {
+            return self.cast(operand, common_type);
+        }
+        Ok(build_named_call("rescale_saturating", vec![operand], common_type.clone()))
     }
 
     /// Returns `operand` in `narrow_type`, if comparing in that type gives the same answers.

@@ -79,6 +79,7 @@ impl Binder<'_> {
             ("date_part", 2) => self.bind_date_part(arguments),
             ("power", 2) => self.bind_power(arguments),
             ("date_trunc", 2) => self.bind_date_trunc(arguments),
+            ("row key", _) => self.bind_row_key(arguments),
             ("concat" | "concat_ws" | "format", _) => self.bind_overload(
                 name,
                 arguments.into_iter().map(|argument| self.format_value(argument)).collect::<Result<_>>()?,
@@ -134,6 +135,18 @@ impl Binder<'_> {
         } else {
             Ok(text)
         }
+    }
+
+    fn bind_row_key(&self, fields: Vec<Expr>) -> Result<Expr> {
+        let convert = |field: Expr| match self.get_known_type(&field)? {
+            DataType::Null => self.cast(field, &DataType::Utf8View),
+            _ => Ok(build_equality_key(field, self.input_types)),
+        };
+        Ok(build_named_call(
+            "row key",
+            fields.into_iter().map(convert).collect::<Result<_>>()?,
+            DataType::BinaryView,
+        ))
     }
 
     /// A small integer power of a decimal is exact.

@@ -12,6 +12,8 @@ use crate::values::zone::Zone;
 
 /// The scale of a decimal quotient, and of a product whose exact scale would leave too few integer digits.
 const QUOTIENT_SCALE: i8 = 20;
+/// The smallest scale to which a quotient that need not terminate is reduced.
+const MIN_QUOTIENT_SCALE: i32 = 16;
 
 const COMPARISONS: &[(&str, Function)] = &[
     ("=", Function::Equal),
@@ -235,13 +237,19 @@ impl Binder<'_> {
             operands.swap(0, 1);
             types.swap(0, 1);
         }
-        let Some([left_type, right_type, data_type]) = resolve_arithmetic(&function, &types[0], &types[1])
+        let Some([left_type, right_type, mut data_type]) =
+            resolve_arithmetic(&function, &types[0], &types[1])
         else {
             let [left, right] = [&known_types[0], &known_types[1]].map(get_type_name);
             bail!(UndefinedFunction, "operator does not exist: {left} {operator} {right}");
         };
         let (right, left) =
             (self.cast(operands.remove(1), &right_type)?, self.cast(operands.remove(0), &left_type)?);
+        if let (Function::Divide, Decimal128(..), Expr::Literal(Scalar::Integer(divisor), _)) =
+            (&function, &data_type, &right)
+        {
+            data_type = resolve_constant_division(&left_type, *divisor, &right_type).unwrap_or(data_type);
+        }
         if matches!(data_type, Timestamp(_, Some(_))) && Zone::parse(self.time_zone)? != Zone::UTC {
             return self
                 .bind_overload("timestamptz_pl_interval", vec![left, self.bind_sign(operator, right)?]);
@@ -290,4 +298,27 @@ fn resolve_decimal_result(function: &Function, left: (i32, i8), right: (i32, i8)
         Function::Remainder => (left.0.min(right.0), larger_scale),
         _ => (left.0.max(right.0) + 1, larger_scale),
     }
+}
+
+/// Returns a type with less than [`QUOTIENT_SCALE`], if the quotient needs the integer digits, and the division
+/// by the unscaled `divisor` is either exact or cannot overflow in that type.
+fn resolve_constant_division(
+    dividend_type: &DataType,
+    divisor: i128,
+    divisor_type: &DataType,
+) -> Option<DataType> {
+    let (dividend_digits, dividend_scale) = get_exact_digits(dividend_type)?;
+    let (divisor, divisor_scale) = (divisor.unsigned_abs(), get_exact_digits(divisor_type)?.1);
+    let digits = dividend_digits + i32::from(divisor_scale) - divisor.checked_ilog10()? as i32;
+    let available_scale = i32::from(MAX_PRECISION) - digits;
+    let exact_scale = (0..=MAX_PRECISION.into())
+        .find(|&exponent| 10u128.pow(exponent).is_multiple_of(divisor))
+        .map(|exponent| exponent as i32 + i32::from(dividend_scale - divisor_scale));
+    let scale = if available_scale >= MIN_QUOTIENT_SCALE {
+        available_scale
+    } else {
+        exact_scale?.max(available_scale)
+    };
+    let scale = scale.max(dividend_scale.max(divisor_scale).into());
+    (scale < QUOTIENT_SCALE.into()).then_some(Decimal128(MAX_PRECISION, scale as i8))
 }

@@ -1,18 +1,25 @@
-//! Functions from which the planner composes aggregates and subqueries. SQL cannot call them.
+//! Functions from which the planner composes aggregates, subqueries and comparisons. SQL cannot call them.
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, BooleanArray};
-use arrow::datatypes::Int64Type;
+use arrow::array::{ArrayRef, AsArray, BooleanArray};
+use arrow::datatypes::{DataType, Int64Type, i256};
 use num_bigint::BigInt;
+use plimsoll_page::match_physical_type;
 use plimsoll_protocol::{Result, bail};
 
-use super::Type::{Bigint, Boolean, Bytes, Float, Interval as IntervalType, Numeric};
-use super::{Overload, define_decimal, define_float, define_integer, define_interval, define_vectorized};
-use crate::exact_sum::{SumValue, UNIT_EXPONENT, round_ratio};
+use super::Type::{Bigint, Boolean, Bytes, FirstArgument, Float, Integer, Interval as IntervalType, Numeric};
+use super::{
+    Overload, define_decimal, define_float, define_integer, define_interval, define_text, define_vectorized,
+};
+use crate::exact_sum::{ExactSum, SumValue, UNIT_EXPONENT, round_ratio};
 use crate::kernels::arithmetic::check_float;
+use crate::kernels::comparison::get_float_key;
+use crate::operand::Call;
+use crate::ranking::{find_tile, interpolate_percentile};
 use crate::row::Row;
-use crate::values::decimal::Decimal;
+use crate::types::get_scale;
+use crate::values::decimal::{Decimal, build_overflow_error};
 use crate::values::interval::Interval;
 
 pub(super) const OVERLOADS: &[Overload] = &[
@@ -26,11 +33,59 @@ pub(super) const OVERLOADS: &[Overload] = &[
         .mark_infallible(),
     define_vectorized("square_low", &[Float], Float, |call| call.map_total(|x: f64| x.mul_add(x, -(x * x))))
         .mark_infallible(),
-    define_float("finish_variance", &[Bigint, Bytes, Bytes, Bytes, Boolean], finish_float_variance),
+    define_vectorized("product_high", &[Float, Float], Float, |call| map_float_pairs(call, |x, y| x * y))
+        .mark_infallible(),
+    define_vectorized("product_low", &[Float, Float], Float, |call| {
+        map_float_pairs(call, |x, y| x.mul_add(y, -(x * y)))
+    })
+    .mark_infallible(),
+    define_float("finish_variance", &[Bigint, Bytes, Bytes, Bytes, Boolean], |row| {
+        Ok(finish_float_covariance(row, [1, 1, 2, 3])?.clamp(0.0, f64::INFINITY))
+    }),
+    define_float("finish_covariance", &[Bigint, Bytes, Bytes, Bytes, Bytes, Boolean], |row| {
+        finish_float_covariance(row, [1, 2, 3, 4])
+    }),
     define_float("finish_decimal_variance", &[Bigint, Numeric, Numeric, Boolean], |row| {
-        let (sum, squares) = (row.get_decimal(1), row.get_decimal(2));
-        let unit = BigInt::from(10).pow(2 * sum.scale as u32);
-        finish_variance(row, sum.unscaled.into(), squares.unscaled.into(), unit)
+        finish_decimal_variance(row, row.get_decimal(2).unscaled.into())
+    }),
+    define_float("finish_decimal_variance", &[Bigint, Numeric, Numeric, Numeric, Boolean], |row| {
+        let [high, low] = [2, 3].map(|argument| BigInt::from(row.get_decimal(argument).unscaled));
+        finish_decimal_variance(row, (high << 64) + low)
+    }),
+    define_text("add_float_sums", &[Bytes, Bytes], |row, output| {
+        let (mut sum, mut bytes) = (ExactSum::default(), Vec::new());
+        (0..2).for_each(|argument| sum.merge_serialized(row.get_bytes(argument)));
+        sum.serialize(&mut bytes);
+        output.push_bytes(&bytes)
+    })
+    .with_result(Bytes),
+    // An unscaled decimal is `(high << 64) + low`. Both words are signed, so a small value has no high word.
+    define_vectorized("get_high_word", &[Numeric], Bigint, |call| {
+        call.map_total(|value: i128| ((value >> 64) as i64).wrapping_sub(value as i64 >> 63))
+    })
+    .mark_infallible(),
+    define_vectorized("get_low_word", &[Numeric], Bigint, |call| call.map_total(|value: i128| value as i64))
+        .mark_infallible(),
+    define_vectorized("join_word_sums", &[Numeric, Numeric], Numeric, |call| {
+        call.map_binary_exact(|high: i128, low: i128| {
+            let sum = (i256::from_i128(high) << 64u8).wrapping_add(i256::from_i128(low));
+            Decimal::new(sum.to_i128().ok_or_else(build_overflow_error)?, 0).rescale(0)
+        })
+    }),
+    define_vectorized("rescale_saturating", &[Numeric], Numeric, |call| {
+        let (source_scale, scale) = (get_scale(call.arguments[0].get_type()), get_scale(call.data_type));
+        call.map_total(|value: i128| Decimal::new(value, source_scale).rescale_saturating(scale))
+    })
+    .mark_infallible(),
+    define_vectorized("get_bucket", &[Integer, Float, FirstArgument], Bigint, compute_buckets)
+        .mark_infallible(),
+    define_integer("get_tile", &[Bigint, Bigint, Bigint], |row| {
+        let [number, row_count, tile_count] = [0, 1, 2].map(|argument| row.get_integer(argument) as usize);
+        Ok(find_tile(number - 1, row_count, tile_count) as i64 + 1)
+    })
+    .with_result(Bigint),
+    define_float("interpolate", &[Float, Float, Float], |row| {
+        Ok(interpolate_percentile(row.get_float(0), row.get_float(1), row.get_float(2)))
     }),
     define_vectorized("check_single_row", &[Bigint], Boolean, |call| {
         let counts = call.arguments[0].array.as_primitive::<Int64Type>();
@@ -63,27 +118,60 @@ fn divide_sum(serialized: &[u8], count: i64) -> Result<f64> {
     }
 }
 
-fn finish_float_variance(row: &Row) -> Result<f64> {
-    let unit_shift = -UNIT_EXPONENT;
-    match [1, 2, 3].map(|argument| match SumValue::parse(row.get_bytes(argument)) {
-        SumValue::Finite { mantissa, shift } => Some(mantissa << shift),
-        SumValue::NonFinite(_) => None,
-    }) {
-        [Some(sum), Some(high), Some(low)] => {
-            finish_variance(row, sum, (high + low) << unit_shift, BigInt::from(1) << (2 * unit_shift))
-        }
-        [Some(_), ..] => check_float(f64::INFINITY, false, true),
-        [None, ..] => Ok(finish_variance(row, 0.into(), 0.into(), 1.into())? * f64::NAN),
+fn map_float_pairs(call: &Call, function: impl Fn(f64, f64) -> f64) -> Result<ArrayRef> {
+    call.map_binary(|x, y| (function(x, y), true), |x, y| Ok(function(x, y)))
+}
+
+/// Maps the stored values of the third argument to integers that never decrease as the values increase. The
+/// constants before it are a bit count and an origin: a bucket is that many leading mantissa bits, and the
+/// exponent, of the distance from the origin.
+fn compute_buckets(call: &Call) -> Result<ArrayRef> {
+    let shift = f64::MANTISSA_DIGITS - 1 - call.arguments[0].get_values::<u32>()[0];
+    let origin = call.arguments[1].get_values::<f64>()[0];
+    let get_bucket = |value: f64| get_float_key(value - origin) >> shift;
+    match call.arguments[2].get_type() {
+        DataType::Float32 => call.map_total(|value: f32| get_bucket(value.into())),
+        DataType::Float64 => call.map_total(get_bucket),
+        other => match_physical_type!(other,
+            Native => call.map_total(|value: Native| get_bucket(value as f64)),
+            _ => bail!(Internal, "values of type {other} have no buckets"),
+        ),
     }
 }
 
+/// `arguments` are the indexes of the sums of x, of y, and of the two parts of their product.
+fn finish_float_covariance(row: &Row, arguments: [usize; 4]) -> Result<f64> {
+    let unit_shift = -UNIT_EXPONENT;
+    match arguments.map(|argument| match SumValue::parse(row.get_bytes(argument)) {
+        SumValue::Finite { mantissa, shift } => Some(mantissa << shift),
+        SumValue::NonFinite(_) => None,
+    }) {
+        [Some(x), Some(y), Some(high), Some(low)] => {
+            finish_covariance(row, x * y, (high + low) << unit_shift, BigInt::from(1) << (2 * unit_shift))
+        }
+        [Some(_), Some(_), ..] => check_float(f64::INFINITY, false, true),
+        _ => Ok(finish_covariance(row, 0.into(), 0.into(), 1.into())? * f64::NAN),
+    }
+}
+
+fn finish_decimal_variance(row: &Row, squares: BigInt) -> Result<f64> {
+    let sum = row.get_decimal(1);
+    let unit = BigInt::from(10).pow(2 * sum.scale as u32);
+    finish_covariance(row, BigInt::from(sum.unscaled).pow(2), squares, unit)
+}
+
 /// The row's first argument is the count, and its last tells whether the values are a sample.
-/// `squares` and the square of `sum` count multiples of `1 / unit`.
-fn finish_variance(row: &Row, sum: BigInt, squares: BigInt, unit: BigInt) -> Result<f64> {
+/// `product_of_sums` and `sum_of_products` count multiples of `1 / unit`.
+fn finish_covariance(
+    row: &Row,
+    product_of_sums: BigInt,
+    sum_of_products: BigInt,
+    unit: BigInt,
+) -> Result<f64> {
     let count = row.get_integer(0);
     let degrees_of_freedom = count - i64::from(row.get_boolean(row.get_argument_count() - 1));
     if degrees_of_freedom < 1 {
         return row.return_null();
     }
-    Ok(round_ratio(&(squares * count - &sum * &sum), &(unit * count * degrees_of_freedom), 0).max(0.0))
+    Ok(round_ratio(&(sum_of_products * count - product_of_sums), &(unit * count * degrees_of_freedom), 0))
 }

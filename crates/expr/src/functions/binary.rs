@@ -1,13 +1,15 @@
 //! Functions of byte strings: lengths, digests and encodings.
 
+use arrow::datatypes::DataType;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use md5::Md5;
 use plimsoll_protocol::{Result, bail, error};
 use sha2::{Digest, Sha256};
 
-use super::Type::{Bytes, Text};
+use super::Type::{Bytes, FirstArgument, Text};
 use super::{Overload, define_integer, define_text};
+use crate::kernels::comparison::get_float_key;
 use crate::row::Row;
 use crate::text_writer::TextWriter;
 use crate::values::text::{parse_hex, quote_input, write_hex};
@@ -24,6 +26,7 @@ pub(super) const OVERLOADS: &[Overload] = &[
         (0..2).try_for_each(|argument| output.push_bytes(row.get_bytes(argument)))
     })
     .with_result(Bytes),
+    define_text("row key", &[FirstArgument], write_row_key).with_result(Bytes).mark_variadic(),
     define_text("md5", &[Text], write_md5),
     define_text("md5", &[Bytes], write_md5),
     define_text("sha256", &[Bytes], |row, output| output.push_bytes(&Sha256::digest(row.get_bytes(0))))
@@ -60,6 +63,29 @@ pub(super) const OVERLOADS: &[Overload] = &[
 
 fn count_bytes(row: &Row) -> Result<i64> {
     Ok(row.get_bytes(0).len() as i64)
+}
+
+/// Writes bytes that are equal for two rows if, and only if, the rows are not distinct.
+fn write_row_key(row: &Row, output: &mut TextWriter) -> Result<()> {
+    (0..row.get_argument_count()).try_for_each(|argument| {
+        let mut bytes: &[u8] = &[];
+        let number: i128 = match row.get_argument_type(argument) {
+            _ if row.is_null(argument) => return output.push_bytes(&[0]),
+            DataType::Boolean => row.get_boolean(argument).into(),
+            DataType::Decimal128(..) => row.get_decimal(argument).unscaled,
+            DataType::Float32 | DataType::Float64 => get_float_key(row.get_float(argument)).into(),
+            DataType::Utf8View | DataType::BinaryView => {
+                bytes = row.get_bytes(argument);
+                bytes.len() as i128
+            }
+            _ => row.get_integer(argument).into(),
+        };
+        // The length of `number` in two's complement, which is at least 1, and then those bytes.
+        let length = (128 - (number ^ number >> 127).leading_zeros() as usize) / 8 + 1;
+        [&[length as u8], &number.to_le_bytes()[..length], bytes]
+            .into_iter()
+            .try_for_each(|part| output.push_bytes(part))
+    })
 }
 
 fn write_md5(row: &Row, output: &mut TextWriter) -> Result<()> {

@@ -101,7 +101,7 @@ pub(crate) fn convert_to_keys(operand: &Operand) -> Result<Operand> {
 }
 
 #[inline(always)]
-fn get_float_key(value: f64) -> i64 {
+pub(crate) fn get_float_key(value: f64) -> i64 {
     let bits = (value + 0.0).to_bits() as i64;
     if value.is_nan() { i64::MAX } else { bits ^ ((bits >> 63) & i64::MAX) }
 }

@@ -106,6 +106,13 @@ impl Decimal {
         divide_scaled(i256::from_i128(self.unscaled), 1, i32::from(scale) - i32::from(self.scale))
     }
 
+    /// Returns the unscaled value at a larger `scale` or, if that overflows, a value beyond every decimal.
+    #[inline]
+    pub fn rescale_saturating(self, scale: i8) -> i128 {
+        let limit = POWERS_OF_TEN[usize::from(MAX_PRECISION)];
+        self.unscaled.saturating_mul(POWERS_OF_TEN[(scale - self.scale) as usize]).clamp(-limit, limit)
+    }
+
     /// Returns the unscaled value in the decimal type `data_type`.
     pub fn fit_type(self, data_type: &DataType) -> Result<i128> {
         let &DataType::Decimal128(precision, scale) = data_type else {
@@ -157,8 +164,14 @@ impl Decimal {
         let weight = dividend_group.0 - divisor_group.0 - i32::from(dividend_group.1 <= divisor_group.1);
         let rounding_scale = (16 - 4 * weight).max(self.scale.max(divisor.scale).into()).min(scale.into());
         let exponent = rounding_scale - i32::from(self.scale) + i32::from(divisor.scale);
-        let quotient = divide_scaled(i256::from_i128(self.unscaled), divisor.unscaled, exponent)?;
-        Self::new(quotient, rounding_scale as i8).rescale(scale)
+        let quotient = divide_scaled(i256::from_i128(self.unscaled), divisor.unscaled, exponent);
+        quotient.and_then(|quotient| Self::new(quotient, rounding_scale as i8).rescale(scale)).map_err(|_| {
+            error!(
+                NumericOverflow,
+                "numeric value out of range: {self} / {divisor} does not fit numeric({MAX_PRECISION},{scale}); \
+                 use div() or double precision"
+            )
+        })
     }
 
     /// Returns the exponent and value of the leading digit in base 10,000.

@@ -61,7 +61,13 @@ fn parse_verbose(text: &str) -> Option<Totals> {
         if rest.eq_ignore_ascii_case("ago") {
             return Some(Totals(totals.0.map(|total| -total)));
         }
-        let (number, after_number) = split_prefix(rest, is_number_byte);
+        let (mut number, mut after_number) = split_prefix(rest, is_number_byte);
+        let signed_number;
+        if matches!(number, "-" | "+") {
+            let (digits, after_digits) = split_prefix(after_number.trim_ascii_start(), is_number_byte);
+            signed_number = [number, digits].concat();
+            (number, after_number) = (&signed_number, after_digits);
+        }
         let (word, after_word) =
             split_prefix(after_number.trim_ascii_start(), |byte| byte.is_ascii_alphabetic());
         let unsigned = number.strip_prefix(['-', '+']).unwrap_or(number);

@@ -8,6 +8,7 @@ use arrow::array::{ArrayRef, BooleanArray, Float64Array, Int64Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::DataType;
+use plimsoll_expr::find_tile;
 use plimsoll_protocol::plan::{Aggregate, AggregateFunction, SortKey};
 use plimsoll_protocol::window::{OrderedAggregate, WindowFunction};
 use plimsoll_protocol::{Result, bail};
@@ -104,7 +105,7 @@ impl Evaluator {
             ),
             WindowFunction::Ntile { bucket_count } => {
                 Results::from_integers(rows.iterate().map(|(position, partition)| {
-                    find_bucket(position - partition.start, partition.len(), bucket_count as usize) + 1
+                    find_tile(position - partition.start, partition.len(), bucket_count as usize) + 1
                 }))
             }
             WindowFunction::Shift { column, offset, default_column } => {
@@ -184,14 +185,4 @@ fn aggregate_partitions(
             ordered::concatenate_strings([column, delimiter_column], is_distinct, rows, loader)?,
         ),
     })
-}
-
-/// Returns the 0-based bucket of `row`. The first `row_count % bucket_count` buckets have one more row.
-fn find_bucket(row: usize, row_count: usize, bucket_count: usize) -> usize {
-    let (bucket_rows, larger_count) = (row_count / bucket_count, row_count % bucket_count);
-    if row < larger_count * (bucket_rows + 1) {
-        row / (bucket_rows + 1)
-    } else {
-        (row - larger_count) / bucket_rows
-    }
 }

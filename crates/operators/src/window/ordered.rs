@@ -7,7 +7,7 @@ use arrow::array::{Array, ArrayRef, AsArray, BinaryViewBuilder, Float64Array};
 use arrow::buffer::NullBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
-use plimsoll_expr::MAX_ROW_BYTES;
+use plimsoll_expr::{MAX_ROW_BYTES, interpolate_percentile};
 use plimsoll_page::Strings;
 use plimsoll_protocol::{Result, bail};
 
@@ -67,7 +67,7 @@ pub(super) fn interpolate_percentiles(
         };
         let offset = fraction * (values.len() - 1) as f64;
         let (lower, upper) = (read(offset.floor())?, read(offset.ceil())?);
-        Ok(if offset.fract() == 0.0 { lower } else { lower + (upper - lower) * offset.fract() })
+        Ok(interpolate_percentile(lower, upper, offset))
     })?;
     Ok(Arc::new(Float64Array::from(percentiles)))
 }

@@ -7,7 +7,7 @@ use arrow::array::{Array, ArrayRef, AsArray, BinaryViewBuilder, Decimal128Builde
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, DecimalType, Float64Type, i256};
 use plimsoll_expr::ExactSum;
-use plimsoll_page::{Column, match_values};
+use plimsoll_page::{Column, Values, match_values};
 use plimsoll_protocol::{Result, error};
 
 use super::spool::{ColumnReader, Loader};
@@ -78,7 +78,7 @@ impl SlidingTotal {
         Ok(Arc::new(sums.finish()))
     }
 
-    /// Returns serialized [`ExactSum`]s.
+    /// Adds floats or serialized [`ExactSum`]s, and returns the latter.
     pub fn sum_floats(
         &mut self,
         column: usize,
@@ -86,10 +86,17 @@ impl SlidingTotal {
         loader: &mut Loader,
     ) -> Result<ArrayRef> {
         let convert = |array: &dyn Array| {
+            if array.data_type() == &DataType::BinaryView {
+                return Column::from_array(array);
+            }
             let array = cast(array, &DataType::Float64).expect("floats widen");
             Column::from_array(array.as_primitive::<Float64Type>())
         };
         let add = |total: &mut Total, column: &Column, row: usize, sign: i64| {
+            if let Values::Strings(sums) = &column.values {
+                assert!(sign > 0, "a frame of serialized sums starts with its partition");
+                return total.finite_sum.merge_serialized(sums.get_bytes(row));
+            }
             let value =
                 f64::from_bits(match_values!(&column.values, bits => widen(bits[row]) as u64, _ => 0));
             match value.is_finite() {

@@ -2,14 +2,19 @@
 
 use arrow::datatypes::DataType;
 use datafusion::logical_expr as logical;
+use plimsoll_expr::is_deterministic;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::AggregateFunction;
 use plimsoll_protocol::{Result, bail};
 
+use super::regression::{PAIR_AGGREGATES, compose_pair_aggregate};
 use super::{Binder, Scope};
 use crate::expression::{build_boolean, build_cast, build_conditional, build_named_call, collect_columns};
 use crate::relation::{ColumnTypes, Relation};
 use crate::simplify::{get_digits, remove_widening_cast};
+
+/// Any 10^13 values of this many digits add up without overflow, in any order.
+const MAX_UNSPLIT_DIGITS: i32 = 25;
 
 /// Returns the result of a primitive aggregate over an argument, or over all rows.
 pub type Accumulate<'a> = dyn FnMut(&mut ColumnTypes, AggregateFunction, Option<Expr>) -> Expr + 'a;
@@ -19,47 +24,64 @@ pub fn ignores_duplicates(name: &str) -> bool {
     matches!(name, "min" | "max" | "bool_and" | "every" | "bool_or" | "any_value")
 }
 
+/// Returns the value by which the aggregate `name` removes duplicates.
+pub fn get_distinct_argument(name: &str, arguments: &[Expr]) -> Result<Expr> {
+    match arguments {
+        [] => Ok(build_boolean(true)),
+        [argument] => Ok(argument.clone()),
+        _ => bail!(Unsupported, "DISTINCT is not supported in {name} with several arguments"),
+    }
+}
+
 impl Binder<'_> {
-    /// Returns the aggregate's argument, which is NULL where its FILTER rejects the row. `None` counts rows.
-    pub(super) fn bind_aggregate_argument(
+    /// Returns the aggregate's arguments, which are NULL where its FILTER rejects the row. Counting rows needs none.
+    pub(super) fn bind_aggregate_arguments(
         &mut self,
         name: &str,
         arguments: &[logical::Expr],
         filter: Option<&logical::Expr>,
         scope: &Scope,
         input: &mut Relation,
-    ) -> Result<Option<Expr>> {
-        let argument = match arguments {
-            [] => build_boolean(true),
+    ) -> Result<Vec<Expr>> {
+        let arguments = match arguments {
+            [] => vec![build_boolean(true)],
             #[expect(deprecated, reason = "DataFusion can still represent count(*) this way")]
-            [logical::Expr::Wildcard { .. }] => build_boolean(true),
-            [argument] => self.bind_expr(argument, scope, &mut [input])?,
-            arguments => bail!(
-                Unsupported,
-                "aggregate function {name} with {} arguments is not supported",
-                arguments.len()
-            ),
+            [logical::Expr::Wildcard { .. }] => vec![build_boolean(true)],
+            _ => self.bind_exprs(arguments, scope, input)?,
         };
-        let columns = collect_columns([&argument]);
+        let columns = collect_columns(&arguments);
         if !columns.is_empty() && columns.is_disjoint(&input.collect_columns()) {
             bail!(
                 Unsupported,
                 "aggregate function {name} over only the columns of an outer query is not supported"
             );
         }
-        let argument = match name {
-            "sum" | "avg" | "count" => remove_widening_cast(&argument, &self.types).clone(),
-            _ => argument,
+        let filter = filter.map(|filter| self.bind_predicate(filter, scope, &mut [input])).transpose()?;
+        if name == "count"
+            && filter.is_none()
+            && matches!(&arguments[..], [value] if is_non_null_literal(value))
+        {
+            return Ok(vec![]);
+        }
+        let convert = |mut argument: Expr| {
+            if matches!(name, "sum" | "avg" | "count") {
+                argument = remove_widening_cast(&argument, &self.types).clone();
+            }
+            if let Some(filter) = &filter {
+                argument = build_conditional(filter.clone(), argument, &self.types);
+            }
+            // Several primitive aggregates may read the argument, which must be computed once if it is volatile.
+            let is_split = get_digits(&argument.get_type(&self.types))
+                .is_some_and(|(digits, scale)| digits + scale > MAX_UNSPLIT_DIGITS);
+            if !is_deterministic(&argument)
+                || is_split && matches!(name, "sum" | "avg")
+                || PAIR_AGGREGATES.contains(&name)
+            {
+                argument = Expr::Column(self.types.compute_column(input, argument));
+            }
+            argument
         };
-        Ok(match filter {
-            Some(filter) => Some(build_conditional(
-                self.bind_predicate(filter, scope, &mut [input])?,
-                argument,
-                &self.types,
-            )),
-            None if name == "count" && is_non_null_literal(&argument) => None,
-            None => Some(argument),
-        })
+        Ok(arguments.into_iter().map(convert).collect())
     }
 }
 
@@ -67,33 +89,53 @@ fn is_non_null_literal(expr: &Expr) -> bool {
     matches!(expr, Expr::Literal(value, _) if *value != Scalar::Null)
 }
 
-/// Returns the expression for the aggregate `name` over `argument`.
+/// Returns the expression for the aggregate `name` over `arguments`.
 pub fn compose_aggregate(
     name: &str,
-    argument: Option<Expr>,
+    arguments: &[Expr],
     result_type: &DataType,
     types: &mut ColumnTypes,
     accumulate: &mut Accumulate,
 ) -> Result<Expr> {
     use AggregateFunction::{Count, ExactFloatSum, Max, Min, Sum};
-    let Some(value) = argument else { return Ok(accumulate(types, Count, None)) };
+    let value = match arguments {
+        [] => return Ok(accumulate(types, Count, None)),
+        [value] => value.clone(),
+        [y, x] if PAIR_AGGREGATES.contains(&name) => {
+            return compose_pair_aggregate(name, [y, x], types, accumulate);
+        }
+        _ => bail!(
+            Unsupported,
+            "aggregate function {name} with {} arguments is not supported",
+            arguments.len()
+        ),
+    };
     if matches!((name, result_type), ("sum" | "avg", DataType::Interval(_))) {
         return compose_interval_aggregate(value, name == "avg", types, accumulate);
     }
-    let is_exact = get_digits(&value.get_type(types)).is_some();
+    if let ("sum" | "avg", Some(digits)) = (name, get_digits(&value.get_type(types))) {
+        let terms = split_wide_decimal(value.clone(), digits.0 + digits.1).into_iter();
+        let mut sums: Vec<_> = terms.map(|term| accumulate(types, Sum, Some(term))).collect();
+        let sum = match sums.len() {
+            1 => sums.remove(0),
+            _ => build_named_call("join_word_sums", sums, DataType::Decimal128(38, digits.1 as i8)),
+        };
+        return Ok(match name {
+            "sum" => build_cast(sum, result_type, types),
+            _ => Expr::build_call(
+                Function::Divide,
+                vec![sum, accumulate(types, Count, Some(value))],
+                result_type.clone(),
+            ),
+        });
+    }
     let float = build_cast(value.clone(), &DataType::Float64, types);
     let mut apply = |function, argument: &Expr| accumulate(types, function, Some(argument.clone()));
     let result = match name {
         "count" => apply(Count, &value),
         "min" | "bool_and" | "every" | "any_value" => apply(Min, &value),
         "max" | "bool_or" => apply(Max, &value),
-        "sum" if is_exact => apply(Sum, &value),
         "sum" => build_named_call("finish_float_sum", [apply(ExactFloatSum, &float)], DataType::Float64),
-        "avg" if is_exact => Expr::build_call(
-            Function::Divide,
-            vec![apply(Sum, &value), apply(Count, &value)],
-            result_type.clone(),
-        ),
         "avg" => build_named_call(
             "finish_float_avg",
             [apply(ExactFloatSum, &float), apply(Count, &value)],
@@ -110,6 +152,17 @@ pub fn compose_aggregate(
     Ok(build_cast(result, result_type, types))
 }
 
+/// Returns the terms to sum for `value`: itself or, if a partial sum could overflow, its high and low words.
+/// Only the total then decides whether a sum overflows.
+fn split_wide_decimal(value: Expr, digit_count: i32) -> Vec<Expr> {
+    if digit_count <= MAX_UNSPLIT_DIGITS {
+        return vec![value];
+    }
+    ["get_high_word", "get_low_word"]
+        .map(|name| build_named_call(name, [value.clone()], DataType::Int64))
+        .into()
+}
+
 /// Computes the variance from exact sums, so that it depends on neither the order nor the split of the rows.
 fn compose_variance(
     value: &Expr,
@@ -118,13 +171,14 @@ fn compose_variance(
     accumulate: &mut Accumulate,
 ) -> Expr {
     let (name, function, terms) = match get_digits(&value.get_type(types)) {
-        Some((_, scale @ ..=9)) => {
+        Some((digits, scale @ ..=9)) => {
             let square = Expr::build_call(
                 Function::Multiply,
                 vec![value.clone(); 2],
                 DataType::Decimal128(38, 2 * scale as i8),
             );
-            ("finish_decimal_variance", AggregateFunction::Sum, vec![value.clone(), square])
+            let terms = [vec![value.clone()], split_wide_decimal(square, 2 * (digits + scale))].concat();
+            ("finish_decimal_variance", AggregateFunction::Sum, terms)
         }
         _ => {
             let float = build_cast(value.clone(), &DataType::Float64, types);

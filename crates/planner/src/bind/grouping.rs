@@ -12,10 +12,9 @@ use datafusion::logical_expr::utils::{grouping_set_to_exprlist, powerset};
 use datafusion::logical_expr::{self as logical, GroupingSet};
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::{Aggregate, AggregateFunction};
-use plimsoll_protocol::window::WindowFunction;
 use plimsoll_protocol::{Result, bail};
 
-use super::aggregate::{compose_aggregate, ignores_duplicates};
+use super::aggregate::{compose_aggregate, get_distinct_argument, ignores_duplicates};
 use super::ordered::{finish_ordered_aggregate, is_ordered_aggregate};
 use super::window::Window;
 use super::{Binder, Bound, Scope};
@@ -162,28 +161,29 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let (name, call) = (call.func.name(), &call.params);
         if is_ordered_aggregate(name) {
-            let (aggregate, order) = self.bind_ordered_aggregate(name, call, scope, input)?;
+            let (function, order) = match name {
+                "nth_value" => self.bind_array_element(call, scope, input)?,
+                _ => self.bind_ordered_aggregate(name, call, scope, input)?,
+            };
             let window = Window::new(vec![], order).merge_into(&mut calls.windows);
-            let column = window.add_function(WindowFunction::Ordered(aggregate), &mut self.types);
+            let column = window.add_function(function, &mut self.types);
             let output = self.types.copy_column(column);
             calls
                 .window_results
                 .push((output, Aggregate { function: AggregateFunction::Min, column: Some(column) }));
             return Ok(finish_ordered_aggregate(Expr::Column(output), result_type, &self.types));
         }
-        let mut argument =
-            self.bind_aggregate_argument(name, &call.args, call.filter.as_deref(), scope, input)?;
+        let mut arguments =
+            self.bind_aggregate_arguments(name, &call.args, call.filter.as_deref(), scope, input)?;
         let mut accumulators = &mut calls.plain;
         if call.distinct && !ignores_duplicates(name) {
             let compute = |value: &Expr| self.types.compute_column(input, value.clone());
-            let column = calls
-                .distinct_arguments
-                .entry(argument.unwrap_or(build_boolean(true)))
-                .or_insert_with_key(compute);
-            (argument, accumulators) = (Some(Expr::Column(*column)), &mut calls.distinct);
+            let argument = get_distinct_argument(name, &arguments)?;
+            let column = calls.distinct_arguments.entry(argument).or_insert_with_key(compute);
+            (arguments, accumulators) = (vec![Expr::Column(*column)], &mut calls.distinct);
         }
         let accumulate = &mut |types: &mut _, function, argument| accumulators.add(types, function, argument);
-        compose_aggregate(name, argument, result_type, &mut self.types, accumulate)
+        compose_aggregate(name, &arguments, result_type, &mut self.types, accumulate)
     }
 
     /// Replaces `grouping.input` by the groups. With `sets`, the keys end with the index of the set.

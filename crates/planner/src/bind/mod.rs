@@ -7,6 +7,7 @@ mod expression;
 mod grouping;
 mod join;
 mod ordered;
+mod regression;
 mod subquery;
 mod window;
 
@@ -24,6 +25,8 @@ use plimsoll_protocol::{Result, bail};
 use tokio::runtime::Handle;
 
 pub use self::join::is_lateral;
+pub use self::regression::PAIR_AGGREGATES;
+pub use self::window::Window;
 use crate::expression::build_cast;
 use crate::relation::{ColumnId, ColumnMap, ColumnTypes, Operator, Query, Relation, Scan};
 use crate::scalar::get_engine_type;

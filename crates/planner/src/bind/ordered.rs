@@ -1,4 +1,4 @@
-//! The aggregates that need their group in order: percentiles, `mode` and `string_agg`.
+//! The aggregates that need their group in order: percentiles, `mode`, `string_agg` and `array_agg`.
 //!
 //! A window function computes the result in one row of each group, from which `min` collects it. So a group
 //! of any size is sorted externally, and never held in memory.
@@ -7,11 +7,11 @@ use arrow::datatypes::DataType;
 use datafusion::logical_expr::expr::AggregateFunctionParams;
 use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::plan::SortKey;
-use plimsoll_protocol::window::OrderedAggregate;
+use plimsoll_protocol::window::{Frame, FrameBound, OrderedAggregate, WindowFunction};
 use plimsoll_protocol::{Result, bail};
 
 use super::{Binder, Scope};
-use crate::expression::{build_bigint, build_cast, build_named_call};
+use crate::expression::{build_bigint, build_boolean, build_cast, build_conditional, build_named_call};
 use crate::relation::Relation;
 use crate::simplify::simplify_expr;
 
@@ -19,7 +19,7 @@ use crate::simplify::simplify_expr;
 const LENGTH_TYPE: DataType = DataType::Decimal128(38, 0);
 
 pub fn is_ordered_aggregate(name: &str) -> bool {
-    matches!(name, "median" | "mode" | "percentile_cont" | "percentile_disc" | "string_agg")
+    matches!(name, "median" | "mode" | "nth_value" | "percentile_cont" | "percentile_disc" | "string_agg")
 }
 
 /// Converts the window function's result to the aggregate's.
@@ -36,6 +36,38 @@ pub fn finish_ordered_aggregate(value: Expr, result_type: &DataType, types: &[Da
 }
 
 impl Binder<'_> {
+    /// Binds `(array_agg(value ORDER BY ...))[n]`, which DataFusion turns into an aggregate `nth_value`.
+    pub(super) fn bind_array_element(
+        &mut self,
+        call: &AggregateFunctionParams,
+        scope: &Scope,
+        input: &mut Relation,
+    ) -> Result<(WindowFunction, Vec<SortKey>)> {
+        let value = self
+            .bind_aggregate_arguments("array_agg", &call.args[..1], call.filter.as_deref(), scope, input)?
+            .remove(0);
+        let (false, [Expr::Literal(Scalar::Integer(number @ 1..), DataType::Int32 | DataType::Int64)]) =
+            (call.distinct, &self.bind_exprs(call.args.get(1), scope, input)?[..])
+        else {
+            bail!(
+                Unsupported,
+                "array_agg is supported only without DISTINCT, and with a positive constant subscript"
+            );
+        };
+        let column = self.types.compute_column(input, value);
+        // Rows that FILTER rejects come last, and the value breaks ties.
+        let mut order = self.bind_order(&call.order_by, scope, input)?;
+        order.push(SortKey { column, is_descending: false, nulls_first: false });
+        if let Some(filter) = &call.filter {
+            let filter = self.bind_predicate(filter, scope, &mut [input])?;
+            let is_accepted = build_conditional(filter, build_boolean(true), &self.types);
+            let column = self.types.compute_column(input, is_accepted);
+            order.insert(0, SortKey { column, is_descending: false, nulls_first: false });
+        }
+        let frame = Frame { start: FrameBound::Unbounded, end: FrameBound::Unbounded };
+        Ok((WindowFunction::NthValue { column, index: *number as u64 - 1, frame }, order))
+    }
+
     /// Returns the aggregate, and the order in which it needs the rows.
     pub(super) fn bind_ordered_aggregate(
         &mut self,
@@ -43,10 +75,10 @@ impl Binder<'_> {
         call: &AggregateFunctionParams,
         scope: &Scope,
         input: &mut Relation,
-    ) -> Result<(OrderedAggregate, Vec<SortKey>)> {
-        let value =
-            self.bind_aggregate_argument(name, &call.args[..1], call.filter.as_deref(), scope, input)?;
-        let value = value.expect("only count has no argument");
+    ) -> Result<(WindowFunction, Vec<SortKey>)> {
+        let value = self
+            .bind_aggregate_arguments(name, &call.args[..1], call.filter.as_deref(), scope, input)?
+            .remove(0);
         let value = match (name, value.get_type(&self.types)) {
             ("median" | "percentile_cont", DataType::Interval(_)) => build_cast(
                 plimsoll_expr::build_equality_key(value, &self.types),
@@ -88,7 +120,7 @@ impl Binder<'_> {
             }
             (_, None) => OrderedAggregate::PercentileContinuous { fraction: 0.5 },
         };
-        Ok((aggregate, order))
+        Ok((WindowFunction::Ordered(aggregate), order))
     }
 
     fn get_fraction(&self, name: &str, argument: Expr) -> Result<f64> {

@@ -11,17 +11,17 @@ use plimsoll_protocol::plan::{Aggregate, SortKey};
 use plimsoll_protocol::window::{Frame, FrameBound, WindowFunction, WindowSpec};
 use plimsoll_protocol::{Result, bail};
 
-use super::aggregate::{compose_aggregate, ignores_duplicates};
+use super::aggregate::{compose_aggregate, get_distinct_argument, ignores_duplicates};
 use super::{Binder, Bound, Scope};
-use crate::expression::{build_bigint, build_cast, build_predicate};
+use crate::expression::{build_bigint, build_cast, build_conditional, build_predicate};
 use crate::relation::{ColumnId, ColumnTypes, Operator, Relation};
 use crate::scalar::get_engine_type;
 use crate::simplify::get_digits;
 
 /// The functions over one PARTITION BY and ORDER BY.
 pub struct Window {
-    spec: WindowSpec,
-    outputs: Vec<ColumnId>,
+    pub spec: WindowSpec,
+    pub outputs: Vec<ColumnId>,
 }
 
 impl Window {
@@ -162,16 +162,13 @@ impl Binder<'_> {
                 bail!(Unsupported, "IGNORE NULLS is not supported");
             }
             results.push(if let WindowFunctionDefinition::AggregateUDF(_) = call.fun {
+                let filter = call.params.filter.as_deref();
+                let mut arguments =
+                    self.bind_aggregate_arguments(name, &call.params.args, filter, &scope, input)?;
                 if call.params.distinct && !ignores_duplicates(name) {
-                    bail!(Unsupported, "DISTINCT is not supported in window function {name}");
+                    let value = get_distinct_argument(name, &arguments)?;
+                    arguments = vec![self.keep_first_occurrences(value, &window.spec, frame, input)?];
                 }
-                let argument = self.bind_aggregate_argument(
-                    name,
-                    &call.params.args,
-                    call.params.filter.as_deref(),
-                    &scope,
-                    input,
-                )?;
                 let accumulate = &mut |types: &mut ColumnTypes, function, argument: Option<Expr>| {
                     let aggregate = Aggregate {
                         function,
@@ -179,7 +176,7 @@ impl Binder<'_> {
                     };
                     Expr::Column(window.add_function(WindowFunction::Aggregate { aggregate, frame }, types))
                 };
-                compose_aggregate(name, argument, &result_type, &mut self.types, accumulate)?
+                compose_aggregate(name, &arguments, &result_type, &mut self.types, accumulate)?
             } else {
                 let function = self.bind_window_function(name, &call.params, frame, &scope, input)?;
                 build_cast(
@@ -192,6 +189,29 @@ impl Binder<'_> {
         windows.into_iter().for_each(|window| window.apply(&mut relation, &[]));
         columns.extend(self.types.compute_columns(&mut relation, results));
         Ok(Bound { relation, columns, order })
+    }
+
+    /// Returns `value` in the first row of each partition that has it, and NULL in the later ones.
+    fn keep_first_occurrences(
+        &mut self,
+        value: Expr,
+        spec: &WindowSpec,
+        frame: Frame,
+        input: &mut Relation,
+    ) -> Result<Expr> {
+        let is_prefix = frame.start == FrameBound::Unbounded && !matches!(frame.end, FrameBound::Rows(_));
+        if !is_prefix {
+            bail!(
+                Unsupported,
+                "DISTINCT in a window function is supported only if the frame starts at UNBOUNDED PRECEDING, \
+                 and does not end at a ROWS offset or the current row of ROWS"
+            );
+        }
+        let column = self.types.compute_column(input, value);
+        let keys = [&spec.partition_keys[..], &[column]].concat();
+        let number = add_row_number(input, &keys, spec.order_keys.clone(), &mut self.types);
+        let is_first = build_predicate(Function::Equal, [number, build_bigint(1)]);
+        Ok(build_conditional(is_first, Expr::Column(column), &self.types))
     }
 
     fn bind_window_function(

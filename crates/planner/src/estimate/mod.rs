@@ -114,6 +114,17 @@ impl Estimator {
         self.get_column(column).distinct_count
     }
 
+    pub fn limit_distinct_count(&mut self, column: ColumnId, limit: f64) {
+        self.columns
+            .entry(column)
+            .and_modify(|column| column.distinct_count = column.distinct_count.min(limit));
+    }
+
+    /// Returns the minimum, in the units of the stored values.
+    pub fn get_lower_bound(&self, column: ColumnId) -> Option<f64> {
+        self.get_column(column).bounds.map(|(low, _)| low)
+    }
+
     pub fn get_null_fraction(&self, column: ColumnId) -> f64 {
         self.get_column(column).null_fraction
     }
@@ -181,12 +192,7 @@ impl Estimator {
             Operator::Window { outputs, .. } => {
                 self.define_unknown_columns(outputs, types, input_row_count);
                 // Ranks are mostly small, and compared with small constants.
-                outputs.iter().for_each(|column| {
-                    _ = self
-                        .columns
-                        .entry(*column)
-                        .and_modify(|column| column.distinct_count = column.distinct_count.min(10.0))
-                });
+                outputs.iter().for_each(|&column| self.limit_distinct_count(column, 10.0));
                 input_row_count
             }
             Operator::Limit { offset, count, .. } => {

@@ -1,5 +1,6 @@
 //! Rewrites of a [`Query`] that keep its result.
 
+mod buckets;
 mod columns;
 mod join_graph;
 mod join_order;
@@ -32,6 +33,14 @@ pub fn optimize_query(query: &mut Query, cost_model: &CostModel, runtime: &Handl
         narrowing::push_narrowing_exprs(relation, required, types, &mut estimator);
         reduction::Reducer { types, estimator: &mut estimator, cost_model, first_index, spools: &mut spools }
             .reduce_joins(relation, required);
+        buckets::BucketPlanner {
+            types,
+            estimator: &mut estimator,
+            cost_model,
+            first_index,
+            spools: &mut spools,
+        }
+        .rewrite_sorts(relation, required)?;
         estimator.add_shared_relation(relation.row_count);
     }
     let mut shared = (std::mem::take(&mut query.shared), shared_columns);

@@ -26,7 +26,7 @@ pub use dialect::SqlDialect;
 pub use lower::lower_expr;
 pub use plimsoll_expr::get_engine_type;
 pub use resolve::resolve_types;
-pub use syntax::rewrite_statement;
+pub use syntax::{list_arguments, rewrite_statement};
 
 /// Replaces DataFusion's scalar functions, operators and literal rules.
 pub fn configure(mut builder: SessionStateBuilder) -> SessionStateBuilder {

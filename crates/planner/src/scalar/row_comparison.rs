@@ -58,6 +58,40 @@ pub(super) fn rewrite_comparison(expr: Expr, repeated_bytes: &mut usize) -> Resu
     Ok(connect_all(&mut comparisons.collect::<Result<Vec<_>>>()?, &connective))
 }
 
+/// Applies the predicate `name` to a value, or to every field of a row.
+pub(super) fn test_fields(name: &str, operand: Expr) -> Expr {
+    let fields = match operand {
+        Expr::Tuple(fields) => fields,
+        value => vec![value],
+    };
+    connect_all(
+        &mut Vec::from_iter(fields.into_iter().map(|field| build_call(name, [field]))),
+        &BinaryOperator::And,
+    )
+}
+
+/// Returns `left IS [NOT] DISTINCT FROM right`, for values or rows.
+pub(super) fn test_distinctness(is_distinct: bool, left: Expr, right: Expr) -> Result<Expr> {
+    let (name, connective) = match is_distinct {
+        true => ("is distinct from", BinaryOperator::Or),
+        false => ("is not distinct from", BinaryOperator::And),
+    };
+    let (left, right) = match (left, right) {
+        (Expr::Tuple(left), Expr::Tuple(right)) => (left, right),
+        (left, right) => (vec![left], vec![right]),
+    };
+    check_row_lengths(&left, &right)?;
+    let tests = left.into_iter().zip(right).map(|(left, right)| build_call(name, [left, right]));
+    Ok(connect_all(&mut Vec::from_iter(tests), &connective))
+}
+
+fn check_row_lengths(left: &[Expr], right: &[Expr]) -> Result<()> {
+    if left.len() != right.len() || left.is_empty() {
+        bail!(Syntax, "unequal number of entries in row expressions");
+    }
+    Ok(())
+}
+
 /// Returns the elements of `ARRAY[a, b]` or `'{a,b}'`.
 pub(super) fn list_array_elements(expr: &Expr) -> Result<Option<Vec<Expr>>> {
     let text = match remove_parentheses(expr) {
@@ -93,9 +127,7 @@ fn connect_all(terms: &mut [Expr], connective: &BinaryOperator) -> Expr {
 
 fn compare_rows(left: &[Expr], operator: &BinaryOperator, right: &[Expr]) -> Result<Expr> {
     use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
-    if left.len() != right.len() || left.is_empty() {
-        bail!(Syntax, "unequal number of entries in row expressions");
-    }
+    check_row_lengths(left, right)?;
     let compare = |index: usize, operator: &BinaryOperator| {
         build_operation(left[index].clone(), operator.clone(), right[index].clone())
     };

@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::literals::{rewrite_interval, rewrite_number, type_output_literals};
-use super::row_comparison::rewrite_comparison;
+use super::row_comparison::{rewrite_comparison, test_distinctness, test_fields};
 use super::series::wrap_series_arguments;
 use super::sql_types::{build_cast, build_named_cast};
 
@@ -115,16 +115,16 @@ fn rewrite_expr(expr: Expr) -> Result<Expr> {
             }
         },
         Expr::UnaryOp { op: UnaryOperator::Not, expr } => negate_if(true, enclose_logic(*expr)),
-        Expr::IsNull(operand) => build_call("is null", [*operand]),
-        Expr::IsNotNull(operand) => build_call("is not null", [*operand]),
+        Expr::IsNull(operand) => test_fields("is null", *operand),
+        Expr::IsNotNull(operand) => test_fields("is not null", *operand),
         Expr::IsTrue(operand) => build_call("is true", [*operand]),
         Expr::IsFalse(operand) => build_call("is false", [*operand]),
         Expr::IsUnknown(operand) => build_call("is null", [*operand]),
         Expr::IsNotTrue(operand) => negate_if(true, build_call("is true", [*operand])),
         Expr::IsNotFalse(operand) => negate_if(true, build_call("is false", [*operand])),
         Expr::IsNotUnknown(operand) => build_call("is not null", [*operand]),
-        Expr::IsDistinctFrom(left, right) => build_call("is distinct from", [*left, *right]),
-        Expr::IsNotDistinctFrom(left, right) => build_call("is not distinct from", [*left, *right]),
+        Expr::IsDistinctFrom(left, right) => test_distinctness(true, *left, *right)?,
+        Expr::IsNotDistinctFrom(left, right) => test_distinctness(false, *left, *right)?,
         Expr::UnaryOp { op: UnaryOperator::Minus, expr: ref operand }
             if matches!(**operand, Expr::Value(ValueWithSpan { value: Value::Number(..), .. })) =>
         {
@@ -252,7 +252,7 @@ pub(super) fn get_function_name(name: &ObjectName) -> Option<String> {
 }
 
 /// Returns the arguments of a call that has only positional expressions.
-pub(super) fn list_arguments(function: &Function) -> Option<Vec<Expr>> {
+pub fn list_arguments(function: &Function) -> Option<Vec<Expr>> {
     let get_expr = |argument: &FunctionArg| match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr.clone()),
         _ => None,
@@ -284,6 +284,12 @@ fn rewrite_function(mut function: Function) -> Result<Expr> {
         "row" => Expr::Tuple(list_values()?),
         "make_interval" => build_call("make_interval", order_interval_arguments(function.args)?),
         _ => {
+            if let ("count", FunctionArguments::List(list)) = (name.as_str(), &mut function.args)
+                && let [FunctionArg::Unnamed(FunctionArgExpr::Expr(row))] = &mut list.args[..]
+                && let Expr::Tuple(fields) = row
+            {
+                *row = build_call("row key", std::mem::take(fields));
+            }
             if function.name.0.len() == 2 {
                 function.name.0.remove(0);
             }

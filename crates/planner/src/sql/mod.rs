@@ -6,6 +6,7 @@ mod limits;
 mod outputs;
 mod positions;
 mod rewrite;
+mod set_functions;
 mod subqueries;
 mod syntax;
 mod windows;

@@ -10,8 +10,8 @@ use datafusion::sql::sqlparser::ast::{self, SetExpr, TableFactor, VisitMut, Visi
 use plimsoll_protocol::{Error, Result};
 use tokio::runtime::Handle;
 
-use super::syntax::{build_select_all, convert_to_flow, normalize_name, quote_name};
-use super::{clauses, outputs, subqueries, windows};
+use super::syntax::{build_alias, build_select_all, convert_to_flow, normalize_name, quote_name};
+use super::{clauses, outputs, set_functions, subqueries, windows};
 use crate::convert_error;
 
 const SERIES_NAME: &str = "generate_series";
@@ -172,12 +172,19 @@ impl VisitorMut for Rewriter<'_> {
         ControlFlow::Continue(())
     }
 
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
+        convert_to_flow(set_functions::move_call_to_from(select))
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        convert_to_flow(set_functions::rewrite_unnest(factor))
+    }
+
     fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
         convert_to_flow(self.rewrite_select(select))
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        let build_alias = |name| ast::TableAlias { explicit: true, name, columns: vec![], at: None };
         match factor {
             TableFactor::Table { name: ast::ObjectName(parts), alias, args: None, .. } => {
                 if let [ast::ObjectNamePart::Identifier(name)] = parts.as_mut_slice()
@@ -187,16 +194,11 @@ impl VisitorMut for Rewriter<'_> {
                     alias.get_or_insert(build_alias(std::mem::replace(name, quote_name(replacement))));
                 }
             }
-            TableFactor::Table { name, alias, args: Some(_), .. }
+            TableFactor::Table { name, alias, args: Some(arguments), .. }
                 if name.to_string().eq_ignore_ascii_case(SERIES_NAME) =>
             {
-                // The function's only column has the name of its relation.
-                let alias = alias.get_or_insert(build_alias(quote_name(SERIES_NAME)));
-                if alias.columns.is_empty() {
-                    alias
-                        .columns
-                        .push(ast::TableAliasColumnDef { name: alias.name.clone(), data_type: None });
-                }
+                convert_to_flow(set_functions::check_series_arguments(arguments))?;
+                set_functions::name_only_column(alias, SERIES_NAME)
             }
             TableFactor::Derived { alias: alias @ None, .. } => {
                 *alias = Some(build_alias(quote_name(&self.generate_name())))

@@ -22,6 +22,10 @@ pub fn quote_name(name: &str) -> Ident {
     Ident::with_quote('"', name)
 }
 
+pub fn build_alias(name: Ident) -> ast::TableAlias {
+    ast::TableAlias { explicit: true, name, columns: vec![], at: None }
+}
+
 /// Returns the name of an unqualified column reference.
 pub fn get_bare_name(expr: &Expr) -> Option<String> {
     match expr {

@@ -1,0 +1,140 @@
+//! Percentiles of large groups: only the distinct values of the buckets that hold a percentile are sorted.
+
+use arrow::datatypes::DataType;
+use plimsoll_protocol::Result;
+use plimsoll_protocol::expr::{Expr, Function};
+use plimsoll_protocol::plan::{Aggregate, AggregateFunction, SortKey};
+use plimsoll_protocol::window::{OrderedAggregate, WindowFunction, WindowSpec};
+
+use super::{BucketPlanner, PRECEDING_ROWS, ROW_COUNT, UP_TO_PEERS, WHOLE_PARTITION, join_on_keys};
+use crate::bind::Window;
+use crate::expression::{build_bigint, build_conditional, build_connective, build_float, build_named_call};
+use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
+
+/// The part of the input that is expected in the bucket of one percentile.
+const BUCKET_FRACTION: f64 = 0.02;
+
+/// Returns the fraction of a percentile, and whether it is interpolated.
+fn get_percentile(function: &WindowFunction) -> Option<(f64, bool)> {
+    match *function {
+        WindowFunction::Ordered(OrderedAggregate::PercentileContinuous { fraction }) => {
+            Some((fraction, true))
+        }
+        WindowFunction::Ordered(OrderedAggregate::PercentileDiscrete { fraction }) => Some((fraction, false)),
+        _ => None,
+    }
+}
+
+impl BucketPlanner<'_> {
+    pub(super) fn can_select_percentiles(&self, spec: &WindowSpec, row_count: f64) -> bool {
+        spec.functions.iter().all(|function| get_percentile(function).is_some())
+            && self.has_buckets(spec.order_keys[0].column)
+            && self.has_large_partitions(spec, row_count)
+    }
+
+    /// Gives every row the percentiles of its partition, which serves the `min` that collects them equally.
+    pub(super) fn select_percentiles(
+        &mut self,
+        relation: &mut Relation,
+        required: &ColumnSet,
+        spec: &WindowSpec,
+        outputs: &[ColumnId],
+    ) -> Result<()> {
+        let (mut rows, renames) = self.duplicate_relation(relation, required);
+        let keys = ColumnSet::from_iter(spec.partition_keys.iter().copied());
+        let key_pairs: Vec<_> = keys.iter().map(|key| (*key, renames[key])).collect();
+        let keys: Vec<_> = key_pairs.iter().map(|pair| pair.1).collect();
+        let order = SortKey { column: renames[&spec.order_keys[0].column], ..spec.order_keys[0] };
+        let percentiles: Vec<_> = spec.functions.iter().filter_map(get_percentile).collect();
+        let [bucket_start, total] = self.keep_percentile_buckets(&mut rows, &keys, order, &percentiles)?;
+
+        let mut counts = Vec::new();
+        let count = self.add_aggregate(&mut counts, ROW_COUNT);
+        let value_keys =
+            ColumnSet::from_iter(keys.iter().copied().chain([bucket_start, total, order.column]));
+        self.add_operator(
+            &mut rows,
+            Operator::Aggregate { keys: Vec::from_iter(value_keys), aggregates: counts },
+        )?;
+        let mut window = Window::new([&keys[..], &[bucket_start]].concat(), vec![order]);
+        let count_in_bucket = self.sum_counts(&mut window, count, UP_TO_PEERS);
+        let value_end = self.bind_call("+", [&Expr::Column(bucket_start), &count_in_bucket])?;
+        self.add_window(&mut rows, &window)?;
+
+        let function = if order.is_descending { AggregateFunction::Max } else { AggregateFunction::Min };
+        let (mut aggregates, mut definitions) = (Vec::new(), Vec::new());
+        for (&percentile, &output) in percentiles.iter().zip(outputs) {
+            let (offset, indexes) = self.locate_percentile(percentile, total)?;
+            let mut values = Vec::new();
+            for index in indexes {
+                let is_reached = self.bind_call("<", [&index, &value_end])?;
+                let candidate = build_conditional(is_reached, Expr::Column(order.column), self.types);
+                let column = Some(self.compute_column(&mut rows, candidate)?);
+                values
+                    .push(Expr::Column(self.add_aggregate(&mut aggregates, Aggregate { function, column })));
+            }
+            definitions.push(match <[Expr; 2]>::try_from(values) {
+                Ok([lower, upper]) => {
+                    (output, build_named_call("interpolate", [lower, upper, offset], DataType::Float64))
+                }
+                Err(mut values) => (output, values.remove(0)),
+            });
+        }
+        self.add_operator(
+            &mut rows,
+            Operator::Aggregate { keys: [&keys[..], &[total]].concat(), aggregates },
+        )?;
+        rows.row_count = self.estimator.estimate_group_count(&keys, relation.row_count);
+        rows.add_map(definitions);
+        self.prune_columns(&mut rows, keys.iter().chain(outputs).copied().collect());
+        join_on_keys(relation, JoinKind::Left, rows, &key_pairs);
+        Ok(())
+    }
+
+    /// Filters `rows`. Returns their columns for the count of the values before their bucket, and in their partition.
+    fn keep_percentile_buckets(
+        &mut self,
+        rows: &mut Relation,
+        keys: &[ColumnId],
+        order: SortKey,
+        percentiles: &[(f64, bool)],
+    ) -> Result<[ColumnId; 2]> {
+        let required = keys.iter().copied().chain([order.column]).collect();
+        let mut histogram = self.begin_histogram(rows, &required, keys, Some(order))?;
+        let value_count = Aggregate { column: Some(order.column), ..ROW_COUNT };
+        let counts = [PRECEDING_ROWS, UP_TO_PEERS, WHOLE_PARTITION]
+            .map(|frame| self.aggregate_buckets(&mut histogram, value_count, frame));
+        let counts = self.finish_histogram(&mut histogram, counts.into())?;
+        let (start, end, total) = (Expr::Column(counts[0]), Expr::Column(counts[1]), counts[2]);
+        let mut matches = Vec::new();
+        for &percentile in percentiles {
+            for index in self.locate_percentile(percentile, total)?.1 {
+                let bounds = [self.bind_call("<=", [&start, &index])?, self.bind_call("<", [&index, &end])?];
+                matches.push(self.bind_call("and", bounds.each_ref())?);
+            }
+        }
+        let fraction = (percentiles.len() as f64 * BUCKET_FRACTION).min(1.0);
+        histogram.relation.add_filter(vec![build_connective(Function::Or, matches)]);
+        histogram.relation.row_count = (histogram.relation.row_count * fraction).max(1.0);
+        join_on_keys(rows, JoinKind::Inner, histogram.relation, &histogram.keys);
+        rows.row_count = (rows.row_count * fraction).max(1.0);
+        Ok([counts[0], total])
+    }
+
+    /// Returns a percentile's offset among `count` values, and the 0-based indexes of the values that it reads.
+    fn locate_percentile(
+        &self,
+        (fraction, is_continuous): (f64, bool),
+        count: ColumnId,
+    ) -> Result<(Expr, Vec<Expr>)> {
+        let (count, fraction, one) = (Expr::Column(count), build_float(fraction), build_bigint(1));
+        if is_continuous {
+            let offset = self.bind_call("*", [&fraction, &self.bind_call("-", [&count, &one])?])?;
+            let indexes = vec![self.bind_call("floor", [&offset])?, self.bind_call("ceil", [&offset])?];
+            return Ok((offset, indexes));
+        }
+        let offset = self.bind_call("*", [&fraction, &count])?;
+        let number = self.bind_call("greatest", [&self.bind_call("ceil", [&offset])?, &one])?;
+        Ok((offset, vec![self.bind_call("-", [&number, &one])?]))
+    }
+}

@@ -1,0 +1,67 @@
+//! The uses of `generate_series` and `unnest` that are only lists of constants.
+
+use datafusion::sql::sqlparser::ast::{self, Expr, FunctionArguments, TableFactor};
+use plimsoll_protocol::{Result, bail};
+
+use super::syntax::{build_alias, fill_template, normalize_name, quote_name, visit_own_exprs};
+use crate::scalar::list_arguments;
+
+/// Turns `SELECT f(...)` without FROM into `SELECT f FROM f(...)`. A second call stays, and is refused.
+pub fn move_call_to_from(select: &mut ast::Select) -> Result<()> {
+    let mut call = None;
+    if select.from.is_empty() && select.selection.is_none() {
+        visit_own_exprs(&mut select.projection, |expr| {
+            if let Expr::Function(function @ ast::Function { args: FunctionArguments::List(_), .. }) = expr
+                && let Some(name) =
+                    function.name.0.last().and_then(|part| part.as_ident()).map(normalize_name)
+                && matches!(name.as_str(), "generate_series" | "unnest")
+                && let (None, Some(arguments)) = (&call, list_arguments(function))
+            {
+                *expr = Expr::Identifier(quote_name(&name));
+                call = Some((name, arguments));
+            }
+        });
+    }
+    if let Some((name, arguments)) = call {
+        let template = format!("{name}({})", format_placeholders(arguments.len(), ", "));
+        select.from.push(fill_template(&template, |parser| parser.parse_table_and_joins(), &arguments)?);
+    }
+    Ok(())
+}
+
+/// Turns `unnest(ARRAY[a, b])` into `(VALUES (a), (b))`.
+pub fn rewrite_unnest(factor: &mut TableFactor) -> Result<()> {
+    let TableFactor::UNNEST { alias, array_exprs, with_offset: false, with_ordinality: false, .. } = factor
+    else {
+        return Ok(());
+    };
+    let [Expr::Array(ast::Array { elem: elements, .. })] = &array_exprs[..] else { return Ok(()) };
+    let template = format!("VALUES ({})", format_placeholders(elements.len(), "), ("));
+    let subquery = fill_template(&template, |parser| parser.parse_query(), elements)?;
+    name_only_column(alias, "unnest");
+    *factor = TableFactor::Derived { lateral: false, subquery, alias: alias.take(), sample: None };
+    Ok(())
+}
+
+pub fn check_series_arguments(arguments: &mut ast::TableFunctionArgs) -> Result<()> {
+    let mut is_constant = true;
+    visit_own_exprs(arguments, |expr| {
+        is_constant &= !matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Subquery(_))
+    });
+    if !is_constant {
+        bail!(Unsupported, "generate_series is not supported with a column or a subquery as an argument");
+    }
+    Ok(())
+}
+
+/// A function's only column has the name of its relation, which defaults to that of the function.
+pub fn name_only_column(alias: &mut Option<ast::TableAlias>, function_name: &str) {
+    let alias = alias.get_or_insert(build_alias(quote_name(function_name)));
+    if alias.columns.is_empty() {
+        alias.columns.push(ast::TableAliasColumnDef { name: alias.name.clone(), data_type: None });
+    }
+}
+
+fn format_placeholders(count: usize, separator: &str) -> String {
+    Vec::from_iter((1..=count).map(|number| format!("${number}"))).join(separator)
+}
