@@ -52,6 +52,14 @@ SELECT event_type, count(DISTINCT parcel_id), count(DISTINCT depot_id), count(*)
 SELECT depot_id, event_type, count(*), sum(dwell_seconds) FROM scan_events GROUP BY CUBE (depot_id, event_type)
 -- percentile
 SELECT depot_id, percentile_disc(0.9) WITHIN GROUP (ORDER BY dwell_seconds) FROM scan_events GROUP BY 1
+-- median
+SELECT median(CAST(parcel_id AS double precision)) FROM scan_events
+-- percentile_small_groups
+SELECT sum(middle) FROM (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY weight_grams) AS middle FROM parcels GROUP BY customer_id) t
+-- correlation
+SELECT round(CAST(corr(price, weight_grams) AS numeric(20, 12)), 8) FROM parcels
+-- distinct_rows
+SELECT count(DISTINCT (customer_id, route_id)) FROM parcels
 -- variance
 SELECT event_type, round(CAST(stddev(CAST(dwell_seconds AS double precision)) AS numeric(20, 6)), 1) FROM scan_events GROUP BY 1
 -- string_agg
@@ -60,6 +68,8 @@ SELECT max(length(levels)) FROM (SELECT string_agg(service_level, ',' ORDER BY p
 SELECT scanned_at, parcel_id FROM scan_events ORDER BY scanned_at DESC, parcel_id LIMIT 100
 -- sort_with_offset
 SELECT weight_grams, parcel_id FROM parcels ORDER BY weight_grams, parcel_id LIMIT 10 OFFSET 500000
+-- large_offset
+SELECT scanned_at, parcel_id FROM scan_events ORDER BY scanned_at, parcel_id LIMIT 10 OFFSET 5000000
 -- row_number
 SELECT count(*), max(scanned_at) FROM (SELECT scanned_at, row_number() OVER (PARTITION BY parcel_id ORDER BY scanned_at DESC) AS recency FROM scan_events) t WHERE recency = 1
 -- lag
@@ -68,3 +78,7 @@ SELECT count(*) FROM (SELECT scanned_at, lag(scanned_at) OVER (PARTITION BY parc
 SELECT sum(heaviest) FROM (SELECT max(weight_grams) OVER (PARTITION BY route_id ORDER BY parcel_id ROWS 100 PRECEDING) AS heaviest FROM parcels) t
 -- unpartitioned_window
 SELECT max(total), sum(weight_rank) FROM (SELECT sum(price) OVER (ORDER BY weight_grams) AS total, rank() OVER (ORDER BY weight_grams) AS weight_rank FROM parcels) t
+-- unpartitioned_lag
+SELECT max(parcel_id - previous) FROM (SELECT parcel_id, lag(parcel_id) OVER (ORDER BY parcel_id) AS previous FROM parcels) t
+-- partition_total
+SELECT count(*) FROM (SELECT dwell_seconds, sum(dwell_seconds) OVER (PARTITION BY depot_id) AS total FROM scan_events) t WHERE dwell_seconds * 10000::bigint > total

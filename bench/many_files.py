@@ -4,13 +4,13 @@ import argparse
 import io
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack
+from itertools import product
 from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from pyarrow import fs
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.minio import BUCKET, Minio
@@ -20,20 +20,29 @@ from harness.proxy import Proxy
 ROWS_PER_FILE = 100
 
 
-def write_table(filesystem: fs.FileSystem, root: str, partition_count: int, files_per_partition: int) -> None:
+def build_file() -> bytes:
     content = io.BytesIO()
     pq.write_table(pa.table({f"value_{index}": range(ROWS_PER_FILE) for index in range(5)}), content)
+    return content.getvalue()
 
-    def write_partition(depot: int) -> None:
-        directory = f"{root}/events/depot={depot}"
-        if isinstance(filesystem, fs.LocalFileSystem):
-            filesystem.create_dir(directory)
-        for index in range(files_per_partition):
-            with filesystem.open_output_stream(f"{directory}/part-{index:05}.parquet") as stream:
-                stream.write(content.getvalue())
 
-    with ThreadPoolExecutor(32) as executor:
-        list(executor.map(write_partition, range(partition_count)))
+def list_file_names(partition_count: int, files_per_partition: int) -> Iterator[str]:
+    for depot, index in product(range(partition_count), range(files_per_partition)):
+        yield f"data/events/depot={depot}/part-{index:05}.parquet"
+
+
+def write_copies(content: bytes, paths: Iterable[Path]) -> None:
+    for path in paths:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(content)
+
+
+def write_objects(minio: Minio, bucket_directory: Path, content: bytes, names: Iterable[str]) -> None:
+    """MinIO keeps a small object in one file, which is far faster to copy than to upload again."""
+    with minio.filesystem.open_output_stream(f"{BUCKET}/template") as stream:
+        stream.write(content)
+    stored_object = (bucket_directory / "template/xl.meta").read_bytes()
+    write_copies(stored_object, (bucket_directory / name / "xl.meta" for name in names))
 
 
 def time_query(cluster: Cluster, name: str, condition: str, file_count: int) -> None:
@@ -51,16 +60,18 @@ def main() -> None:
     parser.add_argument("--partitions", type=int, default=3000)
     parser.add_argument("--files-per-partition", type=int, default=100)
     parser.add_argument("--s3-latency-ms", type=float, help="use MinIO, with this delay on every request")
+    parser.add_argument("--skip-full-scan", action="store_true")
     options = parser.parse_args()
     partition_count, files_per_partition = options.partitions, options.files_per_partition
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        names = list_file_names(partition_count, files_per_partition)
         if options.s3_latency_ms is None:
-            write_table(fs.LocalFileSystem(), f"{directory}/data", partition_count, files_per_partition)
+            write_copies(build_file(), (directory / name for name in names))
             config = ClusterConfig(data=directory / "data", worker_count=4)
         else:
             minio = stack.enter_context(Minio(directory / "minio"))
-            write_table(minio.filesystem, f"{BUCKET}/data", partition_count, files_per_partition)
+            write_objects(minio, directory / "minio/objects" / BUCKET, build_file(), names)
             proxy = stack.enter_context(Proxy(minio.port, options.s3_latency_ms / 1000))
             environment = minio.client_environment | {"AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
             config = ClusterConfig(data=minio.get_url("data"), worker_count=4, environment=environment)
@@ -68,7 +79,8 @@ def main() -> None:
         time_query(cluster, "one partition, cold", "depot = 7", files_per_partition)
         time_query(cluster, "one partition, warm", "depot = 7", files_per_partition)
         time_query(cluster, "another partition", "depot = 8", files_per_partition)
-        time_query(cluster, "all partitions", "true", partition_count * files_per_partition)
+        if not options.skip_full_scan:
+            time_query(cluster, "all partitions", "true", partition_count * files_per_partition)
         cluster.check_memory_cap()
 
 

@@ -5,13 +5,17 @@ from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from enum import Enum
+from itertools import islice
 
 import duckdb
 import psycopg
 
-from fuzz.queries import Query, generate_query
-from harness.cluster import Endpoint
+from fuzz.queries import Query, generate_queries
+from harness.cluster import Endpoint, Row
 from harness.reference import assert_same_rows
+
+# A third of all queries have no rows. Such a query is kept only as the last of this many.
+MAX_DRAW_COUNT = 3
 
 
 class Outcome(Enum):
@@ -30,13 +34,21 @@ class Report:
     differences: list[str] = field(default_factory=list)
 
 
-def compare_query(
-    endpoint: Endpoint, reference: duckdb.DuckDBPyConnection, query: Query
-) -> tuple[Outcome, str]:
+def choose_query(reference: duckdb.DuckDBPyConnection, seed: int) -> tuple[Query, list[Row] | None]:
+    """Return the seed's first query that has rows, or else its last, and any result of the reference."""
+    for query in islice(generate_queries(seed), MAX_DRAW_COUNT):
+        try:
+            expected = reference.cursor().execute(query.sql).fetchall()
+        except duckdb.Error:
+            return query, None
+        if expected:
+            break
+    return query, expected
+
+
+def compare_query(endpoint: Endpoint, query: Query, expected: list[Row] | None) -> tuple[Outcome, str]:
     """Return the outcome, and a description of any difference."""
-    try:
-        expected = reference.cursor().execute(query.sql).fetchall()
-    except duckdb.Error:
+    if expected is None:
         return Outcome.SKIPPED, ""
     try:
         with endpoint.connect() as connection:
@@ -54,8 +66,8 @@ def compare_queries(
     endpoint: Endpoint, reference: duckdb.DuckDBPyConnection, seeds: Iterable[int], client_count: int
 ) -> Report:
     def compare_seed(seed: int) -> tuple[int, Query, Outcome, str]:
-        query = generate_query(seed)
-        return seed, query, *compare_query(endpoint, reference, query)
+        query, expected = choose_query(reference, seed)
+        return seed, query, *compare_query(endpoint, query, expected)
 
     report = Report()
     with ThreadPoolExecutor(client_count) as clients:

@@ -123,8 +123,10 @@ class ExpressionGenerator:
     def build_aggregate(self, scope: Scope, window: str = "") -> Value:
         """With `window`, an OVER clause, return an aggregate window function."""
         names = ["count(*)", "count", "sum", "avg", "min", "max", "bool_and", "bool_or"]
+        if "BETWEEN" not in window:
+            names += ["count(DISTINCT)", "sum(DISTINCT)"]
         if not window:
-            names += ["count(DISTINCT)", "sum(DISTINCT)", "percentile_disc", "string_agg"]
+            names += ["count(DISTINCT row)", "percentile_cont", "percentile_disc", "string_agg"]
         name = self.choose_feature("window" if window else "aggregate", names)
         suffix = window
         if self.draw_chance(0.15):
@@ -135,12 +137,15 @@ class ExpressionGenerator:
             {
                 "sum": (*EXACT_KINDS, Kind.FLOAT),
                 "avg": (Kind.INTEGER,),
+                "percentile_cont": (Kind.INTEGER,),
                 "bool_and": (Kind.BOOLEAN,),
                 "bool_or": (Kind.BOOLEAN,),
                 "string_agg": (Kind.TEXT,),
             }.get(function, ORDERED_KINDS)
         )
         argument = "*" if name == "count(*)" else self.build_scalar(scope, kind, 1)
+        if name == "count(DISTINCT row)":
+            argument = f"({argument}, {self.random.choice(scope).sql})"
         call = f"{function}({distinct}{argument}){suffix}"
         match function:
             case "count":
@@ -150,9 +155,11 @@ class ExpressionGenerator:
             case "avg":
                 # DuckDB's mean is a float, so the two agree only after rounding.
                 return Value(f"CAST(floor(avg({argument} % 1000){suffix} * 64) AS bigint)", kind)
-            case "percentile_disc":
+            case "percentile_cont" | "percentile_disc":
                 fraction = self.random.choice((0, 0.25, 0.5, 1))
-                return Value(f"percentile_disc({fraction}) WITHIN GROUP (ORDER BY {argument}){suffix}", kind)
+                if function == "percentile_cont":
+                    argument, kind = f"CAST({argument} % 1000 AS double precision)", Kind.FLOAT
+                return Value(f"{function}({fraction}) WITHIN GROUP (ORDER BY {argument}){suffix}", kind)
             case "string_agg":
                 return Value(
                     f"md5(string_agg(right({argument}, 3), ',' ORDER BY right({argument}, 3)){suffix})", kind
@@ -183,8 +190,12 @@ class ExpressionGenerator:
         value = self.random.choice(scope)
         match form:
             case "ranking":
-                name = self.choose_feature("window", ("rank", "dense_rank"))
-                return Value(f"{name}() OVER ({partition} ORDER BY {order})", Kind.INTEGER)
+                name = self.choose_feature("window", ("rank", "dense_rank", "percent_rank", "cume_dist"))
+                call = f"{name}() OVER ({partition} ORDER BY {order})"
+                return Value(
+                    call if name in ("rank", "dense_rank") else f"CAST(floor({call} * 4096) AS bigint)",
+                    Kind.INTEGER,
+                )
             case "whole partition":
                 return self.build_aggregate(scope, f" OVER ({partition})")
             case "running":

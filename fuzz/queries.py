@@ -1,5 +1,6 @@
 """Random queries that have exactly one right answer, as a multiset of rows."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import count
 from random import Random
@@ -38,8 +39,10 @@ class Query:
     features: set[str]
 
 
-def generate_query(seed: int) -> Query:
-    return QueryGenerator(Random(seed)).build_query()
+def generate_queries(seed: int) -> Iterator[Query]:
+    random = Random(seed)
+    while True:
+        yield QueryGenerator(random).build_query()
 
 
 def format_columns(values: Scope) -> str:
@@ -277,8 +280,14 @@ class QueryGenerator(ExpressionGenerator):
     def build_set_operation(self, left: Select, depth: int) -> Select:
         operators = [name + suffix for name in ("UNION", "INTERSECT", "EXCEPT") for suffix in ("", " ALL")]
         operator = self.choose_feature("set operation", operators)
-        source = self.build_source(max(depth - 1, 0))
-        values = [Value(self.build_scalar(source.scope, kind, 1), kind) for kind in left.kinds]
+        # Unrelated inputs rarely have a whole row in common.
+        if self.draw_chance(0.4):
+            source = self.wrap_select(left)
+            values = list(source.scope)
+            values[-1] = Value(self.build_scalar(values, values[-1].kind, 1), values[-1].kind)
+        else:
+            source = self.build_source(max(depth - 1, 0))
+            values = [Value(self.build_scalar(source.scope, kind, 1), kind) for kind in left.kinds]
         right = build_select(values, source, self.build_where(source, 0))
         row_count = left.estimated_row_count + right.estimated_row_count * operator.startswith("UNION")
         return Select(f"({left.sql}) {operator} ({right.sql})", left.kinds, row_count)
