@@ -40,5 +40,3 @@ only to a second with an access of over 100 ms, and 4 otherwise.
 - A smoothed median lags for about 20 s when all disks slow down together, in which time every one is below it. The median uses
   each disk's latest active second.
 - A wrong verdict must not cost an answer, so a restart for a slow disk is counted apart from failures.
-- The counters are the last field of the heartbeat. The previous release's coordinators ignore them, so upgrading workers
-  first works under protocol version 1.

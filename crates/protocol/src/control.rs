@@ -91,7 +91,6 @@ pub struct WorkerStatus {
     /// The worker exits when its attempts have ended.
     pub is_draining: bool,
     pub is_disk_stalled: bool,
-    /// It is last in its messages, so that a coordinator from before it was added ignores it.
     pub spill_disk: DiskCounters,
 }
 

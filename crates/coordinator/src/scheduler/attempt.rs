@@ -16,7 +16,7 @@ use super::{Directive, Effect, Scheduler};
 const MAX_FAILURE_COUNT: u32 = 4;
 /// How long a suspect's last attempt waits for those of other suspects. It then starts regardless.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(30);
-/// How often one query is restarted to avoid a slow disk. That does not count as a failure.
+/// How often one query is restarted to avoid a slow disk or a cut link. That does not count as a failure.
 const MAX_MOVE_COUNT: u32 = 3;
 /// The delay before the first retry after a storage error. It doubles with each attempt.
 const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -124,7 +124,7 @@ impl Scheduler {
         };
         match event {
             StageEvent::Failed { error, peer } => {
-                self.record_fault(from, error.kind, peer, now);
+                self.record_fault(from, &error, peer, now);
                 self.fail_attempt(attempt_id.query_id, error, now);
                 self.revisit_waiting(now);
             }
@@ -170,35 +170,37 @@ impl Scheduler {
         self.place_query(query_id, now);
     }
 
-    /// Restarts the queries that use a worker whose spill disk has become slow, without it.
-    pub(super) fn move_queries(&mut self, connection: ConnectionId, now: Duration) {
-        let address = self.membership.get_peer(connection).exchange_address;
-        for query_id in self.find_queries(|query| query.uses_worker(connection)) {
+    /// Restarts the queries that use both workers of a fault, if one of those is now left out. Otherwise each would
+    /// wait for its turn to run, and only then for a timeout of its own.
+    pub(super) fn move_queries(&mut self, workers: [ConnectionId; 2], reason: &str, now: Duration) {
+        let usable = self.membership.list_usable();
+        if workers.iter().all(|worker| usable.contains(worker)) {
+            return;
+        }
+        for query_id in self.find_queries(|query| workers.iter().all(|worker| query.uses_worker(*worker))) {
             let query = self.queries.get_mut(&query_id).expect("a found query exists");
             if query.is_running() {
                 if query.statistics.attempt_count - query.failure_count > MAX_MOVE_COUNT {
                     continue;
                 }
-                query.statistics.retry_reason = Some(format!("the spill disk of worker {address} is slow"));
+                tracing::warn!(%query_id, attempt_count = query.statistics.attempt_count, reason, "moving a query");
+                query.statistics.retry_reason = Some(reason.into());
             }
             self.place_query(query_id, now);
         }
         self.dispatch_queued(now);
     }
 
-    fn record_fault(
-        &mut self,
-        reporter: ConnectionId,
-        kind: ErrorKind,
-        peer: Option<WorkerId>,
-        now: Duration,
-    ) {
-        let suspect = match kind {
+    fn record_fault(&mut self, reporter: ConnectionId, error: &Error, peer: Option<WorkerId>, now: Duration) {
+        let suspect = match error.kind {
             ErrorKind::SpillFailure | ErrorKind::DiskFull => Some(reporter),
             _ => peer.and_then(|peer| self.membership.find_connection(peer)),
         };
         if let Some(suspect) = suspect {
             self.membership.record_fault(reporter, suspect, now);
+            if suspect != reporter {
+                self.new_cuts.insert([reporter, suspect], error.message.clone());
+            }
         }
     }
 

@@ -129,7 +129,7 @@ impl Membership {
         self.members.get_mut(&connection).map(|member| member.silent_tick_count = 0).is_some()
     }
 
-    /// Returns whether the worker is left out from now on, because its spill disk has become slow.
+    /// Returns whether the worker's spill disk has become slow, which is recorded as a fault.
     pub fn record_heartbeat(
         &mut self,
         connection: ConnectionId,
@@ -143,7 +143,7 @@ impl Membership {
         let Some(duration) = exclusion else { return false };
         tracing::warn!(address = %member.registration.peer.exchange_address, ?duration, "avoiding a slow spill disk");
         self.faults.insert((connection, connection), Fault { reported_at: now, expiry: now + duration });
-        !self.list_usable().contains(&connection)
+        true
     }
 
     pub fn is_healthy(&self, connection: ConnectionId) -> bool {

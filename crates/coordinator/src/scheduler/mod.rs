@@ -71,6 +71,9 @@ pub struct Scheduler {
     queries: BTreeMap<QueryId, Query>,
     /// How long no worker has been usable, counted in ticks.
     workerless_duration: Duration,
+    /// The error of each pair of workers that has failed to talk since the last tick. By the tick, a crash has
+    /// also closed the worker's connection, and so counts as a failure of all its queries.
+    new_cuts: BTreeMap<[ConnectionId; 2], String>,
     effects: Vec<Effect>,
 }
 
@@ -82,6 +85,7 @@ impl Scheduler {
             queue,
             queries: BTreeMap::new(),
             workerless_duration: Duration::ZERO,
+            new_cuts: BTreeMap::new(),
             effects: Vec::new(),
         }
     }
@@ -143,7 +147,12 @@ impl Scheduler {
         match message {
             WorkerMessage::Heartbeat(status) => {
                 if self.membership.record_heartbeat(connection, status, now) {
-                    self.move_queries(connection, now);
+                    let address = self.membership.get_peer(connection).exchange_address;
+                    self.move_queries(
+                        [connection; 2],
+                        &format!("the spill disk of worker {address} is slow"),
+                        now,
+                    );
                 }
                 if !self.membership.is_healthy(connection) {
                     self.revisit_waiting(now);
@@ -161,6 +170,9 @@ impl Scheduler {
     pub fn handle_tick(&mut self, now: Duration) {
         for connection in self.membership.advance_tick(now) {
             self.remove_worker(connection, "its lease expired", now);
+        }
+        for (workers, reason) in std::mem::take(&mut self.new_cuts) {
+            self.move_queries(workers, &reason, now);
         }
         self.effects.push(Effect::Send(self.membership.list_connections(), CoordinatorMessage::Heartbeat));
         self.expire_unplaceable(now);

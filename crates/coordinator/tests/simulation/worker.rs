@@ -30,6 +30,8 @@ pub struct Worker {
     pub attempts: BTreeMap<AttemptId, Attempt>,
     next_tick_time: Duration,
     spill_disk: DiskCounters,
+    /// Few attempts run at a time, so they notice a cut one after another.
+    next_cut_report_time: Duration,
 }
 
 impl Worker {
@@ -44,6 +46,7 @@ impl Worker {
             attempts: BTreeMap::new(),
             next_tick_time: environment.now,
             spill_disk: DiskCounters::default(),
+            next_cut_report_time: Duration::ZERO,
         }
     }
 
@@ -163,7 +166,12 @@ impl Worker {
             } else if let Some((cut, peer)) = cut {
                 let failure =
                     StageEvent::Failed { error: error!(ConnectionFailure, "no reply"), peer: Some(peer) };
-                Vec::from_iter(environment.has_lasted(cut, DETECTION_DURATION).then_some(failure))
+                let is_noticed = environment.has_lasted(cut, DETECTION_DURATION)
+                    && environment.now >= self.next_cut_report_time;
+                if is_noticed {
+                    self.next_cut_report_time = environment.now + DETECTION_DURATION;
+                }
+                Vec::from_iter(is_noticed.then_some(failure))
             } else if environment.has_fault(Fault::FillDisk(self.index)) {
                 vec![StageEvent::Failed { error: error!(DiskFull, "the disk is full"), peer: None }]
             } else if environment.has_fault(Fault::StoreOutage) && environment.random.random_bool(0.02) {
