@@ -249,3 +249,12 @@ def test_explain_runs_the_query_only_with_analyze(connection):
         connection.execute(f"EXPLAIN ANALYZE {sql}")
     lines = connection.execute("EXPLAIN (ANALYZE) SELECT * FROM numbers WHERE value < 1234").fetchall()
     assert any(line.startswith("Result: 1234 rows") for (line,) in lines)
+
+
+@pytest.mark.parametrize(("key", "expected"), [("value", "1.0"), ("value / 1000000", "2.0")])
+def test_explain_analyze_shows_the_skew_between_workers(connection, key, expected):
+    connection.execute("SET force_distribution = hash")
+    ranks = f"SELECT rank() OVER (PARTITION BY {key} ORDER BY value) FROM numbers"
+    sql = f"EXPLAIN ANALYZE SELECT max(rank) FROM ({ranks}) t"
+    [line] = [line for (line,) in connection.execute(sql) if line.lstrip().startswith("Window")]
+    assert f"skew: {expected}x rows" in line

@@ -97,6 +97,7 @@ impl Context {
             stripe_count: counters.stripe_count.load(Relaxed),
             role_reversal_count: counters.role_reversal_count.load(Relaxed),
             pair_count: counters.pair_count.load(Relaxed),
+            ..NodeMetrics::default()
         }
     }
 }

@@ -28,7 +28,10 @@ pub fn format_plan(plan: &QueryPlan, metrics: Option<&[Vec<NodeMetrics>]>) -> St
         let mut lines = std::mem::take(&mut formatter.lines);
         lines.push(format!("Stage {index} on {} worker{plural}: {output}", stage.width));
         let stage_metrics = metrics.and_then(|stages| stages.get(index)).into_iter().flatten();
-        lines.iter_mut().zip(stage_metrics).for_each(|(line, node)| line.push_str(&format_metrics(node)));
+        lines
+            .iter_mut()
+            .zip(stage_metrics)
+            .for_each(|(line, node)| line.push_str(&format_metrics(node, stage.width)));
         lines.rotate_right(1);
         sections.push(lines.join("\n"));
         formatter.stage_names.push(names);
@@ -197,7 +200,7 @@ fn format_output(output: &Output, names: &[String]) -> String {
 
 type FormatValue = fn(u64) -> String;
 
-fn format_metrics(metrics: &NodeMetrics) -> String {
+fn format_metrics(metrics: &NodeMetrics, worker_count: u32) -> String {
     let mut text =
         format!("  (rows: {}, CPU: {} ms", metrics.output_row_count, metrics.cpu_microseconds / 1000);
     let format_bytes = |bytes| ByteSize(bytes).to_string();
@@ -211,6 +214,15 @@ fn format_metrics(metrics: &NodeMetrics) -> String {
     ];
     for (label, value, format_value) in figures.into_iter().filter(|(_, value, _)| *value > 0) {
         _ = write!(text, ", {label}: {}", format_value(value));
+    }
+    if worker_count > 1 && metrics.output_row_count > 0 {
+        let compute_skew = |max: u64, total: u64| max as f64 * f64::from(worker_count) / total.max(1) as f64;
+        _ = write!(
+            text,
+            ", skew: {:.1}x rows and {:.1}x CPU",
+            compute_skew(metrics.max_output_row_count, metrics.output_row_count),
+            compute_skew(metrics.max_cpu_microseconds, metrics.cpu_microseconds)
+        );
     }
     text + ")"
 }

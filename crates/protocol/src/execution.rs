@@ -126,6 +126,11 @@ pub struct NodeMetrics {
     pub role_reversal_count: u64,
     /// The candidate row pairs that a join enumerated.
     pub pair_count: u64,
+    /// The figures of the busiest partition, which only [`Self::merge`] sets.
+    #[serde(skip)]
+    pub max_output_row_count: u64,
+    #[serde(skip)]
+    pub max_cpu_microseconds: u64,
 }
 
 impl NodeMetrics {
@@ -141,6 +146,8 @@ impl NodeMetrics {
             stripe_count: self.stripe_count + other.stripe_count,
             role_reversal_count: self.role_reversal_count + other.role_reversal_count,
             pair_count: self.pair_count + other.pair_count,
+            max_output_row_count: self.max_output_row_count.max(other.output_row_count),
+            max_cpu_microseconds: self.max_cpu_microseconds.max(other.cpu_microseconds),
         };
     }
 }
