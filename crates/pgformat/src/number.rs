@@ -3,7 +3,7 @@
 use std::fmt::LowerExp;
 
 /// The base of the digits of a binary `numeric`.
-pub(crate) const NUMERIC_BASE: u128 = 10_000;
+const NUMERIC_BASE: u128 = 10_000;
 pub(crate) const NUMERIC_NEGATIVE: u16 = 0x4000;
 const TEN_TO_THE_EIGHTH: u64 = 100_000_000;
 

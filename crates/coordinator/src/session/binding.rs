@@ -18,7 +18,7 @@ use plimsoll_planner::convert_error;
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::command::{Query, Statement};
-use super::resolver::{CATALOG_NAME, USER_SCHEMA};
+use super::namespace::{CATALOG_NAME, USER_SCHEMA};
 use super::saved_result::bind_result_call;
 use super::{SERVER_VERSION, Session, pg_catalog};
 

@@ -11,9 +11,10 @@ use plimsoll_store::{Catalog, Change, Definition, Relation, Role};
 
 use super::command::{Command, DropRelations, NewRelation, Query};
 use super::export::check_parquet_types;
+use super::namespace::USER_SCHEMA;
 use super::pg_catalog;
 use super::query::Execution;
-use super::resolver::{USER_SCHEMA, get_column_names};
+use super::resolver::get_column_names;
 
 fn is_view(definition: &Definition) -> bool {
     matches!(definition, Definition::View { .. })

@@ -8,7 +8,8 @@ use plimsoll_protocol::Result;
 use plimsoll_store::{Definition, Relation};
 
 use super::Session;
-use super::resolver::{CATALOG_NAME, Purpose, Resolver};
+use super::namespace::CATALOG_NAME;
+use super::resolver::{Purpose, Resolver};
 
 const OPEN_CONCURRENCY: usize = 8;
 /// PostgreSQL's first object id for users' objects.

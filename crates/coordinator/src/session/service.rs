@@ -19,7 +19,7 @@ use super::identity::Credentials;
 use super::local::LocalExecutor;
 use super::locations::Locations;
 use super::maintenance::Activity;
-use super::resolver::{CATALOG_NAME, USER_SCHEMA};
+use super::namespace::{CATALOG_NAME, USER_SCHEMA};
 use crate::{Cluster, QueryInfo};
 
 /// Longer than the interval at which a coordinator claims its live queries.

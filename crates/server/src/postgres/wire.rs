@@ -10,7 +10,7 @@ use pgwire::tokio::server::MaybeTls;
 use plimsoll_protocol::{Error, Result, bail, error};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 
-pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
+const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// The limit until the client has authenticated.
 const MAX_STARTUP_MESSAGE_BYTES: usize = 10_000;
 const READ_BYTES: usize = 8 << 10;

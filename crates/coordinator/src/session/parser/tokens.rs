@@ -7,7 +7,7 @@ use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
 use plimsoll_planner::MAX_SQL_BYTES;
 use plimsoll_protocol::{Error, Result, bail, error};
 
-use crate::session::resolver::get_relation_name;
+use crate::session::namespace::get_relation_name;
 
 pub struct Tokens<'a> {
     source: &'a str,

@@ -10,7 +10,8 @@ use clap::Args;
 use crate::cluster::{ClusterOptions, LocalCluster, add_worker_options};
 use crate::generate::{GenerateConfig, generate_data};
 use crate::listen_for_shutdown;
-use crate::sql::client::{Client, ConnectionConfig, parse_size};
+use crate::sql::client::{Client, parse_size};
+use crate::sql::connection::ConnectionConfig;
 use crate::sql::output::{Format, create_writer};
 
 const MAIN_JOB: &str = include_str!("../../../../../workload/route_day.sql");

@@ -1,7 +1,9 @@
 //! `plimsoll sql`: runs statements from an argument, from standard input or from an interactive shell.
 
 pub mod client;
+pub mod connection;
 pub mod output;
+mod parquet_output;
 
 use std::fs::Permissions;
 use std::io::{BufWriter, IsTerminal, stdin, stdout};
@@ -14,7 +16,8 @@ use rustyline::error::ReadlineError;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::{Token, Tokenizer};
 
-use self::client::{Client, ConnectionConfig};
+use self::client::Client;
+use self::connection::ConnectionConfig;
 use self::output::{Format, Output, create_writer};
 
 const HISTORY_FILE_NAME: &str = ".plimsoll_history";
