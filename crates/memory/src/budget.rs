@@ -76,7 +76,7 @@ impl CapBudget {
         let stack_bytes = 2 * MIB + thread_count * MIB / 2;
         let slack_bytes = (cap_bytes / 256).max(MIB);
         let heap_limit_bytes = cap_bytes.checked_sub(code_and_kernel_bytes + stack_bytes + slack_bytes)?;
-        let heap_metadata_bytes = cap_bytes / 80;
+        let heap_metadata_bytes = cap_bytes / 64;
         let unreserved_bytes = (cap_bytes / 32).max(10 * MIB);
         let extent_index_bytes = cap_bytes / 64;
         let scratch_bytes = (1 + thread_count) * 6 * MIB;

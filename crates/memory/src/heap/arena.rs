@@ -185,7 +185,9 @@ impl Arena {
                 start == run_start && previous.state == State::Cached && cached_count < page_count;
             let cached_count = if is_extension { cached_count } else { 0 };
             let end = start + (page_count - cached_count).next_multiple_of(HUGE_PAGE_COUNT);
-            (end <= run_start + self.tags[run_start].length as usize).then_some((
+            // Sparsely used addresses cost metadata, so this zone has few more than the limit.
+            let zone_end = ZONE_PAGE_COUNT + self.limit_bytes / PAGE_BYTES / 4 * 5;
+            (end <= zone_end.min(run_start + self.tags[run_start].length as usize)).then_some((
                 run_start,
                 start..end,
                 cached_count,
