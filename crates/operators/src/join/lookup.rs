@@ -1,22 +1,23 @@
 //! Finds the runs that a batch of hashes selects.
 //!
 //! A lookup is a chain of cache misses: the bucket, the run's start if the table has duplicates, and the row.
-//! Each link is a stage that prefetches for the next one and runs some rows ahead of it, so that misses are
-//! outstanding throughout. No branch of the common cases depends on the data.
-
-use std::hint::select_unpredictable;
+//! Each link is a stage that prefetches for the next one, and runs one block of rows ahead of it. A stage is a
+//! loop without branches, which vectorizes. Prefetches have loops of their own, because one that misses the TLB
+//! holds up the instructions after it.
 
 use arrow::buffer::NullBuffer;
 use plimsoll_page::{prefetch, vectorize};
 
-use super::layout::{MAX_COPIED_ROW_BYTES, ROW_PADDING_BYTES, Row, RowLayout};
+use super::layout::{Field, HashSplit, MAX_COPIED_ROW_BYTES, ROW_PADDING_BYTES, Row, RowLayout};
 use super::table::{Bucket, Table};
 
-/// The rows that each stage takes in turn, and by which it leads the next stage.
 const BLOCK_ROWS: usize = 32;
-const RING_LENGTH: usize = 4 * BLOCK_ROWS;
+/// The most blocks between the first stage and the last.
+const MAX_STAGE_COUNT: usize = 4;
 /// The matched rows of larger tables would leave the cache before their columns are gathered.
 const MAX_CACHED_TABLE_BYTES: usize = 8 << 20;
+/// No fingerprint has all 64 bits.
+const NO_FINGERPRINT: u64 = u64::MAX;
 
 /// The tables that one probe consults, all of one layout.
 #[derive(Clone, Copy)]
@@ -34,15 +35,29 @@ pub struct Matches<'table> {
     pub run_lengths: Option<Vec<u32>>,
 }
 
-/// A probe row whose slot is occupied.
+/// The state of the lookups of consecutive probe rows.
 #[derive(Clone, Copy)]
-struct Candidate<'table> {
-    hash: u64,
-    /// The first rows of the estimated run and of the run after it, or of the same run if there is no collision.
-    rows: [Row<'table>; 2],
-    probe_row: u32,
-    /// The estimated run times 4, plus the bucket's collision count.
-    position: u32,
+struct Block<'table> {
+    hashes: [u64; BLOCK_ROWS],
+    buckets: [&'table Bucket; BLOCK_ROWS],
+    /// [`NO_FINGERPRINT`] for a probe row whose slot is empty.
+    fingerprints: [u64; BLOCK_ROWS],
+    /// The estimated run. It is 0, like the collision count, if the slot is empty.
+    runs: [u32; BLOCK_ROWS],
+    collision_counts: [u32; BLOCK_ROWS],
+    /// The first rows of the estimated run and of the next, or of the same run if the bucket has no collision.
+    rows: [[Row<'table>; BLOCK_ROWS]; 2],
+}
+
+/// What the stages read for each row, in a form that needs few loads.
+#[derive(Clone, Copy)]
+struct Stages<'a, 'b> {
+    set: TableSet<'a>,
+    split: HashSplit,
+    stride: usize,
+    fingerprint: Field,
+    /// The directory and the first row of each table.
+    starts: &'b [(*const Bucket, Row<'a>)],
 }
 
 impl<'a> TableSet<'a> {
@@ -60,131 +75,219 @@ impl<'a> TableSet<'a> {
         validity: Option<&NullBuffer>,
         copies: Option<&'a mut Vec<u8>>,
     ) -> Matches<'a> {
+        assert!(
+            self.tables.len().is_power_of_two(),
+            "{} tables cannot be selected by bits",
+            self.tables.len()
+        );
+        let RowLayout { split, stride, fingerprint, .. } = *self.layout;
+        let starts: Vec<_> =
+            self.tables.iter().map(|table| (table.directory.as_ptr(), table.get_row(0, 0))).collect();
+        let stages = Stages { set: *self, split, stride, fingerprint, starts: &starts };
         if self.tables.iter().any(|table| !table.run_starts.is_empty()) {
-            return self.run_stages::<true>(hashes, validity, None);
+            return stages.run::<true>(hashes, validity, None);
         }
-        let stride = self.layout.stride;
         let is_large =
             self.tables.iter().map(|table| table.rows.len()).sum::<usize>() > MAX_CACHED_TABLE_BYTES;
-        let copies = copies.filter(|_| is_large && stride <= MAX_COPIED_ROW_BYTES).map(|copies| {
-            copies.resize(hashes.len() * stride + ROW_PADDING_BYTES, 0);
-            &mut copies[..]
-        });
-        self.run_stages::<false>(hashes, validity, copies)
+        let Some(copies) = copies.filter(|_| is_large && stride <= MAX_COPIED_ROW_BYTES) else {
+            return stages.run::<false>(hashes, validity, None);
+        };
+        copies.resize(hashes.len() * stride + ROW_PADDING_BYTES, 0);
+        let mut matches = stages.run::<false>(hashes, validity, Some(copies));
+        vectorize! {
+            let (start, stride) = (copies.as_ptr(), stride);
+            for (position, row) in matches.first_rows.iter_mut().enumerate() {
+                // SAFETY: `copies` holds a copy of each row and is padded. It is borrowed for as long as the tables.
+                *row = unsafe { Row::new(start.add(position * stride)) };
+            }
+        }
+        matches
     }
+}
 
-    fn run_stages<const HAS_RUNS: bool>(
-        &self,
+impl<'a> Stages<'a, '_> {
+    fn run<const HAS_RUNS: bool>(
+        self,
         hashes: &[u64],
         validity: Option<&NullBuffer>,
-        copies: Option<&'a mut [u8]>,
+        mut copies: Option<&mut [u8]>,
     ) -> Matches<'a> {
-        let valid_words: Vec<_> = validity
-            .iter()
-            .flat_map(|nulls| nulls.inner().bit_chunks().iter_padded().collect::<Vec<_>>())
-            .collect();
-        let placeholder = self.tables[0].get_row(0, 0);
-        let (mut probe_rows, mut first_rows) = (vec![0; hashes.len()], vec![placeholder; hashes.len()]);
-        let mut run_lengths = vec![0; if HAS_RUNS { hashes.len() } else { 0 }];
-        let match_count = vectorize! {
-            let (set, hashes, mut copies) = (*self, hashes, copies);
-            let (probe_rows, first_rows, run_lengths) = (&mut probe_rows[..], &mut first_rows[..], &mut run_lengths[..]);
-            let (split, stride, fingerprint) = (set.layout.split, set.layout.stride, set.layout.fingerprint);
-            let (table_shift, table_mask) = (64 - split.partition_bits, set.tables.len() - 1);
-            let get_table = |hash: u64| set.tables[(hash >> table_shift) as usize & table_mask];
-            let get_bucket = |hash: u64| &get_table(hash).directory[split.get_bucket(hash << split.partition_bits)];
-            let locate_rows = |candidate: &mut Candidate<'a>| {
-                let (table, run) = (get_table(candidate.hash), candidate.position / 4);
-                candidate.rows = [run, run + u32::from(candidate.position % 4 > 0)]
-                    .map(|run| table.get_row(if HAS_RUNS { table.get_run_start(run) } else { run as usize }, stride));
-            };
-            let last_byte = stride.max(ROW_PADDING_BYTES) - 1;
-
-            let mut ring = [Candidate { hash: 0, rows: [placeholder; 2], probe_row: 0, position: 0 }; RING_LENGTH];
-            let (mut found_count, mut located_count, mut tested_count, mut match_count) = (0, 0, 0, 0);
-            let mut buckets = [&set.tables[0].directory[0]; 2 * BLOCK_ROWS];
-            let prefetch_buckets = std::convert::identity(#[inline(always)] |buckets: &mut [&'a Bucket; 2 * BLOCK_ROWS], start: usize| {
-                let buckets = &mut buckets[start % (2 * BLOCK_ROWS)..][..BLOCK_ROWS];
-                buckets.iter_mut().zip(&hashes[start.min(hashes.len())..]).for_each(|(bucket, &hash)| *bucket = get_bucket(hash));
-                buckets.iter().for_each(|&bucket| prefetch(bucket));
-            });
-            prefetch_buckets(&mut buckets, 0);
-            for start in (0..hashes.len()).step_by(BLOCK_ROWS) {
-                let end = hashes.len().min(start + BLOCK_ROWS);
-                let valid_word = valid_words.get(start / 64).copied().unwrap_or(u64::MAX);
-                let first_found = found_count;
-                prefetch_buckets(&mut buckets, start + BLOCK_ROWS);
-                for (probe_row, &hash) in (start..).zip(&hashes[start..end]) {
-                    let (bucket, slot) = (*buckets[probe_row % (2 * BLOCK_ROWS)], split.get_slot(hash << split.partition_bits));
-                    let candidate = &mut ring[found_count % RING_LENGTH];
-                    (candidate.hash, candidate.probe_row) = (hash, probe_row as u32);
-                    candidate.position = bucket.estimate_run(slot) * 4 + bucket.get_collision_count();
-                    found_count += usize::from(bucket.has_slot(slot) & (valid_word >> (probe_row % 64) & 1 != 0));
-                }
-
-                let (lead, first_located) = (if end < hashes.len() { BLOCK_ROWS } else { 0 }, located_count);
-                if HAS_RUNS {
-                    for candidate in (first_found..found_count).map(|index| &ring[index % RING_LENGTH]) {
-                        prefetch(get_table(candidate.hash).run_starts.as_ptr().wrapping_add(candidate.position as usize / 4));
-                    }
-                }
-                located_count = located_count.max(found_count.saturating_sub(if HAS_RUNS { lead } else { 0 }));
-                (first_located..located_count).for_each(|index| locate_rows(&mut ring[index % RING_LENGTH]));
-                for [row, next_row] in (first_located..located_count).map(|index| ring[index % RING_LENGTH].rows) {
-                    prefetch(row.get_address());
-                    prefetch(next_row.get_address().wrapping_add(last_byte));
-                }
-
-                let first_match = match_count;
-                while tested_count + lead < located_count {
-                    let Candidate { hash, rows, probe_row, position } = ring[tested_count % RING_LENGTH];
-                    let expected = split.get_fingerprint(hash << split.partition_bits);
-                    let is_later = (fingerprint.read(rows[0]) < expected) & (position % 4 > 0);
-                    let (mut run, mut row) = (position / 4 + u32::from(is_later), select_unpredictable(is_later, rows[1], rows[0]));
-                    if (fingerprint.read(row) < expected) & (position % 4 > 1) {
-                        (run, row) = set.search_bucket(hash, run + 1);
-                    }
-                    (probe_rows[match_count], first_rows[match_count]) = (probe_row, row);
-                    if HAS_RUNS {
-                        let table = get_table(hash);
-                        run_lengths[match_count] = (table.get_run_start(run + 1) - table.get_run_start(run)) as u32;
-                    }
-                    match_count += usize::from(fingerprint.read(row) == expected);
-                    tested_count += 1;
-                }
-                if let Some(copies) = &mut copies {
-                    set.layout.copy_rows(&first_rows[first_match..match_count], &mut copies[first_match * stride..]);
-                }
-            }
-            if let Some(copies) = copies {
-                for (row, position) in first_rows[..match_count].iter_mut().zip(0..) {
-                    // SAFETY: `copies` holds a copy of each row and is padded. It is borrowed for as long as the tables.
-                    *row = unsafe { Row::new(copies.as_ptr().add(position * stride)) };
-                }
-            }
-            match_count
+        let mut matches = Matches {
+            probe_rows: Vec::with_capacity(hashes.len()),
+            first_rows: Vec::with_capacity(hashes.len()),
+            run_lengths: HAS_RUNS.then(|| Vec::with_capacity(hashes.len())),
         };
-        probe_rows.truncate(match_count);
-        first_rows.truncate(match_count);
-        run_lengths.truncate(match_count);
-        Matches { probe_rows, first_rows, run_lengths: HAS_RUNS.then_some(run_lengths) }
+        let valid_words: Vec<_> =
+            validity.map_or(Vec::new(), |nulls| nulls.inner().bit_chunks().iter_padded().collect());
+        let empty_block = Block {
+            hashes: [0; BLOCK_ROWS],
+            buckets: [&self.set.tables[0].directory[0]; BLOCK_ROWS],
+            fingerprints: [NO_FINGERPRINT; BLOCK_ROWS],
+            runs: [0; BLOCK_ROWS],
+            collision_counts: [0; BLOCK_ROWS],
+            rows: [[self.starts[0].1; BLOCK_ROWS]; 2],
+        };
+        vectorize! {
+            let (stages, mut blocks) = (self, [empty_block; MAX_STAGE_COUNT]);
+            let (block_count, last_stage) = (hashes.len().div_ceil(BLOCK_ROWS), 2 + usize::from(HAS_RUNS));
+            for step in 0..block_count + last_stage {
+                let get_index = |stage: usize| step.checked_sub(stage).filter(|&index| index < block_count);
+                if let Some(index) = get_index(0) {
+                    stages.locate_buckets(&mut blocks[index % MAX_STAGE_COUNT], &hashes[index * BLOCK_ROWS..]);
+                }
+                if let Some(index) = get_index(1) {
+                    stages.locate_runs::<HAS_RUNS>(&mut blocks[index % MAX_STAGE_COUNT]);
+                }
+                if let Some(index) = get_index(last_stage - 1) {
+                    stages.locate_rows::<HAS_RUNS>(&mut blocks[index % MAX_STAGE_COUNT]);
+                }
+                let Some(index) = get_index(last_stage) else { continue };
+                let (block, start) = (&mut blocks[index % MAX_STAGE_COUNT], index * BLOCK_ROWS);
+                let valid_bits = valid_words.get(start / 64).map_or(u32::MAX, |word| (word >> (start % 64)) as u32);
+                let bits = stages.compare_rows(block) & valid_bits & u32::MAX >> (start + BLOCK_ROWS).saturating_sub(hashes.len());
+                let first_match = matches.first_rows.len();
+                stages.append_matches(block, bits, start as u32, &mut matches);
+                if let Some(copies) = &mut copies {
+                    stages.set.layout.copy_rows(&matches.first_rows[first_match..], &mut copies[first_match * stages.stride..]);
+                }
+            }
+        }
+        matches
     }
 
-    /// Returns the first run from `run` on whose fingerprint is not below that of `hash`, or else the bucket's last
-    /// run, with its first row. `run` must be in the bucket.
-    #[cold]
-    fn search_bucket(self, hash: u64, mut run: u32) -> (u32, Row<'a>) {
-        let (table, layout) = (self.get_table(hash), self.layout);
-        let sort_key = hash << layout.split.partition_bits;
-        let next_bucket: Bucket = table.directory[layout.split.get_bucket(sort_key) + 1];
-        loop {
-            let row = table.get_row(table.get_run_start(run), layout.stride);
-            if layout.fingerprint.read(row) >= layout.split.get_fingerprint(sort_key)
-                || run + 1 == next_bucket.get_first_run()
-            {
-                return (run, row);
+    #[inline(always)]
+    fn get_starts(self, hash: u64) -> (*const Bucket, Row<'a>) {
+        let index = (hash >> (64 - self.split.partition_bits)) as usize & (self.starts.len() - 1);
+        // SAFETY: `find_matches` checked that the length is a power of two.
+        unsafe { *self.starts.get_unchecked(index) }
+    }
+
+    /// Starts the block with the leading `hashes`. If there are too few, it keeps older ones.
+    #[inline(always)]
+    fn locate_buckets(self, block: &mut Block<'a>, hashes: &[u64]) {
+        match hashes.first_chunk() {
+            Some(hashes) => block.hashes = *hashes,
+            None => block.hashes[..hashes.len()].copy_from_slice(hashes),
+        }
+        for (bucket, &hash) in block.buckets.iter_mut().zip(&block.hashes) {
+            let index = self.split.get_bucket(hash << self.split.partition_bits);
+            // SAFETY: every table of the layout has a bucket for each value of the bucket bits.
+            *bucket = unsafe { &*self.get_starts(hash).0.add(index) };
+        }
+        block.buckets.iter().for_each(|&bucket| prefetch(bucket));
+    }
+
+    #[inline(always)]
+    fn locate_runs<const HAS_RUNS: bool>(self, block: &mut Block<'a>) {
+        let buckets = block.buckets.map(|bucket| *bucket);
+        for (index, bucket) in buckets.into_iter().enumerate() {
+            let sort_key = block.hashes[index] << self.split.partition_bits;
+            let slot = self.split.get_slot(sort_key);
+            let is_found = bucket.has_slot(slot);
+            block.fingerprints[index] =
+                if is_found { self.split.get_fingerprint(sort_key) } else { NO_FINGERPRINT };
+            block.runs[index] = if is_found { bucket.estimate_run(slot) } else { 0 };
+            block.collision_counts[index] = if is_found { bucket.get_collision_count() } else { 0 };
+        }
+        if HAS_RUNS {
+            let get_start = |index: usize| {
+                self.set
+                    .get_table(block.hashes[index])
+                    .run_starts
+                    .as_ptr()
+                    .wrapping_add(block.runs[index] as usize)
+            };
+            std::array::from_fn::<_, BLOCK_ROWS, _>(get_start).into_iter().for_each(prefetch);
+        }
+    }
+
+    #[inline(always)]
+    fn locate_rows<const HAS_RUNS: bool>(self, block: &mut Block<'a>) {
+        for index in 0..BLOCK_ROWS {
+            let (hash, run) = (block.hashes[index], block.runs[index]);
+            let get_row = |run: u32| {
+                let position =
+                    if HAS_RUNS { self.set.get_table(hash).get_run_start(run) } else { run as usize };
+                // SAFETY: the run is in the table, or the table is empty and this is its padding.
+                unsafe {
+                    Row::new(self.get_starts(hash).1.get_address().wrapping_add(position * self.stride))
+                }
+            };
+            block.rows[0][index] = get_row(run);
+            block.rows[1][index] = get_row(run + block.collision_counts[index].min(1));
+        }
+        let last_byte = self.stride.max(ROW_PADDING_BYTES) - 1;
+        for (row, next_row) in block.rows[0].iter().zip(&block.rows[1]) {
+            prefetch(row.get_address());
+            prefetch(next_row.get_address().wrapping_add(last_byte));
+        }
+    }
+
+    /// Returns a bit for each probe row that matches, and leaves its run in `runs` and the first of `rows`.
+    #[inline(always)]
+    fn compare_rows(self, block: &mut Block<'a>) -> u32 {
+        let [first, second] = [0, 1].map(
+            #[inline(always)]
+            |choice| block.rows[choice].map(|row| self.fingerprint.read(row)),
+        );
+        let (mut match_bits, mut search_bits) = (0, 0u32);
+        for index in 0..BLOCK_ROWS {
+            let expected = block.fingerprints[index];
+            let (is_first, is_second) = (first[index] == expected, second[index] == expected);
+            block.rows[0][index] = if is_first { block.rows[0][index] } else { block.rows[1][index] };
+            block.runs[index] += u32::from(!is_first);
+            match_bits |= u32::from(is_first | is_second) << index;
+            search_bits |=
+                u32::from((second[index] < expected) & (block.collision_counts[index] > 1)) << index;
+        }
+        while search_bits != 0 {
+            let index = search_bits.trailing_zeros() as usize;
+            match_bits |= u32::from(self.search_bucket(block, index)) << index;
+            search_bits &= search_bits - 1;
+        }
+        match_bits
+    }
+
+    /// Tries the runs after the first two. Returns whether one matches.
+    #[inline(always)]
+    fn search_bucket(self, block: &mut Block<'a>, index: usize) -> bool {
+        let (hash, expected) = (block.hashes[index], block.fingerprints[index]);
+        let table = self.set.get_table(hash);
+        let end = match block.collision_counts[index] {
+            2 => block.runs[index] + 2,
+            _ => {
+                table.directory[self.split.get_bucket(hash << self.split.partition_bits) + 1].get_first_run()
             }
-            run += 1;
+        };
+        (block.runs[index] + 1..end).any(|run| {
+            let row = table.get_row(table.get_run_start(run), self.stride);
+            (block.runs[index], block.rows[0][index]) = (run, row);
+            self.fingerprint.read(row) == expected
+        })
+    }
+
+    #[inline(always)]
+    fn append_matches(self, block: &Block<'a>, bits: u32, first_probe_row: u32, matches: &mut Matches<'a>) {
+        let list_indexes = || {
+            let mut remaining_bits = bits;
+            (0..bits.count_ones()).map(move |_| {
+                let index = remaining_bits.trailing_zeros() as usize % BLOCK_ROWS;
+                remaining_bits &= remaining_bits - 1;
+                index
+            })
+        };
+        if bits == u32::MAX {
+            matches.probe_rows.extend(first_probe_row..first_probe_row + BLOCK_ROWS as u32);
+            matches.first_rows.extend_from_slice(&block.rows[0]);
+        } else {
+            matches.probe_rows.extend(list_indexes().map(|index| first_probe_row + index as u32));
+            matches.first_rows.extend(list_indexes().map(|index| block.rows[0][index]));
+        }
+        if let Some(run_lengths) = &mut matches.run_lengths {
+            run_lengths.extend(list_indexes().map(|index| {
+                let (table, run) = (self.set.get_table(block.hashes[index]), block.runs[index]);
+                (table.get_run_start(run + 1) - table.get_run_start(run)) as u32
+            }));
         }
     }
 }
