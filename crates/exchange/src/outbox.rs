@@ -33,7 +33,7 @@ use crate::transport::Hub;
 use crate::wire::ChannelId;
 
 /// The sealed bytes above which an outbox is congested. It halves along with the frame size.
-const MAX_BACKLOG_BYTES: usize = 6 * MAX_FRAME_BYTES;
+const MAX_BACKLOG_BYTES: usize = 4 * MAX_FRAME_BYTES;
 /// Staged pages are sealed once no frame has filled up for this long, plus `LINGER_PER_DESTINATION`.
 const LINGER: Duration = Duration::from_millis(50);
 const LINGER_PER_DESTINATION: Duration = Duration::from_millis(2);

@@ -13,7 +13,7 @@ use crate::segment::{Piece, Segment};
 
 /// The full frame size is this divided by the destination count, within `MIN_FRAME_BYTES..=MAX_FRAME_BYTES`.
 /// On average a destination has half a frame staged.
-const TOTAL_FRAME_BYTES: usize = 2 << 20;
+const TOTAL_FRAME_BYTES: usize = 4 << 20;
 const MIN_FRAME_BYTES: usize = 24 << 10;
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 const MAX_HALVING_COUNT: u32 = 5;

@@ -27,7 +27,7 @@ pub(crate) use receiving::InboxPoll;
 use receiving::{InboxState, IssuedGrant, Request};
 use sending::{OutboxState, ReceivedGrant};
 
-pub(crate) const MAX_FRAME_BYTES: usize = 256 << 10;
+pub(crate) const MAX_FRAME_BYTES: usize = 512 << 10;
 /// The ticks that a peer may stay silent while it owes a reply.
 pub(crate) const TIMEOUT_TICK_COUNT: u32 = 10;
 const PING_TICK_COUNT: u32 = 3;

@@ -16,7 +16,7 @@ use crate::segment::{Fragment, MAX_SEGMENT_BYTES, Payload, Segment};
 use crate::wire::{ChannelId, FrameHeader, Message};
 
 /// An inbox grants no more credit while it holds this much, in memory or on disk.
-pub(super) const WINDOW_BYTES: usize = 6 * MAX_FRAME_BYTES;
+pub(super) const WINDOW_BYTES: usize = 4 * MAX_FRAME_BYTES;
 
 /// An announcement that waits for credit.
 #[derive(Clone, Copy)]
