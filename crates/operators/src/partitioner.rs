@@ -4,7 +4,7 @@
 //! only a write buffer in memory, so that the other partitions stay whole.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use arrow::datatypes::DataType;
 use parking_lot::Mutex;
@@ -77,8 +77,12 @@ pub struct RowStatistics {
 #[derive(Default)]
 struct Partition {
     store: Mutex<PageStore>,
-    /// A copy of the store's figure that is readable without its lock.
+    /// Copies of the store's figures that are readable without its lock, whose holder may wait for the disk.
     resident_bytes: AtomicUsize,
+    row_count: AtomicU64,
+    byte_count: AtomicU64,
+    /// Held while the write buffer is being written.
+    writer: Mutex<()>,
     is_cold: AtomicBool,
 }
 
@@ -134,7 +138,8 @@ impl PartitionedPages {
 
     /// Returns the partition's row count and encoded bytes.
     pub fn get_size(&self, partition: usize) -> (u64, u64) {
-        self.access_store(partition, |store| (store.get_row_count(), store.get_byte_count()))
+        let partition = &self.partitions[partition];
+        (partition.row_count.load(Relaxed), partition.byte_count.load(Relaxed))
     }
 
     pub fn get_resident_bytes(&self, partition: usize) -> usize {
@@ -143,6 +148,10 @@ impl PartitionedPages {
 
     pub fn get_chunk(&self, partition: usize, index: usize) -> Option<Arc<Chunk>> {
         self.access_store(partition, |store| store.get_chunks().get(index).cloned())
+    }
+
+    pub fn pop_chunk(&self, partition: usize) -> Option<Arc<Chunk>> {
+        self.access_store(partition, PageStore::pop_chunk)
     }
 
     pub fn discard(&self, partition: usize) {
@@ -168,6 +177,8 @@ impl PartitionedPages {
         let mut store = partition.store.lock();
         let result = access(&mut store);
         partition.resident_bytes.store(store.get_resident_bytes(), Relaxed);
+        partition.row_count.store(store.get_row_count(), Relaxed);
+        partition.byte_count.store(store.get_byte_count(), Relaxed);
         result
     }
 
@@ -178,7 +189,7 @@ impl PartitionedPages {
         types: &[DataType],
         mut visit: impl FnMut(Batch) -> Result<()>,
     ) -> Result<()> {
-        while let Some(chunk) = self.access_store(partition, PageStore::pop_chunk) {
+        while let Some(chunk) = self.pop_chunk(partition) {
             chunk.decode(types, &mut visit)?;
         }
         Ok(())
@@ -221,16 +232,26 @@ impl PartitionedPages {
         statistics.max_row_bytes = statistics.max_row_bytes.max(pages.max_row_bytes);
     }
 
+    /// Writes the resident chunks without the store's lock, since other lanes append to it for each of their batches.
+    fn flush_write_buffer(&self, partition: usize) -> Result<()> {
+        let Some(_writer) = self.partitions[partition].writer.try_lock() else { return Ok(()) };
+        for chunk in self.access_store(partition, |store| store.list_resident_chunks()) {
+            let copy = chunk.write(&self.context.spill_space, Pages::default())?;
+            self.access_store(partition, |store| store.replace_chunk(&chunk, copy));
+        }
+        Ok(())
+    }
+
     fn append_pages(&self, partition: usize, pages: Pages) -> Result<()> {
         if pages.row_count == 0 {
             return Ok(());
         }
         let space = &self.context.spill_space;
+        let is_buffer_full = self.get_resident_bytes(partition) + pages.bytes.len() > self.write_buffer_bytes;
+        if self.is_cold(partition) && is_buffer_full && !self.context.memory.has_spare_memory() {
+            self.flush_write_buffer(partition)?;
+        }
         let is_appended = self.access_store(partition, |store| {
-            let is_buffer_full = store.get_resident_bytes() + pages.bytes.len() > self.write_buffer_bytes;
-            if self.is_cold(partition) && is_buffer_full && !self.context.memory.has_spare_memory() {
-                store.spill(space, usize::MAX)?;
-            }
             if store.get_resident_bytes() == 0 {
                 store.compact(space)?;
             }

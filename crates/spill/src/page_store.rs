@@ -64,7 +64,7 @@ impl Chunk {
     }
 
     /// Writes this resident chunk, followed by `pages`, as one extent.
-    fn write(&self, space: &SpillSpace, pages: Pages) -> Result<Self> {
+    pub fn write(&self, space: &SpillSpace, pages: Pages) -> Result<Self> {
         let parts: Vec<&[u8]> =
             self.get_buffers().iter().map(|buffer| &**buffer).chain([pages.bytes]).collect();
         Ok(Self {
@@ -110,6 +110,24 @@ impl PageStore {
 
     pub fn get_chunks(&self) -> &VecDeque<Arc<Chunk>> {
         &self.chunks
+    }
+
+    pub fn list_resident_chunks(&self) -> Vec<Arc<Chunk>> {
+        let mut missing_bytes = self.resident_bytes;
+        let chunks = self.chunks.iter().rev().take_while(|chunk| {
+            let is_needed = missing_bytes > 0;
+            missing_bytes -= chunk.get_resident_bytes();
+            is_needed
+        });
+        chunks.filter(|chunk| chunk.get_resident_bytes() > 0).cloned().collect()
+    }
+
+    /// Replaces `chunk` with its `copy` on disk, unless it has meanwhile been removed or spilled.
+    pub fn replace_chunk(&mut self, chunk: &Arc<Chunk>, copy: Chunk) {
+        if let Some(entry) = self.chunks.iter_mut().rfind(|entry| Arc::ptr_eq(entry, chunk)) {
+            self.resident_bytes -= chunk.get_resident_bytes();
+            *entry = Arc::new(copy);
+        }
     }
 
     pub fn pop_chunk(&mut self) -> Option<Arc<Chunk>> {

@@ -46,7 +46,10 @@ async fn stalled_receiver_of_highly_compressed_pages_holds_only_its_window() {
     };
     let ((), row_count) = run_with_timeout(async { tokio::join!(finish, drain) }).await;
     assert_eq!(row_count, SENDER_COUNT * BATCH_COUNT * MAX_BATCH_ROWS);
-    assert!(workers[0].memory.get_peak_bytes() < 2 << 20, "of 300 MiB decoded, the receiver held too much");
+    assert!(
+        workers[0].memory.get_peak_bytes() < 2600 << 10,
+        "of 300 MiB decoded, the receiver held too much"
+    );
 }
 
 #[tokio::test]

@@ -6,8 +6,8 @@
 //!                     +-------cold-----------+--> pair <--- cold --+
 //! ```
 //!
-//! The worker runs four pipelines in turn: into [`HashJoin`], out of [`TablePhase`], through [`ProbePhase`],
-//! and out of [`ProbePhase`], which then joins the cold [`pairs`].
+//! The worker runs pipelines in turn: into [`HashJoin`], out of [`TablePhase`], through [`ProbePhase`], and out
+//! of each of [`list_final_sources`], which join the cold partitions in [`rounds`] or as [`pairs`].
 //!
 //! A side whose own rows are emitted (outer, semi, anti, mark) is *tracked*. Its stored rows carry a last
 //! column that tells whether they have matched so far. Match state therefore survives eviction,
@@ -19,6 +19,7 @@ mod matcher;
 mod pairs;
 mod plan;
 mod resident;
+mod rounds;
 mod table;
 mod table_builder;
 
@@ -29,6 +30,7 @@ use plimsoll_page::{Batch, Partitioning};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::JoinSpec;
 pub use resident::{ProbePhase, TablePhase};
+pub use rounds::list_final_sources;
 
 use self::plan::{BUILD, JoinPlan};
 use crate::Context;

@@ -20,7 +20,7 @@ use super::matcher::Matcher;
 use super::plan::{BUILD, PROBE, get_match_flags};
 use super::table_builder::{MAX_TABLE_ROWS, TableBuilder, TableCost};
 use crate::partitioner::{PartitionedPages, Radix};
-use crate::pipeline::{Output, Step};
+use crate::pipeline::{Output, Source, Step};
 
 /// A pair that keeps more than this share of its parent is not repartitioned again.
 const MAX_SHRINK_RATIO: f64 = 0.8;
@@ -58,6 +58,7 @@ impl Pair {
 pub struct PairJoiner {
     join: Arc<HashJoin>,
     pending: Mutex<Vec<Pair>>,
+    max_row_bytes: usize,
 }
 
 /// The streamed side of a pair, between stripes.
@@ -66,18 +67,21 @@ struct StreamedRows {
     partition: usize,
 }
 
-impl PairJoiner {
-    pub fn new(join: Arc<HashJoin>) -> Self {
-        Self { join, pending: Mutex::default() }
-    }
-
-    pub fn queue_pairs(&self, pairs: impl Iterator<Item = Pair>) {
-        self.pending.lock().extend(pairs);
-    }
-
-    pub fn join_next_pair(&self, output: &mut dyn Output) -> Result<Step> {
+impl Source for PairJoiner {
+    fn step(&self, output: &mut dyn Output) -> Result<Step> {
         let pair = self.pending.lock().pop();
         pair.map_or(Ok(Step::Finished), |pair| self.join_pair(&pair, output).map(|()| Step::Continue))
+    }
+
+    fn get_max_row_bytes(&self) -> usize {
+        self.max_row_bytes
+    }
+}
+
+impl PairJoiner {
+    pub fn new(join: Arc<HashJoin>, pairs: Vec<Pair>) -> Self {
+        let max_row_bytes = pairs[0].pages.iter().map(|pages| pages.get_max_row_bytes()).sum();
+        Self { join, pending: Mutex::new(pairs), max_row_bytes }
     }
 
     fn join_pair(&self, pair: &Pair, output: &mut dyn Output) -> Result<()> {
@@ -169,7 +173,7 @@ impl PairJoiner {
                 output.yield_cpu()
             })?;
         }
-        self.queue_pairs(Pair::list_partitions(children, radix, hashed_row_count));
+        self.pending.lock().extend(Pair::list_partitions(children, radix, hashed_row_count));
         Ok(())
     }
 

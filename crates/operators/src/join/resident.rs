@@ -17,21 +17,20 @@ use super::HashJoin;
 use super::layout::RowLayout;
 use super::lookup::TableSet;
 use super::matcher::Matcher;
-use super::pairs::{Pair, PairJoiner};
 use super::plan::{BUILD, PROBE, RowUse};
 use super::table::Table;
 use super::table_builder::{MAX_TABLE_ROWS, TableBuilder, TableCost};
 use crate::partitioner::PartitionedPages;
 use crate::pipeline::{Operator, Output, Source, Step};
 
-struct ResidentTable {
-    table: Table,
+pub(super) struct ResidentTable {
+    pub table: Table,
     reservation: Reservation,
 }
 
-/// A join whose build input has ended.
+/// The tables of the first pass over the probe input, or of one later [round](super::rounds).
 pub struct ProbePhase {
-    join: Arc<HashJoin>,
+    pub(super) join: Arc<HashJoin>,
     layout: RowLayout,
     max_build_row_bytes: usize,
     /// By partition. `None` for a cold one.
@@ -39,17 +38,14 @@ pub struct ProbePhase {
     /// Stands in for the tables of cold partitions.
     empty_table: Table,
     /// Held while a table changes hands, so that each is either written out or finished, exactly once.
-    handover: Mutex<Handover>,
-    probe_pages: Arc<PartitionedPages>,
-    pairs: PairJoiner,
+    evicted: Mutex<EvictedTables>,
+    pub(super) probe_pages: Arc<PartitionedPages>,
+    /// Whether the tables are of a later round. Their rows may then have matched in an earlier one.
+    is_reloaded: bool,
 }
 
-#[derive(Default)]
-struct Handover {
-    /// Evicted tables that are not yet written out, with their partitions.
-    evicted: Vec<(usize, Arc<ResidentTable>)>,
-    are_pairs_queued: bool,
-}
+/// Evicted tables that are not yet written out, with their partitions.
+type EvictedTables = Vec<(usize, Arc<ResidentTable>)>;
 
 /// The source that converts resident partitions to tables. It emits nothing.
 pub struct TablePhase {
@@ -61,31 +57,45 @@ pub struct TablePhase {
 
 impl TablePhase {
     pub fn new(join: Arc<HashJoin>) -> Arc<Self> {
-        let (context, pages, partition_count) =
-            (&join.context, &join.build_pages, join.radix.get_partition_count());
-        let statistics = pages.get_statistics();
-        let mut row_counts: Vec<_> = (0..partition_count).map(|index| pages.get_size(index).0).collect();
-        let (_, &mut median_row_count, _) = row_counts.select_nth_unstable(partition_count / 2);
+        let (context, partition_count) = (&join.context, join.radix.get_partition_count());
+        let mut order: Vec<_> = (0..partition_count).collect();
+        order.sort_by_key(|&partition| join.build_pages.is_cold(partition));
+        // Write buffers are a consumer of their own, so that they can displace tables.
+        let reservation = context.memory.create_reservation(Usage::State);
+        let probe_pages = PartitionedPages::with_reservation(context, partition_count, reservation);
+        probe_pages.make_all_cold();
+        Self::create(join, probe_pages, order, false)
+    }
+
+    /// Loads as many of the cold `partitions` as fit.
+    pub(super) fn reload(
+        join: Arc<HashJoin>,
+        probe_pages: Arc<PartitionedPages>,
+        partitions: Vec<usize>,
+    ) -> Arc<Self> {
+        Self::create(join, probe_pages, partitions, true)
+    }
+
+    fn create(
+        join: Arc<HashJoin>,
+        probe_pages: Arc<PartitionedPages>,
+        order: Vec<usize>,
+        is_reloaded: bool,
+    ) -> Arc<Self> {
+        let statistics = join.build_pages.get_statistics();
+        let mut row_counts: Vec<_> =
+            order.iter().map(|&partition| join.build_pages.get_size(partition).0).collect();
+        let (_, &mut median_row_count, _) = row_counts.select_nth_unstable(order.len() / 2);
         let layout =
             join.plan.create_layout(BUILD, &statistics.ranges, join.radix.get_used_bits(), median_row_count);
-        let mut order: Vec<_> = (0..partition_count).collect();
-        order.sort_by_key(|&partition| pages.is_cold(partition));
-
-        // Write buffers are a consumer of their own, so that they can displace tables.
-        let probe_pages = PartitionedPages::with_reservation(
-            context,
-            partition_count,
-            context.memory.create_reservation(Usage::State),
-        );
-        probe_pages.make_all_cold();
-        let probe_phase = context.register_holder(ProbePhase {
+        let probe_phase = join.context.register_holder(ProbePhase {
             empty_table: TableBuilder::with_capacity(&layout, 0).finish(RowUse::Read),
             layout,
             max_build_row_bytes: statistics.max_row_bytes,
-            tables: Mutex::new(vec![None; partition_count]),
-            handover: Mutex::default(),
+            tables: Mutex::new(vec![None; join.radix.get_partition_count()]),
+            evicted: Mutex::default(),
             probe_pages,
-            pairs: PairJoiner::new(join.clone()),
+            is_reloaded,
             join: join.clone(),
         });
         Arc::new(Self { probe_phase, order, next_index: AtomicUsize::new(0) })
@@ -125,7 +135,10 @@ impl Source for TablePhase {
             || 2 * cost.get_total_bytes() < join.context.memory.get_uncontested_bytes();
         let reservations = if is_possible && is_worthwhile { self.reserve_table(index, cost)? } else { None };
         let Some((mut reservation, _temporary)) = reservations else {
-            return pages.spill_partition(partition).map(|()| Step::Continue);
+            if !self.probe_phase.is_reloaded {
+                pages.spill_partition(partition)?;
+            }
+            return Ok(Step::Continue);
         };
         let mut builder = TableBuilder::with_capacity(layout, row_count as usize);
         pages.drain_batches(partition, &side.types, |batch| {
@@ -144,11 +157,29 @@ impl Source for TablePhase {
 }
 
 impl ProbePhase {
+    /// Returns the table of each partition, or `None` for a cold one.
+    pub(super) fn list_tables(&self) -> Vec<Option<Arc<ResidentTable>>> {
+        self.tables.lock().clone()
+    }
+
+    pub(super) fn create_matcher<'a>(&'a self, tables: &'a [&'a Table]) -> Matcher<'a> {
+        Matcher {
+            plan: &self.join.plan,
+            hashed_side: BUILD,
+            tables: TableSet { layout: &self.layout, tables },
+            max_hashed_row_bytes: self.max_build_row_bytes,
+            counters: &self.join.context.counters,
+        }
+    }
+
+    pub(super) fn try_write_evicted_tables(&self) -> Result<()> {
+        self.evicted.try_lock().map_or(Ok(()), |mut evicted| self.write_evicted_tables(&mut evicted))
+    }
+
     /// Writes out the evicted tables that no probe holds any longer.
-    fn write_evicted_tables(&self, handover: &mut Handover) -> Result<()> {
+    fn write_evicted_tables(&self, evicted: &mut EvictedTables) -> Result<()> {
         let pages = &self.join.build_pages;
-        for (partition, resident) in
-            handover.evicted.extract_if(.., |(_, resident)| Arc::get_mut(resident).is_some())
+        for (partition, resident) in evicted.extract_if(.., |(_, resident)| Arc::get_mut(resident).is_some())
         {
             pages.spill_partition(partition)?;
             resident.table.scan(
@@ -187,17 +218,12 @@ impl ProbePhase {
         )))
     }
 
-    /// Removes any one resident table. When none is left, queues the cold pairs instead.
+    /// Removes any one resident table.
     fn take_table(&self) -> Result<Option<Arc<ResidentTable>>> {
-        let handover = &mut *self.handover.lock();
-        self.write_evicted_tables(handover)?;
-        assert!(handover.evicted.is_empty(), "a probe outlived the probe input");
-        let resident = self.tables.lock().iter_mut().find_map(Option::take);
-        if resident.is_none() && !std::mem::replace(&mut handover.are_pairs_queued, true) {
-            let pages = [self.probe_pages.clone(), self.join.build_pages.clone()];
-            self.pairs.queue_pairs(Pair::list_partitions(pages, self.join.radix, u64::MAX));
-        }
-        Ok(resident)
+        let evicted = &mut *self.evicted.lock();
+        self.write_evicted_tables(evicted)?;
+        assert!(evicted.is_empty(), "a probe outlived the probe input");
+        Ok(self.tables.lock().iter_mut().find_map(Option::take))
     }
 }
 
@@ -206,23 +232,14 @@ impl Operator for ProbePhase {
         let (plan, side) = (&self.join.plan, &self.join.plan.sides[PROBE]);
         let batch = side.add_match_column(batch);
         let hashes = side.hash_keys(&batch);
-        let resident = self.tables.lock().clone();
+        let resident = self.list_tables();
         let tables: Vec<_> = resident
             .iter()
             .map(|resident| resident.as_ref().map_or(&self.empty_table, |resident| &resident.table))
             .collect();
-        let matcher = Matcher {
-            plan,
-            hashed_side: BUILD,
-            tables: TableSet { layout: &self.layout, tables: &tables },
-            max_hashed_row_bytes: self.max_build_row_bytes,
-            counters: &self.join.context.counters,
-        };
-        let batch = matcher.match_batch(batch, &hashes, output)?;
+        let batch = self.create_matcher(&tables).match_batch(batch, &hashes, output)?;
         let is_cold: Vec<_> = resident.into_iter().map(|resident| resident.is_none()).collect();
-        if let Some(mut handover) = self.handover.try_lock() {
-            self.write_evicted_tables(&mut handover)?;
-        }
+        self.try_write_evicted_tables()?;
         match self.store_cold_rows(&batch, &hashes, &is_cold)? {
             Some(is_finished) if side.is_tracked() => {
                 plan.emit_rows(PROBE, &batch.filter_rows(&is_finished)?, output)
@@ -236,24 +253,24 @@ impl Operator for ProbePhase {
     }
 }
 
-/// Emits the rest of the join once the probe input has ended.
+/// Releases the tables once they have met all their probe rows, and emits what the join owes for their own rows.
 impl Source for ProbePhase {
     fn step(&self, output: &mut dyn Output) -> Result<Step> {
         let (plan, side) = (&self.join.plan, &self.join.plan.sides[BUILD]);
-        if let Some(resident) = self.take_table()? {
-            if side.is_tracked() {
-                let select = |is_matched| plan.is_row_emitted(BUILD, is_matched);
-                resident
-                    .table
-                    .scan(&self.layout, side, select, |batch| plan.emit_rows(BUILD, &batch, output))?;
-            }
-            return Ok(Step::Continue);
+        let emit = |batch| plan.emit_rows(BUILD, &batch, output);
+        let Some(resident) = self.take_table()? else {
+            let null_key_partition = self.join.radix.get_partition_count();
+            return self
+                .join
+                .build_pages
+                .drain_batches(null_key_partition, &side.types, emit)
+                .map(|()| Step::Finished);
+        };
+        if side.is_tracked() {
+            let select = |is_matched| self.is_reloaded || plan.is_row_emitted(BUILD, is_matched);
+            resident.table.scan(&self.layout, side, select, emit)?;
         }
-        let null_key_partition = self.join.radix.get_partition_count();
-        self.join
-            .build_pages
-            .drain_batches(null_key_partition, &side.types, |batch| plan.emit_rows(BUILD, &batch, output))?;
-        self.pairs.join_next_pair(output)
+        Ok(Step::Continue)
     }
 
     fn get_max_row_bytes(&self) -> usize {
@@ -267,11 +284,11 @@ impl Revocable for ProbePhase {
     }
 
     fn revoke(&self, bytes: usize) {
-        let Some(mut handover) = self.handover.try_lock() else { return };
-        let get_evicted_bytes = |handover: &Handover| {
-            handover.evicted.iter().map(|(_, resident)| resident.reservation.get_bytes()).sum::<usize>()
+        let Some(mut evicted) = self.evicted.try_lock() else { return };
+        let get_evicted_bytes = |evicted: &EvictedTables| {
+            evicted.iter().map(|(_, resident)| resident.reservation.get_bytes()).sum::<usize>()
         };
-        while get_evicted_bytes(&handover) < bytes {
+        while get_evicted_bytes(&evicted) < bytes {
             let victim = self
                 .tables
                 .lock()
@@ -280,8 +297,8 @@ impl Revocable for ProbePhase {
                 .rev()
                 .find_map(|(partition, table)| Some((partition, table.take()?)));
             let Some(victim) = victim else { break };
-            handover.evicted.push(victim);
+            evicted.push(victim);
         }
-        self.join.context.move_revoked_rows(|| self.write_evicted_tables(&mut handover));
+        self.join.context.move_revoked_rows(|| self.write_evicted_tables(&mut evicted));
     }
 }

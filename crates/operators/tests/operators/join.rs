@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
-use plimsoll_operators::join::{HashJoin, TablePhase};
+use plimsoll_operators::join::{HashJoin, TablePhase, list_final_sources};
 use plimsoll_protocol::execution::NodeMetrics;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::{JoinColumn, JoinKey, JoinSpec, RowOutput};
@@ -167,7 +167,9 @@ impl Case {
                 batches = harness
                     .push_batches(&*table_phase.probe_phase, &build_batches(random, &self.types, &self.probe))
                     .unwrap();
-                batches.extend(harness.drain_source(&*table_phase.probe_phase).unwrap());
+                for source in list_final_sources(table_phase.probe_phase.clone()) {
+                    batches.extend(harness.drain_source(&*source).unwrap());
+                }
             }
         }
         let description = format!("seed {seed}, {mode:?}, {:?}, {spec:?}", self.types);

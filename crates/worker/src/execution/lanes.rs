@@ -12,19 +12,19 @@ use plimsoll_operators::pipeline::{OPERATOR_SCRATCH_BYTES, Output, SOURCE_SCRATC
 use plimsoll_page::decode_batches;
 use plimsoll_protocol::execution::StageEvent;
 use plimsoll_protocol::plan::{ScanId, StageId};
-use plimsoll_protocol::{ErrorKind, Result, bail, error};
+use plimsoll_protocol::{ErrorKind, Result, error};
 use plimsoll_scan::{ScanOutcome, Scanner, SplitProgress};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use super::AttemptState;
-use super::pipeline::{Lane, Pipeline, ignore_closed_output};
+use super::pipeline::{Lane, Pipeline, build_closed_error, ignore_closed_output};
 use crate::scheduler::{TaskKind, TaskSpec};
 
 /// A task that could go on ends after this much CPU time, so that its scratch can go to a more urgent one.
 const TASK_DURATION: Duration = Duration::from_millis(10);
-/// How often a query that is not favoured checks whether it has become so.
-const FAVOUR_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// How often a lane that is held back checks whether it may go on.
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// One run of a pipeline.
 pub struct Lanes {
@@ -76,8 +76,20 @@ impl Lanes {
     }
 
     pub async fn run_inbox(self: Arc<Self>, inbox: Arc<Inbox>, types: Arc<[DataType]>) -> Result<()> {
-        self.run_lanes(self.attempt.config.thread_count, |lane| self.run_inbox_lane(lane, &inbox, &types))
-            .await
+        let (lanes, ended) = (&self, CancellationToken::new());
+        let run_lane = async |lane| {
+            // The extra lane costs a partial aggregation's table, so it starts only once there are writes to overlap.
+            while lane >= lanes.attempt.config.thread_count
+                && lanes.attempt.spill_space.get_query_written_bytes() == 0
+            {
+                if ended.run_until_cancelled(tokio::time::sleep(POLL_INTERVAL)).await.is_none() {
+                    return Ok(());
+                }
+            }
+            let _guard = ended.drop_guard_ref();
+            lanes.run_inbox_lane(lane, &inbox, &types).await
+        };
+        self.run_lanes(self.source_context.lane_count, |lane| run_lane(lane)).await
     }
 
     async fn run_inbox_lane(
@@ -123,7 +135,7 @@ impl Lanes {
         let attempt = &self.attempt;
         loop {
             while !attempt.client.memory.is_favoured() {
-                self.wait_unless_stopped(tokio::time::sleep(FAVOUR_POLL_INTERVAL)).await?;
+                self.wait_unless_stopped(tokio::time::sleep(POLL_INTERVAL)).await?;
             }
             self.wait_for_credit().await?;
             (attempt.report)(StageEvent::SplitRequested(scan));
@@ -163,7 +175,7 @@ impl Lanes {
         let lanes: Vec<_> = (0..lane_count).map(|lane| run_lane(lane).map(stop_if_closed)).collect();
         try_join_all(lanes).await?;
         if self.stopped.is_cancelled() {
-            bail!(OutputClosed, "the pipeline needs no more rows");
+            return Err(build_closed_error());
         }
         Ok(())
     }
@@ -202,9 +214,6 @@ impl Lanes {
     }
 
     async fn wait_unless_stopped<T>(&self, future: impl Future<Output = T>) -> Result<T> {
-        match self.stopped.run_until_cancelled(future).await {
-            Some(value) => Ok(value),
-            None => bail!(OutputClosed, "the pipeline needs no more rows"),
-        }
+        self.stopped.run_until_cancelled(future).await.ok_or_else(build_closed_error)
     }
 }

@@ -9,7 +9,7 @@ use plimsoll_operators::Context;
 use plimsoll_operators::pipeline::{OPERATOR_SCRATCH_BYTES, OVERSIZE_ROW_COPIES, Operator, Output};
 use plimsoll_page::format::MAX_PAGE_BYTES;
 use plimsoll_page::{Batch, MAX_BATCH_ROWS};
-use plimsoll_protocol::{ErrorKind, Result, bail};
+use plimsoll_protocol::{Error, ErrorKind, Result, error};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
@@ -19,6 +19,10 @@ use crate::scheduler::Task;
 /// How long a task waits for credit while it keeps another from starting. After that it spills its output.
 const CREDIT_TIMEOUT: Duration = Duration::from_millis(250);
 const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub fn build_closed_error() -> Error {
+    error!(OutputClosed, "the pipeline needs no more rows")
+}
 
 /// Treats the end of a pipeline whose rows are no longer needed as a success.
 pub fn ignore_closed_output(result: Result<()>) -> Result<()> {
@@ -212,7 +216,7 @@ impl Output for ChainOutput<'_, '_> {
     fn yield_cpu(&mut self) -> Result<()> {
         // Only the source is interrupted: it precedes whichever LIMIT has closed.
         if self.is_source && self.state.lane.stopped.is_cancelled() {
-            bail!(OutputClosed, "the pipeline needs no more rows");
+            return Err(build_closed_error());
         }
         self.state.lane.task.yield_cpu()
     }

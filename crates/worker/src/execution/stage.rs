@@ -10,7 +10,7 @@ use plimsoll_memory::Usage;
 use plimsoll_operators::Context;
 use plimsoll_operators::aggregate::{CompleteAggregate, PartialAggregate};
 use plimsoll_operators::hot_keys::HotKeyRouter;
-use plimsoll_operators::join::{HashJoin, TablePhase};
+use plimsoll_operators::join::{HashJoin, TablePhase, list_final_sources};
 use plimsoll_operators::pipeline::{Operator, SOURCE_SCRATCH_BYTES, Source};
 use plimsoll_operators::sort::{KeySampler, RangePartitioner, Sort};
 use plimsoll_operators::spool::Spool;
@@ -344,6 +344,9 @@ impl<'a> StageRunner<'a> {
         let table_phase = TablePhase::new(join);
         self.create_lanes(context, &build_pipeline).run_source(table_phase.clone()).await?;
         self.run_node(probe, &output.prepend(Link::new(table_phase.probe_phase.clone(), context))).await?;
-        self.create_lanes(context, output).run_source(table_phase.probe_phase.clone()).await
+        for source in list_final_sources(table_phase.probe_phase.clone()) {
+            self.create_lanes(context, output).run_source(source).await?;
+        }
+        Ok(())
     }
 }
