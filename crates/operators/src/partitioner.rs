@@ -33,8 +33,13 @@ pub struct Radix {
 
 impl Radix {
     pub fn for_row_count(context: &Context, row_count: u64) -> Self {
+        Self::for_partition_count(context, row_count / TARGET_PARTITION_ROWS)
+    }
+
+    /// Returns a radix of about `count` partitions, as far as the pool allows.
+    pub fn for_partition_count(context: &Context, count: u64) -> Self {
         let max_partition_count = context.memory.get_pool_capacity_bytes() as u64 / MIN_PARTITION_BYTES;
-        let bits = (row_count / TARGET_PARTITION_ROWS).min(max_partition_count).next_power_of_two().ilog2();
+        let bits = count.min(max_partition_count).next_power_of_two().ilog2();
         Self { skipped_bits: 0, bits: bits.clamp(MIN_PARTITION_BITS, MAX_PARTITION_BITS), depth: 0 }
     }
 

@@ -1,5 +1,6 @@
 //! A column reduced to its physical representation, so that kernels specialize by width and not by type.
 
+use std::hint::select_unpredictable;
 use std::ops::{BitXor, Range};
 use std::sync::Arc;
 
@@ -13,6 +14,16 @@ use crate::vectorize;
 
 /// The longest string that an Arrow view holds inline.
 pub const MAX_INLINE_LENGTH: usize = 12;
+
+/// By length, the bits of a string's leading bytes.
+static INLINE_MASKS: [u128; MAX_INLINE_LENGTH + 1] = {
+    let (mut masks, mut length) = ([0; _], 0);
+    while length < masks.len() {
+        masks[length] = (1 << (8 * length)) - 1;
+        length += 1;
+    }
+    masks
+};
 
 /// The signed integer of one physical width.
 pub trait Integer: ArrowNativeType + Ord + Into<i128> + BitXor<Output = Self> + bytemuck::Pod {
@@ -337,6 +348,32 @@ impl Strings {
         self.iterate_lengths().sum()
     }
 
+    /// Appends the first `lengths[row]` bytes of each of `rows`.
+    pub(crate) fn copy_prefixes(&self, rows: &[u32], lengths: &[i32], output: &mut Vec<u8>) {
+        // A copy of constant size needs no call. The next string overwrites its excess.
+        const COPY_BYTES: usize = 32;
+        let (views, buffers) = (&self.0.views()[..], self.0.data_buffers());
+        let mut end = output.len();
+        output.resize(
+            end + rows.iter().map(|&row| lengths[row as usize] as usize).sum::<usize>() + COPY_BYTES,
+            0,
+        );
+        for row in rows.iter().map(|&row| row as usize) {
+            let (view, length, target) = (views[row], lengths[row] as usize, &mut output[end..]);
+            if length <= MAX_INLINE_LENGTH && view as u32 as usize <= MAX_INLINE_LENGTH {
+                target[..16].copy_from_slice(&(view >> 32).to_le_bytes());
+            } else {
+                let source = &buffers[(view >> 64) as u32 as usize][(view >> 96) as usize..];
+                match source.first_chunk::<COPY_BYTES>().filter(|_| length <= COPY_BYTES) {
+                    Some(block) => target[..COPY_BYTES].copy_from_slice(block),
+                    None => target[..length].copy_from_slice(&source[..length]),
+                }
+            }
+            end += length;
+        }
+        output.truncate(end);
+    }
+
     fn into_array(self, data_type: &DataType, nulls: Option<NullBuffer>) -> ArrayRef {
         let (views, buffers, _) = self.0.into_parts();
         assert!(
@@ -348,11 +385,13 @@ impl Strings {
         if data_type == &DataType::BinaryView {
             return Arc::new(array);
         }
-        let is_inline_ascii = |view: &u128| {
-            (*view as u32 as usize > MAX_INLINE_LENGTH)
-                | (view & (0x8080_8080_8080_8080_8080_8080 << 32) == 0)
+        let get_inline_bits = |&view: &u128| {
+            let bits = (view >> 64) as u64 | view as u64 >> 32;
+            if view as u32 as usize <= MAX_INLINE_LENGTH { bits } else { 0 }
         };
-        let is_ascii = array.views().iter().fold(true, |all, view| all & is_inline_ascii(view))
+        let is_ascii = vectorize!(array.views().iter().map(get_inline_bits).fold(0, |any, bits| any | bits))
+            & 0x8080_8080_8080_8080
+            == 0
             && array.data_buffers().iter().all(|buffer| buffer.is_ascii());
         if is_ascii {
             // SAFETY: every inline and buffered byte is ASCII, so every string is valid UTF-8.
@@ -361,6 +400,20 @@ impl Strings {
             Arc::new(array.to_string_view().expect("text values are valid UTF-8"))
         }
     }
+}
+
+/// Returns the view of `bytes[..length]`, which if it is long is also at `offset` in buffer 0.
+#[inline(always)]
+fn build_view(bytes: &[u8], length: usize, offset: usize) -> u128 {
+    let head = bytes.first_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [0; 16];
+        padded[..bytes.len()].copy_from_slice(bytes);
+        padded
+    });
+    let head = u128::from_le_bytes(head);
+    let inline_content = head & INLINE_MASKS[length.min(MAX_INLINE_LENGTH)];
+    let reference = u128::from(head as u32) | (offset as u128) << 64;
+    length as u128 | select_unpredictable(length <= MAX_INLINE_LENGTH, inline_content, reference) << 32
 }
 
 /// Builds [`Strings`] by copying each value.
@@ -382,21 +435,25 @@ impl StringsBuilder {
     /// Appends `bytes[..length]`. It is faster if `bytes` continues for at least 16 bytes.
     #[inline]
     pub fn push_prefix(&mut self, bytes: &[u8], length: usize) {
-        let value = &bytes[..length];
-        let head = bytes.first_chunk().copied().unwrap_or_else(|| {
-            let mut padded = [0; 16];
-            padded[..bytes.len()].copy_from_slice(bytes);
-            padded
-        });
-        let head = u128::from_le_bytes(head);
-        let content = if length <= MAX_INLINE_LENGTH {
-            head & ((1 << (8 * length)) - 1)
-        } else {
-            let offset = self.data.len();
+        let (value, offset) = (&bytes[..length], self.data.len());
+        if length > MAX_INLINE_LENGTH {
             self.data.extend_from_slice(value);
-            u128::from(head as u32) | (offset as u128) << 64
-        };
-        self.views.push(length as u128 | content << 32);
+        }
+        self.views.push(build_view(bytes, length, offset));
+    }
+
+    /// Appends the consecutive strings of `lengths` at the start of `bytes`, with one copy.
+    pub(crate) fn push_consecutive(&mut self, bytes: &[u8], lengths: &[i32]) {
+        let (data_start, mut start) = (self.data.len(), 0);
+        self.views.extend(lengths.iter().map(|&length| {
+            let (offset, length) = (start, length as u32 as usize);
+            start += length;
+            build_view(&bytes[offset..], length, data_start + offset)
+        }));
+        let content = &bytes[..start];
+        if lengths.iter().fold(0, |max, &length| max.max(length)) > MAX_INLINE_LENGTH as i32 {
+            self.data.extend_from_slice(content);
+        }
     }
 
     /// # Panics
@@ -404,7 +461,7 @@ impl StringsBuilder {
     pub fn finish(mut self) -> Values {
         assert!(i32::try_from(self.data.len()).is_ok(), "strings of one batch exceed 2 GiB");
         self.data.shrink_to_fit();
-        // SAFETY: `push_prefix` gives each view its length, its zero-padded content or its prefix, and an
+        // SAFETY: `build_view` gives each view its length, its zero-padded content or its prefix, and an
         // offset into buffer 0, which the assertion above keeps within 32 bits.
         let array =
             unsafe { BinaryViewArray::new_unchecked(self.views.into(), [Buffer::from_vec(self.data)], None) };

@@ -86,16 +86,15 @@ fn decode_strings(
     for page in pages {
         lengths.clear();
         page.read_values(validity, &mut lengths)?;
-        let mut bytes = page.bytes;
-        let content = page.read_bytes(lengths.iter().map(|&length| length as u32 as usize).sum())?;
-        let needs_validation = data_type == &DataType::Utf8View && !content.is_ascii();
-        for length in lengths.iter().map(|&length| length as usize) {
-            if needs_validation && str::from_utf8(&bytes[..length]).is_err() {
+        let bytes = page.bytes;
+        let mut content = page.read_bytes(lengths.iter().map(|&length| length as u32 as usize).sum())?;
+        if data_type == &DataType::Utf8View && !content.is_ascii() {
+            let mut strings = lengths.iter().filter_map(|&length| content.split_off(..length as usize));
+            if strings.any(|string| str::from_utf8(string).is_err()) {
                 bail!(DataCorrupted, "page holds text that is not valid UTF-8");
             }
-            builder.push_prefix(bytes, length);
-            bytes = &bytes[length..];
         }
+        builder.push_consecutive(bytes, &lengths);
     }
     Ok(builder.finish())
 }

@@ -140,9 +140,7 @@ impl ColumnEncoder {
             integers => pack(integers, rows, base, width, output),
             strings => {
                 pack(&self.lengths, rows, base, width, output);
-                for &row in rows {
-                    output.extend_from_slice(&strings.get_bytes(row as usize)[..self.lengths[row as usize] as usize]);
-                }
+                strings.copy_prefixes(rows, &self.lengths, output);
             },
         )
     }

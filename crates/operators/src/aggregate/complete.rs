@@ -4,19 +4,23 @@
 //! cannot grow is flushed to the partition's packed pages, which are several times smaller and can spill.
 //! When the input ends, a partition that never flushed is emitted as it is. Any other is merged in a new
 //! table, and is repartitioned with further hash bits if that table does not fit.
+//!
+//! Tables that have outgrown the cache without collapsing rows gain nothing. While memory is spare, the input
+//! then goes straight to the pages, so that each row meets only one partition's table, in cache.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, new_null_array};
 use arrow::datatypes::{DataType, Decimal128Type};
 use parking_lot::Mutex;
 use plimsoll_memory::Revocable;
-use plimsoll_page::{Batch, Partitioning};
+use plimsoll_page::{Batch, Partitioning, encode_batch};
 use plimsoll_protocol::plan::{AggregateFunction, AggregateSpec};
 use plimsoll_protocol::{Result, bail, error};
 
 use super::bypass::convert_to_state_rows;
+use super::slots::BLOCK_ROWS;
 use super::table::{GroupTable, GrowthLimits};
 use super::{Grouping, revoke_tables};
 use crate::Context;
@@ -27,6 +31,12 @@ use crate::pipeline::{Operator, Output, Source, Step};
 const MAX_PAGES_TO_TABLES_RATIO: usize = 4;
 /// The tables of an overflowing aggregation take this fraction of the pool.
 const OVERFLOWING_POOL_DIVISOR: usize = 4;
+/// The groups of one partition at which its table is about the size of a core's cache.
+const TARGET_PARTITION_GROUPS: u64 = 25_000;
+/// Larger tables are bypassed if they have under `MIN_REDUCTION` rows a group.
+const MAX_CACHED_BYTES: usize = 8 << 20;
+const MIN_REDUCTION: usize = 2;
+const MAX_RISKED_BYTES: usize = 256 << 20;
 /// Enough for one block of rows of any width.
 const MIN_TABLE_BYTES: usize = plimsoll_page::MAX_BATCH_BYTES;
 
@@ -39,11 +49,28 @@ pub struct CompleteAggregate {
     pages: Arc<PartitionedPages>,
     /// Whether the groups are known or expected not to fit in tables, which then leave most memory to pages.
     is_overflowing: AtomicBool,
+    estimated_row_count: u64,
+    phase: Mutex<Phase>,
+    /// The rows of the last merge that ended, in the high half, and its groups.
+    last_merge_counts: AtomicU64,
     has_input: AtomicBool,
     max_row_bytes: AtomicUsize,
     /// After the input has ended, the next table to emit or flush.
     next_table: AtomicUsize,
     pending_merges: Mutex<Vec<Merge>>,
+}
+
+/// Where input rows go.
+enum Phase {
+    /// To tables that still fit in the cache.
+    Cached {
+        row_count: usize,
+    },
+    /// To the pages. Once memory is short, tables are worth their lookups for the spilling that they may save.
+    Bypassed {
+        max_page_bytes: usize,
+    },
+    Uncached,
 }
 
 /// One partition of state rows that may repeat a group.
@@ -58,10 +85,11 @@ impl CompleteAggregate {
         context: &Arc<Context>,
         spec: &AggregateSpec,
         input_types: &[DataType],
+        estimated_row_count: u64,
         estimated_group_count: u64,
     ) -> Arc<Self> {
         let grouping = Arc::new(Grouping::new(spec.clone(), input_types.to_vec()));
-        let radix = Radix::for_row_count(context, estimated_group_count);
+        let radix = Radix::for_partition_count(context, estimated_group_count / TARGET_PARTITION_GROUPS);
         let pool_bytes = context.memory.get_pool_capacity_bytes();
         // The margin leaves room for the pages that a flush writes before it frees its table.
         let limits = GrowthLimits { margin_bytes: pool_bytes / 16, ..GrowthLimits::NONE };
@@ -76,6 +104,9 @@ impl CompleteAggregate {
             grouping,
             pages: PartitionedPages::new(context, radix.get_partition_count()),
             is_overflowing: AtomicBool::new(expected_bytes > pool_bytes),
+            estimated_row_count,
+            phase: Mutex::new(Phase::Cached { row_count: 0 }),
+            last_merge_counts: AtomicU64::new(0),
             has_input: AtomicBool::new(false),
             max_row_bytes: AtomicUsize::new(0),
             next_table: AtomicUsize::new(0),
@@ -85,6 +116,41 @@ impl CompleteAggregate {
 
     fn flush_table(&self, partition: usize, table: &mut GroupTable) -> Result<()> {
         table.flush(|batch| self.pages.append_batch(partition, &batch))
+    }
+
+    /// Returns whether `batch` should go straight to the pages.
+    fn should_bypass(&self, batch: &Batch) -> bool {
+        let (memory, phase) = (&self.context.memory, &mut *self.phase.lock());
+        match *phase {
+            Phase::Cached { row_count } if self.get_revocable_bytes() <= MAX_CACHED_BYTES => {
+                *phase = Phase::Cached { row_count: row_count + batch.row_count }
+            }
+            Phase::Cached { row_count } => {
+                let Some(table) = self.tables[0].try_lock() else { return false };
+                let row_bytes = encode_batch(batch).get_all().bytes.len() / batch.row_count.max(1);
+                let input_bytes = (self.estimated_row_count as usize).saturating_mul(row_bytes);
+                let free_bytes = memory.get_uncontested_bytes();
+                let max_page_bytes = match self.grouping.has_string_key() {
+                    _ if input_bytes < free_bytes / 3 * 2 => free_bytes,
+                    // Lookups of strings cost most, so for them some memory is staked on the estimate being high.
+                    true => (free_bytes / 3).min(MAX_RISKED_BYTES),
+                    false => 0,
+                };
+                let is_collapsing = row_count >= MIN_REDUCTION * table.get_group_count() * self.tables.len();
+                *phase = if is_collapsing || max_page_bytes == 0 {
+                    Phase::Uncached
+                } else {
+                    Phase::Bypassed { max_page_bytes }
+                };
+            }
+            Phase::Bypassed { max_page_bytes }
+                if self.pages.get_revocable_bytes() > max_page_bytes || !memory.has_spare_memory() =>
+            {
+                *phase = Phase::Uncached
+            }
+            Phase::Bypassed { .. } | Phase::Uncached => {}
+        }
+        matches!(phase, Phase::Bypassed { .. })
     }
 
     /// Aggregates a batch whose rows are in the order of `partitioning`.
@@ -152,8 +218,11 @@ impl CompleteAggregate {
     fn merge_partition(&self, merge: Merge, output: &mut dyn Output) -> Result<()> {
         let scratch_bytes = 2 * self.context.table_scratch_bytes + 4 * merge.pages.get_max_row_bytes();
         let row_count = merge.pages.get_size(merge.partition).0;
-        let limits =
-            GrowthLimits { scratch_bytes, expected_group_count: row_count as usize, ..GrowthLimits::NONE };
+        // Partitions are alike, so the last one tells how many of this one's rows are distinct.
+        let last_counts = self.last_merge_counts.load(Relaxed);
+        let distinct_share = f64::from(last_counts as u32) / f64::from((last_counts >> 32) as u32);
+        let expected_group_count = (row_count as f64 * (1.2 * distinct_share).min(1.0)) as usize + BLOCK_ROWS;
+        let limits = GrowthLimits { scratch_bytes, expected_group_count, ..GrowthLimits::NONE };
         let (mut table, mut key_words) =
             (GroupTable::new(&self.merging, &self.context.reservation, limits), Vec::new());
         let mut children: Option<(Arc<PartitionedPages>, Radix)> = None;
@@ -193,7 +262,10 @@ impl CompleteAggregate {
             }
             output.yield_cpu()
         })?;
-        let Some(children) = children else { return table.flush(|batch| self.emit_groups(batch, output)) };
+        let Some(children) = children else {
+            self.last_merge_counts.store(row_count << 32 | table.get_group_count() as u64, Relaxed);
+            return table.flush(|batch| self.emit_groups(batch, output));
+        };
         table.flush(|batch| repartition(&children, batch))?;
         let (pages, radix) = children;
         let merges = (0..radix.get_partition_count()).map(|partition| Merge {
@@ -242,6 +314,12 @@ impl Operator for CompleteAggregate {
     fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
         self.has_input.store(true, Relaxed);
         self.max_row_bytes.fetch_max(batch.bound_row_bytes(), Relaxed);
+        if self.should_bypass(&batch) {
+            return convert_to_state_rows(&self.grouping, &batch, |batch| {
+                self.pages
+                    .append_partitioned(&batch, &self.radix.partition_rows(&self.merging.hash_keys(&batch)))
+            });
+        }
         let partitioning = self.radix.partition_rows(&self.grouping.hash_keys(&batch));
         self.update_tables(&batch.take_rows(partitioning.get_all_rows())?, &partitioning, output.get_lane())
     }

@@ -7,6 +7,7 @@
 mod accumulator;
 mod bypass;
 mod complete;
+mod direct;
 mod interner;
 mod keys;
 mod partial;
@@ -17,7 +18,7 @@ use arrow::datatypes::DataType;
 pub use complete::CompleteAggregate;
 use parking_lot::Mutex;
 pub use partial::PartialAggregate;
-use plimsoll_page::{Batch, Column};
+use plimsoll_page::{Batch, Column, Strings};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::{AggregateFunction, AggregateSpec};
 
@@ -46,6 +47,10 @@ impl Grouping {
 
     fn get_key_types(&self) -> &[DataType] {
         &self.output_types[..self.spec.keys.len()]
+    }
+
+    fn has_string_key(&self) -> bool {
+        self.get_key_types().iter().any(Strings::is_string_type)
     }
 
     fn hash_keys(&self, batch: &Batch) -> Vec<u64> {

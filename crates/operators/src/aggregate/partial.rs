@@ -3,9 +3,7 @@
 //! Each lane has a table that starts cache-sized. When it fills, the lane doubles it if rows are collapsing
 //! moderately, flushes it if they are collapsing well, and otherwise bypasses it for a while. During a bypass
 //! a sketch counts distinct keys, which reveals a group count that a larger table could hold.
-//!
-//! While the keys are integers in small ranges, the table is direct. When they outgrow it, it is flushed and
-//! widened, or, if it is large and has paid off, reused for the ranges that the input has moved on to.
+//! Integer keys in small ranges get a [direct](super::direct) table instead.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -13,11 +11,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use arrow::datatypes::DataType;
 use parking_lot::Mutex;
 use plimsoll_memory::Revocable;
-use plimsoll_page::{Batch, Column, Strings, ValueRange};
+use plimsoll_page::Batch;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::AggregateSpec;
 
 use super::bypass::convert_to_state_rows;
+use super::direct::DirectPolicy;
 use super::table::{GroupTable, GrowthLimits};
 use super::{Grouping, revoke_tables};
 use crate::Context;
@@ -29,10 +28,6 @@ const INITIAL_SLOT_BYTES: usize = 4 << 20;
 const MIN_REDUCTION: f64 = 2.0;
 /// Above this many rows a group, a larger table would save little.
 const AMPLE_REDUCTION: f64 = 12.0;
-/// Beyond this size, a direct table is reused if possible rather than widened.
-const AMPLE_DIRECT_BYTES: usize = 8 << 20;
-/// The most slots of a direct table for each row so far, and if it is larger than ample, for each group.
-const MAX_DIRECT_SPARSITY: usize = 8;
 const INITIAL_BYPASS_ROWS: usize = 1 << 21;
 const MAX_BYPASS_ROWS: usize = 1 << 25;
 
@@ -52,9 +47,8 @@ struct Lane {
     /// `Some` during a bypass.
     sketch: Option<DistinctSketch>,
     bypass_row_count: usize,
-    total_row_count: usize,
-    /// Bounds on the keys in the table, until it is known that no direct table suits them.
-    key_ranges: Option<Vec<ValueRange>>,
+    /// `None` if a key is a string.
+    direct_policy: Option<DirectPolicy>,
 }
 
 impl PartialAggregate {
@@ -70,9 +64,7 @@ impl PartialAggregate {
                 row_count: 0,
                 sketch: None,
                 bypass_row_count: INITIAL_BYPASS_ROWS,
-                total_row_count: 0,
-                key_ranges: (!grouping.get_key_types().iter().any(Strings::is_string_type))
-                    .then(|| vec![ValueRange::EMPTY; spec.keys.len()]),
+                direct_policy: (!grouping.has_string_key()).then(DirectPolicy::default),
             })
         };
         let lanes = (0..context.lane_count).map(create_lane).collect();
@@ -89,43 +81,6 @@ impl PartialAggregate {
     /// Returns the most slot bytes that one lane should hold.
     fn get_max_slot_bytes(&self) -> usize {
         self.context.memory.get_pool_capacity_bytes() / (2 * self.lanes.len())
-    }
-
-    /// Leaves the lane with a direct table that covers `keys`, or with a hash table.
-    fn choose_table(&self, lane: &mut Lane, keys: &[Column], output: &mut dyn Output) -> Result<()> {
-        let Some(mut ranges) = lane.key_ranges.take() else { return Ok(()) };
-        let batch_ranges: Vec<_> = keys.iter().map(Column::compute_range).collect();
-        ranges.iter_mut().zip(&batch_ranges).for_each(|(range, other)| range.include(other));
-        let table = &mut lane.table;
-        if table.try_move_ranges(&ranges) {
-            lane.key_ranges = Some(ranges);
-            return Ok(());
-        }
-        let (slot_count, bytes) = table.measure_direct_slots(&ranges).unwrap_or((usize::MAX, usize::MAX));
-        let (old_slot_count, group_count) = (table.get_direct_slot_count(), table.get_group_count());
-        let is_ample = bytes > AMPLE_DIRECT_BYTES.min(self.get_max_slot_bytes());
-        let has_paid_off =
-            lane.row_count as f64 >= AMPLE_REDUCTION * old_slot_count.unwrap_or(usize::MAX) as f64;
-        if is_ample && has_paid_off {
-            lane.row_count = 0;
-            table.recycle(|batch| output.emit(batch))?;
-            if table.try_move_ranges(&batch_ranges) {
-                lane.key_ranges = Some(batch_ranges);
-                return Ok(());
-            }
-        }
-        let is_possible = !is_ample
-            || (bytes <= self.get_max_slot_bytes() && slot_count <= MAX_DIRECT_SPARSITY * group_count);
-        let is_direct = is_possible && slot_count <= MAX_DIRECT_SPARSITY * lane.total_row_count;
-        if is_direct || old_slot_count.is_some() {
-            lane.row_count = 0;
-            table.flush(|batch| output.emit(batch))?;
-        }
-        if is_direct {
-            table.make_direct(&ranges);
-        }
-        lane.key_ranges = is_possible.then_some(ranges);
-        Ok(())
     }
 
     fn bypass_table(&self, lane: &mut Lane, batch: &Batch, output: &mut dyn Output) -> Result<()> {
@@ -171,8 +126,18 @@ impl Operator for PartialAggregate {
         self.max_row_bytes.fetch_max(batch.bound_row_bytes(), Relaxed);
         let input = self.grouping.prepare_input(&batch);
         let (mut rows, mut key_words) = (0..batch.row_count, Vec::new());
-        lane.total_row_count += batch.row_count;
-        self.choose_table(lane, &input.keys, output)?;
+        if let Some(policy) = lane.direct_policy.as_mut().filter(|_| lane.sketch.is_none()) {
+            let emit = |batch| output.emit(batch);
+            if policy.prepare_table(
+                &mut lane.table,
+                &input.keys,
+                batch.row_count,
+                self.get_max_slot_bytes(),
+                emit,
+            )? {
+                lane.row_count = 0;
+            }
+        }
         while lane.sketch.is_none() {
             let start = rows.start;
             lane.table.update(&input, &mut rows, &mut key_words)?;
@@ -180,9 +145,12 @@ impl Operator for PartialAggregate {
             if rows.is_empty() {
                 return Ok(());
             }
-            // A hash table can make do with less memory.
-            lane.key_ranges = None;
-            if lane.table.get_direct_slot_count().is_some() {
+            if let Some(policy) =
+                lane.direct_policy.as_mut().filter(|_| lane.table.get_direct_slot_count().is_some())
+            {
+                if policy.tolerate_refusal() {
+                    break;
+                }
                 lane.row_count = 0;
                 lane.table.flush(|batch| output.emit(batch))?;
             } else if lane.table.get_group_count() > 0 {

@@ -140,14 +140,16 @@ impl Slots {
             }
             prefetch_slots(words, groups, stride);
 
-            // Most keys are in their first slot. The others wait for the next slot's line without branching.
+            // Most keys are in their first slot. The others are listed without branching, and wait for the next lines.
             let (mut retries, mut retry_count) = ([0u16; BLOCK_ROWS], 0);
             for (index, (&group, key)) in groups.iter().zip(keys.chunks_exact(word_count)).enumerate() {
-                let slot = &words[group as usize..];
-                let is_missed = !is_equal(slot, key);
-                prefetch(slot.as_ptr().wrapping_add(usize::from(is_missed & (slot[0] != 0)) * (2 * stride - 1)));
                 retries[retry_count % BLOCK_ROWS] = index as u16;
-                retry_count += usize::from(is_missed);
+                retry_count += usize::from(!is_equal(&words[group as usize..], key));
+            }
+            for offset in retries[..retry_count].iter().map(|&index| groups[usize::from(index)] as usize) {
+                let step = if words[offset] == 0 { 0 } else { stride.max(CACHE_LINE_WORDS) };
+                prefetch(words.as_ptr().wrapping_add(offset + step));
+                prefetch(words.as_ptr().wrapping_add(offset + 2 * step));
             }
 
             let mut inserted_count = 0;

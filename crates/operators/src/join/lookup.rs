@@ -5,6 +5,8 @@
 //! loop without branches, which vectorizes. Prefetches have loops of their own, because one that misses the TLB
 //! holds up the instructions after it.
 
+use std::hint::select_unpredictable;
+
 use arrow::buffer::NullBuffer;
 use plimsoll_page::{prefetch, vectorize};
 
@@ -179,7 +181,8 @@ impl<'a> Stages<'a, '_> {
 
     #[inline(always)]
     fn locate_runs<const HAS_RUNS: bool>(self, block: &mut Block<'a>) {
-        let buckets = block.buckets.map(|bucket| *bucket);
+        let mut buckets = [Bucket::default(); BLOCK_ROWS];
+        buckets.iter_mut().zip(&block.buckets).for_each(|(copy, &bucket)| *copy = *bucket);
         for (index, bucket) in buckets.into_iter().enumerate() {
             let sort_key = block.hashes[index] << self.split.partition_bits;
             let slot = self.split.get_slot(sort_key);
@@ -226,19 +229,26 @@ impl<'a> Stages<'a, '_> {
     /// Returns a bit for each probe row that matches, and leaves its run in `runs` and the first of `rows`.
     #[inline(always)]
     fn compare_rows(self, block: &mut Block<'a>) -> u32 {
-        let [first, second] = [0, 1].map(
-            #[inline(always)]
-            |choice| block.rows[choice].map(|row| self.fingerprint.read(row)),
-        );
-        let (mut match_bits, mut search_bits) = (0, 0u32);
+        let [mut first, mut second] = [[0; BLOCK_ROWS]; 2];
         for index in 0..BLOCK_ROWS {
-            let expected = block.fingerprints[index];
-            let (is_first, is_second) = (first[index] == expected, second[index] == expected);
-            block.rows[0][index] = if is_first { block.rows[0][index] } else { block.rows[1][index] };
-            block.runs[index] += u32::from(!is_first);
-            match_bits |= u32::from(is_first | is_second) << index;
+            first[index] = self.fingerprint.read(block.rows[0][index]);
+            second[index] = self.fingerprint.read(block.rows[1][index]);
+        }
+        let (mut first_bits, mut match_bits, mut search_bits) = (0u32, 0u32, 0u32);
+        for index in 0..BLOCK_ROWS {
+            let (expected, bit) = (block.fingerprints[index], 1 << index);
+            first_bits |= if first[index] == expected { bit } else { 0 };
+            match_bits |= if second[index] == expected { bit } else { 0 };
             search_bits |=
-                u32::from((second[index] < expected) & (block.collision_counts[index] > 1)) << index;
+                if (second[index] < expected) & (block.collision_counts[index] > 1) { bit } else { 0 };
+        }
+        match_bits |= first_bits;
+        let [rows, next_rows] = &mut block.rows;
+        for index in 0..BLOCK_ROWS {
+            let (row, next_row, is_first) =
+                (rows[index], next_rows[index], first[index] == block.fingerprints[index]);
+            rows[index] = select_unpredictable(is_first, row, next_row);
+            block.runs[index] += u32::from(!is_first);
         }
         while search_bits != 0 {
             let index = search_bits.trailing_zeros() as usize;

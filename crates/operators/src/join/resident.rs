@@ -53,6 +53,7 @@ pub struct TablePhase {
     /// The partitions, resident ones first.
     order: Vec<usize>,
     next_index: AtomicUsize,
+    median_cost_bytes: usize,
 }
 
 impl TablePhase {
@@ -83,11 +84,12 @@ impl TablePhase {
         is_reloaded: bool,
     ) -> Arc<Self> {
         let statistics = join.build_pages.get_statistics();
-        let mut row_counts: Vec<_> =
-            order.iter().map(|&partition| join.build_pages.get_size(partition).0).collect();
-        let (_, &mut median_row_count, _) = row_counts.select_nth_unstable(order.len() / 2);
+        let mut sizes: Vec<_> = order.iter().map(|&partition| join.build_pages.get_size(partition)).collect();
+        let (_, &mut (median_row_count, median_bytes), _) = sizes.select_nth_unstable(order.len() / 2);
         let layout =
             join.plan.create_layout(BUILD, &statistics.ranges, join.radix.get_used_bits(), median_row_count);
+        let median_cost_bytes =
+            TableCost::compute(&layout, median_row_count as usize, median_bytes as usize).get_total_bytes();
         let probe_phase = join.context.register_holder(ProbePhase {
             empty_table: TableBuilder::with_capacity(&layout, 0).finish(RowUse::Read),
             layout,
@@ -98,7 +100,7 @@ impl TablePhase {
             is_reloaded,
             join: join.clone(),
         });
-        Arc::new(Self { probe_phase, order, next_index: AtomicUsize::new(0) })
+        Arc::new(Self { probe_phase, order, next_index: AtomicUsize::new(0), median_cost_bytes })
     }
 
     /// Reserves a partition's table and the temporary memory to build it, spilling later partitions for them.
@@ -122,17 +124,23 @@ impl TablePhase {
 
 impl Source for TablePhase {
     fn step(&self, output: &mut dyn Output) -> Result<Step> {
+        let (join, layout) = (&self.probe_phase.join, &self.probe_phase.layout);
+        // As a round fills memory, its lanes leave one by one, so that their temporary memory goes to tables.
+        let needed_bytes = (output.get_lane() + 1) * self.median_cost_bytes;
+        if self.probe_phase.is_reloaded && join.context.memory.get_uncontested_bytes() < needed_bytes {
+            return Ok(Step::Finished);
+        }
         let index = self.next_index.fetch_add(1, Relaxed);
         let Some(&partition) = self.order.get(index) else { return Ok(Step::Finished) };
-        let (join, layout) = (&self.probe_phase.join, &self.probe_phase.layout);
         let (side, pages) = (&join.plan.sides[BUILD], &join.build_pages);
         let (row_count, byte_count) = pages.get_size(partition);
         let cost = TableCost::compute(layout, row_count as usize, byte_count as usize);
         let is_possible = row_count <= MAX_TABLE_ROWS
             && cost.get_total_bytes() < join.context.memory.get_pool_capacity_bytes();
         // A cold partition is worth loading only if the memory is spare.
+        let margin_factor = if self.probe_phase.is_reloaded { 1 } else { 2 };
         let is_worthwhile = !pages.is_cold(partition)
-            || 2 * cost.get_total_bytes() < join.context.memory.get_uncontested_bytes();
+            || margin_factor * cost.get_total_bytes() < join.context.memory.get_uncontested_bytes();
         let reservations = if is_possible && is_worthwhile { self.reserve_table(index, cost)? } else { None };
         let Some((mut reservation, _temporary)) = reservations else {
             if !self.probe_phase.is_reloaded {

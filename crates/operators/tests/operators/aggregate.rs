@@ -2,8 +2,10 @@
 
 use std::cmp::Ordering;
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::array::{AsArray, Int64Array};
+use arrow::datatypes::{DataType, Int64Type};
 use plimsoll_expr::evaluate_constant;
 use plimsoll_operators::aggregate::{CompleteAggregate, PartialAggregate};
 use plimsoll_page::{Batch, hash_rows, mix};
@@ -132,7 +134,7 @@ impl Case {
             batches.retain(|batch| batch.row_count > 0);
             (types, spec) = (spec.get_output_types(&types), spec.build_merge_spec());
         }
-        let complete = CompleteAggregate::new(&harness.context, &spec, &types, 0);
+        let complete = CompleteAggregate::new(&harness.context, &spec, &types, 0, 0);
         harness.push_batches(&*complete, &batches)?;
         harness.drain_source(&*complete)
     }
@@ -245,6 +247,65 @@ fn bypasses_the_partial_table_when_groups_do_not_repeat() {
         .unwrap();
     assert!(early.iter().map(|batch| batch.row_count).sum::<usize>() > 200_000);
     case.check(Mode::Roomy, true, 400);
+}
+
+/// The first key drifts through zero and far beyond any direct table, jumps back, and late in the input becomes NULL.
+#[test]
+fn groups_by_small_integer_ranges_that_move() {
+    const ROW_COUNT: i128 = 300_000;
+    let key_types = [DataType::Int64, DataType::Int16];
+    std::thread::scope(|scope| {
+        for (mode, seed) in MODES.into_iter().zip(450..) {
+            let mut case = Case::draw(
+                &mut StdRng::seed_from_u64(seed),
+                &key_types,
+                &[DataType::Int64],
+                ROW_COUNT as usize,
+                1,
+            );
+            for (row, index) in case.rows.iter_mut().zip(0..) {
+                let is_null = index > ROW_COUNT / 10 * 9 && index % 97 == 0;
+                row[0] = if is_null {
+                    Scalar::Null
+                } else {
+                    Scalar::Integer(index % (ROW_COUNT / 3 * 2) / 1000 - 20)
+                };
+                row[1] = Scalar::Integer(index * index % 7 * 300 - 1000);
+            }
+            scope.spawn(move || case.check(mode, true, seed));
+        }
+    });
+}
+
+#[test]
+fn holds_rows_that_do_not_collapse_in_pages_instead_of_tables() {
+    const ROW_COUNT: usize = 1_500_000;
+    let spec = AggregateSpec {
+        keys: vec![0],
+        aggregates: vec![Aggregate { function: AggregateFunction::Count, column: None }],
+        is_partial: false,
+    };
+    // The last third of the rows repeat the first third.
+    let keys = Int64Array::from_iter_values((0..ROW_COUNT as u64).map(|row| mix(row % 1_000_000) as i64));
+    let batches = Batch::new(vec![Arc::new(keys)], ROW_COUNT).split_to_limits();
+    let [bypassed_bytes, table_bytes] = [ROW_COUNT as u64, u64::MAX].map(|estimated_row_count| {
+        let harness = Harness::new(Mode::Roomy, 0, 0);
+        let aggregate =
+            CompleteAggregate::new(&harness.context, &spec, &[DataType::Int64], estimated_row_count, 0);
+        harness.push_batches(&*aggregate, &batches).unwrap();
+        let held_bytes = harness.context.reservation.get_consumer_bytes();
+        let mut group_counts = [0; 3];
+        for batch in harness.drain_source(&*aggregate).unwrap() {
+            batch.columns[1]
+                .as_primitive::<Int64Type>()
+                .values()
+                .iter()
+                .for_each(|&count| group_counts[count as usize] += 1);
+        }
+        assert_eq!(group_counts, [0, 500_000, 500_000]);
+        held_bytes
+    });
+    assert!(2 * bypassed_bytes < table_bytes, "{bypassed_bytes} and {table_bytes} bytes");
 }
 
 #[test]

@@ -31,6 +31,7 @@ pub const MODES: [Mode; 5] = [Mode::Roomy, Mode::Tight, Mode::Starved, Mode::Ran
 
 pub struct Harness {
     pub context: Arc<Context>,
+    pub mode: Mode,
     pool: Arc<MemoryPool>,
     directory: Arc<SpillDirectory>,
     rival: Option<QueryMemory>,
@@ -102,7 +103,7 @@ impl Harness {
             Arc::get_mut(&mut context).unwrap().table_scratch_bytes = 8 << 10;
         }
         let rival = (mode == Mode::Revoked).then(|| create_account(0));
-        Self { context, pool, directory, rival, yield_count: 0.into(), _files: files }
+        Self { context, mode, pool, directory, rival, yield_count: 0.into(), _files: files }
     }
 
     /// Pushes the batches on all lanes, and returns what the operator emits.

@@ -155,9 +155,13 @@ impl Case {
     }
 
     fn check(&self, join_type: JoinType, mode: Mode, seed: u64) -> NodeMetrics {
+        self.check_rounds(join_type, Harness::new(mode, 128 << 10, seed), seed).0
+    }
+
+    /// Also returns how many rounds emitted rows.
+    fn check_rounds(&self, join_type: JoinType, harness: Harness, seed: u64) -> (NodeMetrics, usize) {
         let (spec, random) = (self.build_spec(join_type), &mut StdRng::seed_from_u64(seed));
-        let harness = Harness::new(mode, 128 << 10, seed);
-        let mut batches = Vec::new();
+        let (mut batches, mut source_row_counts) = (Vec::new(), Vec::new());
         {
             let join = HashJoin::new(&harness.context, &spec, &self.types, &self.types, 0).unwrap();
             harness.push_batches(&*join, &build_batches(random, &self.types, &self.build)).unwrap();
@@ -168,13 +172,17 @@ impl Case {
                     .push_batches(&*table_phase.probe_phase, &build_batches(random, &self.types, &self.probe))
                     .unwrap();
                 for source in list_final_sources(table_phase.probe_phase.clone()) {
-                    batches.extend(harness.drain_source(&*source).unwrap());
+                    let emitted = harness.drain_source(&*source).unwrap();
+                    source_row_counts.push(emitted.iter().map(|batch| batch.row_count).sum::<usize>());
+                    batches.extend(emitted);
                 }
             }
         }
-        let description = format!("seed {seed}, {mode:?}, {:?}, {spec:?}", self.types);
+        let description = format!("seed {seed}, {:?}, {:?}, {spec:?}", harness.mode, self.types);
         assert_same_rows(&list_rows(&batches), &self.compute_reference(&spec), &description);
-        harness.finish()
+        // The first source ends the first pass. Each round then has three, and the pairs have the last.
+        let rounds = source_row_counts.get(1..).unwrap_or_default().chunks_exact(3);
+        (harness.finish(), rounds.filter(|row_counts| row_counts.iter().sum::<usize>() > 0).count())
     }
 }
 
@@ -203,6 +211,23 @@ fn joins_every_type_in_every_mode() {
                 assert_eq!(metrics.spilled_bytes > 0, mode != Mode::Roomy, "{mode:?}");
                 assert_eq!(metrics.recursion_depth > 0, mode == Mode::Starved, "{mode:?}");
             }
+        });
+    }
+}
+
+#[test]
+fn joins_cold_partitions_in_rounds() {
+    for (mode, base_seed) in [(Mode::Tight, 600), (Mode::Revoked, 700), (Mode::RandomRefusals, 800)] {
+        for_each_join_type(base_seed, |random, join_type, has_residual, seed| {
+            let mut case =
+                Case { has_residual, ..Case::draw(random, &[DataType::Int64], [45_000, 30_000], 40_000) };
+            case.types[1] = DataType::Int64;
+            case.probe
+                .iter_mut()
+                .chain(&mut case.build)
+                .for_each(|row| row[1] = Scalar::Integer(random.random::<i64>().into()));
+            let (_, round_count) = case.check_rounds(join_type, Harness::new(mode, 400 << 10, seed), seed);
+            assert!(round_count > 0 || mode != Mode::Tight, "{mode:?}, seed {seed}");
         });
     }
 }

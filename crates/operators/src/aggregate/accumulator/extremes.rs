@@ -81,7 +81,7 @@ impl<T: Integer, R: Ord, F: Fn(T) -> R + Send, const IS_MAX: bool> States for Ex
     }
 }
 
-/// A state is an offset in `data`, and then a length and a capacity of 32 bits each.
+/// A state is an offset in `data`, a length and a capacity of 32 bits each, and the [`read_prefix`] of the value.
 /// A capacity of 0 means that the group has had no value.
 struct StringExtremes {
     data: Vec<u8>,
@@ -93,9 +93,18 @@ fn choose_capacity(length: usize) -> usize {
     length + length / 4 + 1
 }
 
+/// Returns the first 8 bytes, padded with zeros, as an integer that never contradicts the order of the strings.
+#[inline(always)]
+fn read_prefix(bytes: &[u8]) -> u64 {
+    match bytes.first_chunk() {
+        Some(&prefix) => u64::from_be_bytes(prefix),
+        None => bytes.iter().zip((0..8).rev()).map(|(&byte, index)| u64::from(byte) << (8 * index)).sum(),
+    }
+}
+
 impl States for StringExtremes {
     fn get_word_count(&self) -> usize {
-        2
+        3
     }
 
     fn update(&mut self, mut update: Update, position: Position, argument: Option<&Values>) -> Result<()> {
@@ -112,7 +121,11 @@ impl States for StringExtremes {
             let (mut offset, length, mut capacity) =
                 (state[0] as usize, state[1] as u32 as usize, (state[1] >> 32) as usize);
             let value = strings.get_bytes(row);
-            if capacity > 0 && value.cmp(&data[offset..][..length]) != self.replacing_order {
+            let prefix = read_prefix(value);
+            if capacity > 0
+                && prefix.cmp(&state[2]).then_with(|| value.cmp(&data[offset..][..length]))
+                    != self.replacing_order
+            {
                 return;
             }
             if value.len() >= capacity {
@@ -121,6 +134,7 @@ impl States for StringExtremes {
             }
             data[offset..][..value.len()].copy_from_slice(value);
             (state[0], state[1]) = (offset as u64, value.len() as u64 | (capacity as u64) << 32);
+            state[2] = prefix;
         });
         Ok(())
     }
