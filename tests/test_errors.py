@@ -4,6 +4,7 @@ import fcntl
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 
 import psycopg
 import pyarrow as pa
@@ -110,8 +111,9 @@ def test_hung_source_fails_or_restarts_its_queries(minio, tmp_path):
             reads = [executor.submit(each.fetch_rows, sql.format("known")) for each in (cluster, s3_cluster)]
             planning = executor.submit(cluster.fetch_rows, sql.format("unknown"))
             retry_sql = "SELECT retry_reason FROM system.queries WHERE attempt_count > 1"
-            assert "does not respond" in wait_until(lambda: cluster.fetch_rows(retry_sql), "a retry")[0][0]
-            assert "known.parquet" in wait_until(lambda: s3_cluster.fetch_rows(retry_sql), "a retry")[0][0]
+            for each in (cluster, s3_cluster):
+                [(reason,)] = wait_until(partial(each.fetch_rows, retry_sql), "a query is retried")
+                assert "does not respond" in reason
             error = planning.exception(60)
             assert (error.sqlstate, "unknown.parquet" in str(error)) == ("58030", True), error
         proxy.heal()

@@ -2,8 +2,10 @@
 
 import os
 import random
+import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 from pathlib import Path
 
 import psycopg
@@ -18,7 +20,7 @@ SOAK_SECONDS = float(os.environ.get("SOAK_SECONDS", 15))
 IS_LONG = SOAK_SECONDS >= 1800
 ROUND_COUNT = 10 if IS_LONG else 4
 CLIENT_COUNT = 4
-# For each process, over the second half. The short form ends before the history and the allocator are warm.
+# Over the second half. The short form ends before the history and the allocator are warm.
 GROWTH_LIMIT_BYTES = (3 if IS_LONG else 50) << 20
 
 
@@ -73,7 +75,12 @@ def test_nothing_grows(freight, freight_reference, tmp_path):
             )
 
         assert all(map(sum, zip(*counts, strict=True))), "expected both finished and cancelled queries"
-        for process_rss_bytes in zip(*rss_history, strict=True):
-            assert process_rss_bytes[-1] < max(process_rss_bytes[: ROUND_COUNT // 2]) + GROWTH_LIMIT_BYTES
+        half_count = ROUND_COUNT // 2
+        coordinator_history, *worker_histories = zip(*rss_history, strict=True)
+        assert coordinator_history[-1] < max(coordinator_history[:half_count]) + GROWTH_LIMIT_BYTES
+        # A worker's heap keeps its peak, so a rare overlap of queries adds a step. A leak adds in each round.
+        for history in worker_histories:
+            steps = [after - before for before, after in pairwise(history[half_count - 1 :])]
+            assert statistics.median(steps) * half_count < GROWTH_LIMIT_BYTES
         cluster.check_memory_cap()
         wait_until(lambda: not any((tmp_path / "store" / "results").glob("*/*")), "parts are deleted", 90)

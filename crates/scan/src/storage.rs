@@ -29,8 +29,8 @@ const CLIENT_DEFAULTS: [(ClientConfigKey, &str); 4] = [
     (ClientConfigKey::PoolIdleTimeout, "5s"),
 ];
 
-/// A file system has no timeouts. A blocking access that outlasts this counts as stalled.
-const STALL_TIMEOUT: Duration = Duration::from_secs(20);
+/// An access that outlasts this counts as stalled. It is below the time in which a bucket's request fails.
+const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a coordinator waits for a directory's listing or a file's footer.
 const METADATA_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -107,13 +107,13 @@ impl Storage {
         access()
     }
 
-    /// Starts a file access that blocks only if the file system hangs.
-    pub(crate) fn start_access(&self) -> Access<'_> {
+    /// Starts an access that counts for [`Self::is_stalled`].
+    pub fn start_access(&self) -> Access<'_> {
         self.accesses.start_access()
     }
 
-    /// Returns whether a file access has outlasted `STALL_TIMEOUT`. It cannot be interrupted, so a worker
-    /// reports this instead, and its coordinators move or fail its queries.
+    /// Returns whether an access has outlasted `STALL_TIMEOUT`, in which case a worker gives up all its queries.
+    /// A file access cannot be interrupted. A bucket's can, but each query would wait for its own timeout in turn.
     pub fn is_stalled(&self) -> bool {
         self.accesses.get_stall_duration() > STALL_TIMEOUT
     }

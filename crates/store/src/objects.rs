@@ -190,6 +190,7 @@ impl Store {
         key: &str,
         request: impl Future<Output = Result<T, E>>,
     ) -> Result<T> {
+        let _access = self.storage.start_access();
         match tokio::time::timeout(REQUEST_TIMEOUT, request).await {
             Ok(response) => response.map_err(|source| self.build_error(key, source)),
             Err(_) => Err(self.build_error(key, format_args!("no answer within {REQUEST_TIMEOUT:?}"))),

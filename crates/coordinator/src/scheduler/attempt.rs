@@ -165,6 +165,10 @@ impl Scheduler {
         }
         tracing::warn!(%query_id, attempt_count = query.statistics.attempt_count, %error, "retrying a query");
         query.statistics.retry_reason = Some(error.message.clone());
+        if let Some(urgency) = query.urgency.as_mut().filter(|_| error.kind == ErrorKind::Io) {
+            // During an outage, it would otherwise use all its attempts before any later query had a turn.
+            urgency.set_deadline(now);
+        }
         let failed_width = query.plan.as_ref().map_or(0, |plan| plan.width);
         query.retry = Some(Retry { cause: error, failed_at: now, start_time: now + delay, failed_width });
         self.place_query(query_id, now);

@@ -9,7 +9,7 @@ use futures::future::LocalBoxFuture;
 use plimsoll_coordinator::scheduler::{Completion, Directive, Effect, Scheduler};
 use plimsoll_coordinator::{QueryStatistics, QueueLimits};
 use plimsoll_protocol::control::{CoordinatorMessage, TICK_INTERVAL};
-use plimsoll_protocol::execution::{AttemptId, QueryId};
+use plimsoll_protocol::execution::{AttemptId, Priority, QueryId};
 use plimsoll_protocol::plan::ScanId;
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::scan::Split;
@@ -26,6 +26,8 @@ pub struct QueryRecord {
     pub statement: Statement,
     /// The time and the workers of each attempt that started.
     pub starts: Vec<(Duration, Vec<usize>)>,
+    /// The priority with which each attempt started.
+    pub priorities: Vec<Priority>,
     /// When the scheduler ended the query, or its coordinator crashed.
     pub ended_at: Option<Duration>,
     pub statistics: QueryStatistics,
@@ -130,11 +132,9 @@ impl Coordinator {
                 Effect::Send(ids, message) => {
                     if let CoordinatorMessage::Start(start) = &message {
                         let workers = ids.iter().map(|id| environment.get_connection(*id).worker).collect();
-                        records
-                            .get_mut(&start.attempt_id.query_id)
-                            .unwrap()
-                            .starts
-                            .push((environment.now, workers));
+                        let record = records.get_mut(&start.attempt_id.query_id).unwrap();
+                        record.starts.push((environment.now, workers));
+                        record.priorities.push(start.priority);
                     }
                     ids.into_iter().for_each(|id| environment.send_downstream(id, &message));
                 }

@@ -80,6 +80,23 @@ fn a_full_cluster_retries_every_query_soon_after_one_fault() {
 }
 
 #[test]
+fn a_retry_keeps_its_priority_unless_storage_failed() {
+    for fault in [Fault::CrashWorker(1), Fault::StoreOutage] {
+        let mut world = start_world(1, 4);
+        start_queries(&mut world, 31, WIDE);
+        world.inject_fault(fault, Duration::from_secs(1));
+        world.check_final_state();
+        check_all_succeeded(&world);
+        let retried: Vec<_> = world.records.values().filter(|record| record.starts.len() > 1).collect();
+        let is_demoted = |record: &&QueryRecord| record.priorities[1] > record.priorities[0];
+        assert!(
+            !retried.is_empty()
+                && retried.iter().all(|record| is_demoted(record) == (fault == Fault::StoreOutage))
+        );
+    }
+}
+
+#[test]
 fn a_worker_that_reaches_no_peer_is_the_one_left_out() {
     let mut world = start_world(1, 5);
     let query_id = start_queries(&mut world, 1, WIDE)[0];

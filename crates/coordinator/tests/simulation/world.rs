@@ -92,6 +92,7 @@ impl World {
         let record = QueryRecord {
             statement,
             starts: Vec::new(),
+            priorities: Vec::new(),
             ended_at: None,
             statistics: Default::default(),
             response: None,

@@ -114,6 +114,7 @@ impl<'a> Prefetcher<'a> {
             let (range, block) = &mut stream.blocks[0];
             match block {
                 Block::Requested(request) => {
+                    let _access = self.storage.start_access();
                     let bytes = self.storage.block_on(request).map_err(|source| error!(Io, "{source}"))??;
                     *block = Block::Received(bytes);
                 }

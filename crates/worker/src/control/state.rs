@@ -104,8 +104,10 @@ impl ControlState {
             self.effects.push(Effect::Send(connection, WorkerMessage::Heartbeat(status)));
             if status.is_disk_stalled {
                 for attempt_id in self.admission.list_attempts(connection) {
-                    let error =
-                        error!(SpillFailure, "a worker's spill disk, store or table mount does not respond");
+                    let error = error!(
+                        SpillFailure,
+                        "a worker's spill disk, store or table storage does not respond"
+                    );
                     let event = StageEvent::Failed { error, peer: None };
                     self.effects.push(Effect::Send(connection, WorkerMessage::Event(attempt_id, event)));
                 }
