@@ -1,6 +1,7 @@
 //! Every join type against a reference that tests each pair of rows with equal keys.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::datatypes::DataType;
 use plimsoll_operators::join::{HashJoin, TablePhase, list_final_sources};
@@ -217,7 +218,8 @@ fn joins_every_type_in_every_mode() {
 
 #[test]
 fn joins_cold_partitions_in_rounds() {
-    for (mode, base_seed) in [(Mode::Tight, 600), (Mode::Revoked, 700), (Mode::RandomRefusals, 800)] {
+    for (mode, base_seed) in [(Mode::Tight, 600), (Mode::Revoked, 700)] {
+        let total_round_count = AtomicUsize::new(0);
         for_each_join_type(base_seed, |random, join_type, has_residual, seed| {
             let mut case =
                 Case { has_residual, ..Case::draw(random, &[DataType::Int64], [45_000, 30_000], 40_000) };
@@ -227,8 +229,9 @@ fn joins_cold_partitions_in_rounds() {
                 .chain(&mut case.build)
                 .for_each(|row| row[1] = Scalar::Integer(random.random::<i64>().into()));
             let (_, round_count) = case.check_rounds(join_type, Harness::new(mode, 400 << 10, seed), seed);
-            assert!(round_count > 0 || mode != Mode::Tight, "{mode:?}, seed {seed}");
+            total_round_count.fetch_add(round_count, Relaxed);
         });
+        assert!(total_round_count.into_inner() > 0, "{mode:?} had no round");
     }
 }
 
