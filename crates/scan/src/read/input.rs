@@ -1,5 +1,6 @@
 //! Reads the bytes of one row group, from exactly the file version that the split names.
 
+use std::cell::OnceCell;
 use std::fs::File;
 use std::io::IoSliceMut;
 use std::os::unix::fs::FileExt;
@@ -7,12 +8,16 @@ use std::os::unix::fs::FileExt;
 use object_store::{GetOptions, GetResultPayload};
 use plimsoll_protocol::scan::RowGroup;
 use plimsoll_protocol::{Error, Result, bail, error};
-use rustix::io::{ReadWriteFlags, preadv2};
+use rustix::fs::{FsWord, fstatfs};
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 use super::prefetch::Prefetcher;
 use super::scratch::Scratch;
 use crate::Storage;
 use crate::storage::{convert_read_error, is_local};
+
+/// The file system type of tmpfs, which refuses `RWF_NOWAIT` although its files are in memory.
+const TMPFS_MAGIC: FsWord = 0x0102_1994;
 
 pub enum Input<'a> {
     /// The row group needs no column chunk.
@@ -26,6 +31,8 @@ pub struct LocalFile<'a> {
     /// `None` only while it is being dropped.
     file: Option<File>,
     metadata: object_store::ObjectMeta,
+    /// It is set if the file system refuses `RWF_NOWAIT`.
+    is_in_memory: OnceCell<bool>,
 }
 
 impl<'a> Input<'a> {
@@ -45,7 +52,12 @@ impl<'a> Input<'a> {
         let GetResultPayload::File(file, _) = result.payload else {
             bail!(Internal, "the local store returned a stream")
         };
-        Ok(Self::Local(LocalFile { storage, file: Some(file), metadata: result.meta }))
+        Ok(Self::Local(LocalFile {
+            storage,
+            file: Some(file),
+            metadata: result.meta,
+            is_in_memory: OnceCell::new(),
+        }))
     }
 
     pub fn read_at(&self, offset: u64, output: &mut [u8]) -> Result<()> {
@@ -76,8 +88,19 @@ impl LocalFile<'_> {
     /// Keeps the CPU if the bytes are in the page cache.
     fn read_at(&self, offset: u64, output: &mut [u8]) -> Result<()> {
         let file = self.get_file();
-        let cached_bytes =
-            preadv2(file, &mut [IoSliceMut::new(output)], offset, ReadWriteFlags::NOWAIT).unwrap_or(0);
+        let cached_bytes = match self.is_in_memory.get() {
+            Some(true) => return file.read_exact_at(output, offset).map_err(convert_io_error),
+            Some(false) => 0,
+            None => match preadv2(file, &mut [IoSliceMut::new(output)], offset, ReadWriteFlags::NOWAIT) {
+                Err(Errno::OPNOTSUPP) => {
+                    let _access = self.storage.start_access();
+                    self.is_in_memory
+                        .get_or_init(|| fstatfs(file).is_ok_and(|status| status.f_type == TMPFS_MAGIC));
+                    return self.read_at(offset, output);
+                }
+                outcome => outcome.unwrap_or(0),
+            },
+        };
         if cached_bytes == output.len() {
             return Ok(());
         }

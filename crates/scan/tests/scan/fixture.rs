@@ -22,10 +22,14 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new() -> Self {
+        Self::create_in(tempfile::tempdir().unwrap())
+    }
+
+    pub fn create_in(directory: tempfile::TempDir) -> Self {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let storage = Storage::new(runtime.handle().clone(), || {});
-        Self { directory: tempfile::tempdir().unwrap(), runtime, storage }
+        Self { directory, runtime, storage }
     }
 
     pub fn get_url(&self) -> &str {
