@@ -81,6 +81,10 @@ impl Directory {
         let url = normalize_url(url)?;
         let location = storage.resolve_url(&url)?;
         let root = Self { url, location, partition: Vec::new(), listing: OnceCell::new() };
+        // A bucket may have both an object and a prefix of this name, and answers the two requests in parallel.
+        if is_local(&root.url) && !root.get_listing().await?.is_empty() {
+            return Ok(Arc::new(root));
+        }
         let head = limit_file_request(&root.url, root.location.store.head(&root.location.path));
         let (object, listing) = tokio::join!(head, root.get_listing());
         let entry = match object? {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
@@ -23,6 +24,8 @@ pub struct Selector {
     conjuncts: Vec<Conjunct>,
     filter_columns: BTreeSet<usize>,
     declared_names: Arc<[String]>,
+    /// The conjunct that last excluded a directory or a row group, or `usize::MAX`.
+    last_failed_index: AtomicUsize,
 }
 
 pub struct SelectedRowGroup<'a> {
@@ -74,7 +77,14 @@ impl Selector {
         let conjuncts = Conjunct::split_filter(spec)?;
         let filter_columns = conjuncts.iter().flat_map(|conjunct| conjunct.columns.iter().copied()).collect();
         let types = spec.columns.iter().map(|column| column.data_type.clone()).collect();
-        Ok(Self { spec: spec.clone(), types, conjuncts, filter_columns, declared_names })
+        Ok(Self {
+            spec: spec.clone(),
+            types,
+            conjuncts,
+            filter_columns,
+            declared_names,
+            last_failed_index: usize::MAX.into(),
+        })
     }
 
     /// Returns whether the partition values of `directory` allow a matching row.
@@ -96,7 +106,10 @@ impl Selector {
         let mut unproven = Vec::new();
         for (index, conjunct) in self.conjuncts.iter().enumerate() {
             match pruner.bound_conjunct(conjunct) {
-                outcomes if !outcomes.may_be_true => return None,
+                outcomes if !outcomes.may_be_true => {
+                    self.last_failed_index.store(index, Relaxed);
+                    return None;
+                }
                 outcomes if !outcomes.is_always_true() => unproven.push(index),
                 _ => {}
             }
@@ -124,6 +137,13 @@ impl Selector {
         let select_row_group = |row_group: &'a RowGroupSummary| {
             let select =
                 |index: usize| select_column(&self.spec.columns[index], &placements[index], row_group);
+            // Neighbouring row groups tend to fail the same conjunct, whose columns are then the only ones visited.
+            if let Some(conjunct) = self.conjuncts.get(self.last_failed_index.load(Relaxed)) {
+                conjunct.columns.iter().for_each(|&index| domains[index] = select(index).into_domain());
+                if !(Pruner { types: &self.types, domains: &domains }).bound_conjunct(conjunct).may_be_true {
+                    return None;
+                }
+            }
             for &index in &self.filter_columns {
                 domains[index] = select(index).into_domain();
             }
