@@ -34,7 +34,7 @@ pub struct Harness {
     pub mode: Mode,
     pool: Arc<MemoryPool>,
     directory: Arc<SpillDirectory>,
-    rival: Option<QueryMemory>,
+    pub rival: Option<QueryMemory>,
     yield_count: AtomicUsize,
     _files: tempfile::TempDir,
 }

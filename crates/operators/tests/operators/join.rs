@@ -228,7 +228,10 @@ fn joins_cold_partitions_in_rounds() {
                 .iter_mut()
                 .chain(&mut case.build)
                 .for_each(|row| row[1] = Scalar::Integer(random.random::<i64>().into()));
-            let (_, round_count) = case.check_rounds(join_type, Harness::new(mode, 400 << 10, seed), seed);
+            let harness = Harness::new(mode, 400 << 10, seed);
+            // No round starts while a more urgent query is expected to need the pool.
+            harness.rival.iter().for_each(|rival| rival.finish_reading());
+            let (_, round_count) = case.check_rounds(join_type, harness, seed);
             total_round_count.fetch_add(round_count, Relaxed);
         });
         assert!(total_round_count.into_inner() > 0, "{mode:?} had no round");
