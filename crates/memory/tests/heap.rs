@@ -109,6 +109,8 @@ fn random_operations_keep_contents_and_never_fail() {
         }
     };
     std::thread::scope(|scope| (0..2).for_each(|seed| _ = scope.spawn(move || run_thread(seed))));
+    let metadata_bytes = BoundedHeap.get_statistics().metadata_bytes;
+    assert!(metadata_bytes < LIMIT_BYTES / 25, "fragmentation left {metadata_bytes} bytes of metadata");
 }
 
 fn scattered_buffers_give_way_to_one_table() {
