@@ -50,10 +50,27 @@ restart must finish, so this is an upper bound on the time to a retry.
 ## Findings
 
 1. **Fixed:** a hung store directory had no timeout.
-2. **Open:** a spill disk that is frozen about 85% of the time, in 0.3 s stalls, is never avoided. Other queries kept
-   finishing, at a fraction of the rate, but 11 had not ended after 60 s. The limit was left as it is.
-3. **Open:** queries that nobody cancelled sometimes fail with 57014, "cancelled before it was published", during a fault
-   of the store or their coordinator. The error is allowed there, but its SQLSTATE is misleading.
-4. **Unexplained:** in one more run of the second round (seed 13), a worker died of SIGHUP after eight faults, which
-   ended that run. No Plimsoll code sends that signal, and it came as the shell that had started the run exited. The
-   seed's second run, of 28 faults, is the one counted above.
+2. **Fixed:** a spill disk that is frozen about 85% of the time was never avoided ([slow disks](slow-disks.md)).
+3. **Fixed:** queries that nobody cancelled failed with 57014 ([claims](store-publication.md#claims-during-a-store-outage)).
+4. **Fixed, in the check:** a worker died of SIGHUP as the shell that had started the run exited. That orphans the run's
+   process group, and the kernel then sends SIGHUP if a member is stopped. Two `sleep` processes reproduced it: the paused one died of
+   SIGHUP, and did not with `setsid`. Each process now has its own session.
+
+## With real spilling
+
+The engine's author changed the default to scale 0.002 with no forced refusals, at which 40 to 50% of the queries spill.
+Adding three queries over 640-byte keys was tried first. Each spilled 2 GB, and a round of 31 queries took over 60 s on the shared machine.
+
+Longer queries exposed one pattern twice. Workers let few queries read at a time, so **timeouts add up**: each query waits for its
+turn, and only then for its own timeout. Tiny queries had hidden that, since many fit in memory at once.
+
+| Fault, with 31 queries | Until all had ended or restarted, before | After | Change |
+|---|---|---|---|
+| Two workers cut apart | 46 s, over 60 s | 11 to 26 s | The first report restarts every query that uses both |
+| S3 tables, server paused | 23 queries left at 100 s | 25 s | A wait of 15 s for S3 counts as a stalled disk |
+| S3 store, server paused | 27 left at 100 s | 25 s | The same |
+| S3 tables, server killed | 40 s | 15 s | A retry after a storage error gets a new deadline |
+| S3 store, server killed | 8 left at 100 s | 50 s | The same |
+
+The S3 rows are one run each, of `route_day` at scale 0.001 on two workers, polled every 5 s, at a load average near 90 on 16 cores.
+Failing all of a worker's queries at the first refused S3 request would be faster, but one broken object would then fail every user's queries.
