@@ -27,7 +27,28 @@ would build one long cluster.
 Flushed groups become packed pages of about 11 bytes a group, against 48 in a table. At scale 0.1 the 92 million groups
 of `parcel_rollup` spill 430 to 460 MB, down from 2,900 MB.
 
-Not tried: direct indexing for small key ranges, which would keep the popular routes of one day in a few cache lines.
+## Direct tables
+
+`route_day` has 720,000 groups but only about 24,000 live ones, since its input arrives in time order. Hashing them took 19 ns a row,
+from collisions and from 64-byte slots spread over 4 MB. A fixed array for all groups would take 29 MB a lane.
+
+The key is instead the low bits of each column: 12 of the route and 5 of the day. Any 32 consecutive days have distinct keys, so the
+range can drift without moving a group, and the table is flushed about once for each 26 days. The lookup fell from 19 to 3.2 ns, and
+the whole query from 99 to 80 CPU s in adjacent runs.
+
+## Rows that do not collapse
+
+`depot_week` has 22 million groups in 23 million rows. Its tables grew by doubling until they filled the pool, were flushed, and were
+merged in 11 MB tables, so each row missed the cache three times. Now tables are bypassed once they pass 8 MB without halving their
+input, and partitions are sized for 25,000 groups instead of 200,000. With block copies of strings in pages, which were part of the same
+change, the query went from 1.0 to 0.45 s.
+
+Early on, `parcel_rollup` looks the same, although it later collapses sixfold. Bypassing for a third of the free memory regardless of the
+estimate doubled its spill, from 480 to 920 MB, and gained nothing. So the bypass needs an estimate that the input fits, except for string
+keys: `top_customers`, whose estimate is seven times too high, went from 22 to 19.5 CPU s with it.
+
+`parcel_rollup` still spends 32 ns a row in the lookup. 43% of that was in probe chains beyond the prefetched line, and prefetching two more
+lines for the rows that miss took it from 39 ns. Not built: buffering rows by partition, which by arithmetic saves 10 of the query's 100 ns a row.
 
 **Refused memory.** Thirty-one queries on their minimum wrote extents of a few kilobytes, and exceeded the limit on the
 extent index. A store now rewrites each eight small extents as one.

@@ -49,6 +49,27 @@ Purging part of a huge page lowers the resident set at once, but a cgroup stays 
 the page. The heap's test, with a limit of 64 MiB, peaked at 122 MiB in a roomy cgroup. It survived in one of 67 MiB,
 but took 17 s. With `MADV_COLD` forcing the split first, it peaks at 66 MiB and takes 7 s.
 
+## A zone for large runs
+
+**Problem.** `route_day` at scale 0.1 took 110 CPU s with caps of 256 MiB, and 82 with 500 MiB, although it spilled almost
+nothing. With the small cap only 16 of 200 MB were in huge pages, against 295 of 317. The build side fills the heap with
+64 KiB buffers of 64 interleaved partitions. Converting a partition frees scattered holes, no 2 MB table fits in one, so holes
+are purged, and each purge splits a huge page. A prefetched random read of 128 MB costs 11 to 15 ns with small pages and 8 with
+huge ones, with 16 cores busy.
+
+| Option | Outcome |
+|---|---|
+| Purge, longest run first, until a table gets whole huge pages | 25 to 45% huge. The longest runs were the table builder's own temporaries, so they were faulted in again for each table. |
+| Cut tables into pieces that fit the holes | Not built. It adds a dependent load to each lookup, and any purge at all, such as for 20 MB of temporaries, would still split nearly every huge page. |
+| `MADV_COLLAPSE` each region that becomes fully resident | Not built. It must hold the heap's lock, or it refills purged pages behind the count, and it can take milliseconds. |
+| Runs of 128 KiB or more get their own half of the addresses, and each half purges the other first (chosen) | 170 MB huge. `route_day` took 98.7 CPU s at 256 MiB and 102 at 500 MiB in adjacent runs on a loaded machine. |
+
+Page zeroing in `parcel_rollup` fell from 10% of the profile to under 1% after its first run.
+
+**What failed.** The first version let the large zone take any addresses. The heap's random test then reached 3.7 MB of
+metadata for a limit of 64 MiB, against 1.5 MB before, because one live block pins a whole region. The zone now ends at 1.25
+times the limit, and later requests go to the small zone.
+
 ## The budget
 
 Adding 36 MB of mapped code to the socket allowance left a pool of 185 MB at 256 MiB. The resident set does not

@@ -35,11 +35,47 @@ takes 0.4 ns on this machine. Each cache line moved costs about 14 ns while all 
 | Probe in slices of 1,024 rows instead of 8,192 | total 57.6 s against 59.4 s | no |
 | Let large allocations purge cached memory to get whole huge pages (scale 0.1) | lookup 34.8 s to 27.7 s, but 4.4 s more of page zeroing; total within noise | no |
 
-The last row shows a remaining loss. When the heap is at its limit, tables are built in memory that small page buffers
-have fragmented, only 25 to 45% of the heap is in huge pages even with that change, and a lookup takes 58 ns instead of 35.
+The last row's loss of huge pages was later fixed in the heap ([bounded heap](bounded-heap.md)).
+
+With huge pages, a lookup and its copy still took 34 to 39 ns. Other jobs moved absolute times by 30%, so these figures are
+shares of the query's profile, or times scaled by an unchanged scan function.
+
+| Change | Effect by itself | Kept |
+|---|---|---|
+| One loop that prefetches for later rows while it compares earlier ones | **No gain**: 55% of the loop's samples were on one prefetch instruction | no |
+| Prefetches in loops of their own, a block ahead | 39 to 33 ns | yes |
+| No row prefetch for an empty slot; a prefetch of run starts; one row a key for semi and anti joins | `undelivered` 7.5 to 3.5 CPU s, `top_customers` 6.3 to 3.1 | yes |
+| Two bits of collision count in the bucket, and stages as branch-free loops over arrays | 25.8% of the profile to 20.8% | yes |
+| Non-temporal prefetch, again; blocks of 16 or 64 rows | within noise | no |
+| Batches of 2,048 rows, to keep buffers in the second-level cache | 12% slower | no |
+
+We had expected the first row to win, since it overlaps misses with computation. Our explanation, which we could not check
+without hardware counters, is that a prefetch that misses the TLB does not retire until its page walk ends. With 70 instructions
+between prefetches, only a few walks are then in flight.
 
 Not tried: buffering about a million probe rows and probing them partition by partition. By arithmetic it moves 1.0
 lines a row instead of 2.3, but adds a partitioning pass and takes 10 MB from the tables.
+
+## When most of the table spills
+
+On 4 workers of 200 MB at scale 0.1, 70% of the partitions are cold. `route_day` took 28.6 s and 143 CPU s, against 10 to 13 s with
+16 GiB caps. These are single runs on a loaded machine.
+
+- Each cold pair swept all 180 days by itself. The partial aggregation, which relies on few days being live, emitted 111 million
+  rows instead of 22 million.
+- The hot key's pair ran on one lane for 3 s while the cluster was idle.
+- A full write buffer was written under its partition's lock. Every batch touches every cold partition, so both lanes stopped.
+
+| Change | Wall, s | CPU, s |
+|---|---|---|
+| Rounds of many partitions; writes outside the lock; a third drain lane once the query has spilled | 28.4 | 130 |
+| A direct aggregation table that tolerates a refusal and a jump in its keys | 19.6 | 109 |
+
+The first row disappointed. The table that a revocation evicts is still held by the lane that asked, so the first request is always
+refused, and the aggregation gave up its direct table for good. Its hash tables then grew to 79 MiB and left the rounds no memory.
+
+A background writer thread would also have hidden the writes. We chose the extra lane because it needs no queue, no completion
+and no second path for errors.
 
 ## Match state
 
