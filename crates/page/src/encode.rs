@@ -102,6 +102,8 @@ struct ColumnEncoder {
     packing: Option<(i64, u32)>,
     /// For a string column, each row's length, with 0 for NULL.
     lengths: Vec<i32>,
+    /// If the column has NULLs, 1 for each valid row and 0 for the others.
+    validity: Vec<u8>,
 }
 
 impl ColumnEncoder {
@@ -118,16 +120,24 @@ impl ColumnEncoder {
         let packing = range
             .get_base_and_width()
             .map(|(base, width)| (base, if width > MAX_SHIFTED_WIDTH { 64 } else { width }));
-        Self { column, range, packing, lengths }
+        let mut validity = Vec::new();
+        if let Some(nulls) = &column.nulls {
+            validity.resize(nulls.len(), 1);
+            (!nulls.inner()).set_indices().for_each(|row| validity[row] = 0);
+        }
+        Self { column, range, packing, lengths, validity }
     }
 
     fn encode(&self, rows: &[u32], output: &mut Vec<u8>) {
         let tag = self.packing.map_or(WIDE_TAG, |(_, width)| width as u8);
         output.push(tag | if self.column.nulls.is_some() { HAS_NULLS_TAG } else { 0 });
-        if let Some(nulls) = &self.column.nulls {
-            output.extend(rows.chunks(8).map(|rows| {
-                rows.iter().rev().fold(0, |byte, &row| byte << 1 | u8::from(nulls.is_valid(row as usize)))
-            }));
+        if !self.validity.is_empty() {
+            let get_byte = |rows: &[u32]| {
+                rows.iter().rev().fold(0, |byte, &row| byte << 1 | self.validity[row as usize])
+            };
+            let (groups, tail) = rows.as_chunks::<8>();
+            output.extend(groups.iter().map(|group| get_byte(group)));
+            output.extend((!tail.is_empty()).then(|| get_byte(tail)));
         }
         let Some((base, width)) = self.packing else {
             let Values::I128(values) = &self.column.values else { unreachable!("only i128 exceeds 64 bits") };
@@ -161,22 +171,41 @@ fn pack<T: Integer>(values: &[T], rows: &[u32], base: i64, width: u32, output: &
         destination.add(offset).cast::<u64>().write_unaligned(word.to_le())
     };
     vectorize! {
-        let (mask, width, store) = (mask, width, store);
-        let deltas = rows.iter().map(move |&row| values[row as usize].to_word().wrapping_sub(base) as u64);
-        if width == 64 {
-            deltas.enumerate().for_each(|(index, delta)| store(8 * index, delta));
-        } else {
-            let (mut offset, mut pending, mut pending_width) = (0, 0u64, 0);
-            for delta in deltas {
-                pending |= (delta & mask) << pending_width;
-                pending_width += width;
-                store(offset, pending);
-                offset += (pending_width / 8) as usize;
-                pending >>= pending_width & !7;
-                pending_width &= 7;
-            }
+        let (mask, width, store, values) = (mask, width, store, values);
+        let get_delta = move |&row: &u32| values[row as usize].to_word().wrapping_sub(base) as u64;
+        // Each word waits for the one before it, so narrow values share words.
+        match width {
+            64 => rows.iter().map(get_delta).enumerate().for_each(|(index, delta)| store(8 * index, delta)),
+            ..=14 => pack_words::<4>(rows, width, |row| get_delta(row) & mask, store),
+            15..=28 => pack_words::<2>(rows, width, |row| get_delta(row) & mask, store),
+            _ => pack_words::<1>(rows, width, |row| get_delta(row) & mask, store),
         }
     }
     // SAFETY: the stores above overlap or adjoin, and the last one covers the final byte.
     unsafe { output.set_len(output.len() + byte_count) };
+}
+
+/// Packs `COUNT` values at a time, which together have at most [`MAX_SHIFTED_WIDTH`] bits. Each word goes to `store`
+/// with the offset of the byte that holds the first bit of its first value.
+#[inline(always)]
+fn pack_words<const COUNT: usize>(
+    rows: &[u32],
+    width: u32,
+    get_delta: impl Fn(&u32) -> u64,
+    store: impl Fn(usize, u64),
+) {
+    let (mut offset, mut pending, mut pending_width) = (0, 0u64, 0);
+    let (groups, tail) = rows.as_chunks::<COUNT>();
+    let combine = |rows: &[u32]| rows.iter().rev().fold(0, |word, row| word << width | get_delta(row));
+    for group in groups {
+        pending |= combine(group) << pending_width;
+        pending_width += COUNT as u32 * width;
+        store(offset, pending);
+        offset += (pending_width / 8) as usize;
+        pending >>= pending_width & !7;
+        pending_width &= 7;
+    }
+    if !tail.is_empty() {
+        store(offset, pending | combine(tail) << pending_width);
+    }
 }
