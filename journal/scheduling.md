@@ -35,4 +35,14 @@ query spilled its own partitions while less urgent ones kept theirs.
 
 With strict priority, six closed-loop `depot_day` clients would take nearly the whole cluster. With a quarter of each
 worker's CPU they completed 116 queries a second, at a p95 of 76 ms. That is far inside their limit of five times their idle
-time plus 100 ms, and `route_day` is the number that matters, so they get a sixth.
+time plus 100 ms, and `route_day` is the number that matters, so they first got a sixth.
+
+A profile of `peak` then showed the real cost: besides that sixth, the coordinator took 9% of the cluster and the network threads
+about 3%, for 120 queries a second. The clients are closed-loop, so making their query cheaper only raises its rate. The share is now a
+twelfth. This gives up the target of three times the idle time under `peak`, which would need about a quarter of the cluster. An
+occasional short query is unaffected, since it runs on saved time.
+
+## Idle cores
+
+With the other half of the machine saturated, 15% of our cores were idle while compute threads spent a third as long waiting to run as
+running. Pinning each worker to two cores, lowering the compute threads' priority, and `SCHED_BATCH` changed nothing beyond noise.
