@@ -152,7 +152,10 @@ def test_statistics_in_an_unknown_order_are_ignored(tmp_path):
     pq.write_table(pa.table({"value": [value]}), sink, store_schema=False)
     content = sink.getvalue().to_pybytes()
     footer_start = len(content) - 8 - int.from_bytes(content[-8:-4], "little")
-    footer = content[footer_start:].replace(value.to_bytes(8, "little"), bytes(8))
+    # The first occurrence is the dictionary's entry. The others are bounds, in the page header and the footer.
+    head, entry, tail = content.partition(value.to_bytes(8, "little"))
+    content = head + entry + tail.replace(entry, bytes(8))
+    footer = content[footer_start:]
     # The last field is a list of one `ColumnOrder`, a union whose field 1 is TYPE_ORDER.
     (tmp_path / "data").mkdir()
     for name, order in [("known", b"\x1c"), ("unknown", b"\xfc")]:

@@ -66,6 +66,8 @@ pub struct ColumnChunk {
     pub codec: Codec,
     pub byte_range: Range<u64>,
     pub sizes: ChunkSizes,
+    /// Whether the footer has bounds in a known order. Otherwise those in page headers are ignored too.
+    pub has_ordered_bounds: bool,
 }
 
 /// Estimates from the footer, which affect only speed.

@@ -24,6 +24,7 @@ pub struct ColumnReader<'a, 'b> {
     pub column: &'b ScanColumn,
     pub decoder: ChunkDecoder<'a, 'b>,
     format: &'b ColumnFormat,
+    has_ordered_bounds: bool,
     output: ColumnBuilder,
     /// These cover the strings that are copied out of pages, for the output and for a filter.
     output_charge: Charge<'a>,
@@ -49,6 +50,7 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
             column,
             decoder: ChunkDecoder::new(context, chunk),
             format: &chunk.format,
+            has_ordered_bounds: chunk.has_ordered_bounds,
             output: ColumnBuilder::new(&chunk.format),
             output_charge: context.scratch.create_charge(),
             filter_charge: context.scratch.create_charge(),
@@ -161,15 +163,15 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
         Ok(matches)
     }
 
-    /// Returns the values that a page may hold, by the statistics in its header. Only signed integers are
-    /// trusted, because no writer disagrees about their order.
+    /// Returns the values that a page may hold, by the statistics in its header. Only signed integers have
+    /// bounds there that [`PageHeader`] can represent.
     pub fn get_page_domain(&self, header: &PageHeader) -> Domain {
         let convert_bounds = || {
             let bounds = [header.min_value?, header.max_value?];
             let is_signed = matches!(self.format.physical_type, PhysicalType::Int32 | PhysicalType::Int64)
                 && !self.format.stored_type.is_unsigned_integer();
             let values = match Values::new(self.format) {
-                _ if !is_signed || !bounds.is_sorted() => return None,
+                _ if !self.has_ordered_bounds || !is_signed || !bounds.is_sorted() => return None,
                 Values::Narrow(_) => {
                     Values::Narrow(vec![bounds[0].try_into().ok()?, bounds[1].try_into().ok()?])
                 }

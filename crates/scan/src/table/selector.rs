@@ -170,6 +170,7 @@ impl Selector {
                 codec: chunk.codec,
                 byte_range: chunk.byte_range.clone(),
                 sizes: chunk.sizes,
+                has_ordered_bounds: chunk.bounds.is_some(),
             }),
         };
         divide_row_group(RowGroup {
