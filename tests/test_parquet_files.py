@@ -152,7 +152,7 @@ def test_statistics_in_an_unknown_order_are_ignored(tmp_path):
     pq.write_table(pa.table({"value": [value]}), sink, store_schema=False)
     content = sink.getvalue().to_pybytes()
     footer_start = len(content) - 8 - int.from_bytes(content[-8:-4], "little")
-    # The first occurrence is the dictionary's entry. The others are bounds, in the page header and the footer.
+    # The first occurrence is the dictionary's entry. The others are the page's and the footer's bounds.
     head, entry, tail = content.partition(value.to_bytes(8, "little"))
     content = head + entry + tail.replace(entry, bytes(8))
     footer = content[footer_start:]
