@@ -5,9 +5,7 @@ use arrow::buffer::NullBuffer;
 use arrow::datatypes::DataType;
 use plimsoll_protocol::{Result, bail, error};
 
-use crate::format::{
-    HAS_NULLS_TAG, HEADER_BYTES, MAX_SHIFTED_WIDTH, PageHeader, WIDE_TAG, allocate_field, get_bit_mask,
-};
+use crate::format::{HAS_NULLS_TAG, HEADER_BYTES, MAX_SHIFTED_WIDTH, PageHeader, WIDE_TAG, get_bit_mask};
 use crate::{
     Batch, Column, Integer, MAX_BATCH_BYTES, MAX_BATCH_ROWS, StringsBuilder, Values, get_decoded_width,
     match_physical_type, vectorize,
@@ -29,18 +27,11 @@ pub fn decode_batch(types: &[DataType], input: &mut &[u8]) -> Result<Batch> {
             bail!(DataCorrupted, "{header:?} is too small for rows of {fixed_row_bytes} bytes");
         }
         (row_count, decoded_bytes) = (row_count + header.row_count, decoded_bytes + header.decoded_bytes);
-        let mut page = PageReader {
-            rows: &[],
-            stride: 0,
-            row_bits: 0,
+        pages.push(PageReader {
             bytes: &input[HEADER_BYTES..],
             remaining_bytes: header.encoded_bytes - HEADER_BYTES,
             row_count: header.row_count,
-        };
-        page.stride = u32::from_le_bytes(bytemuck::pod_read_unaligned(page.read_bytes(4)?)) as usize;
-        page.rows = page.bytes;
-        page.read_bytes(page.stride * page.row_count)?;
-        pages.push(page);
+        });
         *input = &input[header.encoded_bytes..];
     }
     let columns = types
@@ -133,9 +124,6 @@ impl Validity {
 }
 
 struct PageReader<'a> {
-    rows: &'a [u8],
-    stride: usize,
-    row_bits: usize,
     /// The unread input. It continues past the page, which lets kernels read whole words.
     bytes: &'a [u8],
     remaining_bytes: usize,
@@ -151,45 +139,66 @@ impl<'a> PageReader<'a> {
         Ok(field)
     }
 
-    /// Returns a function from a row's index to its next field. The column's tag and base must have been read.
-    fn open_field(&mut self, width: u32) -> Result<impl Fn(usize) -> u64 + use<'a>> {
-        let (bit, stride, rows, mask) =
-            (allocate_field(&mut self.row_bits, width), self.stride, self.rows, get_bit_mask(width));
-        if self.row_bits > 8 * stride {
-            bail!(DataCorrupted, "page has fields beyond its stride of {stride} bytes");
-        }
-        // SAFETY: callers pass indexes below `row_count`. The field is within the row, and 9 bytes follow the rows.
-        Ok(move |row: usize| {
-            u64::from_le(unsafe { rows.as_ptr().add(row * stride + bit / 8).cast::<u64>().read_unaligned() })
-                >> (bit % 8)
-                & mask
-        })
-    }
-
     fn read_values<T: Integer>(&mut self, validity: &mut Validity, output: &mut Vec<T>) -> Result<()> {
         let row_count = self.row_count;
         let tag = self.read_bytes(1)?[0];
-        let base = i64::from_le_bytes(bytemuck::pod_read_unaligned(self.read_bytes(8)?));
-        let read_flag = (tag & HAS_NULLS_TAG != 0).then(|| self.open_field(1)).transpose()?;
         let bitmap =
-            read_flag.map(|read| arrow::buffer::BooleanBuffer::collect_bool(row_count, |row| read(row) != 0));
-        validity.append(bitmap.as_ref().map(|bitmap| bitmap.values()), row_count);
+            (tag & HAS_NULLS_TAG != 0).then(|| self.read_bytes(row_count.div_ceil(8))).transpose()?;
+        validity.append(bitmap, row_count);
         let width = u32::from(tag & !HAS_NULLS_TAG);
         if width == u32::from(WIDE_TAG) && size_of::<T>() == 16 {
-            let (low, high) = (self.open_field(64)?, self.open_field(64)?);
-            output
-                .extend((0..row_count).map(|row| {
-                    bytemuck::pod_read_unaligned::<T>(bytemuck::bytes_of(&[low(row), high(row)]))
-                }));
-        } else if width <= MAX_SHIFTED_WIDTH || width == 64 {
-            let read = self.open_field(width)?;
-            vectorize!(
-                output
-                    .extend((0..row_count).map(move |row| T::from_word(base.wrapping_add(read(row) as i64))))
+            output.extend(
+                self.read_bytes(16 * row_count)?.chunks_exact(16).map(bytemuck::pod_read_unaligned::<T>),
             );
+        } else if width <= MAX_SHIFTED_WIDTH || width == 64 {
+            let base = i64::from_le_bytes(bytemuck::pod_read_unaligned(self.read_bytes(8)?));
+            let packed = self.bytes;
+            self.read_bytes((row_count * width as usize).div_ceil(8))?;
+            unpack(packed, row_count, base, width as usize, output);
         } else {
             bail!(DataCorrupted, "page has invalid column tag {tag:#x}");
         }
         Ok(())
     }
+}
+
+/// Appends `row_count` values of `width` bits from the start of `packed`.
+fn unpack<T: Integer>(packed: &[u8], row_count: usize, base: i64, width: usize, output: &mut Vec<T>) {
+    if width == 0 {
+        return output.resize(output.len() + row_count, T::from_word(base));
+    }
+    let mask = get_bit_mask(width as u32);
+    let extract =
+        move |word: u64, bit: usize| T::from_word(base.wrapping_add(((word >> (bit % 8)) & mask) as i64));
+    let whole_word_count = (packed.len().saturating_sub(8) * 8 / width).min(row_count);
+    output.reserve(row_count);
+    let destination = &mut output.spare_capacity_mut()[..whole_word_count];
+    vectorize! {
+        let (source, width, extract) = (packed.as_ptr(), width, extract);
+        // SAFETY: it is called for rows below `whole_word_count`, which start 8 bytes or more before the end.
+        let load = move |offset: usize| u64::from_le(unsafe { source.add(offset).cast::<u64>().read_unaligned() });
+        if width == 64 {
+            for (row, value) in destination.iter_mut().enumerate() {
+                value.write(extract(load(8 * row), 0));
+            }
+        } else {
+            // Each group of 8 values starts at a byte boundary, so offsets and shifts repeat.
+            let (groups, tail) = destination.as_chunks_mut::<8>();
+            for (group_index, group) in groups.iter_mut().enumerate() {
+                for (index, value) in group.iter_mut().enumerate() {
+                    value.write(extract(load(group_index * width + index * width / 8), index * width));
+                }
+            }
+            for (value, row) in tail.iter_mut().zip(8 * groups.len()..) {
+                value.write(extract(load(row * width / 8), row * width));
+            }
+        }
+    }
+    // SAFETY: the loops above initialized `whole_word_count` elements of the spare capacity.
+    unsafe { output.set_len(output.len() + whole_word_count) };
+    output.extend((whole_word_count..row_count).map(|row| {
+        let word =
+            packed[row * width / 8..].iter().take(8).rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
+        extract(word, row * width)
+    }));
 }

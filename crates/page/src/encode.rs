@@ -1,8 +1,7 @@
 //! Batches to pages.
 
 use crate::format::{
-    HAS_NULLS_TAG, HEADER_BYTES, MAX_PAGE_BYTES, MAX_SHIFTED_WIDTH, PageHeader, WIDE_TAG, allocate_field,
-    get_bit_mask,
+    HAS_NULLS_TAG, HEADER_BYTES, MAX_PAGE_BYTES, MAX_SHIFTED_WIDTH, PageHeader, WIDE_TAG, get_bit_mask,
 };
 use crate::{
     Batch, Column, Integer, MAX_BATCH_ROWS, Partitioning, ValueRange, Values, match_values, vectorize,
@@ -60,13 +59,6 @@ pub fn encode_partitions(batch: &Batch, partitioning: &Partitioning) -> EncodedP
     });
     let partition_count = partitioning.get_partition_count();
 
-    let mut row_bits = 0;
-    columns.iter().for_each(|column| column.allocate_fields(&mut row_bits, |_, _| {}));
-    let stride = row_bits.div_ceil(8);
-    let mut packed_rows = vec![0; batch.row_count * stride + 16];
-    row_bits = 0;
-    columns.iter().for_each(|column| column.write_fields(&mut row_bits, &mut packed_rows, stride));
-
     let header_bytes = partition_count.min(batch.row_count) * (HEADER_BYTES + 10 * columns.len());
     let mut bytes = Vec::with_capacity(batch.get_decoded_bytes() + header_bytes);
     let mut offsets = Vec::with_capacity(partition_count + 1);
@@ -87,8 +79,6 @@ pub fn encode_partitions(batch: &Batch, partitioning: &Partitioning) -> EncodedP
             };
             let start = bytes.len();
             bytes.extend_from_slice(&[0; HEADER_BYTES]);
-            bytes.extend_from_slice(&(stride as u32).to_le_bytes());
-            copy_rows(&packed_rows, stride, &rows[..row_count], &mut bytes);
             columns.iter().for_each(|column| column.encode(&rows[..row_count], &mut bytes));
             let header = PageHeader { encoded_bytes: bytes.len() - start, row_count, decoded_bytes };
             bytes[start..][..HEADER_BYTES].copy_from_slice(&header.to_bytes());
@@ -138,74 +128,84 @@ impl ColumnEncoder {
         Self { column, range, packing, lengths, validity }
     }
 
-    /// Calls `visit` with the index and the bit offset of each field: 0 is the validity, 1 and 2 are the value.
-    fn allocate_fields(&self, row_bits: &mut usize, mut visit: impl FnMut(usize, usize)) {
-        if !self.validity.is_empty() {
-            visit(0, allocate_field(row_bits, 1));
-        }
-        match self.packing {
-            Some((_, width)) => visit(1, allocate_field(row_bits, width)),
-            None => [1, 2].into_iter().for_each(|index| visit(index, allocate_field(row_bits, 64))),
-        }
-    }
-
-    fn write_fields(&self, row_bits: &mut usize, rows: &mut [u8], stride: usize) {
-        let (base, width) = self.packing.unwrap_or((0, 64));
-        self.allocate_fields(row_bits, |index, bit| match (index, &self.column.values) {
-            (0, _) => write_field(&self.validity, |&flag| flag.into(), 1, bit, rows, stride),
-            (2, Values::I128(values)) => write_field(values, |&value| (value >> 64) as u64, 64, bit, rows, stride),
-            (_, values) => match_values!(values,
-                integers => write_field(integers, |value| value.to_word().wrapping_sub(base) as u64, width, bit, rows, stride),
-                _ => write_field(&self.lengths, |value| value.to_word().wrapping_sub(base) as u64, width, bit, rows, stride),
-            ),
-        });
-    }
-
     fn encode(&self, rows: &[u32], output: &mut Vec<u8>) {
         let tag = self.packing.map_or(WIDE_TAG, |(_, width)| width as u8);
         output.push(tag | if self.column.nulls.is_some() { HAS_NULLS_TAG } else { 0 });
-        output.extend_from_slice(&self.packing.map_or(0, |(base, _)| base).to_le_bytes());
-        if let Values::Strings(strings) = &self.column.values {
-            strings.copy_prefixes(rows, &self.lengths, output);
+        if !self.validity.is_empty() {
+            let get_byte = |rows: &[u32]| {
+                rows.iter().rev().fold(0, |byte, &row| byte << 1 | self.validity[row as usize])
+            };
+            let (groups, tail) = rows.as_chunks::<8>();
+            output.extend(groups.iter().map(|group| get_byte(group)));
+            output.extend((!tail.is_empty()).then(|| get_byte(tail)));
         }
+        let Some((base, width)) = self.packing else {
+            let Values::I128(values) = &self.column.values else { unreachable!("only i128 exceeds 64 bits") };
+            return rows
+                .iter()
+                .for_each(|&row| output.extend_from_slice(&values[row as usize].to_le_bytes()));
+        };
+        output.extend_from_slice(&base.to_le_bytes());
+        match_values!(&self.column.values,
+            integers => pack(integers, rows, base, width, output),
+            strings => {
+                pack(&self.lengths, rows, base, width, output);
+                strings.copy_prefixes(rows, &self.lengths, output);
+            },
+        )
     }
 }
 
-fn write_field<T>(
-    values: &[T],
-    get_word: impl Fn(&T) -> u64,
-    width: u32,
-    bit: usize,
-    rows: &mut [u8],
-    stride: usize,
-) {
+/// Appends `values[row] - base` for each of `rows`, in `width` bits each.
+fn pack<T: Integer>(values: &[T], rows: &[u32], base: i64, width: u32, output: &mut Vec<u8>) {
     if width == 0 {
         return;
     }
-    assert!(rows.len() >= values.len() * stride + 8 && bit / 8 < stride, "the field is outside the rows");
+    assert!(width <= MAX_SHIFTED_WIDTH || width == 64, "width {width} cannot be packed");
+    let byte_count = (rows.len() * width as usize).div_ceil(8);
+    output.reserve(byte_count + 8);
+    let destination = output.spare_capacity_mut().as_mut_ptr();
+    let mask = get_bit_mask(width);
+    // SAFETY: each offset is below `byte_count`, and `byte_count + 8` bytes are reserved.
+    let store = move |offset: usize, word: u64| unsafe {
+        destination.add(offset).cast::<u64>().write_unaligned(word.to_le())
+    };
     vectorize! {
-        let (start, shift, mask, stride, get_word) = (rows[bit / 8..].as_mut_ptr(), bit % 8, get_bit_mask(width), stride, get_word);
-        for (index, value) in values.iter().enumerate() {
-            // SAFETY: the assertion above covers a whole word at the field of every row.
-            unsafe {
-                let word = start.add(index * stride).cast::<u64>();
-                word.write_unaligned(word.read_unaligned() | ((get_word(value) & mask) << shift).to_le());
-            }
+        let (mask, width, store, values) = (mask, width, store, values);
+        let get_delta = move |&row: &u32| values[row as usize].to_word().wrapping_sub(base) as u64;
+        // Each word waits for the one before it, so narrow values share words.
+        match width {
+            64 => rows.iter().map(get_delta).enumerate().for_each(|(index, delta)| store(8 * index, delta)),
+            ..=14 => pack_words::<4>(rows, width, |row| get_delta(row) & mask, store),
+            15..=28 => pack_words::<2>(rows, width, |row| get_delta(row) & mask, store),
+            _ => pack_words::<1>(rows, width, |row| get_delta(row) & mask, store),
         }
     }
+    // SAFETY: the stores above overlap or adjoin, and the last one covers the final byte.
+    unsafe { output.set_len(output.len() + byte_count) };
 }
 
-fn copy_rows(packed_rows: &[u8], stride: usize, rows: &[u32], output: &mut Vec<u8>) {
-    output.reserve(rows.len() * stride + 16);
-    let target = output.spare_capacity_mut().as_mut_ptr().cast::<u8>();
-    for (index, &row) in rows.iter().enumerate() {
-        for offset in (0..stride).step_by(16) {
-            let block: [u8; 16] =
-                *packed_rows[row as usize * stride + offset..].first_chunk().expect("rows are padded");
-            // SAFETY: the block starts within the reserved rows, and 16 further bytes are reserved.
-            unsafe { target.add(index * stride + offset).cast::<[u8; 16]>().write(block) };
-        }
+/// Packs `COUNT` values at a time, which together have at most [`MAX_SHIFTED_WIDTH`] bits. Each word goes to `store`
+/// with the offset of the byte that holds the first bit of its first value.
+#[inline(always)]
+fn pack_words<const COUNT: usize>(
+    rows: &[u32],
+    width: u32,
+    get_delta: impl Fn(&u32) -> u64,
+    store: impl Fn(usize, u64),
+) {
+    let (mut offset, mut pending, mut pending_width) = (0, 0u64, 0);
+    let (groups, tail) = rows.as_chunks::<COUNT>();
+    let combine = |rows: &[u32]| rows.iter().rev().fold(0, |word, row| word << width | get_delta(row));
+    for group in groups {
+        pending |= combine(group) << pending_width;
+        pending_width += COUNT as u32 * width;
+        store(offset, pending);
+        offset += (pending_width / 8) as usize;
+        pending >>= pending_width & !7;
+        pending_width &= 7;
     }
-    // SAFETY: the blocks above cover every row.
-    unsafe { output.set_len(output.len() + rows.len() * stride) };
+    if !tail.is_empty() {
+        store(offset, pending | combine(tail) << pending_width);
+    }
 }

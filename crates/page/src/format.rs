@@ -4,9 +4,10 @@
 //! little-endian. The column types are not stored.
 //!
 //! ```text
-//! page    = encoded_bytes:u32 row_count:u32 decoded_bytes:u32 stride:u32 row* column*
-//! row     = `stride` bytes: for each column, [validity bit, if tag & 0x80] and an offset of `tag & 0x7F` bits
-//! column  = tag:u8 base:i64 [string bytes]; 0x7F stands for a value of 128 bits
+//! page    = encoded_bytes:u32 row_count:u32 decoded_bytes:u32 column*
+//! column  = tag:u8 [validity bitmap, if tag & 0x80] (packed | wide) [string bytes]
+//! packed  = base:i64, then `row_count` offsets from it of `tag & 0x7F` bits each
+//! wide    = `row_count` values of 16 bytes, if `tag & 0x7F` is 0x7F
 //! ```
 //!
 //! The packed values of a string column are its lengths. A page decodes to at most [`MAX_PAGE_BYTES`],
@@ -65,11 +66,4 @@ impl PageHeader {
 #[inline(always)]
 pub fn get_bit_mask(width: u32) -> u64 {
     u64::MAX.checked_shr(64 - width).unwrap_or(0)
-}
-
-/// Appends a field of `width` bits to a row that has `row_bits` so far, and returns its bit offset.
-pub(crate) fn allocate_field(row_bits: &mut usize, width: u32) -> usize {
-    let start = if width > MAX_SHIFTED_WIDTH { row_bits.next_multiple_of(8) } else { *row_bits };
-    *row_bits = start + width as usize;
-    start
 }
