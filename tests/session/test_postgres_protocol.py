@@ -254,7 +254,6 @@ def test_explain_runs_the_query_only_with_analyze(connection):
 @pytest.mark.parametrize(("key", "expected"), [("value", "1.0"), ("value / 1000000", "2.0")])
 def test_explain_analyze_shows_the_skew_between_workers(connection, key, expected):
     connection.execute("SET force_distribution = hash")
-    ranks = f"SELECT rank() OVER (PARTITION BY {key} ORDER BY value) FROM numbers"
-    sql = f"EXPLAIN ANALYZE SELECT max(rank) FROM ({ranks}) t"
-    [line] = [line for (line,) in connection.execute(sql) if line.lstrip().startswith("Window")]
+    sql = f"EXPLAIN ANALYZE SELECT {key}, count(*) FROM numbers GROUP BY 1"
+    [line] = [line for (line,) in connection.execute(sql) if line.lstrip().startswith("Aggregate")]
     assert f"skew: {expected}x rows" in line
