@@ -89,7 +89,7 @@ impl Lanes {
             let _guard = ended.drop_guard_ref();
             lanes.run_inbox_lane(lane, &inbox, &types).await
         };
-        self.run_lanes(self.source_context.lane_count, |lane| run_lane(lane)).await
+        self.run_lanes(self.source_context.lane_count, run_lane).await
     }
 
     async fn run_inbox_lane(
