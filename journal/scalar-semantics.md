@@ -69,3 +69,22 @@ Nanoseconds a row from `examples/kernels.rs`, on a machine shared with other bui
 Timestamp to date takes 0.2 ns. Vector units have no 64-bit division, so it shifts out the day's factor of 2^13 and
 multiplies by the reciprocal of the rest in floating point; a test checks both sides of every midnight. LLVM does not
 vectorize 128-bit values, so decimal addition, multiplication and narrowing stay at about 2 ns.
+
+## Wide quotients and sums
+
+With scale 20, `parcel_id / 2.0` overflowed. Three fixes were considered.
+
+| Option | Why not |
+|---|---|
+| Derive every quotient's scale from its operands' types, as Spark does | `100.0 * count(a) / count(*)` would lose 4 of PostgreSQL's digits, and it is the commonest division |
+| 256-bit decimals | A further physical type in every page, hash table and kernel |
+| Rerun with a smaller scale after an overflow | Small quotients of the same column would be rounded silently, depending on the data |
+
+Only a literal divisor reduces the scale, because only then is it known what is lost: nothing if the quotient terminates,
+and otherwise at most 4 digits that only quotients below 1 have. Comparisons never needed the wide value: the operand
+that overflows saturates. Division of 19 digits by a small column value remains an error.
+
+A 128-bit partial sum could overflow where the total did not, so success depended on row order. A third accumulator word
+would have cost every decimal sum a carry. Instead the planner sums the high and low words of types wider than 25 digits
+separately. The same split lets `stddev` take large `bigint` values, whose squares overflowed before. Writing it showed that
+`var_pop(random())` evaluated its argument once for each primitive aggregate.

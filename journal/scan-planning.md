@@ -28,3 +28,17 @@ The first version sampled 32 directories and 256 footers of any large table. On 
 5.5 s, in one run on a heavily loaded machine. With 8 directories and 64 footers it took 1.5-3.4 s in four runs, under a
 different load, so the gain is not isolated. What remains is mostly the listing of the 3,000 partitions. An equality on a
 partition column could list its one prefix instead; that is not built.
+
+## A column outside the sample
+
+"An error and never a wrong answer" was wrong for `SELECT *`, which omitted such a column silently. Failing every query
+that scans the file would break `count(*)` on tables that worked. Remembering the file for the next query would make the
+schema depend on a coordinator's history. So only a scan of all known columns fails; it cannot tell `*` from a full list.
+
+## The requests of a one-partition query
+
+A trace of the cold query has 279 requests in 9 sequential rounds: the data directory, 3 pages of partitions, 8 sampled
+directories, 64 sampled footers, the partition, its 100 footers, and its 100 column chunks. The warm one has 115 in 7. I
+expected the workers to read a split's 16 files one after another, since that step took 0.45 s of 1.41 s at a load average
+of 43. They already overlap. Latency is 0.18 s of the total; the rest was the CPU time of MinIO and the Python proxy on
+contended cores, so no request was removed.

@@ -28,11 +28,7 @@ pub(super) const OVERLOADS: &[Overload] = &[
         0 => row.return_null(),
         count => divide_sum(row.get_bytes(0), count),
     }),
-    // The two parts add up to the exact square.
-    define_vectorized("square_high", &[Float], Float, |call| call.map_total(|x: f64| x * x))
-        .mark_infallible(),
-    define_vectorized("square_low", &[Float], Float, |call| call.map_total(|x: f64| x.mul_add(x, -(x * x))))
-        .mark_infallible(),
+    // The two parts add up to the exact product.
     define_vectorized("product_high", &[Float, Float], Float, |call| map_float_pairs(call, |x, y| x * y))
         .mark_infallible(),
     define_vectorized("product_low", &[Float, Float], Float, |call| {

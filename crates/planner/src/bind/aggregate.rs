@@ -163,6 +163,12 @@ fn split_wide_decimal(value: Expr, digit_count: i32) -> Vec<Expr> {
         .into()
 }
 
+/// Returns two floats that add up to the exact product of `factors`.
+pub fn split_product(factors: [&Expr; 2]) -> [Expr; 2] {
+    ["product_high", "product_low"]
+        .map(|name| build_named_call(name, factors.map(Expr::clone), DataType::Float64))
+}
+
 /// Computes the variance from exact sums, so that it depends on neither the order nor the split of the rows.
 fn compose_variance(
     value: &Expr,
@@ -182,8 +188,7 @@ fn compose_variance(
         }
         _ => {
             let float = build_cast(value.clone(), &DataType::Float64, types);
-            let [high, low] = ["square_high", "square_low"]
-                .map(|name| build_named_call(name, [float.clone()], DataType::Float64));
+            let [high, low] = split_product([&float, &float]);
             ("finish_variance", AggregateFunction::ExactFloatSum, vec![float, high, low])
         }
     };

@@ -5,7 +5,7 @@ use plimsoll_protocol::expr::{Expr, Function};
 use plimsoll_protocol::plan::AggregateFunction::{Count, ExactFloatSum};
 use plimsoll_protocol::{Result, bail};
 
-use super::aggregate::{Accumulate, compose_aggregate};
+use super::aggregate::{Accumulate, compose_aggregate, split_product};
 use crate::expression::{
     build_bigint, build_boolean, build_cast, build_conditional, build_named_call, build_predicate,
 };
@@ -47,10 +47,8 @@ pub fn compose_pair_aggregate(
     // The optimizer removes the accumulators that the result does not read.
     let count = accumulate(types, Count, Some(x.clone()));
     let [xx, xy, yy] = [[&x, &x], [&x, &y], [&y, &y]].map(|pair| {
-        let pair = pair.map(Expr::clone);
-        let products = ["product_high", "product_low"]
-            .map(|name| build_named_call(name, pair.clone(), DataType::Float64));
-        let sums = pair.into_iter().chain(products).map(|term| accumulate(types, ExactFloatSum, Some(term)));
+        let terms = pair.map(Expr::clone).into_iter().chain(split_product(pair));
+        let sums = terms.map(|term| accumulate(types, ExactFloatSum, Some(term)));
         let arguments = [count.clone()].into_iter().chain(sums).chain([build_boolean(name == "covar_samp")]);
         build_named_call("finish_covariance", Vec::from_iter(arguments), DataType::Float64)
     });
