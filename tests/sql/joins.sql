@@ -36,3 +36,4 @@ WITH w AS (SELECT j, n FROM c) SELECT w.*, b.id FROM w JOIN b USING (j);
 SELECT c.id, x.id FROM c, LATERAL (SELECT id FROM a WHERE a.n = c.n ORDER BY id DESC LIMIT 2) x;
 SELECT c.id, x.total FROM c CROSS JOIN LATERAL (SELECT count(*) AS total FROM a WHERE a.j > c.j) x;
 SELECT c.id, x.n, x.id FROM c LEFT JOIN LATERAL (SELECT c.n, id FROM b WHERE b.j = c.j) x ON true;
+SELECT id, value FROM c, unnest(ARRAY[j, k, 5]) AS elements(value);

@@ -39,6 +39,7 @@ pub fn get_engine_type(data_type: &DataType) -> Result<DataType> {
         Utf8 | LargeUtf8 | Utf8View => Utf8View,
         Binary | LargeBinary | FixedSizeBinary(_) | BinaryView => BinaryView,
         Dictionary(_, value_type) => get_engine_type(value_type)?,
+        List(_) => bail!(Unsupported, "arrays, such as the result of array_agg, are not supported"),
         other => bail!(Unsupported, "values of type {other} are not supported"),
     })
 }

@@ -1,6 +1,6 @@
-//! The uses of `generate_series` and `unnest` that are only lists of constants.
+//! The uses of `generate_series` and `unnest` whose rows are known when planning.
 
-use datafusion::sql::sqlparser::ast::{self, Expr, FunctionArguments, TableFactor};
+use datafusion::sql::sqlparser::ast::{self, Expr, FunctionArguments, TableFactor, VisitMut};
 use plimsoll_protocol::{Result, bail};
 
 use super::syntax::{build_alias, fill_template, normalize_name, quote_name, visit_own_exprs};
@@ -9,7 +9,9 @@ use crate::scalar::list_arguments;
 /// Turns `SELECT f(...)` without FROM into `SELECT f FROM f(...)`. A second call stays, and is refused.
 pub fn move_call_to_from(select: &mut ast::Select) -> Result<()> {
     let mut call = None;
-    if select.from.is_empty() && select.selection.is_none() {
+    // PostgreSQL evaluates WHERE and window functions before the call.
+    let is_window = |expr: &Expr| matches!(expr, Expr::Function(ast::Function { over: Some(_), .. }));
+    if select.from.is_empty() && select.selection.is_none() && !has_expr(&mut select.projection, is_window) {
         visit_own_exprs(&mut select.projection, |expr| {
             if let Expr::Function(function @ ast::Function { args: FunctionArguments::List(_), .. }) = expr
                 && let Some(name) =
@@ -35,20 +37,17 @@ pub fn rewrite_unnest(factor: &mut TableFactor) -> Result<()> {
     else {
         return Ok(());
     };
+    let lateral = has_expr(array_exprs, is_variable);
     let [Expr::Array(ast::Array { elem: elements, .. })] = &array_exprs[..] else { return Ok(()) };
     let template = format!("VALUES ({})", format_placeholders(elements.len(), "), ("));
     let subquery = fill_template(&template, |parser| parser.parse_query(), elements)?;
     name_only_column(alias, "unnest");
-    *factor = TableFactor::Derived { lateral: false, subquery, alias: alias.take(), sample: None };
+    *factor = TableFactor::Derived { lateral, subquery, alias: alias.take(), sample: None };
     Ok(())
 }
 
 pub fn check_series_arguments(arguments: &mut ast::TableFunctionArgs) -> Result<()> {
-    let mut is_constant = true;
-    visit_own_exprs(arguments, |expr| {
-        is_constant &= !matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Subquery(_))
-    });
-    if !is_constant {
+    if has_expr(arguments, is_variable) {
         bail!(Unsupported, "generate_series is not supported with a column or a subquery as an argument");
     }
     Ok(())
@@ -64,4 +63,14 @@ pub fn name_only_column(alias: &mut Option<ast::TableAlias>, function_name: &str
 
 fn format_placeholders(count: usize, separator: &str) -> String {
     Vec::from_iter((1..=count).map(|number| format!("${number}"))).join(separator)
+}
+
+fn is_variable(expr: &Expr) -> bool {
+    matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Subquery(_))
+}
+
+fn has_expr(tree: &mut impl VisitMut, is_match: fn(&Expr) -> bool) -> bool {
+    let mut is_found = false;
+    visit_own_exprs(tree, |expr| is_found |= is_match(expr));
+    is_found
 }
