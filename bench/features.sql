@@ -30,6 +30,8 @@ SELECT count(e.parcel_id), count(p.parcel_id) FROM scan_events e FULL JOIN parce
 SELECT count(*) FROM parcels a JOIN parcels b ON a.tracking_number = b.tracking_number AND a.weight_grams <= b.weight_grams
 -- range_join
 SELECT r.route_id, count(*) FROM parcels p JOIN routes r ON p.weight_grams >= r.route_id * 100 AND p.weight_grams < r.route_id * 100 + 100 WHERE r.route_id <= 300 GROUP BY 1
+-- large_range_join
+SELECT count(*) FROM parcels p JOIN scan_events e ON e.scanned_at BETWEEN p.created_at AND p.created_at + INTERVAL '2 seconds' WHERE p.route_id = 100 AND e.depot_id = 1
 -- cross_join
 SELECT max(p.weight_grams + r.route_id) FROM parcels p, routes r WHERE r.route_id <= 20
 -- exists

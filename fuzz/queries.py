@@ -129,11 +129,28 @@ class QueryGenerator(ExpressionGenerator):
         [(first, second)] = self.random.choices(pairs, weights)
         return f"{first.sql} {operator} {second.sql}"
 
+    def build_range_condition(self, left: Scope, right: Scope) -> str:
+        points, ranges = self.random.sample((left, right), 2)
+        kind = self.random.choice((*EXACT_KINDS, Kind.DATE))
+        point, low = self.choose_column(points, kind), self.choose_column(ranges, kind)
+        width = f"CAST({self.choose_column(ranges, Kind.INTEGER)} % 9 AS integer)"
+        lower, upper = self.random.choice((">", ">=")), self.random.choice(("<", "<="))
+        return f"{point} {lower} {low} - 1 AND {point} {upper} {low} + {width}"
+
     def build_join(self, left: Source, depth: int) -> Source:
         join_type = self.choose_feature("join", ("INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL", "CROSS"))
-        forms = ("one key", "one key", "composite key", "residual", "NULL-safe key", "inequality", "OR")
+        forms = (
+            "one key",
+            "one key",
+            "composite key",
+            "residual",
+            "NULL-safe key",
+            "inequality",
+            "range",
+            "OR",
+        )
         form = "none" if join_type == "CROSS" else self.choose_feature("join condition", forms)
-        selectivity = {"none": 1, "inequality": 0.4, "NULL-safe key": 0.08, "OR": 0.08}.get(
+        selectivity = {"none": 1, "inequality": 0.4, "range": 0.3, "NULL-safe key": 0.08, "OR": 0.08}.get(
             form, KEY_SELECTIVITY
         )
         right = self.build_relation(
@@ -151,6 +168,7 @@ class QueryGenerator(ExpressionGenerator):
             "residual": f" ON {compare()} AND {self.build_predicate(scope)}",
             "NULL-safe key": f" ON ({compare('IS NOT DISTINCT FROM')})",
             "inequality": f" ON {compare('<')} AND {compare('>=')}",
+            "range": f" ON {self.build_range_condition(left.scope, right.scope)}",
             "OR": f" ON {compare()} OR {compare()}",
         }[form]
         row_counts = (left.estimated_row_count, right.estimated_row_count)
@@ -159,13 +177,17 @@ class QueryGenerator(ExpressionGenerator):
 
     def build_subquery_source(self, outer: Source, depth: int) -> tuple[Source, str]:
         """Return a subquery's FROM and WHERE clauses."""
-        form = self.choose_feature("correlation", ("none", "equality", "equality", "residual", "inequality"))
-        selectivity = {"none": 0.001, "inequality": 0.4}.get(form, KEY_SELECTIVITY)
+        form = self.choose_feature(
+            "correlation", ("none", "equality", "equality", "residual", "inequality", "range")
+        )
+        selectivity = {"none": 0.001, "inequality": 0.4, "range": 0.3}.get(form, KEY_SELECTIVITY)
         inner = self.build_relation(
             depth, 20 * MAX_JOIN_ROW_COUNT / selectivity / max(outer.estimated_row_count, 1)
         )
         conditions = [self.build_predicate(inner.scope, 0)] * self.draw_chance(0.5)
-        if form != "none":
+        if form == "range":
+            conditions.append(self.build_range_condition(inner.scope, outer.scope))
+        elif form != "none":
             conditions.append(
                 self.build_key_condition(inner.scope, outer.scope, "<" if form == "inequality" else "=")
             )

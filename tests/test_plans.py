@@ -103,3 +103,10 @@ def test_unpartitioned_ranking_is_divided_among_workers(explain):
         "SELECT max(number) FROM (SELECT rank() OVER (ORDER BY scanned_at) AS number FROM scan_events)"
     )
     assert "get_bucket" in plan and "by hash of" in plan
+
+
+def test_range_join_has_a_hash_key(explain):
+    plan = explain(
+        "SELECT count(*) FROM parcels p JOIN routes r ON weight_grams BETWEEN r.route_id AND distance_km"
+    )
+    assert plan.count("get_cell(") == 3

@@ -3,18 +3,16 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray};
-use arrow::datatypes::{DataType, Int64Type, i256};
+use arrow::datatypes::{Int64Type, i256};
 use num_bigint::BigInt;
-use plimsoll_page::match_physical_type;
 use plimsoll_protocol::{Result, bail};
 
-use super::Type::{Bigint, Boolean, Bytes, FirstArgument, Float, Integer, Interval as IntervalType, Numeric};
+use super::Type::{Bigint, Boolean, Bytes, Float, Interval as IntervalType, Numeric};
 use super::{
     Overload, define_decimal, define_float, define_integer, define_interval, define_text, define_vectorized,
 };
 use crate::exact_sum::{ExactSum, SumValue, UNIT_EXPONENT, round_ratio};
 use crate::kernels::arithmetic::check_float;
-use crate::kernels::comparison::get_float_key;
 use crate::operand::Call;
 use crate::ranking::{find_tile, interpolate_percentile};
 use crate::row::Row;
@@ -73,8 +71,6 @@ pub(super) const OVERLOADS: &[Overload] = &[
         call.map_total(|value: i128| Decimal::new(value, source_scale).rescale_saturating(scale))
     })
     .mark_infallible(),
-    define_vectorized("get_bucket", &[Integer, Float, FirstArgument], Bigint, compute_buckets)
-        .mark_infallible(),
     define_integer("get_tile", &[Bigint, Bigint, Bigint], |row| {
         let [number, row_count, tile_count] = [0, 1, 2].map(|argument| row.get_integer(argument) as usize);
         Ok(find_tile(number - 1, row_count, tile_count) as i64 + 1)
@@ -116,23 +112,6 @@ fn divide_sum(serialized: &[u8], count: i64) -> Result<f64> {
 
 fn map_float_pairs(call: &Call, function: impl Fn(f64, f64) -> f64) -> Result<ArrayRef> {
     call.map_binary(|x, y| (function(x, y), true), |x, y| Ok(function(x, y)))
-}
-
-/// Maps the stored values of the third argument to integers that never decrease as the values increase. The
-/// constants before it are a bit count and an origin: a bucket is that many leading mantissa bits, and the
-/// exponent, of the distance from the origin.
-fn compute_buckets(call: &Call) -> Result<ArrayRef> {
-    let shift = f64::MANTISSA_DIGITS - 1 - call.arguments[0].get_values::<u32>()[0];
-    let origin = call.arguments[1].get_values::<f64>()[0];
-    let get_bucket = |value: f64| get_float_key(value - origin) >> shift;
-    match call.arguments[2].get_type() {
-        DataType::Float32 => call.map_total(|value: f32| get_bucket(value.into())),
-        DataType::Float64 => call.map_total(get_bucket),
-        other => match_physical_type!(other,
-            Native => call.map_total(|value: Native| get_bucket(value as f64)),
-            _ => bail!(Internal, "values of type {other} have no buckets"),
-        ),
-    }
 }
 
 /// `arguments` are the indexes of the sums of x, of y, and of the two parts of their product.

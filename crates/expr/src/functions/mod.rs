@@ -2,6 +2,7 @@
 
 mod aggregate;
 mod binary;
+mod buckets;
 mod datetime;
 mod datetime_template;
 pub(crate) mod fields;
@@ -225,6 +226,7 @@ static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
         aggregate::OVERLOADS,
         string::OVERLOADS,
         binary::OVERLOADS,
+        buckets::OVERLOADS,
         datetime::OVERLOADS,
         datetime_template::OVERLOADS,
         fields::OVERLOADS,
@@ -241,10 +243,9 @@ static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
 
 /// Lists the functions that SQL may call.
 pub(crate) fn list_public_names() -> impl Iterator<Item = &'static str> {
-    OVERLOADS
-        .keys()
-        .copied()
-        .filter(|&name| !aggregate::OVERLOADS.iter().any(|overload| overload.name == name))
+    OVERLOADS.keys().copied().filter(|&name| {
+        !aggregate::OVERLOADS.iter().chain(buckets::OVERLOADS).any(|overload| overload.name == name)
+    })
 }
 
 /// Returns the weakest guarantee among the overloads of `name`.

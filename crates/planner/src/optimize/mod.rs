@@ -40,7 +40,7 @@ pub fn optimize_query(query: &mut Query, cost_model: &CostModel, runtime: &Handl
             first_index,
             spools: &mut spools,
         }
-        .rewrite_sorts(relation, required)?;
+        .rewrite_operators(relation, required)?;
         estimator.add_shared_relation(relation.row_count);
     }
     let mut shared = (std::mem::take(&mut query.shared), shared_columns);

@@ -2,11 +2,12 @@
 //!
 //! A *bucket* is a range of that key. An aggregation of the input by bucket tells what precedes each bucket, so
 //! the buckets can be sorted in parallel, and those that do not matter need no sort. Bucket sizes affect only
-//! speed.
+//! speed. [`ranges`] divides the key of a range join similarly.
 
 mod neighbors;
 mod offset;
 mod percentiles;
+mod ranges;
 mod windows;
 
 use arrow::datatypes::DataType;
@@ -73,9 +74,9 @@ struct Histogram {
 
 impl BucketPlanner<'_> {
     /// Rewrites the operators in `relation`, of which `required` are read.
-    pub fn rewrite_sorts(&mut self, relation: &mut Relation, required: &ColumnSet) -> Result<()> {
+    pub fn rewrite_operators(&mut self, relation: &mut Relation, required: &ColumnSet) -> Result<()> {
         let required = relation.operator.collect_input_columns(required);
-        relation.inputs.iter_mut().try_for_each(|input| self.rewrite_sorts(input, &required))?;
+        relation.inputs.iter_mut().try_for_each(|input| self.rewrite_operators(input, &required))?;
         let row_count = relation.row_count;
         match relation.operator.clone() {
             Operator::Window { spec, outputs } if self.can_select_percentiles(&spec, row_count) => {
@@ -93,6 +94,12 @@ impl BucketPlanner<'_> {
             Operator::Limit { order, offset, count } if self.can_select_range(relation, &order, offset) => {
                 relation.remove_operator();
                 self.select_range(relation, &required, order, offset, count)?;
+            }
+            Operator::Join { kind, mut conditions } if kind != JoinKind::Full => {
+                if let Some(containment) = self.find_containment(&relation.inputs, &conditions) {
+                    conditions.push(self.add_cells(&mut relation.inputs, kind, &required, containment)?);
+                    relation.operator = Operator::Join { kind, conditions };
+                }
             }
             _ => {}
         }

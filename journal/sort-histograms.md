@@ -1,0 +1,34 @@
+# Histograms instead of single-threaded sorts
+
+## Problem
+
+A window without `PARTITION BY`, a percentile of a large group and a large `OFFSET` each ended in one thread's merge.
+The unpartitioned window grew 17.5 times for 10 times the rows, percentiles took 4.7 times DuckDB's time and 2.7 times
+its CPU, and an `OFFSET` in the middle of 60 million rows 5.3 times its time.
+
+## Options
+
+1. **A parallel merge on one worker.** Not built: it uses 2 threads of 8, and none of the other 399 workers.
+2. **A range exchange, with totals carried from partition to partition.** Not built. It needs a new node for the
+   partition index, leaves one merge thread for each worker, and still sorts every row for one percentile.
+3. **Group by the sort key, and run the window over the groups.** Not built by itself: it gains only on keys with
+   few values. It is option 4 with one value in each bucket.
+4. **Buckets of the first key, as a rewrite into aggregations, joins and windows.** Chosen. It needs no new operator,
+   so spilling, revocation and the deadlock argument hold as they are.
+
+A bucket is the exponent and leading mantissa bits of the key's distance from its estimated minimum. Equal-width
+buckets would need a maximum too, which computed keys such as `sum(price)` lack, and would put most of an
+exponential distribution in a few. The price is a second read of the input, and a third for percentiles. Text keys have no
+buckets, because the statistics that would tell their common prefix do not reach the planner.
+
+`lag` and `ROWS` frames cannot use totals. The first version left them on one thread, where `lag` grew 14.7 times.
+Now the rows within twice the frame's reach of a bucket's ends are evaluated again together. They are ordered by
+bucket and row number, not by the original keys: two sorts could order tied rows differently, and a row would be
+the predecessor of two others.
+
+`force_distribution = hash` applies the rewrites at any size, so a third of the random queries and one run of the SQL
+test files check them.
+
+## Result
+
+RESULT
