@@ -32,10 +32,14 @@ SELECT count(*) FROM parcels a JOIN parcels b ON a.tracking_number = b.tracking_
 SELECT r.route_id, count(*) FROM parcels p JOIN routes r ON p.weight_grams >= r.route_id * 100 AND p.weight_grams < r.route_id * 100 + 100 WHERE r.route_id <= 300 GROUP BY 1
 -- large_range_join
 SELECT count(*) FROM parcels p JOIN scan_events e ON e.scanned_at BETWEEN p.created_at AND p.created_at + INTERVAL '2 seconds' WHERE p.route_id = 100 AND e.depot_id = 1
+-- overlap_join
+SELECT count(*) FROM parcels a JOIN parcels b ON a.created_at <= b.created_at + INTERVAL '2 seconds' AND b.created_at <= a.created_at + INTERVAL '3 seconds' WHERE a.route_id = 1 AND b.route_id = 2
 -- cross_join
 SELECT max(p.weight_grams + r.route_id) FROM parcels p, routes r WHERE r.route_id <= 20
 -- exists
 SELECT count(*) FROM parcels p WHERE EXISTS (SELECT 1 FROM scan_events e WHERE e.parcel_id = p.parcel_id AND e.dwell_seconds > p.weight_grams)
+-- inequality_exists
+SELECT count(*) FROM parcels p WHERE EXISTS (SELECT 1 FROM parcels o WHERE o.route_id = 1 AND o.weight_grams > p.weight_grams + 31000)
 -- not_in
 SELECT count(*) FROM parcels WHERE parcel_id NOT IN (SELECT parcel_id FROM scan_events WHERE depot_id < 20 AND parcel_id IS NOT NULL)
 -- scalar_subquery
@@ -58,6 +62,8 @@ SELECT depot_id, percentile_disc(0.9) WITHIN GROUP (ORDER BY dwell_seconds) FROM
 SELECT median(CAST(parcel_id AS double precision)) FROM scan_events
 -- percentile_small_groups
 SELECT sum(middle) FROM (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY weight_grams) AS middle FROM parcels GROUP BY customer_id) t
+-- mode
+SELECT event_type, mode() WITHIN GROUP (ORDER BY depot_id) FROM scan_events GROUP BY 1
 -- correlation
 SELECT round(CAST(corr(price, weight_grams) AS numeric(20, 12)), 8) FROM parcels
 -- distinct_rows

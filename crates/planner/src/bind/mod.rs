@@ -26,7 +26,7 @@ use tokio::runtime::Handle;
 
 pub use self::join::is_lateral;
 pub use self::regression::PAIR_AGGREGATES;
-pub use self::window::Window;
+pub use self::window::{Window, limit_groups};
 use crate::expression::build_cast;
 use crate::relation::{ColumnId, ColumnMap, ColumnTypes, Operator, Query, Relation, Scan};
 use crate::scalar::get_engine_type;

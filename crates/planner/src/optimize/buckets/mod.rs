@@ -4,6 +4,7 @@
 //! the buckets can be sorted in parallel, and those that do not matter need no sort. Bucket sizes affect only
 //! speed. [`ranges`] divides the key of a range join similarly.
 
+mod mode;
 mod neighbors;
 mod offset;
 mod percentiles;
@@ -83,6 +84,10 @@ impl BucketPlanner<'_> {
                 relation.remove_operator();
                 self.select_percentiles(relation, &required, &spec, &outputs)?;
             }
+            Operator::Window { spec, outputs } if self.can_count_mode(&spec, row_count) => {
+                relation.remove_operator();
+                self.count_mode(relation, &required, &spec, outputs[0])?;
+            }
             Operator::Window { spec, outputs } if self.can_split_window(&spec, row_count) => {
                 relation.remove_operator();
                 self.split_window(relation, &required, &spec, &outputs)?;
@@ -96,10 +101,13 @@ impl BucketPlanner<'_> {
                 self.select_range(relation, &required, order, offset, count)?;
             }
             Operator::Join { kind, mut conditions } if kind != JoinKind::Full => {
-                if let Some(containment) = self.find_containment(&relation.inputs, &conditions) {
-                    conditions.push(self.add_cells(&mut relation.inputs, kind, &required, containment)?);
-                    relation.operator = Operator::Join { kind, conditions };
+                if !kind.emits_pairs() {
+                    self.reduce_to_extreme(&mut relation.inputs, &mut conditions)?;
                 }
+                if let Some(ranges) = self.find_ranges(&relation.inputs, &conditions) {
+                    conditions.push(self.add_cells(&mut relation.inputs, kind, &required, ranges)?);
+                }
+                relation.operator = Operator::Join { kind, conditions };
             }
             _ => {}
         }

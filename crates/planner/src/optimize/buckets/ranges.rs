@@ -1,7 +1,7 @@
-//! A join of points with the ranges that contain them, as a hash join.
+//! Joins on inequalities alone, without comparing all pairs.
 //!
 //! A range of *level* L is narrower than 2^L, so it lies in two adjacent *cells* of that width. One input gets
-//! a cell as its key, and the other is copied with both cells that it can match. The join's own conditions remain.
+//! a cell as its key, and the other is copied with each cell that it can match. The join's own conditions remain.
 
 use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
@@ -15,18 +15,15 @@ use crate::expression::{
 };
 use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
 
-/// With fewer rows on one side, or fewer pairs, comparing all pairs is as fast.
-const MIN_INPUT_ROW_COUNT: f64 = 64.0;
-const MIN_PAIR_COUNT: f64 = 1e7;
+/// With fewer rows on one side, or fewer pairs, comparing all pairs is faster. The limits are low because an
+/// underestimate costs quadratic time, and an overestimate only a few stages.
+const MIN_INPUT_ROW_COUNT: f64 = 32.0;
+const MIN_PAIR_COUNT: f64 = 1e4;
 const EXPECTED_LEVEL_COUNT: f64 = 2.0;
 
-/// The conditions `low <= point AND point <= high`, each of which may be strict.
-pub(super) struct Containment {
-    /// The index of the join input that `point` reads.
-    point_index: usize,
-    point: Expr,
-    bounds: [Expr; 2],
-}
+/// Two conditions which say that a range of the left input overlaps one of the right. Each range is its low and
+/// its high bound. A point is a range with equal bounds.
+pub(super) type Ranges = [[Expr; 2]; 2];
 
 /// Returns the smaller and the larger operand of an inequality.
 fn get_inequality(condition: &Expr) -> Option<(&Expr, &Expr)> {
@@ -37,39 +34,79 @@ fn get_inequality(condition: &Expr) -> Option<(&Expr, &Expr)> {
     }
 }
 
+fn reads_input(expr: &Expr, input: &Relation) -> bool {
+    let columns = input.collect_columns();
+    reads_any(expr, &columns) && reads_only(expr, &columns)
+}
+
+fn build_level(bounds: [Expr; 2]) -> Expr {
+    build_named_call("get_cell_level", bounds, DataType::Int32)
+}
+
 impl BucketPlanner<'_> {
-    pub(super) fn find_containment(&self, inputs: &[Relation], conditions: &[Expr]) -> Option<Containment> {
-        let columns = [0, 1].map(|index| inputs[index].collect_columns());
+    fn has_many_pairs(&self, inputs: &[Relation]) -> bool {
         let [left_count, right_count] = [0, 1].map(|index| inputs[index].row_count);
-        let is_large =
-            left_count.min(right_count) >= MIN_INPUT_ROW_COUNT && left_count * right_count >= MIN_PAIR_COUNT;
-        let is_key = |condition| split_key(condition, &|column| columns[0].contains(&column)).is_some();
-        if !(is_large || self.is_forced()) || conditions.iter().any(is_key) {
+        self.is_forced()
+            || left_count.min(right_count) >= MIN_INPUT_ROW_COUNT
+                && left_count * right_count >= MIN_PAIR_COUNT
+    }
+
+    /// If a join asks only whether some right row satisfies one inequality, keeps only the most extreme value.
+    pub(super) fn reduce_to_extreme(
+        &mut self,
+        inputs: &mut [Relation],
+        conditions: &mut [Expr],
+    ) -> Result<()> {
+        let [condition] = conditions else { return Ok(()) };
+        let (function, value) = match get_inequality(condition).filter(|_| self.has_many_pairs(inputs)) {
+            Some((left, right)) if reads_input(left, &inputs[0]) && reads_input(right, &inputs[1]) => {
+                (AggregateFunction::Max, right.clone())
+            }
+            Some((right, left)) if reads_input(left, &inputs[0]) && reads_input(right, &inputs[1]) => {
+                (AggregateFunction::Min, right.clone())
+            }
+            _ => return Ok(()),
+        };
+        let extreme = self.aggregate_all_rows(&mut inputs[1], function, value.clone())?;
+        if let Expr::Call { arguments, .. } = condition {
+            arguments
+                .iter_mut()
+                .filter(|operand| **operand == value)
+                .for_each(|operand| *operand = Expr::Column(extreme));
+        }
+        Ok(())
+    }
+
+    pub(super) fn find_ranges(&self, inputs: &[Relation], conditions: &[Expr]) -> Option<Ranges> {
+        let left_columns = inputs[0].collect_columns();
+        let is_key = |condition| split_key(condition, &|column| left_columns.contains(&column)).is_some();
+        if !self.has_many_pairs(inputs) || conditions.iter().any(is_key) {
             return None;
         }
-        let reads_input =
-            |expr: &Expr, index: usize| reads_any(expr, &columns[index]) && reads_only(expr, &columns[index]);
-        let inequalities = conditions.iter().filter_map(get_inequality);
-        inequalities.clone().find_map(|(low, point)| {
-            let (point_index, data_type) =
-                ((0..2).find(|&index| reads_input(point, index))?, point.get_type(self.types));
-            let is_bound =
-                |bound: &Expr| reads_input(bound, 1 - point_index) && bound.get_type(self.types) == data_type;
-            let (_, high) = inequalities.clone().find(|(other, high)| *other == point && is_bound(high))?;
-            let has_cells = data_type.is_integer()
+        // The inequalities whose smaller operand reads the input at `index`, and whose larger one reads the other.
+        let list_inequalities = |index: usize| {
+            let inequalities = conditions.iter().filter_map(get_inequality);
+            inequalities.filter(move |(low, high)| {
+                reads_input(low, &inputs[index]) && reads_input(high, &inputs[1 - index])
+            })
+        };
+        let mut candidates = list_inequalities(0).flat_map(|(left_low, right_high)| {
+            list_inequalities(1)
+                .map(move |(right_low, left_high)| [[left_low, left_high], [right_low, right_high]])
+        });
+        let ranges = candidates.find(|ranges| {
+            let data_type = ranges[0][0].get_type(self.types);
+            (data_type.is_integer()
                 || matches!(
                     data_type,
                     DataType::Decimal128(..)
                         | DataType::Date32
                         | DataType::Time64(_)
                         | DataType::Timestamp(..)
-                );
-            (has_cells && is_bound(low)).then(|| Containment {
-                point_index,
-                point: point.clone(),
-                bounds: [low.clone(), high.clone()],
-            })
-        })
+                ))
+                && ranges.as_flattened().iter().all(|bound| bound.get_type(self.types) == data_type)
+        });
+        ranges.map(|ranges| ranges.map(|bounds| bounds.map(Expr::clone)))
     }
 
     /// Extends `inputs` with their cells, and returns the equality of those.
@@ -78,45 +115,92 @@ impl BucketPlanner<'_> {
         inputs: &mut [Relation],
         kind: JoinKind,
         required: &ColumnSet,
-        Containment { point_index, point, bounds }: Containment,
+        ranges: Ranges,
     ) -> Result<Expr> {
-        let [points, ranges] =
-            inputs.get_disjoint_mut([point_index, 1 - point_index]).expect("a join has two inputs");
-        let (mut levels, renames) = self.duplicate_relation(ranges, required);
-        let build_level = |bounds: [Expr; 2]| build_named_call("get_cell_level", bounds, DataType::Int32);
-        let own_level = self.compute_column(
-            &mut levels,
-            build_level(bounds.each_ref().map(|bound| rename_columns(bound, &renames))),
-        )?;
-        // The rows that an outer, semi, anti or mark join emits must not be copied, so then there is one level.
-        let (point_level, range_level) = if kind != JoinKind::Inner && point_index == 0 {
-            let mut aggregates = Vec::new();
-            let level = self.add_aggregate(
-                &mut aggregates,
-                Aggregate { function: AggregateFunction::Max, column: Some(own_level) },
-            );
-            self.add_operator(&mut levels, Operator::Aggregate { keys: vec![], aggregates })?;
-            self.prune_columns(&mut levels, [level].into());
-            let (copy, renames) = self.duplicate_relation(&mut levels, &[level].into());
-            ranges.add_join(JoinKind::Inner, copy, vec![]);
-            (level, renames[&level])
-        } else {
-            levels.add_distinct(&[own_level]);
-            levels.row_count = EXPECTED_LEVEL_COUNT;
-            self.prune_columns(&mut levels, [own_level].into());
-            (own_level, self.compute_column(ranges, build_level(bounds.clone()))?)
+        let is_point = ranges.each_ref().map(|[low, high]| low == high);
+        // The left rows of an outer, semi, anti or mark join must not be copied.
+        let may_copy_left = kind == JoinKind::Inner;
+        let levels = match is_point {
+            [_, true] => self.pair_points_with_levels(inputs, 1, required, &ranges[0])?,
+            [true, _] if may_copy_left => self.pair_points_with_levels(inputs, 0, required, &ranges[1])?,
+            _ => self.add_common_level(inputs, required, &ranges)?,
         };
-        let level_count = levels.row_count;
-        points.add_join(JoinKind::Inner, levels, vec![]);
-        points.row_count *= level_count;
+        let copied_index = usize::from(!may_copy_left || inputs[1].row_count <= inputs[0].row_count);
+        // A low bound matches the next cell if its own range has a width, and the previous one if the other has.
+        let offsets = [(-1, !is_point[1 - copied_index]), (0, true), (1, !is_point[copied_index])];
+        let offsets: Vec<_> =
+            offsets.into_iter().filter_map(|(offset, is_needed)| is_needed.then_some(offset)).collect();
+        let mut add_cell = |index: usize| {
+            let offsets = if index == copied_index { &offsets[..] } else { &[0] };
+            self.add_cell(&mut inputs[index], levels[index], &ranges[index][0], offsets)
+        };
+        Ok(build_comparison(Function::Equal, add_cell(0)?, add_cell(1)?))
+    }
 
-        let copies_points =
-            if kind == JoinKind::Inner { points.row_count < ranges.row_count } else { point_index == 1 };
-        let point_cell =
-            self.add_cell(points, point_level, &point, if copies_points { &[0, -1] } else { &[0] })?;
-        let range_cell =
-            self.add_cell(ranges, range_level, &bounds[0], if copies_points { &[0] } else { &[0, 1] })?;
-        Ok(build_comparison(Function::Equal, point_cell, range_cell))
+    /// Gives each range its own level, and copies each point for each such level. Returns each input's column.
+    fn pair_points_with_levels(
+        &mut self,
+        inputs: &mut [Relation],
+        point_index: usize,
+        required: &ColumnSet,
+        bounds: &[Expr; 2],
+    ) -> Result<[ColumnId; 2]> {
+        let (mut levels, level) = self.duplicate_levels(&mut inputs[1 - point_index], required, bounds);
+        let level = self.compute_column(&mut levels, level)?;
+        levels.add_distinct(&[level]);
+        levels.row_count = EXPECTED_LEVEL_COUNT;
+        self.prune_columns(&mut levels, [level].into());
+        inputs[point_index].add_join(JoinKind::Inner, levels, vec![]);
+        inputs[point_index].row_count *= EXPECTED_LEVEL_COUNT;
+        let mut columns = [level; 2];
+        columns[1 - point_index] =
+            self.compute_column(&mut inputs[1 - point_index], build_level(bounds.clone()))?;
+        Ok(columns)
+    }
+
+    /// Gives all rows the level of the widest range. Returns each input's column.
+    fn add_common_level(
+        &mut self,
+        inputs: &mut [Relation],
+        required: &ColumnSet,
+        ranges: &Ranges,
+    ) -> Result<[ColumnId; 2]> {
+        let (mut widest, mut maxima) = (Relation::build_values(vec![], vec![vec![]]), Vec::new());
+        widest.row_count = 1.0;
+        for (input, bounds) in inputs.iter_mut().zip(ranges).filter(|(_, [low, high])| low != high) {
+            let (mut levels, level) = self.duplicate_levels(input, required, bounds);
+            maxima.push(Expr::Column(self.aggregate_all_rows(&mut levels, AggregateFunction::Max, level)?));
+            widest.add_join(JoinKind::Inner, levels, vec![]);
+        }
+        let level =
+            self.compute_column(&mut widest, build_named_call("greatest", maxima, DataType::Int32))?;
+        self.prune_columns(&mut widest, [level].into());
+        let (copy, renames) = self.duplicate_relation(&mut widest, &[level].into());
+        inputs[0].add_join(JoinKind::Inner, widest, vec![]);
+        inputs[1].add_join(JoinKind::Inner, copy, vec![]);
+        Ok([level, renames[&level]])
+    }
+
+    /// Returns a second relation with the rows of `input`, and the level of `bounds` in it.
+    fn duplicate_levels(
+        &mut self,
+        input: &mut Relation,
+        required: &ColumnSet,
+        bounds: &[Expr; 2],
+    ) -> (Relation, Expr) {
+        let (copy, renames) = self.duplicate_relation(input, required);
+        (copy, rename_columns(&build_level(bounds.clone()), &renames))
+    }
+
+    fn aggregate_all_rows(
+        &mut self,
+        relation: &mut Relation,
+        function: AggregateFunction,
+        value: Expr,
+    ) -> Result<ColumnId> {
+        let (mut aggregates, column) = (Vec::new(), Some(self.compute_column(relation, value)?));
+        let output = self.add_aggregate(&mut aggregates, Aggregate { function, column });
+        self.add_operator(relation, Operator::Aggregate { keys: vec![], aggregates }).map(|()| output)
     }
 
     /// Emits each row once for each of `offsets`, with the cell that is so far from that of `value`.

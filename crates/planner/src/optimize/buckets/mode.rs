@@ -1,0 +1,51 @@
+//! The mode of large groups with few values: the values are counted by hashing, and only the counts are sorted.
+
+use plimsoll_protocol::Result;
+use plimsoll_protocol::expr::Expr;
+use plimsoll_protocol::plan::{Aggregate, SortKey};
+use plimsoll_protocol::window::{OrderedAggregate, WindowFunction, WindowSpec};
+
+use super::{BucketPlanner, ROW_COUNT, join_on_keys};
+use crate::bind::limit_groups;
+use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
+
+/// Counting pays if it leaves at most this part of the rows.
+const MAX_DISTINCT_FRACTION: f64 = 0.25;
+
+impl BucketPlanner<'_> {
+    pub(super) fn can_count_mode(&self, spec: &WindowSpec, row_count: f64) -> bool {
+        let keys = Vec::from_iter(
+            spec.partition_keys.iter().copied().chain(spec.order_keys.iter().map(|key| key.column)),
+        );
+        spec.functions == [WindowFunction::Ordered(OrderedAggregate::Mode)]
+            && self.has_large_partitions(spec, row_count)
+            && (self.is_forced()
+                || self.estimator.estimate_group_count(&keys, row_count) <= row_count * MAX_DISTINCT_FRACTION)
+    }
+
+    /// Gives every row the mode of its partition.
+    pub(super) fn count_mode(
+        &mut self,
+        relation: &mut Relation,
+        required: &ColumnSet,
+        spec: &WindowSpec,
+        output: ColumnId,
+    ) -> Result<()> {
+        let (mut modes, renames) = self.duplicate_relation(relation, required);
+        let key_pairs: Vec<_> = spec.partition_keys.iter().map(|key| (*key, renames[key])).collect();
+        let keys: Vec<_> = key_pairs.iter().map(|pair| pair.1).collect();
+        let order = SortKey { column: renames[&spec.order_keys[0].column], ..spec.order_keys[0] };
+        let mut aggregates = Vec::new();
+        let count =
+            self.add_aggregate(&mut aggregates, Aggregate { column: Some(order.column), ..ROW_COUNT });
+        let value_keys = ColumnSet::from_iter(keys.iter().copied().chain([order.column]));
+        self.add_operator(&mut modes, Operator::Aggregate { keys: Vec::from_iter(value_keys), aggregates })?;
+        let by_count = SortKey { column: count, is_descending: true, nulls_first: false };
+        limit_groups(&mut modes, &keys, vec![by_count, order], 0, Some(1), self.types);
+        modes.row_count = self.estimator.estimate_group_count(&keys, modes.row_count);
+        modes.add_map(vec![(output, Expr::Column(order.column))]);
+        self.prune_columns(&mut modes, keys.into_iter().chain([output]).collect());
+        join_on_keys(relation, JoinKind::Inner, modes, &key_pairs);
+        Ok(())
+    }
+}
