@@ -79,7 +79,7 @@ impl Binder<'_> {
             ("date_part", 2) => self.bind_date_part(arguments),
             ("power", 2) => self.bind_power(arguments),
             ("date_trunc", 2) => self.bind_date_trunc(arguments),
-            ("row key", _) => self.bind_row_key(arguments),
+            ("row key", 1..) => self.bind_row_key(arguments),
             ("concat" | "concat_ws" | "format", _) => self.bind_overload(
                 name,
                 arguments.into_iter().map(|argument| self.format_value(argument)).collect::<Result<_>>()?,
