@@ -70,6 +70,10 @@ On 4 workers of 200 MB at scale 0.1, 70% of the partitions are cold. `route_day`
 |---|---|---|
 | Rounds of many partitions; writes outside the lock; a third drain lane once the query has spilled | 28.4 | 130 |
 | A direct aggregation table that tolerates a refusal and a jump in its keys | 19.6 | 109 |
+| Lanes leave a round's table building one by one, so that more tables fit | 16.6 | 92 |
+| Cold rows skip the lookup; write buffers of twice the size; victims also written outside the lock | 15.5 to 18.6 | 79 to 93 |
+
+The last row's runs alternated with the row before it, which then took 18 to 24 s and 90 to 96 CPU s on a disk that other jobs used.
 
 The first row disappointed. The table that a revocation evicts is still held by the lane that asked, so the first request is always
 refused, and the aggregation gave up its direct table for good. Its hash tables then grew to 79 MiB and left the rounds no memory.

@@ -6,7 +6,7 @@
 //! - Growth is granted or refused at once. Growth within the minimum is always granted.
 //! - Opening an account is the only wait. Waiters are served in FIFO order. What they wait for cannot be
 //!   borrowed, and [`MemoryPool::revoke_for_waiters`] makes the least urgent queries spill.
-//! - A revocation only tries locks and writes to disk, so it never waits for another task.
+//! - A revocation waits only for the disk, and for locks whose holders do the same.
 //!
 //! The ledger's lock is a leaf: no other lock is taken, and no destructor runs, while it is held.
 

@@ -86,7 +86,7 @@ struct Partition {
     resident_bytes: AtomicUsize,
     row_count: AtomicU64,
     byte_count: AtomicU64,
-    /// Held while the write buffer is being written.
+    /// Held while resident chunks are being written.
     writer: Mutex<()>,
     is_cold: AtomicBool,
 }
@@ -111,7 +111,7 @@ impl PartitionedPages {
         reservation: Reservation,
     ) -> Arc<Self> {
         let write_buffer_bytes =
-            (context.memory.get_pool_capacity_bytes() / 512).clamp(64 << 10, CHUNK_BYTES);
+            (context.memory.get_pool_capacity_bytes() / 256).clamp(64 << 10, CHUNK_BYTES);
         let create_partition = |_| Partition {
             store: Mutex::new(PageStore::with_chunk_bytes(write_buffer_bytes)),
             ..Partition::default()
@@ -164,10 +164,25 @@ impl PartitionedPages {
     }
 
     pub fn append_partitioned(&self, batch: &Batch, partitioning: &Partitioning) -> Result<()> {
+        self.append_guarded(batch, partitioning, drop)
+    }
+
+    /// Like [`Self::append_partitioned`], but holds the result of `lock` while it appends to a partition.
+    ///
+    /// An append may revoke while it holds the partition's store. If revocations also append to these pages, each
+    /// appender must therefore hold a lock that they only try, or two of them could wait for each other.
+    pub fn append_guarded<Guard>(
+        &self,
+        batch: &Batch,
+        partitioning: &Partitioning,
+        lock: impl Fn(usize) -> Guard,
+    ) -> Result<()> {
         let pages = encode_partitions(batch, partitioning);
         self.record_statistics(&pages);
-        (0..pages.get_partition_count())
-            .try_for_each(|index| self.append_pages(index, pages.get_partition(index)))
+        (0..pages.get_partition_count()).try_for_each(|index| {
+            let _guard = lock(index);
+            self.append_pages(index, pages.get_partition(index))
+        })
     }
 
     pub fn append_batch(&self, partition: usize, batch: &Batch) -> Result<()> {
@@ -211,18 +226,16 @@ impl PartitionedPages {
         let mut candidates: Vec<_> = self
             .partitions
             .iter()
-            .filter_map(|partition| {
+            .enumerate()
+            .filter_map(|(index, partition)| {
                 let bytes = partition.resident_bytes.load(Relaxed);
                 let is_full_buffer = partition.is_cold.load(Relaxed) && bytes >= self.write_buffer_bytes / 2;
-                (bytes > 0).then_some(((is_full_buffer, bytes), partition))
+                (bytes > 0).then_some(((is_full_buffer, bytes), index))
             })
             .collect();
         candidates.sort_unstable_by_key(|(rank, _)| std::cmp::Reverse(*rank));
-        for ((_, bytes), partition) in candidates {
-            if let Some(mut store) = partition.store.try_lock() {
-                partition.is_cold.store(true, Relaxed);
-                store.spill(&self.context.spill_space, usize::MAX)?;
-                partition.resident_bytes.store(0, Relaxed);
+        for (_, partition) in candidates {
+            if let bytes @ 1.. = self.try_write_partition(partition)? {
                 return Ok(bytes);
             }
         }
@@ -237,14 +250,25 @@ impl PartitionedPages {
         statistics.max_row_bytes = statistics.max_row_bytes.max(pages.max_row_bytes);
     }
 
-    /// Writes the resident chunks without the store's lock, since other lanes append to it for each of their batches.
-    fn flush_write_buffer(&self, partition: usize) -> Result<()> {
-        let Some(_writer) = self.partitions[partition].writer.try_lock() else { return Ok(()) };
-        for chunk in self.access_store(partition, |store| store.list_resident_chunks()) {
+    /// Makes the partition cold and writes its resident chunks, unless it is locked. Returns their bytes.
+    /// The store is unlocked during each write, since other lanes append to it for each of their batches.
+    ///
+    /// A revocation may call this while it holds another store. Such waits form no cycle: each is for a store that
+    /// was free after the waiter had locked its own.
+    fn try_write_partition(&self, index: usize) -> Result<usize> {
+        let partition = &self.partitions[index];
+        let Some(_writer) = partition.writer.try_lock() else { return Ok(0) };
+        let Some(chunks) = partition.store.try_lock().map(|store| store.list_resident_chunks()) else {
+            return Ok(0);
+        };
+        partition.is_cold.store(true, Relaxed);
+        let mut released_bytes = 0;
+        for chunk in chunks {
             let copy = chunk.write(&self.context.spill_space, Pages::default())?;
-            self.access_store(partition, |store| store.replace_chunk(&chunk, copy));
+            released_bytes += chunk.get_resident_bytes();
+            self.access_store(index, |store| store.replace_chunk(&chunk, copy));
         }
-        Ok(())
+        Ok(released_bytes)
     }
 
     fn append_pages(&self, partition: usize, pages: Pages) -> Result<()> {
@@ -254,7 +278,7 @@ impl PartitionedPages {
         let space = &self.context.spill_space;
         let is_buffer_full = self.get_resident_bytes(partition) + pages.bytes.len() > self.write_buffer_bytes;
         if self.is_cold(partition) && is_buffer_full && !self.context.memory.has_spare_memory() {
-            self.flush_write_buffer(partition)?;
+            self.try_write_partition(partition)?;
         }
         let is_appended = self.access_store(partition, |store| {
             if store.get_resident_bytes() == 0 {

@@ -316,8 +316,8 @@ impl Operator for CompleteAggregate {
         self.max_row_bytes.fetch_max(batch.bound_row_bytes(), Relaxed);
         if self.should_bypass(&batch) {
             return convert_to_state_rows(&self.grouping, &batch, |batch| {
-                self.pages
-                    .append_partitioned(&batch, &self.radix.partition_rows(&self.merging.hash_keys(&batch)))
+                let partitioning = self.radix.partition_rows(&self.merging.hash_keys(&batch));
+                self.pages.append_guarded(&batch, &partitioning, |partition| self.tables[partition].lock())
             });
         }
         let partitioning = self.radix.partition_rows(&self.grouping.hash_keys(&batch));

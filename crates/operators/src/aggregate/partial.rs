@@ -124,9 +124,12 @@ impl Operator for PartialAggregate {
     fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
         let lane = &mut *self.lanes[output.get_lane()].lock();
         self.max_row_bytes.fetch_max(batch.bound_row_bytes(), Relaxed);
+        if lane.sketch.is_some() {
+            return self.bypass_table(lane, &batch, output);
+        }
         let input = self.grouping.prepare_input(&batch);
         let (mut rows, mut key_words) = (0..batch.row_count, Vec::new());
-        if let Some(policy) = lane.direct_policy.as_mut().filter(|_| lane.sketch.is_none()) {
+        if let Some(policy) = &mut lane.direct_policy {
             let emit = |batch| output.emit(batch);
             if policy.prepare_table(
                 &mut lane.table,

@@ -201,29 +201,27 @@ impl ProbePhase {
         Ok(())
     }
 
-    /// Stores the rows of cold partitions, and returns the others unless they are all the rows.
-    fn store_cold_rows(
+    /// Groups the rows of cold partitions, and returns which rows are the others. `None` if no partition is cold.
+    fn select_cold_rows(
         &self,
         batch: &Batch,
         hashes: &[u64],
         is_cold: &[bool],
-    ) -> Result<Option<BooleanArray>> {
+    ) -> Option<(Partitioning, BooleanBuffer)> {
         if !is_cold.contains(&true) {
-            return Ok(None);
+            return None;
         }
         let omitted = is_cold.len() as u32;
+        let targets: Vec<_> = (0..omitted)
+            .map(|partition| if is_cold[partition as usize] { partition } else { omitted })
+            .collect();
         let mut partitions = self.join.radix.list_partitions(hashes);
-        partitions.iter_mut().for_each(|partition| {
-            *partition = if is_cold[*partition as usize] { *partition } else { omitted }
-        });
+        partitions.iter_mut().for_each(|partition| *partition = targets[*partition as usize]);
         if let Some(validity) = self.join.plan.sides[PROBE].get_key_validity(batch) {
             (!validity.inner()).set_indices().for_each(|row| partitions[row] = omitted);
         }
-        self.probe_pages.append_partitioned(batch, &Partitioning::new(&partitions, is_cold.len()))?;
-        Ok(Some(BooleanArray::new(
-            BooleanBuffer::collect_bool(batch.row_count, |row| partitions[row] == omitted),
-            None,
-        )))
+        let is_resident = BooleanBuffer::collect_bool(batch.row_count, |row| partitions[row] == omitted);
+        Some((Partitioning::new(&partitions, is_cold.len()), is_resident))
     }
 
     /// Removes any one resident table.
@@ -245,15 +243,29 @@ impl Operator for ProbePhase {
             .iter()
             .map(|resident| resident.as_ref().map_or(&self.empty_table, |resident| &resident.table))
             .collect();
-        let batch = self.create_matcher(&tables).match_batch(batch, &hashes, output)?;
-        let is_cold: Vec<_> = resident.into_iter().map(|resident| resident.is_none()).collect();
-        self.try_write_evicted_tables()?;
-        match self.store_cold_rows(&batch, &hashes, &is_cold)? {
-            Some(is_finished) if side.is_tracked() => {
-                plan.emit_rows(PROBE, &batch.filter_rows(&is_finished)?, output)
+        let is_cold: Vec<_> = resident.iter().map(Option::is_none).collect();
+        let cold_rows = self.select_cold_rows(&batch, &hashes, &is_cold);
+        let matcher = self.create_matcher(&tables);
+        let matched = match &cold_rows {
+            // A cold row matches nothing here. Removing a few costs more than looking them up.
+            Some((_, is_resident))
+                if side.is_tracked() || is_resident.count_set_bits() < batch.row_count / 4 * 3 =>
+            {
+                let hashes: Vec<_> = is_resident.set_indices().map(|row| hashes[row]).collect();
+                matcher.match_batch(
+                    batch.filter_rows(&BooleanArray::new(is_resident.clone(), None))?,
+                    &hashes,
+                    output,
+                )?
             }
-            _ => plan.emit_rows(PROBE, &batch, output),
+            _ => matcher.match_batch(batch.clone(), &hashes, output)?,
+        };
+        drop(resident);
+        self.try_write_evicted_tables()?;
+        if let Some((partitioning, _)) = cold_rows {
+            self.probe_pages.append_partitioned(&batch, &partitioning)?;
         }
+        plan.emit_rows(PROBE, &matched, output)
     }
 
     fn get_max_row_bytes(&self) -> usize {
