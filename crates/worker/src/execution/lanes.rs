@@ -77,7 +77,8 @@ impl Lanes {
 
     pub async fn run_inbox(self: Arc<Self>, inbox: Arc<Inbox>, types: Arc<[DataType]>) -> Result<()> {
         let (lanes, ended) = (&self, CancellationToken::new());
-        let run_lane = async |lane| {
+        let (inbox, types, ended) = (&inbox, &types, &ended);
+        let run_lane = |lane| async move {
             // The extra lane costs a partial aggregation's table, so it starts only once there are writes to overlap.
             while lane >= lanes.attempt.config.thread_count
                 && lanes.attempt.spill_space.get_query_written_bytes() == 0
@@ -87,7 +88,7 @@ impl Lanes {
                 }
             }
             let _guard = ended.drop_guard_ref();
-            lanes.run_inbox_lane(lane, &inbox, &types).await
+            lanes.run_inbox_lane(lane, inbox, types).await
         };
         self.run_lanes(self.source_context.lane_count, run_lane).await
     }
