@@ -78,6 +78,9 @@ The last row's runs alternated with the row before it, which then took 18 to 24 
 The first row disappointed. The table that a revocation evicts is still held by the lane that asked, so the first request is always
 refused, and the aggregation gave up its direct table for good. Its hash tables then grew to 79 MiB and left the rounds no memory.
 
+Starting the third lane at the first spilled byte was a mistake. Its aggregation table evicted further join tables, and on the standard
+cluster the spill rose from 67 to 500 MB. It now starts once the query has spilled half a pool.
+
 A background writer thread would also have hidden the writes. We chose the extra lane because it needs no queue, no completion
 and no second path for errors.
 

@@ -79,9 +79,10 @@ impl Lanes {
         let (lanes, ended) = (&self, CancellationToken::new());
         let (inbox, types, ended) = (&inbox, &types, &ended);
         let run_lane = |lane| async move {
-            // The extra lane costs a partial aggregation's table, so it starts only once there are writes to overlap.
+            // The extra lane costs a partial aggregation's table, so it starts only once much has spilled.
             while lane >= lanes.attempt.config.thread_count
-                && lanes.attempt.spill_space.get_query_written_bytes() == 0
+                && lanes.attempt.spill_space.get_query_written_bytes()
+                    < lanes.attempt.config.pool.get_capacity_bytes() as u64 / 2
             {
                 if ended.run_until_cancelled(tokio::time::sleep(POLL_INTERVAL)).await.is_none() {
                     return Ok(());
