@@ -33,6 +33,9 @@ measured one by one:
 - senders start at different receivers;
 - a connection is pinged only if it owes a reply. Before, every used connection was pinged once after each query.
 
+That unfinished run was probably short of CPU. A repeat at a load average of 100 to 200 needed 635 CPU seconds, got 2.6 cores,
+and was exact after 245 s, with one retry after a handshake timed out.
+
 ## What still misses
 
 1,000 workers on a share of about 6 cores ran `route_day` exactly, but only at the fourth attempt and in 164 s. Two peers

@@ -74,3 +74,6 @@ turn, and only then for its own timeout. Tiny queries had hidden that, since man
 
 The S3 rows are one run each, of `route_day` at scale 0.001 on two workers, polled every 5 s, at a load average near 90 on 16 cores.
 Failing all of a worker's queries at the first refused S3 request would be faster, but one broken object would then fail every user's queries.
+
+With these changes, a run of 70 faults took 12 minutes at a load average near 100. It checked 802 answers and found no violation.
+344 queries spilled, the highest VmHWM was 177.3 MB, and the slowest recovery took 41 s. A disk was judged slow five times, each during an injected fault of a spill disk.
