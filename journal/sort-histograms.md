@@ -31,4 +31,27 @@ test files check them.
 
 ## Result
 
-RESULT
+Seconds for the larger size of `bench/features.sql`, on loaded cores. The runs before and after had different loads, so
+compare the ratios to DuckDB, which ran beside each.
+
+| Feature | Before | Ratio | Growth | After | Ratio | Growth |
+|---|---|---|---|---|---|---|
+| `unpartitioned_window` | 2.30 | 2.3 | 17.5 | 0.28 | 1.0 | 3.8 |
+| `unpartitioned_lag` | 1.11 | 2.0 | 14.7 | 0.27 | 1.2 | 4.8 |
+| `percentile` | 2.45 | 4.7 | 9.3 | 0.52 | 1.8 | 3.4 |
+| `range_join` | 7.32 | 2.1 | 6.4 | 0.16 | 0.1 | 3.1 |
+| `large_range_join` | 141.63 | 64.7 | 45.2 | 0.16 | 0.2 | 3.2 |
+
+A window of many small partitions gains nothing. The profile of `row_number` is led by the radix sort, comparisons of ties
+and, with 12%, the kernel zeroing pages. It spills only at the larger size, and its CPU time grew 10.0 times.
+
+## Range joins
+
+The benchmark's range join had only 300 ranges, which hid that all pairs were compared. With both sides growing it took 65
+times DuckDB's time. A sort-based join would be a new operator with its own spilling. Instead a range narrower than 2^L is
+keyed by its cell of that width, and each point is copied for each L that occurs, so one unbounded range does not widen
+the others' cells. Where the points must not be copied, or both sides are ranges, all rows get the widest range's L, and
+such an outlier brings back the comparison of all pairs.
+
+The first threshold, 10 million estimated pairs, missed an overlap join whose skewed filters were estimated at 2,250 rows
+each. It is now 10,000.
