@@ -40,6 +40,6 @@ schema depend on a coordinator's history. So only a scan of all known columns fa
 A trace of the cold query has 279 requests in 9 sequential rounds: the data directory, 3 pages of partitions, 8 sampled
 directories, 64 sampled footers, the partition, its 100 footers, and its 100 column chunks. The warm one has 115 in 7. I
 expected the workers to read a split's 16 files one after another, since that step took 0.45 s of 1.41 s at a load average
-of 43. They already overlap. I then blamed contended cores, but at a load average of 15 the query took as long. Varying the delay
-settled it: 1.19 s at 0 ms and 2.01 s at 100 ms, so 20 ms of latency is under 0.2 s of the total. No request was removed.
+of 43. They already overlap. Varying the delay on shared cores gave 1.19 s at 0 ms, 1.37-1.75 s at 20 ms and
+2.01 s at 100 ms, so 20 ms of latency is under 0.2 s of the total. On an idle machine it took 0.68 s, and no request was removed.
 Listing only the prefix that an equality names would save 3 rounds, but a table is opened before its predicates are known.

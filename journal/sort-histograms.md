@@ -43,7 +43,8 @@ compare the ratios to DuckDB, which ran beside each.
 | `large_range_join` | 141.63 | 64.7 | 45.2 | 0.16 | 0.2 | 3.2 |
 
 A window of many small partitions gains nothing. The profile of `row_number` is led by the radix sort, comparisons of ties
-and, with 12%, the kernel zeroing pages. It spills only at the larger size, and its CPU time grew 10.0 times.
+and, with 12%, the kernel zeroing pages. It spills only at the larger size, and its CPU time grew 10.0 times. On loaded cores
+`distinct_on`, `distinct_aggregates`, `row_number` and `lag` grew 8.6 to 15.0 times, and on an idle machine 10.3 to 11.5.
 
 ## Range joins
 

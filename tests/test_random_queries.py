@@ -1,7 +1,7 @@
 """The quick form of `python -m fuzz`."""
 
 from fuzz.comparison import Outcome, compare_queries
-from fuzz.queries import generate_query
+from fuzz.queries import generate_queries
 from fuzz.tables import write_tables
 from harness.cluster import Cluster, ClusterConfig
 from harness.reference import connect_duckdb
@@ -17,7 +17,7 @@ def test_random_queries_equal_duckdb_under_forced_spilling(tmp_path):
         assert cluster.fetch_value("SELECT count(*) FROM system.queries WHERE spilled_bytes > 0") > 50
         cluster.check_memory_cap()
     assert report.differences == []
-    assert report.outcome_counts[Outcome.EQUAL] > QUERY_COUNT / 2
+    assert report.outcome_counts[Outcome.EQUAL] > QUERY_COUNT * 0.85
     assert (
         report.outcome_counts[Outcome.SKIPPED] + report.outcome_counts[Outcome.UNSUPPORTED] < QUERY_COUNT / 50
     )
@@ -25,6 +25,6 @@ def test_random_queries_equal_duckdb_under_forced_spilling(tmp_path):
 
 def test_quick_form_uses_every_feature():
     def list_features(query_count):
-        return {feature for seed in range(query_count) for feature in generate_query(seed).features}
+        return {feature for seed in range(query_count) for feature in next(generate_queries(seed)).features}
 
     assert list_features(QUERY_COUNT) == list_features(10 * QUERY_COUNT)
