@@ -1,0 +1,28 @@
+# Checking the client protocols
+
+## Problem
+
+psql, psycopg, JDBC, ODBC and ADBC worked, but those drivers use only part of each protocol, and tolerate much.
+
+## Method and findings
+
+**PostgreSQL.** 43 raw message sequences went to PostgreSQL 15.18 and to a coordinator, and the replies were compared. 27
+differed, and 18 still do. The ones that mattered:
+
+- `$1::int` was described as `text`, and `$1 + 1` could not be described. A driver that encodes values for the described
+  type fails on both. DataFusion infers types only in its own operators, and ours are function calls. A table of
+  signatures would repeat the binder, so each call is instead tried with the types of its other arguments, and then with
+  five common ones.
+- `SET TIME ZONE 2` was reported as `+02:00`, which as input means two hours *west*.
+- `SET LOCAL ...; SELECT ...` in one message ignored the setting.
+
+Left as they are: semantic errors come at `Describe` or `Execute`, since planning at `Parse` would plan each query twice;
+a `SET` in a pipeline survives a later error; and no warning is sent for `COMMIT` outside a block.
+
+**Flight SQL.** `FlightInfo` had no descriptor. ADBC ignores that, but the source of Arrow's Java client throws on it;
+that client was not run. arrow-flight's `FlightSqlService` has no `GetSchema` and lists actions that do not exist here, so
+the server implements `FlightService` itself.
+
+**Superset 6.1** needed no change to connect, browse, preview, chart at 14 time grains, filter and cancel, all driven
+through its REST API. Choosing the schema `information_schema` fails, because `search_path` accepts only `public`, and its
+cost estimate is empty.
