@@ -88,5 +88,11 @@ SELECT sum(heaviest) FROM (SELECT max(weight_grams) OVER (PARTITION BY route_id 
 SELECT max(total), sum(weight_rank) FROM (SELECT sum(price) OVER (ORDER BY weight_grams) AS total, rank() OVER (ORDER BY weight_grams) AS weight_rank FROM parcels) t
 -- unpartitioned_lag
 SELECT max(parcel_id - previous) FROM (SELECT parcel_id, lag(parcel_id) OVER (ORDER BY parcel_id) AS previous FROM parcels) t
+-- unpartitioned_text_rank
+SELECT sum(number_rank % 7) FROM (SELECT rank() OVER (ORDER BY tracking_number) AS number_rank FROM parcels) t
+-- unpartitioned_range_frame
+SELECT max(total) FROM (SELECT sum(price) OVER (ORDER BY weight_grams RANGE BETWEEN 5 PRECEDING AND CURRENT ROW) AS total FROM parcels) t
+-- unpartitioned_rank_and_lag
+SELECT max(parcel_id - previous), sum(id_rank % 7) FROM (SELECT parcel_id, lag(parcel_id) OVER w AS previous, rank() OVER w AS id_rank FROM parcels WINDOW w AS (ORDER BY parcel_id)) t
 -- partition_total
 SELECT count(*) FROM (SELECT dwell_seconds, sum(dwell_seconds) OVER (PARTITION BY depot_id) AS total FROM scan_events) t WHERE dwell_seconds * 10000::bigint > total
