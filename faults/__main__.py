@@ -51,13 +51,16 @@ def run_faults(checker: Checker, options: argparse.Namespace) -> None:
 
 
 def summarize_run(checker: Checker) -> dict[str, object]:
-    requests, statistics = checker.clients.requests, checker.statistics.values()
+    requests = checker.clients.requests
     return {
         "fault_count": len(checker.faults),
         "answer_count": sum(request.digest is not None for request in requests),
         "errors": Counter(request.sqlstate or "connection" for request in requests if request.error),
-        "retried_count": sum(attempt_count > 1 for attempt_count, _ in statistics),
-        "spilled_count": sum(spilled_bytes > 0 for _, spilled_bytes in statistics),
+        "retried_count": sum(len(request.attempt_times) > 1 for request in requests),
+        "spilled_count": sum(request.spilled_bytes > 0 for request in requests),
+        "spilled_bytes": sum(request.spilled_bytes for request in requests),
+        "longest_attempt_seconds": round(max(map(checker.compute_longest_attempt_seconds, requests)), 1),
+        "release_seconds": round(checker.release_seconds, 1),
         "peak_rss_bytes": checker.peak_rss_bytes,
         "violation_count": len(checker.violations),
     }

@@ -3,8 +3,9 @@
 import os
 import random
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 
 from faults.clients import Clients, Request, compute_expected_digests, send_request
@@ -19,7 +20,7 @@ MAX_ATTEMPT_COUNT = 4
 LEASE_EXPIRY_SECONDS = 13
 # A query may fail this long after a fault's repair, because a timeout had already started.
 REPAIR_GRACE_SECONDS = 2
-SAVED_RESULT_SAMPLE_COUNT = 200
+SAVED_RESULT_SAMPLES_PER_FAULT = 15
 # These faults may fail any query. Those of a coordinator may fail its own, and those of a worker none.
 STORE_FAULTS = ("corrupt results", "hang store")
 
@@ -32,6 +33,8 @@ class Fault:
     end_time: float
     recovery_seconds: float | None
     """Until every query that was in progress had ended or restarted. None if the fault was repaired first."""
+    retry_seconds: list[float]
+    """Until each query that was running, and restarted during a lasting fault, did so."""
 
 
 class Checker:
@@ -42,33 +45,33 @@ class Checker:
         self.clients = Clients(self.cluster.coordinators, list(self.expected_digests), seed)
         self.faults: list[Fault] = []
         self.violations: list[str] = []
-        self.statistics: dict[str, tuple[int, int]] = {}
-        """Attempts and spilled bytes by query id."""
         self.peak_rss_bytes = 0
+        self.release_seconds = 0.0
 
     def report_violation(self, message: str) -> None:
         self.violations.append(message)
         print(f"VIOLATION: {message}", flush=True)
 
     def refresh_statistics(self, faulty_process: Process | None = None) -> None:
+        sql = "SELECT query_id, attempt_count, spilled_bytes, retry_reason FROM system.queries"
+        requests = {request.query_id: request for request in self.clients.requests}
         for coordinator in self.cluster.coordinators:
             if coordinator is not faulty_process:
-                rows = coordinator.fetch_rows(
-                    "SELECT query_id, attempt_count, spilled_bytes FROM system.queries"
-                )
-                for query_id, *figures in rows:
-                    self.statistics[query_id] = max(self.statistics.get(query_id, (0, 0)), tuple(figures))
-
-    def get_attempt_count(self, request: Request) -> int:
-        return self.statistics.get(request.query_id or "", (0, 0))[0]
+                for query_id, attempt_count, spilled_bytes, retry_reason in coordinator.fetch_rows(sql):
+                    if request := requests.get(query_id):
+                        new_attempt_count = attempt_count - len(request.attempt_times)
+                        request.attempt_times += [time.monotonic()] * new_attempt_count
+                        request.spilled_bytes = max(request.spilled_bytes, spilled_bytes)
+                        request.retry_reason = retry_reason or request.retry_reason
 
     def run_fault(self, name: str, is_lasting: bool) -> None:
         """A lasting fault stays until the cluster has recovered, so that its repair cannot hide a hang."""
         self.clients.is_submitting.set()
         time.sleep(self.rng.uniform(0.5, 1.5))
         self.check_workers()
+        self.check_spill_file_owners()
         self.refresh_statistics()
-        pending = [(request, self.get_attempt_count(request)) for request in self.clients.list_unfinished()]
+        pending = [(request, len(request.attempt_times)) for request in self.clients.list_unfinished()]
         start_time, recovery_seconds = time.monotonic(), None
         with closing(self.injector.faults[name]()) as injection:
             target = next(injection)
@@ -77,9 +80,13 @@ class Checker:
             else:
                 time.sleep(self.rng.uniform(0.2, 2))
         self.testbed.wait_until_whole()
-        fault = Fault(
-            name, target.log_path.stem if target else None, start_time, time.monotonic(), recovery_seconds
-        )
+        retry_seconds = [
+            round(request.attempt_times[attempt_count] - start_time, 2)
+            for request, attempt_count in pending
+            if 0 < attempt_count < len(request.attempt_times)
+        ]
+        target_name = target.log_path.stem if target else None
+        fault = Fault(name, target_name, start_time, time.monotonic(), recovery_seconds, retry_seconds)
         self.faults.append(fault)
         print(fault, flush=True)
 
@@ -97,7 +104,7 @@ class Checker:
             return [
                 request.query_id
                 for request, attempt_count in pending
-                if request.end_time is None and self.get_attempt_count(request) <= max(attempt_count, 1)
+                if request.end_time is None and len(request.attempt_times) <= max(attempt_count, 1)
             ]
 
         try:
@@ -113,6 +120,28 @@ class Checker:
             process.require_running()
         self.peak_rss_bytes = max(self.peak_rss_bytes, *self.cluster.read_peak_rss_bytes())
         self.cluster.check_memory_cap()
+
+    def check_spill_file_owners(self) -> None:
+        """A spill file must be newer than the oldest query that is running or ended in the last 30 s."""
+        for worker, disk in self.testbed.spill_disks.items():
+            cutoff_time = time.monotonic() - RELEASE_SECONDS
+            for fault in reversed(self.faults):
+                # A query's 30 s count from the recovery of the worker or its disk.
+                if fault.target == worker.log_path.stem and fault.end_time > cutoff_time:
+                    cutoff_time = fault.start_time - RELEASE_SECONDS
+                    break
+            owners = [
+                each for each in self.clients.requests if not each.end_time or each.end_time > cutoff_time
+            ]
+            max_age_seconds = time.monotonic() - min(
+                (each.start_time for each in owners), default=cutoff_time
+            )
+            for descriptor in list_open_files(worker, disk):
+                with suppress(OSError):
+                    status = descriptor.stat()
+                    age_seconds = time.time() - status.st_mtime
+                    if status.st_dev == disk.stat().st_dev and age_seconds > max_age_seconds:
+                        self.report_violation(f"{disk.name} holds a spill file of {age_seconds:.0f} s ago")
 
     def check_release(self) -> None:
         """Let all queries end, and then ask both the coordinators and the kernel what is still held."""
@@ -131,6 +160,7 @@ class Checker:
         sql = "SELECT 1 FROM system.workers WHERE state <> 'lost' AND reserved_bytes + spill_bytes > 0"
         try:
             wait_until(lambda: not self.clients.list_unfinished(), "all queries end", 2 * RECOVERY_SECONDS)
+            idle_time = time.monotonic()
             wait_until(
                 lambda: (
                     are_disks_empty() and not any(each.fetch_rows(sql) for each in self.cluster.coordinators)
@@ -138,6 +168,7 @@ class Checker:
                 "all reservations and spill files are released",
                 RELEASE_SECONDS,
             )
+            self.release_seconds = max(self.release_seconds, time.monotonic() - idle_time)
         except TimeoutError as error:
             self.report_violation(str(error))
         self.check_workers()
@@ -151,6 +182,20 @@ class Checker:
                 self.report_violation(
                     f"query {request.query_id} failed with {request.sqlstate}: {request.error}"
                 )
+            if (seconds := self.compute_longest_attempt_seconds(request)) > RECOVERY_SECONDS:
+                self.report_violation(f"not ended or retried for {seconds:.0f} s: {request}")
+
+    def compute_longest_attempt_seconds(self, request: Request) -> float:
+        """Count the wait for the first attempt as an attempt, and exclude the pauses of the coordinator."""
+        end_time = request.end_time or time.monotonic()
+        times = [request.start_time, *(min(each, end_time) for each in request.attempt_times), end_time]
+        pauses = [fault for fault in self.faults if fault.target == request.coordinator]
+        return max(
+            end
+            - start
+            - sum(max(0, min(end, each.end_time) - max(start, each.start_time)) for each in pauses)
+            for start, end in pairwise(times)
+        )
 
     def is_error_allowed(self, request: Request) -> bool:
         faults = [
@@ -161,7 +206,7 @@ class Checker:
         ]
         has_used_all_attempts = (
             len(faults) > 1
-            and self.get_attempt_count(request) >= MAX_ATTEMPT_COUNT
+            and len(request.attempt_times) >= MAX_ATTEMPT_COUNT
             and f"failed {MAX_ATTEMPT_COUNT} times" in str(request.error)
         )
         return has_used_all_attempts or any(
@@ -171,9 +216,11 @@ class Checker:
     def check_saved_results(self) -> None:
         """A delivered result must still be there. Any other must be whole or absent."""
         accepted = [request for request in self.clients.requests if request.query_id]
-        for request in self.rng.sample(accepted, min(len(accepted), SAVED_RESULT_SAMPLE_COUNT)):
-            sql = f"SELECT * FROM query_result('{request.query_id}')"
-            saved = send_request(self.rng.choice(self.cluster.coordinators), sql, [])
+        sample_count = min(len(accepted), SAVED_RESULT_SAMPLES_PER_FAULT * len(self.faults))
+        for request in self.rng.sample(accepted, sample_count):
+            saved = send_request(
+                self.rng.choice(self.cluster.coordinators), request.sql, [], request.query_id
+            )
             may_be_absent = not request.digest or request.query_id in self.injector.corrupted_query_ids
             if saved.digest != self.expected_digests[request.sql] and not (saved.error and may_be_absent):
-                self.report_violation(f"the saved result is wrong or lost: {saved}")
+                self.report_violation(f"the saved result of {request.query_id} is wrong or lost: {saved}")

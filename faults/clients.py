@@ -4,7 +4,7 @@ import random
 import threading
 import time
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import psycopg
@@ -17,8 +17,9 @@ from harness.workload import draw_query
 CLIENT_COUNT = 31
 
 
-def digest_rows(rows: Iterable[Row]) -> str:
-    return compute_digest((tuple(map(str, row)) for row in rows), is_ordered=False)
+def digest_rows(rows: Iterable[Row], sql: str) -> str:
+    """The digest covers the row order if `sql` defines one."""
+    return compute_digest((tuple(map(str, row)) for row in rows), is_ordered="ORDER BY" in sql)
 
 
 def compute_expected_digests(data_directory: Path, rng: random.Random) -> dict[str, str]:
@@ -27,7 +28,7 @@ def compute_expected_digests(data_directory: Path, rng: random.Random) -> dict[s
     statements = [sample.format(draw_query("route_day", rng).sql) for _ in range(3)]
     statements += [draw_query(name, rng).sql for name in ("parcel_rollup", "undelivered", "top_customers")]
     reference = connect_duckdb(data_directory)
-    return {sql: digest_rows(reference.execute(sql).fetchall()) for sql in statements}
+    return {sql: digest_rows(reference.execute(sql).fetchall(), sql) for sql in statements}
 
 
 @dataclass
@@ -40,9 +41,16 @@ class Request:
     digest: str | None = None
     sqlstate: str | None = None
     error: str | None = None
+    attempt_times: list[float] = field(default_factory=list)
+    """When `system.queries` first showed each attempt."""
+    spilled_bytes: int = 0
+    retry_reason: str | None = None
 
 
-def send_request(coordinator: Coordinator, sql: str, record: list[Request]) -> Request:
+def send_request(
+    coordinator: Coordinator, sql: str, record: list[Request], query_id: str | None = None
+) -> Request:
+    """Run `sql`, or read its saved result if `query_id` is given."""
     request = Request(sql, coordinator.log_path.stem, time.monotonic())
     record.append(request)
 
@@ -52,7 +60,8 @@ def send_request(coordinator: Coordinator, sql: str, record: list[Request]) -> R
     try:
         with coordinator.connect() as connection:
             connection.add_notice_handler(record_query_id)
-            request.digest = digest_rows(connection.execute(sql).fetchall())
+            statement = f"SELECT * FROM query_result('{query_id}')" if query_id else sql
+            request.digest = digest_rows(connection.execute(statement).fetchall(), sql)
     except psycopg.Error as error:
         request.sqlstate, request.error = error.sqlstate, str(error)
     request.end_time = time.monotonic()

@@ -103,11 +103,18 @@ class Injector:
             "hang store": lambda: freeze_disk(testbed.store, None),
         }
 
+    def shuffle_workers(self) -> list[Process]:
+        """Put the busy workers first: a fault of one that an earlier fault has excluded affects no query."""
+        cluster = self.testbed.cluster
+        busy_rows = cluster.fetch_rows("SELECT pid FROM system.workers WHERE reserved_bytes > 0")
+        workers = self.rng.sample(cluster.workers, len(cluster.workers))
+        return sorted(workers, key=lambda worker: (worker.pid,) not in busy_rows)
+
     def choose_worker(self) -> Process:
-        return self.rng.choice(self.testbed.cluster.workers)
+        return self.shuffle_workers()[0]
 
     def cut_worker(self, *, sent: bool, received: bool, is_pairwise: bool = False) -> Injection:
-        worker, other_worker = self.rng.sample(self.testbed.cluster.workers, 2)
+        worker, other_worker = self.shuffle_workers()[:2]
         peers = [other_worker] if is_pairwise else [peer for peer in self.testbed.processes if peer != worker]
         links = [(worker, peer) for peer in peers if sent] + [(peer, worker) for peer in peers if received]
         self.testbed.cut_links(links)
