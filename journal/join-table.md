@@ -56,6 +56,23 @@ between prefetches, only a few walks are then in flight.
 Not tried: buffering about a million probe rows and probing them partition by partition. By arithmetic it moves 1.0
 lines a row instead of 2.3, but adds a partitioning pass and takes 10 MB from the tables.
 
+### Where it stops
+
+The lookup is then 22% of `route_day`, the aggregation's updates 11%, the network thread 12%, and no other function over 4%. Six further
+attempts, each by itself, gained nothing. The figure is the query's samples over those of the scan and the page codec, which cancels most of the
+machine's noise: one run each at scale 0.05, in which unchanged code gave 5.86 and 6.04.
+
+| Attempt | Whole query | Lookup |
+|---|---|---|
+| Aggregation in blocks of 128 rows, to stay in the first-level cache; gathering compiled for BMI2 (measured together) | 6.02 | 1.29 |
+| Each lookup stage two blocks ahead instead of one | 6.21 | 1.41 |
+| Twice the rows in a bucket | 6.37 | 1.75 |
+| Half the rows in a bucket, for 12% more memory (two runs) | 5.61, 6.27 | 1.19, 1.45 |
+| Batches of 16,384 rows | 6.09 | 1.37 |
+
+At 22 ns a row for 2.3 cache lines, the lookup is near the 8 ns a line that a loop of nothing but prefetches reaches. A further gain needs fewer
+lines, or fewer rows: filters pushed across the exchange would serve selective joins, but not this one.
+
 ## When most of the table spills
 
 On 4 workers of 200 MB at scale 0.1, 70% of the partitions are cold. `route_day` took 28.6 s and 143 CPU s, against 10 to 13 s with
