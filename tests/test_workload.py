@@ -3,7 +3,11 @@
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from harness.cgroup import can_create_cgroups
@@ -79,3 +83,31 @@ def test_tables_and_store_on_s3(minio, freight_reference, tmp_path):
     with Cluster(config, tmp_path) as cluster:
         check_workload(cluster, freight_reference)
         cluster.check_memory_cap()
+
+
+def test_input_cache_spares_s3_until_a_file_changes(minio, tmp_path):
+    def write_numbers(seed: int) -> int:
+        numbers = np.random.default_rng(seed).integers(0, 1 << 40, 2_000_000)
+        path = "plimsoll/cached/numbers/part.parquet"
+        pq.write_table(pa.table({"n": numbers}), path, row_group_size=100_000, filesystem=minio.filesystem)
+        return int(numbers.sum())
+
+    def measure_query(expected_sum: int) -> int:
+        """Return the bytes that MinIO reads for the query."""
+        io_path = Path(f"/proc/{minio.pid}/io")
+        start_bytes = int(io_path.read_text().split()[1])
+        assert cluster.fetch_value("SELECT sum(n) FROM numbers") == expected_sum
+        return int(io_path.read_text().split()[1]) - start_bytes
+
+    expected_sum = write_numbers(seed=1)
+    config = ClusterConfig(
+        data=minio.get_url("cached"),
+        environment=minio.client_environment,
+        worker_arguments=["--input-cache-size=100MB"],
+    )
+    with Cluster(config, tmp_path) as cluster:
+        cold_bytes = measure_query(expected_sum)
+        # A run on a busy machine steals splits, which puts them in both caches.
+        assert min(measure_query(expected_sum) for _ in range(3)) < cold_bytes / 4
+        assert measure_query(write_numbers(seed=2)) > cold_bytes / 2
+        cluster.wait_until_released()

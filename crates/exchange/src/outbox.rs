@@ -34,7 +34,8 @@ use crate::wire::ChannelId;
 
 /// The sealed bytes above which an outbox is congested. It halves along with the frame size.
 const MAX_BACKLOG_BYTES: usize = 4 * MAX_FRAME_BYTES;
-/// Staged pages are sealed once no frame has filled up for this long, plus `LINGER_PER_DESTINATION`.
+const MAX_BACKLOG_HALVING_COUNT: u32 = 5;
+/// Staged pages are first sealed once no frame has filled up for this long, plus `LINGER_PER_DESTINATION`.
 const LINGER: Duration = Duration::from_millis(50);
 const LINGER_PER_DESTINATION: Duration = Duration::from_millis(2);
 const DESTINATION_STATE_BYTES: usize = Endpoint::CHANNEL_STATE_BYTES + Staging::SLOT_BYTES;
@@ -72,6 +73,7 @@ pub(crate) struct OutboxCore {
     /// They wake the background task when the staging or the overflow stops being empty.
     has_staged: Notify,
     has_spilled: Notify,
+    partial_frames_enabled: Notify,
 }
 
 impl Outbox {
@@ -94,7 +96,12 @@ impl Outbox {
         hub.update(|endpoint| endpoint.add_outbox(exchange_id, destinations, class, status.clone()))?;
         let state = Arc::new(OutboxCore {
             exchange_id,
-            staging: Mutex::new(Staging::new(allowance.clone(), count, hub.worker_id.0 as usize)),
+            staging: Mutex::new(Staging::new(
+                allowance.clone(),
+                count,
+                memory.get_pool_capacity_bytes(),
+                hub.worker_id.0 as usize,
+            )),
             hub,
             allowance,
             status,
@@ -107,9 +114,16 @@ impl Outbox {
             was_reload_refused: AtomicBool::new(false),
             has_staged: Notify::new(),
             has_spilled: Notify::new(),
+            partial_frames_enabled: Notify::new(),
         });
         memory.register_holder(Arc::downgrade(&state) as Weak<dyn Revocable>);
         Ok(Self { state, background_task: None })
+    }
+
+    /// Lets a slow producer's rows leave before their frames are full, which costs a message for each destination.
+    /// Otherwise they wait for more rows, for a shortage of memory, or for [`Self::finish`].
+    pub fn enable_partial_frames(&self) {
+        self.state.partial_frames_enabled.notify_one();
     }
 
     /// Sends partition `i` of `pages` to destination `i`. It never waits for the network, but writes to disk if
@@ -178,7 +192,7 @@ impl OutboxCore {
     }
 
     fn get_backlog_limit_bytes(&self) -> usize {
-        MAX_BACKLOG_BYTES >> self.halving_count.load(Relaxed)
+        MAX_BACKLOG_BYTES >> self.halving_count.load(Relaxed).min(MAX_BACKLOG_HALVING_COUNT)
     }
 
     fn is_drained(&self) -> bool {
@@ -307,15 +321,21 @@ impl OutboxCore {
     }
 
     /// Seals staged pages when the producer is too slow to fill a frame. It never returns.
+    ///
+    /// Sealing empties every slot, after which none fills up for long. The period therefore doubles each time.
+    /// A page waits at most about as long as the outbox has been in use, and a steady producer gets full frames.
     pub(crate) async fn seal_lingering_pages(&self) {
+        self.partial_frames_enabled.notified().await;
+        let mut period = LINGER + LINGER_PER_DESTINATION * self.destination_count as u32;
         loop {
             while self.staged_bytes.load(SeqCst) == 0 {
                 self.has_staged.notified().await;
             }
             self.has_sealed_recently.store(false, SeqCst);
-            tokio::time::sleep(LINGER + LINGER_PER_DESTINATION * self.destination_count as u32).await;
+            tokio::time::sleep(period).await;
             if !self.has_sealed_recently.load(SeqCst) {
                 self.seal_all();
+                period *= 2;
             }
         }
     }

@@ -11,14 +11,24 @@ use crate::allowance::Allowance;
 use crate::endpoint::MAX_FRAME_BYTES;
 use crate::segment::{Piece, Segment};
 
-/// The full frame size is this divided by the destination count, within `MIN_FRAME_BYTES..=MAX_FRAME_BYTES`.
+/// One full frame for each destination takes this fraction of the pool, within `MIN_FRAME_BYTES..=MAX_FRAME_BYTES`.
 /// On average a destination has half a frame staged.
-const TOTAL_FRAME_BYTES: usize = 4 << 20;
+const POOL_DIVISOR: usize = 4;
 const MIN_FRAME_BYTES: usize = 24 << 10;
 const MAX_BUFFER_BYTES: usize = 64 << 10;
-const MAX_HALVING_COUNT: u32 = 5;
+/// Halving stops before frames fall below this size.
+const MIN_HALVED_FRAME_BYTES: usize = 768;
 /// The frames for each destination after which one halving is undone.
 const RECOVERY_FRAME_COUNT: usize = 4;
+
+fn compute_frame_bytes(destination_count: usize, pool_bytes: usize) -> usize {
+    (pool_bytes / POOL_DIVISOR / destination_count.max(1)).clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES)
+}
+
+/// Returns the memory that a busy outbox borrows for frames that are not yet full.
+pub fn estimate_staged_bytes(destination_count: usize, pool_bytes: usize) -> usize {
+    destination_count * compute_frame_bytes(destination_count, pool_bytes) / 2
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Recipients {
@@ -53,6 +63,7 @@ pub(crate) struct Staging {
     /// One for each destination, and a last one for broadcasts.
     slots: Vec<Slot>,
     seed: usize,
+    full_frame_bytes: usize,
     halving_count: u32,
     /// The frames that have filled up since `halving_count` changed.
     filled_frame_count: usize,
@@ -63,10 +74,23 @@ impl Staging {
     pub(crate) const SLOT_BYTES: usize = size_of::<Slot>();
 
     /// `seed` should differ between the senders of an exchange.
-    pub(crate) fn new(allowance: Arc<Allowance>, destination_count: usize, seed: usize) -> Self {
+    pub(crate) fn new(
+        allowance: Arc<Allowance>,
+        destination_count: usize,
+        pool_bytes: usize,
+        seed: usize,
+    ) -> Self {
+        let full_frame_bytes = compute_frame_bytes(destination_count, pool_bytes);
         let slots = (0..=destination_count).map(|_| Slot::default()).collect();
-        let mut staging =
-            Self { allowance, slots, seed, halving_count: 0, filled_frame_count: 0, leased_bytes: 0 };
+        let mut staging = Self {
+            allowance,
+            slots,
+            seed,
+            full_frame_bytes,
+            halving_count: 0,
+            filled_frame_count: 0,
+            leased_bytes: 0,
+        };
         staging.stagger_limits();
         staging
     }
@@ -123,14 +147,13 @@ impl Staging {
     /// Seals everything and halves the frame size.
     pub(crate) fn yield_memory(&mut self, sealed: &mut Sealed) {
         self.seal_all(sealed);
-        self.halving_count = MAX_HALVING_COUNT.min(self.halving_count + 1);
+        self.halving_count += u32::from(self.get_frame_bytes() / 2 >= MIN_HALVED_FRAME_BYTES);
         self.filled_frame_count = 0;
         self.stagger_limits();
     }
 
     fn get_frame_bytes(&self) -> usize {
-        let destination_count = (self.slots.len() - 1).max(1);
-        (TOTAL_FRAME_BYTES / destination_count).clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES) >> self.halving_count
+        self.full_frame_bytes >> self.halving_count
     }
 
     /// Slots fill at equal rates. Staggering their first frames halves the peak memory, and avoids bursts.

@@ -79,6 +79,7 @@ pub struct Registration {
     pub pool_bytes: u64,
     /// The largest [`AdmissionRequest::minimum_bytes`] that the worker can grant.
     pub admission_bytes: u64,
+    pub has_input_cache: bool,
     pub status: WorkerStatus,
 }
 
@@ -99,6 +100,8 @@ pub struct WorkerStatus {
 pub struct DiskCounters {
     /// The time in which at least one access was in progress.
     pub busy_duration: Duration,
+    /// The sum over all accesses of the time in which the thread waited for a CPU, and not for the disk.
+    pub run_queue_delay: Duration,
     /// The reads and writes that have completed, and their bytes.
     pub access_count: u64,
     pub byte_count: u64,

@@ -11,6 +11,6 @@ mod thrift;
 mod types;
 mod varint;
 
-pub use read::{ScanOutcome, Scanner, SplitProgress};
-pub use storage::{Location, Storage, convert_storage_error, limit_file_request, normalize_url};
+pub use read::{CACHE_INDEX_BYTES_PER_BLOCK, InputCache, ScanOutcome, Scanner, SplitProgress};
+pub use storage::{Location, Storage, convert_storage_error, is_local, limit_file_request, normalize_url};
 pub use table::{ColumnStatistics, ScanEstimate, Table, list_tables};

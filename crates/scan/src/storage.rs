@@ -15,13 +15,15 @@ use plimsoll_protocol::access::{Access, AccessTracker};
 use plimsoll_protocol::{Error, Result, bail, error};
 use tokio::runtime::Handle;
 
+use crate::InputCache;
 use crate::table::FooterCache;
 
 const FILE_SCHEME: &str = "file://";
 const S3_SCHEME: &str = "s3://";
 
 /// No retry starts after `RETRY_TIMEOUT`, so an unresponsive store fails a request within 35 seconds.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(15);
+/// Only time limits the retries: a server that throttles a whole cluster refuses some requests many times.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(11);
 const CLIENT_DEFAULTS: [(ClientConfigKey, &str); 4] = [
     (ClientConfigKey::ConnectTimeout, "3s"),
     (ClientConfigKey::ReadTimeout, "10s"),
@@ -41,6 +43,7 @@ pub struct Storage {
     accesses: Arc<AccessTracker>,
     /// The bytes that one scan requests ahead of its decoders.
     pub(crate) prefetch_bytes: usize,
+    pub(crate) input_cache: Option<Arc<InputCache>>,
     idle_connection_limit: usize,
     directories: Arc<dyn ObjectStore>,
     buckets: Arc<Mutex<HashMap<String, Arc<dyn ObjectStore>>>>,
@@ -64,6 +67,7 @@ impl Storage {
             before_io,
             accesses: Arc::default(),
             prefetch_bytes: 4 << 20,
+            input_cache: None,
             idle_connection_limit: 256,
             directories,
             buckets: Arc::default(),
@@ -75,6 +79,10 @@ impl Storage {
     pub fn fit_to_scratch(self, scratch_bytes: usize) -> Self {
         let prefetch_bytes = (scratch_bytes / 4).clamp(2 << 20, 64 << 20);
         Self { prefetch_bytes, idle_connection_limit: 2 * (prefetch_bytes >> 20), ..self }
+    }
+
+    pub fn with_input_cache(self, input_cache: Option<InputCache>) -> Self {
+        Self { input_cache: input_cache.map(Arc::new), ..self }
     }
 
     pub fn resolve_url(&self, url: &str) -> Result<Location> {
@@ -162,8 +170,8 @@ fn configure_s3(mut builder: AmazonS3Builder) -> Result<AmazonS3Builder> {
     for (key, value) in CLIENT_DEFAULTS {
         builder = builder.with_config(Key::Client(key), value);
     }
-    let backoff = BackoffConfig { max_backoff: Duration::from_secs(2), ..BackoffConfig::default() };
-    Ok(builder.with_retry(RetryConfig { backoff, max_retries: 6, retry_timeout: RETRY_TIMEOUT }))
+    let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..BackoffConfig::default() };
+    Ok(builder.with_retry(RetryConfig { backoff, max_retries: 1000, retry_timeout: RETRY_TIMEOUT }))
 }
 
 /// Returns `url` as `s3://BUCKET/KEY` or `file:///ABSOLUTE_PATH`, without a trailing slash.
@@ -225,7 +233,7 @@ pub(crate) fn name_file(url: &str, error: Error) -> Error {
 }
 
 /// Returns whether a normalized URL is in the file system.
-pub(crate) fn is_local(url: &str) -> bool {
+pub fn is_local(url: &str) -> bool {
     url.starts_with(FILE_SCHEME)
 }
 
@@ -243,6 +251,29 @@ mod tests {
         assert!(configure_s3(AmazonS3Builder::new().with_skip_signature(false)).is_err());
         assert!(configure_s3(AmazonS3Builder::new().with_skip_signature(true)).is_ok());
         assert!(configure_s3(AmazonS3Builder::new().with_access_key_id("key")).is_ok());
+    }
+
+    #[test]
+    fn a_throttled_request_is_repeated() {
+        use std::io::{BufRead, BufReader, Write};
+
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let builder = AmazonS3Builder::new()
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_allow_http(true)
+            .with_bucket_name("bucket")
+            .with_access_key_id("key")
+            .with_secret_access_key("secret");
+        std::thread::spawn(move || {
+            for status in [["429 Too Many Requests"; 8].as_slice(), &["200 OK"]].concat() {
+                let (mut stream, _) = listener.accept().unwrap();
+                BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+                let headers = "ETag: \"1\"\r\nContent-Length: 0\r\nConnection: close";
+                write!(stream, "HTTP/1.1 {status}\r\n{headers}\r\n\r\n").unwrap();
+            }
+        });
+        let (store, path) = (configure_s3(builder).unwrap().build().unwrap(), Path::from("object"));
+        tokio::runtime::Runtime::new().unwrap().block_on(store.get_opts(&path, Default::default())).unwrap();
     }
 
     #[test]

@@ -13,6 +13,8 @@ use plimsoll_protocol::access::AccessTracker;
 use plimsoll_protocol::control::DiskCounters;
 use plimsoll_protocol::{Error, Result, bail, error};
 
+use crate::run_queue::read_run_queue_delay;
+
 /// A query's quota is divided into this many files, so that space returns while it runs.
 const SEGMENTS_PER_QUOTA: u64 = 128;
 
@@ -32,6 +34,8 @@ pub struct SpillDirectory {
     used_bytes: AtomicU64,
     extent_count: AtomicU64,
     accesses: AccessTracker,
+    /// The part of the accesses in which their threads waited for a CPU.
+    run_queue_microseconds: AtomicU64,
     transfer_count: AtomicU64,
     transferred_bytes: AtomicU64,
     /// Closing a large file takes long, so a background thread does it.
@@ -48,6 +52,7 @@ impl SpillDirectory {
             used_bytes: AtomicU64::new(0),
             extent_count: AtomicU64::new(0),
             accesses: AccessTracker::default(),
+            run_queue_microseconds: AtomicU64::new(0),
             transfer_count: AtomicU64::new(0),
             transferred_bytes: AtomicU64::new(0),
             closer,
@@ -80,8 +85,10 @@ impl SpillDirectory {
     }
 
     pub fn get_counters(&self) -> DiskCounters {
+        let run_queue_delay = Duration::from_micros(self.run_queue_microseconds.load(Relaxed));
         DiskCounters {
             busy_duration: self.accesses.get_busy_duration(),
+            run_queue_delay,
             access_count: self.transfer_count.load(Relaxed),
             byte_count: self.transferred_bytes.load(Relaxed),
             long_access_count: self.accesses.get_long_access_count(),
@@ -108,7 +115,12 @@ impl SpillDirectory {
     fn access_disk<T>(&self, access: impl FnOnce() -> io::Result<T>) -> Result<T> {
         (self.config.before_io)();
         let _access = self.accesses.start_access();
-        access().map_err(|source| self.convert_error(source))
+        let start_delay = read_run_queue_delay();
+        let result = access();
+        if let (Some(start), Some(end)) = (start_delay, read_run_queue_delay()) {
+            self.run_queue_microseconds.fetch_add(end.saturating_sub(start).as_micros() as u64, Relaxed);
+        }
+        result.map_err(|source| self.convert_error(source))
     }
 
     fn convert_error(&self, source: io::Error) -> Error {

@@ -6,6 +6,7 @@
 mod directory;
 mod extent;
 mod page_store;
+mod run_queue;
 
 pub use directory::{SpillConfig, SpillDirectory, SpillSpace};
 pub use extent::{Extent, ExtentBytes};

@@ -61,7 +61,7 @@ impl Scheduler {
             return Ok(());
         }
         let thread_count = shape.map_or(1, |shape| shape.worker_count * shape.thread_count);
-        let urgency = Urgency::new(estimated_cpu_ms, thread_count);
+        let urgency = Urgency::new(estimated_cpu_ms, thread_count, width as u32);
         self.queue.push(&query.user_name, urgency.priority.class, query.submitted_at, query_id)?;
         query.urgency = Some(urgency);
         query.phase = Phase::Queued;

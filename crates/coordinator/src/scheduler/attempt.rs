@@ -75,6 +75,15 @@ impl Scheduler {
         })
     }
 
+    pub(super) fn tick_attempts(&mut self, now: Duration) {
+        let placements = self.queries.values().filter_map(|query| query.placement.as_ref());
+        let mut attempt_ids: Vec<_> = placements.map(|placement| placement.attempt_id).collect();
+        attempt_ids.sort_unstable();
+        attempt_ids
+            .into_iter()
+            .for_each(|attempt_id| self.drive_stages(attempt_id, now, StageDriver::handle_tick));
+    }
+
     pub(super) fn start_if_granted(&mut self, query_id: QueryId, now: Duration) {
         if self.is_retry_delayed(&self.queries[&query_id], now) {
             return;
@@ -100,13 +109,18 @@ impl Scheduler {
             priority: urgency.priority,
             result: query.result.clone(),
         };
+        let has_caches =
+            self.membership.find_minimum(connections, |worker| worker.has_input_cache.into()) == Some(1);
+        let caching_workers: Vec<_> =
+            start.peers.iter().filter(|_| has_caches).map(|peer| peer.worker_id).collect();
         self.effects.push(Effect::Send(connections.clone(), CoordinatorMessage::Start(start)));
         query.statistics = query.build_statistics(now);
         query.statistics.attempt_count += 1;
         query.cpu_microseconds = 0;
         query.retry = None;
         let metrics = vec![AttemptMetrics::default(); connections.len()];
-        query.phase = Phase::Running { driver: StageDriver::start(plan.decoded.clone()), metrics };
+        query.phase =
+            Phase::Running { driver: StageDriver::start(plan.decoded.clone(), &caching_workers), metrics };
         self.drive_stages(attempt_id, now, |_| {});
     }
 
@@ -219,6 +233,7 @@ impl Scheduler {
     fn drive_stages(&mut self, attempt_id: AttemptId, now: Duration, update: impl FnOnce(&mut StageDriver)) {
         let query_id = attempt_id.query_id;
         let Some((driver, connections)) = self.find_driver(attempt_id) else { return };
+        driver.set_time(now);
         update(driver);
         if driver.is_complete() {
             let (parts, node_metrics) = driver.take_output();

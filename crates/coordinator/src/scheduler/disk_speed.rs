@@ -43,7 +43,8 @@ impl DiskMonitor {
         median_speed: f64,
         now: Duration,
     ) -> Option<Duration> {
-        let busy_duration = current.busy_duration.saturating_sub(previous.busy_duration);
+        let busy_duration = (current.busy_duration.saturating_sub(previous.busy_duration))
+            .saturating_sub(current.run_queue_delay.saturating_sub(previous.run_queue_delay));
         let work_bytes = current.byte_count.saturating_sub(previous.byte_count)
             + current.access_count.saturating_sub(previous.access_count) * ACCESS_OVERHEAD_BYTES;
         let (speed, is_busy) =
@@ -90,7 +91,7 @@ mod tests {
         let mut monitor = DiskMonitor::default();
         let record = |((busy_ms, megabytes, long_access_count), second): (Heartbeat, u64)| {
             let (busy_duration, byte_count) = (Duration::from_millis(busy_ms), megabytes * 1_000_000);
-            let current = DiskCounters { busy_duration, byte_count, access_count: 0, long_access_count };
+            let current = DiskCounters { busy_duration, byte_count, long_access_count, ..Default::default() };
             let now = Duration::from_secs(second);
             Some((
                 second,
@@ -105,6 +106,20 @@ mod tests {
         assert_eq!(list_exclusions([(1000, 300, 5); 100]), []);
         assert_eq!(list_exclusions([(300, 1, 1); 100]), []);
         assert_eq!(list_exclusions([(9000, 1, 1), (1000, 400, 0)].repeat(50)), []);
+    }
+
+    #[test]
+    fn waiting_for_a_cpu_does_not_make_a_disk_slow() {
+        let is_excluded = |delay_ms| {
+            let (busy_duration, run_queue_delay) = (Duration::from_secs(1), Duration::from_millis(delay_ms));
+            let current =
+                DiskCounters { busy_duration, run_queue_delay, access_count: 50, ..Default::default() };
+            let mut monitor = DiskMonitor::default();
+            (0..10).any(|_| {
+                monitor.record_heartbeat(Default::default(), current, MEDIAN_SPEED, Duration::ZERO).is_some()
+            })
+        };
+        assert!(is_excluded(100) && !is_excluded(900));
     }
 
     #[test]

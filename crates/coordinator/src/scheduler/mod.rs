@@ -17,6 +17,7 @@
 //! - Each query gets exactly one [`Directive::End`].
 
 mod admission;
+mod affinity;
 mod attempt;
 mod disk_speed;
 mod membership;
@@ -175,6 +176,7 @@ impl Scheduler {
             self.move_queries(workers, &reason, now);
         }
         self.effects.push(Effect::Send(self.membership.list_connections(), CoordinatorMessage::Heartbeat));
+        self.tick_attempts(now);
         self.expire_unplaceable(now);
         self.revisit_waiting(now);
     }

@@ -12,6 +12,9 @@ const DEADLINE_FACTOR: u32 = 3;
 const OVERRUN_FACTOR: u32 = 8;
 /// ...and at least this much.
 const MIN_OVERRUN_CPU_TIME: Duration = Duration::from_millis(500);
+/// Beyond this many workers the factor grows in proportion, because estimates ignore that a wide stage has
+/// smaller pages and frames. If ordinary queries overran, each would be preempted by one that has yet to.
+const MAX_ESTIMATED_WIDTH: u32 = 16;
 
 pub struct Urgency {
     pub priority: Priority,
@@ -22,11 +25,12 @@ pub struct Urgency {
 }
 
 impl Urgency {
-    pub fn new(estimated_cpu_ms: u64, thread_count: u32) -> Self {
+    pub fn new(estimated_cpu_ms: u64, thread_count: u32, width: u32) -> Self {
         let estimated_cpu_time = Duration::from_millis(estimated_cpu_ms.min(u32::MAX.into()));
         let is_short = estimated_cpu_time / thread_count < SHORT_QUERY_DURATION;
         let class = if is_short { QueryClass::Short } else { QueryClass::Long };
-        let cpu_time_limit = (estimated_cpu_time * OVERRUN_FACTOR).max(MIN_OVERRUN_CPU_TIME);
+        let overrun_factor = OVERRUN_FACTOR * width.max(MAX_ESTIMATED_WIDTH) / MAX_ESTIMATED_WIDTH;
+        let cpu_time_limit = (estimated_cpu_time * overrun_factor).max(MIN_OVERRUN_CPU_TIME);
         Self { priority: Priority { class, deadline: 0 }, thread_count, estimated_cpu_time, cpu_time_limit }
     }
 
@@ -54,7 +58,7 @@ mod tests {
     use super::*;
 
     fn create_urgency(estimated_cpu_ms: u64, now_seconds: u64) -> Urgency {
-        let mut urgency = Urgency::new(estimated_cpu_ms, 16);
+        let mut urgency = Urgency::new(estimated_cpu_ms, 16, 8);
         urgency.set_deadline(Duration::from_secs(now_seconds));
         urgency
     }
@@ -65,6 +69,16 @@ mod tests {
         assert!(create_urgency(600, 100).priority < expensive);
         assert!(create_urgency(16_000, 26).priority < expensive);
         assert!(create_urgency(16_000, 28).priority > expensive);
+    }
+
+    #[test]
+    fn a_wide_query_may_overrun_further() {
+        let is_demoted = |width, cpu_seconds| {
+            Urgency::new(1000, 400, width)
+                .demote_on_overrun(Duration::from_secs(cpu_seconds), Duration::ZERO)
+                .is_some()
+        };
+        assert!(is_demoted(16, 9) && !is_demoted(400, 199) && is_demoted(400, 201));
     }
 
     #[test]

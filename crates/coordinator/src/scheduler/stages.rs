@@ -9,9 +9,10 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use plimsoll_protocol::execution::{NodeMetrics, StageCommand, StageEvent};
+use plimsoll_protocol::execution::{NodeMetrics, StageCommand, StageEvent, WorkerId};
 use plimsoll_protocol::plan::{Node, NodeKind, Output, QueryPlan, ScanId, StageId};
 use plimsoll_protocol::result::ResultPart;
 use plimsoll_protocol::scan::Split;
@@ -71,10 +72,12 @@ pub struct StageDriver {
     scans: Vec<SplitQueue>,
     parts: Vec<ResultPart>,
     actions: Vec<StageAction>,
+    now: Duration,
 }
 
 impl StageDriver {
-    pub fn start(plan: Arc<QueryPlan>) -> Self {
+    /// `caching_workers` is by partition, or empty if the workers have no input caches.
+    pub fn start(plan: Arc<QueryPlan>, caching_workers: &[WorkerId]) -> Self {
         let mut stages = Vec::new();
         let mut scan_widths = vec![1; plan.scans.len()];
         for stage in &plan.stages {
@@ -92,10 +95,24 @@ impl StageDriver {
             state.scans.iter().for_each(|&scan| scan_widths[scan as usize] = stage.width as usize);
             stages.push(state);
         }
-        let scans = scan_widths.into_iter().map(SplitQueue::new).collect();
-        let mut driver = Self { plan, stages, scans, parts: Vec::new(), actions: Vec::new() };
+        let scans = scan_widths.into_iter().map(|width| SplitQueue::new(width, caching_workers)).collect();
+        let mut driver =
+            Self { plan, stages, scans, parts: Vec::new(), actions: Vec::new(), now: Duration::ZERO };
         driver.start_next_root();
         driver
+    }
+
+    /// Must precede each event.
+    pub fn set_time(&mut self, now: Duration) {
+        self.now = now;
+    }
+
+    /// Assigns the splits that have waited too long for their own partitions.
+    pub fn handle_tick(&mut self) {
+        let started_stages =
+            self.stages.iter().filter(|stage| stage.is_started && stage.unfinished_count > 0);
+        let scans: Vec<_> = started_stages.flat_map(|stage| stage.scans.clone()).collect();
+        scans.into_iter().for_each(|scan| self.assign_splits(scan));
     }
 
     pub fn take_actions(&mut self) -> Vec<StageAction> {
@@ -149,7 +166,7 @@ impl StageDriver {
     }
 
     pub fn add_splits(&mut self, scan: ScanId, splits: Vec<Split>) {
-        self.scans[scan as usize].add_splits(splits);
+        self.scans[scan as usize].add_splits(splits, self.now);
         self.assign_splits(scan);
     }
 
@@ -160,7 +177,7 @@ impl StageDriver {
 
     fn assign_splits(&mut self, scan: ScanId) {
         let queue = &mut self.scans[scan as usize];
-        queue.answer_requests(|partition, split| {
+        queue.answer_requests(self.now, |partition, split| {
             let command = StageCommand::AssignSplit { scan, split };
             self.actions.push(StageAction::Send(partition..partition + 1, command));
         });

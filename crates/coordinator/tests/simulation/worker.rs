@@ -107,6 +107,8 @@ impl Worker {
             memory_cap_bytes: 2 * POOL_BYTES,
             pool_bytes: POOL_BYTES,
             admission_bytes: self.state.get_admission_bytes(),
+            // Attempts without this one worker place their splits by affinity.
+            has_input_cache: self.index != 2,
             status: self.measure_status(environment),
         };
         environment.get_connection(id).upstream.push_back(Upstream::Register(registration));

@@ -77,9 +77,12 @@ impl Worker {
     }
 
     pub fn open_outbox(&self, stage: u32, destinations: &[Peer]) -> Outbox {
-        self.transport
+        let outbox = self
+            .transport
             .open_outbox(create_exchange_id(stage), destinations, &self.memory, &self.space)
-            .unwrap()
+            .unwrap();
+        outbox.enable_partial_frames();
+        outbox
     }
 
     pub async fn wait_until_released(&self) {

@@ -168,3 +168,18 @@ async fn row_count_mismatch_fails_the_inbox() {
         assert!(error.message.contains(&format!("10 rows, expected {expected_row_count}")), "{error}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_producer_sends_early_rows_and_then_ever_fewer_frames() {
+    let (workers, peers) = start_workers(2, &WorkerOptions::default());
+    let (_inbox, outbox) = (workers[1].open_inbox(0, 1), workers[0].open_outbox(0, &peers[1..]));
+    let start_time = std::time::Instant::now();
+    for key in 0..100 {
+        outbox.push(&encode_rows(key..key + 1, 8, 1)).unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    }
+    let count_frames = || workers[0].transport.get_metrics().sent_frame_count;
+    wait_until(|| count_frames() > 0).await;
+    // The first period is over 50 ms.
+    assert!(count_frames() <= (start_time.elapsed().as_millis() / 50 + 1).ilog2().into());
+}

@@ -147,6 +147,10 @@ impl Distributor<'_> {
         let size = self.get_size(&fragment);
         let copy_count = if distribution == Distribution::Broadcast { f64::from(width) } else { 1.0 };
         self.total_cost += size.get_exchange_cost() * copy_count;
+        if distribution != Distribution::Broadcast {
+            let sent_bytes = size.get_state_bytes() / f64::from(fragment.layout.width);
+            self.state_bytes += resources::estimate_outbox_bytes(sent_bytes, width, &self.cost_model.shape);
+        }
         let columns = fragment.layout.columns.clone();
         let partitioning = match &distribution {
             Distribution::Hash(positions) => {

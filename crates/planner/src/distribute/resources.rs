@@ -1,10 +1,22 @@
-//! The reservation with which a plan can finish on each worker.
+//! The reservation with which a plan can finish on each worker, and the memory of its exchanges.
 
-use plimsoll_exchange::{get_inbox_minimum_bytes, get_outbox_minimum_bytes};
+use plimsoll_exchange::{estimate_staged_bytes, get_inbox_minimum_bytes, get_outbox_minimum_bytes};
 use plimsoll_protocol::plan::{Node, NodeKind, Output, Stage};
+
+use crate::ClusterShape;
 
 /// What lets an operator spill in extents of a useful size. It also finishes with nothing, but slowly.
 const OPERATOR_BYTES: u64 = 128 << 10;
+
+/// What a worker assumes for the buffers of any exchange.
+const ASSUMED_OUTBOX_BYTES: f64 = (2 << 20) as f64;
+
+/// Returns what an outbox needs beyond that for full frames. Counting it keeps many wide queries from reading
+/// input at once, which would shrink all their frames.
+pub fn estimate_outbox_bytes(sent_bytes: f64, destination_count: u32, shape: &ClusterShape) -> f64 {
+    let staged_bytes = estimate_staged_bytes(destination_count as usize, shape.pool_bytes as usize);
+    (sent_bytes.min(staged_bytes as f64) - ASSUMED_OUTBOX_BYTES).max(0.0)
+}
 
 /// A worker opens all exchanges of a query at once, but only a chain of operators holds state at once.
 pub fn compute_minimum_reservation(stages: &[Stage]) -> u64 {

@@ -36,7 +36,7 @@ pub struct LocalFile<'a> {
 }
 
 impl<'a> Input<'a> {
-    pub fn open(storage: &'a Storage, row_group: &RowGroup, scratch: &'a Scratch) -> Result<Self> {
+    pub fn open(storage: &'a Storage, row_group: &'a RowGroup, scratch: &'a Scratch) -> Result<Self> {
         if row_group.list_chunks().next().is_none() {
             return Ok(Self::Unused);
         }

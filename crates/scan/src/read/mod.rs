@@ -5,12 +5,13 @@
 //! column      evaluates predicates on dictionaries, and copies selected rows (values, convert)
 //! decoder     expands levels and indexes, and locates values (rle, transcode)
 //! page        walks page headers, and decompresses (header, codec, snappy)
-//! input       reads one version of a file (prefetch)
+//! input       reads one version of a file (prefetch, cache)
 //! ```
 //!
 //! Every buffer is charged to a [`Scratch`] before it is allocated. A refused charge unwinds the whole scan, which
 //! then holds nothing, and resumes after the last row that it emitted. A scan waits only for storage.
 
+mod cache;
 mod codec;
 mod column;
 mod convert;
@@ -36,6 +37,7 @@ use plimsoll_page::{Batch, MAX_BATCH_BYTES};
 use plimsoll_protocol::scan::{Codec, ColumnChunk, RowGroup, ScanSpec, Split};
 use plimsoll_protocol::{ErrorKind, Result};
 
+pub use self::cache::{CACHE_INDEX_BYTES_PER_BLOCK, InputCache};
 use self::input::Input;
 use self::page::{ChunkContext, MAX_WHOLE_PAGE_BYTES};
 use self::prefetch::compute_prefetch_bytes;
@@ -183,11 +185,7 @@ impl Scanner {
     }
 
     fn get_prefetch_bytes(&self, row_group: &RowGroup) -> usize {
-        if is_local(&row_group.url) {
-            0
-        } else {
-            compute_prefetch_bytes(row_group, self.storage.prefetch_bytes)
-        }
+        if is_local(&row_group.url) { 0 } else { compute_prefetch_bytes(row_group, &self.storage) }
     }
 
     /// Returns how many of the leading row groups to keep open, so that the requests for small ones overlap.

@@ -2,6 +2,7 @@
 //!
 //! Chunks that lie close together and are small share one request. A large chunk is a *stream* of blocks, and
 //! the streams divide `prefetch_bytes` in proportion to their sizes, so that they all advance at one rate.
+//! A block that is in the [`InputCache`] is not requested, and is read from the disk when the decoder reaches it.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -12,11 +13,13 @@ use futures::TryStreamExt;
 use object_store::{GetOptions, GetResultPayload};
 use plimsoll_protocol::scan::RowGroup;
 use plimsoll_protocol::{Result, bail, error};
+use plimsoll_spill::ExtentBytes;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::cache::BlockKey;
 use super::scratch::{Charge, Scratch};
 use crate::storage::convert_read_error;
-use crate::{Location, Storage};
+use crate::{InputCache, Location, Storage};
 
 const MAX_BLOCK_BYTES: u64 = 1 << 20;
 const MIN_BLOCK_BYTES: u64 = 64 << 10;
@@ -25,11 +28,14 @@ const MAX_GAP_BYTES: u64 = 64 << 10;
 /// The HTTP client's buffer for one response, which grows up to this size while data arrives quickly.
 const MAX_RESPONSE_BUFFER_BYTES: u64 = 408 << 10;
 const CONNECTION_BYTES: u64 = 64 << 10;
+/// With a cache, the columns read count as a power of two and at least this many bytes. A chunk's blocks then
+/// do not depend on the other columns, so that different queries share them.
+const MIN_CACHED_TOTAL_BYTES: u64 = 16 << 20;
 
 pub struct Prefetcher<'a> {
     storage: &'a Storage,
     location: Location,
-    version: Arc<str>,
+    row_group: &'a RowGroup,
     streams: Vec<RefCell<Stream>>,
     _charge: Charge<'a>,
 }
@@ -45,18 +51,23 @@ struct Stream {
 enum Block {
     Requested(AbortOnDropHandle<Result<Vec<u8>>>),
     Received(Vec<u8>),
+    Cached,
+    Loaded(ExtentBytes),
 }
 
 /// Returns the scratch that a [`Prefetcher`] of `row_group` holds.
-pub fn compute_prefetch_bytes(row_group: &RowGroup, prefetch_bytes: usize) -> usize {
+pub fn compute_prefetch_bytes(row_group: &RowGroup, storage: &Storage) -> usize {
     let get_bytes = |stream: &Stream| {
         let request_bytes = CONNECTION_BYTES + stream.block_bytes.min(MAX_RESPONSE_BUFFER_BYTES);
         (stream.block_bytes + request_bytes) as usize * stream.block_count
     };
-    plan_streams(row_group, prefetch_bytes).iter().map(get_bytes).sum()
+    let streams = plan_streams(row_group, storage);
+    let copy_bytes =
+        streams.iter().map(|stream| stream.block_bytes).max().filter(|_| storage.input_cache.is_some());
+    streams.iter().map(get_bytes).sum::<usize>() + copy_bytes.unwrap_or(0) as usize
 }
 
-fn plan_streams(row_group: &RowGroup, prefetch_bytes: usize) -> Vec<Stream> {
+fn plan_streams(row_group: &RowGroup, storage: &Storage) -> Vec<Stream> {
     let mut ranges: Vec<_> = row_group.list_chunks().map(|chunk| chunk.byte_range.clone()).collect();
     ranges.sort_by_key(|range| range.start);
     ranges.dedup_by(|next, merged| {
@@ -67,10 +78,13 @@ fn plan_streams(row_group: &RowGroup, prefetch_bytes: usize) -> Vec<Stream> {
         }
         is_merged
     });
-    let total_bytes: u64 = ranges.iter().map(|range| range.end - range.start).sum();
+    let mut total_bytes: u64 = ranges.iter().map(|range| range.end - range.start).sum();
+    if storage.input_cache.is_some() {
+        total_bytes = total_bytes.next_power_of_two().max(MIN_CACHED_TOTAL_BYTES);
+    }
     let create_stream = |range: Range<u64>| {
         let length = range.end - range.start;
-        let share_bytes = (prefetch_bytes as f64 * length as f64 / total_bytes as f64) as u64;
+        let share_bytes = (storage.prefetch_bytes as f64 * length as f64 / total_bytes as f64) as u64;
         let block_bytes = if length <= MAX_BLOCK_BYTES / 4 {
             length.max(1)
         } else {
@@ -86,14 +100,13 @@ impl<'a> Prefetcher<'a> {
     pub fn start(
         storage: &'a Storage,
         location: Location,
-        row_group: &RowGroup,
+        row_group: &'a RowGroup,
         scratch: &'a Scratch,
     ) -> Result<Self> {
         let mut charge = scratch.create_charge();
-        charge.grow_to(compute_prefetch_bytes(row_group, storage.prefetch_bytes))?;
-        let streams = plan_streams(row_group, storage.prefetch_bytes).into_iter().map(RefCell::new).collect();
-        let prefetcher =
-            Self { storage, location, version: row_group.version.clone(), streams, _charge: charge };
+        charge.grow_to(compute_prefetch_bytes(row_group, storage))?;
+        let streams = plan_streams(row_group, storage).into_iter().map(RefCell::new).collect();
+        let prefetcher = Self { storage, location, row_group, streams, _charge: charge };
         for stream in &prefetcher.streams {
             let start = stream.borrow().range.start;
             prefetcher.advance_stream(&mut stream.borrow_mut(), start);
@@ -112,37 +125,61 @@ impl<'a> Prefetcher<'a> {
         while !output.is_empty() {
             self.advance_stream(stream, offset);
             let (range, block) = &mut stream.blocks[0];
+            let mut available = &self.wait_for_block(range, block)?[(offset - range.start) as usize..];
+            available = &available[..available.len().min(output.len())];
+            output[..available.len()].copy_from_slice(available);
+            output = &mut output[available.len()..];
+            offset += available.len() as u64;
+        }
+        Ok(())
+    }
+
+    fn wait_for_block<'b>(&self, range: &Range<u64>, block: &'b mut Block) -> Result<&'b [u8]> {
+        loop {
             match block {
+                Block::Received(bytes) => return Ok(bytes),
+                Block::Loaded(bytes) => return Ok(bytes),
                 Block::Requested(request) => {
                     let _access = self.storage.start_access();
                     let bytes = self.storage.block_on(request).map_err(|source| error!(Io, "{source}"))??;
+                    if let Some((cache, key)) = self.locate_in_cache(range) {
+                        cache.write_block(key, &bytes);
+                    }
                     *block = Block::Received(bytes);
                 }
-                Block::Received(bytes) => {
-                    let mut available = &bytes[(offset - range.start) as usize..];
-                    available = &available[..available.len().min(output.len())];
-                    output[..available.len()].copy_from_slice(available);
-                    output = &mut output[available.len()..];
-                    offset += available.len() as u64;
+                Block::Cached => {
+                    let bytes = self.locate_in_cache(range).and_then(|(cache, key)| cache.read_block(key));
+                    *block = bytes.map_or_else(|| self.request_block(range), Block::Loaded);
                 }
             }
         }
-        Ok(())
     }
 
     /// Makes the first block contain `offset`, and requests the blocks that follow it.
     fn advance_stream(&self, stream: &mut Stream, offset: u64) {
         while stream.blocks.pop_front_if(|(range, _)| !range.contains(&offset)).is_some() {}
         while stream.blocks.len() < stream.block_count {
-            let start = stream.blocks.back().map_or(offset, |(range, _)| range.end);
+            let first_start = offset - (offset - stream.range.start) % stream.block_bytes;
+            let start = stream.blocks.back().map_or(first_start, |(range, _)| range.end);
             let range = start..stream.range.end.min(start + stream.block_bytes);
             if range.is_empty() {
                 break;
             }
-            let request = fetch_range(self.location.clone(), self.version.clone(), range.clone());
-            let request = AbortOnDropHandle::new(self.storage.get_runtime().spawn(request));
-            stream.blocks.push_back((range, Block::Requested(request)));
+            let is_cached =
+                self.locate_in_cache(&range).is_some_and(|(cache, key)| cache.contains_block(key));
+            let block = if is_cached { Block::Cached } else { self.request_block(&range) };
+            stream.blocks.push_back((range, block));
         }
+    }
+
+    fn request_block(&self, range: &Range<u64>) -> Block {
+        let request = fetch_range(self.location.clone(), self.row_group.version.clone(), range.clone());
+        Block::Requested(AbortOnDropHandle::new(self.storage.get_runtime().spawn(request)))
+    }
+
+    fn locate_in_cache(&self, range: &Range<u64>) -> Option<(&InputCache, BlockKey)> {
+        let cache = self.storage.input_cache.as_deref()?;
+        Some((cache, cache.compute_key(self.row_group, range)))
     }
 }
 
@@ -165,4 +202,132 @@ pub async fn fetch_range(location: Location, version: Arc<str>, range: Range<u64
         bail!(SourceChanged, "the file was truncated during the query");
     }
     Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use arrow::datatypes::DataType;
+    use object_store::memory::InMemory;
+    use object_store::{ObjectStore, ObjectStoreExt};
+    use plimsoll_protocol::ErrorKind;
+    use plimsoll_protocol::scan::{Codec, ColumnChunk, ColumnFormat, ColumnSource, PhysicalType};
+    use plimsoll_spill::{SpillConfig, SpillDirectory};
+
+    use super::*;
+
+    const CHUNK_BYTES: u64 = 1_000_000;
+    const CHUNK_COUNT: u64 = 6;
+
+    /// One object of several column chunks, and a cache.
+    struct Fixture {
+        runtime: tokio::runtime::Runtime,
+        storage: Storage,
+        store: Arc<dyn ObjectStore>,
+        path: tempfile::TempDir,
+        directory: Arc<SpillDirectory>,
+    }
+
+    impl Fixture {
+        fn new(quota_bytes: u64, max_block_count: usize) -> Self {
+            let (runtime, path) = (tokio::runtime::Runtime::new().unwrap(), tempfile::tempdir().unwrap());
+            let config = SpillConfig {
+                path: path.path().into(),
+                worker_quota_bytes: u64::MAX,
+                query_quota_bytes: quota_bytes,
+                max_extent_count: u64::MAX,
+                before_io: || (),
+            };
+            let directory = SpillDirectory::open(config).unwrap();
+            let cache = InputCache::new(&directory, quota_bytes, max_block_count);
+            let storage = Storage::new(runtime.handle().clone(), || ()).with_input_cache(Some(cache));
+            Self { runtime, storage, store: Arc::new(InMemory::new()), path, directory }
+        }
+
+        /// Returns the object's version and content.
+        fn write_object(&self) -> (String, Vec<u8>) {
+            let mut bytes = vec![0; (CHUNK_COUNT * CHUNK_BYTES) as usize];
+            rand::fill(&mut bytes[..]);
+            let result = self.runtime.block_on(self.store.put(&"object".into(), bytes.clone().into()));
+            (result.unwrap().e_tag.unwrap(), bytes)
+        }
+
+        /// Opens `chunks` of the object, and reads the first of them from `skipped_bytes` on.
+        fn check_read(
+            &self,
+            object: &(String, Vec<u8>),
+            chunks: Range<u64>,
+            skipped_bytes: u64,
+        ) -> Result<()> {
+            let create_column = |index: u64| {
+                ColumnSource::Chunk(ColumnChunk {
+                    format: ColumnFormat {
+                        physical_type: PhysicalType::Int64,
+                        stored_type: DataType::Int64,
+                        is_nullable: false,
+                    },
+                    codec: Codec::Uncompressed,
+                    byte_range: index * CHUNK_BYTES..(index + 1) * CHUNK_BYTES,
+                    sizes: Default::default(),
+                    has_ordered_bounds: false,
+                })
+            };
+            let row_group = RowGroup {
+                url: "s3://bucket/object".into(),
+                version: object.0.as_str().into(),
+                rows: 0..1,
+                columns: chunks.clone().map(create_column).collect(),
+                conjuncts: vec![],
+            };
+            let location = Location { store: self.store.clone(), path: "object".into() };
+            let scratch = Scratch::new(usize::MAX);
+            let mut bytes = vec![0; (CHUNK_BYTES - skipped_bytes) as usize];
+            let offset = chunks.start * CHUNK_BYTES + skipped_bytes;
+            Prefetcher::start(&self.storage, location, &row_group, &scratch)?.read_at(offset, &mut bytes)?;
+            assert!(bytes == object.1[offset as usize..][..bytes.len()]);
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn cached_chunks_serve_other_column_sets_but_not_other_versions() {
+        let fixture = Fixture::new(64 << 20, 1000);
+        let old_object = fixture.write_object();
+        fixture.check_read(&old_object, 0..1, 0).unwrap();
+        let new_object = fixture.write_object();
+        fixture.check_read(&old_object, 0..CHUNK_COUNT, 777_777).unwrap();
+        assert_eq!(fixture.check_read(&old_object, 1..2, 0).unwrap_err().kind, ErrorKind::SourceChanged);
+        fixture.check_read(&new_object, 0..1, 0).unwrap();
+    }
+
+    #[test]
+    fn the_oldest_blocks_are_evicted_at_either_limit() {
+        for (quota_bytes, max_block_count) in [(3 * CHUNK_BYTES, 1000), (64 << 20, 20)] {
+            let fixture = Fixture::new(quota_bytes, max_block_count);
+            let object = fixture.write_object();
+            (0..CHUNK_COUNT).for_each(|index| fixture.check_read(&object, index..index + 1, 0).unwrap());
+            fixture.write_object();
+            assert_eq!(fixture.check_read(&object, 2..3, 0).unwrap_err().kind, ErrorKind::SourceChanged);
+            let is_cached = |index| fixture.check_read(&object, index..index + 1, 0).is_ok();
+            assert!((3..CHUNK_COUNT).any(is_cached));
+        }
+    }
+
+    #[test]
+    fn a_corrupted_block_is_requested_again() {
+        let fixture = Fixture::new(64 << 20, 1000);
+        let object = fixture.write_object();
+        fixture.check_read(&object, 0..1, 0).unwrap();
+        assert!(fixture.directory.get_used_bytes() >= CHUNK_BYTES);
+        let descriptors = std::fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().path());
+        let files: Vec<_> = descriptors
+            .filter(|path| path.read_link().is_ok_and(|target| target.starts_with(fixture.path.path())))
+            .collect();
+        assert!(!files.is_empty());
+        for path in files {
+            std::fs::OpenOptions::new().write(true).open(path).unwrap().write_all_at(&[0; 64], 100).unwrap();
+        }
+        fixture.check_read(&object, 0..1, 0).unwrap();
+    }
 }

@@ -41,6 +41,12 @@ pub struct WorkerConfig {
     #[arg(long, value_name = "SIZE")]
     pub query_spill_quota: Option<ByteSize>,
 
+    /// Disk space in --spill-dir for a cache of what scans read from S3
+    // Off by default, because it takes disk space from spilling and gains nothing unless S3 is the bottleneck.
+    // journal/input-cache.md has the gain where it is.
+    #[arg(long, value_name = "SIZE", default_value = "0")]
+    pub input_cache_size: ByteSize,
+
     /// The address on which other workers reach this one
     #[arg(long, value_name = "IP", default_value = "127.0.0.1")]
     pub listen: IpAddr,
@@ -84,7 +90,7 @@ impl WorkerConfig {
     pub(super) fn build_spill_config(&self, budget: &CapBudget) -> Result<SpillConfig> {
         let worker_quota_bytes = match self.spill_quota {
             Some(quota) => quota.as_u64(),
-            None => self.measure_free_disk_bytes()? / 10 * 9,
+            None => self.measure_free_disk_bytes()?.saturating_sub(self.input_cache_size.as_u64()) / 10 * 9,
         };
         let default_query_quota_bytes =
             (worker_quota_bytes / QUERY_QUOTA_DIVISOR).min(self.memory_cap.as_u64() * QUERY_QUOTA_CAP_FACTOR);
@@ -97,6 +103,17 @@ impl WorkerConfig {
             max_extent_count: (budget.extent_index_bytes / Extent::INDEX_BYTES) as u64,
             before_io: crate::release_cpu,
         })
+    }
+
+    /// The cache is the directory's only query, and limits the number of its extents itself.
+    pub(super) fn build_cache_config(&self) -> SpillConfig {
+        SpillConfig {
+            path: self.spill_dir.clone(),
+            worker_quota_bytes: u64::MAX,
+            query_quota_bytes: self.input_cache_size.as_u64(),
+            max_extent_count: u64::MAX,
+            before_io: crate::release_cpu,
+        }
     }
 
     /// Measures the nearest directory that exists, because the spill directory may not have been created yet.

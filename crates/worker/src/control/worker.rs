@@ -13,7 +13,7 @@ use plimsoll_memory::{CapBudget, MemoryPool};
 use plimsoll_protocol::control::{ConnectionId, Registration, WorkerStatus};
 use plimsoll_protocol::execution::{AttemptId, Peer, WorkerId};
 use plimsoll_protocol::{Result, bail};
-use plimsoll_scan::Storage;
+use plimsoll_scan::{CACHE_INDEX_BYTES_PER_BLOCK, InputCache, Storage};
 use plimsoll_spill::SpillDirectory;
 use plimsoll_store::Store;
 use tokio::runtime::Handle;
@@ -27,6 +27,8 @@ use crate::execution::{Executor, ExecutorConfig};
 
 /// A spill disk counts as stalled while one access has taken longer than this.
 const DISK_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The input cache's index takes at most this fraction of the unreserved heap.
+const CACHE_INDEX_DIVISOR: usize = 16;
 
 struct Control {
     state: ControlState,
@@ -47,6 +49,7 @@ pub struct Worker {
     pub drained: CancellationToken,
     budget: CapBudget,
     spill_directory: Arc<SpillDirectory>,
+    cache_directory: Arc<SpillDirectory>,
     transport: Arc<Transport>,
     /// The store's URL comes from the first coordinator that answers.
     executor: OnceCell<(Store, Executor)>,
@@ -77,6 +80,7 @@ impl Worker {
             draining: CancellationToken::new(),
             drained: CancellationToken::new(),
             spill_directory: SpillDirectory::open(config.build_spill_config(&budget)?)?,
+            cache_directory: SpillDirectory::open(config.build_cache_config())?,
             transport,
             executor: OnceCell::new(),
             control: Mutex::new(control),
@@ -88,8 +92,9 @@ impl Worker {
     /// Starts the executor on the store at `url`, or checks that it already uses that store.
     pub async fn attach_store(&self, url: &str) -> Result<()> {
         let create_executor = async || {
-            let storage =
-                Storage::new(Handle::current(), crate::release_cpu).fit_to_scratch(self.budget.scratch_bytes);
+            let storage = Storage::new(Handle::current(), crate::release_cpu)
+                .fit_to_scratch(self.budget.scratch_bytes)
+                .with_input_cache(self.create_input_cache());
             let store = Store::open(&storage, url).await?;
             let executor = Executor::new(ExecutorConfig {
                 thread_count: self.config.get_thread_count(),
@@ -112,6 +117,14 @@ impl Worker {
         Ok(())
     }
 
+    fn create_input_cache(&self) -> Option<InputCache> {
+        let quota_bytes = self.config.input_cache_size.as_u64();
+        let index_bytes = self.budget.unreserved_bytes / CACHE_INDEX_DIVISOR;
+        (quota_bytes > 0).then(|| {
+            InputCache::new(&self.cache_directory, quota_bytes, index_bytes / CACHE_INDEX_BYTES_PER_BLOCK)
+        })
+    }
+
     pub fn get_executor(&self) -> &Executor {
         &self.executor.get().expect("a worker registers after it has attached the store").1
     }
@@ -124,6 +137,7 @@ impl Worker {
             memory_cap_bytes: self.budget.cap_bytes as u64,
             pool_bytes: self.budget.pool_bytes as u64,
             admission_bytes: self.control.lock().state.get_admission_bytes(),
+            has_input_cache: self.config.input_cache_size.as_u64() > 0,
             status: self.measure_status(),
         }
     }
@@ -141,6 +155,7 @@ impl Worker {
             spill_bytes: self.spill_directory.get_used_bytes(),
             is_draining: self.draining.is_cancelled(),
             is_disk_stalled: self.spill_directory.get_stall_duration() > DISK_STALL_TIMEOUT
+                || self.cache_directory.get_stall_duration() > DISK_STALL_TIMEOUT
                 || self.executor.get().is_some_and(|(store, _)| store.get_storage().is_stalled()),
             spill_disk: self.spill_directory.get_counters(),
         }

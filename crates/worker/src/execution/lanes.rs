@@ -25,6 +25,8 @@ use crate::scheduler::{TaskKind, TaskSpec};
 const TASK_DURATION: Duration = Duration::from_millis(10);
 /// How often a lane that is held back checks whether it may go on.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A query on many workers waits long for its turn, so it checks less often.
+const POLL_INTERVAL_PER_WORKER: Duration = Duration::from_micros(200);
 
 /// One run of a pipeline.
 pub struct Lanes {
@@ -135,9 +137,10 @@ impl Lanes {
         scanner: &Arc<Scanner>,
     ) -> Result<()> {
         let attempt = &self.attempt;
+        let poll_interval = POLL_INTERVAL.max(POLL_INTERVAL_PER_WORKER * attempt.spec.peers.len() as u32);
         loop {
             while !attempt.client.memory.is_favoured() {
-                self.wait_unless_stopped(tokio::time::sleep(POLL_INTERVAL)).await?;
+                self.wait_unless_stopped(tokio::time::sleep(poll_interval)).await?;
             }
             self.wait_for_credit().await?;
             (attempt.report)(StageEvent::SplitRequested(scan));

@@ -5,6 +5,7 @@
 //! no scratch. All computation happens in the tasks that they submit to the scheduler.
 
 mod coalescer;
+mod early_rows;
 mod lanes;
 mod pipeline;
 mod sinks;
@@ -197,6 +198,7 @@ impl AttemptState {
     fn open_exchanges(&self) -> Result<()> {
         let Some(transport) = &self.config.transport else { return Ok(()) };
         let (spec, memory) = (&self.spec, &self.client.memory);
+        let feeds_limit = early_rows::find_stages_feeding_limits(&spec.plan);
         for ((stage, state), producer) in spec.plan.stages.iter().zip(&self.stages).zip(0..) {
             let Output::Exchange { consumer, .. } = stage.output else { continue };
             let id = ExchangeId { attempt_id: spec.attempt_id, producer };
@@ -211,8 +213,11 @@ impl AttemptState {
             }
             if spec.partition < stage.width {
                 let destinations = &spec.peers[..consumer_width as usize];
-                *state.outbox.lock() =
-                    Some(Arc::new(transport.open_outbox(id, destinations, memory, &self.spill_space)?));
+                let outbox = transport.open_outbox(id, destinations, memory, &self.spill_space)?;
+                if feeds_limit[producer as usize] {
+                    outbox.enable_partial_frames();
+                }
+                *state.outbox.lock() = Some(Arc::new(outbox));
             }
         }
         Ok(())
