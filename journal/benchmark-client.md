@@ -32,6 +32,25 @@ side casts each column to text, which equals PostgreSQL's text for the workload'
 by the files' sizes and times and the SQL text, because a run draws up to 600 different `route_day` queries, and each
 takes DuckDB seconds.
 
+## Reference answers from subtotals
+
+Checking one `peak` run took 10 minutes, since each of 13,000 `depot_day` answers scanned a day, and 100 `route_day` answers take
+DuckDB 5 s each. Drawing fewer distinct parameters would have changed the benchmark, and sampling would have checked fewer
+answers. DuckDB now computes subtotals for 32 depots in one pass, and derives each answer from them. A test compares these answers
+with those of the original queries. The digests are computed in a process pool, on all cores, after the cluster has stopped.
+
+## DuckDB's concurrency limit
+
+`route_day`'s p95 in one 30 s `peak` each, with the machine's other half busy:
+
+| Limit | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| p95, s | 100.2 | 79.8 | 81.0 | 85.9 |
+| Peak RSS so far, GiB | 17 | 20 | 24 | 34 |
+
+In `workday`, the heavy class's p95 was 20.0 s at limit 2 and 22.4 s at limit 8, of 9 queries each. Limit 8 is better for the other classes:
+`depot_day`'s p95 was 4.9 s against 15.4 s. Later runs use limit 2.
+
 ## Mistakes
 
 - DuckDB was first timed through `execute(...).to_arrow_table()`. DuckDB warns that this copies the result once more,
