@@ -122,6 +122,9 @@ class Deployment:
                 print(f"  {count} with {attempt_count} attempts: {reason}")
 
     def check_promises(self) -> bool:
+        """Disconnect the clients, which cancels any query that has timed out, and check the outcome."""
+        for pool in self.pools:
+            pool.close()
         start_time = time.monotonic()
         wait_until(lambda: not self.fetch_rows(BUSY_WORKERS_SQL), "all is released", RELEASE_TIMEOUT_SECONDS)
         release_seconds = time.monotonic() - start_time
