@@ -11,7 +11,7 @@ depend only on scale and seed. A test compares the pieces with DuckDB on the who
 ## Connection set-up was not the problem
 
 On one overloaded host, 1,000 workers had needed four attempts. On 400 machines the first all-to-all query, with TLS, needed
-one, in both runs. So did 31 queries on 192 workers that shared 16 cores. I conclude that the earlier failures were starvation.
+one, in both runs. No query was retried on 192 workers that shared 16 cores. I conclude that the earlier failures were starvation.
 
 ## 31 queries collapsed
 
