@@ -77,3 +77,40 @@ Failing all of a worker's queries at the first refused S3 request would be faste
 
 With these changes, a run of 70 faults took 12 minutes at a load average near 100. It checked 802 answers and found no violation.
 344 queries spilled, the highest VmHWM was 177.3 MB, and the slowest recovery took 41 s. A disk was judged slow five times, each during an injected fault of a spill disk.
+
+## A second independent review
+
+A reviewer who wrote neither the engine nor the check compared it with the brief, and closed five gaps.
+
+| Gap | Change |
+|---|---|
+| The digest ignored row order | It covers the order under `ORDER BY` |
+| The 60 s limit applied only to queries in progress at the start of a lasting fault | It applies to every attempt of every query |
+| Release was checked only when idle, by when a kill could have hidden a leak | Spill files' ages are also checked before each fault. Reservations still are not: no table attributes them to a query |
+| A fault could target a worker that was already excluded. In the rehearsal, 3 of 4 lasting cuts of sent packets restarted nothing | Busy workers are chosen first. Since then, 20 of 20 restarted queries |
+| Only an upper bound on the time to a retry was recorded | Each attempt's time is recorded |
+
+Ten planted defects each failed the check: a duplicate row, a missing row, reversed rows, an error, an attempt of 61 s, deleted manifests,
+an old spill file under load and when idle, a lowered cap, and a worker's exit. The first five were planted in the record.
+
+Tests that had changed since 03f51d9:
+
+- The stalled receiver's bound rose from 2,048 to 2,600 KiB, with the documented window from 1,792 to 2,560 KiB. The slack fell from 256 to 40 KiB.
+- The short soak allows the coordinator 50 MiB in 7.5 s, where it allowed 100 MiB in 9 s. Its check of workers is new, and failed on a planted leak of 8 MB/s.
+  The long form's median ignores growth in two of five rounds, and no RSS check sees a leak that fits in memory that the heap has retained.
+
+These are all the runs. Each is two clusters on 8 cores each, and none had a violation. [The promises](../docs/promises.md#results) has the last one's other figures.
+
+| Commit | Seeds | Faults | Answers | Spilled | Highest VmHWM | Slowest retry after a kill; a pause or cut; a pairwise cut |
+|---|---|---|---|---|---|---|
+| 41ae16d (rehearsal) | 11, 12 | 56 | 1,257 | 9.0 GB | 176.4 MB | 0.3 s; 11.3 s; 21.1 s |
+| 19eaffa | 1, 2 | 210 | 4,006 | 24.6 GB | 176.3 MB | 0.9 s; 12.1 s; 20.4 s |
+| e4d312b | 3, 4 | 210 | 4,091 | 30.9 GB | 176.3 MB | 0.3 s; 11.7 s; 24.6 s |
+
+Open findings:
+
+1. **A pairwise cut misses the aim of 15 s**, in 25 of the last run's 105 retries. In the two slow cases examined, one coordinator's queries all restarted
+   after about 20 s. The likely cause is that each coordinator learns of the cut only from its own queries, which wait for their turn behind the other's.
+2. **One frozen store can cost a query two attempts.** Its retry failed with the same error within 10 ms, probably on a worker whose own report of the stall
+   was about to arrive. That query was one of the five that ran out of attempts, and would otherwise have had one more.
+3. Only 30% of the answered queries spill at scale 0.002, so 4 of 7 lasting slow disks restarted nothing.
