@@ -59,3 +59,14 @@ In `workday`, the heavy class's p95 was 20.0 s at limit 2 and 22.4 s at limit 8,
   machine, so it now compares the recorded admission and end times.
 - That test, at scale 0.01 on 4 workers, found that queries at their minimum reservation overflowed the worker's spill
   extent index. None of the queries showed it alone at 200 MB.
+- I planned the final runs by the speed of earlier ones. That VM's host was then up to 1.8 times slower (DuckDB's `peak` p95 was 148 s, against 80 s
+  on another VM), so fixed numbers of runs pooled 97 and 90 completions instead of over 100. The time limit also cut off the check of `workday`'s
+  answers and the baseline's `peak`. `--min-samples` avoids the first if one command may run for half an hour.
+
+## Other runs of the published benchmarks
+
+| Commit | Conditions | Result |
+|---|---|---|
+| 03f51d9 | the VM's other half busy, answers unchecked | `peak`: `route_day` p95 83.1 s, 1.04 of DuckDB's; 91.4 s with a worker killed. `workday`: heavy p95 0.82 of DuckDB's, of 9 queries. 200 MB over 16 GiB: 2.03 |
+| f9a7efb | idle, files written by DuckDB | `solo`: `route_day` 5.5 s with 81 MB spilled, 0.71 of DuckDB's; `depot_week` 2.17; geometric mean 0.77 |
+| 14cc293 | idle | The same `route_day` 6.8 s with 429 MB spilled, 0.68. `peak` for 60 s, unchecked: `route_day` p95 50.5 s, `depot_day` p95 124 ms against 11 ms idle. 200 MB over 16 GiB, on 16 cores: 13.1 over 8.3 s, 1.58 |
