@@ -9,11 +9,11 @@ use plimsoll_protocol::execution::QueryClass;
 
 use super::{TaskKind, TaskSpec};
 
-/// By [`QueryClass`], the virtual time that one unit of CPU time costs. Short queries thus get a twelfth of
+/// By [`QueryClass`], the virtual time that one unit of CPU time costs. Short queries thus get an eighth of
 /// the CPU while both classes have work, so that a stream of them cannot starve the long ones.
-const CLASS_COSTS: [u32; 2] = [11, 1];
+const CLASS_COSTS: [u32; 2] = [7, 1];
 /// The most virtual time that an idle class saves up. It lets an occasional short query run at full speed.
-const MAX_SAVED_TIME: Duration = Duration::from_millis(330);
+const MAX_SAVED_TIME: Duration = Duration::from_millis(210);
 /// The static scratch that scans leave for the tasks that drain their output.
 pub const DRAIN_SCRATCH_BYTES: usize = 4 << 20;
 
@@ -199,7 +199,7 @@ mod tests {
     }
 
     #[test]
-    fn gives_short_queries_a_twelfth_of_a_contended_cpu() {
+    fn gives_short_queries_an_eighth_of_a_contended_cpu() {
         let mut queue = Queue::new(1, 64 * MIB);
         submit(&mut queue, "short", QueryClass::Short, 0, TaskKind::Produce, MIB);
         submit(&mut queue, "long", QueryClass::Long, 0, TaskKind::Produce, MIB);
@@ -210,7 +210,7 @@ mod tests {
             queue.release_cpu(waiter.spec.client.get_priority().class, Duration::from_millis(1));
             queue.push(Waiter { is_started: true, ..waiter });
         }
-        assert_eq!(short_slice_count, 100);
+        assert_eq!(short_slice_count, 150);
     }
 
     #[test]
