@@ -38,8 +38,15 @@ worker's CPU they completed 116 queries a second, at a p95 of 76 ms. That is far
 time plus 100 ms, and `route_day` is the number that matters, so they first got a sixth.
 
 A profile of `peak` then showed the real cost: besides that sixth, the coordinator took 9% of the cluster and the network threads
-about 3%, for 120 queries a second. The clients are closed-loop, so making their query cheaper only raises its rate. The share is now a
-twelfth. This gives up the target of three times the idle time under `peak`, which would need about a quarter of the cluster. An
+about 3%, for 120 queries a second. The clients are closed-loop, so making their query cheaper only raises its rate. So we tried lower shares.
+
+| Share | `depot_day` p95, ms | `route_day` p95 over DuckDB's | Runs |
+|---|---|---|---|
+| 1/12 | 124, 134, 212 | 0.56, 0.65 (the last two runs) | three, on hosts of varying speed |
+| 1/8 (chosen) | 66 | 0.68 | one, on another machine |
+
+A twelfth once exceeded the limit of about 180 ms, so we chose an eighth, although it costs `route_day` some time. These runs are too few to
+say how much. Both give up the target of three times the idle time under `peak`, which we estimate needs a quarter of the cluster. An
 occasional short query is unaffected, since it runs on saved time.
 
 ## Idle cores
