@@ -48,3 +48,28 @@ load differed between the two runs; under heavy load the new code also measures 
 That was inconclusive, but whole queries were not: `route_day` at scale 0.05 took 35.2 to 38.5 CPU s with 256 KiB frames and 30.9 to
 36.1 with 512 KiB (six runs each, alternating). Each frame costs several wake-ups. Frames of 1 MiB, and time slices of 3 ms instead of 1,
 gained nothing more. Frames are now 512 KiB, in windows of four.
+
+## Bugs, and what found them
+
+- **An announcement overtook its channel's previous frame**, because control messages had the faster queue. The channel
+  then had two grants, and a frame was matched with the wrong one. Ten socket tests passed; the benchmark at 1,000 peers
+  failed within seconds. I first suspected the tie-break between simultaneous dials.
+- **Credit stayed unused** while a consumer held a reassembled page. The simulation found it at seed 98. My first fix,
+  for spilled frames, was a wrong guess at that seed, though it closed a similar gap.
+- **`finish` checked memory, disk and memory again.** A page that is reloaded and revoked again evades all three checks.
+  Found by rereading; it now checks memory while it holds the overflow's lock.
+- **TLS did not fit its budget.** 1,000 idle connections take 13.1 MB of heap (4.8 MB in plaintext), against 10.5 MB of
+  unreserved heap. The benchmark passed only because it uses no scratch. TLS now takes 12 MiB from the pool.
+
+To test the simulation I broke the real code in six ways. It caught each within 57 seeds:
+
+| Mutation | Report | Seed |
+|---|---|---|
+| A dropped frame grants before it frees its memory | an empty inbox grants no credit | 3 |
+| Announcements use the fast queue | a channel has two grants | 56 |
+| A partial reload forgets its offset | double delivery | 3 |
+| Frames never request an acknowledgement | deadlock | 15 |
+| No small grant when borrowing is refused | an empty inbox grants no credit | 3 |
+| `finish` ignores the overflow | wrong row count | 3 |
+
+It also reported two deadlocks in 4,000 seeds that were its own: its coordinator waited for a crashed worker's memory.
