@@ -12,19 +12,26 @@ use crate::segment::{Piece, Segment};
 use crate::transport::Hub;
 use crate::wire::{Decoder, Encoder, MAX_ENVELOPE_BYTES, Message, Outgoing};
 
+/// Watches the kernel's buffer of one socket.
+pub(crate) trait DeliveryMonitor {
+    /// Waits until the peer's kernel has acknowledged all that was written. It is cancel safe.
+    async fn wait_for_delivery(&self) -> io::Result<()>;
+}
+
 /// Serves the socket that `connect` returns, until it fails or the endpoint closes or replaces it.
 /// The reader waits for nothing but the socket.
 pub(crate) async fn run_connection<Stream: AsyncRead + AsyncWrite>(
     hub: &Hub,
     handle: &ConnectionHandle,
-    connect: impl Future<Output = Result<Stream>>,
+    connect: impl Future<Output = Result<(Stream, impl DeliveryMonitor)>>,
 ) {
     let serve = async {
-        let (reader, writer) = tokio::io::split(connect.await?);
+        let (stream, monitor) = connect.await?;
+        let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
             biased;
             result = read_messages(hub, handle, reader) => result,
-            result = write_messages(hub, handle, writer) => result,
+            result = write_messages(hub, handle, writer, monitor) => result,
         }
     };
     let Err(error) = tokio::select! {
@@ -83,14 +90,25 @@ async fn write_messages(
     hub: &Hub,
     handle: &ConnectionHandle,
     mut writer: impl AsyncWrite + Unpin,
+    monitor: impl DeliveryMonitor,
 ) -> Result<Infallible> {
-    let mut encoder = Encoder::default();
+    let (mut encoder, mut has_undelivered_frames) = (Encoder::default(), false);
     loop {
         let has_output = handle.has_output.notified();
         let output = hub.update(|endpoint| endpoint.take_output(handle))?;
-        match output.is_empty() {
-            true => has_output.await,
-            false => write_output(&mut writer, &mut encoder, output).await.map_err(convert_error)?,
+        if !output.is_empty() {
+            has_undelivered_frames |= output.iter().any(|outgoing| !outgoing.segments.is_empty());
+            write_output(&mut writer, &mut encoder, output).await.map_err(convert_error)?;
+            continue;
+        }
+        tokio::select! {
+            biased;
+            () = has_output => {}
+            result = monitor.wait_for_delivery(), if has_undelivered_frames => {
+                result.map_err(convert_error)?;
+                has_undelivered_frames = false;
+                hub.update(|endpoint| endpoint.confirm_delivery(handle))?;
+            }
         }
     }
 }

@@ -44,7 +44,7 @@ use serde::{Deserialize, Serialize};
 pub use endpoint::TransportMetrics;
 pub use inbox::{Frame, Inbox, get_inbox_minimum_bytes};
 pub use outbox::{Outbox, get_outbox_minimum_bytes};
-pub use staging::estimate_staged_bytes;
+pub use staging::{compute_frame_bytes, estimate_staged_bytes};
 pub use transport::{Transport, TransportConfig};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]

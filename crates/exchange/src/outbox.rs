@@ -25,7 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::ExchangeId;
 use crate::allowance::Allowance;
-use crate::endpoint::{Endpoint, MAX_FRAME_BYTES, Status};
+use crate::endpoint::{Endpoint, MAX_FRAME_BYTES, StagedPages, Status};
 use crate::overflow::Overflow;
 use crate::segment::{MAX_SEGMENT_BYTES, Piece, Segment};
 use crate::staging::{Recipients, Sealed, Staging, rotate_indexes};
@@ -116,6 +116,8 @@ impl Outbox {
             has_spilled: Notify::new(),
             partial_frames_enabled: Notify::new(),
         });
+        let staged_pages = Arc::downgrade(&state);
+        state.hub.update(|endpoint| endpoint.enable_reciprocation(exchange_id, staged_pages));
         memory.register_holder(Arc::downgrade(&state) as Weak<dyn Revocable>);
         Ok(Self { state, background_task: None })
     }
@@ -338,6 +340,12 @@ impl OutboxCore {
                 period *= 2;
             }
         }
+    }
+}
+
+impl StagedPages for OutboxCore {
+    fn seal_early(&self, destination: u32) {
+        self.update_staging(|staging, sealed| staging.seal_early(destination as usize, sealed));
     }
 }
 

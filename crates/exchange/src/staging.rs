@@ -13,7 +13,9 @@ use crate::segment::{Piece, Segment};
 
 /// One full frame for each destination takes this fraction of the pool, within `MIN_FRAME_BYTES..=MAX_FRAME_BYTES`.
 /// On average a destination has half a frame staged.
-const POOL_DIVISOR: usize = 4;
+const POOL_DIVISOR: usize = 3;
+/// This fraction of a frame is worth sending along with a grant.
+const EARLY_FRAME_DIVISOR: usize = 3;
 const MIN_FRAME_BYTES: usize = 24 << 10;
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// Halving stops before frames fall below this size.
@@ -21,7 +23,8 @@ const MIN_HALVED_FRAME_BYTES: usize = 768;
 /// The frames for each destination after which one halving is undone.
 const RECOVERY_FRAME_COUNT: usize = 4;
 
-fn compute_frame_bytes(destination_count: usize, pool_bytes: usize) -> usize {
+/// Returns the size of a full frame while memory is not refused.
+pub fn compute_frame_bytes(destination_count: usize, pool_bytes: usize) -> usize {
     (pool_bytes / POOL_DIVISOR / destination_count.max(1)).clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES)
 }
 
@@ -142,6 +145,16 @@ impl Staging {
 
     pub(crate) fn seal_all(&mut self, sealed: &mut Sealed) {
         rotate_indexes(self.slots.len(), self.seed).for_each(|index| self.seal_slot(index, sealed));
+    }
+
+    /// Seals a slot before it is full. The largest frames are exempt, since their messages are few anyway.
+    pub(crate) fn seal_early(&mut self, index: usize, sealed: &mut Sealed) {
+        let slot = &self.slots[index];
+        if self.get_frame_bytes() < MAX_FRAME_BYTES
+            && slot.byte_count as usize > self.get_frame_bytes() / EARLY_FRAME_DIVISOR
+        {
+            self.seal_full_slot(index, sealed);
+        }
     }
 
     /// Seals everything and halves the frame size.

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use plimsoll_link::{Connection, Link, Listener};
+use plimsoll_link::{Connection, Link, Listener, SendQueue};
 use plimsoll_memory::QueryMemory;
 use plimsoll_protocol::execution::{Peer, WorkerId};
 use plimsoll_protocol::{Result, bail, error};
@@ -19,7 +19,7 @@ use tokio::time::{MissedTickBehavior, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::connection::{convert_error, run_connection};
+use crate::connection::{DeliveryMonitor, convert_error, run_connection};
 use crate::endpoint::{ConnectionHandle, Endpoint, MAX_FRAME_BYTES, TIMEOUT_TICK_COUNT};
 use crate::outbox::OutboxCore;
 use crate::{ExchangeId, Inbox, Outbox, TransportMetrics};
@@ -29,6 +29,9 @@ const MAX_CONCURRENT_DIALS: usize = 8;
 const REDIAL_DELAY: Duration = Duration::from_millis(500);
 /// Bounds the unreserved memory of reloading overflows: one extent for each.
 const MAX_CONCURRENT_RELOADS: usize = 2;
+/// The first and the longest interval at which a socket's send queue is polled. The kernel offers no notification.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(8);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct TransportConfig {
     pub worker_id: WorkerId,
@@ -81,6 +84,10 @@ impl Hub {
         let result = update(&mut endpoint);
         let effects = endpoint.take_effects();
         drop(endpoint);
+        // They precede the wake-ups, so that a writer finds the grant and the announcement together.
+        for (staged_pages, destination) in effects.reciprocations {
+            staged_pages.upgrade().inspect(|staged_pages| staged_pages.seal_early(destination));
+        }
         effects.wakeups.iter().for_each(|wakeup| wakeup.notify_waiters());
         effects.dials.into_iter().for_each(|(peer, handle)| (self.dial)(peer, handle));
         result
@@ -237,7 +244,7 @@ impl Network {
         let verdict = decision.as_ref().err().copied().unwrap_or(Verdict::Accepted);
         let result = write_and_flush(&mut stream, &[verdict as u8]).await;
         if let Ok(handle) = decision {
-            run_connection(&self.hub, &handle, async { result.map(|()| stream) }).await;
+            run_connection(&self.hub, &handle, async { result.map(|()| attach_monitor(stream)) }).await;
         }
     }
 
@@ -246,7 +253,7 @@ impl Network {
     }
 
     /// Each step has its own timeout, because on an overloaded cluster the sum of the steps proves no fault.
-    async fn dial(&self, peer: &Peer, handle: &ConnectionHandle) -> Result<Connection> {
+    async fn dial(&self, peer: &Peer, handle: &ConnectionHandle) -> Result<(Connection, SendQueue)> {
         let (address, peer_timeout) = (peer.exchange_address, self.peer_timeout);
         let ids = u128::from(self.hub.worker_id.0) << 64 | u128::from(peer.worker_id.0);
         // A peer that still holds a dead connection rejects the dial until its own timeout has passed.
@@ -261,7 +268,7 @@ impl Network {
                 .map_err(convert_error)?;
             if verdict == Verdict::Accepted as u8 {
                 self.hub.update(|endpoint| endpoint.establish_connection(handle))?;
-                return Ok(stream);
+                return Ok(attach_monitor(stream));
             }
             if verdict != Verdict::Duplicate as u8 {
                 bail!(ConnectionFailure, "another process listens on {address}");
@@ -270,6 +277,24 @@ impl Network {
             tokio::time::sleep(REDIAL_DELAY).await;
         }
         bail!(ConnectionFailure, "{address} rejects every connection as a duplicate, but makes none itself")
+    }
+}
+
+fn attach_monitor(stream: Connection) -> (Connection, SendQueue) {
+    let monitor = SendQueue::new(&stream);
+    (stream, monitor)
+}
+
+impl DeliveryMonitor for SendQueue {
+    async fn wait_for_delivery(&self) -> std::io::Result<()> {
+        let mut interval = MIN_POLL_INTERVAL;
+        loop {
+            tokio::time::sleep(interval).await;
+            if self.is_empty()? {
+                return Ok(());
+            }
+            interval = (2 * interval).min(MAX_POLL_INTERVAL);
+        }
     }
 }
 

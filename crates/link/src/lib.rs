@@ -12,6 +12,7 @@
 mod channel;
 mod handshake;
 mod secret;
+mod send_queue;
 
 use std::io;
 use std::net::SocketAddr;
@@ -28,6 +29,7 @@ use tokio_util::either::Either;
 
 pub use crate::channel::{Channel, decode_message, encode_message};
 use crate::handshake::{Role, Security};
+pub use crate::send_queue::SendQueue;
 
 /// Bounds the memory that unauthenticated clients can occupy. Others wait in the listen backlog.
 const MAX_PENDING_HANDSHAKES: usize = 64;
@@ -117,7 +119,16 @@ impl Link {
         // The box frees the handshake's large state, which the caller's future would otherwise keep.
         let handshake = Box::pin(async {
             let stream = connect.await.map_err(handshake::convert_error)?;
-            self.security.authenticate(stream, role).await
+            let mut connection = self.security.authenticate(stream, role).await?;
+            // With its default of 64 KiB, rustls would cut a large write into several, each with a short last packet.
+            if let Either::Right(stream) = &mut connection {
+                let limit_bytes = Some(self.socket_buffer_bytes as usize);
+                match &mut **stream {
+                    TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(limit_bytes),
+                    TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(limit_bytes),
+                }
+            }
+            Ok(connection)
         });
         tokio::time::timeout(self.handshake_timeout, handshake)
             .await

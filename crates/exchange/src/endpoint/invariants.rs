@@ -5,7 +5,7 @@ use super::sending::Phase;
 use super::{Budget, Connection, Endpoint, MAX_FRAME_BYTES, compute_frame_cost};
 use crate::ExchangeId;
 use crate::segment::Segment;
-use crate::wire::ChannelId;
+use crate::wire::{ChannelId, Message};
 
 impl Budget {
     /// A frame may start while there is any room, so a budget overshoots by less than one frame.
@@ -41,6 +41,11 @@ impl Endpoint {
     fn check_connection(&self, connection: &Connection) {
         connection.send_budget.assert_within(connection.send_budget.limit_bytes);
         connection.grant_budget.assert_within(connection.grant_budget.limit_bytes);
+        let queued_bytes = connection.output.0.iter().flatten().map(|outgoing| match outgoing.message {
+            Message::Frame(header) => compute_frame_cost(header.byte_count),
+            _ => 0,
+        });
+        assert_eq!(connection.send_budget.used_bytes, queued_bytes.sum::<usize>() + connection.written_bytes);
         let grants = &connection.issued_grants;
         let granted_bytes: usize = grants.iter().map(|grant| compute_frame_cost(grant.byte_count)).sum();
         assert_eq!(connection.grant_budget.used_bytes, granted_bytes);

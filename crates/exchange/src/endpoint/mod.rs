@@ -13,7 +13,7 @@ mod sending;
 mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use plimsoll_protocol::execution::{Peer, QueryClass, WorkerId};
 use plimsoll_protocol::{Error, Result, bail, error};
@@ -85,11 +85,19 @@ impl ConnectionHandle {
     }
 }
 
+/// The part of an outbox that holds pages until they fill a frame.
+pub(crate) trait StagedPages: Send + Sync {
+    /// Queues the pages for `destination` if they are worth a frame whose messages cost no packets of their own.
+    fn seal_early(&self, destination: u32);
+}
+
 /// What the driver must do once it has released the endpoint's lock.
 #[derive(Default)]
 pub(crate) struct Effects {
     pub(crate) wakeups: Vec<Arc<Notify>>,
     pub(crate) dials: Vec<(Peer, ConnectionHandle)>,
+    /// The arguments of calls to [`StagedPages::seal_early`].
+    pub(crate) reciprocations: Vec<(Weak<dyn StagedPages>, u32)>,
 }
 
 /// One value for short queries and one for long queries.
@@ -150,10 +158,14 @@ struct Connection {
 
     /// Announcements that the peer has yet to answer.
     open_announcement_count: usize,
-    /// Frames that the peer has yet to acknowledge.
+    /// Frames that neither the peer nor its kernel has acknowledged.
     send_budget: Budget,
     /// Whether any of them has requested its acknowledgement.
     awaits_acknowledgement: bool,
+    /// The cost of those that the writer has taken.
+    written_bytes: usize,
+    /// The cost of the frames that only the peer's kernel has acknowledged.
+    delivered_bytes: usize,
     /// Grants from the peer that wait for `send_budget`.
     deferred_grants: Vec<ReceivedGrant>,
 
@@ -292,6 +304,11 @@ impl Endpoint {
         }) {
             output.push(outgoing);
         }
+        for outgoing in &output {
+            if let Message::Frame(header) = outgoing.message {
+                connection.written_bytes += compute_frame_cost(header.byte_count);
+            }
+        }
         self.metrics.sent_message_count += output.len() as u64;
         Ok(output)
     }
@@ -367,6 +384,8 @@ impl Endpoint {
             open_announcement_count: 0,
             send_budget: self.send_budget.create_peer_share(),
             awaits_acknowledgement: false,
+            written_bytes: 0,
+            delivered_bytes: 0,
             deferred_grants: Vec::new(),
             issued_grants: Vec::new(),
             grant_budget: self.grant_budget.create_peer_share(),

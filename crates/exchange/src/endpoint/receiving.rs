@@ -240,6 +240,9 @@ impl Endpoint {
                 connection.grant_budget.used_bytes += compute_frame_cost(byte_count);
                 self.grant_budget.used_bytes += compute_frame_cost(byte_count);
                 connection.send_control(Message::Grant { channel_id, byte_count }, &mut self.effects);
+                if let Some(outbox) = self.outboxes.get(&exchange_id) {
+                    outbox.reciprocate(request.worker_id, &mut self.effects);
+                }
             } else {
                 connection.deferred_requests.push((exchange_id, request));
             }

@@ -1,14 +1,14 @@
 //! The sending end of channels: queues of sealed segments, which leave only in answer to a grant.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use plimsoll_protocol::execution::{Peer, QueryClass, WorkerId};
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::{
-    ByClass, Connection, ConnectionPhase, Endpoint, MAX_FRAME_BYTES, Status, compute_frame_cost,
-    get_open_connection,
+    ByClass, Connection, ConnectionHandle, ConnectionPhase, Effects, Endpoint, MAX_FRAME_BYTES, StagedPages,
+    Status, compute_frame_cost, get_open_connection,
 };
 use crate::ExchangeId;
 use crate::segment::Segment;
@@ -80,11 +80,23 @@ pub(super) struct OutboxState {
     pub(super) channels: Vec<Channel>,
     /// The index of this worker's own channel. Its inbox takes segments straight from the queue.
     local_destination: Option<usize>,
+    /// `Some` if the outbox [reciprocates](Self::reciprocate).
+    staged_pages: Option<Weak<dyn StagedPages>>,
 }
 
 impl OutboxState {
     pub(super) fn get_local_channel(&mut self) -> Option<&mut Channel> {
         Some(&mut self.channels[self.local_destination?])
+    }
+
+    /// Accompanies a grant to `worker_id` with an announcement for the opposite direction. The two share a packet,
+    /// and the peer's grant then shares one with its frame.
+    pub(super) fn reciprocate(&self, worker_id: WorkerId, effects: &mut Effects) {
+        if let Some(staged_pages) = &self.staged_pages
+            && let Some(index) = self.channels.iter().position(|channel| channel.peer.worker_id == worker_id)
+        {
+            effects.reciprocations.push((staged_pages.clone(), index as u32));
+        }
     }
 }
 
@@ -117,9 +129,23 @@ impl Endpoint {
         let local_destination = destinations.iter().position(|peer| peer.worker_id == self.worker_id);
         self.outboxes.insert(
             exchange_id,
-            OutboxState { class, status, channels: channels.collect(), local_destination },
+            OutboxState {
+                class,
+                status,
+                channels: channels.collect(),
+                local_destination,
+                staged_pages: None,
+            },
         );
         Ok(())
+    }
+
+    pub(crate) fn enable_reciprocation(
+        &mut self,
+        exchange_id: ExchangeId,
+        staged_pages: Weak<dyn StagedPages>,
+    ) {
+        self.outboxes.get_mut(&exchange_id).expect("the outbox is open").staged_pages = Some(staged_pages);
     }
 
     /// Grants that are still to come are answered with empty frames.
@@ -188,21 +214,36 @@ impl Endpoint {
 
     pub(super) fn handle_acknowledgement(&mut self, worker_id: WorkerId, cost_bytes: usize) -> Result<()> {
         let connection = get_open_connection(&mut self.connections, worker_id);
-        let unacknowledged_bytes = connection.send_budget.used_bytes;
-        connection.send_budget.used_bytes =
-            unacknowledged_bytes.checked_sub(cost_bytes).ok_or_else(|| {
-                error!(
-                    ProtocolViolation,
-                    "the peer acknowledged {cost_bytes} of {unacknowledged_bytes} bytes"
-                )
-            })?;
+        let unacknowledged_bytes = connection.delivered_bytes + connection.written_bytes;
+        if cost_bytes > unacknowledged_bytes {
+            bail!(ProtocolViolation, "the peer acknowledged {cost_bytes} of {unacknowledged_bytes} bytes");
+        }
+        let released_bytes = cost_bytes.saturating_sub(connection.delivered_bytes);
+        connection.delivered_bytes -= cost_bytes - released_bytes;
+        self.release_send_budget(worker_id, released_bytes);
+        Ok(())
+    }
+
+    /// Records that all output taken so far has left this worker's kernel. The peer's grants bound what its own
+    /// kernel holds, so the frames need not request acknowledgements, each of which costs two packets.
+    pub(crate) fn confirm_delivery(&mut self, handle: &ConnectionHandle) -> Result<()> {
+        let (connection, _) = self.get_connection(handle)?;
+        let released_bytes = connection.written_bytes;
+        connection.delivered_bytes += released_bytes;
+        self.release_send_budget(handle.worker_id, released_bytes);
+        Ok(())
+    }
+
+    fn release_send_budget(&mut self, worker_id: WorkerId, cost_bytes: usize) {
+        let connection = get_open_connection(&mut self.connections, worker_id);
+        connection.written_bytes -= cost_bytes;
+        connection.send_budget.used_bytes -= cost_bytes;
         connection.awaits_acknowledgement &= connection.send_budget.used_bytes > 0;
         self.send_budget.used_bytes -= cost_bytes;
         for grant in std::mem::take(&mut connection.deferred_grants).into_iter().rev() {
             self.blocked_grants.get(grant.class).push_front(grant);
         }
         self.send_frames();
-        Ok(())
     }
 
     /// A frame that is lost after it has left its queue is missed by the receiver, which holds its grant.

@@ -95,6 +95,30 @@ fn short_query_overtakes_long_ones_that_exhaust_the_budget() {
 }
 
 #[test]
+fn delivered_frames_request_no_acknowledgement_and_are_released_once() {
+    for is_delivered in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.open_outbox(0, WorkerId(1), QueryClass::Long, 0);
+        let mut send_frame = || {
+            fixture.enqueue(0, 1);
+            fixture.grant(0);
+            let Some(Message::Frame(header)) = fixture.drain_output().pop() else {
+                panic!("expected a frame")
+            };
+            if is_delivered {
+                fixture.endpoint.confirm_delivery(&fixture.handle).unwrap();
+            }
+            header.requests_acknowledgement
+        };
+        assert_eq!((0..10).filter(|_| send_frame()).count(), if is_delivered { 0 } else { 3 });
+        let cost_bytes = 10 * compute_frame_cost(SEGMENT_BYTES as u32);
+        fixture.receive(Message::Acknowledge { cost_bytes }).unwrap();
+        assert_eq!(fixture.endpoint.send_budget.used_bytes, 0);
+        assert!(fixture.receive(Message::Acknowledge { cost_bytes: 1 }).is_err());
+    }
+}
+
+#[test]
 fn announcement_follows_the_channels_previous_frame() {
     let mut fixture = Fixture::new();
     fixture.open_outbox(0, WorkerId(1), QueryClass::Long, 1);

@@ -18,6 +18,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::sync::{Notify, oneshot};
 use tokio_util::sync::CancellationToken;
 
+use crate::connection::DeliveryMonitor;
 use crate::endpoint::{ConnectionHandle, Endpoint, TIMEOUT_TICK_COUNT};
 use crate::transport::Hub;
 
@@ -28,6 +29,7 @@ pub(super) struct Worker {
     pub(super) crashed: CancellationToken,
     /// The tick before which none of its tasks run.
     pub(super) resume_tick: Cell<u32>,
+    confirms_delivery: bool,
     dials: mpsc::Receiver<(Peer, ConnectionHandle)>,
 }
 
@@ -100,6 +102,7 @@ impl World {
             pool: MemoryPool::new(pool_bytes),
             crashed: CancellationToken::new(),
             resume_tick: Cell::new(0),
+            confirms_delivery: self.draw(0..2) == 0,
             dials,
         }));
     }
@@ -236,7 +239,23 @@ async fn run_connection(
     handle: ConnectionHandle,
     connect: impl Future<Output = Result<DuplexStream>>,
 ) {
+    let connect = async { Ok((connect.await?, Kernel { confirms_delivery: worker.confirms_delivery })) };
     crate::connection::run_connection(&worker.hub, &handle, connect).await
+}
+
+/// Confirms delivery at any time, even of bytes that a fault then loses, or never.
+struct Kernel {
+    confirms_delivery: bool,
+}
+
+impl DeliveryMonitor for Kernel {
+    async fn wait_for_delivery(&self) -> std::io::Result<()> {
+        if !self.confirms_delivery {
+            std::future::pending::<()>().await;
+        }
+        yield_now().await;
+        Ok(())
+    }
 }
 
 pub(super) async fn yield_now() {

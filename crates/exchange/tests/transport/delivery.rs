@@ -183,3 +183,22 @@ async fn slow_producer_sends_early_rows_and_then_ever_fewer_frames() {
     // The first period is over 50 ms.
     assert!(count_frames() <= (start_time.elapsed().as_millis() / 50 + 1).ilog2().into());
 }
+
+#[tokio::test]
+async fn grant_sends_a_partial_frame_in_the_opposite_direction() {
+    // Frames are 341 KiB, and the first for worker 1 leaves worker 0 at two thirds of that.
+    let (workers, peers) = start_workers(2, &WorkerOptions { pool_bytes: 2 << 20, ..Default::default() });
+    let inboxes: Vec<_> = workers.iter().map(|worker| worker.open_inbox(0, 2)).collect();
+    let open_outbox = |worker: &Worker| {
+        worker.transport.open_outbox(create_exchange_id(0), &peers, &worker.memory, &worker.space).unwrap()
+    };
+    let outboxes: Vec<_> = workers.iter().map(open_outbox).collect();
+    outboxes[0].send(1, encode_rows(0..1500, 100, 1).get_all()).unwrap();
+    assert_eq!(workers[0].transport.get_metrics().connection_count, 0, "a partial frame was announced");
+
+    outboxes[1].send(0, encode_rows(0..1, 100, 1).get_all()).unwrap();
+    run_with_timeout(outboxes[1].finish()).await.unwrap();
+    run_with_timeout(inboxes[1].wait_for_frame()).await.unwrap();
+    inboxes[1].complete(1500);
+    assert!(run_with_timeout(receive_keys(&inboxes[1], 100)).await.unwrap().into_iter().eq(0..1500));
+}
