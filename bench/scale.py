@@ -1,6 +1,10 @@
 """Runs all-to-all queries on many worker processes of one machine, and checks answers and memory.
 
 python -m bench.scale DATA_DIRECTORY --workers 400 --tls
+
+Packets and bytes are those of the whole loopback interface, so run it in a network namespace of its own:
+
+unshare --net sh -c 'ip link set lo up && python -m bench.scale DATA_DIRECTORY --routing direct,relay'
 """
 
 import argparse
@@ -40,11 +44,24 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--coordinators", type=int, default=1)
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--all-workers", action="store_true", help="run every stage on every worker")
+    parser.add_argument("--routing", default="off", help="values of force_routing, used in turn")
+    parser.add_argument("--explain", action="store_true", help="finally print EXPLAIN ANALYZE of a query")
     parser.add_argument("--minimum-credit", action="store_true", help="confine exchanges to their minimum")
     parser.add_argument("--concurrent", type=int, default=0, help="finally run this many queries at once")
     parser.add_argument("--queries", default="route_day,route_day,full_sort,depot_day", help="run in turn")
     parser.add_argument("--state-dir", type=Path, default="target", help="for spill files and logs")
     return parser.parse_args()
+
+
+def read_loopback_counters() -> tuple[int, int]:
+    """Return the bytes and packets that the loopback interface has carried, pure ACKs included."""
+    [(byte_count, packet_count)] = re.findall(r"\blo: *(\d+) +(\d+)", Path("/proc/net/dev").read_text())
+    return int(byte_count), int(packet_count)
+
+
+def explain_query(pool: ClientPool, command: str, query: Query) -> str:
+    with psycopg.connect(pool.conninfo, autocommit=True) as connection:
+        return "\n".join(line for (line,) in connection.execute(f"{command} {query.sql}"))
 
 
 def run_queries(
@@ -59,23 +76,26 @@ def run_queries(
         query = queries[index]
         return pools[index % len(pools)].execute(query.sql, query.is_ordered, QUERY_TIMEOUT_SECONDS)
 
+    start_bytes, start_packet_count = read_loopback_counters()
     start_cpu_seconds, start = measure_cpu_seconds(), time.monotonic()
     with ThreadPoolExecutor(len(queries)) as executor:
         results = list(executor.map(execute, range(len(queries))))
     seconds = max(finish_time for finish_time, _ in results) - start
     cpu_seconds = measure_cpu_seconds() - start_cpu_seconds
+    end_bytes, end_packet_count = read_loopback_counters()
     for query, (_, digest) in zip(queries, results, strict=True):
         if digest.result() != digests[query.sql]:
             raise AssertionError(f"{query.name} gave {digest.result()}, expected {digests[query.sql]}")
     cluster.check_memory_cap()
     sql = "SELECT count(*) FROM system.queries WHERE attempt_count > 1"
     retried_count = sum(coordinator.fetch_value(sql) for coordinator in cluster.coordinators)
-    with psycopg.connect(pools[0].conninfo, autocommit=True) as connection:
-        plan = connection.execute(f"EXPLAIN {queries[0].sql}").fetchall()
-    widths = re.findall(r"Stage \d+ on (\d+)", str(plan))
+    stages = re.findall(r"Stage \d+ on (\d+)(.*)", explain_query(pools[0], "EXPLAIN", queries[0]))
+    widths = [width + "r" * ("relay's group" in output) for width, output in stages]
     name = queries[0].name + (f" and {len(queries) - 1} others" if len(queries) > 1 else "")
     print(
         f"{name}: exact, {seconds:.2f} s, {cpu_seconds:.1f} worker CPU s, "
+        f"{(end_packet_count - start_packet_count) / len(cluster.workers):.0f} packets and "
+        f"{(end_bytes - start_bytes) / len(cluster.workers) / 1e6:.1f} MB a worker, "
         f"stage widths {' '.join(widths[::-1])}; "
         f"so far {retried_count} retried, peak RSS {max(cluster.read_peak_rss_bytes()) / 1e6:.0f} MB",
         flush=True,
@@ -113,13 +133,18 @@ def main() -> None:
         )
         cluster = stack.enter_context(Cluster(config, directory, options.coordinators))
         stack.callback(print_warnings, cluster)
-        settings = " options=-cforce_distribution=hash" * options.all_workers
-        pools = [
-            stack.enter_context(closing(ClientPool(coordinator.get_conninfo() + settings, cores, 1)))
-            for coordinator in cluster.coordinators
-        ]
-        for queries in rounds:
-            run_queries(cluster, pools, queries, digests)
+        distribution = "hash" if options.all_workers else "off"
+        for routing in options.routing.split(","):
+            settings = f" options='-cforce_distribution={distribution} -cforce_routing={routing}'"
+            pools = [
+                stack.enter_context(closing(ClientPool(coordinator.get_conninfo() + settings, cores, 1)))
+                for coordinator in cluster.coordinators
+            ]
+            print(f"force_routing = {routing}; r marks a stage of relays")
+            for queries in rounds:
+                run_queries(cluster, pools, queries, digests)
+            if options.explain:
+                print(explain_query(pools[0], "EXPLAIN ANALYZE", rounds[0][0]))
         cluster.wait_until_released()
 
 

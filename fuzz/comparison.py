@@ -53,6 +53,7 @@ def compare_query(endpoint: Endpoint, query: Query, expected: list[Row] | None) 
     try:
         with endpoint.connect() as connection:
             connection.execute(f"SET force_distribution = {query.distribution}")
+            connection.execute(f"SET force_routing = {query.routing}")
             rows = connection.execute(query.sql).fetchall()
         assert_same_rows(rows, expected, ordered=query.is_ordered)
     except psycopg.errors.FeatureNotSupported:
@@ -76,5 +77,6 @@ def compare_queries(
             if outcome in (Outcome.EQUAL, Outcome.EMPTY):
                 report.feature_counts.update(query.features)
             elif outcome == Outcome.DIFFERENT:
-                report.differences.append(f"seed {seed}, {query.distribution}: {query.sql}\n{difference}")
+                settings = f"{query.distribution}, {query.routing}"
+                report.differences.append(f"seed {seed}, {settings}: {query.sql}\n{difference}")
     return report

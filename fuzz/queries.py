@@ -36,6 +36,8 @@ class Query:
     is_ordered: bool
     distribution: str
     """The value of `force_distribution`, without which such small tables would need only one worker."""
+    routing: str
+    """The value of `force_routing`."""
     features: set[str]
 
 
@@ -72,7 +74,8 @@ class QueryGenerator(ExpressionGenerator):
             source = self.wrap_select(select)
             select = build_select(source.scope, source, f" ORDER BY {self.build_total_order(source.scope)}")
         distribution = self.choose_feature("distribution", ("off", "hash", "broadcast"))
-        return Query(prefix + select.sql, is_ordered, distribution, self.features)
+        routing = self.choose_feature("routing", ("direct", "relay"))
+        return Query(prefix + select.sql, is_ordered, distribution, routing, self.features)
 
     def wrap_select(self, select: Select, sql: str = "") -> Source:
         alias = next(self.aliases)

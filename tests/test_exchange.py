@@ -55,6 +55,13 @@ def constrained_cluster(config, tmp_path_factory):
         cluster.check_memory_cap()
 
 
+@pytest.fixture(params=["direct", "relay"])
+def routing(request, monkeypatch):
+    """Applies to every connection that the test opens."""
+    monkeypatch.setenv("PGOPTIONS", f"-cforce_routing={request.param}")
+    return request.param
+
+
 def list_spill_descriptors(cluster, worker):
     spill_directory = (cluster.state_directory / "spill").resolve()
     descriptors = Path(f"/proc/{worker.pid}/fd").iterdir()
@@ -92,13 +99,18 @@ def get_attempt_count(cluster, sql):
         ),
     ],
 )
-def test_query_finishes_with_minimum_credit(constrained_cluster, reference, sql):
+def test_query_finishes_with_minimum_credit(constrained_cluster, reference, sql, routing):
     assert_matches_duckdb(constrained_cluster, reference, sql, ordered="ORDER BY" in sql)
     assert get_attempt_count(constrained_cluster, sql) == 1
     constrained_cluster.wait_until_released()
 
 
-def test_limit_over_a_spilled_join_releases_every_descriptor(constrained_cluster):
+def test_routing_setting_decides_on_relays(constrained_cluster, routing):
+    plan = str(constrained_cluster.fetch_rows(f"EXPLAIN {TWO_SHUFFLES}"))
+    assert ("to one relay in each group" in plan) == (routing == "relay")
+
+
+def test_limit_over_a_spilled_join_releases_every_descriptor(constrained_cluster, routing):
     cluster = constrained_cluster
     sql = f"{WIDE_JOIN} LIMIT 1"
     [(row_id, matched_id)] = cluster.fetch_rows(sql)
@@ -110,7 +122,7 @@ def test_limit_over_a_spilled_join_releases_every_descriptor(constrained_cluster
     )
 
 
-def test_stalled_receiver_pushes_no_worker_past_its_cap(config, tmp_path):
+def test_stalled_receiver_pushes_no_worker_past_its_cap(config, tmp_path, routing):
     with Cluster(config, tmp_path) as cluster, ThreadPoolExecutor() as executor:
         rows = executor.submit(cluster.fetch_rows, TWO_SHUFFLES)
         wait_until_spilling(cluster)
@@ -135,7 +147,7 @@ def test_highly_compressed_rows_from_many_senders_stay_under_one_receivers_cap(t
         cluster.check_memory_cap()
 
 
-def test_retry_after_a_half_read_producer_dies_neither_loses_nor_doubles_rows(config, tmp_path):
+def test_retry_after_a_half_read_producer_dies_neither_loses_nor_doubles_rows(config, tmp_path, routing):
     with Cluster(config, tmp_path) as cluster, ThreadPoolExecutor() as executor:
         rows = executor.submit(cluster.fetch_rows, TWO_SHUFFLES)
         wait_until_spilling(cluster)

@@ -38,11 +38,12 @@ def tables(tmp_path_factory):
     return directory
 
 
-@pytest.fixture(scope="module")
-def connection(tables, tmp_path_factory):
+@pytest.fixture(scope="module", params=["direct", "relay"])
+def connection(tables, tmp_path_factory, request):
     config = ClusterConfig(data=tables, worker_count=16, thread_count=1)
     with Cluster(config, tmp_path_factory.mktemp("state")) as cluster, cluster.connect() as connection:
         connection.execute("SET force_distribution = hash")
+        connection.execute(f"SET force_routing = {request.param}")
         yield connection
 
 

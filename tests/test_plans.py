@@ -73,6 +73,17 @@ def test_grouping_by_the_join_key_needs_no_further_exchange(freight_cluster):
     assert "Partial aggregate" not in plan
 
 
+def test_relays_merge_groups_only_if_that_removes_rows_or_is_forced(freight_cluster):
+    sql = "EXPLAIN SELECT scanned_at, count(*) FROM scan_events GROUP BY 1"
+    with freight_cluster.connect() as connection:
+        connection.execute("SET force_routing = relay")
+        plan = str(connection.execute(sql).fetchall())
+        connection.execute("SET force_distribution = hash")
+        forced_plan = str(connection.execute(sql).fetchall())
+    assert "relay" in plan and "Partial aggregate [SumCounts" not in plan
+    assert "Partial aggregate [SumCounts" in forced_plan
+
+
 def test_cte_with_an_aggregate_is_computed_once(explain):
     plan = explain(
         """WITH totals AS (SELECT route_id, count(*) AS total FROM parcels GROUP BY 1)

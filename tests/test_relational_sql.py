@@ -1,5 +1,6 @@
 """Joins, subqueries, aggregates, windows and set operations, under each way of distributing them."""
 
+import itertools
 import re
 from decimal import Decimal
 from pathlib import Path
@@ -12,6 +13,7 @@ from harness.random_tables import write_random_tables
 from harness.reference import assert_same_rows, connect_duckdb, use_postgres_dialect
 
 DISTRIBUTIONS = ["off", "broadcast", "hash"]
+ROUTINGS = ["direct", "relay"]
 
 
 @pytest.fixture(scope="module")
@@ -64,7 +66,8 @@ def test_query_equals_duckdb(connection, reference, sql):
     expected = round_fractions(reference.execute(sql).fetchall())
     _, has_order, suffix = sql.rpartition("ORDER BY")
     is_ordered = bool(has_order) and suffix.count("(") == suffix.count(")")
-    for distribution in DISTRIBUTIONS:
+    for distribution, routing in itertools.product(DISTRIBUTIONS, ROUTINGS):
+        connection.execute(f"SET force_routing = {routing}")
         assert_same_rows(
             round_fractions(fetch_rows(connection, sql, distribution)), expected, ordered=is_ordered
         )

@@ -64,6 +64,17 @@ impl Partitioning {
         Self { rows: (0..row_count as u32).collect(), offsets: vec![0, row_count as u32] }
     }
 
+    /// Makes one partition of each of `ranges`, which must be contiguous and include all partitions that have rows.
+    pub fn merge_partitions(self, ranges: impl Iterator<Item = Range<usize>>) -> Self {
+        let mut offsets = vec![0];
+        for range in ranges {
+            assert_eq!(offsets.last(), Some(&self.offsets[range.start]), "rows precede partitions {range:?}");
+            offsets.push(self.offsets[range.end]);
+        }
+        assert_eq!(offsets.last(), self.offsets.last(), "rows follow the last range of partitions");
+        Self { offsets, ..self }
+    }
+
     pub fn get_partition_count(&self) -> usize {
         self.offsets.len() - 1
     }

@@ -8,6 +8,7 @@ use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::{
     AggregateSpec, Distribution, JoinColumn, JoinSpec, Node, NodeKind, Output, QueryPlan, RowOutput, SortKey,
 };
+use plimsoll_protocol::routing::Hop;
 use plimsoll_protocol::scan::ScanSpec;
 
 use crate::expression::get_call;
@@ -184,17 +185,23 @@ fn format_output(output: &Output, names: &[String]) -> String {
     match output {
         Output::Result => "save the result".into(),
         Output::Spool => "spool".into(),
-        Output::Exchange { consumer, distribution } => match distribution {
-            Distribution::Hash(keys) => format_hash(consumer, keys),
-            Distribution::HashExceptHotKeys(keys) => {
-                format!("{}, spooling hot keys", format_hash(consumer, keys))
+        Output::Exchange { consumer, distribution, hop } => {
+            (match distribution {
+                Distribution::Hash(keys) => format_hash(consumer, keys),
+                Distribution::HashExceptHotKeys(keys) => {
+                    format!("{}, spooling hot keys", format_hash(consumer, keys))
+                }
+                Distribution::Range(keys) => {
+                    format!("send to stage {consumer} by range of {}", format_sort_keys(keys, names))
+                }
+                Distribution::Broadcast => format!("broadcast to stage {consumer}"),
+                Distribution::Any => format!("send to stage {consumer}"),
+            }) + match hop {
+                Hop::Direct => "",
+                Hop::ToRelay => ", to one relay in each group",
+                Hop::FromRelay => ", within the relay's group",
             }
-            Distribution::Range(keys) => {
-                format!("send to stage {consumer} by range of {}", format_sort_keys(keys, names))
-            }
-            Distribution::Broadcast => format!("broadcast to stage {consumer}"),
-            Distribution::Any => format!("send to stage {consumer}"),
-        },
+        }
     }
 }
 

@@ -85,6 +85,15 @@ pub fn set_forced_distribution(state: &mut SessionState, value: &str) {
     }
 }
 
+/// Applies the `force_routing` setting, whose `value` is `off`, `direct` or `relay`.
+pub fn set_forced_routing(state: &mut SessionState, value: &str) {
+    match value {
+        "direct" => state.config_mut().set_extension(Arc::new(cost::ExchangeRouting::Direct)),
+        "relay" => state.config_mut().set_extension(Arc::new(cost::ExchangeRouting::Relay)),
+        _ => {}
+    }
+}
+
 /// Returns the [`PlannedQuery::schema`] that [`plan_query`] would return.
 pub fn get_result_schema(state: &SessionState, plan: &LogicalPlan) -> Result<SchemaRef> {
     stacker::grow(PLANNING_STACK_BYTES, || convert_schema(&analyze::analyze_plan(state, plan.clone())?))
@@ -107,7 +116,8 @@ pub async fn plan_query(
     shape: &ClusterShape,
 ) -> Result<PlannedQuery> {
     let forced_distribution = state.config().get_extension().as_deref().copied();
-    let cost_model = cost::CostModel { shape: *shape, forced_distribution };
+    let forced_routing = state.config().get_extension().as_deref().copied();
+    let cost_model = cost::CostModel { shape: *shape, forced_distribution, forced_routing };
     run_planning_task(state, move |state, runtime| {
         let plan = analyze::analyze_plan(state, plan)?;
         let mut query = bind::bind_query(state, runtime, &plan)?;

@@ -9,6 +9,7 @@ pub mod execution;
 pub mod expr;
 pub mod plan;
 pub mod result;
+pub mod routing;
 pub mod scan;
 pub mod window;
 

@@ -11,6 +11,7 @@ use arrow_schema::DataType;
 use serde::{Deserialize, Serialize};
 
 use crate::expr::{Expr, Scalar};
+use crate::routing::Hop;
 use crate::scan::ScanSpec;
 use crate::window::WindowSpec;
 
@@ -42,7 +43,7 @@ pub struct Stage {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Output {
     /// Rows go to the one [`NodeKind::Receive`] of this stage, which is in stage `consumer`.
-    Exchange { consumer: StageId, distribution: Distribution },
+    Exchange { consumer: StageId, distribution: Distribution, hop: Hop },
     /// Rows stay on the worker that produced them, for any number of [`NodeKind::ReadSpool`] nodes.
     Spool,
     /// Rows are saved in the store. The result is the partitions' output in partition order.
@@ -137,6 +138,21 @@ impl Node {
             | NodeKind::Window { input, .. }
             | NodeKind::Sort { input, .. } => vec![input],
             NodeKind::Union(inputs) => inputs.iter().collect(),
+            NodeKind::Join { build, probe, .. } => vec![build, probe],
+        }
+    }
+
+    pub fn get_inputs_mut(&mut self) -> Vec<&mut Node> {
+        match &mut self.kind {
+            NodeKind::Scan(_) | NodeKind::Values(_) | NodeKind::Receive(_) | NodeKind::ReadSpool(_) => vec![],
+            NodeKind::Filter { input, .. }
+            | NodeKind::Project { input, .. }
+            | NodeKind::Expand { input, .. }
+            | NodeKind::Limit { input, .. }
+            | NodeKind::Aggregate { input, .. }
+            | NodeKind::Window { input, .. }
+            | NodeKind::Sort { input, .. } => vec![input],
+            NodeKind::Union(inputs) => inputs.iter_mut().collect(),
             NodeKind::Join { build, probe, .. } => vec![build, probe],
         }
     }

@@ -15,6 +15,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use plimsoll_planner::{
     ParquetTable, convert_error, create_logical_plan, get_result_schema, set_forced_distribution,
+    set_forced_routing,
 };
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
@@ -58,6 +59,7 @@ impl<'a> Resolver<'a> {
         state.config_mut().options_mut().execution.time_zone =
             Some(session.get_settings().get_time_zone_name().into());
         set_forced_distribution(&mut state, session.get_settings().get_entry("force_distribution")?.1);
+        set_forced_routing(&mut state, session.get_settings().get_entry("force_routing")?.1);
         state.mark_start_execution();
         Ok(Self { session, purpose, state: Arc::new(state), namespace: OnceCell::new(), schemas })
     }

@@ -6,6 +6,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use plimsoll_protocol::plan::{Distribution, Node, NodeKind, Output, QueryPlan, ScanId, Stage, StageId};
+use plimsoll_protocol::routing::Hop;
 use plimsoll_protocol::scan::{RowGroup, ScanSpec, Split};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -125,7 +126,7 @@ impl PlanBuilder {
                 let distribution = if choice == 6 { Distribution::Range(vec![]) } else { Distribution::Any };
                 let width = 1 + self.random.random::<u32>() % self.max_width;
                 NodeKind::Receive(self.add_stage(
-                    Output::Exchange { consumer: 0, distribution },
+                    Output::Exchange { consumer: 0, distribution, hop: Hop::Direct },
                     width,
                     depth + 1,
                 ))

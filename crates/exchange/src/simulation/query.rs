@@ -13,6 +13,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use futures::future::{join_all, select_all, try_join_all};
 use plimsoll_page::{Batch, Partitioning, decode_batches, encode_batch, encode_partitions, mix};
 use plimsoll_protocol::execution::{AttemptId, Priority, QueryClass, QueryId};
+use plimsoll_protocol::routing::{Hop, Route};
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use plimsoll_spill::SpillSpace;
 use tokio::sync::oneshot;
@@ -40,6 +41,8 @@ pub(super) struct Query {
     batch_rows: i64,
     /// Whether the last exchange is a broadcast.
     is_broadcast: bool,
+    /// Whether the last two exchanges, if there are two, are the hops of one two-level exchange.
+    is_relayed: bool,
     has_oversize_rows: bool,
     /// Whether the last stage's first partition closes its inbox after one frame, as a LIMIT does.
     has_limit: bool,
@@ -54,6 +57,7 @@ struct Partition {
     output_id: ExchangeId,
     index: usize,
     width: usize,
+    routes: Vec<Route>,
     inbox: RefCell<Option<Rc<Inbox>>>,
     outbox: Option<Outbox>,
 }
@@ -74,11 +78,20 @@ impl Query {
             batch_count: world.draw(0..10),
             batch_rows: world.draw(1..40),
             is_broadcast: world.draw(0..4) == 0,
+            is_relayed: world.draw(0..2) == 0,
             has_oversize_rows: world.draw(0..3) == 0,
             has_limit: world.draw(0..5) == 0,
             defect,
             attempt_count: Cell::new(0),
         })
+    }
+
+    fn get_hop(&self, stage: usize) -> Hop {
+        match self.exchange_count - stage {
+            2 if self.is_relayed => Hop::ToRelay,
+            1 if self.is_relayed && stage > 0 => Hop::FromRelay,
+            _ => Hop::Direct,
+        }
     }
 
     /// Retries until an attempt succeeds. Only a failed connection may fail an attempt.
@@ -151,8 +164,10 @@ impl Query {
             let (worker, memory) = (workers[index].clone(), &accounts[index]);
             let open_inbox =
                 |stage| Inbox::open(worker.hub.clone(), create_id(stage), width, memory, space).unwrap();
+            let routes = self.get_hop(stage).list_routes(index, width);
+            let receivers = Vec::from_iter(routes.iter().map(|route| peers[route.receiver].clone()));
             let open_outbox =
-                || Outbox::open(worker.hub.clone(), create_id(stage), &peers, memory, space).unwrap();
+                || Outbox::open(worker.hub.clone(), create_id(stage), &receivers, memory, space).unwrap();
             let inbox = RefCell::new(stage.checked_sub(1).map(open_inbox).map(Rc::new));
             let outbox = (stage < self.exchange_count).then(open_outbox);
             Rc::new(Partition {
@@ -161,6 +176,7 @@ impl Query {
                 output_id: create_id(stage),
                 index,
                 width,
+                routes,
                 inbox,
                 outbox,
             })
@@ -206,7 +222,11 @@ impl Partition {
             } else {
                 self.receive_rows().await?
             };
-            Ok((outbox.finish().await?, keys))
+            let mut row_counts = vec![0; self.width];
+            for (route, row_count) in self.routes.iter().zip(outbox.finish().await?) {
+                row_counts[route.receiver] = row_count;
+            }
+            Ok((row_counts, keys))
         };
         tokio::select! { biased; result = produce => result, result = reload => result }
     }
@@ -254,13 +274,17 @@ impl Partition {
         yield_now().await;
         let Some(outbox) = &self.outbox else { return Ok(()) };
         let stage = self.output_id.producer as usize;
+        // Both hops route by the final destination.
+        let stage = stage + usize::from(self.query.get_hop(stage) == Hop::ToRelay);
         if self.query.is_broadcast && stage + 1 == self.query.exchange_count {
             outbox.broadcast(encode_batch(batch).get_all())?;
         } else {
             let keys = batch.columns[0].as_primitive::<Int64Type>().values();
             let destinations: Vec<_> =
                 keys.iter().map(|&key| route_key(key, stage, self.width) as u32).collect();
-            outbox.push(&encode_partitions(batch, &Partitioning::new(&destinations, self.width)))?;
+            let ranges = self.routes.iter().map(|route| route.destinations.clone());
+            let partitioning = Partitioning::new(&destinations, self.width).merge_partitions(ranges);
+            outbox.push(&encode_partitions(batch, &partitioning))?;
         }
         if self.query.defect == Some(Defect::RequeuedSegment) {
             self.requeue_segments_twice();

@@ -145,7 +145,9 @@ impl Distributor<'_> {
         let positions = Vec::from_iter(ColumnSet::from_iter(spool.layout.list_positions(keys)));
         let columns = positions.iter().map(|&position| spool.layout.columns[position].clone()).collect();
         let distinct = AggregateSpec { keys: positions, aggregates: vec![], is_partial: true };
-        let hot_keys = self.read_merged_groups(spool, distinct).set_columns(columns, &self.types);
+        let mut hot_keys = self.read_merged_groups(spool, distinct).set_columns(columns, &self.types);
+        // If any key is hot, every sender finds it.
+        hot_keys.node.estimated_row_count = spool.layout.width.into();
         let hot_keys = self.exchange(hot_keys, Distribution::Broadcast, side.fragment.layout.width);
         let (side_keys, columns) =
             (side.keys.clone(), ColumnSet::from_iter(side.fragment.layout.list_columns()));

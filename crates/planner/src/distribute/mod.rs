@@ -6,6 +6,7 @@ mod hot_keys;
 mod join;
 mod limits;
 mod order;
+mod relays;
 mod resources;
 mod window;
 
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::plan::{Distribution, NodeKind, Output, QueryPlan, Stage, StageId};
+use plimsoll_protocol::routing::Hop;
 use plimsoll_protocol::scan::ScanSpec;
 use plimsoll_scan::Table;
 
@@ -35,6 +37,7 @@ pub fn distribute_query(
         estimator,
         cost_model,
         stages: vec![],
+        output_sizes: vec![],
         scans: vec![],
         tables: vec![],
         shared: query
@@ -49,6 +52,7 @@ pub fn distribute_query(
     let fragment = distributor.lower_relation(&query.root, &required);
     let fragment = distributor.sort_result(fragment, &query.order).select(&query.output, &distributor.types);
     distributor.add_stage(fragment, Output::Result);
+    distributor.route_exchanges();
     let plan = QueryPlan {
         minimum_reservation_bytes: resources::compute_minimum_reservation(&distributor.stages),
         estimated_memory_bytes: distributor.state_bytes as u64,
@@ -72,6 +76,8 @@ struct Distributor<'a> {
     estimator: Estimator,
     cost_model: &'a CostModel,
     stages: Vec<Stage>,
+    /// By stage, until [`Self::route_exchanges`] takes them.
+    output_sizes: Vec<Size>,
     scans: Vec<ScanSpec>,
     tables: Vec<Arc<Table>>,
     shared: Vec<Shared>,
@@ -133,6 +139,7 @@ impl Distributor<'_> {
 
     fn add_stage(&mut self, fragment: Fragment, output: Output) -> StageId {
         let stage = self.stages.len() as StageId;
+        self.output_sizes.push(self.get_size(&fragment));
         for producer in fragment.producers {
             if let Output::Exchange { consumer, .. } = &mut self.stages[producer as usize].output {
                 *consumer = stage;
@@ -147,10 +154,6 @@ impl Distributor<'_> {
         let size = self.get_size(&fragment);
         let copy_count = if distribution == Distribution::Broadcast { f64::from(width) } else { 1.0 };
         self.total_cost += size.get_exchange_cost() * copy_count;
-        if distribution != Distribution::Broadcast {
-            let sent_bytes = size.get_state_bytes() / f64::from(fragment.layout.width);
-            self.state_bytes += resources::estimate_outbox_bytes(sent_bytes, width, &self.cost_model.shape);
-        }
         let columns = fragment.layout.columns.clone();
         let partitioning = match &distribution {
             Distribution::Hash(positions) => {
@@ -159,7 +162,8 @@ impl Distributor<'_> {
             _ => vec![],
         };
         // The consumer is set when its own stage is added.
-        let stage = self.add_stage(fragment, Output::Exchange { consumer: 0, distribution });
+        let stage =
+            self.add_stage(fragment, Output::Exchange { consumer: 0, distribution, hop: Hop::Direct });
         let layout = Layout { columns, width, partitioning, ..Layout::default() };
         Fragment {
             producers: vec![stage],

@@ -13,8 +13,8 @@ const ASSUMED_OUTBOX_BYTES: f64 = (2 << 20) as f64;
 
 /// Returns what an outbox needs beyond that for full frames. Counting it keeps many wide queries from reading
 /// input at once, which would shrink all their frames.
-pub fn estimate_outbox_bytes(sent_bytes: f64, destination_count: u32, shape: &ClusterShape) -> f64 {
-    let staged_bytes = estimate_staged_bytes(destination_count as usize, shape.pool_bytes as usize);
+pub fn estimate_outbox_bytes(sent_bytes: f64, destination_count: usize, shape: &ClusterShape) -> f64 {
+    let staged_bytes = estimate_staged_bytes(destination_count, shape.pool_bytes as usize);
     (sent_bytes.min(staged_bytes as f64) - ASSUMED_OUTBOX_BYTES).max(0.0)
 }
 
@@ -23,8 +23,8 @@ pub fn compute_minimum_reservation(stages: &[Stage]) -> u64 {
     let mut exchange_bytes = 0;
     let mut chain_lengths: Vec<u64> = Vec::new();
     for stage in stages {
-        if let Output::Exchange { consumer, .. } = stage.output {
-            let destination_count = stages[consumer as usize].width as usize;
+        if let Output::Exchange { consumer, hop, .. } = stage.output {
+            let destination_count = hop.get_max_route_count(stages[consumer as usize].width as usize);
             exchange_bytes +=
                 get_inbox_minimum_bytes(stage.width as usize) + get_outbox_minimum_bytes(destination_count);
         }

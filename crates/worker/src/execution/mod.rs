@@ -200,7 +200,7 @@ impl AttemptState {
         let (spec, memory) = (&self.spec, &self.client.memory);
         let feeds_limit = early_rows::find_stages_feeding_limits(&spec.plan);
         for ((stage, state), producer) in spec.plan.stages.iter().zip(&self.stages).zip(0..) {
-            let Output::Exchange { consumer, .. } = stage.output else { continue };
+            let Output::Exchange { consumer, hop, .. } = stage.output else { continue };
             let id = ExchangeId { attempt_id: spec.attempt_id, producer };
             let consumer_width = spec.plan.stages[consumer as usize].width;
             if spec.partition < consumer_width {
@@ -212,8 +212,9 @@ impl AttemptState {
                 )?));
             }
             if spec.partition < stage.width {
-                let destinations = &spec.peers[..consumer_width as usize];
-                let outbox = transport.open_outbox(id, destinations, memory, &self.spill_space)?;
+                let routes = hop.list_routes(spec.partition as usize, consumer_width as usize);
+                let receivers = Vec::from_iter(routes.iter().map(|route| spec.peers[route.receiver].clone()));
+                let outbox = transport.open_outbox(id, &receivers, memory, &self.spill_space)?;
                 if feeds_limit[producer as usize] {
                     outbox.enable_partial_frames();
                 }

@@ -10,6 +10,7 @@ use plimsoll_operators::sort::{KeySampler, RangePartitioner};
 use plimsoll_operators::spool::Spool;
 use plimsoll_page::{Batch, Partitioning, encode_batch, encode_partitions, get_destination, hash_rows};
 use plimsoll_protocol::Result;
+use plimsoll_protocol::routing::Route;
 use plimsoll_store::ResultWriter;
 
 pub enum Routing {
@@ -25,6 +26,8 @@ pub struct ExchangeSink {
     pub outbox: Arc<Outbox>,
     pub routing: Routing,
     pub destination_count: usize,
+    /// One for each channel of the outbox.
+    pub routes: Vec<Route>,
 }
 
 impl Operator for ExchangeSink {
@@ -53,7 +56,8 @@ impl Operator for ExchangeSink {
             }
             Routing::Range(partitioner) => partitioner.partition(&batch)?,
         };
-        self.outbox.push(&encode_partitions(&batch, &partitioning))
+        let ranges = self.routes.iter().map(|route| route.destinations.clone());
+        self.outbox.push(&encode_partitions(&batch, &partitioning.merge_partitions(ranges)))
     }
 }
 

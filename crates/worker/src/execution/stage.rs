@@ -19,6 +19,7 @@ use plimsoll_operators::window::Window;
 use plimsoll_protocol::execution::StageEvent;
 use plimsoll_protocol::plan::{Distribution, JoinSpec, Node, NodeKind, Output, SortKey, Stage, StageId};
 use plimsoll_protocol::result::ResultPart;
+use plimsoll_protocol::routing::Route;
 use plimsoll_protocol::{Result, error};
 use plimsoll_store::ResultWriter;
 
@@ -67,10 +68,11 @@ impl<'a> StageRunner<'a> {
         let (root, context) = (self.create_node_run(&self.stage.root), self.create_context(Usage::State));
         let (mut sent_row_counts, mut parts) = (Vec::new(), Vec::new());
         match &self.stage.output {
-            Output::Exchange { consumer, distribution } => {
+            Output::Exchange { consumer, distribution, hop } => {
                 let destination_count = self.attempt.spec.plan.stages[*consumer as usize].width as usize;
+                let routes = hop.list_routes(self.attempt.spec.partition as usize, destination_count);
                 sent_row_counts =
-                    self.fill_exchange(&root, &context, distribution, destination_count).await?;
+                    self.fill_exchange(&root, &context, distribution, destination_count, &routes).await?;
             }
             Output::Spool => {
                 let spool = Spool::new(&context, root.node.types.clone());
@@ -121,16 +123,22 @@ impl<'a> StageRunner<'a> {
         context: &Arc<Context>,
         distribution: &Distribution,
         destination_count: usize,
+        routes: &[Route],
     ) -> Result<Vec<u64>> {
         let state = self.attempt.get_stage(self.id);
         let outbox =
             state.outbox.lock().clone().ok_or_else(|| error!(Internal, "stage {} has no outbox", self.id))?;
         let create_pipeline = |routing, outbox: &Arc<Outbox>| {
             let mut sink = Link::new(
-                Arc::new(ExchangeSink { outbox: outbox.clone(), routing, destination_count }),
+                Arc::new(ExchangeSink {
+                    outbox: outbox.clone(),
+                    routing,
+                    destination_count,
+                    routes: routes.to_vec(),
+                }),
                 context,
             );
-            sink.min_batch_rows = sink.min_batch_rows.max(MIN_ROWS_PER_DESTINATION * destination_count);
+            sink.min_batch_rows = sink.min_batch_rows.max(MIN_ROWS_PER_DESTINATION * routes.len());
             Pipeline::new(sink, Some(outbox.clone()))
         };
         let result = match distribution {
@@ -163,9 +171,13 @@ impl<'a> StageRunner<'a> {
         };
         ignore_closed_output(result)?;
         self.close_inputs(root);
-        let sent_row_counts = state.closed.run_until_cancelled(outbox.finish()).await.transpose()?;
+        let row_counts = state.closed.run_until_cancelled(outbox.finish()).await.transpose()?;
         *state.outbox.lock() = None;
-        Ok(sent_row_counts.unwrap_or_else(|| vec![0; destination_count]))
+        let mut sent_row_counts = vec![0; destination_count];
+        for (route, row_count) in routes.iter().zip(row_counts.unwrap_or_default()) {
+            sent_row_counts[route.receiver] = row_count;
+        }
+        Ok(sent_row_counts)
     }
 
     /// Spools the stage's rows while sampling them, and sends them once the coordinator has chosen the ranges.
