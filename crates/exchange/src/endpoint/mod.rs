@@ -31,6 +31,8 @@ pub(crate) const MAX_FRAME_BYTES: usize = 512 << 10;
 /// The ticks that a peer may stay silent while it owes a reply.
 pub(crate) const TIMEOUT_TICK_COUNT: u32 = 10;
 const PING_TICK_COUNT: u32 = 3;
+/// A peer may have timed out a connection on which nothing has arrived for this many ticks.
+const STALE_TICK_COUNT: u32 = TIMEOUT_TICK_COUNT / 2;
 /// The kernel memory that a frame occupies beyond its payload.
 const FRAME_OVERHEAD_BYTES: usize = 1 << 10;
 /// The kernel memory of an idle socket.
@@ -154,6 +156,8 @@ struct Connection {
     phase: ConnectionPhase,
     /// Everything but the frames and announcements of long queries counts as short.
     output: ByClass<VecDeque<Outgoing>>,
+    /// The ticks since the last message, and those of them in which the peer has owed a reply.
+    idle_tick_count: u32,
     silent_tick_count: u32,
 
     /// Announcements that the peer has yet to answer.
@@ -204,6 +208,11 @@ impl Connection {
 
     fn has_output(&self) -> bool {
         self.is_acknowledgement_due || self.output.0.iter().any(|queue| !queue.is_empty())
+    }
+
+    /// Whether a closure may date from a fault that has ended, and has been noticed only at the next use.
+    fn may_be_stale(&self) -> bool {
+        self.idle_tick_count >= STALE_TICK_COUNT && self.silent_tick_count < TIMEOUT_TICK_COUNT
     }
 
     fn is_awaiting_reply(&self) -> bool {
@@ -321,7 +330,7 @@ impl Endpoint {
         message: Message,
     ) -> Result<Option<Lease>> {
         let (connection, effects) = self.get_connection(handle)?;
-        connection.silent_tick_count = 0;
+        (connection.idle_tick_count, connection.silent_tick_count) = (0, 0);
         let queue_length = connection.output.get(QueryClass::Short).len() + connection.pending_request_count;
         if queue_length > MAX_QUEUE_LENGTH {
             bail!(ProtocolViolation, "the peer has more than {MAX_QUEUE_LENGTH} open requests");
@@ -342,7 +351,8 @@ impl Endpoint {
         Ok(None)
     }
 
-    /// Fails every outbox and inbox that has work outstanding on the connection.
+    /// Fails every outbox and inbox that has work outstanding on the connection. If it may be stale, unanswered
+    /// announcements are repeated on a new one instead.
     pub(crate) fn close_connection(&mut self, handle: &ConnectionHandle, cause: &Error) {
         if handle.closed.is_cancelled() {
             return;
@@ -362,6 +372,7 @@ impl Endpoint {
         for connection in self.connections.values_mut() {
             let is_waiting =
                 connection.phase == ConnectionPhase::Established && connection.is_awaiting_reply();
+            connection.idle_tick_count += u32::from(connection.phase == ConnectionPhase::Established);
             connection.silent_tick_count = if is_waiting { connection.silent_tick_count + 1 } else { 0 };
             match connection.silent_tick_count {
                 PING_TICK_COUNT => connection.send_control(Message::Ping, &mut self.effects),
@@ -380,6 +391,7 @@ impl Endpoint {
             handle: handle.clone(),
             phase,
             output: ByClass::default(),
+            idle_tick_count: 0,
             silent_tick_count: 0,
             open_announcement_count: 0,
             send_budget: self.send_budget.create_peer_share(),

@@ -248,13 +248,22 @@ impl Endpoint {
 
     /// A frame that is lost after it has left its queue is missed by the receiver, which holds its grant.
     pub(super) fn fail_outboxes(&mut self, worker_id: WorkerId, connection: &Connection, error: &Error) {
-        for outbox in self.outboxes.values_mut() {
-            let channels = outbox.channels.iter_mut().filter(|channel| channel.peer.worker_id == worker_id);
-            for channel in
-                channels.filter(|channel| matches!(channel.phase, Phase::Announced | Phase::Granted))
+        let mut repeated_ids = Vec::new();
+        for (&exchange_id, outbox) in &mut self.outboxes {
+            let channels = outbox.channels.iter_mut().zip(0..);
+            for (channel, destination) in channels.filter(|(channel, _)| channel.peer.worker_id == worker_id)
             {
-                outbox.status.set_failure(error.clone(), Some(worker_id));
-                channel.close();
+                match channel.phase {
+                    Phase::Announced if connection.may_be_stale() => {
+                        channel.phase = Phase::Idle;
+                        repeated_ids.push(ChannelId { exchange_id, destination });
+                    }
+                    Phase::Announced | Phase::Granted => {
+                        outbox.status.set_failure(error.clone(), Some(worker_id));
+                        channel.close();
+                    }
+                    Phase::Idle | Phase::Closed => {}
+                }
             }
         }
         self.blocked_grants
@@ -262,6 +271,7 @@ impl Endpoint {
             .iter_mut()
             .for_each(|grants| grants.retain(|grant| grant.worker_id != worker_id));
         self.send_budget.used_bytes -= connection.send_budget.used_bytes;
+        repeated_ids.into_iter().for_each(|channel_id| self.enqueue_segments(channel_id, []));
         self.send_frames();
     }
 

@@ -129,6 +129,30 @@ fn announcement_follows_the_channels_previous_frame() {
 }
 
 #[test]
+fn announcement_on_a_stale_connection_is_repeated_once() {
+    let reset = error!(ConnectionFailure, "connection reset");
+    for (idle_tick_count, silent_tick_count, is_repeated) in
+        [(0, 0, false), (TIMEOUT_TICK_COUNT, 0, true), (TIMEOUT_TICK_COUNT, TIMEOUT_TICK_COUNT, false)]
+    {
+        let mut fixture = Fixture::new();
+        (0..idle_tick_count).for_each(|_| fixture.endpoint.handle_tick());
+        fixture.open_outbox(0, WorkerId(1), QueryClass::Long, 1);
+        (0..silent_tick_count).for_each(|_| fixture.endpoint.handle_tick());
+        fixture.endpoint.close_connection(&fixture.handle, &reset);
+        let dial = fixture.endpoint.take_effects().dials.pop();
+        assert_eq!(dial.is_some(), is_repeated);
+        if let Some((_, handle)) = dial {
+            fixture.handle = handle;
+            assert!(matches!(fixture.drain_output()[..], [Message::Announce { .. }]));
+            fixture.endpoint.close_connection(&fixture.handle, &reset);
+            assert!(fixture.endpoint.take_effects().dials.is_empty());
+        }
+        let outbox = &fixture.endpoint.outboxes[&create_channel_id(0).exchange_id];
+        assert_eq!(outbox.channels[0].phase, sending::Phase::Closed);
+    }
+}
+
+#[test]
 fn socket_of_the_smaller_id_wins_when_both_workers_dial() {
     for (peer_id, is_dialing, is_accepted) in
         [(WorkerId(4), true, true), (WorkerId(6), true, false), (WorkerId(6), false, true)]
