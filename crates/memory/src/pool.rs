@@ -4,7 +4,7 @@
 //! sum of all commitments never exceeds the pool's capacity. Bytes above the minimum are *borrowed*.
 //!
 //! - Growth is granted or refused at once. Growth within the minimum is always granted.
-//! - Opening an account is the only wait. Waiters are served in FIFO order. What they wait for cannot be
+//! - Raising a minimum is the only wait. Waiters are served in FIFO order. What they wait for cannot be
 //!   borrowed, and [`MemoryPool::revoke_for_waiters`] makes the least urgent queries spill.
 //! - A revocation waits only for the disk, and for locks whose holders do the same.
 //!
@@ -25,6 +25,9 @@ const HEADROOM_DIVISOR: usize = 16;
 
 /// Memory counts as spare while more than `1 / SPARE_DIVISOR` of the pool is uncontested.
 const SPARE_DIVISOR: usize = 6;
+
+/// Queries start out of turn while all minimums together take at most `1 / EARLY_START_DIVISOR` of the pool.
+const EARLY_START_DIVISOR: usize = 16;
 
 const MAX_OVERHEAD_BYTES: usize = 256 << 20;
 
@@ -68,7 +71,7 @@ impl Account {
 #[derive(Default)]
 struct Ledger {
     accounts: BTreeMap<u64, Account>,
-    /// The id and minimum of each account that waits to be opened.
+    /// The id of each account that waits to raise its minimum, and the increase in bytes.
     waiters: VecDeque<(u64, usize)>,
     committed_bytes: usize,
     next_id: u64,
@@ -126,7 +129,6 @@ impl MemoryPool {
 
     /// Waits until `minimum_bytes` are free and opens an account that holds them.
     ///
-    /// The wait ends provided that all minimums together fit in the pool, which admission ensures.
     /// `expected_bytes` is the query's estimated peak: see [`QueryMemory::get_uncontested_bytes`].
     pub async fn open_account(
         self: &Arc<Self>,
@@ -135,24 +137,7 @@ impl MemoryPool {
         priority: Priority,
     ) -> QueryMemory {
         let memory = self.create_account(expected_bytes, priority);
-        let id = memory.handle.id;
-        self.ledger.lock().waiters.push_back((id, minimum_bytes));
-        loop {
-            let released = self.released.notified();
-            {
-                let mut ledger = self.ledger.lock();
-                if ledger.waiters[0].0 == id && ledger.committed_bytes + minimum_bytes <= self.capacity_bytes
-                {
-                    ledger.waiters.pop_front();
-                    ledger.committed_bytes += minimum_bytes;
-                    ledger.get_account(id).minimum_bytes = minimum_bytes;
-                    break;
-                }
-            }
-            self.pressured.notify_one();
-            released.await;
-        }
-        self.released.notify_waiters();
+        memory.raise_minimum(minimum_bytes).await;
         memory
     }
 
@@ -261,6 +246,32 @@ impl QueryMemory {
         Reservation::new(self.clone(), usage)
     }
 
+    /// Waits until `bytes` are free and adds them to the minimum. The account must not be borrowing, and must
+    /// be closed if the wait is cancelled.
+    ///
+    /// The wait ends provided that all minimums together fit in the pool, which admission ensures.
+    pub async fn raise_minimum(&self, bytes: usize) {
+        let (pool, id) = (&self.handle.pool, self.handle.id);
+        pool.ledger.lock().waiters.push_back((id, bytes));
+        loop {
+            let released = pool.released.notified();
+            {
+                let mut ledger = pool.ledger.lock();
+                if ledger.waiters[0].0 == id && ledger.committed_bytes + bytes <= pool.capacity_bytes {
+                    ledger.waiters.pop_front();
+                    ledger.committed_bytes += bytes;
+                    let account = ledger.get_account(id);
+                    assert!(account.used_bytes <= account.minimum_bytes, "the account is borrowing");
+                    account.minimum_bytes += bytes;
+                    break;
+                }
+            }
+            pool.pressured.notify_one();
+            released.await;
+        }
+        pool.released.notify_waiters();
+    }
+
     pub fn register_holder(&self, holder: Weak<dyn Revocable>) {
         self.update_account(|account| {
             account.holders.retain(|other| other.strong_count() > 0);
@@ -323,6 +334,19 @@ impl QueryMemory {
             )
         };
         (is_next && self.has_spare_memory()) || self.get_uncontested_bytes() > growth_bytes
+    }
+
+    /// Whether an admitted query should start now, and raise its minimum by `bytes`. One that is neither favoured
+    /// nor next in line would only wait, and many such minimums would displace the running query's state.
+    pub fn should_start(&self, bytes: usize) -> bool {
+        let (pool, ledger) = (&self.handle.pool, self.handle.pool.ledger.lock());
+        let minimum_bytes: usize = ledger.accounts.values().map(|account| account.minimum_bytes).sum();
+        let reader_count =
+            ledger.list_accounts_ahead(self.handle.id).filter(|other| other.is_reading).count();
+        drop(ledger);
+        minimum_bytes + bytes <= pool.capacity_bytes / EARLY_START_DIVISOR
+            || reader_count <= 1
+            || self.is_favoured()
     }
 
     /// Whether a good share of the pool is free, and is not expected to be needed by a more urgent query.

@@ -99,6 +99,32 @@ fn waiting_accounts_open_in_order_by_revocation() {
 }
 
 #[test]
+fn only_the_first_two_readers_start_once_minimums_are_large() {
+    let pool = MemoryPool::new(CAPACITY_BYTES);
+    let accounts =
+        [0, 1, 2, 3].map(|deadline| pool.create_account(CAPACITY_BYTES, create_priority(deadline)));
+    let list_starts = |bytes| accounts.each_ref().map(|memory| memory.should_start(bytes));
+    assert_eq!(list_starts(100), [true; 4]);
+    poll_once(pin!(accounts[0].raise_minimum(100))).unwrap();
+    assert_eq!(list_starts(100), [true, true, false, false]);
+    accounts[0].finish_reading();
+    assert_eq!(list_starts(100), [true, true, true, false]);
+}
+
+#[test]
+fn a_raised_minimum_is_taken_from_a_more_urgent_borrower() {
+    let pool = MemoryPool::new(CAPACITY_BYTES);
+    let memory = open_account(&pool, 100, 1);
+    let holder = Holder::new(&open_account(&pool, 0, 0), 1500);
+    let mut raise = pin!(memory.raise_minimum(300));
+    assert!(poll_once(raise.as_mut()).is_none());
+    pool.revoke_for_waiters();
+    poll_once(raise).unwrap();
+    assert_eq!(holder.get_revocable_bytes(), 1200);
+    assert!(memory.create_reservation(Usage::State).try_grow(400));
+}
+
+#[test]
 fn a_cancelled_waiter_unblocks_the_next() {
     let pool = MemoryPool::new(CAPACITY_BYTES);
     let _running = open_account(&pool, 1000, 0);

@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::worker::Worker;
+use crate::execution::compute_poll_interval;
 
 pub struct AttemptTask {
     /// `None` asks for the attempt's metrics.
@@ -56,7 +57,7 @@ async fn run_attempt(
     mut commands: mpsc::UnboundedReceiver<Option<StageCommand>>,
     send: impl Fn(WorkerMessage),
 ) -> Result<()> {
-    let AttemptStart { attempt_id, plan, peers, priority, result, estimated_memory_bytes } = start;
+    let AttemptStart { attempt_id, plan, peers, mut priority, result, estimated_memory_bytes } = start;
     let Some(partition) = peers.iter().position(|peer| peer.worker_id == worker.peer.worker_id) else {
         bail!(
             ProtocolViolation,
@@ -64,7 +65,23 @@ async fn run_attempt(
             worker.peer.exchange_address
         );
     };
-    let memory = worker.pool.open_account(minimum_bytes, estimated_memory_bytes as usize, priority).await;
+    // Until it starts, the attempt holds only its start message. No rows are sent to it meanwhile, because a
+    // stage starts only after all of its consumers have.
+    let message_bytes = minimum_bytes.min(plan.len() + size_of_val(&peers[..]));
+    let memory = worker.pool.open_account(message_bytes, estimated_memory_bytes as usize, priority).await;
+    let mut deferred_commands = Vec::new();
+    while !memory.should_start(minimum_bytes - message_bytes) {
+        match tokio::time::timeout(compute_poll_interval(peers.len()), commands.recv()).await {
+            Ok(Some(Some(StageCommand::SetPriority(new_priority)))) => {
+                priority = new_priority;
+                memory.set_priority(priority);
+            }
+            Ok(Some(command)) => deferred_commands.extend(command),
+            Ok(None) => return Ok(()),
+            Err(_) => {}
+        }
+    }
+    memory.raise_minimum(minimum_bytes - message_bytes).await;
     let plan: Arc<QueryPlan> = Arc::new(decode_message(&{ plan })?);
     let plan_bytes = minimum_bytes.saturating_sub(plan.minimum_reservation_bytes as usize);
     let mut plan_reservation = memory.create_reservation(Usage::State);
@@ -77,6 +94,7 @@ async fn run_attempt(
     let spec = AttemptSpec { attempt_id, plan, peers, partition: partition as u32, priority, result };
     let attempt =
         worker.get_executor().start_attempt(spec, memory, move |event| _ = event_sender.send(event));
+    deferred_commands.into_iter().for_each(|command| attempt.handle_command(command));
     loop {
         tokio::select! {
             biased;

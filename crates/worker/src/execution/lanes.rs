@@ -28,6 +28,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A query on many workers waits long for its turn, so it checks less often.
 const POLL_INTERVAL_PER_WORKER: Duration = Duration::from_micros(200);
 
+/// Returns how often a query on `worker_count` workers checks whether its turn has come.
+pub fn compute_poll_interval(worker_count: usize) -> Duration {
+    POLL_INTERVAL.max(POLL_INTERVAL_PER_WORKER * worker_count as u32)
+}
+
 /// One run of a pipeline.
 pub struct Lanes {
     attempt: Arc<AttemptState>,
@@ -137,7 +142,7 @@ impl Lanes {
         scanner: &Arc<Scanner>,
     ) -> Result<()> {
         let attempt = &self.attempt;
-        let poll_interval = POLL_INTERVAL.max(POLL_INTERVAL_PER_WORKER * attempt.spec.peers.len() as u32);
+        let poll_interval = compute_poll_interval(attempt.spec.peers.len());
         loop {
             while !attempt.client.memory.is_favoured() {
                 self.wait_unless_stopped(tokio::time::sleep(poll_interval)).await?;

@@ -33,6 +33,7 @@ use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+pub(crate) use self::lanes::compute_poll_interval;
 use self::stage::StageRunner;
 use crate::scheduler::{Client, Scheduler};
 
