@@ -18,11 +18,13 @@ def start_thread(function: Callable[..., None], *arguments: object) -> None:
 class Proxy:
     """Forwards `port` to `target_port`. During a cut, neither bytes nor a close get through.
 
-    Bytes for the target are delayed by `delay_seconds`.
+    Bytes for the target are delayed by `delay_seconds`. `reply_rate` limits the bytes a second from the target,
+    on each connection that is opened after it is set.
     """
 
     def __init__(self, target_port: int, delay_seconds: float = 0) -> None:
         self.target_port, self.delay_seconds = target_port, delay_seconds
+        self.reply_rate: int | None = None
         self.listener = socket.create_server(("127.0.0.1", 0), backlog=socket.SOMAXCONN)
         self.port: int = self.listener.getsockname()[1]
         self.passes_to_target, self.passes_from_target = threading.Event(), threading.Event()
@@ -47,7 +49,9 @@ class Proxy:
     def serve_connection(self, client: socket.socket) -> None:
         with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
             replies = threading.Thread(
-                target=forward_bytes, args=(target, client, self.passes_from_target), daemon=True
+                target=forward_bytes,
+                args=(target, client, self.passes_from_target, 0, self.reply_rate),
+                daemon=True,
             )
             replies.start()
             forward_bytes(client, target, self.passes_to_target, self.delay_seconds)
@@ -63,14 +67,20 @@ class Proxy:
 
 
 def forward_bytes(
-    source: socket.socket, destination: socket.socket, passes: threading.Event, delay_seconds: float = 0
+    source: socket.socket,
+    destination: socket.socket,
+    passes: threading.Event,
+    delay_seconds: float = 0,
+    rate: int | None = None,
 ) -> None:
     with suppress(OSError):
         destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        while (data := source.recv(1 << 18)) and passes.wait():
+        while (data := source.recv(rate or 1 << 18)) and passes.wait():
             if delay_seconds:
                 time.sleep(delay_seconds)
             destination.sendall(data)
+            if rate:
+                time.sleep(len(data) / rate)
     passes.wait()
     with suppress(OSError):
         destination.shutdown(socket.SHUT_WR)

@@ -14,6 +14,7 @@ import pytest
 from harness.cluster import Cluster, ClusterConfig
 from harness.minio import BUCKET
 from harness.process import wait_until
+from harness.proxy import add_worker_with_s3_proxy
 from harness.reference import assert_matches_duckdb, connect_duckdb
 
 MIXED_ROWS = """
@@ -145,6 +146,18 @@ def test_unresponsive_s3_fails_the_query_in_time(minio, tmp_path):
         finally:
             minio.resume()
         assert connection.execute("SELECT value FROM numbers").fetchall() == [(7,)]
+
+
+def test_slow_s3_does_not_restart_the_query(minio, tmp_path):
+    # One request of 200 KB takes 25 s, which exceeds the timeouts of a request and of a stalled worker.
+    table, path = pa.table({"value": range(25_000)}), f"{BUCKET}/slow/numbers.parquet"
+    pq.write_table(table, path, filesystem=minio.filesystem, use_dictionary=False, compression="none")
+    config = ClusterConfig(data=minio.get_url("slow"), environment=minio.client_environment, worker_count=0)
+    with Cluster(config, tmp_path) as cluster, add_worker_with_s3_proxy(cluster, minio.port) as proxy:
+        proxy.reply_rate, start_time = 8_000, time.monotonic()
+        assert cluster.fetch_value("SELECT sum(value) FROM numbers") == sum(range(25_000))
+        assert time.monotonic() - start_time > 20
+        assert cluster.fetch_value("SELECT max(attempt_count) FROM system.queries") == 1
 
 
 def test_statistics_in_an_unknown_order_are_ignored(tmp_path):

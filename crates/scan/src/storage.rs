@@ -16,6 +16,7 @@ use plimsoll_protocol::{Error, Result, bail, error};
 use tokio::runtime::Handle;
 
 use crate::InputCache;
+use crate::read::Fetcher;
 use crate::table::FooterCache;
 
 const FILE_SCHEME: &str = "file://";
@@ -31,7 +32,8 @@ const CLIENT_DEFAULTS: [(ClientConfigKey, &str); 4] = [
     (ClientConfigKey::PoolIdleTimeout, "5s"),
 ];
 
-/// An access that outlasts this counts as stalled. It is below the time in which a bucket's request fails.
+/// An access that outlasts this counts as stalled, and so does a scan of a bucket that delivers nothing for
+/// this long. It is below the time in which a bucket's request fails.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a coordinator waits for a directory's listing or a file's footer.
 const METADATA_TIMEOUT: Duration = Duration::from_secs(30);
@@ -41,6 +43,7 @@ pub struct Storage {
     runtime: Handle,
     before_io: fn(),
     accesses: Arc<AccessTracker>,
+    pub(crate) fetcher: Arc<Fetcher>,
     /// The bytes that one scan requests ahead of its decoders.
     pub(crate) prefetch_bytes: usize,
     pub(crate) input_cache: Option<Arc<InputCache>>,
@@ -66,6 +69,7 @@ impl Storage {
             runtime,
             before_io,
             accesses: Arc::default(),
+            fetcher: Arc::default(),
             prefetch_bytes: 4 << 20,
             input_cache: None,
             idle_connection_limit: 256,
@@ -123,7 +127,7 @@ impl Storage {
     /// Returns whether an access has outlasted `STALL_TIMEOUT`, in which case a worker gives up all its queries.
     /// A file access cannot be interrupted. A bucket's can, but each query would wait for its own timeout in turn.
     pub fn is_stalled(&self) -> bool {
-        self.accesses.get_stall_duration() > STALL_TIMEOUT
+        self.accesses.get_stall_duration().max(self.fetcher.get_stall_duration()) > STALL_TIMEOUT
     }
 
     /// Blocks the calling thread, which must not belong to a runtime, until `future` completes.

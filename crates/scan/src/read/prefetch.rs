@@ -7,10 +7,7 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
 
-use futures::TryStreamExt;
-use object_store::{GetOptions, GetResultPayload};
 use plimsoll_protocol::scan::RowGroup;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_spill::ExtentBytes;
@@ -18,7 +15,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::cache::BlockKey;
 use super::scratch::{Charge, Scratch};
-use crate::storage::convert_read_error;
 use crate::{InputCache, Location, Storage};
 
 const MAX_BLOCK_BYTES: u64 = 1 << 20;
@@ -140,7 +136,7 @@ impl<'a> Prefetcher<'a> {
                 Block::Received(bytes) => return Ok(bytes),
                 Block::Loaded(bytes) => return Ok(bytes),
                 Block::Requested(request) => {
-                    let _access = self.storage.start_access();
+                    let _wait = self.storage.fetcher.start_wait();
                     let bytes = self.storage.block_on(request).map_err(|source| error!(Io, "{source}"))??;
                     if let Some((cache, key)) = self.locate_in_cache(range) {
                         cache.write_block(key, &bytes);
@@ -173,7 +169,8 @@ impl<'a> Prefetcher<'a> {
     }
 
     fn request_block(&self, range: &Range<u64>) -> Block {
-        let request = fetch_range(self.location.clone(), self.row_group.version.clone(), range.clone());
+        let (location, version) = (self.location.clone(), self.row_group.version.clone());
+        let request = self.storage.fetcher.clone().fetch_block(location, version, range.clone());
         Block::Requested(AbortOnDropHandle::new(self.storage.get_runtime().spawn(request)))
     }
 
@@ -183,30 +180,10 @@ impl<'a> Prefetcher<'a> {
     }
 }
 
-/// Returns exactly the bytes of `range`, in a buffer of that size.
-pub async fn fetch_range(location: Location, version: Arc<str>, range: Range<u64>) -> Result<Vec<u8>> {
-    let length = (range.end - range.start) as usize;
-    let options = GetOptions::new().with_if_match(Some(&*version)).with_range(Some(range));
-    let result = location.store.get_opts(&location.path, options).await.map_err(convert_read_error)?;
-    if matches!(result.payload, GetResultPayload::File(..))
-        && result.range.end - result.range.start == length as u64
-    {
-        return Ok(result.bytes().await.map_err(convert_read_error)?.into());
-    }
-    let mut parts = result.into_stream();
-    let mut bytes = Vec::with_capacity(length);
-    while let Some(part) = parts.try_next().await.map_err(convert_read_error)? {
-        bytes.extend_from_slice(&part);
-    }
-    if bytes.len() != length {
-        bail!(SourceChanged, "the file was truncated during the query");
-    }
-    Ok(bytes)
-}
-
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::FileExt;
+    use std::sync::Arc;
 
     use arrow::datatypes::DataType;
     use object_store::memory::InMemory;
