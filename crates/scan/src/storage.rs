@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, S3CopyIfNotExists};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
@@ -91,11 +91,8 @@ impl Storage {
 
     pub fn resolve_url(&self, url: &str) -> Result<Location> {
         let url = normalize_url(url)?;
-        let (store, path) = match url.strip_prefix(S3_SCHEME) {
-            Some(rest) => {
-                let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
-                (self.connect_bucket(bucket)?, key)
-            }
+        let (store, path) = match split_bucket(&url) {
+            Some((bucket, key)) => (self.connect_bucket(bucket)?, key),
             None => (self.directories.clone(), &url[FILE_SCHEME.len()..]),
         };
         let path =
@@ -136,18 +133,19 @@ impl Storage {
         self.runtime.block_on(future)
     }
 
+    /// Returns the configuration of a client for `bucket`, with credentials, timeouts and retries.
+    pub fn configure_bucket(&self, bucket: &str) -> Result<AmazonS3Builder> {
+        let idle_limit_key = AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost);
+        let builder = configure_s3(AmazonS3Builder::from_env())?.with_bucket_name(bucket);
+        Ok(builder.with_config(idle_limit_key, self.idle_connection_limit.to_string()))
+    }
+
     fn connect_bucket(&self, bucket: &str) -> Result<Arc<dyn ObjectStore>> {
         let mut buckets = self.buckets.lock();
         if let Some(store) = buckets.get(bucket) {
             return Ok(store.clone());
         }
-        let builder = configure_s3(AmazonS3Builder::from_env())?
-            .with_bucket_name(bucket)
-            .with_copy_if_not_exists(S3CopyIfNotExists::Multipart)
-            .with_config(
-                AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost),
-                self.idle_connection_limit.to_string(),
-            );
+        let builder = self.configure_bucket(bucket)?;
         let store: Arc<dyn ObjectStore> = Arc::new(builder.build().map_err(convert_storage_error)?);
         buckets.insert(bucket.to_owned(), store.clone());
         Ok(store)
@@ -234,6 +232,11 @@ pub(crate) fn convert_read_error(source: object_store::Error) -> Error {
 /// Adds the file's URL to an error.
 pub(crate) fn name_file(url: &str, error: Error) -> Error {
     Error::new(error.kind, format!("cannot read {url}: {error}"))
+}
+
+/// Returns the bucket and the key of a normalized URL, unless it is in the file system.
+pub fn split_bucket(url: &str) -> Option<(&str, &str)> {
+    url.strip_prefix(S3_SCHEME).map(|rest| rest.split_once('/').unwrap_or((rest, "")))
 }
 
 /// Returns whether a normalized URL is in the file system.

@@ -5,6 +5,7 @@
 mod catalog;
 mod collector;
 mod commit;
+mod conditional_upload;
 mod document;
 mod history;
 mod manifest;

@@ -1,28 +1,41 @@
 //! A file of any size that appears whole or not at all, and never replaces another.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, WriteMultipart};
+use object_store::{
+    Attribute, AttributeValue, Attributes, GetOptions, ObjectStore, ObjectStoreExt, WriteMultipart,
+};
 use plimsoll_protocol::execution::{AttemptId, QueryId};
 use plimsoll_protocol::result::ResultTarget;
 use plimsoll_protocol::{Error, Result, error};
-use plimsoll_scan::{Location, Storage, convert_storage_error};
+use plimsoll_scan::{Location, Storage, convert_storage_error, normalize_url, split_bucket};
 
 use crate::Store;
+use crate::conditional_upload::ConditionalUploadConnector;
 use crate::part_file::get_attempt_prefix;
 
 const CHUNK_BYTES: usize = 8 << 20;
 const MAX_PENDING_CHUNK_COUNT: usize = 2;
+const TOKEN_ATTRIBUTE: Attribute = Attribute::Metadata(Cow::Borrowed("plimsoll-upload"));
 
 /// It ends with [`Self::finish`].
 pub struct FileUpload {
     url: String,
     objects: Arc<dyn ObjectStore>,
     path: Path,
-    /// A hidden name beside `path`, which table listings skip.
-    staging_path: Path,
+    commit: Commit,
     writer: WriteMultipart,
+}
+
+/// How the complete file gets its name.
+enum Commit {
+    /// In a directory it is linked from this hidden path, which table listings skip.
+    Link(Path),
+    /// In a bucket the upload completes only if the key is absent. This token in the object's metadata tells
+    /// whose object it is if the response is lost.
+    Complete(AttributeValue),
 }
 
 fn build_exists_error(url: &str) -> Error {
@@ -41,11 +54,22 @@ impl FileUpload {
 
     pub async fn start(storage: &Storage, url: &str) -> Result<Self> {
         let Location { store: objects, path } = storage.resolve_url(url)?;
-        let staging_path =
-            path.parent().unwrap_or_default().join(format!(".plimsoll-{:032x}", rand::random::<u128>()));
-        let upload = objects.put_multipart(&staging_path).await.map_err(convert_storage_error)?;
-        let writer = WriteMultipart::new_with_chunk_size(upload, CHUNK_BYTES);
-        Ok(Self { url: url.into(), objects, path, staging_path, writer })
+        let token = format!("{:032x}", rand::random::<u128>());
+        let (upload, commit) = match split_bucket(&normalize_url(url)?) {
+            Some((bucket, _)) => {
+                let builder =
+                    storage.configure_bucket(bucket)?.with_http_connector(ConditionalUploadConnector);
+                let client = builder.build().map_err(convert_storage_error)?;
+                let attributes = Attributes::from_iter([(TOKEN_ATTRIBUTE, token.clone())]);
+                (client.put_multipart_opts(&path, attributes.into()).await, Commit::Complete(token.into()))
+            }
+            None => {
+                let staging_path = path.parent().unwrap_or_default().join(format!(".plimsoll-{token}"));
+                (objects.put_multipart(&staging_path).await, Commit::Link(staging_path))
+            }
+        };
+        let writer = WriteMultipart::new_with_chunk_size(upload.map_err(convert_storage_error)?, CHUNK_BYTES);
+        Ok(Self { url: url.into(), objects, path, commit, writer })
     }
 
     pub async fn write(&mut self, bytes: Vec<u8>) -> Result<()> {
@@ -65,15 +89,30 @@ impl FileUpload {
     }
 
     async fn commit(self) -> Result<()> {
-        self.writer.finish().await.map_err(convert_storage_error)?;
-        let outcome = self.objects.copy_if_not_exists(&self.staging_path, &self.path).await;
-        if let Err(source) = self.objects.delete(&self.staging_path).await {
-            tracing::warn!("cannot delete the staged copy of {}: {source}", self.url);
+        let Self { url, objects, path, commit, writer } = self;
+        let build_unknown_error =
+            |source| error!(CommitOutcomeUnknown, "{url} is either complete or absent: {source}");
+        match (commit, writer.finish().await) {
+            (Commit::Complete(_), Ok(_)) => Ok(()),
+            (Commit::Complete(token), Err(source)) => {
+                match objects.get_opts(&path, GetOptions::new().with_head(true)).await {
+                    Ok(object) if object.attributes.get(&TOKEN_ATTRIBUTE) == Some(&token) => Ok(()),
+                    Ok(_) => Err(build_exists_error(&url)),
+                    Err(_) => Err(build_unknown_error(source)),
+                }
+            }
+            (Commit::Link(_), Err(source)) => Err(convert_storage_error(source)),
+            (Commit::Link(staging_path), Ok(_)) => {
+                let outcome = objects.copy_if_not_exists(&staging_path, &path).await;
+                if let Err(source) = objects.delete(&staging_path).await {
+                    tracing::warn!("cannot delete the staged copy of {url}: {source}");
+                }
+                outcome.map_err(|source| match source {
+                    object_store::Error::AlreadyExists { .. } => build_exists_error(&url),
+                    _ => build_unknown_error(source),
+                })
+            }
         }
-        outcome.map_err(|source| match source {
-            object_store::Error::AlreadyExists { .. } => build_exists_error(&self.url),
-            _ => error!(CommitOutcomeUnknown, "{} is either complete or absent: {source}", self.url),
-        })
     }
 }
 
