@@ -1,5 +1,6 @@
 //! Runs statements, shows their progress, and reads their figures from `system.queries`.
 
+use std::convert::Infallible;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
@@ -40,6 +41,11 @@ impl Client {
         Ok(Self { connection, monitor, query_id, tls })
     }
 
+    /// Returns whether either connection has ended.
+    pub fn is_closed(&self) -> bool {
+        self.connection.is_closed() || self.monitor.is_closed()
+    }
+
     /// Writes the result of `sql` to `writer`, and returns a line that summarizes it. Ctrl-C cancels the query.
     pub async fn execute(&mut self, sql: &str, mut writer: Box<dyn ResultWriter + '_>) -> Result<String> {
         if writer.needs_types() {
@@ -50,14 +56,14 @@ impl Client {
         let row_count = tokio::select! {
             result = self.receive_rows(sql, writer.as_mut(), &progress) => result?,
             error = self.cancel_on_interrupt() => return Err(error),
-            error = self.show_progress(&progress) => return Err(error),
+            never = self.show_progress(&progress) => match never {},
         };
         let seconds = start.elapsed().as_secs_f64();
         progress.finish_and_clear();
         writer.finish()?;
         let mut summary =
             format!("{row_count} row{} in {seconds:.3} s", if row_count == 1 { "" } else { "s" });
-        if let Some(row) = self.fetch_query_row("peak_memory_bytes, spilled_bytes").await? {
+        if let Some(row) = self.fetch_query_row("peak_memory_bytes, spilled_bytes").await {
             let (peak_memory, spilled) = (parse_size(&row, 0)?, parse_size(&row, 1)?);
             summary += &format!(", peak memory {peak_memory}, spilled {spilled}");
         }
@@ -109,31 +115,29 @@ impl Client {
         }
     }
 
-    /// Returns only if the progress cannot be read.
-    async fn show_progress(&self, progress: &ProgressBar) -> anyhow::Error {
+    async fn show_progress(&self, progress: &ProgressBar) -> Infallible {
         progress.set_length(PROGRESS_STEP_COUNT);
         while !progress.is_hidden() && !progress.is_finished() {
             tokio::time::sleep(POLL_INTERVAL).await;
-            match self.fetch_query_row("state, progress").await {
-                Ok(Some(row)) if !progress.is_finished() => {
-                    let fraction = row.get(1).and_then(|text| text.parse().ok()).unwrap_or(0.0);
-                    progress.set_position((fraction * PROGRESS_STEP_COUNT as f64) as u64);
-                    progress.set_message(if row.get(0) == Some("queued") { "Queued" } else { "Running" });
-                }
-                Ok(_) => {}
-                Err(error) => return error,
+            if let Some(row) = self.fetch_query_row("state, progress").await
+                && !progress.is_finished()
+            {
+                let fraction = row.get(1).and_then(|text| text.parse().ok()).unwrap_or(0.0);
+                progress.set_position((fraction * PROGRESS_STEP_COUNT as f64) as u64);
+                progress.set_message(if row.get(0) == Some("queued") { "Queued" } else { "Running" });
             }
         }
         std::future::pending().await
     }
 
     /// Returns `columns` of the current statement's row in `system.queries`, if it has one.
-    async fn fetch_query_row(&self, columns: &str) -> Result<Option<SimpleQueryRow>> {
-        let query_id = self.query_id.has_changed().unwrap_or(false).then(|| self.query_id.borrow().clone());
-        let Some(query_id) = query_id.flatten() else { return Ok(None) };
+    ///
+    /// A coordinator that shuts down closes the idle `monitor` first, which must not fail the statement.
+    async fn fetch_query_row(&self, columns: &str) -> Option<SimpleQueryRow> {
+        let query_id = self.query_id.has_changed().ok()?.then(|| self.query_id.borrow().clone())??;
         let literal = query_id.replace('\'', "''");
         let sql = format!("SELECT {columns} FROM system.queries WHERE query_id = '{literal}'");
-        Ok(self.fetch_rows(&sql).await?.pop())
+        self.fetch_rows(&sql).await.ok()?.pop()
     }
 }
 

@@ -102,11 +102,20 @@ async fn run_shell(config: &SqlConfig) -> Result<()> {
             if let Err(error) = editor.append_history(&history_path) {
                 eprintln!("Cannot save the history to {}: {error}", history_path.display());
             }
-            if let Err(error) = run_script(&mut client, config, &std::mem::take(&mut script)).await {
+            if let Err(error) = run_shell_input(&mut client, config, &std::mem::take(&mut script)).await {
                 eprintln!("Error: {error:#}");
             }
         }
     }
+}
+
+/// Runs `script`, in a new session if the last one has ended. A statement that was interrupted is not repeated.
+async fn run_shell_input(client: &mut Client, config: &SqlConfig, script: &str) -> Result<()> {
+    if client.is_closed() {
+        *client = Client::connect(&config.connection).await?;
+        eprintln!("The connection was lost. This is a new session, with default settings.");
+    }
+    run_script(client, config, script).await
 }
 
 /// Returns the statements that end in a semicolon, and the unterminated one that follows them, if any.
