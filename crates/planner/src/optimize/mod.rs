@@ -7,11 +7,13 @@ mod join_order;
 mod narrowing;
 mod predicates;
 mod reduction;
+mod rewriter;
 mod sharing;
 
 use plimsoll_protocol::Result;
 use tokio::runtime::Handle;
 
+use self::rewriter::Rewriter;
 use crate::cost::CostModel;
 use crate::estimate::Estimator;
 use crate::relation::Query;
@@ -31,16 +33,10 @@ pub fn optimize_query(query: &mut Query, cost_model: &CostModel, runtime: &Handl
     {
         join_order::order_joins(relation, required, types, &mut estimator, cost_model)?;
         narrowing::push_narrowing_exprs(relation, required, types, &mut estimator);
-        reduction::Reducer { types, estimator: &mut estimator, cost_model, first_index, spools: &mut spools }
-            .reduce_joins(relation, required);
-        buckets::BucketPlanner {
-            types,
-            estimator: &mut estimator,
-            cost_model,
-            first_index,
-            spools: &mut spools,
-        }
-        .rewrite_operators(relation, required)?;
+        let mut rewriter =
+            Rewriter { types, estimator: &mut estimator, cost_model, first_index, spools: &mut spools };
+        rewriter.reduce_joins(relation, required);
+        rewriter.split_into_buckets(relation, required)?;
         estimator.add_shared_relation(relation.row_count);
     }
     let mut shared = (std::mem::take(&mut query.shared), shared_columns);

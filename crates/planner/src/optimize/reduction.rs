@@ -7,20 +7,10 @@
 
 use plimsoll_protocol::expr::{Expr, Function};
 
-use crate::cost::{CostModel, Size};
-use crate::estimate::Estimator;
+use super::rewriter::Rewriter;
+use crate::cost::Size;
 use crate::expression::{build_comparison, split_key};
-use crate::relation::{ColumnId, ColumnSet, ColumnTypes, JoinKind, Operator, Relation};
-
-pub struct Reducer<'a> {
-    pub types: &'a mut ColumnTypes,
-    pub estimator: &'a mut Estimator,
-    pub cost_model: &'a CostModel,
-    /// The index in `Query::shared` that the first of `spools` will have.
-    pub first_index: usize,
-    /// Each new shared relation, with the columns that are read from it.
-    pub spools: &'a mut Vec<(Relation, ColumnSet)>,
-}
+use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
 
 /// A column of the small input, and the column of the large input that must equal it.
 type KeyPair = (ColumnId, ColumnId);
@@ -42,7 +32,7 @@ fn find_target(relation: &Relation, keys: &mut Vec<KeyPair>) -> (usize, bool) {
     (depth + 1, passes_exchange || needs_exchange)
 }
 
-impl Reducer<'_> {
+impl Rewriter<'_> {
     pub fn reduce_joins(&mut self, relation: &mut Relation, required: &ColumnSet) {
         let required = relation.operator.collect_input_columns(required);
         relation.inputs.iter_mut().for_each(|input| self.reduce_joins(input, &required));
@@ -65,7 +55,12 @@ impl Reducer<'_> {
         }
         let target = (0..depth).fold(&*large, |relation, _| &relation.inputs[0]);
         let Some(fraction) = self.estimate_reduction(small, target, &keys) else { return };
-        let (filter_keys, conditions) = self.spool_keys(small, &small_columns & &required, &keys);
+        self.spool_relation(small, &required);
+        let (filter_keys, renames) = self.copy_relation(small);
+        let conditions = keys
+            .iter()
+            .map(|(small, large)| build_comparison(Function::Equal, *large, renames[small]))
+            .collect();
         let mut target = large;
         for _ in 0..depth {
             target.row_count = (target.row_count * fraction).max(1.0);
@@ -91,31 +86,5 @@ impl Reducer<'_> {
             [small, target].map(|relation| Size { row_count: relation.row_count, row_bytes });
         let fraction = kept_row_count / target.row_count;
         self.cost_model.is_reduction_cheaper(small, target, fraction).then_some(fraction)
-    }
-
-    /// Spools `columns` of `small`. Returns a second reader of its keys, and the conditions to join that on.
-    fn spool_keys(
-        &mut self,
-        small: &mut Relation,
-        columns: ColumnSet,
-        keys: &[KeyPair],
-    ) -> (Relation, Vec<Expr>) {
-        let (index, row_count) = (self.first_index + self.spools.len(), small.row_count);
-        let build_reader = |columns| Relation {
-            operator: Operator::ReadShared { index, columns },
-            inputs: vec![],
-            row_count,
-        };
-        let body =
-            std::mem::replace(small, build_reader(columns.iter().map(|&column| (column, column)).collect()));
-        self.spools.push((body, columns));
-        let (mut copies, mut conditions) = (Vec::new(), Vec::new());
-        for &(source, large) in keys {
-            let copy = self.types.copy_column(source);
-            self.estimator.define_column(copy, &Expr::Column(source), self.types);
-            copies.push((copy, source));
-            conditions.push(build_comparison(Function::Equal, large, copy));
-        }
-        (build_reader(copies), conditions)
     }
 }

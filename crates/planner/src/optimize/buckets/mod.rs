@@ -18,11 +18,11 @@ use plimsoll_protocol::plan::{Aggregate, AggregateFunction, SortKey};
 use plimsoll_protocol::window::{Frame, FrameBound, WindowFunction, WindowSpec};
 
 use super::columns::prune_relation;
+use super::rewriter::Rewriter;
 use crate::bind::Window;
-use crate::cost::{CostModel, JoinDistribution};
-use crate::estimate::Estimator;
+use crate::cost::JoinDistribution;
 use crate::expression::{build_bigint, build_cast, build_comparison, build_float, build_named_call};
-use crate::relation::{ColumnId, ColumnMap, ColumnSet, ColumnTypes, JoinKind, Operator, Relation};
+use crate::relation::{ColumnId, ColumnMap, ColumnSet, JoinKind, Operator, Relation};
 
 /// Fewer rows are sorted faster than the further stages start.
 const MIN_ROW_COUNT: f64 = 200_000.0;
@@ -39,16 +39,6 @@ const WHOLE_PARTITION: Frame = Frame { start: FrameBound::Unbounded, end: FrameB
 const PRECEDING_ROWS: Frame = Frame { start: FrameBound::Unbounded, end: FrameBound::Rows(-1) };
 const UP_TO_PEERS: Frame = Frame { start: FrameBound::Unbounded, end: FrameBound::Groups(0) };
 const ROW_COUNT: Aggregate = Aggregate { function: AggregateFunction::Count, column: None };
-
-pub struct BucketPlanner<'a> {
-    pub types: &'a mut ColumnTypes,
-    pub estimator: &'a mut Estimator,
-    pub cost_model: &'a CostModel,
-    /// The index in `Query::shared` that the first of `spools` will have.
-    pub first_index: usize,
-    /// Each new shared relation, with the columns that are read from it.
-    pub spools: &'a mut Vec<(Relation, ColumnSet)>,
-}
 
 #[derive(Clone, Copy)]
 struct Resolution {
@@ -73,11 +63,11 @@ struct Histogram {
     peer_count: Option<(Vec<ColumnId>, ColumnId)>,
 }
 
-impl BucketPlanner<'_> {
+impl Rewriter<'_> {
     /// Rewrites the operators in `relation`, of which `required` are read.
-    pub fn rewrite_operators(&mut self, relation: &mut Relation, required: &ColumnSet) -> Result<()> {
+    pub fn split_into_buckets(&mut self, relation: &mut Relation, required: &ColumnSet) -> Result<()> {
         let required = relation.operator.collect_input_columns(required);
-        relation.inputs.iter_mut().try_for_each(|input| self.rewrite_operators(input, &required))?;
+        relation.inputs.iter_mut().try_for_each(|input| self.split_into_buckets(input, &required))?;
         let row_count = relation.row_count;
         match relation.operator.clone() {
             Operator::Window { spec, outputs } if self.can_select_percentiles(&spec, row_count) => {
@@ -159,19 +149,9 @@ impl BucketPlanner<'_> {
                 }
         };
         if !relation.has_only(&is_cheap_to_repeat) {
-            let columns = &relation.collect_columns() & required;
-            let operator = Operator::ReadShared {
-                index: self.first_index + self.spools.len(),
-                columns: columns.iter().map(|&column| (column, column)).collect(),
-            };
-            let body = std::mem::replace(relation, Relation { operator, inputs: vec![], row_count });
-            self.spools.push((body, columns));
+            self.spool_relation(relation, required);
         }
-        let (copy, renames) = self.types.copy_relation(relation);
-        for (&source, &column) in &renames {
-            self.estimator.define_column(column, &Expr::Column(source), self.types);
-        }
-        (copy, renames)
+        self.copy_relation(relation)
     }
 
     /// Drops what `relation` computes but neither emits in `required` nor needs for that.

@@ -5,14 +5,14 @@ use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::plan::{Aggregate, SortKey};
 use plimsoll_protocol::window::{OrderedAggregate, WindowFunction, WindowSpec};
 
-use super::{BucketPlanner, ROW_COUNT, join_on_keys};
+use super::{ROW_COUNT, Rewriter, join_on_keys};
 use crate::bind::limit_groups;
 use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
 
 /// Counting pays if it leaves at most this part of the rows.
 const MAX_DISTINCT_FRACTION: f64 = 0.25;
 
-impl BucketPlanner<'_> {
+impl Rewriter<'_> {
     pub(super) fn can_count_mode(&self, spec: &WindowSpec, row_count: f64) -> bool {
         let keys = Vec::from_iter(
             spec.partition_keys.iter().copied().chain(spec.order_keys.iter().map(|key| key.column)),

@@ -6,7 +6,7 @@ use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::plan::SortKey;
 use plimsoll_protocol::window::{Frame, FrameBound, WindowFunction, WindowSpec};
 
-use super::{BucketPlanner, ROW_COUNT, WHOLE_PARTITION};
+use super::{ROW_COUNT, Rewriter, WHOLE_PARTITION};
 use crate::bind::Window;
 use crate::expression::build_bigint;
 use crate::relation::{ColumnId, ColumnSet, Operator, Relation};
@@ -31,7 +31,7 @@ fn get_max_distance(spec: &WindowSpec) -> Option<u32> {
     spec.functions.iter().try_fold(0, |max, function| Some(get_distance(function)?.max(max)))?.try_into().ok()
 }
 
-impl BucketPlanner<'_> {
+impl Rewriter<'_> {
     pub(super) fn can_split_neighbors(&self, spec: &WindowSpec, row_count: f64) -> bool {
         let partition_count = self.estimator.estimate_group_count(&spec.partition_keys, row_count);
         let bucket_count =

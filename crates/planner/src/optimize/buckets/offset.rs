@@ -5,7 +5,7 @@ use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::plan::SortKey;
 use plimsoll_protocol::window::WindowFunction;
 
-use super::{BucketPlanner, MIN_ROW_COUNT, PRECEDING_ROWS, ROW_COUNT, UP_TO_PEERS, join_on_keys};
+use super::{MIN_ROW_COUNT, PRECEDING_ROWS, ROW_COUNT, Rewriter, UP_TO_PEERS, join_on_keys};
 use crate::bind::Window;
 use crate::expression::build_bigint;
 use crate::relation::{ColumnSet, JoinKind, Relation};
@@ -13,7 +13,7 @@ use crate::relation::{ColumnSet, JoinKind, Relation};
 /// The part of the input that is expected in the buckets at the two ends of the range.
 const BOUNDARY_FRACTION: f64 = 0.01;
 
-impl BucketPlanner<'_> {
+impl Rewriter<'_> {
     pub(super) fn can_select_range(&self, limit: &Relation, order: &[SortKey], offset: u64) -> bool {
         let input_row_count = limit.inputs[0].row_count;
         let is_large = input_row_count.min(offset as f64 + limit.row_count) >= MIN_ROW_COUNT

@@ -6,7 +6,7 @@ use plimsoll_protocol::expr::{Expr, Function};
 use plimsoll_protocol::plan::{Aggregate, AggregateFunction, SortKey};
 use plimsoll_protocol::window::{OrderedAggregate, WindowFunction, WindowSpec};
 
-use super::{BucketPlanner, PRECEDING_ROWS, ROW_COUNT, UP_TO_PEERS, WHOLE_PARTITION, join_on_keys};
+use super::{PRECEDING_ROWS, ROW_COUNT, Rewriter, UP_TO_PEERS, WHOLE_PARTITION, join_on_keys};
 use crate::bind::Window;
 use crate::expression::{build_bigint, build_conditional, build_connective, build_float, build_named_call};
 use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
@@ -25,7 +25,7 @@ fn get_percentile(function: &WindowFunction) -> Option<(f64, bool)> {
     }
 }
 
-impl BucketPlanner<'_> {
+impl Rewriter<'_> {
     pub(super) fn can_select_percentiles(&self, spec: &WindowSpec, row_count: f64) -> bool {
         spec.functions.iter().all(|function| get_percentile(function).is_some())
             && self.has_buckets(spec.order_keys[0].column)

@@ -8,7 +8,7 @@ use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Expr, Function};
 use plimsoll_protocol::plan::{Aggregate, AggregateFunction};
 
-use super::BucketPlanner;
+use super::Rewriter;
 use crate::expression::{
     build_bigint, build_comparison, build_named_call, get_call, reads_any, reads_only, rename_columns,
     split_key,
@@ -43,7 +43,7 @@ fn build_level(bounds: [Expr; 2]) -> Expr {
     build_named_call("get_cell_level", bounds, DataType::Int32)
 }
 
-impl BucketPlanner<'_> {
+impl Rewriter<'_> {
     fn has_many_pairs(&self, inputs: &[Relation]) -> bool {
         let [left_count, right_count] = [0, 1].map(|index| inputs[index].row_count);
         self.is_forced()

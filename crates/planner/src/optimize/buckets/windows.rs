@@ -7,9 +7,7 @@ use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::plan::{Aggregate, AggregateFunction};
 use plimsoll_protocol::window::{Frame, FrameBound, WindowFunction, WindowSpec};
 
-use super::{
-    BucketPlanner, Histogram, PRECEDING_ROWS, ROW_COUNT, UP_TO_PEERS, WHOLE_PARTITION, join_on_keys,
-};
+use super::{Histogram, PRECEDING_ROWS, ROW_COUNT, Rewriter, UP_TO_PEERS, WHOLE_PARTITION, join_on_keys};
 use crate::bind::Window;
 use crate::expression::{build_bigint, build_cast, build_named_call};
 use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
@@ -46,7 +44,7 @@ struct Parts {
     local: Window,
 }
 
-impl BucketPlanner<'_> {
+impl Rewriter<'_> {
     pub(super) fn can_split_window(&self, spec: &WindowSpec, row_count: f64) -> bool {
         spec.functions.iter().all(is_unordered) && self.has_large_partitions(spec, row_count)
             || spec.functions.iter().all(is_decomposable) && self.needs_parallel_sort(spec, row_count)
