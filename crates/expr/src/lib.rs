@@ -9,6 +9,7 @@ mod bind;
 mod conditional;
 mod evaluator;
 mod exact_sum;
+pub mod format;
 mod functions;
 mod kernels;
 mod operand;
@@ -28,6 +29,7 @@ pub use properties::{is_deterministic, is_infallible, is_volatile_name};
 pub use ranking::{find_tile, interpolate_percentile};
 pub use scalar::{build_array, get_scalar};
 pub use types::{build_timestamptz_type, get_common_type, get_engine_type, get_type_name, is_lossless_cast};
+pub use values::calendar::MICROSECONDS_PER_DAY;
 pub use values::zone::Zone;
 
 /// The most decoded bytes in one row, and therefore in one value.

@@ -9,7 +9,7 @@ use arrow::buffer::{Buffer, NullBuffer};
 use arrow::datatypes::DataType;
 use plimsoll_protocol::{Result, bail};
 
-use crate::MAX_ROW_BYTES;
+use crate::{MAX_ROW_BYTES, format};
 
 const MAX_INLINE_LENGTH: usize = 12;
 /// The bytes of computed strings that may exist at once while several rows are evaluated together.
@@ -68,7 +68,7 @@ impl<'a> TextWriter<'a> {
 
     /// Makes room for `additional_bytes` in the current value, or fails if that would pass a limit.
     #[inline]
-    pub fn reserve(&mut self, additional_bytes: usize) -> Result<()> {
+    fn reserve(&mut self, additional_bytes: usize) -> Result<()> {
         if additional_bytes <= self.data.capacity() - self.data.len() {
             return Ok(());
         }
@@ -130,14 +130,22 @@ impl<'a> TextWriter<'a> {
         Ok(())
     }
 
-    /// Appends `number`, with leading zeros up to `width` digits.
-    pub fn push_digits(&mut self, mut number: u64, width: usize) -> Result<()> {
-        let digit_count = width.max(number.checked_ilog10().unwrap_or(0) as usize + 1);
-        self.reserve(digit_count)?;
-        self.data.resize(self.data.len() + digit_count, 0);
-        for digit in self.data.iter_mut().rev().take(digit_count) {
-            (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
-        }
+    /// Appends what a function of [`crate::format`] writes for a value of fixed size.
+    #[inline]
+    pub fn push_formatted(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
+        self.push_bounded(format::MAX_TEXT_BYTES, write)
+    }
+
+    pub fn push_hexadecimal(&mut self, bytes: &[u8]) -> Result<()> {
+        self.push_bounded(2 * bytes.len(), |output| format::write_hexadecimal(output, bytes))
+    }
+
+    #[inline]
+    fn push_bounded(&mut self, max_bytes: usize, write: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
+        self.reserve(max_bytes)?;
+        let start = self.data.len();
+        write(&mut self.data);
+        self.is_text &= self.data[start..].is_ascii();
         Ok(())
     }
 

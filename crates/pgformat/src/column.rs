@@ -1,16 +1,16 @@
 //! One column, converted once to the representation of its PostgreSQL type, so that writing a value needs
 //! no downcast and no allocation.
 
-use arrow::array::timezone::Tz;
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, StringViewArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::*;
+use plimsoll_expr::{MICROSECONDS_PER_DAY, Zone, format};
 use plimsoll_protocol::{Result, error};
 use postgres_types::{Kind, Type};
 
-use crate::datetime::{self, MICROSECONDS_PER_DAY, POSTGRES_EPOCH_DAYS};
-use crate::{get_postgres_type, number};
+use crate::numeric::write_binary_decimal;
+use crate::{POSTGRES_EPOCH_DAYS, get_postgres_type};
 
 pub(crate) struct Column {
     nulls: Option<NullBuffer>,
@@ -28,7 +28,7 @@ enum Values {
     Float64(ScalarBuffer<f64>),
     Date(ScalarBuffer<i32>),
     Time(ScalarBuffer<i64>),
-    Timestamp(ScalarBuffer<i64>, Option<Tz>),
+    Timestamp(ScalarBuffer<i64>, Option<Zone>),
     Interval(Vec<(i32, i32, i64)>),
     Text(StringViewArray),
     Binary(BinaryViewArray),
@@ -68,7 +68,7 @@ fn cast_to_microseconds(array: &dyn Array) -> Result<ScalarBuffer<i64>> {
 }
 
 impl Column {
-    pub fn new(array: &dyn Array, time_zone: Tz) -> Result<Self> {
+    pub fn new(array: &dyn Array, time_zone: Zone) -> Result<Self> {
         let postgres_type = get_postgres_type(array.data_type());
         let values = match (&postgres_type, array.data_type()) {
             (_, DataType::Dictionary(_, values)) => return Self::new(&cast_array(array, values)?, time_zone),
@@ -139,21 +139,21 @@ impl Column {
     pub fn write_text(&self, output: &mut Vec<u8>, row: usize) {
         match &self.values {
             Values::Boolean(values) => output.push(if values.value(row) { b't' } else { b'f' }),
-            Values::Int16(values) => number::write_integer(output, values[row].into()),
-            Values::Int32(values) => number::write_integer(output, values[row].into()),
-            Values::Int64(values) => number::write_integer(output, values[row]),
-            Values::Decimal(values, scale) => number::write_decimal(output, values[row], *scale),
-            Values::Float32(values) => number::write_float(output, values[row], 1e-4..1e6),
-            Values::Float64(values) => number::write_float(output, values[row], 1e-4..1e15),
-            Values::Date(values) => datetime::write_date(output, values[row].into()),
-            Values::Time(values) => datetime::write_time(output, values[row] as u64),
-            Values::Timestamp(values, zone) => datetime::write_timestamp(output, values[row], zone.as_ref()),
+            Values::Int16(values) => format::write_integer(output, values[row].into()),
+            Values::Int32(values) => format::write_integer(output, values[row].into()),
+            Values::Int64(values) => format::write_integer(output, values[row]),
+            Values::Decimal(values, scale) => format::write_decimal(output, values[row], *scale),
+            Values::Float32(values) => format::write_real(output, values[row]),
+            Values::Float64(values) => format::write_double(output, values[row]),
+            Values::Date(values) => format::write_date(output, values[row].into()),
+            Values::Time(values) => format::write_time(output, values[row] as u64),
+            Values::Timestamp(values, zone) => format::write_timestamp(output, values[row], *zone),
             Values::Interval(values) => {
                 let (months, days, microseconds) = values[row];
-                datetime::write_interval(output, months, days, microseconds);
+                format::write_interval(output, months, days, microseconds);
             }
             Values::Text(values) => output.extend_from_slice(values.value(row).as_bytes()),
-            Values::Binary(values) => write_hexadecimal(output, values.value(row)),
+            Values::Binary(values) => format::write_bytea(output, values.value(row)),
             Values::Array { offsets, elements, .. } => {
                 elements.write_text_array(output, offsets[row] as usize..offsets[row + 1] as usize)
             }
@@ -169,7 +169,7 @@ impl Column {
             Values::Int64(values) | Values::Time(values) => {
                 output.extend_from_slice(&values[row].to_be_bytes())
             }
-            Values::Decimal(values, scale) => number::write_binary_decimal(output, values[row], *scale),
+            Values::Decimal(values, scale) => write_binary_decimal(output, values[row], *scale),
             Values::Float32(values) => output.extend_from_slice(&values[row].to_be_bytes()),
             Values::Float64(values) => output.extend_from_slice(&values[row].to_be_bytes()),
             Values::Date(values) => output
@@ -224,12 +224,6 @@ impl Column {
             self.write_field(output, row, |output| self.write_binary(output, row));
         }
     }
-}
-
-pub(crate) fn write_hexadecimal(output: &mut Vec<u8>, bytes: &[u8]) {
-    output.extend_from_slice(b"\\x");
-    let digits = bytes.iter().flat_map(|byte| [byte >> 4, byte & 15]);
-    output.extend(digits.map(|digit| b"0123456789abcdef"[usize::from(digit)]));
 }
 
 /// Encloses `output[start..]` in `quote`, and puts `escape` before each `quote` and `escape` in it.

@@ -1,13 +1,16 @@
 //! Arrow values and rows in PostgreSQL's text and binary formats. This crate does no I/O.
 
 mod column;
-mod datetime;
-mod number;
+mod numeric;
 mod parameter;
 mod rows;
 mod types;
 
 pub use parameter::Parameter;
+pub use plimsoll_expr::Zone;
 pub use postgres_types::Type;
 pub use rows::{DelimitedFormat, RowEncoder, RowFormat, ValueFormat};
 pub use types::{get_postgres_type, get_type_modifier, get_type_size};
+
+/// The days from the Unix epoch to PostgreSQL's, 2000-01-01.
+const POSTGRES_EPOCH_DAYS: i64 = 10_957;

@@ -1,13 +1,13 @@
 //! Statement parameters, decoded to the text that a SQL literal would have.
 
 use arrow::array::Array;
+use plimsoll_expr::{MICROSECONDS_PER_DAY, Zone, format};
 use plimsoll_protocol::{Result, bail, error};
 use postgres_types::{Kind, Type};
 
-use crate::column::{Column, quote_tail, write_hexadecimal};
-use crate::datetime::{self, MICROSECONDS_PER_DAY, POSTGRES_EPOCH_DAYS};
-use crate::number::NUMERIC_NEGATIVE;
-use crate::{ValueFormat, get_postgres_type, number};
+use crate::column::{Column, quote_tail};
+use crate::numeric::NUMERIC_NEGATIVE;
+use crate::{POSTGRES_EPOCH_DAYS, ValueFormat, get_postgres_type};
 
 /// Bounds the text that a binary `numeric` of a few bytes may expand to.
 const MAX_NUMERIC_DIGITS: i32 = 100;
@@ -41,7 +41,7 @@ impl Parameter {
 
     /// Converts the first value of `array`.
     pub fn from_array(array: &dyn Array) -> Result<Self> {
-        let (column, mut text) = (Column::new(array, "UTC".parse()?)?, Vec::new());
+        let (column, mut text) = (Column::new(array, Zone::UTC)?, Vec::new());
         let content = (!column.is_null(0)).then(|| column.write_text(&mut text, 0)).map(|()| &text[..]);
         let value_type =
             if array.data_type().is_null() { Type::UNKNOWN } else { get_postgres_type(array.data_type()) };
@@ -111,25 +111,25 @@ fn convert_binary_to_text(value_type: &Type, mut content: &[u8]) -> Option<Vec<u
     let output = &mut text;
     match *value_type {
         Type::BOOL => output.extend(if take_bytes(content)? == [0] { "false" } else { "true" }.bytes()),
-        Type::INT2 => number::write_integer(output, take_i16(content)?.into()),
-        Type::INT4 => number::write_integer(output, take_i32(content)?.into()),
-        Type::OID => number::write_integer(output, u32::from_be_bytes(take_bytes(content)?).into()),
-        Type::INT8 => number::write_integer(output, take_i64(content)?),
-        Type::FLOAT4 => number::write_float(output, f32::from_be_bytes(take_bytes(content)?), 1e-4..1e6),
-        Type::FLOAT8 => number::write_float(output, f64::from_be_bytes(take_bytes(content)?), 1e-4..1e15),
+        Type::INT2 => format::write_integer(output, take_i16(content)?.into()),
+        Type::INT4 => format::write_integer(output, take_i32(content)?.into()),
+        Type::OID => format::write_integer(output, u32::from_be_bytes(take_bytes(content)?).into()),
+        Type::INT8 => format::write_integer(output, take_i64(content)?),
+        Type::FLOAT4 => format::write_real(output, f32::from_be_bytes(take_bytes(content)?)),
+        Type::FLOAT8 => format::write_double(output, f64::from_be_bytes(take_bytes(content)?)),
         Type::NUMERIC => convert_numeric(output, content)?,
-        Type::DATE => datetime::write_date(output, i64::from(take_i32(content)?) + POSTGRES_EPOCH_DAYS),
-        Type::TIME => datetime::write_time(output, take_i64(content)?.try_into().ok()?),
+        Type::DATE => format::write_date(output, i64::from(take_i32(content)?) + POSTGRES_EPOCH_DAYS),
+        Type::TIME => format::write_time(output, take_i64(content)?.try_into().ok()?),
         Type::TIMESTAMP | Type::TIMESTAMPTZ => {
             let microseconds = take_i64(content)?.checked_add(POSTGRES_EPOCH_DAYS * MICROSECONDS_PER_DAY)?;
-            let time_zone = (*value_type == Type::TIMESTAMPTZ).then(|| "+00".parse().ok()).flatten();
-            datetime::write_timestamp(output, microseconds, time_zone.as_ref());
+            let time_zone = (*value_type == Type::TIMESTAMPTZ).then_some(Zone::UTC);
+            format::write_timestamp(output, microseconds, time_zone);
         }
         Type::INTERVAL => {
             let (microseconds, days, months) = (take_i64(content)?, take_i32(content)?, take_i32(content)?);
-            datetime::write_interval(output, months, days, microseconds);
+            format::write_interval(output, months, days, microseconds);
         }
-        Type::BYTEA => write_hexadecimal(output, std::mem::take(content)),
+        Type::BYTEA => format::write_bytea(output, std::mem::take(content)),
         Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR | Type::UNKNOWN => {
             output.extend_from_slice(std::mem::take(content))
         }
@@ -160,11 +160,11 @@ fn convert_numeric(output: &mut Vec<u8>, content: &mut &[u8]) -> Option<()> {
     };
     output.extend((sign == NUMERIC_NEGATIVE).then_some(b'-'));
     for exponent in (0..=weight.max(0)).rev() {
-        number::write_padded(output, get_digit(exponent), if exponent < weight { 4 } else { 1 });
+        format::write_padded(output, get_digit(exponent), if exponent < weight { 4 } else { 1 });
     }
     output.extend((scale > 0).then_some(b'.'));
     let end = output.len() + scale as usize;
-    (1..=scale / 4 + 1).for_each(|position| number::write_padded(output, get_digit(-position), 4));
+    (1..=scale / 4 + 1).for_each(|position| format::write_padded(output, get_digit(-position), 4));
     output.truncate(end);
     Some(())
 }

@@ -1,8 +1,8 @@
 //! Whole batches as protocol messages or as the lines of a file.
 
 use arrow::array::RecordBatch;
-use arrow::array::timezone::Tz;
 use arrow::datatypes::Schema;
+use plimsoll_expr::Zone;
 use plimsoll_protocol::Result;
 
 use crate::column::{Column, quote_tail};
@@ -41,7 +41,7 @@ pub struct RowEncoder {
     pub format: RowFormat,
     /// The type of the protocol message that encloses each row, or `None` for a file.
     pub message_type: Option<u8>,
-    pub time_zone: Tz,
+    pub time_zone: Zone,
 }
 
 impl RowEncoder {

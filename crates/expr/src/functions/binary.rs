@@ -12,7 +12,7 @@ use super::{Overload, define_integer, define_text};
 use crate::kernels::comparison::get_float_key;
 use crate::row::Row;
 use crate::text_writer::TextWriter;
-use crate::values::text::{parse_hex, quote_input, write_hex};
+use crate::values::text::{parse_hex, quote_input};
 
 /// The bytes in one line of base64 text.
 const BASE64_LINE_BYTES: usize = 57;
@@ -40,7 +40,7 @@ pub(super) const OVERLOADS: &[Overload] = &[
                 if line.len() == BASE64_LINE_BYTES { "\n" } else { "" }
             )
         }),
-        false => write_hex(row.get_bytes(0), output),
+        false => output.push_hexadecimal(row.get_bytes(0)),
     }),
     define_text("decode", &[Text, Text], |row, output| match is_base64(row.get_text(1))? {
         true => parse_base64(row.get_text(0), output),
@@ -89,7 +89,7 @@ fn write_row_key(row: &Row, output: &mut TextWriter) -> Result<()> {
 }
 
 fn write_md5(row: &Row, output: &mut TextWriter) -> Result<()> {
-    write_hex(&Md5::digest(row.get_bytes(0)), output)
+    output.push_hexadecimal(&Md5::digest(row.get_bytes(0)))
 }
 
 fn is_base64(encoding: &str) -> Result<bool> {

@@ -4,12 +4,12 @@ use plimsoll_protocol::{Result, bail};
 
 use super::Type::{self, Date, Float, Integer, SessionZone, Text, Time, Timestamp, TimestampTz};
 use super::{Overload, define_boolean, define_integer, define_interval, define_text};
+use crate::format::write_timestamp;
 use crate::row::Row;
 use crate::values::calendar::{
     CivilDate, MICROSECONDS_PER_SECOND, build_timestamp, check_timestamp, is_valid_timestamp,
 };
 use crate::values::datetime_input::{build_time_of_day, parse_timestamp};
-use crate::values::datetime_output::write_timestamp;
 use crate::values::interval::Interval;
 
 pub(super) const OVERLOADS: &[Overload] = &[
@@ -39,7 +39,8 @@ pub(super) const OVERLOADS: &[Overload] = &[
     })
     .with_result(TimestampTz),
     define_text("timestamptz_out", &[SessionZone, TimestampTz], |row, output| {
-        write_timestamp(row.get_integer(1), Some(row.get_zone(0)?), output)
+        let zone = row.get_zone(0)?;
+        output.push_formatted(|text| write_timestamp(text, row.get_integer(1), Some(zone)))
     }),
     define_integer("to_timestamp", &[Float], |row| match row.get_float(0) {
         seconds if seconds.is_nan() => bail!(DatetimeOverflow, "timestamp cannot be NaN"),

@@ -4,6 +4,7 @@ use plimsoll_protocol::{Result, bail, error};
 
 use super::Type::{self, Date, SessionZone, Text, Time, Timestamp, TimestampTz};
 use super::{Overload, define_integer, define_text};
+use crate::format::{write_integer, write_utc_offset};
 use crate::text_writer::TextWriter;
 use crate::values::calendar::{
     CivilDate, DAY_NAMES, MICROSECONDS_PER_HOUR, MICROSECONDS_PER_MINUTE, MICROSECONDS_PER_SECOND, MIN_DATE,
@@ -11,7 +12,6 @@ use crate::values::calendar::{
     split_timestamp,
 };
 use crate::values::datetime_input::{build_time_of_day, split_prefix};
-use crate::values::datetime_output::UtcOffset;
 use crate::values::text::quote_input;
 use crate::values::zone::Zone;
 
@@ -174,7 +174,9 @@ impl Keyword<'_> {
     fn write_number(&self, number: i64, output: &mut TextWriter) -> Result<()> {
         let width = if self.is_unpadded && self.field != Field::Fraction { 1 } else { self.width };
         output.push_str(if number < 0 { "-" } else { "" })?;
-        output.push_digits(number.unsigned_abs(), width)?;
+        let digit_count = number.unsigned_abs().checked_ilog10().unwrap_or(0) as usize + 1;
+        output.push_repeated("0", width.saturating_sub(digit_count))?;
+        output.push_formatted(|text| write_integer(text, number.abs()))?;
         let Some(ordinal) = self.ordinal else { return Ok(()) };
         let index = if number / 10 % 10 == 1 { 0 } else { (number % 10) as usize };
         output.push_ascii_case(["th", "st", "nd", "rd"].get(index).unwrap_or(&"th"), ordinal == "TH")
@@ -210,11 +212,11 @@ impl Moment {
             match (keyword.field, keyword.list_names()) {
                 (Field::ZoneName, _) => match self.zone.map(|(zone, instant)| zone.get_abbreviation(instant))
                 {
-                    Some(name) => keyword
-                        .write_name(&name.unwrap_or_else(|| UtcOffset(get_offset()).to_string()), output),
+                    Some(Some(name)) => keyword.write_name(&name, output),
+                    Some(None) => output.push_formatted(|text| write_utc_offset(text, get_offset())),
                     None => Ok(()),
                 },
-                (Field::ZoneOffset, _) => write!(output, "{}", UtcOffset(get_offset())),
+                (Field::ZoneOffset, _) => output.push_formatted(|text| write_utc_offset(text, get_offset())),
                 (Field::ZoneHour, _) => write!(
                     output,
                     "{}{:02}",

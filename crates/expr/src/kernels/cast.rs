@@ -10,6 +10,7 @@ use num_traits::{AsPrimitive, Bounded};
 use plimsoll_protocol::{Result, bail};
 
 use super::arithmetic::{check_float, narrow_to_word};
+use crate::format;
 use crate::operand::{Call, Kernel};
 use crate::row::{RowFunction, build_range_error};
 use crate::types::{get_engine_type, get_scale, get_type_name};
@@ -19,7 +20,7 @@ use crate::values::calendar::{
 use crate::values::decimal::{Decimal, get_power_of_ten};
 use crate::values::interval::Interval;
 use crate::values::zone::Zone;
-use crate::values::{datetime_input, datetime_output, interval_input, text};
+use crate::values::{datetime_input, interval_input, text};
 
 type Convert = fn(&Call) -> Result<ArrayRef>;
 
@@ -251,25 +252,34 @@ fn select_parser(target: &DataType) -> Option<RowFunction> {
 }
 
 fn select_formatter(source: &DataType) -> Option<RowFunction> {
+    macro_rules! format_row {
+        (|$row:ident, $text:ident| $write:expr) => {
+            |$row, output| output.push_formatted(|$text| $write)
+        };
+    }
     Some(RowFunction::Text(match source {
         Boolean => |row, output| write!(output, "{}", row.get_boolean(0)),
-        Int16 | Int32 | Int64 => |row, output| Decimal::new(row.get_integer(0).into(), 0).write_text(output),
-        Float32 => |row, output| text::write_float(row.get_float(0) as f32, f32::DIGITS, output),
-        Float64 => |row, output| text::write_float(row.get_float(0), f64::DIGITS, output),
-        Decimal128(..) => |row, output| row.get_decimal(0).write_text(output),
-        Date32 => |row, output| datetime_output::write_date(row.get_integer(0), output),
-        Time64(_) => {
-            |row, output| write!(output, "{}", datetime_output::Clock(row.get_integer(0).unsigned_abs()))
-        }
+        Int16 | Int32 | Int64 => format_row!(|row, text| format::write_integer(text, row.get_integer(0))),
+        Float32 => format_row!(|row, text| format::write_real(text, row.get_float(0) as f32)),
+        Float64 => format_row!(|row, text| format::write_double(text, row.get_float(0))),
+        Decimal128(..) => format_row!(|row, text| {
+            let Decimal { unscaled, scale } = row.get_decimal(0);
+            format::write_decimal(text, unscaled, scale as u32)
+        }),
+        Date32 => format_row!(|row, text| format::write_date(text, row.get_integer(0))),
+        Time64(_) => format_row!(|row, text| format::write_time(text, row.get_integer(0).unsigned_abs())),
         Timestamp(_, None) => {
-            |row, output| datetime_output::write_timestamp(row.get_integer(0), None, output)
+            format_row!(|row, text| format::write_timestamp(text, row.get_integer(0), None))
         }
         Timestamp(..) => {
-            |row, output| datetime_output::write_timestamp(row.get_integer(0), Some(Zone::UTC), output)
+            format_row!(|row, text| format::write_timestamp(text, row.get_integer(0), Some(Zone::UTC)))
         }
-        DataType::Interval(_) => |row, output| datetime_output::write_interval(row.get_interval(0), output),
+        DataType::Interval(_) => format_row!(|row, text| {
+            let Interval { months, days, microseconds } = row.get_interval(0);
+            format::write_interval(text, months, days, microseconds)
+        }),
         BinaryView => {
-            |row, output| output.push_str("\\x").and_then(|()| text::write_hex(row.get_bytes(0), output))
+            |row, output| output.push_str("\\x").and_then(|()| output.push_hexadecimal(row.get_bytes(0)))
         }
         _ => return None,
     }))

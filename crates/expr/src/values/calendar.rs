@@ -7,7 +7,7 @@ use plimsoll_protocol::{Result, bail};
 pub(crate) const MICROSECONDS_PER_SECOND: i64 = 1_000_000;
 pub(crate) const MICROSECONDS_PER_MINUTE: i64 = 60 * MICROSECONDS_PER_SECOND;
 pub(crate) const MICROSECONDS_PER_HOUR: i64 = 60 * MICROSECONDS_PER_MINUTE;
-pub(crate) const MICROSECONDS_PER_DAY: i64 = 24 * MICROSECONDS_PER_HOUR;
+pub const MICROSECONDS_PER_DAY: i64 = 24 * MICROSECONDS_PER_HOUR;
 
 pub(crate) const MONTH_NAMES: [&str; 12] = [
     "January",
@@ -30,7 +30,7 @@ pub(crate) const DAY_NAMES: [&str; 7] =
 pub(crate) const MIN_DATE: i64 = -2_440_588;
 /// 31 December 200000.
 const MAX_DATE: i64 = 72_329_337;
-const DAYS_PER_ERA: u32 = 146_097;
+pub(crate) const DAYS_PER_ERA: u32 = 146_097;
 /// The 400-year eras added so that every timestamp has a positive day number.
 const SHIFTED_ERA_COUNT: u32 = 800;
 /// The day number of 1970-01-01, counted from 1 March of the first shifted era.

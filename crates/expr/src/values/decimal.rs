@@ -6,8 +6,8 @@ use arrow::datatypes::{DataType, i256};
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::text::build_syntax_error;
+use crate::format::write_decimal;
 use crate::kernels::arithmetic::build_division_error;
-use crate::text_writer::TextWriter;
 use crate::types::MAX_PRECISION;
 
 const POWERS_OF_TEN: [i128; 39] = {
@@ -216,22 +216,6 @@ impl Decimal {
         Self::new(self.unscaled.div_euclid(POWERS_OF_TEN[self.scale as usize]), 0)
     }
 
-    pub fn write_text(self, output: &mut TextWriter) -> Result<()> {
-        let unit = get_power_of_ten(self.scale.into()).and_then(|unit| u64::try_from(unit).ok());
-        let (Ok(magnitude), Some(unit)) = (u64::try_from(self.unscaled.unsigned_abs()), unit) else {
-            return write!(output, "{self}");
-        };
-        if self.unscaled < 0 {
-            output.push_char('-')?;
-        }
-        output.push_digits(magnitude / unit, 1)?;
-        if self.scale == 0 {
-            return Ok(());
-        }
-        output.push_char('.')?;
-        output.push_digits(magnitude % unit, self.scale as usize)
-    }
-
     /// Returns the nearest float.
     pub fn to_float(self) -> f64 {
         if self.scale == 0 {
@@ -273,12 +257,9 @@ impl Decimal {
 
 impl fmt::Display for Decimal {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let Some(divisor) = get_power_of_ten(self.scale.into()).filter(|_| self.scale > 0) else {
-            return write!(formatter, "{}", self.unscaled);
-        };
-        let sign = if self.unscaled < 0 { "-" } else { "" };
-        let (integer, fraction) = ((self.unscaled / divisor).abs(), (self.unscaled % divisor).abs());
-        write!(formatter, "{sign}{integer}.{fraction:0width$}", width = self.scale as usize)
+        let mut text = Vec::new();
+        write_decimal(&mut text, self.unscaled, self.scale.max(0) as u32);
+        formatter.write_str(&String::from_utf8_lossy(&text))
     }
 }
 

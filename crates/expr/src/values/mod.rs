@@ -1,8 +1,8 @@
-//! Arithmetic, input and output for single values, by PostgreSQL's rules.
+//! Arithmetic and input for single values, by PostgreSQL's rules.
 
 pub(crate) mod calendar;
 pub(crate) mod datetime_input;
-pub(crate) mod datetime_output;
+
 pub(crate) mod decimal;
 pub(crate) mod interval;
 pub(crate) mod interval_input;

@@ -1,6 +1,5 @@
-//! The text forms of booleans, integers, floats and byte strings.
+//! Booleans, integers, floats and byte strings from text.
 
-use std::fmt::{Display, LowerExp};
 use std::num::IntErrorKind;
 use std::str::FromStr;
 
@@ -59,33 +58,6 @@ pub(crate) fn parse_float<T: Float + FromStr>(text: &str, data_type: &DataType) 
         return Err(build_input_range_error(data_type, text));
     }
     Ok(value)
-}
-
-/// Writes the shortest text that reads back as `value`, with an exponent from `10^digit_count` up.
-pub(crate) fn write_float<T: Float + Display + LowerExp>(
-    value: T,
-    digit_count: u32,
-    output: &mut TextWriter,
-) -> Result<()> {
-    if value.is_infinite() {
-        return output.push_str(if value.is_sign_negative() { "-Infinity" } else { "Infinity" });
-    }
-    let scientific = format!("{value:e}");
-    match scientific
-        .split_once('e')
-        .and_then(|(mantissa, exponent)| Some((mantissa, exponent.parse::<i32>().ok()?)))
-    {
-        Some((mantissa, exponent)) if exponent < -4 || exponent >= digit_count as i32 => {
-            write!(output, "{mantissa}e{exponent:+03}")
-        }
-        _ => write!(output, "{value}"),
-    }
-}
-
-pub(crate) fn write_hex(bytes: &[u8], output: &mut TextWriter) -> Result<()> {
-    output.reserve(2 * bytes.len())?;
-    let mut digits = bytes.iter().flat_map(|byte| [byte >> 4, byte & 15]);
-    digits.try_for_each(|digit| output.push_char(b"0123456789abcdef"[usize::from(digit)].into()))
 }
 
 pub(crate) fn parse_hex(text: &str, output: &mut TextWriter) -> Result<()> {

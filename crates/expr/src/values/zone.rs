@@ -70,6 +70,14 @@ impl Zone {
             .ok_or_else(|| error!(InvalidArgument, "time zone {} not recognized", quote_input(name)))
     }
 
+    /// Parses a session's time zone: an IANA name, or an ISO offset such as `+05:30`, which is *east* of UTC.
+    pub fn parse_setting(name: &str) -> Option<Self> {
+        match name {
+            "UTC" => Some(Self::UTC),
+            _ => parse_offset(name).map(Self::Fixed).or_else(|| name.parse().ok().map(Self::Named)),
+        }
+    }
+
     /// Returns the seconds east of UTC at an instant.
     pub fn get_offset_seconds(self, timestamp: i64) -> i32 {
         match self {

@@ -1,10 +1,7 @@
-//! Integers, decimals and floats.
+//! Integers, decimals, floats and bytes.
 
 use std::fmt::LowerExp;
 
-/// The base of the digits of a binary `numeric`.
-const NUMERIC_BASE: u128 = 10_000;
-pub(crate) const NUMERIC_NEGATIVE: u16 = 0x4000;
 const TEN_TO_THE_EIGHTH: u64 = 100_000_000;
 
 /// Returns the eight decimal digits of `value`, which is below 10^8, with the first in the lowest byte.
@@ -18,7 +15,7 @@ fn split_digits(value: u64) -> u64 {
 
 /// Writes `value`, which is below 10^8, with at least `width` digits. `width` is from 1 to 8.
 #[inline]
-pub(crate) fn write_padded(output: &mut Vec<u8>, value: u64, width: u32) {
+pub fn write_padded(output: &mut Vec<u8>, value: u64, width: u32) {
     let digits = split_digits(value);
     let skipped_count = (digits.trailing_zeros() / 8).min(8 - width);
     // A copy of a fixed size is one store, and one of a variable size is a call.
@@ -27,7 +24,7 @@ pub(crate) fn write_padded(output: &mut Vec<u8>, value: u64, width: u32) {
 }
 
 #[inline]
-pub(crate) fn write_unsigned(output: &mut Vec<u8>, value: u64) {
+pub(super) fn write_unsigned(output: &mut Vec<u8>, value: u64) {
     if value < TEN_TO_THE_EIGHTH {
         return write_padded(output, value, 1);
     }
@@ -36,7 +33,7 @@ pub(crate) fn write_unsigned(output: &mut Vec<u8>, value: u64) {
 }
 
 #[inline]
-pub(crate) fn write_integer(output: &mut Vec<u8>, value: i64) {
+pub fn write_integer(output: &mut Vec<u8>, value: i64) {
     if value < 0 {
         output.push(b'-');
     }
@@ -44,7 +41,7 @@ pub(crate) fn write_integer(output: &mut Vec<u8>, value: i64) {
 }
 
 #[inline]
-pub(crate) fn write_decimal(output: &mut Vec<u8>, value: i128, scale: u32) {
+pub fn write_decimal(output: &mut Vec<u8>, value: i128, scale: u32) {
     if value < 0 {
         output.push(b'-');
     }
@@ -70,38 +67,8 @@ pub(crate) fn write_decimal(output: &mut Vec<u8>, value: i128, scale: u32) {
     }
 }
 
-/// Writes a binary `numeric`: digit count, weight of the first digit, sign, scale, and then the digits.
-pub(crate) fn write_binary_decimal(output: &mut Vec<u8>, value: i128, scale: u32) {
-    // Least significant first. The lowest digit is padded on the right, to align the decimal point.
-    let mut digits = [0u16; 11];
-    let low_unit = [1, 10, 100, 1000][scale as usize % 4];
-    let (mut rest, low_digit) = divide(value.unsigned_abs(), low_unit);
-    digits[0] = low_digit * (NUMERIC_BASE as u64 / low_unit) as u16;
-    let mut end = 1;
-    while rest > 0 {
-        (rest, digits[end]) = divide(rest, NUMERIC_BASE as u64);
-        end += 1;
-    }
-    let start = digits[..end].iter().take_while(|&&digit| digit == 0).count();
-    let weight = if value == 0 { 0 } else { end as i16 - 2 - (scale / 4) as i16 };
-    let sign = if value < 0 { NUMERIC_NEGATIVE } else { 0 };
-    let header = [(end - start) as u16, weight as u16, sign, scale as u16];
-    for word in header.iter().chain(digits[start..end].iter().rev()) {
-        output.extend_from_slice(&word.to_be_bytes());
-    }
-}
-
-/// Returns the quotient and remainder, without a 128-bit division if `value` allows.
-#[inline]
-fn divide(value: u128, divisor: u64) -> (u128, u16) {
-    match u64::try_from(value) {
-        Ok(value) => (u128::from(value / divisor), (value % divisor) as u16),
-        Err(_) => (value / u128::from(divisor), (value % u128::from(divisor)) as u16),
-    }
-}
-
 /// Writes the shortest digits that identify `value`, with an exponent unless it is in `plain_range`.
-pub(crate) fn write_float<F>(output: &mut Vec<u8>, value: F, plain_range: std::ops::Range<F>)
+fn write_float<F>(output: &mut Vec<u8>, value: F, plain_range: std::ops::Range<F>)
 where
     F: ryu::Float + LowerExp + Into<f64>,
 {
@@ -117,4 +84,22 @@ where
     };
     let (sign, exponent) = exponent.strip_prefix('-').map_or(('+', exponent), |digits| ('-', digits));
     output.extend_from_slice(format!("{mantissa}e{sign}{exponent:0>2}").as_bytes());
+}
+
+pub fn write_real(output: &mut Vec<u8>, value: f32) {
+    write_float(output, value, 1e-4..1e6);
+}
+
+pub fn write_double(output: &mut Vec<u8>, value: f64) {
+    write_float(output, value, 1e-4..1e15);
+}
+
+pub fn write_hexadecimal(output: &mut Vec<u8>, bytes: &[u8]) {
+    let digits = bytes.iter().flat_map(|byte| [byte >> 4, byte & 15]);
+    output.extend(digits.map(|digit| b"0123456789abcdef"[usize::from(digit)]));
+}
+
+pub fn write_bytea(output: &mut Vec<u8>, bytes: &[u8]) {
+    output.extend_from_slice(b"\\x");
+    write_hexadecimal(output, bytes);
 }
