@@ -18,7 +18,7 @@ use plimsoll_planner::convert_error;
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::command::{Query, Statement};
-use super::namespace::{CATALOG_NAME, USER_SCHEMA};
+use super::namespace::{CATALOG_NAME, INFORMATION_SCHEMA};
 use super::saved_result::bind_result_call;
 use super::{SERVER_VERSION, Session, pg_catalog};
 
@@ -59,6 +59,23 @@ impl Session {
         keeps_untyped: bool,
     ) -> Result<BoundQuery> {
         let mut tree = (*query.tree).clone();
+        if self.get_settings().get_current_schema() == INFORMATION_SCHEMA {
+            pg_catalog::qualify_information_schema(&mut tree)?;
+        }
+        self.bind_tree(tree, parameters, keeps_untyped)
+    }
+
+    /// The names in a view do not depend on the session's `search_path`.
+    pub(super) fn bind_view(&self, query: &Query) -> Result<BoundQuery> {
+        self.bind_tree((*query.tree).clone(), &[], false)
+    }
+
+    fn bind_tree(
+        &self,
+        mut tree: ast::Query,
+        parameters: &[Parameter],
+        keeps_untyped: bool,
+    ) -> Result<BoundQuery> {
         let mut binder = Binder {
             session: self,
             parameters,
@@ -92,7 +109,7 @@ impl Session {
                 &self.identity.user_name
             }
             ("current_catalog", _) | ("current_database", Some(_)) => CATALOG_NAME,
-            ("current_schema", _) => USER_SCHEMA,
+            ("current_schema", _) => self.get_settings().get_current_schema(),
             ("pg_backend_pid", Some(_)) => {
                 return Ok(Some((name, Value::Number(self.backend_pid.to_string(), false))));
             }

@@ -42,6 +42,10 @@ impl Execution<'_> {
     /// Returns the command tag.
     pub async fn run_writing_command(&self, command: &Command) -> Result<String> {
         self.session.identity.require_role(Role::Writer, "this statement")?;
+        let schema = self.session.get_settings().get_current_schema();
+        if schema != USER_SCHEMA && !matches!(command, Command::CopyToFile { .. }) {
+            bail!(UndefinedSchema, "cannot change schema \"{schema}\"; set search_path to \"{USER_SCHEMA}\"");
+        }
         match command {
             Command::CreateTable { target, query } => self.create_table(target, query).await,
             Command::CreateView { target, query } => self.create_view(target, query).await,
@@ -65,7 +69,7 @@ impl Execution<'_> {
     async fn create_view(&self, target: &NewRelation, query: &Query) -> Result<String> {
         if self.check_new_name(target, true).await? {
             self.run_cancellable(self.resolver.plan_view(&query.sql, &target.column_names, 1)).await?;
-            let references = self.session.bind_query(query, &[], false)?.references.into_iter();
+            let references = self.session.bind_view(query)?.references.into_iter();
             let namespace = self.resolver.get_namespace().await?;
             let dependencies = references
                 .filter(|reference| matches!(reference.schema(), None | Some(USER_SCHEMA)))

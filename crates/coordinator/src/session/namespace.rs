@@ -11,6 +11,7 @@ use super::Service;
 
 pub const CATALOG_NAME: &str = "plimsoll";
 pub const USER_SCHEMA: &str = "public";
+pub const INFORMATION_SCHEMA: &str = "information_schema";
 pub const SYSTEM_SCHEMA: &str = "system";
 
 /// Returns the name of a relation that users can define, given its qualified name.

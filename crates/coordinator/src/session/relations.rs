@@ -4,16 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, stream};
+use plimsoll_planner::get_result_schema;
 use plimsoll_protocol::Result;
 use plimsoll_store::{Definition, Relation};
 
-use super::Session;
 use super::namespace::CATALOG_NAME;
 use super::resolver::{Purpose, Resolver};
+use super::{Session, pg_catalog};
 
 const OPEN_CONCURRENCY: usize = 8;
 /// PostgreSQL's first object id for users' objects.
 const FIRST_OBJECT_ID: u32 = 16_384;
+
+/// The id of the first relation of `information_schema`.
+const FIRST_BUILTIN_ID: i32 = 13_001;
 
 pub struct RelationInfo {
     /// Derived from the name, so that coordinators agree on it.
@@ -58,5 +62,24 @@ impl Session {
             info
         };
         Ok(stream::iter(infos).map(add_schema).buffered(OPEN_CONCURRENCY).collect().await)
+    }
+
+    /// Returns the relations of `information_schema`, with their schemas.
+    pub(super) async fn list_builtin_relations(&self) -> Result<&[RelationInfo]> {
+        let describe_all = async || {
+            let (resolver, mut infos) = (Resolver::new(self, Purpose::Describe)?, Vec::new());
+            for ((name, sql), id) in
+                pg_catalog::list_information_schema().zip(FIRST_BUILTIN_ID..).collect::<Vec<_>>()
+            {
+                let schema =
+                    Some(get_result_schema(&resolver.state, &resolver.plan_view(sql, &[], 1).await?)?);
+                let definition =
+                    Definition::View { sql: sql.into(), column_names: vec![], dependencies: vec![] };
+                let relation = Relation { owner: CATALOG_NAME.into(), definition };
+                infos.push(RelationInfo { id, name: name.into(), relation, schema });
+            }
+            Ok(infos)
+        };
+        self.service.builtin_relations.get_or_try_init(describe_all).await.map(Vec::as_slice)
     }
 }

@@ -24,7 +24,7 @@ use plimsoll_store::Definition;
 use tokio::sync::OnceCell;
 
 use super::binding::BoundQuery;
-use super::namespace::{CATALOG_NAME, Namespace, SYSTEM_SCHEMA, USER_SCHEMA};
+use super::namespace::{CATALOG_NAME, INFORMATION_SCHEMA, Namespace, SYSTEM_SCHEMA, USER_SCHEMA};
 use super::parser::parse_query;
 use super::saved_result::RESULT_SCHEMA;
 use super::{Session, pg_catalog, system_tables};
@@ -50,7 +50,7 @@ pub struct Resolver<'a> {
 impl<'a> Resolver<'a> {
     pub fn new(session: &'a Session, purpose: Purpose) -> Result<Self> {
         let (schemas, catalogs) = (Arc::new(MemoryCatalogProvider::new()), MemoryCatalogProviderList::new());
-        for name in [USER_SCHEMA, SYSTEM_SCHEMA, RESULT_SCHEMA, "pg_catalog", "information_schema"] {
+        for name in [USER_SCHEMA, SYSTEM_SCHEMA, RESULT_SCHEMA, "pg_catalog", INFORMATION_SCHEMA] {
             schemas.register_schema(name, Arc::new(MemorySchemaProvider::new())).map_err(convert_error)?;
         }
         catalogs.register_catalog(CATALOG_NAME.into(), schemas.clone());
@@ -83,7 +83,7 @@ impl<'a> Resolver<'a> {
         if depth > MAX_VIEW_DEPTH {
             bail!(StatementTooComplex, "views are nested more than {MAX_VIEW_DEPTH} deep");
         }
-        let query = self.session.bind_query(&parse_query(sql)?, &[], false)?;
+        let query = self.session.bind_view(&parse_query(sql)?)?;
         let plan = self.plan_at_depth(query, depth).await?;
         let names = get_column_names(&self.state, &plan, column_names)?;
         let columns = plan.schema().columns().into_iter().zip(names);

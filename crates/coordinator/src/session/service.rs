@@ -13,13 +13,14 @@ use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_scan::Storage;
 use plimsoll_store::{QueryRecord, Retention, Store};
+use tokio::sync::OnceCell;
 
-use super::Identity;
 use super::identity::Credentials;
 use super::local::LocalExecutor;
 use super::locations::Locations;
 use super::maintenance::Activity;
 use super::namespace::{CATALOG_NAME, USER_SCHEMA};
+use super::{Identity, RelationInfo};
 use crate::{Cluster, QueryInfo};
 
 /// Longer than the interval at which a coordinator claims its live queries.
@@ -85,6 +86,7 @@ pub struct Service {
     /// Has no tables. Each query adds its own to a clone.
     pub(super) planner_state: SessionState,
     pub(super) local_executor: LocalExecutor,
+    pub(super) builtin_relations: OnceCell<Vec<RelationInfo>>,
     pub(super) coordinator_id: u64,
     pub(super) unsaved_history: Mutex<Vec<QueryRecord>>,
     pub(super) activity: tokio::sync::Mutex<Activity>,
@@ -107,6 +109,7 @@ impl Service {
             credentials: config.admin_password_file.as_deref().map(Credentials::load).transpose()?,
             planner_state: create_session_state(planner_config),
             local_executor: LocalExecutor::new(storage.clone(), store.clone())?,
+            builtin_relations: OnceCell::new(),
             coordinator_id: rand::random(),
             unsaved_history: Mutex::default(),
             activity: Default::default(),

@@ -5,8 +5,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use arrow::array::timezone::Tz;
+use plimsoll_pgformat::Zone;
 use plimsoll_protocol::{Result, bail, error};
+
+use super::namespace::{INFORMATION_SCHEMA, USER_SCHEMA};
 
 pub const SERVER_VERSION: &str = concat!("15.0 (Plimsoll ", env!("CARGO_PKG_VERSION"), ")");
 const MAX_VALUE_BYTES: usize = 1024;
@@ -19,6 +21,7 @@ enum Kind {
     Boolean,
     Duration,
     TimeZone,
+    SearchPath,
     Text,
 }
 
@@ -58,7 +61,7 @@ const DEFINITIONS: &[Definition] = &[
     define("lock_timeout", "0", Kind::Duration, false),
     define("max_identifier_length", "63", Kind::ReadOnly, false),
     define("max_index_keys", "32", Kind::ReadOnly, false),
-    define("search_path", "public", Kind::Fixed(&["public", "userpublic", "publicpgcatalog"]), false),
+    define("search_path", "public", Kind::SearchPath, false),
     define("server_encoding", "UTF8", Kind::ReadOnly, true),
     define("server_version", SERVER_VERSION, Kind::ReadOnly, true),
     define("server_version_num", "150000", Kind::ReadOnly, false),
@@ -109,8 +112,13 @@ impl Settings {
         value.strip_prefix('<').and_then(|rest| rest.split_once('>')).map_or(value, |(offset, _)| offset)
     }
 
-    pub fn get_time_zone(&self) -> Tz {
-        self.get_time_zone_name().parse().expect("set_value accepts only valid time zones")
+    pub fn get_time_zone(&self) -> Zone {
+        Zone::parse_setting(self.get_time_zone_name()).expect("set_value accepts only valid time zones")
+    }
+
+    /// Returns the first schema of `search_path`.
+    pub fn get_current_schema(&self) -> &str {
+        self.0.get("search_path").and_then(|path| path.split(',').next()).unwrap_or(USER_SCHEMA)
     }
 
     pub fn get_statement_timeout(&self) -> Option<Duration> {
@@ -153,6 +161,16 @@ impl Definition {
             Kind::Boolean => Some(if parse_boolean(name, value)? { "on" } else { "off" }.into()),
             Kind::Duration => parse_duration(value).map(format_duration),
             Kind::TimeZone => normalize_time_zone(value),
+            Kind::SearchPath => match letters.as_str() {
+                "public" | "userpublic" | "publicpgcatalog" => Some(self.default.into()),
+                "informationschema" | "informationschemapublic" => {
+                    Some(format!("{INFORMATION_SCHEMA}, {USER_SCHEMA}"))
+                }
+                _ => bail!(
+                    Unsupported,
+                    "{name} \"{value}\" is not supported, only \"{USER_SCHEMA}\" or \"{INFORMATION_SCHEMA}\""
+                ),
+            },
             Kind::Text => Some(value.into()),
         };
         normalized

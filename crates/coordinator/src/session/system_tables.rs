@@ -27,6 +27,10 @@ pub async fn build_table(
         Purpose::Describe => Ok(Vec::new()),
         Purpose::Run(_) => session.list_relations(with_schemas).await,
     };
+    let list_builtin_relations = async || match purpose {
+        Purpose::Describe => Ok(&[][..]),
+        Purpose::Run(_) => session.list_builtin_relations().await,
+    };
     let columns = match name {
         "workers" => list_worker_columns(&session.service.cluster.list_workers()),
         "queries" => list_query_columns(&session.service.list_queries(&session.identity)),
@@ -34,6 +38,8 @@ pub async fn build_table(
         "settings" => list_setting_columns(session),
         "relations" => list_relation_columns(&list_relations(false).await?),
         "columns" => list_field_columns(&list_relations(true).await?),
+        "builtin_relations" => list_relation_columns(list_builtin_relations().await?),
+        "builtin_columns" => list_field_columns(list_builtin_relations().await?),
         _ => return Ok(None),
     };
     build_memory_table(columns).map(Some)

@@ -30,14 +30,16 @@ FROM pg_catalog.pg_roles;
 CREATE VIEW pg_catalog.pg_settings AS SELECT name, setting FROM system.settings;
 
 CREATE VIEW pg_catalog.pg_class AS
-SELECT relation_id AS oid, name AS relname, 2200 AS relnamespace, 0 AS reltype, 0 AS reloftype,
+SELECT relation_id AS oid, name AS relname, relnamespace, 0 AS reltype, 0 AS reloftype,
     owner_id AS relowner, 0 AS relam, 0 AS reltablespace, 0 AS relpages, -1::real AS reltuples,
     0 AS reltoastrelid, false AS relhasindex, false AS relisshared, 'p' AS relpersistence,
     CASE kind WHEN 'view' THEN 'v' ELSE 'r' END AS relkind, 0::smallint AS relchecks, false AS relhasrules,
     false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity,
     true AS relispopulated, 'd' AS relreplident, false AS relispartition, NULL::text AS relacl,
     NULL::text AS reloptions, NULL::text AS relpartbound
-FROM system.relations;
+FROM (
+    SELECT *, 2200 AS relnamespace FROM system.relations UNION ALL SELECT *, 13000 FROM system.builtin_relations
+) AS relations;
 
 CREATE VIEW pg_catalog.pg_attribute AS
 SELECT relation_id AS attrelid, name AS attname, type_id AS atttypid, -1 AS attstattarget, typlen AS attlen,
@@ -45,7 +47,8 @@ SELECT relation_id AS attrelid, name AS attname, type_id AS atttypid, -1 AS atts
     '' AS attcompression, false AS attnotnull, false AS atthasdef, '' AS attidentity, '' AS attgenerated,
     false AS attisdropped, true AS attislocal, 0 AS attinhcount, 0 AS attcollation, NULL::text AS attacl,
     NULL::text AS attoptions, NULL::text AS attfdwoptions
-FROM system.columns JOIN pg_catalog.pg_type ON oid = type_id;
+FROM (SELECT * FROM system.columns UNION ALL SELECT * FROM system.builtin_columns) AS columns
+JOIN pg_catalog.pg_type ON oid = type_id;
 
 CREATE VIEW pg_catalog.pg_type AS
 WITH scalars (oid, name, length, category, array_oid) AS (
@@ -171,7 +174,10 @@ CREATE FUNCTION pg_get_userbyid RETURN (
     WHERE "$id" = $1
 );
 CREATE FUNCTION pg_get_viewdef RETURN (
-    SELECT max("$sql") FROM (SELECT relation_id, definition FROM system.relations) AS "$t" ("$id", "$sql")
+    SELECT max("$sql") FROM (
+        SELECT relation_id, definition FROM system.relations
+        UNION ALL SELECT relation_id, definition FROM system.builtin_relations
+    ) AS "$t" ("$id", "$sql")
     WHERE "$id" = $1
 );
 CREATE FUNCTION regclassout RETURN (
@@ -190,8 +196,10 @@ CREATE FUNCTION array_to_string RETURN $1::text;
 CREATE FUNCTION pg_size_pretty RETURN $1::text || ' bytes';
 CREATE FUNCTION pg_encoding_to_char RETURN CASE $1 WHEN 6 THEN 'UTF8' ELSE '' END;
 CREATE FUNCTION pg_is_in_recovery RETURN false;
-CREATE FUNCTION pg_table_is_visible, pg_type_is_visible, pg_function_is_visible, pg_collation_is_visible
-RETURN true;
+CREATE FUNCTION pg_type_is_visible, pg_function_is_visible, pg_collation_is_visible RETURN true;
+CREATE FUNCTION pg_table_is_visible RETURN (
+    $1 >= 16384 OR (SELECT max(setting) FROM system.settings WHERE name = 'search_path') <> 'public'
+);
 CREATE FUNCTION has_database_privilege, has_schema_privilege, has_table_privilege, has_column_privilege,
     has_any_column_privilege
 RETURN upper(coalesce($3::text, $2::text)) ~ 'SELECT|USAGE|CONNECT';

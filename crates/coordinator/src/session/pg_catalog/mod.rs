@@ -7,16 +7,21 @@
 mod expand;
 mod prune;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
+use std::ops::ControlFlow;
 use std::sync::LazyLock;
 
 use datafusion::common::TableReference;
+use datafusion::sql::parser::Statement;
 use datafusion::sql::planner::IdentNormalizer;
+use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::{self, Expr, Ident, ObjectName};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
+use plimsoll_planner::convert_error;
 use plimsoll_protocol::{Result, error};
 
+use super::namespace::INFORMATION_SCHEMA;
 use super::parser::tokens::{Tokens, split_statements};
 
 static DEFINITIONS: LazyLock<Definitions> =
@@ -25,7 +30,7 @@ static DEFINITIONS: LazyLock<Definitions> =
 #[derive(Default)]
 struct Definitions {
     /// By qualified name.
-    views: HashMap<String, View>,
+    views: BTreeMap<String, View>,
     macros: HashMap<String, Expr>,
 }
 
@@ -75,6 +80,30 @@ impl Definitions {
 /// Returns the query of a relation of the two schemas.
 pub fn find_view_sql(reference: &TableReference) -> Option<&'static str> {
     DEFINITIONS.find_view(reference.schema(), reference.table()).map(|view| view.sql.as_str())
+}
+
+/// Returns the name and the query of each relation of `information_schema`, in name order.
+pub fn list_information_schema() -> impl Iterator<Item = (&'static str, &'static str)> {
+    DEFINITIONS.views.iter().filter_map(|(name, view)| {
+        Some((name.strip_prefix(INFORMATION_SCHEMA)?.strip_prefix('.')?, view.sql.as_str()))
+    })
+}
+
+/// Adds the schema to each unqualified name of a relation of `information_schema`, unless a CTE has that name.
+pub fn qualify_information_schema(query: &mut ast::Query) -> Result<()> {
+    let statement = Statement::Statement(Box::new(ast::Statement::Query(Box::new(query.clone()))));
+    let (_, ctes) = resolve_table_references(&statement, true).map_err(convert_error)?;
+    _ = ast::visit_relations_mut(query, |relation| {
+        let name = get_base_name(relation);
+        if relation.0.len() == 1
+            && DEFINITIONS.find_view(Some(INFORMATION_SCHEMA), &name).is_some()
+            && !ctes.iter().any(|cte| cte.table() == name)
+        {
+            relation.0.insert(0, ast::ObjectNamePart::Identifier(Ident::new(INFORMATION_SCHEMA)));
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    Ok(())
 }
 
 pub fn is_catalog_relation(name: &ObjectName) -> bool {
