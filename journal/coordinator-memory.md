@@ -15,3 +15,20 @@ arena keeps its peak. Threads for blocking calls come and go, so ever more arena
 step, which is a new high-water mark: a worker's heap keeps freed pages, within its cap. The check now bounds the median growth of a round.
 
 The detailed notes of this investigation were lost before they were committed. This entry was rebuilt from their summary.
+
+## Streaming a large result
+
+**Problem.** The coordinator reached 705 MiB while it streamed a 2 GiB result, and nobody had tried a larger one.
+
+VmHWM in MiB, from 77 when idle, after reading `scan_events` over Flight SQL (twice, except for the largest) and then with
+`COPY`, on 16 shared cores with a directory store:
+
+| Option | 0.4 GiB | 1.8 GiB | 7.2 GiB |
+|---|---|---|---|
+| Each verified part is cached while the 256 MiB last | 460 | 592 | 562 |
+| A result is cached only if all of it fits (chosen) | 332 | 364 | 333 |
+
+Memory was bounded already. But a large result filled the cache with its first parts, which saved little of its second read
+and left nothing for small results. The times differed by less than the noise. About 200 MiB of what remains is still resident
+afterwards, probably as freed part buffers in glibc's arenas. A fixed `M_MMAP_THRESHOLD` should return them at the price of
+page faults; it was not tried.

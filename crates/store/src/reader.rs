@@ -9,7 +9,7 @@ use arrow::ipc::reader::StreamDecoder;
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use plimsoll_protocol::result::{ResultPart, ResultTarget};
@@ -35,8 +35,14 @@ impl Store {
         if manifest.target == ResultTarget::Table {
             bail!(InvalidArgument, "query {} created a table, and has no rows", manifest.attempt_id.query_id);
         }
-        let verifications =
-            stream::iter(0..manifest.parts.len()).map(|index| self.cache_part(&manifest, index));
+        // A result that does not fit as a whole is read twice, and leaves the cache to those that do.
+        let byte_count = u32::try_from(manifest.get_byte_count()).unwrap_or(u32::MAX);
+        let mut permit = self.part_cache_bytes.clone().try_acquire_many_owned(byte_count).ok();
+        let verifications = stream::iter(0..manifest.parts.len()).map(|index| {
+            let part_permit =
+                permit.as_mut().and_then(|permit| permit.split(manifest.parts[index].byte_count as usize));
+            self.read_part(&manifest, index).map_ok(|content| part_permit.map(|permit| (content, permit)))
+        });
         let cached_parts: Vec<_> = verifications.buffered(VERIFY_CONCURRENCY).try_collect().await?;
         let store = self.clone();
         let parts = stream::iter(cached_parts).enumerate().map(move |(index, cached_part)| {
@@ -78,12 +84,6 @@ impl Store {
             None => self.read_part(&manifest, index).await?,
         };
         decode_part(content, &manifest.schema)
-    }
-
-    async fn cache_part(&self, manifest: &Manifest, index: usize) -> Result<CachedPart> {
-        let content = self.read_part(manifest, index).await?;
-        let permit = self.part_cache_bytes.clone().try_acquire_many_owned(content.len() as u32);
-        Ok(permit.ok().map(|permit| (content, permit)))
     }
 
     async fn read_part(&self, manifest: &Manifest, index: usize) -> Result<Bytes> {
