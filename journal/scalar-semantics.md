@@ -88,3 +88,18 @@ A 128-bit partial sum could overflow where the total did not, so success depende
 would have cost every decimal sum a carry. Instead the planner sums the high and low words of types wider than 25 digits
 separately. The same split lets `stddev` take large `bigint` values, whose squares overflowed before. Writing it showed that
 `var_pop(random())` evaluated its argument once for each primitive aggregate.
+
+## What DataFusion still decided
+
+Reading the planner for places where a literal reaches DataFusion or Arrow before our binder gave about 180 probes, which were
+compared with PostgreSQL 15. The random queries had missed these wrong answers:
+
+| Cause | Example | Fix |
+|---|---|---|
+| DataFusion casts a `RANGE` offset to the key's type | `RANGE 1.5 PRECEDING` on `numeric(3,0)` meant 2 | The offsets travel as an extra sort key, which our binder types |
+| Arrow's interval parser takes a bare number for months | `RANGE INTERVAL '50' PRECEDING` | The same; `generate_series` casts its step |
+| An `IN` list had the type of a comparison | `real IN (0.1, 0.2)` was false | It has the common type of a `CASE` |
+| A merged `USING` column was one side's column | `a / 2` was an integer division though the other side was a float | It is converted if the types differ in more than width |
+
+Sharing between identical subqueries that call `random()` was left, and is documented. Numbering the calls would separate
+them, but would break `GROUP BY` of the same expression.

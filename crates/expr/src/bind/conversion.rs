@@ -136,6 +136,9 @@ impl Binder<'_> {
         let common_type = self.combine_types(&operands, &types, |left, right| {
             error!(UndefinedFunction, "operator does not exist: {left} {operator} {right}")
         })?;
+        // An IN list of several elements has the common type of a CASE, in which `real` beats `numeric`.
+        let common_type =
+            if operands.len() > 2 { self.find_common_type(&operands, "IN")? } else { common_type };
         let mut variable_types =
             operands.iter().zip(&types).filter(|(operand, _)| !matches!(operand, Expr::Literal(..)));
         let narrow_type = variable_types.next().map(|(_, first)| first).filter(|&first| {

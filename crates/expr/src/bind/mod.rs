@@ -182,7 +182,12 @@ impl Binder<'_> {
                         &DataType::Decimal128(6, 0),
                     );
                 }
-                _ => local,
+                Some(_) => local,
+                None => {
+                    let name = self.bind_call("lower", vec![arguments[0].clone()])?;
+                    let is_epoch = self.bind_call("=", vec![name, build_text_literal("epoch")])?;
+                    self.bind_call("case", vec![is_epoch, in_utc, local])?
+                }
             };
             arguments.push(source);
         }

@@ -71,12 +71,16 @@ enum Field {
     ZoneOffset,
     ZoneHour,
     ZoneMinute,
+    /// A keyword of PostgreSQL that would otherwise be taken for other keywords or for literal text.
+    Unsupported,
 }
-const FIELD_COUNT: usize = Field::ZoneMinute as usize + 1;
+const FIELD_COUNT: usize = Field::Unsupported as usize;
 
 /// Each keyword with its field and width. A keyword comes before its own prefixes.
 #[rustfmt::skip]
 const KEYWORDS: &[(&str, Field, usize)] = &[
+    ("Y,YYY", Field::Unsupported, 0), ("IDDD", Field::Unsupported, 0), ("RM", Field::Unsupported, 0),
+    ("FX", Field::Unsupported, 0), ("A.D.", Field::Unsupported, 0), ("B.C.", Field::Unsupported, 0),
     ("YYYY", Field::Year, 4), ("YYY", Field::Year, 3), ("YY", Field::Year, 2), ("Y", Field::Year, 1),
     ("MM", Field::Month, 2), ("MI", Field::Minute, 2), ("MONTH", Field::MonthName, 9), ("MON", Field::MonthName, 3),
     ("MS", Field::Fraction, 3), ("DDD", Field::DayOfYear, 3), ("DD", Field::Day, 2), ("DAY", Field::DayName, 9),
@@ -210,6 +214,9 @@ impl Moment {
                 }
             };
             match (keyword.field, keyword.list_names()) {
+                (Field::Unsupported, _) => {
+                    bail!(Unsupported, "formatting field \"{}\" is not supported", keyword.spelling)
+                }
                 (Field::ZoneName, _) => match self.zone.map(|(zone, instant)| zone.get_abbreviation(instant))
                 {
                     Some(Some(name)) => keyword.write_name(&name, output),
@@ -324,8 +331,19 @@ impl ParsedFields {
         let build_error =
             || error!(InvalidDatetime, "invalid value {} for \"{}\"", quote_input(text), keyword.spelling);
         let (value, rest) = match (keyword.field, keyword.list_names()) {
-            (Field::ZoneName | Field::ZoneOffset, _) => {
-                bail!(Unsupported, "formatting field \"{}\" is only supported in to_char", keyword.spelling)
+            (
+                Field::ZoneName
+                | Field::ZoneOffset
+                | Field::Century
+                | Field::WeekOfMonth
+                | Field::Unsupported,
+                _,
+            ) => {
+                bail!(
+                    Unsupported,
+                    "formatting field \"{}\" is not supported in to_date or to_timestamp",
+                    keyword.spelling
+                )
             }
             (field, []) => {
                 self.is_zone_negative |= field == Field::ZoneHour && text.starts_with('-');

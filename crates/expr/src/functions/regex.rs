@@ -114,10 +114,15 @@ fn compile_pattern(pattern: &str, flags: &str) -> Result<Regex> {
     }
     let get_last_flag = |choices: &str| flags.chars().rfind(|flag| choices.contains(*flag));
     let newline_flag = get_last_flag("mnpsw").unwrap_or('s');
-    let translated = if flags.contains('q') { regex::escape(pattern) } else { translate_pattern(pattern)? };
+    let dot_matches_newline = "sw".contains(newline_flag);
+    let translated = if flags.contains('q') {
+        regex::escape(pattern)
+    } else {
+        translate_pattern(pattern, dot_matches_newline)?
+    };
     let result = RegexBuilder::new(&translated)
         .case_insensitive(get_last_flag("ci") == Some('i'))
-        .dot_matches_new_line("sw".contains(newline_flag))
+        .dot_matches_new_line(dot_matches_newline)
         .multi_line("mnw".contains(newline_flag))
         .ignore_whitespace(flags.contains('x'))
         .size_limit(MAX_PROGRAM_BYTES)
@@ -158,7 +163,8 @@ fn translate_escape(symbol: char) -> Result<Option<&'static str>> {
     }))
 }
 
-fn translate_pattern(pattern: &str) -> Result<String> {
+/// A negated bracket matches a newline only if the dot does.
+fn translate_pattern(pattern: &str, dot_matches_newline: bool) -> Result<String> {
     let mut translated = String::new();
     let (mut symbols, mut group_count) = (pattern.chars(), 0);
     let mut bracket_start = None;
@@ -174,7 +180,23 @@ fn translate_pattern(pattern: &str) -> Result<String> {
             },
             ('[', None) => {
                 translated.push('[');
-                bracket_start = Some(translated.len() + usize::from(rest.starts_with('^')));
+                if rest.starts_with('^') {
+                    translated.extend(symbols.next());
+                    translated.push_str(if dot_matches_newline { "" } else { r"\n" });
+                }
+                bracket_start = Some(translated.len());
+            }
+            ('[', Some(_)) if rest.starts_with(['.', '=']) => {
+                bail!(
+                    Unsupported,
+                    "collating elements and equivalence classes in regular expressions are not supported"
+                )
+            }
+            // The `regex` crate takes `--` for a set difference.
+            ('-', Some(start))
+                if translated.len() == start || translated.ends_with('-') && !translated.ends_with(r"\-") =>
+            {
+                translated.push_str(r"\-")
             }
             ('[', Some(_)) if rest.starts_with(':') && rest.contains(":]") => {
                 let (name, after) = rest.split_once(":]").unwrap_or_default();

@@ -215,6 +215,11 @@ fn find_part<'a>(row: &Row<'a>) -> Result<Option<&'a str>> {
     Ok((index >= 0).then(|| &rest[..find_text(rest, delimiter).unwrap_or(rest.len())]))
 }
 
+/// Returns the length of what [`write_literal`] writes.
+fn count_literal_characters(text: &str) -> i64 {
+    count_characters(text) + 2 + i64::from(text.contains('\\')) + text.matches(['\'', '\\']).count() as i64
+}
+
 fn write_literal(text: &str, output: &mut TextWriter) -> Result<()> {
     output.push_str(if text.contains('\\') { "E'" } else { "'" })?;
     for character in text.chars() {
@@ -251,7 +256,12 @@ fn format_arguments(row: &Row, output: &mut TextWriter) -> Result<()> {
         }
         let text = (!row.is_null(argument)).then(|| row.get_text(argument));
         let width = width.parse::<i32>().unwrap_or(0);
-        let padding_count = (i64::from(width).abs() - count_characters(text.unwrap_or(""))).max(0) as usize;
+        let length = match (kind, text) {
+            ('L', Some(text)) => count_literal_characters(text),
+            ('L', None) => "NULL".len() as i64,
+            _ => count_characters(text.unwrap_or("")),
+        };
+        let padding_count = (i64::from(width).abs() - length).max(0) as usize;
         output.push_repeated(" ", if width > 0 { padding_count } else { 0 })?;
         match (kind, text) {
             ('L', Some(text)) => write_literal(text, output),

@@ -22,7 +22,7 @@ const MAX_INLINED_VALUES: usize = 1 << 20;
 
 impl Binder<'_> {
     /// Binds `exprs`, which read no input, and returns them with the single row that they apply to.
-    fn bind_row(&mut self, exprs: &[logical::Expr]) -> Result<(Vec<Expr>, Relation)> {
+    pub(super) fn bind_row(&mut self, exprs: &[logical::Expr]) -> Result<(Vec<Expr>, Relation)> {
         let scope = Scope { schema: Arc::new(DFSchema::empty()), columns: vec![] };
         let mut relation = Relation::build_values(vec![], vec![vec![]]);
         Ok((self.bind_exprs(exprs, &scope, &mut relation)?, relation))

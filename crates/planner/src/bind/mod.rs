@@ -4,6 +4,7 @@ mod aggregate;
 mod constant;
 mod decorrelate;
 mod expression;
+mod frame;
 mod grouping;
 mod join;
 mod ordered;
@@ -36,6 +37,7 @@ pub fn bind_query(state: &SessionState, runtime: &Handle, plan: &LogicalPlan) ->
     let mut binder = Binder {
         state,
         runtime,
+        time_zone: crate::scalar::get_time_zone(state.config_options()),
         types: ColumnTypes::default(),
         shared: vec![],
         outer_scopes: vec![],
@@ -82,6 +84,8 @@ type PlanIdentity = (Arc<LogicalPlan>, Vec<usize>);
 struct Binder<'a> {
     state: &'a SessionState,
     runtime: &'a Handle,
+    /// The session's, as [`plimsoll_expr::Binder`] takes it.
+    time_zone: String,
     types: ColumnTypes,
     shared: Vec<Relation>,
     /// The scopes of the enclosing queries, innermost last.

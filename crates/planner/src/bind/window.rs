@@ -1,17 +1,16 @@
 //! Window functions, and the clauses that are expressed with `row_number`.
 
 use arrow::datatypes::DataType;
-use datafusion::common::ScalarValue;
+
 use datafusion::logical_expr::expr::{NullTreatment, WindowFunctionParams};
-use datafusion::logical_expr::{
-    self as logical, DistinctOn, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition,
-};
+use datafusion::logical_expr::{self as logical, DistinctOn, WindowFunctionDefinition};
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::{Aggregate, SortKey};
 use plimsoll_protocol::window::{Frame, FrameBound, WindowFunction, WindowSpec};
 use plimsoll_protocol::{Result, bail};
 
 use super::aggregate::{compose_aggregate, get_distinct_argument, ignores_duplicates};
+use super::frame::split_range_offsets;
 use super::{Binder, Bound, Scope};
 use crate::expression::{build_bigint, build_cast, build_conditional, build_predicate};
 use crate::relation::{ColumnId, ColumnTypes, Operator, Relation};
@@ -147,14 +146,16 @@ impl Binder<'_> {
             let logical::Expr::WindowFunction(call) = expr.clone().unalias_nested().data else {
                 bail!(Unsupported, "{expr} is not supported as a window function");
             };
-            let key = (call.params.partition_by.clone(), call.params.order_by.clone());
+            let (order_by, range_offsets) = split_range_offsets(&call.params.order_by);
+            let key = (call.params.partition_by.clone(), order_by.to_vec());
             if !key_columns.contains_key(&key) {
                 let partition_keys = self.bind_columns(&key.0, &scope, &mut relation)?;
                 key_columns
                     .insert(key.clone(), (partition_keys, self.bind_order(&key.1, &scope, &mut relation)?));
             }
             let (partition_keys, order_keys) = key_columns[&key].clone();
-            let frame = self.bind_frame(&call.params.window_frame, &order_keys, &mut relation)?;
+            let frame =
+                self.bind_frame(&call.params.window_frame, range_offsets, &order_keys, &mut relation)?;
             let window = Window::new(partition_keys, order_keys).merge_into(&mut windows);
             let result_type = get_engine_type(field.data_type())?;
             let (name, input) = (call.fun.name(), &mut relation);
@@ -266,62 +267,6 @@ impl Binder<'_> {
             _ => bail!(Unsupported, "window function {name} is not supported"),
         })
     }
-
-    fn bind_frame(&mut self, frame: &WindowFrame, order: &[SortKey], input: &mut Relation) -> Result<Frame> {
-        let mut bind_bound = |bound: &WindowFrameBound| {
-            let (offset, sign) = match bound {
-                WindowFrameBound::CurrentRow if frame.units == WindowFrameUnits::Rows => {
-                    return Ok(FrameBound::Rows(0));
-                }
-                WindowFrameBound::CurrentRow => return Ok(FrameBound::Groups(0)),
-                WindowFrameBound::Preceding(offset) => (offset, -1),
-                WindowFrameBound::Following(offset) => (offset, 1),
-            };
-            // A larger count is beyond every partition, and keeps the operator's arithmetic from overflowing.
-            let get_count = |count: u64| count.min(1 << 60) as i64 * sign;
-            match (frame.units, offset) {
-                _ if offset.is_null() => Ok(FrameBound::Unbounded),
-                (WindowFrameUnits::Rows, &ScalarValue::UInt64(Some(count))) => {
-                    Ok(FrameBound::Rows(get_count(count)))
-                }
-                (WindowFrameUnits::Groups, &ScalarValue::UInt64(Some(count))) => {
-                    Ok(FrameBound::Groups(get_count(count)))
-                }
-                _ => self.bind_range_bound(offset, sign < 0, order, input),
-            }
-        };
-        Ok(Frame { start: bind_bound(&frame.start_bound)?, end: bind_bound(&frame.end_bound)? })
-    }
-
-    fn bind_range_bound(
-        &mut self,
-        offset: &ScalarValue,
-        is_preceding: bool,
-        order: &[SortKey],
-        input: &mut Relation,
-    ) -> Result<FrameBound> {
-        let [key] = order else {
-            bail!(Syntax, "RANGE with an offset requires exactly one ORDER BY expression")
-        };
-        let offset =
-            crate::scalar::lower_expr(&logical::lit(offset.clone()), &datafusion::common::DFSchema::empty())?;
-        // The bound may lie outside the range of the key's own type.
-        let wide_type = match (&self.types[key.column], get_digits(&self.types[key.column])) {
-            (DataType::Int16 | DataType::Int32, _) => DataType::Int64,
-            (_, Some((_, scale))) => DataType::Decimal128(38, scale as i8),
-            (data_type, None) => data_type.clone(),
-        };
-        let time_zone = self.state.config_options().execution.time_zone.as_deref().unwrap_or("UTC");
-        let binder = plimsoll_expr::Binder { input_types: &self.types, time_zone };
-        let wide_key = binder.cast(Expr::Column(key.column), &wide_type)?;
-        let bound = binder.bind_call(
-            if is_preceding == key.is_descending { "+" } else { "-" },
-            vec![wide_key.clone(), offset],
-        )?;
-        let wide_key = binder.cast(wide_key, &bound.get_type(&self.types))?;
-        let columns = self.types.compute_columns(input, vec![wide_key, bound]);
-        Ok(FrameBound::Value { key_column: columns[0], bound_column: columns[1] })
-    }
 }
 
 /// Converts the default of `lag` or `lead` to the type of `column`, unless that would round it.
@@ -330,6 +275,7 @@ fn convert_default(default: &Expr, column: ColumnId, name: &str, types: &ColumnT
     let get_scale = |data_type: &DataType| get_digits(data_type).map_or(i32::MAX, |(_, scale)| scale);
     if source.is_numeric() && get_scale(&source) > get_scale(target)
         || source.is_temporal() && source != *target
+        || (&source, target) == (&DataType::Float64, &DataType::Float32)
     {
         bail!(
             Unsupported,

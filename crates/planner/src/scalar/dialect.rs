@@ -75,12 +75,19 @@ impl Dialect for SqlDialect {
             return Some(Err(ParserError::RecursionLimitExceeded));
         };
         self.remaining_operand_count.set(remaining_count);
-        // A sign binds more tightly than `^`.
-        if parser.consume_token(&Token::Minus) {
-            let operand = parser.parse_subexpr(self.prec_value(Precedence::AtTz));
-            return Some(
-                operand.map(|operand| Expr::UnaryOp { op: UnaryOperator::Minus, expr: Box::new(operand) }),
-            );
+        // A sign binds more tightly than `^`, and any other prefix operator less tightly than `+`.
+        let prefix = match parser.peek_token_ref().token {
+            Token::Minus => Some((UnaryOperator::Minus, Precedence::AtTz)),
+            Token::Tilde => Some((UnaryOperator::BitwiseNot, Precedence::PgOther)),
+            Token::AtSign => Some((UnaryOperator::PGAbs, Precedence::PgOther)),
+            Token::PGSquareRoot => Some((UnaryOperator::PGSquareRoot, Precedence::PgOther)),
+            Token::PGCubeRoot => Some((UnaryOperator::PGCubeRoot, Precedence::PgOther)),
+            _ => None,
+        };
+        if let Some((operator, precedence)) = prefix {
+            parser.advance_token();
+            let operand = parser.parse_subexpr(self.prec_value(precedence));
+            return Some(operand.map(|operand| Expr::UnaryOp { op: operator, expr: Box::new(operand) }));
         }
         let get_keyword = |index| match &parser.peek_nth_token_ref(index).token {
             Token::Word(word) => Some(word.keyword),

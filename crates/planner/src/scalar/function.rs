@@ -21,6 +21,9 @@ use super::series::SeriesArgument;
 use super::wrap_error;
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 
+/// Carries the offsets of a RANGE frame, in order, through DataFusion. It is never evaluated.
+pub const RANGE_OFFSETS: &str = "range offsets";
+
 /// The operations that only [`super::rewrite_statement`] and the operator conversion call.
 const SYNTAX_NAMES: &[&str] = &[
     "and",
@@ -37,6 +40,7 @@ const SYNTAX_NAMES: &[&str] = &[
     "numeric",
     "overlaps",
     "simple case",
+    RANGE_OFFSETS,
 ];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -72,6 +76,7 @@ impl SqlFunction {
         let binder = Binder { input_types, time_zone: &self.time_zone };
         match (self.name.as_str(), arguments.as_slice()) {
             ("now", []) => Ok(Expr::Literal(Scalar::Null, plimsoll_expr::build_timestamptz_type())),
+            (RANGE_OFFSETS, _) => Ok(Expr::Literal(Scalar::Null, DataType::Boolean)),
             ("numeric", [_]) => binder.cast_to_numeric(arguments.remove(0)),
             ("cast", [_, Expr::Literal(Scalar::Text(type_name), _)]) => {
                 let target = type_name

@@ -87,10 +87,7 @@ fn type_integer(expr: &mut Expr) {
 
 /// Gives the entries of a VALUES column PostgreSQL's common type, by making each share a CASE with *models*:
 /// a NULL of each type that an entry is cast to and, for a quoted literal, another entry.
-fn type_column(entries: Vec<&mut Expr>) {
-    let is_quoted = |entry: &Expr| {
-        matches!(entry, Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(_), .. }))
-    };
+pub(super) fn type_column(entries: Vec<&mut Expr>) {
     let is_model = |entry: &&&mut Expr| {
         !is_quoted(entry) && ***entry != build_null() && entry.to_string().len() <= MAX_MODEL_BYTES
     };
@@ -118,4 +115,8 @@ fn get_cast_type(expr: &Expr) -> Option<Expr> {
     get_function_name(&function.name)
         .filter(|name| name == "cast")
         .and_then(|_| list_arguments(function)?.pop())
+}
+
+pub(super) fn is_quoted(expr: &Expr) -> bool {
+    matches!(expr, Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(_), .. }))
 }

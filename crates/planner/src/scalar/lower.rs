@@ -38,7 +38,7 @@ fn convert_literal(value: &ScalarValue) -> Result<Expr> {
 
 /// Converts a literal argument. As in PostgreSQL, a small integer is an `integer`, and a quoted string has
 /// no type yet.
-pub(super) fn convert_argument(value: &ScalarValue) -> Result<Expr> {
+pub fn convert_argument(value: &ScalarValue) -> Result<Expr> {
     match value {
         ScalarValue::Utf8(text) => {
             Ok(Expr::Literal(text.clone().map_or(Scalar::Null, Scalar::Text), DataType::Utf8))

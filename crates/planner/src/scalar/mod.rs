@@ -23,10 +23,11 @@ use std::sync::Arc;
 use datafusion::common::DataFusionError;
 use datafusion::execution::SessionStateBuilder;
 pub use dialect::SqlDialect;
-pub use lower::lower_expr;
+pub use function::RANGE_OFFSETS;
+pub use lower::{convert_argument, lower_expr};
 pub use plimsoll_expr::get_engine_type;
-pub use resolve::resolve_types;
-pub use syntax::{list_arguments, rewrite_statement};
+pub use resolve::{get_time_zone, resolve_types};
+pub use syntax::{build_call, list_arguments, rewrite_statement};
 
 /// Replaces DataFusion's scalar functions, operators and literal rules.
 pub fn configure(mut builder: SessionStateBuilder) -> SessionStateBuilder {

@@ -15,7 +15,7 @@ use datafusion::logical_expr::expr::{InSubquery, ScalarFunction, SetComparison};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, Projection, ScalarUDF, Subquery, Union, lit,
+    Distinct, Expr, ExprSchemable, LogicalPlan, Projection, ScalarUDF, Subquery, Union, lit,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
@@ -43,7 +43,7 @@ pub fn resolve_types(state: &SessionState, plan: LogicalPlan) -> Result<LogicalP
 }
 
 /// A session's offset is east of UTC, and its `CET` is the zone and not the abbreviation.
-pub(super) fn get_time_zone(options: &ConfigOptions) -> String {
+pub fn get_time_zone(options: &ConfigOptions) -> String {
     let name = options.execution.time_zone.as_deref().unwrap_or("UTC");
     match name.split_at_checked(1) {
         Some(("+", offset)) => format!("-{offset}"),
@@ -84,8 +84,16 @@ impl Resolver {
             // Only these two set operations join with NULLs equal.
             LogicalPlan::Join(mut join) if join.null_equality == NullEquality::NullEqualsNull => {
                 let construct = if join.join_type == JoinType::LeftSemi { "INTERSECT" } else { "EXCEPT" };
-                let mut inputs = self.unify_inputs(vec![join.left, join.right], construct)?;
+                // Duplicates are removed after the conversion, which can make different values equal.
+                let (left, is_distinct) = match &*join.left {
+                    LogicalPlan::Distinct(Distinct::All(input)) => (input.clone(), true),
+                    _ => (join.left, false),
+                };
+                let mut inputs = self.unify_inputs(vec![left, join.right], construct)?;
                 (join.right, join.left) = (inputs.remove(1), inputs.remove(0));
+                if is_distinct {
+                    join.left = Arc::new(LogicalPlan::Distinct(Distinct::All(join.left)));
+                }
                 LogicalPlan::Join(join).recompute_schema()
             }
             node => self.resolve_expressions(node, outer_schemas),

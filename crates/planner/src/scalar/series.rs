@@ -1,6 +1,6 @@
 //! The arguments of `generate_series`, which DataFusion folds to literals and accepts in only a few types.
 
-use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
+use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{Result, internal_err};
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
@@ -8,6 +8,8 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::sqlparser::ast::{FunctionArg, FunctionArgExpr, TableFactor};
 
+use super::literals::{is_quoted, type_column};
+use super::sql_types::build_named_cast;
 use super::syntax::{build_call, get_function_name};
 
 const NAME: &str = "series argument";
@@ -16,11 +18,19 @@ pub(super) fn wrap_series_arguments(factor: &mut TableFactor) {
     if let TableFactor::Table { name, args: Some(arguments), .. } = factor
         && get_function_name(name).is_some_and(|name| name == "generate_series")
     {
-        for argument in &mut arguments.args {
-            if let FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) = argument {
-                *expr = build_call(NAME, [expr.clone()]);
+        let exprs = arguments.args.iter_mut().filter_map(|argument| match argument {
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+            _ => None,
+        });
+        let mut exprs: Vec<_> = exprs.collect();
+        // A quoted bound has the type of the other bound, and a quoted step is an interval.
+        if let [start, end, step @ ..] = &mut exprs[..] {
+            type_column(vec![start, end]);
+            for step in step.iter_mut().filter(|step| is_quoted(step)) {
+                **step = build_named_cast(step.clone(), "Interval(MonthDayNano)");
             }
         }
+        exprs.into_iter().for_each(|expr| *expr = build_call(NAME, [expr.clone()]));
     }
 }
 
@@ -43,7 +53,7 @@ fn get_series_type(data_type: &DataType, time_zone: &str) -> DataType {
         DataType::Timestamp(_, zone) => {
             DataType::Timestamp(TimeUnit::Nanosecond, zone.as_ref().map(|_| time_zone.into()))
         }
-        DataType::Utf8 => DataType::Interval(IntervalUnit::MonthDayNano),
+
         other => other.clone(),
     }
 }

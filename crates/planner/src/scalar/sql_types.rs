@@ -133,7 +133,9 @@ fn convert_type(sql_type: &SqlType) -> Result<DataType> {
         }
         SqlType::Timestamp(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => TIMESTAMP,
         SqlType::Timestamp(..) => build_timestamptz_type(),
-        SqlType::Interval { fields: None, .. } => DataType::Interval(IntervalUnit::MonthDayNano),
+        SqlType::Interval { fields: None, precision: None | Some(6..) } => {
+            DataType::Interval(IntervalUnit::MonthDayNano)
+        }
         SqlType::Custom(name, _) => match name.to_string().to_lowercase().trim_start_matches("pg_catalog.") {
             "text" | "varchar" | "bpchar" | "name" => DataType::Utf8View,
             "bool" => DataType::Boolean,

@@ -4,12 +4,12 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, CastKind, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, Ident, ObjectName, Query, Statement, Subscript, TableFactor, TrimWhereField,
-    UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut,
+    FunctionArguments, Ident, LimitClause, ObjectName, Query, Statement, Subscript, TableFactor,
+    TrimWhereField, UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut,
 };
 use plimsoll_protocol::{Error, Result, bail, error};
 
-use super::literals::{rewrite_interval, rewrite_number, type_output_literals};
+use super::literals::{is_quoted, rewrite_interval, rewrite_number, type_output_literals};
 use super::row_comparison::{rewrite_comparison, test_distinctness, test_fields};
 use super::series::wrap_series_arguments;
 use super::sql_types::{build_cast, build_named_cast};
@@ -44,11 +44,17 @@ impl VisitorMut for Rewriter {
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
         type_output_literals(&mut query.body);
+        if let Some(LimitClause::LimitOffset { limit, offset, .. }) = &mut query.limit_clause {
+            let counts = limit.iter_mut().chain(offset.iter_mut().map(|offset| &mut offset.value));
+            counts
+                .filter(|count| is_quoted(count))
+                .for_each(|count| *count = build_named_cast(count.clone(), "Int64"));
+        }
         ControlFlow::Continue(())
     }
 }
 
-pub(super) fn build_call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
+pub fn build_call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
     let args =
         arguments.into_iter().map(|argument| FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))).collect();
     Expr::Function(Function {
@@ -103,6 +109,14 @@ fn rewrite_expr(expr: Expr) -> Result<Expr> {
             format: None,
         } => build_cast(*expr, data_type)?,
         Expr::TypedString(literal) => build_cast(Expr::Value(literal.value), literal.data_type)?,
+        Expr::Value(ValueWithSpan { value: Value::HexStringLiteral(_), .. }) => {
+            bail!(Unsupported, "bit strings are not supported; write bytes as '\\x1f'::bytea")
+        }
+        Expr::Interval(interval)
+            if interval.leading_precision.or(interval.fractional_seconds_precision).is_some() =>
+        {
+            bail!(Unsupported, "a precision in an interval literal is not supported")
+        }
         Expr::Interval(interval) => rewrite_interval(interval),
         Expr::AtTimeZone { timestamp, time_zone } => build_call("timezone", [*time_zone, *timestamp]),
         Expr::Extract { field, expr, .. } => {

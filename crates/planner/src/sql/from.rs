@@ -1,9 +1,11 @@
 //! The columns of a FROM clause. USING and NATURAL become ON, because DataFusion takes a merged column from
 //! whichever side comes first, even where an outer join has set it to NULL.
 
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, Expr, JoinConstraint, JoinOperator, TableFactor,
 };
+use plimsoll_expr::{get_common_type, get_engine_type, get_type_name};
 use plimsoll_protocol::{Result, bail};
 
 use super::rewrite::Rewriter;
@@ -13,6 +15,7 @@ use super::syntax::{build_binary, fill_expr, normalize_name, quote_name};
 pub struct InputColumn {
     pub name: String,
     pub value: Expr,
+    data_type: DataType,
 }
 
 #[derive(Default)]
@@ -118,12 +121,19 @@ fn resolve_factor(rewriter: &Rewriter, factor: &mut TableFactor) -> Result<Input
     let Some(qualifier) = get_qualifier(factor) else {
         bail!(Unsupported, "{factor} is not supported in a FROM clause that has USING or NATURAL");
     };
-    let build_column = |name: String| InputColumn {
-        value: Expr::CompoundIdentifier(vec![quote_name(&qualifier), quote_name(&name)]),
-        name,
+    let build_column = |field: &FieldRef| InputColumn {
+        name: field.name().clone(),
+        value: Expr::CompoundIdentifier(vec![quote_name(&qualifier), quote_name(field.name())]),
+        data_type: field.data_type().clone(),
     };
-    let visible: Vec<_> = rewriter.list_column_names(factor)?.into_iter().map(build_column).collect();
+    let visible: Vec<_> = rewriter.list_fields(factor)?.iter().map(build_column).collect();
     Ok(InputColumns { relations: vec![(qualifier, visible.clone())], visible, merged_names: vec![] })
+}
+
+/// Types of one class give the same values in every expression, so a merged column can stay a plain column.
+fn get_type_class(data_type: &DataType) -> Option<&'static str> {
+    let data_type = get_engine_type(data_type).ok()?;
+    Some(if data_type.is_integer() { "integer" } else { get_type_name(&data_type) })
 }
 
 fn resolve_join(
@@ -131,10 +141,11 @@ fn resolve_join(
     mut right: InputColumns,
     operator: &mut JoinOperator,
 ) -> Result<InputColumns> {
-    let template = match operator {
-        JoinOperator::FullOuter(_) => "coalesce($1, $2)",
-        JoinOperator::Right(_) | JoinOperator::RightOuter(_) => "$2",
-        _ => "$1",
+    // The second template gives the chosen side the common type of both.
+    let templates = match operator {
+        JoinOperator::FullOuter(_) => ["coalesce($1, $2)"; 2],
+        JoinOperator::Right(_) | JoinOperator::RightOuter(_) => ["$2", "CASE WHEN true THEN $2 ELSE $1 END"],
+        _ => ["$1", "CASE WHEN true THEN $1 ELSE $2 END"],
     };
     let mut constraint = get_constraint(operator);
     let names: Option<Vec<String>> = match constraint.as_deref() {
@@ -158,8 +169,16 @@ fn resolve_join(
         let (Some(left_index), Some(right_index)) = (left.find_unique(name), right.find_unique(name)) else {
             bail!(UndefinedColumn, "column \"{name}\" of USING or NATURAL must be in each side exactly once");
         };
-        let values = [left.visible.remove(left_index).value, right.visible.remove(right_index).value];
-        joined.visible.push(InputColumn { name: name.clone(), value: fill_expr(template, &values)? });
+        let sides = [left.visible.remove(left_index), right.visible.remove(right_index)];
+        let [left_type, right_type] = sides.each_ref().map(|side| &side.data_type);
+        let data_type = get_common_type(left_type, right_type).unwrap_or(DataType::Null);
+        let template = templates[usize::from(get_type_class(left_type) != get_type_class(right_type))];
+        let values = sides.map(|side| side.value);
+        joined.visible.push(InputColumn {
+            name: name.clone(),
+            value: fill_expr(template, &values)?,
+            data_type,
+        });
         joined.merged_names.push(name.clone());
         condition = build_binary(condition, BinaryOperator::And, fill_expr("$1 = $2", &values)?);
     }

@@ -41,7 +41,13 @@ pub fn resolve_positions(select: &mut ast::Select, order_by: &mut Option<ast::Or
     let sort_exprs = sort_exprs.map(|key| &mut key.expr);
     match &mut select.distinct {
         Some(Distinct::On(keys)) => {
-            keys.iter_mut().chain(sort_exprs).try_for_each(|expr| resolve_position(expr, items))?
+            let mut sort_exprs: Vec<_> = sort_exprs.collect();
+            keys.iter_mut()
+                .chain(sort_exprs.iter_mut().map(|expr| &mut **expr))
+                .try_for_each(|expr| resolve_position(expr, items))?;
+            // DataFusion needs the keys in the order of ORDER BY.
+            keys.sort_by_key(|key| sort_exprs.iter().position(|expr| *expr == key).unwrap_or(usize::MAX));
+            keys.dedup();
         }
         // After DISTINCT, only the outputs are left to sort by.
         Some(Distinct::Distinct) => {

@@ -4,6 +4,7 @@
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
+use arrow::datatypes::Fields;
 use datafusion::execution::SessionState;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{self, SetExpr, TableFactor, VisitMut, VisitorMut};
@@ -11,8 +12,8 @@ use plimsoll_protocol::{Error, Result};
 use tokio::runtime::Handle;
 
 use super::syntax::{build_alias, build_select_all, convert_to_flow, normalize_name, quote_name};
-use super::{clauses, outputs, set_functions, subqueries, windows};
-use crate::convert_error;
+use super::{clauses, outputs, set_functions, subqueries};
+use crate::{convert_error, scalar};
 
 const SERIES_NAME: &str = "generate_series";
 
@@ -23,13 +24,7 @@ pub fn rewrite_statement(
 ) -> Result<()> {
     let mut rewriter = Rewriter { state, runtime, scopes: vec![], generated_name_count: 0, copied_bytes: 0 };
     statement.visit(&mut rewriter).break_value().map_or(Ok(()), Err)?;
-    rewrite_scalars(statement)
-}
-
-fn rewrite_scalars(statement: &mut ast::Statement) -> Result<()> {
-    crate::scalar::rewrite_statement(statement)?;
-    windows::restore_interval_offsets(statement);
-    Ok(())
+    scalar::rewrite_statement(statement)
 }
 
 /// What is taken out of a query while its body is visited.
@@ -72,8 +67,8 @@ impl Rewriter<'_> {
         self.scopes.iter().flat_map(|scope| &scope.with).flat_map(|with| &with.cte_tables)
     }
 
-    /// Returns the names of the columns of `factor`. Fails if it reads an outer query.
-    pub fn list_column_names(&self, factor: &TableFactor) -> Result<Vec<String>> {
+    /// Returns the columns of `factor`. Fails if it reads an outer query.
+    pub fn list_fields(&self, factor: &TableFactor) -> Result<Fields> {
         let mut query = build_select_all(factor.clone())?;
         query.with = self
             .scopes
@@ -84,10 +79,10 @@ impl Rewriter<'_> {
             with.cte_tables = self.list_ctes().cloned().collect();
         }
         let mut statement = ast::Statement::Query(Box::new(query));
-        rewrite_scalars(&mut statement)?;
+        scalar::rewrite_statement(&mut statement)?;
         let planning = self.state.statement_to_plan(Statement::Statement(Box::new(statement)));
         let plan = self.runtime.block_on(planning).map_err(convert_error)?;
-        Ok(plan.schema().fields().iter().map(|field| field.name().clone()).collect())
+        Ok(plan.schema().fields().clone())
     }
 
     /// DataFusion requires an alias for every column, or for none.
@@ -97,9 +92,10 @@ impl Rewriter<'_> {
         else {
             return;
         };
-        let names = self.list_column_names(factor).unwrap_or_default().into_iter().skip(aliases.len());
+        let fields = self.list_fields(factor).unwrap_or_default();
+        let names = fields.iter().skip(aliases.len()).map(|field| field.name());
         aliases
-            .extend(names.map(|name| ast::TableAliasColumnDef { name: quote_name(&name), data_type: None }));
+            .extend(names.map(|name| ast::TableAliasColumnDef { name: quote_name(name), data_type: None }));
         get_column_aliases(factor).into_iter().for_each(|own| own.append(&mut aliases));
     }
 

@@ -1,9 +1,10 @@
 //! Window specifications.
 
-use datafusion::sql::sqlparser::ast::{self, Expr, NamedWindowExpr, Value, WindowType};
+use datafusion::sql::sqlparser::ast::{self, Expr, NamedWindowExpr, WindowType};
 use plimsoll_protocol::{Result, bail};
 
-use super::syntax::{normalize_name, visit_all_exprs, visit_own_exprs};
+use super::syntax::{build_number, normalize_name, visit_own_exprs};
+use crate::scalar::{RANGE_OFFSETS, build_call};
 
 /// DataFusion resolves `WINDOW` names only in the SELECT list, and ignores the name in `OVER (name ...)`.
 pub fn inline_named_windows(select: &mut ast::Select, order_by: &mut Option<ast::OrderBy>) -> Result<()> {
@@ -54,60 +55,36 @@ pub fn inline_named_windows(select: &mut ast::Select, order_by: &mut Option<ast:
     result
 }
 
-/// DataFusion accepts RANGE only for some types of key. Without offsets, it means the same as GROUPS.
-///
-/// An interval offset must stay a literal, so it is a string until [`restore_interval_offsets`].
+/// Turns RANGE into GROUPS, which means the same without offsets. DataFusion would round an offset to the key's
+/// type, or read it by Arrow's rules, so the offsets move to a last sort key: a call of [`RANGE_OFFSETS`].
 fn rewrite_frame(mut spec: ast::WindowSpec) -> ast::WindowSpec {
     if spec.order_by.is_empty() {
         return spec;
     }
     let frame = spec.window_frame.get_or_insert_default();
-    if frame.units == ast::WindowFrameUnits::Range && list_offsets(frame).next().is_none() {
-        frame.units = ast::WindowFrameUnits::Groups;
+    if frame.units != ast::WindowFrameUnits::Range {
+        return spec;
     }
-    for offset in list_offsets(frame) {
-        let (value, unit) = match &**offset {
-            Expr::Interval(ast::Interval { value, leading_field, last_field: None, .. }) => {
-                (value, leading_field.as_ref())
-            }
-            Expr::Cast { expr, data_type: ast::DataType::Interval { fields: None, .. }, .. } => (expr, None),
-            _ => continue,
-        };
-        if let Expr::Value(literal) = &**value
-            && let Value::SingleQuotedString(text) = &literal.value
-        {
-            let text = unit.map_or(text.clone(), |unit| format!("{text} {unit}"));
-            **offset = Expr::value(Value::SingleQuotedString(text));
-        }
-    }
-    spec
-}
-
-fn list_offsets(frame: &mut ast::WindowFrame) -> impl Iterator<Item = &mut Box<Expr>> {
-    frame.end_bound.iter_mut().chain([&mut frame.start_bound]).filter_map(|bound| match bound {
+    frame.units = ast::WindowFrameUnits::Groups;
+    let bounds = [&mut frame.start_bound].into_iter().chain(&mut frame.end_bound);
+    let offsets = bounds.filter_map(|bound| match bound {
         ast::WindowFrameBound::Preceding(offset) | ast::WindowFrameBound::Following(offset) => {
             offset.as_mut()
         }
         ast::WindowFrameBound::CurrentRow => None,
-    })
-}
-
-/// Turns each frame offset that is a string into an INTERVAL literal.
-pub fn restore_interval_offsets(statement: &mut ast::Statement) {
-    visit_all_exprs(statement, |expr| {
-        if let Expr::Function(ast::Function { over: Some(WindowType::WindowSpec(spec)), .. }) = expr {
-            for offset in spec.window_frame.iter_mut().flat_map(list_offsets) {
-                if matches!(&**offset, Expr::Value(literal) if matches!(literal.value, Value::SingleQuotedString(_)))
-                {
-                    **offset = Expr::Interval(ast::Interval {
-                        value: offset.clone(),
-                        leading_field: None,
-                        leading_precision: None,
-                        last_field: None,
-                        fractional_seconds_precision: None,
-                    });
-                }
-            }
-        }
     });
+    let take_offset = |offset: &mut Box<Expr>| match std::mem::replace(&mut **offset, build_number(1)) {
+        // The parser takes any quoted offset for an interval, but its type depends on the key's.
+        Expr::Interval(ast::Interval { value, leading_field: None, .. }) => *value,
+        other => other,
+    };
+    let offsets: Vec<_> = offsets.map(take_offset).collect();
+    if !offsets.is_empty() {
+        spec.order_by.push(ast::OrderByExpr {
+            expr: build_call(RANGE_OFFSETS, offsets),
+            options: Default::default(),
+            with_fill: None,
+        });
+    }
+    spec
 }

@@ -1,0 +1,121 @@
+//! Window frames. The offset of a RANGE frame becomes a column that holds each row's bound.
+
+use arrow::datatypes::{DataType, IntervalUnit};
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{self as logical, SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits};
+use plimsoll_expr::{build_equality_key, evaluate_constant, is_deterministic};
+use plimsoll_protocol::expr::{Expr, Scalar};
+use plimsoll_protocol::plan::SortKey;
+use plimsoll_protocol::window::{Frame, FrameBound};
+use plimsoll_protocol::{Result, bail};
+
+use super::Binder;
+use crate::expression::collect_columns;
+use crate::relation::Relation;
+use crate::scalar::{RANGE_OFFSETS, convert_argument};
+use crate::simplify::{get_digits, simplify_expr};
+
+const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+/// A larger count is beyond every partition, and would overflow the operator's arithmetic.
+const MAX_OFFSET_COUNT: u64 = 1 << 60;
+
+/// Returns a window's own sort keys, and the offsets of its frame if that is a RANGE frame.
+pub fn split_range_offsets(order_by: &[SortExpr]) -> (&[SortExpr], &[logical::Expr]) {
+    match order_by {
+        [keys @ .., SortExpr { expr: logical::Expr::ScalarFunction(call), .. }]
+            if call.name() == RANGE_OFFSETS =>
+        {
+            (keys, &call.args)
+        }
+        _ => (order_by, &[]),
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_frame(
+        &mut self,
+        frame: &WindowFrame,
+        range_offsets: &[logical::Expr],
+        order: &[SortKey],
+        input: &mut Relation,
+    ) -> Result<Frame> {
+        let mut range_offsets = range_offsets.iter();
+        let mut bind_bound = |bound: &WindowFrameBound| {
+            let (offset, sign) = match bound {
+                WindowFrameBound::CurrentRow => (&ScalarValue::UInt64(Some(0)), 0),
+                _ if bound.is_unbounded() => return Ok(FrameBound::Unbounded),
+                WindowFrameBound::Preceding(offset) => (offset, -1),
+                WindowFrameBound::Following(offset) => (offset, 1),
+            };
+            if sign != 0
+                && let Some(offset) = range_offsets.next()
+            {
+                return self.bind_range_bound(offset, sign < 0, order, input);
+            }
+            let &ScalarValue::UInt64(Some(count)) = offset else {
+                bail!(Syntax, "RANGE with an offset requires exactly one ORDER BY expression")
+            };
+            let count = count.min(MAX_OFFSET_COUNT) as i64 * sign;
+            Ok(if frame.units == WindowFrameUnits::Rows {
+                FrameBound::Rows(count)
+            } else {
+                FrameBound::Groups(count)
+            })
+        };
+        Ok(Frame { start: bind_bound(&frame.start_bound)?, end: bind_bound(&frame.end_bound)? })
+    }
+
+    fn bind_range_bound(
+        &mut self,
+        offset: &logical::Expr,
+        is_preceding: bool,
+        order: &[SortKey],
+        input: &mut Relation,
+    ) -> Result<FrameBound> {
+        let [key] = order else {
+            bail!(Syntax, "RANGE with an offset requires exactly one ORDER BY expression")
+        };
+        let offset = self.bind_range_offset(offset, self.types[key.column].is_temporal())?;
+        // The bound may lie outside the range of the key's own type, and must not wrap around at midnight.
+        let wide_type = match (&self.types[key.column], get_digits(&self.types[key.column])) {
+            (DataType::Int16 | DataType::Int32, _) => DataType::Int64,
+            (DataType::Time64(_), _) => INTERVAL,
+            (_, Some((_, scale))) => DataType::Decimal128(38, scale as i8),
+            (data_type, None) => data_type.clone(),
+        };
+        let binder = self.create_scalar_binder();
+        let wide_key = binder.cast(Expr::Column(key.column), &wide_type)?;
+        let operator = if is_preceding == key.is_descending { "+" } else { "-" };
+        let bound = binder.bind_call(operator, vec![wide_key.clone(), offset])?;
+        let wide_key = binder.cast(wide_key, &bound.get_type(&self.types))?;
+        let exprs = [wide_key, bound].map(|expr| build_equality_key(expr, &self.types));
+        let columns = self.types.compute_columns(input, exprs.into());
+        Ok(FrameBound::Value { key_column: columns[0], bound_column: columns[1] })
+    }
+
+    /// A quoted literal is an interval if `is_temporal`, and otherwise a number.
+    fn bind_range_offset(&mut self, offset: &logical::Expr, is_temporal: bool) -> Result<Expr> {
+        let offset = match offset.as_literal().map(convert_argument).transpose()? {
+            Some(text @ Expr::Literal(_, DataType::Utf8)) if is_temporal => {
+                self.create_scalar_binder().cast(text, &INTERVAL)?
+            }
+            Some(text @ Expr::Literal(_, DataType::Utf8)) => {
+                self.create_scalar_binder().cast_to_numeric(text)?
+            }
+            _ => self.bind_row(std::slice::from_ref(offset))?.0.remove(0),
+        };
+        if !collect_columns([&offset]).is_empty() || !is_deterministic(&offset) {
+            bail!(Unsupported, "the offset of a RANGE frame must be a constant");
+        }
+        let binder = self.create_scalar_binder();
+        let zero = binder.bind_call("-", vec![offset.clone(); 2])?;
+        if evaluate_constant(&binder.bind_call(">=", vec![offset.clone(), zero])?)? != Scalar::Boolean(true) {
+            bail!(InvalidArgument, "the offset of a RANGE frame must not be negative or NULL");
+        }
+        Ok(simplify_expr(offset, &self.types))
+    }
+
+    fn create_scalar_binder(&self) -> plimsoll_expr::Binder<'_> {
+        plimsoll_expr::Binder { input_types: &self.types, time_zone: &self.time_zone }
+    }
+}
