@@ -32,7 +32,9 @@ def connect_clients(cluster: Cluster, data_directory: Path, cores: Collection[in
     connection, reference = cluster.connect(), connect_pinned_duckdb(data_directory, cores)
     psql = ["psql", cluster.get_conninfo(), "--no-psqlrc", "--no-align", "--tuples-only", "--command"]
     return {
-        "psql, with its start": lambda sql: subprocess.check_output([*psql, sql], stderr=subprocess.PIPE).count(b"\n"),
+        "psql, with its start": lambda sql: subprocess.check_output(
+            [*psql, sql], stderr=subprocess.PIPE
+        ).count(b"\n"),
         "psycopg, last row received": lambda sql: connection.execute(sql).rowcount,
         "psycopg, Python tuples": lambda sql: len(connection.execute(sql).fetchall()),
         "DuckDB, Python tuples": lambda sql: len(reference.execute(sql).fetchall()),
@@ -72,7 +74,13 @@ def main() -> None:
         print_table(
             ["client", *(f"{count:,} rows, s" for count in options.row_counts)],
             [
-                [name, *(time_client(client, options.table, count, options.repeats) for count in options.row_counts)]
+                [
+                    name,
+                    *(
+                        time_client(client, options.table, count, options.repeats)
+                        for count in options.row_counts
+                    ),
+                ]
                 for name, client in connect_clients(cluster, options.data, cores).items()
                 if options.clients in name
             ],

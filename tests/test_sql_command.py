@@ -6,12 +6,15 @@ import pty
 import re
 import select
 import subprocess
+import time
+from contextlib import contextmanager
 from datetime import UTC, date, datetime
 from decimal import Decimal
 
 import pyarrow.parquet as pq
 import pytest
 
+from harness.cluster import Cluster, ClusterConfig
 from harness.process import find_free_port, get_binary_path, run_plimsoll, wait_until
 from harness.workload import ENDLESS_SQL
 
@@ -75,14 +78,16 @@ def test_unreachable_coordinator_is_named():
     assert f"127.0.0.1:{port}" in run_plimsoll("sql", "--port", port, "SELECT 1", check=False).stderr
 
 
-def test_shell_has_history_progress_and_cancellation(freight_cluster, tmp_path):
+@contextmanager
+def open_shell(port, home_directory):
+    """Yield a function that types keys into `plimsoll sql`, and waits until it displays a pattern."""
     terminal, child_terminal = pty.openpty()
     shell = subprocess.Popen(
-        ["setsid", "--ctty", get_binary_path("plimsoll"), "sql", f"--port={freight_cluster.port}"],
+        ["setsid", "--ctty", get_binary_path("plimsoll"), "sql", f"--port={port}"],
         stdin=child_terminal,
         stdout=child_terminal,
         stderr=child_terminal,
-        env={**os.environ, "HOME": str(tmp_path), "TERM": "xterm"},
+        env={**os.environ, "HOME": str(home_directory), "TERM": "xterm"},
     )
 
     def type_and_expect(keys, pattern):
@@ -98,15 +103,48 @@ def test_shell_has_history_progress_and_cancellation(freight_cluster, tmp_path):
 
     try:
         type_and_expect("", "plimsoll> ")
-        type_and_expect("SELECT count(*)\r", "-> ")
-        type_and_expect("FROM routes;\r", "4000.*plimsoll> ")
-        type_and_expect("\x1b[A\r", "4000.*plimsoll> ")
-        type_and_expect(ENDLESS_SQL + ";\r", r"Running.*\d+%")
-        type_and_expect("\x03", "57014.*plimsoll> ")
+        yield type_and_expect
         os.write(terminal, b"\x04")
         assert shell.wait(60) == 0
     finally:
         shell.kill()
         os.close(terminal)
         os.close(child_terminal)
+
+
+def test_shell_has_history_progress_and_cancellation(freight_cluster, tmp_path):
+    with open_shell(freight_cluster.port, tmp_path) as type_and_expect:
+        type_and_expect("SELECT count(*)\r", "-> ")
+        type_and_expect("FROM routes;\r", "4000.*plimsoll> ")
+        type_and_expect("\x1b[A\r", "4000.*plimsoll> ")
+        type_and_expect(ENDLESS_SQL + ";\r", r"Running.*\d+%")
+        type_and_expect("\x03", "57014.*plimsoll> ")
     assert ENDLESS_SQL in (tmp_path / ".plimsoll_history").read_text()
+
+
+def test_shell_reconnects_after_a_restart(freight, tmp_path):
+    with (
+        Cluster(ClusterConfig(freight), tmp_path) as cluster,
+        open_shell(cluster.port, tmp_path) as type_and_expect,
+    ):
+        [coordinator] = cluster.coordinators
+        type_and_expect(ENDLESS_SQL + ";\r", r"Running.*\d+%")
+        coordinator.kill()
+        type_and_expect("", "Error.*plimsoll> ")
+        type_and_expect("SELECT 1;\r", "cannot connect.*plimsoll> ")
+        coordinator.start()
+        coordinator.wait_for_port(cluster.port)
+        type_and_expect("SELECT count(*) FROM routes;\r", "new session.*4000.*plimsoll> ")
+
+
+def test_statement_finishes_while_its_coordinator_shuts_down(freight, tmp_path):
+    config = ClusterConfig(freight, worker_count=1)
+    with Cluster(config, tmp_path) as cluster, open_shell(cluster.port, tmp_path) as type_and_expect:
+        [coordinator], [worker] = cluster.coordinators, cluster.workers
+        worker.pause()
+        type_and_expect("SELECT count(distance_km) FROM routes;\r", r"Queued.*\d+%")
+        coordinator.popen.terminate()
+        # The shell polls the progress several times on a connection that the coordinator has closed.
+        time.sleep(1)
+        worker.resume()
+        type_and_expect("", "4000.*1 row in.*plimsoll> ")

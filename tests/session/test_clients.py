@@ -74,6 +74,11 @@ def test_pandas_through_sqlalchemy(cluster):
     inspector = sqlalchemy.inspect(engine)
     assert inspector.get_schema_names() == ["information_schema", "public"]
     assert sorted(inspector.get_table_names()) == ["numbers", "shipments"]
+    assert inspector.get_view_names() == ["prices"]
+    assert "schemata" in inspector.get_view_names("information_schema")
+    columns = inspector.get_columns("schemata", "information_schema")
+    assert [column["name"] for column in columns] == ["catalog_name", "schema_name", "schema_owner"]
+    assert "pg_namespace" in inspector.get_view_definition("schemata", "information_schema")
     assert inspector.get_domains() == []
     assert inspector.get_view_definition("prices") == "SELECT price FROM shipments"
     table = sqlalchemy.Table("shipments", sqlalchemy.MetaData(), autoload_with=engine)

@@ -5,6 +5,8 @@ from decimal import Decimal
 
 import pytest
 
+from harness.session import raises_sqlstate
+
 LIST_RELATIONS = """SELECT c.relname FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
     WHERE n.nspname = 'public' AND c.relkind {kinds}"""
 FIND_TABLE = """SELECT c.oid FROM pg_catalog.pg_class c
@@ -112,3 +114,19 @@ def test_time_series_with_a_series_limit(fetch_rows, grain):
             GROUP BY id ORDER BY SUM(price) DESC LIMIT 2) AS series_limit ON id = id__
         WHERE {TIME_RANGE} GROUP BY {grain}, id LIMIT 100"""
     assert fetch_rows(sql) == [(datetime(2026, *TIME_GRAINS[grain], tzinfo=UTC), 1, Decimal("12.50"))]
+
+
+def test_browsing_information_schema(fetch_rows, connection):
+    connection.execute('set search_path = "information_schema"')
+    views = fetch_rows(LIST_RELATIONS.format(kinds="IN ('v', 'm')").replace("public", "information_schema"))
+    assert {("tables",), ("columns",)} < set(views)
+    [(oid,)] = fetch_rows(FIND_TABLE.replace("public", "information_schema").replace("shipments", "schemata"))
+    names = [column[0] for column in fetch_rows(LIST_COLUMNS.format(oid=oid))]
+    assert names == ["catalog_name", "schema_name", "schema_owner"]
+    assert fetch_rows("SELECT current_schema, table_name FROM tables ORDER BY 2") == [
+        ("information_schema", "numbers"),
+        ("information_schema", "shipments"),
+    ]
+    assert fetch_rows("WITH tables AS (SELECT id FROM shipments) SELECT count(id) FROM tables") == [(2,)]
+    with raises_sqlstate("3F000"):
+        connection.execute("CREATE VIEW names AS SELECT table_name FROM tables")
