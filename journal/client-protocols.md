@@ -24,5 +24,5 @@ that client was not run. arrow-flight's `FlightSqlService` has no `GetSchema` an
 the server implements `FlightService` itself.
 
 **Superset 6.1** needed no change to connect, browse, preview, chart at 14 time grains, filter and cancel, all driven
-through its REST API. Choosing the schema `information_schema` fails, because `search_path` accepts only `public`, and its
-cost estimate is empty.
+through its REST API. Choosing the schema `information_schema` failed until `search_path` accepted it and `pg_class` listed its
+views; that fix was checked with SQLAlchemy's inspector and the recorded statements, not with Superset itself. Superset's cost estimate is empty.
