@@ -62,3 +62,9 @@ def minio(tmp_path_factory):
     require_program("minio")
     with Minio(tmp_path_factory.mktemp("minio")) as server:
         yield server
+
+
+@pytest.fixture
+def connection(cluster):
+    with cluster.connect() as connection:
+        yield connection

@@ -8,6 +8,7 @@ import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from queue import Queue
 
 import psycopg
 import pytest
@@ -15,16 +16,8 @@ import pytest
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import REPOSITORY_ROOT, Process, get_binary_path, wait_until
 from harness.reference import assert_same_rows
+from harness.session import fetch_with_id, watch_query_ids
 from harness.workload import draw_query
-
-
-def collect_query_ids(connection):
-    """Return a list that receives the id of each query that the coordinator accepts on `connection`."""
-    query_ids = []
-    connection.add_notice_handler(
-        lambda notice: query_ids.append(notice.message_primary.removeprefix("query id: "))
-    )
-    return query_ids
 
 
 def test_json_log_has_one_record_for_each_query(freight, tmp_path):
@@ -32,7 +25,7 @@ def test_json_log_has_one_record_for_each_query(freight, tmp_path):
         ClusterConfig(data=freight, environment={"PLIMSOLL_LOG_FORMAT": "json"}), tmp_path
     ) as cluster:
         with cluster.connect("ada") as connection:
-            query_ids = collect_query_ids(connection)
+            query_ids = watch_query_ids(connection)
             connection.execute("SELECT sum(price) FROM parcels")
             with pytest.raises(psycopg.errors.DivisionByZero):
                 connection.execute("SELECT 1 / (route_id - 1) FROM routes")
@@ -42,7 +35,10 @@ def test_json_log_has_one_record_for_each_query(freight, tmp_path):
             for record in records
             if record.get("user_name") == "ada"
         ]
-        assert outcomes == [(query_ids[0], "finished", None), (query_ids[1], "failed", "22012")]
+        assert outcomes == [
+            (query_ids.get_nowait(), "finished", None),
+            (query_ids.get_nowait(), "failed", "22012"),
+        ]
         assert "registered" in [
             json.loads(line)["message"] for line in cluster.workers[0].read_log().splitlines()
         ]
@@ -76,16 +72,15 @@ def test_store_is_restored_from_a_copy_at_another_location(freight, freight_refe
         connection.execute("CREATE USER ada PASSWORD 'battery-staple'")
         connection.execute(f"CREATE TABLE revenues AS {sql}")
         connection.execute("CREATE VIEW revenue_view AS SELECT * FROM revenues")
-        query_ids = collect_query_ids(connection)
-        connection.execute(sql)
+        query_id, _ = fetch_with_id(connection, sql)
         assert cluster.coordinators[0].stop() == 0
         shutil.copytree(tmp_path / "original/store", tmp_path / "restored/store")
     shutil.rmtree(tmp_path / "original")
 
     expected = freight_reference.execute(sql).fetchall()
     with Cluster(config, tmp_path / "restored") as cluster:
-        assert_same_rows(cluster.fetch_rows(f"SELECT * FROM query_result('{query_ids[0]}')"), expected)
-        assert cluster.fetch_value(f"SELECT sql FROM system.queries WHERE query_id = '{query_ids[0]}'") == sql
+        assert_same_rows(cluster.fetch_rows(f"SELECT * FROM query_result('{query_id}')"), expected)
+        assert cluster.fetch_value(f"SELECT sql FROM system.queries WHERE query_id = '{query_id}'") == sql
         with cluster.connect("ada", password="battery-staple") as connection:
             assert_same_rows(connection.execute("SELECT * FROM revenue_view").fetchall(), expected)
 
@@ -107,15 +102,15 @@ def test_rolling_upgrade_under_load_fails_no_query(freight, freight_reference, t
 
     def run_client(query):
         while not is_done.is_set():
-            query_ids = []
+            query_ids = Queue()
             try:
                 with random.choice(cluster.coordinators).connect() as connection:
-                    query_ids = collect_query_ids(connection)
+                    query_ids = watch_query_ids(connection)
                     assert_same_rows(connection.execute(query.sql).fetchall(), expected_rows[query])
                     completed.append(query)
             except psycopg.OperationalError:
                 # A client reconnects only if its coordinator closed before it accepted the query.
-                if query_ids:
+                if not query_ids.empty():
                     raise
 
     def wait_for_completions():

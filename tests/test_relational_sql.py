@@ -35,12 +35,6 @@ def cluster(tables, tmp_path_factory):
         cluster.check_memory_cap()
 
 
-@pytest.fixture
-def connection(cluster):
-    with cluster.connect() as connection:
-        yield connection
-
-
 def read_queries():
     for path in sorted((Path(__file__).parent / "sql").glob("*.sql")):
         queries = re.sub(r"--.*", "", path.read_text()).split(";")[:-1]

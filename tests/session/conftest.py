@@ -36,12 +36,6 @@ def cluster(data, tmp_path_factory):
         cluster.check_memory_cap()
 
 
-@pytest.fixture
-def connection(cluster):
-    with cluster.connect() as connection:
-        yield connection
-
-
 @pytest.fixture(params=["directory", "s3"], scope="module")
 def create_store(request, tmp_path_factory):
     """A function that returns a new, empty `Store`."""
