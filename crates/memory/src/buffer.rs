@@ -1,6 +1,6 @@
 //! A fixed-capacity byte buffer that owns its reservation.
 
-use std::ops::{Deref, DerefMut};
+use std::ops::Deref;
 
 use crate::{Reservation, get_allocation_bytes};
 
@@ -33,15 +33,6 @@ impl Buffer {
         assert!(bytes.len() <= self.get_spare_bytes(), "append exceeds the buffer's capacity");
         self.bytes.extend_from_slice(bytes);
     }
-
-    /// Sets the length, filling new bytes with zero.
-    ///
-    /// # Panics
-    /// If `length` exceeds the capacity.
-    pub fn resize(&mut self, length: usize) {
-        assert!(length <= self.bytes.capacity(), "resize exceeds the buffer's capacity");
-        self.bytes.resize(length, 0);
-    }
 }
 
 impl Deref for Buffer {
@@ -49,11 +40,5 @@ impl Deref for Buffer {
 
     fn deref(&self) -> &[u8] {
         &self.bytes
-    }
-}
-
-impl DerefMut for Buffer {
-    fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.bytes
     }
 }
