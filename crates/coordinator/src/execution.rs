@@ -68,7 +68,8 @@ impl Cluster {
         })?;
         let (shared, listings) = (&self.shared, HashMap::new());
         let mut execution = Execution { shared, query_id, planned: None, listings, is_published: false };
-        let Completion { attempt_id, parts, node_metrics } = execution.follow(directives, replan).await?;
+        let Completion { attempt_id, parts, node_metrics } =
+            execution.execute_directives(directives, replan).await?;
 
         let (plan, _, schema) = execution.planned.clone().expect("a completed query has a plan");
         execution.set_plan_text(&plan, Some(&node_metrics));
@@ -80,7 +81,7 @@ impl Cluster {
 
 impl Execution<'_> {
     /// Follows the scheduler's directives until it ends the query.
-    async fn follow<Planning: Future<Output = Result<PlannedQuery>> + Send>(
+    async fn execute_directives<Planning: Future<Output = Result<PlannedQuery>> + Send>(
         &mut self,
         mut directives: mpsc::UnboundedReceiver<Directive>,
         replan: impl Fn(ClusterShape) -> Planning,
@@ -152,7 +153,7 @@ impl Drop for Execution<'_> {
         if !self.is_published && self.planned.is_some() {
             let store = self.shared.store.clone();
             tokio::spawn(async move {
-                if let Err(error) = store.tombstone(query_id).await {
+                if let Err(error) = store.write_tombstone(query_id).await {
                     tracing::warn!(%query_id, %error, "cannot record that a query has no result");
                 }
             });

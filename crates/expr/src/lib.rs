@@ -28,7 +28,10 @@ pub use projection::{CompiledExpr, Projection, evaluate_constant};
 pub use properties::{is_deterministic, is_infallible, is_volatile_name};
 pub use ranking::{find_tile, interpolate_percentile};
 pub use scalar::{build_array, get_scalar};
-pub use types::{build_timestamptz_type, get_common_type, get_engine_type, get_type_name, is_lossless_cast};
+pub use types::{
+    build_timestamptz_type, get_common_type, get_engine_type, get_exact_digits, get_type_name,
+    is_lossless_cast,
+};
 pub use values::calendar::MICROSECONDS_PER_DAY;
 pub use values::zone::Zone;
 

@@ -71,7 +71,7 @@ pub(crate) fn build_decimal_type(integer_digits: i32, scale: i8) -> DataType {
 }
 
 /// Returns the digits before and after the point of an integer or decimal type.
-pub(crate) fn get_exact_digits(data_type: &DataType) -> Option<(i32, i8)> {
+pub fn get_exact_digits(data_type: &DataType) -> Option<(i32, i8)> {
     match data_type {
         Int16 => Some((5, 0)),
         Int32 => Some((10, 0)),

@@ -10,11 +10,10 @@ use datafusion::logical_expr::function::{AccumulatorArgs, PartitionEvaluatorArgs
 use datafusion::logical_expr::{
     Accumulator, AggregateUDFImpl, PartitionEvaluator, Signature, TypeSignature, Volatility, WindowUDFImpl,
 };
-use plimsoll_expr::{get_engine_type, get_type_name};
+use plimsoll_expr::{get_engine_type, get_exact_digits, get_type_name};
 use plimsoll_protocol::error;
 
 use crate::bind::PAIR_AGGREGATES;
-use crate::simplify::get_digits;
 
 /// Each name with its argument counts. The value that WITHIN GROUP orders counts as the first argument.
 const AGGREGATES: &[(&str, &[usize])] = &[
@@ -72,16 +71,16 @@ impl Declaration {
         let argument_type = get_engine_type(argument_type.unwrap_or(&DataType::Null)).map_err(wrap_error)?;
         let is_number = argument_type.is_numeric() || argument_type.is_null();
         let is_interval = matches!(argument_type, DataType::Interval(_));
-        Ok(match (self.name, get_digits(&argument_type)) {
+        Ok(match (self.name, get_exact_digits(&argument_type)) {
             ("row_number" | "rank" | "dense_rank" | "regr_count", _) => DataType::Int64,
             ("ntile", _) => DataType::Int32,
             ("lag" | "lead" | "mode" | "percentile_disc", _) => argument_type,
             ("every", _) if argument_type == DataType::Boolean => argument_type,
             ("string_agg", _) if argument_type.is_string() || argument_type.is_null() => DataType::Utf8View,
             ("sum", Some((digits, _))) if argument_type.is_integer() && digits <= 10 => DataType::Int64,
-            ("sum", Some((_, scale))) => DataType::Decimal128(38, scale as i8),
+            ("sum", Some((_, scale))) => DataType::Decimal128(38, scale),
             ("avg", Some((digits, scale))) => {
-                DataType::Decimal128(38, scale.max((38 - digits).clamp(16, 20)) as i8)
+                DataType::Decimal128(38, scale.max((38 - digits).clamp(16, 20) as i8))
             }
             ("sum" | "avg" | "median" | "percentile_cont", _) if is_interval => argument_type,
             (name, _) if is_number && !matches!(name, "every" | "string_agg") => DataType::Float64,

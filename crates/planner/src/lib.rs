@@ -33,7 +33,8 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 pub use error::convert_error;
 pub use explain::format_plan;
-pub use sql::{MAX_SQL_BYTES, create_logical_plan, parse_sql};
+pub use scalar::list_arguments;
+pub use sql::{MAX_SQL_BYTES, build_number, convert_to_flow, create_logical_plan, normalize_name, parse_sql};
 pub use table::ParquetTable;
 
 /// Address space for recursion over the largest plan that the limits admit. Only touched pages take memory.

@@ -4,7 +4,7 @@
 //! constant that fails is left in place, and fails the query only if a row needs its value.
 
 use arrow::datatypes::{DataType, TimeUnit};
-use plimsoll_expr::{evaluate_constant, is_deterministic, is_lossless_cast};
+use plimsoll_expr::{evaluate_constant, get_exact_digits, is_deterministic, is_lossless_cast};
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 
 use crate::expression::{
@@ -127,24 +127,14 @@ fn simplify_case(mut arguments: Vec<Expr>, data_type: DataType) -> Expr {
     Expr::build_call(Function::Case, branches, data_type)
 }
 
-/// Returns the integer digits and the scale that every value of an integer or decimal type fits in.
-pub fn get_digits(data_type: &DataType) -> Option<(i32, i32)> {
-    match data_type {
-        DataType::Int16 => Some((5, 0)),
-        DataType::Int32 => Some((10, 0)),
-        DataType::Int64 => Some((19, 0)),
-        &DataType::Decimal128(precision, scale) => {
-            Some((i32::from(precision) - i32::from(scale), scale.into()))
-        }
-        _ => None,
-    }
-}
-
 /// Returns the operand of `expr` if it is a cast that preserves every number, and otherwise `expr`.
 pub fn remove_widening_cast<'a>(expr: &'a Expr, types: &[DataType]) -> &'a Expr {
     let Some((Function::Cast, [operand])) = get_call(expr) else { return expr };
     let (source, target) = (operand.get_type(types), expr.get_type(types));
-    if get_digits(&target).is_some() && get_digits(&source).is_some() && is_lossless_cast(&source, &target) {
+    if get_exact_digits(&target).is_some()
+        && get_exact_digits(&source).is_some()
+        && is_lossless_cast(&source, &target)
+    {
         remove_widening_cast(operand, types)
     } else {
         expr

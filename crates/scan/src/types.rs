@@ -6,7 +6,7 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalUnit, TimeUni
 use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::{ConvertedType, LogicalType, Type};
 use parquet::schema::types::{self, ColumnDescriptor, SchemaDescriptor};
-pub use plimsoll_expr::get_engine_type;
+pub use plimsoll_expr::{get_engine_type, get_exact_digits};
 use plimsoll_protocol::scan::{ColumnFormat, PhysicalType};
 use plimsoll_protocol::{Result, error};
 
@@ -43,17 +43,6 @@ pub fn describe_column(column: &ColumnDescriptor) -> Result<ColumnFormat, String
     Ok(ColumnFormat { physical_type, stored_type, is_nullable: column.max_def_level() > 0 })
 }
 
-/// Returns the digits before and after the point that an exact numeric type may have.
-fn count_digits(data_type: &DataType) -> Option<(i8, i8)> {
-    match *data_type {
-        DataType::Int16 => Some((5, 0)),
-        DataType::Int32 => Some((10, 0)),
-        DataType::Int64 => Some((19, 0)),
-        DataType::Decimal128(precision, scale) => Some((precision as i8 - scale, scale)),
-        _ => None,
-    }
-}
-
 /// Returns the narrowest engine type that holds every value of two engine types.
 pub fn widen_types(left: &DataType, right: &DataType) -> Option<DataType> {
     use DataType::*;
@@ -68,9 +57,9 @@ pub fn widen_types(left: &DataType, right: &DataType) -> Option<DataType> {
         _ => (narrow == wide).then(|| wide.clone()),
     };
     widen_ordered(left, right).or_else(|| widen_ordered(right, left)).or_else(|| {
-        let (left, right) = (count_digits(left)?, count_digits(right)?);
+        let (left, right) = (get_exact_digits(left)?, get_exact_digits(right)?);
         let scale = left.1.max(right.1);
-        let precision = (left.0.max(right.0) + scale) as u8;
+        let precision = (left.0.max(right.0) + i32::from(scale)) as u8;
         (precision <= DECIMAL128_MAX_PRECISION).then_some(Decimal128(precision, scale))
     })
 }
@@ -78,7 +67,7 @@ pub fn widen_types(left: &DataType, right: &DataType) -> Option<DataType> {
 /// Returns whether each value of a stored column converts to `table_type` exactly, or else fails the query.
 pub fn is_convertible(format: &ColumnFormat, table_type: &DataType) -> bool {
     let Ok(stored_type) = get_engine_type(&format.stored_type) else { return false };
-    let digits = count_digits(&stored_type).zip(count_digits(table_type));
+    let digits = get_exact_digits(&stored_type).zip(get_exact_digits(table_type));
     widen_types(&stored_type, table_type).as_ref() == Some(table_type)
         || digits.is_some_and(|(stored, table)| stored.1 <= table.1)
         || (&stored_type, table_type) == (&DataType::Utf8View, &DataType::BinaryView)

@@ -33,8 +33,8 @@ pub struct Retention {
 pub struct Collector {
     store: Store,
     retention: Retention,
-    /// For how long each thing that may be abandoned has been seen in its present state.
-    suspects: HashMap<String, Duration>,
+    /// For how long each query or object that may be abandoned has been seen in its present state.
+    candidate_ages: HashMap<String, Duration>,
     previous_pass_time: Instant,
     /// The attempts whose manifests were read already.
     published: HashSet<AttemptId>,
@@ -44,7 +44,7 @@ pub struct Collector {
 /// What one pass knows.
 struct Pass {
     live_query_ids: HashSet<String>,
-    previous_suspects: HashMap<String, Duration>,
+    previous_ages: HashMap<String, Duration>,
     /// The time since the previous pass that counts toward the orphan timeout.
     elapsed: Duration,
 }
@@ -54,7 +54,7 @@ impl Collector {
         Self {
             store,
             retention,
-            suspects: HashMap::new(),
+            candidate_ages: HashMap::new(),
             previous_pass_time: Instant::now(),
             published: HashSet::new(),
             next_expiry: Instant::now(),
@@ -65,7 +65,7 @@ impl Collector {
     pub async fn collect(&mut self, live_query_ids: HashSet<String>) -> Result<Vec<QueryRecord>> {
         let elapsed = self.measure_writable_time().await;
         let mut pass =
-            Pass { live_query_ids, previous_suspects: std::mem::take(&mut self.suspects), elapsed };
+            Pass { live_query_ids, previous_ages: std::mem::take(&mut self.candidate_ages), elapsed };
         let collection = async {
             self.verify_catalog().await?;
             let lost_queries = self.collect_activity(&mut pass).await?;
@@ -74,13 +74,13 @@ impl Collector {
             self.collect_tables(&pass).await.map(|()| lost_queries)
         };
         // While the store is unavailable no coordinator can renew its claims, so the timeouts start again.
-        collection.await.inspect_err(|_| self.suspects.clear())
+        collection.await.inspect_err(|_| self.candidate_ages.clear())
     }
 
     /// Returns the time since the previous pass in which a coordinator could have renewed its claim. It cannot
     /// while the store serves reads and blocks or refuses writes, as a frozen or full file system does.
     async fn measure_writable_time(&mut self) -> Duration {
-        let is_counted = !self.suspects.is_empty() && self.store.is_writable().await;
+        let is_counted = !self.candidate_ages.is_empty() && self.store.is_writable().await;
         let elapsed = std::mem::replace(&mut self.previous_pass_time, Instant::now()).elapsed();
         if is_counted {
             elapsed.min(self.retention.orphan_timeout / MIN_ORPHAN_PASS_COUNT)
@@ -99,8 +99,8 @@ impl Collector {
     }
 
     fn is_abandoned(&mut self, pass: &Pass, name: String) -> bool {
-        let age = pass.previous_suspects.get(&name).map_or(Duration::ZERO, |age| *age + pass.elapsed);
-        self.suspects.insert(name, age);
+        let age = pass.previous_ages.get(&name).map_or(Duration::ZERO, |age| *age + pass.elapsed);
+        self.candidate_ages.insert(name, age);
         age >= self.retention.orphan_timeout
     }
 
@@ -123,7 +123,7 @@ impl Collector {
             }
             records.queries.retain(|query| !pass.live_query_ids.contains(&query.query_id));
             for query in &mut records.queries {
-                let outcome = skip_unreadable(self.store.tombstone(query.query_id.parse()?).await)?;
+                let outcome = skip_unreadable(self.store.write_tombstone(query.query_id.parse()?).await)?;
                 if !matches!(outcome, Some(Outcome::Published(manifest)) if manifest.target == ResultTarget::Client)
                 {
                     query.error = Some(error!(ConnectionFailure, "the query's coordinator was lost"));
@@ -181,7 +181,7 @@ impl Collector {
                 let outcome = match skip_unreadable(self.store.read_outcome(query_id).await)? {
                     Some(Some(outcome)) => outcome,
                     Some(None) if self.is_orphan(pass, query_id.to_string()) => {
-                        self.store.tombstone(query_id).await?
+                        self.store.write_tombstone(query_id).await?
                     }
                     _ => continue,
                 };

@@ -162,7 +162,7 @@ impl Store {
     }
 
     /// Prevents the query from publishing a result, unless it already has.
-    pub async fn tombstone(&self, query_id: QueryId) -> Result<Outcome> {
+    pub async fn write_tombstone(&self, query_id: QueryId) -> Result<Outcome> {
         Ok(self.create_outcome(query_id, StoredOutcome::Aborted).await?.unwrap_or(Outcome::Aborted))
     }
 

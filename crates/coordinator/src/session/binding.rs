@@ -14,7 +14,7 @@ use datafusion::sql::sqlparser::ast::{
     VisitorMut,
 };
 use plimsoll_pgformat::{Parameter, Type};
-use plimsoll_planner::convert_error;
+use plimsoll_planner::{convert_error, convert_to_flow};
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::command::{Query, Statement};
@@ -143,10 +143,6 @@ fn get_string_literal(expr: &Expr) -> Option<&str> {
     }
 }
 
-pub fn convert_to_control_flow(result: Result<()>) -> ControlFlow<Error> {
-    result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
-}
-
 struct Binder<'a> {
     session: &'a Session,
     parameters: &'a [Parameter],
@@ -161,7 +157,7 @@ impl VisitorMut for Binder<'_> {
     type Break = Error;
 
     fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
-        convert_to_control_flow(self.name_columns(&mut query.body))
+        convert_to_flow(self.name_columns(&mut query.body))
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
@@ -169,16 +165,16 @@ impl VisitorMut for Binder<'_> {
             self.has_relations = true;
             self.reads_catalog |= pg_catalog::is_catalog_relation(name);
         }
-        convert_to_control_flow(bind_result_call(factor))
+        convert_to_flow(bind_result_call(factor))
     }
 
     /// An array parameter is bound before its placeholder is reached, and everything else afterwards.
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        convert_to_control_flow(self.bind_array_comparison(expr))
+        convert_to_flow(self.bind_array_comparison(expr))
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        convert_to_control_flow(self.bind_expr(expr))
+        convert_to_flow(self.bind_expr(expr))
     }
 }
 

@@ -51,7 +51,7 @@ impl Identity {
 pub(super) struct Credentials {
     bootstrap_user: User,
     /// Derives a stable salt for each unknown name, so that a login does not reveal which users exist.
-    decoy_key: hmac::Key,
+    mock_salt_key: hmac::Key,
 }
 
 impl Credentials {
@@ -61,7 +61,7 @@ impl Credentials {
         })?;
         Ok(Self {
             bootstrap_user: build_user(password.trim_end_matches(['\r', '\n']), Role::Administrator)?,
-            decoy_key: hmac::Key::new(hmac::HMAC_SHA256, &rand::random::<[u8; 32]>()),
+            mock_salt_key: hmac::Key::new(hmac::HMAC_SHA256, &rand::random::<[u8; 32]>()),
         })
     }
 }
@@ -85,7 +85,8 @@ impl Service {
     pub async fn get_login_entry(&self, user_name: &str) -> User {
         self.refresh_catalog_briefly().await;
         self.find_user(user_name).unwrap_or_else(|| {
-            let salt = self.credentials.iter().map(|keys| hmac::sign(&keys.decoy_key, user_name.as_bytes()));
+            let salt =
+                self.credentials.iter().map(|keys| hmac::sign(&keys.mock_salt_key, user_name.as_bytes()));
             let salt = salt.flat_map(|tag| tag.as_ref()[..SALT_BYTES].to_vec()).collect();
             User { role: Role::Reader, salt, salted_password: rand::random::<[u8; 32]>().to_vec() }
         })

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::DataType;
 use datafusion::logical_expr as logical;
-use plimsoll_expr::is_deterministic;
+use plimsoll_expr::{get_exact_digits, is_deterministic};
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::AggregateFunction;
 use plimsoll_protocol::{Result, bail};
@@ -11,7 +11,7 @@ use super::regression::{PAIR_AGGREGATES, compose_pair_aggregate};
 use super::{Binder, Scope};
 use crate::expression::{build_boolean, build_cast, build_conditional, build_named_call, collect_columns};
 use crate::relation::{ColumnTypes, Relation};
-use crate::simplify::{get_digits, remove_widening_cast};
+use crate::simplify::remove_widening_cast;
 
 /// Any 10^13 values of this many digits add up without overflow, in any order.
 const MAX_UNSPLIT_DIGITS: i32 = 25;
@@ -71,8 +71,8 @@ impl Binder<'_> {
                 argument = build_conditional(filter.clone(), argument, &self.types);
             }
             // Several primitive aggregates may read the argument, which must be computed once if it is volatile.
-            let is_split = get_digits(&argument.get_type(&self.types))
-                .is_some_and(|(digits, scale)| digits + scale > MAX_UNSPLIT_DIGITS);
+            let is_split = get_exact_digits(&argument.get_type(&self.types))
+                .is_some_and(|(digits, scale)| digits + i32::from(scale) > MAX_UNSPLIT_DIGITS);
             if !is_deterministic(&argument)
                 || is_split && matches!(name, "sum" | "avg")
                 || PAIR_AGGREGATES.contains(&name)
@@ -113,12 +113,12 @@ pub fn compose_aggregate(
     if matches!((name, result_type), ("sum" | "avg", DataType::Interval(_))) {
         return compose_interval_aggregate(value, name == "avg", types, accumulate);
     }
-    if let ("sum" | "avg", Some(digits)) = (name, get_digits(&value.get_type(types))) {
-        let terms = split_wide_decimal(value.clone(), digits.0 + digits.1).into_iter();
+    if let ("sum" | "avg", Some(digits)) = (name, get_exact_digits(&value.get_type(types))) {
+        let terms = split_wide_decimal(value.clone(), digits.0 + i32::from(digits.1)).into_iter();
         let mut sums: Vec<_> = terms.map(|term| accumulate(types, Sum, Some(term))).collect();
         let sum = match sums.len() {
             1 => sums.remove(0),
-            _ => build_named_call("join_word_sums", sums, DataType::Decimal128(38, digits.1 as i8)),
+            _ => build_named_call("join_word_sums", sums, DataType::Decimal128(38, digits.1)),
         };
         return Ok(match name {
             "sum" => build_cast(sum, result_type, types),
@@ -176,14 +176,15 @@ fn compose_variance(
     types: &mut ColumnTypes,
     accumulate: &mut Accumulate,
 ) -> Expr {
-    let (name, function, terms) = match get_digits(&value.get_type(types)) {
+    let (name, function, terms) = match get_exact_digits(&value.get_type(types)) {
         Some((digits, scale @ ..=9)) => {
             let square = Expr::build_call(
                 Function::Multiply,
                 vec![value.clone(); 2],
-                DataType::Decimal128(38, 2 * scale as i8),
+                DataType::Decimal128(38, 2 * scale),
             );
-            let terms = [vec![value.clone()], split_wide_decimal(square, 2 * (digits + scale))].concat();
+            let terms =
+                [vec![value.clone()], split_wide_decimal(square, 2 * (digits + i32::from(scale)))].concat();
             ("finish_decimal_variance", AggregateFunction::Sum, terms)
         }
         _ => {

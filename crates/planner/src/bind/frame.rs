@@ -3,7 +3,7 @@
 use arrow::datatypes::{DataType, IntervalUnit};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{self as logical, SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits};
-use plimsoll_expr::{build_equality_key, evaluate_constant, is_deterministic};
+use plimsoll_expr::{build_equality_key, evaluate_constant, get_exact_digits, is_deterministic};
 use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::plan::SortKey;
 use plimsoll_protocol::window::{Frame, FrameBound};
@@ -13,7 +13,7 @@ use super::Binder;
 use crate::expression::collect_columns;
 use crate::relation::Relation;
 use crate::scalar::{RANGE_OFFSETS, convert_argument};
-use crate::simplify::{get_digits, simplify_expr};
+use crate::simplify::simplify_expr;
 
 const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 /// A larger count is beyond every partition, and would overflow the operator's arithmetic.
@@ -77,10 +77,10 @@ impl Binder<'_> {
         };
         let offset = self.bind_range_offset(offset, self.types[key.column].is_temporal())?;
         // The bound may lie outside the range of the key's own type, and must not wrap around at midnight.
-        let wide_type = match (&self.types[key.column], get_digits(&self.types[key.column])) {
+        let wide_type = match (&self.types[key.column], get_exact_digits(&self.types[key.column])) {
             (DataType::Int16 | DataType::Int32, _) => DataType::Int64,
             (DataType::Time64(_), _) => INTERVAL,
-            (_, Some((_, scale))) => DataType::Decimal128(38, scale as i8),
+            (_, Some((_, scale))) => DataType::Decimal128(38, scale),
             (data_type, None) => data_type.clone(),
         };
         let binder = self.create_scalar_binder();

@@ -4,6 +4,7 @@ use arrow::datatypes::DataType;
 
 use datafusion::logical_expr::expr::{NullTreatment, WindowFunctionParams};
 use datafusion::logical_expr::{self as logical, DistinctOn, WindowFunctionDefinition};
+use plimsoll_expr::get_exact_digits;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::{Aggregate, SortKey};
 use plimsoll_protocol::window::{Frame, FrameBound, WindowFunction, WindowSpec};
@@ -15,7 +16,6 @@ use super::{Binder, Bound, Scope};
 use crate::expression::{build_bigint, build_cast, build_conditional, build_predicate};
 use crate::relation::{ColumnId, ColumnTypes, Operator, Relation};
 use crate::scalar::get_engine_type;
-use crate::simplify::get_digits;
 
 /// The functions over one PARTITION BY and ORDER BY.
 pub struct Window {
@@ -272,7 +272,7 @@ impl Binder<'_> {
 /// Converts the default of `lag` or `lead` to the type of `column`, unless that would round it.
 fn convert_default(default: &Expr, column: ColumnId, name: &str, types: &ColumnTypes) -> Result<Expr> {
     let (source, target) = (default.get_type(types), &types[column]);
-    let get_scale = |data_type: &DataType| get_digits(data_type).map_or(i32::MAX, |(_, scale)| scale);
+    let get_scale = |data_type: &DataType| get_exact_digits(data_type).map_or(i8::MAX, |(_, scale)| scale);
     if source.is_numeric() && get_scale(&source) > get_scale(target)
         || source.is_temporal() && source != *target
         || (&source, target) == (&DataType::Float64, &DataType::Float32)

@@ -7,7 +7,8 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::sql_types::build_named_cast;
-use super::syntax::{build_call, build_null, build_number, build_text, get_function_name, list_arguments};
+use super::syntax::{build_call, build_null, build_text, get_function_name, list_arguments};
+use crate::sql::build_number;
 
 /// The longest VALUES entry that is repeated to give its type to the quoted literals of its column.
 const MAX_MODEL_BYTES: usize = 200;

@@ -9,7 +9,8 @@ use plimsoll_expr::build_timestamptz_type;
 use plimsoll_protocol::{Result, bail};
 
 use super::row_comparison::list_array_elements;
-use super::syntax::{build_call, build_number, build_text};
+use super::syntax::{build_call, build_text};
+use crate::sql::build_number;
 
 const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 

@@ -13,6 +13,7 @@ use super::literals::{is_quoted, rewrite_interval, rewrite_number, type_output_l
 use super::row_comparison::{rewrite_comparison, test_distinctness, test_fields};
 use super::series::wrap_series_arguments;
 use super::sql_types::{build_cast, build_named_cast};
+use crate::sql::build_number;
 
 const INTERVAL_PARAMETERS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
 
@@ -75,10 +76,6 @@ pub fn build_call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr
 
 pub(super) fn build_text(text: impl Into<String>) -> Expr {
     Expr::value(Value::SingleQuotedString(text.into()))
-}
-
-pub(super) fn build_number(number: impl ToString) -> Expr {
-    Expr::value(Value::Number(number.to_string(), false))
 }
 
 pub(super) fn build_null() -> Expr {

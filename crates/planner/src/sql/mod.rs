@@ -23,6 +23,7 @@ use plimsoll_protocol::{Result, bail};
 
 pub use limits::{MAX_NESTING, MAX_SQL_BYTES};
 pub use outputs::restore_output_names;
+pub use syntax::{build_number, convert_to_flow, normalize_name};
 
 use crate::scalar::SqlDialect;
 use crate::{PLANNING_STACK_BYTES, convert_error, run_planning_task};

@@ -38,7 +38,7 @@ pub fn take_expr(expr: &mut Expr) -> Expr {
     std::mem::replace(expr, Expr::value(Value::Null))
 }
 
-pub fn build_number(number: usize) -> Expr {
+pub fn build_number(number: impl ToString) -> Expr {
     Expr::value(Value::Number(number.to_string(), false))
 }
 

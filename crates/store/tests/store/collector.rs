@@ -40,7 +40,7 @@ async fn parts_go_only_when_the_manifest_key_excludes_them() {
         |query_id, attempt| write_parts(&store, build_attempt_id(query_id, attempt), Client, 0, 0..2000);
     let [_, published, _, _, orphaned] = [write(1, 1), write(1, 2), write(2, 1), write(3, 1), write(4, 1)];
     let manifest = publish_parts(&store, build_attempt_id(1, 2), Client, published).await.unwrap();
-    store.tombstone(QueryId(2)).await.unwrap();
+    store.write_tombstone(QueryId(2)).await.unwrap();
     store.write_activity(7, &[build_record(1), build_record(4)]).await.unwrap();
 
     assert_eq!(collect(&store, FOREVER, FOREVER, &[]).await, []);
@@ -111,7 +111,7 @@ async fn a_claim_does_not_expire_while_the_store_refuses_writes() {
 async fn a_staging_file_goes_once_its_writer_cannot_commit_it() {
     let directory = tempfile::tempdir().unwrap();
     let (store, manifests) = (open_store(directory.path()).await, directory.path().join("manifests"));
-    store.tombstone(QueryId(1)).await.unwrap();
+    store.write_tombstone(QueryId(1)).await.unwrap();
     let create_staging_file = |query_id, number, age_hours: u64| {
         let path = manifests.join(format!("{}#{number}", QueryId(query_id)));
         let modified = SystemTime::now() - Duration::from_secs(3600 * age_hours);

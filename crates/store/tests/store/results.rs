@@ -55,7 +55,7 @@ async fn two_attempts_and_a_tombstone_agree_on_one_outcome() {
                 Err(error) if error.kind == ErrorKind::SourceChanged => Outcome::Aborted,
                 manifest => Outcome::Published(manifest.unwrap()),
             };
-        let tombstone = async { store.tombstone(QueryId(query_id)).await.unwrap() };
+        let tombstone = async { store.write_tombstone(QueryId(query_id)).await.unwrap() };
         let outcomes = <[_; 3]>::from(tokio::join!(publish(1), tombstone, publish(2)));
         let stored = store.read_outcome(QueryId(query_id)).await.unwrap().unwrap();
         assert!(outcomes.iter().all(|outcome| *outcome == stored), "{outcomes:?}");

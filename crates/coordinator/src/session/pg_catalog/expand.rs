@@ -4,16 +4,17 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
-    self, AccessExpr, BinaryOperator, CaseWhen, DataType, Expr, FunctionArg, FunctionArgExpr,
-    FunctionArguments, Ident, Select, SelectItem, Subscript, Value, VisitMut, VisitorMut,
+    self, AccessExpr, BinaryOperator, CaseWhen, DataType, Expr, Ident, Select, SelectItem, Subscript, Value,
+    VisitMut, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
+use plimsoll_planner::{build_number, convert_to_flow, list_arguments};
 use plimsoll_protocol::{Error, Result, bail};
 
 use super::{DEFINITIONS, get_base_name, get_column_name};
 use crate::session::USER_SCHEMA;
-use crate::session::binding::{convert_to_control_flow, get_parameter_number};
+use crate::session::binding::get_parameter_number;
 
 /// A macro may repeat its arguments, so nested calls could grow without this limit.
 const MAX_EXPANDED_BYTES: usize = 256 << 10;
@@ -43,7 +44,7 @@ impl VisitorMut for Expander {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        convert_to_control_flow(self.translate_expr(expr).map(|replacement| {
+        convert_to_flow(self.translate_expr(expr).map(|replacement| {
             if let Some(replacement) = replacement {
                 *expr = replacement;
             }
@@ -59,7 +60,10 @@ impl Expander {
                 if function.name.0.len() == 2 && function.name.0[0].to_string() == "pg_catalog" {
                     function.name.0.remove(0);
                 }
-                return self.expand_macro(&get_base_name(&function.name), &list_arguments(&function.args));
+                return self.expand_macro(
+                    &get_base_name(&function.name),
+                    &list_arguments(function).unwrap_or_default(),
+                );
             }
             Expr::Cast { expr: operand, data_type, .. } => return self.translate_cast(operand, data_type),
             Expr::Collate { expr, collation }
@@ -147,25 +151,12 @@ impl Expander {
     }
 }
 
-fn list_arguments(arguments: &FunctionArguments) -> Vec<Expr> {
-    let FunctionArguments::List(list) = arguments else { return Vec::new() };
-    let get_expr = |argument: &FunctionArg| match argument {
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr.clone()),
-        _ => None,
-    };
-    list.args.iter().filter_map(get_expr).collect()
-}
-
 fn get_elements(array: &Expr) -> Option<&[Expr]> {
     match array {
         Expr::Nested(array) => get_elements(array),
         Expr::Array(array) => Some(&array.elem),
         _ => None,
     }
-}
-
-fn build_number(value: usize) -> Expr {
-    Expr::value(Value::Number(value.to_string(), false))
 }
 
 /// The engine has no arrays, so the search path exists only as an array literal that is consumed here.

@@ -13,12 +13,11 @@ use std::sync::LazyLock;
 
 use datafusion::common::TableReference;
 use datafusion::sql::parser::Statement;
-use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::{self, Expr, Ident, ObjectName};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
-use plimsoll_planner::convert_error;
+use plimsoll_planner::{convert_error, normalize_name};
 use plimsoll_protocol::{Result, error};
 
 use super::namespace::INFORMATION_SCHEMA;
@@ -119,10 +118,6 @@ fn find_named_view(name: &ObjectName) -> Option<&'static View> {
 pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
     prune::prune_query(query);
     expand::expand_query(query)
-}
-
-fn normalize_name(name: &Ident) -> String {
-    IdentNormalizer::default().normalize(name.clone())
 }
 
 /// Returns the last part of `name`.
