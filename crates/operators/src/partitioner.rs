@@ -85,7 +85,8 @@ struct Partition {
     /// Copies of the store's figures that are readable without its lock, whose holder may wait for the disk.
     resident_bytes: AtomicUsize,
     row_count: AtomicU64,
-    byte_count: AtomicU64,
+    /// An upper bound on the total length of the stored strings. It changes only under the store's lock.
+    string_bytes: AtomicU64,
     /// Held while resident chunks are being written.
     writer: Mutex<()>,
     is_cold: AtomicBool,
@@ -141,10 +142,10 @@ impl PartitionedPages {
         self.partitions.iter().for_each(|partition| partition.is_cold.store(true, Relaxed));
     }
 
-    /// Returns the partition's row count and encoded bytes.
+    /// Returns the partition's row count, and an upper bound on the total length of its strings.
     pub fn get_size(&self, partition: usize) -> (u64, u64) {
         let partition = &self.partitions[partition];
-        (partition.row_count.load(Relaxed), partition.byte_count.load(Relaxed))
+        (partition.row_count.load(Relaxed), partition.string_bytes.load(Relaxed))
     }
 
     pub fn get_resident_bytes(&self, partition: usize) -> usize {
@@ -181,14 +182,14 @@ impl PartitionedPages {
         self.record_statistics(&pages);
         (0..pages.get_partition_count()).try_for_each(|index| {
             let _guard = lock(index);
-            self.append_pages(index, pages.get_partition(index))
+            self.append_pages(index, pages.get_partition(index), pages.string_bytes[index])
         })
     }
 
     pub fn append_batch(&self, partition: usize, batch: &Batch) -> Result<()> {
         let pages = encode_batch(batch);
         self.record_statistics(&pages);
-        self.append_pages(partition, pages.get_all())
+        self.append_pages(partition, pages.get_all(), pages.string_bytes[0])
     }
 
     /// Calls `access` with the locked store of one partition.
@@ -198,7 +199,9 @@ impl PartitionedPages {
         let result = access(&mut store);
         partition.resident_bytes.store(store.get_resident_bytes(), Relaxed);
         partition.row_count.store(store.get_row_count(), Relaxed);
-        partition.byte_count.store(store.get_byte_count(), Relaxed);
+        if store.get_row_count() == 0 {
+            partition.string_bytes.store(0, Relaxed);
+        }
         result
     }
 
@@ -271,7 +274,7 @@ impl PartitionedPages {
         Ok(released_bytes)
     }
 
-    fn append_pages(&self, partition: usize, pages: Pages) -> Result<()> {
+    fn append_pages(&self, partition: usize, pages: Pages, string_bytes: usize) -> Result<()> {
         if pages.row_count == 0 {
             return Ok(());
         }
@@ -280,11 +283,12 @@ impl PartitionedPages {
         if self.is_cold(partition) && is_buffer_full && !self.context.memory.has_spare_memory() {
             self.try_write_partition(partition)?;
         }
+        let count_strings = || self.partitions[partition].string_bytes.fetch_add(string_bytes as u64, Relaxed);
         let is_appended = self.access_store(partition, |store| {
             if store.get_resident_bytes() == 0 {
                 store.compact(space)?;
             }
-            Result::<_>::Ok(store.try_append(pages, &self.reservation))
+            Result::<_>::Ok(store.try_append(pages, &self.reservation).then(count_strings).is_some())
         })?;
         if is_appended {
             return Ok(());
@@ -292,6 +296,7 @@ impl PartitionedPages {
         self.spill_victim()?;
         self.access_store(partition, |store| {
             store.append(pages, &self.reservation, space)?;
+            count_strings();
             self.partitions[partition].is_cold.fetch_or(store.get_resident_bytes() == 0, Relaxed);
             Ok(())
         })

@@ -324,6 +324,10 @@ impl Strings {
         self.0.value(row)
     }
 
+    pub(crate) fn get_views(&self) -> &[u128] {
+        self.0.views()
+    }
+
     /// Returns the row's view if it holds the whole string: the length, and the bytes padded with zeros.
     #[inline]
     pub fn get_inline_view(&self, row: usize) -> Option<u128> {
@@ -454,6 +458,13 @@ impl StringsBuilder {
         if lengths.iter().fold(0, |max, &length| max.max(length)) > MAX_INLINE_LENGTH as i32 {
             self.data.extend_from_slice(content);
         }
+    }
+
+    /// Appends, for each of `indexes`, one of the strings that [`Self::push_consecutive`] would append.
+    pub(crate) fn push_indexed(&mut self, bytes: &[u8], lengths: &[i32], indexes: &[i32]) {
+        self.push_consecutive(bytes, lengths);
+        let entries = self.views.split_off(self.views.len() - lengths.len());
+        self.views.extend(indexes.iter().map(|&index| entries[index as usize]));
     }
 
     /// # Panics

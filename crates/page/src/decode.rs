@@ -6,6 +6,7 @@ use arrow::datatypes::DataType;
 use plimsoll_protocol::{Result, bail, error};
 
 use crate::format::{HAS_NULLS_TAG, HEADER_BYTES, MAX_SHIFTED_WIDTH, PageHeader, WIDE_TAG, get_bit_mask};
+use crate::strings::{Alphabet, DICTIONARY_ENCODING, NIBBLE_ENCODING, PLAIN_ENCODING, SYMBOL_COUNT};
 use crate::{
     Batch, Column, Integer, MAX_BATCH_BYTES, MAX_BATCH_ROWS, StringsBuilder, Values, get_decoded_width,
     match_physical_type, vectorize,
@@ -30,6 +31,7 @@ pub fn decode_batch(types: &[DataType], input: &mut &[u8]) -> Result<Batch> {
         pages.push(PageReader {
             bytes: &input[HEADER_BYTES..],
             remaining_bytes: header.encoded_bytes - HEADER_BYTES,
+            remaining_string_bytes: header.decoded_bytes - header.row_count * fixed_row_bytes,
             row_count: header.row_count,
         });
         *input = &input[header.encoded_bytes..];
@@ -82,19 +84,45 @@ fn decode_strings(
     validity: &mut Validity,
 ) -> Result<Values> {
     let mut builder = StringsBuilder::with_capacity(row_count);
-    let mut lengths = Vec::<i32>::new();
+    let (mut values, mut entry_lengths, mut unpacked) = (Vec::<i32>::new(), Vec::new(), Vec::new());
     for page in pages {
-        lengths.clear();
-        page.read_values(validity, &mut lengths)?;
-        let bytes = page.bytes;
-        let mut content = page.read_bytes(lengths.iter().map(|&length| length as u32 as usize).sum())?;
+        values.clear();
+        page.read_values(validity, &mut values)?;
+        let encoding = page.read_bytes(1)?[0];
+        let lengths = if encoding == DICTIONARY_ENCODING {
+            let entry_count = page.read_bytes(1)?[0];
+            entry_lengths.clear();
+            entry_lengths.extend(page.read_bytes(entry_count.into())?.iter().map(|&length| i32::from(length)));
+            // An index without an entry counts as a string that no header allows.
+            let get_length = |&index: &i32| *entry_lengths.get(index as usize).unwrap_or(&-1) as u32 as usize;
+            page.count_strings(values.iter().map(get_length).sum())?;
+            &entry_lengths
+        } else {
+            &values
+        };
+        let (mut bytes, length) = (page.bytes, lengths.iter().map(|&length| length as u32 as usize).sum());
+        match encoding {
+            DICTIONARY_ENCODING => _ = page.read_bytes(length)?,
+            PLAIN_ENCODING => _ = page.count_strings(length).and_then(|()| page.read_bytes(length))?,
+            NIBBLE_ENCODING => {
+                page.count_strings(length)?;
+                let alphabet = Alphabet(bytemuck::pod_read_unaligned(page.read_bytes(SYMBOL_COUNT)?));
+                alphabet.unpack(page.read_bytes(length.div_ceil(2))?, &mut unpacked);
+                bytes = &unpacked;
+            }
+            _ => bail!(DataCorrupted, "page has invalid string encoding {encoding}"),
+        }
+        let mut content = &bytes[..length];
         if data_type == &DataType::Utf8View && !content.is_ascii() {
             let mut strings = lengths.iter().filter_map(|&length| content.split_off(..length as usize));
             if strings.any(|string| str::from_utf8(string).is_err()) {
                 bail!(DataCorrupted, "page holds text that is not valid UTF-8");
             }
         }
-        builder.push_consecutive(bytes, &lengths);
+        match encoding {
+            DICTIONARY_ENCODING => builder.push_indexed(bytes, lengths, &values),
+            _ => builder.push_consecutive(bytes, lengths),
+        }
     }
     Ok(builder.finish())
 }
@@ -127,6 +155,8 @@ struct PageReader<'a> {
     /// The unread input. It continues past the page, which lets kernels read whole words.
     bytes: &'a [u8],
     remaining_bytes: usize,
+    /// The decoded length of the unread strings, as the header declares it.
+    remaining_string_bytes: usize,
     row_count: usize,
 }
 
@@ -137,6 +167,13 @@ impl<'a> PageReader<'a> {
         let (field, rest) = self.bytes.split_at(length);
         self.bytes = rest;
         Ok(field)
+    }
+
+    /// Checks that the header declares `length` more bytes of strings.
+    fn count_strings(&mut self, length: usize) -> Result<()> {
+        self.remaining_string_bytes = (self.remaining_string_bytes.checked_sub(length))
+            .ok_or_else(|| error!(DataCorrupted, "strings of {length} bytes exceed their page's decoded size"))?;
+        Ok(())
     }
 
     fn read_values<T: Integer>(&mut self, validity: &mut Validity, output: &mut Vec<T>) -> Result<()> {

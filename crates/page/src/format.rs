@@ -5,13 +5,15 @@
 //!
 //! ```text
 //! page    = encoded_bytes:u32 row_count:u32 decoded_bytes:u32 column*
-//! column  = tag:u8 [validity bitmap, if tag & 0x80] (packed | wide) [string bytes]
+//! column  = tag:u8 [validity bitmap, if tag & 0x80] (packed | wide) [strings]
 //! packed  = base:i64, then `row_count` offsets from it of `tag & 0x7F` bits each
 //! wide    = `row_count` values of 16 bytes, if `tag & 0x7F` is 0x7F
+//! strings = 0:u8 content | 1:u8 alphabet:u8[16] nibbles | 2:u8 entry_count:u8 length:u8[entry_count] content
 //! ```
 //!
-//! The packed values of a string column are its lengths. A page decodes to at most [`MAX_PAGE_BYTES`],
-//! unless it is a single row.
+//! The packed values of a string column are its lengths or, in the third form, indexes of its entries. In the
+//! second form, the low nibbles are the first half of the content as indexes into the alphabet, and the high ones
+//! are the rest. A page decodes to at most [`MAX_PAGE_BYTES`], unless it is a single row.
 
 use plimsoll_protocol::{Result, bail};
 

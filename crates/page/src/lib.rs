@@ -11,6 +11,7 @@ pub mod format;
 mod hash;
 mod partitioning;
 mod simd;
+mod strings;
 
 pub use batch::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
 pub use column::{Column, Integer, MAX_INLINE_LENGTH, Strings, StringsBuilder, ValueRange, Values};

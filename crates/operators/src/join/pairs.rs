@@ -145,7 +145,7 @@ impl PairJoiner {
 
     /// Returns the layout for hashing `side` in `stripe_count` equal stripes, and the bytes to build one.
     fn plan_stripes(&self, pair: &Pair, side: usize, stripe_count: usize) -> (RowLayout, usize) {
-        let (row_count, byte_count) = pair.get_size(side);
+        let (row_count, string_bytes) = pair.get_size(side);
         let row_count = row_count.div_ceil(stripe_count as u64);
         let layout = self.join.plan.create_layout(
             side,
@@ -153,7 +153,7 @@ impl PairJoiner {
             pair.radix.get_used_bits(),
             row_count,
         );
-        let cost = TableCost::compute(&layout, row_count as usize, byte_count as usize / stripe_count);
+        let cost = TableCost::compute(&layout, row_count as usize, string_bytes as usize / stripe_count);
         (layout, cost.get_total_bytes())
     }
 

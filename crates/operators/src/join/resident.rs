@@ -133,8 +133,8 @@ impl Source for TablePhase {
         let index = self.next_index.fetch_add(1, Relaxed);
         let Some(&partition) = self.order.get(index) else { return Ok(Step::Finished) };
         let (side, pages) = (&join.plan.sides[BUILD], &join.build_pages);
-        let (row_count, byte_count) = pages.get_size(partition);
-        let cost = TableCost::compute(layout, row_count as usize, byte_count as usize);
+        let (row_count, string_bytes) = pages.get_size(partition);
+        let cost = TableCost::compute(layout, row_count as usize, string_bytes as usize);
         let is_possible = row_count <= MAX_TABLE_ROWS
             && cost.get_total_bytes() < join.context.memory.get_pool_capacity_bytes();
         // A cold partition is worth loading only if the memory is spare.
