@@ -21,7 +21,7 @@ use plimsoll_page::{
     hash_rows, mix,
 };
 use plimsoll_protocol::execution::{AttemptId, Peer, Priority, QueryClass, QueryId, WorkerId};
-use plimsoll_spill::{SpillConfig, SpillDirectory};
+use plimsoll_spill::{DiskBuffers, SpillConfig, SpillDirectory};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 
@@ -95,6 +95,8 @@ fn open_directory() -> Arc<SpillDirectory> {
         worker_quota_bytes,
         query_quota_bytes,
         max_extent_count: 1 << 16,
+        file_retention: Duration::ZERO,
+        buffers: DiskBuffers::new(2).unwrap(),
         before_io: || {},
     };
     SpillDirectory::open(config).unwrap()

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use plimsoll_memory::{QueryMemory, Revocable};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::WorkerId;
-use plimsoll_spill::{ExtentBytes, SpillSpace};
+use plimsoll_spill::SpillSpace;
 
 use crate::ExchangeId;
 use crate::allowance::Allowance;
@@ -151,7 +151,7 @@ impl Revocable for InboxCore {
 
 enum Content {
     Resident(Arc<Segment>),
-    Reloaded(ExtentBytes),
+    Reloaded(Vec<u8>),
     Assembled(Vec<u8>),
 }
 

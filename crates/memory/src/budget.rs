@@ -8,6 +8,8 @@ use plimsoll_protocol::{Result, bail, error};
 use crate::heap::PAGE_BYTES;
 
 const MIB: usize = 1 << 20;
+/// The size of one of the buffers through which spilled bytes pass.
+pub const DISK_BUFFER_BYTES: usize = MIB;
 const MIN_POOL_BYTES: usize = 32 * MIB;
 /// What a cgroup needs besides sockets: the code that runs, input in the page cache, and kernel objects.
 const WORKING_SET_BYTES: usize = 24 * MIB;
@@ -21,13 +23,14 @@ pub struct CapBudget {
     pub socket_bytes: usize,
     pub stack_bytes: usize,
     pub slack_bytes: usize,
-    /// The limit for [`crate::BoundedHeap::set_limit`]. It is the sum of the five parts below.
+    /// The limit for [`crate::BoundedHeap::set_limit`]. It is the sum of the six parts below.
     pub heap_limit_bytes: usize,
     /// The heap's tags and page tables.
     pub heap_metadata_bytes: usize,
     /// Plans, connections, TLS state, uploads and control messages.
     pub unreserved_bytes: usize,
     pub extent_index_bytes: usize,
+    pub disk_buffer_bytes: usize,
     /// The scratch that is always available to running tasks.
     pub scratch_bytes: usize,
     /// The capacity of the [`crate::MemoryPool`].
@@ -79,9 +82,13 @@ impl CapBudget {
         let heap_metadata_bytes = cap_bytes / 64;
         let unreserved_bytes = (cap_bytes / 32).max(10 * MIB);
         let extent_index_bytes = cap_bytes / 64;
+        // Two buffers fill a huge page.
+        let disk_buffer_bytes =
+            (cap_bytes / (90 * MIB)).clamp(1, thread_count.max(1)) * 2 * DISK_BUFFER_BYTES;
         let scratch_bytes = (1 + thread_count) * 6 * MIB;
-        let pool_bytes = heap_limit_bytes
-            .checked_sub(heap_metadata_bytes + unreserved_bytes + extent_index_bytes + scratch_bytes)?;
+        let pool_bytes = heap_limit_bytes.checked_sub(
+            heap_metadata_bytes + unreserved_bytes + extent_index_bytes + disk_buffer_bytes + scratch_bytes,
+        )?;
         (pool_bytes >= MIN_POOL_BYTES).then_some(Self {
             cap_bytes,
             code_and_kernel_bytes,
@@ -92,6 +99,7 @@ impl CapBudget {
             heap_metadata_bytes,
             unreserved_bytes,
             extent_index_bytes,
+            disk_buffer_bytes,
             scratch_bytes,
             pool_bytes,
         })

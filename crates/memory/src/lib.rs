@@ -6,7 +6,7 @@ mod heap;
 mod pool;
 mod reservation;
 
-pub use budget::CapBudget;
+pub use budget::{CapBudget, DISK_BUFFER_BYTES};
 pub use buffer::Buffer;
 #[doc(hidden)]
 pub use heap::c_interface;

@@ -5,7 +5,7 @@ const DOCUMENTED_CODE_BYTES: usize = 35_000_000;
 const DOCUMENTED_WORKERS: [(usize, usize); 4] =
     [(200_000_000, 2), (256 << 20, 2), (500_000_000, 4), (48_000_000_000, 32)];
 
-fn list_parts(budget: &CapBudget) -> [(&'static str, usize); 8] {
+fn list_parts(budget: &CapBudget) -> [(&'static str, usize); 9] {
     [
         ("Code and kernel", budget.code_and_kernel_bytes),
         ("Stacks", budget.stack_bytes),
@@ -13,6 +13,7 @@ fn list_parts(budget: &CapBudget) -> [(&'static str, usize); 8] {
         ("Heap metadata", budget.heap_metadata_bytes),
         ("Unreserved heap", budget.unreserved_bytes),
         ("Spill index", budget.extent_index_bytes),
+        ("Disk buffers", budget.disk_buffer_bytes),
         ("Scratch", budget.scratch_bytes),
         ("Pool", budget.pool_bytes),
     ]

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use plimsoll_memory::{Reservation, Revocable};
 use plimsoll_page::{Batch, EncodedPages, Pages, Partitioning, ValueRange, encode_batch, encode_partitions};
 use plimsoll_protocol::Result;
-use plimsoll_spill::{CHUNK_BYTES, Chunk, PageStore};
+use plimsoll_spill::{CHUNK_BYTES, Chunk, PageStore, read_ahead};
 
 use crate::Context;
 
@@ -156,8 +156,13 @@ impl PartitionedPages {
         self.access_store(partition, |store| store.get_chunks().get(index).cloned())
     }
 
-    pub fn pop_chunk(&self, partition: usize) -> Option<Arc<Chunk>> {
-        self.access_store(partition, PageStore::pop_chunk)
+    pub fn count_chunks(&self, partition: usize) -> usize {
+        self.access_store(partition, |store| store.get_chunks().len())
+    }
+
+    /// See [`PageStore::take_chunk`].
+    pub fn take_chunk(&self, partition: usize, index: usize) -> Option<Arc<Chunk>> {
+        self.access_store(partition, |store| store.take_chunk(index))
     }
 
     pub fn discard(&self, partition: usize) {
@@ -180,10 +185,27 @@ impl PartitionedPages {
     ) -> Result<()> {
         let pages = encode_partitions(batch, partitioning);
         self.record_statistics(&pages);
-        (0..pages.get_partition_count()).try_for_each(|index| {
+        for index in 0..pages.get_partition_count() {
             let _guard = lock(index);
-            self.append_pages(index, pages.get_partition(index), pages.string_bytes[index])
-        })
+            self.append_pages(index, pages.get_partition(index), pages.string_bytes[index])?;
+        }
+        self.stagger_write_buffers()
+    }
+
+    /// Writes the fullest buffer if the buffers are over half full on average. Hashing fills them at equal rates,
+    /// so they would otherwise all be full at once, and then all wait for the disk at once.
+    fn stagger_write_buffers(&self) -> Result<()> {
+        let cold_partitions = (0..self.partitions.len()).filter(|&index| self.is_cold(index));
+        let buffers = cold_partitions.map(|index| (self.get_resident_bytes(index), index));
+        let (count, total_bytes) =
+            buffers.clone().fold((0, 0), |(count, sum), (bytes, _)| (count + 1, sum + bytes));
+        if total_bytes > (count + 1) * self.write_buffer_bytes / 2
+            && !self.context.memory.has_spare_memory()
+            && let Some((_, fullest)) = buffers.max()
+        {
+            self.try_write_partition(fullest)?;
+        }
+        Ok(())
     }
 
     pub fn append_batch(&self, partition: usize, batch: &Batch) -> Result<()> {
@@ -212,16 +234,22 @@ impl PartitionedPages {
         types: &[DataType],
         mut visit: impl FnMut(Batch) -> Result<()>,
     ) -> Result<()> {
-        while let Some(chunk) = self.pop_chunk(partition) {
-            chunk.decode(types, &mut visit)?;
-        }
-        Ok(())
+        let chunks = std::iter::from_fn(|| Some((self.access_store(partition, PageStore::pop_chunk)?, ())));
+        read_ahead(chunks, &self.context.memory).try_for_each(|(chunk, ())| chunk.decode(types, &mut visit))
     }
 
     /// Makes the partition cold, and writes all that it has in memory.
     pub fn spill_partition(&self, partition: usize) -> Result<()> {
         self.partitions[partition].is_cold.store(true, Relaxed);
         self.access_store(partition, |store| store.spill(&self.context.spill_space, usize::MAX))
+    }
+
+    /// Spills the partition if all that it has in memory is a write buffer.
+    pub fn flush_write_buffer(&self, partition: usize) -> Result<()> {
+        match self.get_resident_bytes(partition) <= self.write_buffer_bytes {
+            true => self.spill_partition(partition),
+            false => Ok(()),
+        }
     }
 
     /// Spills the partition that costs least to lose, skipping locked ones. Returns the bytes released.
@@ -283,7 +311,8 @@ impl PartitionedPages {
         if self.is_cold(partition) && is_buffer_full && !self.context.memory.has_spare_memory() {
             self.try_write_partition(partition)?;
         }
-        let count_strings = || self.partitions[partition].string_bytes.fetch_add(string_bytes as u64, Relaxed);
+        let count_strings =
+            || self.partitions[partition].string_bytes.fetch_add(string_bytes as u64, Relaxed);
         let is_appended = self.access_store(partition, |store| {
             if store.get_resident_bytes() == 0 {
                 store.compact(space)?;

@@ -15,7 +15,7 @@
 use plimsoll_page::Batch;
 use plimsoll_protocol::Result;
 
-/// The scratch of one task for its source, including the buffers of disk reads and writes.
+/// The scratch of one task for its source, including the pages that it reads from disk.
 pub const SOURCE_SCRATCH_BYTES: usize = 3 << 20;
 /// The further scratch of one task for each operator that keeps or multiplies rows.
 pub const OPERATOR_SCRATCH_BYTES: usize = 1 << 20;

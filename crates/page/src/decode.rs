@@ -92,7 +92,8 @@ fn decode_strings(
         let lengths = if encoding == DICTIONARY_ENCODING {
             let entry_count = page.read_bytes(1)?[0];
             entry_lengths.clear();
-            entry_lengths.extend(page.read_bytes(entry_count.into())?.iter().map(|&length| i32::from(length)));
+            entry_lengths
+                .extend(page.read_bytes(entry_count.into())?.iter().map(|&length| i32::from(length)));
             // An index without an entry counts as a string that no header allows.
             let get_length = |&index: &i32| *entry_lengths.get(index as usize).unwrap_or(&-1) as u32 as usize;
             page.count_strings(values.iter().map(get_length).sum())?;
@@ -171,8 +172,9 @@ impl<'a> PageReader<'a> {
 
     /// Checks that the header declares `length` more bytes of strings.
     fn count_strings(&mut self, length: usize) -> Result<()> {
-        self.remaining_string_bytes = (self.remaining_string_bytes.checked_sub(length))
-            .ok_or_else(|| error!(DataCorrupted, "strings of {length} bytes exceed their page's decoded size"))?;
+        self.remaining_string_bytes = (self.remaining_string_bytes.checked_sub(length)).ok_or_else(|| {
+            error!(DataCorrupted, "strings of {length} bytes exceed their page's decoded size")
+        })?;
         Ok(())
     }
 

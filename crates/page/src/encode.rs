@@ -139,7 +139,8 @@ impl ColumnEncoder {
     }
 
     fn encode(&self, rows: &[u32], output: &mut Vec<u8>) {
-        let dictionary = self.dictionary.as_ref().filter(|dictionary| rows.len() > dictionary.min_row_count.max(1));
+        let dictionary =
+            self.dictionary.as_ref().filter(|dictionary| rows.len() > dictionary.min_row_count.max(1));
         let packing = dictionary.map(|dictionary| (0, dictionary.index_width)).or(self.packing);
         let tag = packing.map_or(WIDE_TAG, |(_, width)| width as u8);
         output.push(tag | if self.column.nulls.is_some() { HAS_NULLS_TAG } else { 0 });

@@ -45,7 +45,8 @@ impl Dictionary {
                 false if length > u8::MAX.into() => return None,
                 false => u128::from(view as u64) | u128::from(xxh3_64(strings.get_bytes(row))) << 64,
             };
-            let mut slot = (mix(key as u64 ^ ((key >> 64) as u64).rotate_left(8)) >> (64 - SLOT_BITS)) as usize;
+            let mut slot =
+                (mix(key as u64 ^ ((key >> 64) as u64).rotate_left(8)) >> (64 - SLOT_BITS)) as usize;
             while let Some(&(entry_key, bytes)) = entries.get(usize::from(slots[slot]))
                 && !(entry_key == key && (is_inline || bytes == strings.get_bytes(row)))
             {

@@ -55,8 +55,13 @@ fn generate_primitives(
 
 fn generate_column(random: &mut StdRng, data_type: &DataType, row_count: usize) -> ArrayRef {
     let max_length = *[0, 3, 13, 100].choose(random).unwrap();
-    let alphabet = *[&['a', 'b'][..], &['a', '\0', 'é', '€', '📦']].choose(random).unwrap();
+    let letters = Vec::from_iter('a'..='q');
+    let alphabet =
+        *[&letters[..2], &letters[..16], &letters, &['a', '\0', 'é', '€', '📦']].choose(random).unwrap();
+    let distinct_count = *[1, 3, 250, u64::MAX].choose(random).unwrap();
     let generate_text = |_| {
+        // Few seeds give few distinct strings.
+        let random = &mut StdRng::seed_from_u64(random.random_range(0..distinct_count));
         (0..random.random_range(0..=max_length)).map(|_| alphabet.choose(random).unwrap()).collect::<String>()
     };
     let array: ArrayRef = match data_type {
@@ -174,6 +179,28 @@ fn oversize_row_gets_a_page_of_its_own() {
     assert!(encoded.max_row_bytes > 16 << 20);
 }
 
+#[test]
+fn repeated_and_numeric_strings_are_packed() {
+    let labels = ["sorted", "", "delivered to a neighbour", "delivered to a neighbour!"];
+    let create_number = |row: usize| format!("KF{:020}", plimsoll_page::mix(row as u64));
+    let cases: [(&dyn Fn(usize) -> String, usize); 4] = [
+        (&|row| labels[row % 4].into(), 1),
+        (&create_number, 12),
+        // Only the page with the other bytes stays unpacked.
+        (&|row| if row == 5000 { "another text of 22 bytes"[..22].into() } else { create_number(row) }, 15),
+        (&|row| format!("{}", row % 256), 3),
+    ];
+    for (create_text, max_row_bytes) in cases {
+        let texts = StringViewArray::from_iter_values((0..MAX_BATCH_ROWS).map(create_text));
+        let (text_bytes, batch) =
+            (texts.lengths().sum::<u32>() as usize, Batch::new(vec![Arc::new(texts)], MAX_BATCH_ROWS));
+        let encoded = encode_batch(&batch);
+        assert_decodes_to(encoded.get_all().bytes, &batch, &create_text(0));
+        assert!(encoded.get_all().bytes.len() < max_row_bytes * MAX_BATCH_ROWS, "{}", create_text(0));
+        assert_eq!(encoded.string_bytes, [text_bytes]);
+    }
+}
+
 fn damage_bytes(random: &mut StdRng, bytes: &mut Vec<u8>) {
     // Headers, tags and bases are at the start of a page.
     let limit = *[HEADER_BYTES + 10, bytes.len()].choose(random).unwrap();
@@ -193,7 +220,11 @@ fn damaged_pages_give_an_error_or_valid_bounded_arrays() {
     for seed in 0..30_000 {
         let mut random = StdRng::seed_from_u64(seed);
         let mut types = generate_types(&mut random);
-        let mut bytes = encode_batch(&generate_batch(&mut random, &types, 20)).get_all().bytes.to_vec();
+        let mut bytes =
+            encode_batch(&generate_batch(&mut random, &types, if seed % 4 == 0 { 100 } else { 20 }))
+                .get_all()
+                .bytes
+                .to_vec();
         match random.random_range(0..4) {
             0 => types = generate_types(&mut random),
             damage_count => (0..damage_count).for_each(|_| damage_bytes(&mut random, &mut bytes)),

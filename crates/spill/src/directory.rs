@@ -2,21 +2,25 @@
 
 use std::fs::{DirBuilder, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak, mpsc};
-use std::time::Duration;
+use std::sync::{Arc, OnceLock, Weak, mpsc};
+use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use plimsoll_protocol::access::AccessTracker;
 use plimsoll_protocol::control::DiskCounters;
 use plimsoll_protocol::{Error, Result, bail, error};
 
-use crate::run_queue::read_run_queue_delay;
+use crate::buffers::{BLOCK_BYTES, DiskBuffer, DiskBuffers};
+use crate::run_queue::measure_run_queue_delay;
 
 /// A query's quota is divided into this many files, so that space returns while it runs.
 const SEGMENTS_PER_QUOTA: u64 = 128;
+/// Unused files are retained only while the worker uses less than this fraction of its quota.
+const RETENTION_QUOTA_DIVISOR: u64 = 8;
+const RETENTION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct SpillConfig {
     pub path: PathBuf,
@@ -25,7 +29,11 @@ pub struct SpillConfig {
     pub query_quota_bytes: u64,
     /// The limit on live extents. Each takes [`crate::Extent::INDEX_BYTES`] of unreserved heap.
     pub max_extent_count: u64,
-    /// Runs before each disk access, so that the scheduler can give the CPU to another task.
+    /// How long a file without extents stays open while little of the quota is used. Freeing its blocks slows the
+    /// disk's other accesses, such as those of its query's last reads.
+    pub file_retention: Duration,
+    pub buffers: Arc<DiskBuffers>,
+    /// Runs before each wait for the disk, so that the scheduler can give the CPU to another task.
     pub before_io: fn(),
 }
 
@@ -38,15 +46,15 @@ pub struct SpillDirectory {
     run_queue_microseconds: AtomicU64,
     transfer_count: AtomicU64,
     transferred_bytes: AtomicU64,
-    /// Closing a large file takes long, so a background thread does it.
-    closer: mpsc::Sender<(File, DiskCharge)>,
+    /// Closing a large file takes long, so a background thread does it. Each comes with the end of its retention.
+    closer: mpsc::Sender<(Instant, File, DiskCharge)>,
 }
 
 impl SpillDirectory {
     /// Creates the directory if necessary, and checks that it supports unlinked files with direct I/O.
     /// With a query quota of 0, the disk is never accessed.
     pub fn open(config: SpillConfig) -> Result<Arc<Self>> {
-        let (closer, closed_files) = mpsc::channel();
+        let (closer, unused_files) = mpsc::channel();
         let directory = Self {
             config,
             used_bytes: AtomicU64::new(0),
@@ -63,9 +71,7 @@ impl SpillDirectory {
         directory.access_disk(|| {
             DirBuilder::new().recursive(true).mode(0o700).create(&directory.config.path)?;
             directory.create_file()?;
-            std::thread::Builder::new()
-                .name("spill-closer".into())
-                .spawn(|| closed_files.into_iter().for_each(drop))
+            std::thread::Builder::new().name("spill-closer".into()).spawn(|| close_files(unused_files))
         })?;
         Ok(Arc::new(directory))
     }
@@ -115,11 +121,8 @@ impl SpillDirectory {
     fn access_disk<T>(&self, access: impl FnOnce() -> io::Result<T>) -> Result<T> {
         (self.config.before_io)();
         let _access = self.accesses.start_access();
-        let start_delay = read_run_queue_delay();
-        let result = access();
-        if let (Some(start), Some(end)) = (start_delay, read_run_queue_delay()) {
-            self.run_queue_microseconds.fetch_add(end.saturating_sub(start).as_micros() as u64, Relaxed);
-        }
+        let (result, delay) = measure_run_queue_delay(access);
+        self.run_queue_microseconds.fetch_add(delay.unwrap_or_default().as_micros() as u64, Relaxed);
         result.map_err(|source| self.convert_error(source))
     }
 
@@ -172,14 +175,23 @@ impl SpillSpace {
         }
         let mut open_segment = query.open_segment.lock();
         let segment_bytes = config.query_quota_bytes / SEGMENTS_PER_QUOTA;
-        let segment =
-            match open_segment.upgrade().filter(|segment| segment.length.load(Relaxed) < segment_bytes) {
-                Some(segment) => segment,
-                None => {
-                    let file = Some(directory.access_disk(|| directory.create_file())?);
-                    Arc::new(Segment { query: query.clone(), file, length: AtomicU64::new(0) })
-                }
-            };
+        // A file whose write has failed is reported once and then left, so that a cache can outlive the failure.
+        let last_segment = std::mem::take(&mut *open_segment).upgrade();
+        last_segment.as_deref().map(Segment::check_writes).transpose()?;
+        let segment = match last_segment.filter(|segment| segment.length.load(Relaxed) < segment_bytes) {
+            Some(segment) => segment,
+            None => {
+                let file = Some(directory.access_disk(|| directory.create_file())?);
+                Arc::new(Segment {
+                    query: query.clone(),
+                    file,
+                    length: AtomicU64::new(0),
+                    pending_offsets: Mutex::default(),
+                    written: Condvar::new(),
+                    write_error: OnceLock::new(),
+                })
+            }
+        };
         *open_segment = Arc::downgrade(&segment);
 
         let range = FileRange { offset: segment.length.fetch_add(length, Relaxed), segment };
@@ -219,17 +231,54 @@ struct Segment {
     /// `None` only while the segment is being dropped.
     file: Option<File>,
     length: AtomicU64,
+    /// The offsets of the writes in progress.
+    pending_offsets: Mutex<Vec<u64>>,
+    written: Condvar,
+    /// After a failed write, no extent of the file is readable.
+    write_error: OnceLock<Error>,
+}
+
+impl Segment {
+    fn check_writes(&self) -> Result<()> {
+        self.write_error.get().cloned().map_or(Ok(()), Err)
+    }
+
+    fn acquire_buffer(&self) -> DiskBuffer {
+        let config = &self.query.directory.config;
+        config.buffers.acquire(config.before_io)
+    }
+
+    /// Runs `access`, which reads or writes `length` bytes.
+    fn transfer(&self, length: usize, access: impl FnOnce(&File) -> io::Result<()>) -> Result<()> {
+        let directory = &self.query.directory;
+        directory.access_disk(|| access(self.file.as_ref().expect("a live segment has its file")))?;
+        directory.transfer_count.fetch_add(1, Relaxed);
+        directory.transferred_bytes.fetch_add(length as u64, Relaxed);
+        Ok(())
+    }
 }
 
 impl Drop for Segment {
     fn drop(&mut self) {
-        let bytes = self.length.load(Relaxed);
+        let (bytes, directory) = (self.length.load(Relaxed), &self.query.directory);
         self.query.used_bytes.fetch_sub(bytes, Relaxed);
-        let charge = DiskCharge { directory: self.query.directory.clone(), bytes };
+        let charge = DiskCharge { directory: directory.clone(), bytes };
         if let Some(file) = self.file.take() {
             // If the closer has stopped, the failed message is dropped here with the same effect.
-            let _ = self.query.directory.closer.send((file, charge));
+            let _ = directory.closer.send((Instant::now() + directory.config.file_retention, file, charge));
         }
+    }
+}
+
+fn close_files(unused_files: mpsc::Receiver<(Instant, File, DiskCharge)>) {
+    for (deadline, file, charge) in unused_files {
+        let directory = &charge.directory;
+        while Instant::now() < deadline
+            && directory.get_used_bytes() < directory.config.worker_quota_bytes / RETENTION_QUOTA_DIVISOR
+        {
+            std::thread::sleep(RETENTION_POLL_INTERVAL);
+        }
+        drop(file);
     }
 }
 
@@ -252,18 +301,46 @@ pub(crate) struct FileRange {
 }
 
 impl FileRange {
-    /// Runs `access`, which reads or writes `length` bytes.
-    pub(crate) fn access(
+    /// Lets `fill` produce the `length` bytes at `start`, and writes them in the background.
+    pub(crate) fn start_write(&self, start: usize, length: usize, fill: impl FnOnce(&mut [u8])) {
+        let (segment, offset) = (self.segment.clone(), self.offset + start as u64);
+        let (mut buffer, padded_length) = (segment.acquire_buffer(), length.next_multiple_of(BLOCK_BYTES));
+        fill(&mut buffer[..length]);
+        buffer[length..padded_length].fill(0);
+        segment.pending_offsets.lock().push(offset);
+        buffer.transfer_in_background(move |bytes| {
+            let write = |file: &File| file.write_all_at(&bytes[..padded_length], offset);
+            if let Err(error) = segment.transfer(padded_length, write) {
+                segment.write_error.get_or_init(|| error);
+            }
+            segment.pending_offsets.lock().retain(|&other| other != offset);
+            segment.written.notify_all();
+        });
+    }
+
+    /// Waits for the [`Self::start_write`] with the same `start` and `length`. Returns a buffer, and the function
+    /// that reads those bytes to its beginning.
+    pub(crate) fn prepare_read(
         &self,
+        start: usize,
         length: usize,
-        access: impl FnOnce(&File, u64) -> io::Result<()>,
-    ) -> Result<()> {
-        let file = self.segment.file.as_ref().expect("a live segment has its file");
-        let directory = &self.segment.query.directory;
-        directory.access_disk(|| access(file, self.offset))?;
-        directory.transfer_count.fetch_add(1, Relaxed);
-        directory.transferred_bytes.fetch_add(length as u64, Relaxed);
-        Ok(())
+    ) -> (DiskBuffer, impl Fn(&mut [u8]) -> Result<()> + use<>) {
+        let (segment, offset) = (self.segment.clone(), self.offset + start as u64);
+        if segment.pending_offsets.lock().contains(&offset) {
+            self.get_before_io()();
+            segment
+                .written
+                .wait_while(&mut segment.pending_offsets.lock(), |offsets| offsets.contains(&offset));
+        }
+        let length = length.next_multiple_of(BLOCK_BYTES);
+        (segment.acquire_buffer(), move |buffer: &mut [u8]| {
+            segment.check_writes()?;
+            segment.transfer(length, |file| file.read_exact_at(&mut buffer[..length], offset))
+        })
+    }
+
+    pub(crate) fn get_before_io(&self) -> fn() {
+        self.segment.query.directory.config.before_io
     }
 }
 

@@ -1,15 +1,15 @@
 //! One checksummed write.
 
-use std::ops::{Deref, Range};
-use std::os::unix::fs::FileExt;
+use std::io::Read;
+use std::sync::mpsc;
 
+use crc_fast::{CrcAlgorithm, Digest};
+use plimsoll_memory::{Reservation, get_allocation_bytes};
 use plimsoll_protocol::{Result, bail};
 
 use crate::SpillSpace;
+use crate::buffers::{BLOCK_BYTES, MAX_TRANSFER_BYTES};
 use crate::directory::FileRange;
-
-/// The alignment of addresses, offsets and lengths that direct I/O requires.
-const BLOCK_BYTES: usize = 4096;
 
 /// Bytes in a spill file. The checksum stays in memory, so a misdirected write is detected too.
 pub struct Extent {
@@ -22,17 +22,27 @@ impl Extent {
     /// An upper bound on the heap bytes that index one extent.
     pub const INDEX_BYTES: usize = 96;
 
-    /// Writes the concatenation of `parts`, through a temporary copy in the caller's scratch memory.
+    /// Copies the concatenation of `parts` to disk buffers, which are written in the background.
+    /// If that fails, so do every read of the extent and the next write to the same file.
     pub fn write(space: &SpillSpace, parts: &[&[u8]]) -> Result<Self> {
         let length: usize = parts.iter().map(|part| part.len()).sum();
-        let padded_length = length.next_multiple_of(BLOCK_BYTES);
-        let (mut buffer, start) = allocate_aligned(padded_length);
-        parts.iter().for_each(|part| buffer.extend_from_slice(part));
-        let checksum = crc_fast::crc32_iscsi(&buffer[start..]);
-        buffer.resize(start + padded_length, 0);
-        let range = space.allocate(padded_length as u64)?;
-        range.access(padded_length, |file, offset| file.write_all_at(&buffer[start..], offset))?;
-        Ok(Self { range, length: u32::try_from(length).expect("an extent is under 4 GiB"), checksum })
+        let range = space.allocate(length.next_multiple_of(BLOCK_BYTES) as u64)?;
+        let (mut parts, mut part) = (parts.iter(), &[][..]);
+        let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+        for start in (0..length).step_by(MAX_TRANSFER_BYTES) {
+            range.start_write(start, MAX_TRANSFER_BYTES.min(length - start), |output| {
+                let mut copied_bytes = 0;
+                while copied_bytes < output.len() {
+                    if part.is_empty() {
+                        part = parts.next().expect("the parts have `length` bytes");
+                    }
+                    copied_bytes += part.read(&mut output[copied_bytes..]).expect("reading a slice succeeds");
+                }
+                digest.update(output);
+            });
+        }
+        let length = u32::try_from(length).expect("an extent is under 4 GiB");
+        Ok(Self { range, length, checksum: digest.finalize() as u32 })
     }
 
     pub fn get_length(&self) -> usize {
@@ -40,36 +50,52 @@ impl Extent {
     }
 
     /// Reads and verifies the extent, into the caller's scratch memory.
-    pub fn read(&self) -> Result<ExtentBytes> {
-        let padded_length = self.get_length().next_multiple_of(BLOCK_BYTES);
-        let (mut buffer, start) = allocate_aligned(padded_length);
-        buffer.resize(start + padded_length, 0);
-        self.range.access(padded_length, |file, offset| file.read_exact_at(&mut buffer[start..], offset))?;
-        let bytes = ExtentBytes { buffer, range: start..start + self.get_length() };
-        if crc_fast::crc32_iscsi(&bytes) != self.checksum {
-            bail!(SpillFailure, "checksum mismatch in a spill extent of {} bytes", self.length);
+    pub fn read(&self) -> Result<Vec<u8>> {
+        let length = self.get_length();
+        let mut bytes = Vec::with_capacity(length);
+        for start in (0..length).step_by(MAX_TRANSFER_BYTES) {
+            let part_length = MAX_TRANSFER_BYTES.min(length - start);
+            let (mut buffer, read) = self.range.prepare_read(start, part_length);
+            read(&mut buffer)?;
+            bytes.extend_from_slice(&buffer[..part_length]);
         }
-        Ok(bytes)
+        verify_checksum(bytes, self.checksum)
+    }
+
+    /// Starts a read in the background, unless the extent exceeds one disk buffer or `reservation` cannot hold it.
+    pub(crate) fn try_start_read(&self, mut reservation: Reservation) -> Option<PendingRead> {
+        let (length, checksum) = (self.get_length(), self.checksum);
+        if length > MAX_TRANSFER_BYTES || !reservation.try_grow(get_allocation_bytes(length)) {
+            return None;
+        }
+        let ((buffer, read), (sender, result)) = (self.range.prepare_read(0, length), mpsc::channel());
+        buffer.transfer_in_background(move |buffer| {
+            let bytes = read(buffer).and_then(|()| verify_checksum(buffer[..length].to_vec(), checksum));
+            // The reader is gone if its query has ended.
+            let _ = sender.send(bytes.map(|bytes| (bytes, reservation)));
+        });
+        Some(PendingRead { result, before_io: self.range.get_before_io() })
     }
 }
 
-/// Returns a vector filled up to its first aligned index, with room for `length` more bytes, and that index.
-fn allocate_aligned(length: usize) -> (Vec<u8>, usize) {
-    let mut buffer = Vec::<u8>::with_capacity(length + BLOCK_BYTES);
-    let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
-    buffer.resize(start, 0);
-    (buffer, start)
+fn verify_checksum(bytes: Vec<u8>, checksum: u32) -> Result<Vec<u8>> {
+    if crc_fast::crc32_iscsi(&bytes) != checksum {
+        bail!(SpillFailure, "checksum mismatch in a spill extent of {} bytes", bytes.len());
+    }
+    Ok(bytes)
 }
 
-pub struct ExtentBytes {
-    buffer: Vec<u8>,
-    range: Range<usize>,
+pub(crate) struct PendingRead {
+    result: mpsc::Receiver<Result<(Vec<u8>, Reservation)>>,
+    before_io: fn(),
 }
 
-impl Deref for ExtentBytes {
-    type Target = [u8];
-
-    fn deref(&self) -> &[u8] {
-        &self.buffer[self.range.clone()]
+impl PendingRead {
+    /// Returns the verified bytes, and the reservation that pays for them.
+    pub fn wait(self) -> Result<(Vec<u8>, Reservation)> {
+        self.result.try_recv().unwrap_or_else(|_| {
+            (self.before_io)();
+            self.result.recv().expect("every read reports its result")
+        })
     }
 }

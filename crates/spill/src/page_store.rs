@@ -1,10 +1,10 @@
 //! An ordered sequence of pages, held in reserved memory or on disk.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow_schema::DataType;
-use plimsoll_memory::{Buffer, Reservation};
+use plimsoll_memory::{Buffer, Reservation, get_allocation_bytes};
 use plimsoll_page::{Batch, Pages, decode_batches};
 use plimsoll_protocol::Result;
 
@@ -54,6 +54,13 @@ impl Chunk {
     /// Calls `visit` with the chunk's rows in order.
     pub fn decode(&self, types: &[DataType], mut visit: impl FnMut(Batch) -> Result<()>) -> Result<()> {
         self.read(|pages| decode_batches(types, pages).try_for_each(|batch| visit(batch?)))
+    }
+
+    pub(crate) fn get_extent(&self) -> Option<&Extent> {
+        match &self.location {
+            Location::Memory(_) => None,
+            Location::Disk(extent) => Some(extent),
+        }
     }
 
     fn get_buffers(&self) -> &[Buffer] {
@@ -131,7 +138,15 @@ impl PageStore {
     }
 
     pub fn pop_chunk(&mut self) -> Option<Arc<Chunk>> {
-        let chunk = self.chunks.pop_front()?;
+        let chunk = self.take_chunk(0);
+        self.chunks.pop_front();
+        chunk
+    }
+
+    /// Replaces a chunk with an empty one, so that the others keep their indexes.
+    pub fn take_chunk(&mut self, index: usize) -> Option<Arc<Chunk>> {
+        static EMPTY_CHUNK: LazyLock<Arc<Chunk>> = LazyLock::new(|| Arc::new(Chunk::EMPTY));
+        let chunk = std::mem::replace(self.chunks.get_mut(index)?, EMPTY_CHUNK.clone());
         self.byte_count -= chunk.byte_count as u64;
         self.row_count -= chunk.row_count as u64;
         self.resident_bytes -= chunk.get_resident_bytes();
@@ -157,12 +172,21 @@ impl PageStore {
         let new_buffer = if last_buffer.is_some_and(|buffer| buffer.get_spare_bytes() >= length) {
             None
         } else {
-            let capacity =
-                (self.resident_bytes / 8).clamp(MIN_BUFFER_BYTES, MAX_BUFFER_BYTES).next_power_of_two();
-            let capacity = if length > capacity / 4 { length.max(MIN_BUFFER_BYTES) } else { capacity };
-            let mut grant = reservation.create_sibling();
-            if !grant.try_grow_revoking(plimsoll_memory::get_allocation_bytes(capacity)) {
-                return false;
+            let fit_capacity = |bytes: usize| {
+                let capacity = bytes.clamp(MIN_BUFFER_BYTES, MAX_BUFFER_BYTES).next_power_of_two();
+                if length > capacity / 4 { length.max(MIN_BUFFER_BYTES) } else { capacity }
+            };
+            // A store that has just been written out will soon be as full again.
+            let spilled_bytes = (self.byte_count as usize).min(self.chunk_bytes);
+            let (mut capacity, mut grant) = (
+                fit_capacity((self.resident_bytes / 8).max(spilled_bytes / 16)),
+                reservation.create_sibling(),
+            );
+            if !grant.try_grow(get_allocation_bytes(capacity)) {
+                capacity = fit_capacity(self.resident_bytes / 8);
+                if !grant.try_grow_revoking(get_allocation_bytes(capacity)) {
+                    return false;
+                }
             }
             self.resident_bytes += grant.get_bytes();
             Buffer::try_allocate(&mut grant, capacity)

@@ -1,9 +1,18 @@
 //! The time for which a thread was ready to run but had no CPU. On a busy machine it is most of a disk access.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-/// Returns the calling thread's total, or `None` if the kernel does not report it.
-pub(crate) fn read_run_queue_delay() -> Option<Duration> {
-    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
-    Some(Duration::from_nanos(statistics.split(' ').nth(1)?.parse().ok()?))
+/// Runs `work`, and returns the calling thread's wait for a CPU during it, if the kernel reports that.
+pub(crate) fn measure_run_queue_delay<T>(work: impl FnOnce() -> T) -> (T, Option<Duration>) {
+    let file = File::open("/proc/thread-self/schedstat").ok();
+    let read_delay = || {
+        let mut bytes = [0; 64];
+        let length = file.as_ref()?.read_at(&mut bytes, 0).ok()?;
+        Some(Duration::from_nanos(str::from_utf8(&bytes[..length]).ok()?.split(' ').nth(1)?.parse().ok()?))
+    };
+    let start_delay = read_delay();
+    let result = work();
+    (result, read_delay().zip(start_delay).map(|(end, start)| end.saturating_sub(start)))
 }

@@ -1,16 +1,18 @@
 //! Spill files detect damage, respect their quotas and disappear with their last extent.
 
 use std::fs::{File, OpenOptions};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use plimsoll_memory::{MemoryPool, Usage};
-use plimsoll_page::Pages;
+use plimsoll_memory::{MemoryPool, QueryMemory, Usage};
+use plimsoll_page::{Batch, Pages, encode_batch};
 use plimsoll_protocol::ErrorKind;
 use plimsoll_protocol::execution::{Priority, QueryClass};
-use plimsoll_spill::{Extent, PageStore, SpillConfig, SpillDirectory, SpillSpace};
+use plimsoll_spill::{DiskBuffers, Extent, PageStore, SpillConfig, SpillDirectory, SpillSpace, read_ahead};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
@@ -31,6 +33,8 @@ impl Fixture {
             worker_quota_bytes: 1 << 30,
             query_quota_bytes: 1 << 30,
             max_extent_count: 1 << 20,
+            file_retention: Duration::ZERO,
+            buffers: DiskBuffers::new(2).unwrap(),
             before_io: || {},
         };
         configure(&mut config);
@@ -66,14 +70,14 @@ fn write_blocks(space: &SpillSpace, count: usize) -> Vec<Extent> {
 #[test]
 fn extents_of_any_length_round_trip_and_leave_no_trace() {
     let fixture = Fixture::new(|_| {});
-    let bytes: Vec<u8> = StdRng::seed_from_u64(0).random_iter().take(1 << 20).collect();
-    let lengths = [0, 1, 4095, 4096, 4097, 1 << 20];
+    let bytes: Vec<u8> = StdRng::seed_from_u64(0).random_iter().take(5 << 20).collect();
+    let lengths = [0, 1, 4095, 4096, 4097, 1 << 20, 5 << 20];
     let write = |length: usize| {
         Extent::write(&fixture.space, &[&bytes[..length / 3], &[], &bytes[length / 3..length]])
     };
     let extents = lengths.map(|length| write(length).unwrap());
     assert_eq!(std::fs::read_dir(&fixture.root).unwrap().count(), 0);
-    assert_eq!(fixture.directory.get_used_bytes(), 5 * 4096 + (1 << 20));
+    assert_eq!(fixture.directory.get_used_bytes(), 5 * 4096 + (6 << 20));
     for (extent, length) in extents.into_iter().zip(lengths) {
         assert!(*extent.read().unwrap() == bytes[..length], "length {length}");
     }
@@ -91,6 +95,8 @@ fn damaged_misdirected_or_truncated_extent_is_a_spill_failure() {
         let fixture = Fixture::new(|_| {});
         let [intact, damaged] =
             [BLOCK, [8; 4096]].map(|block| Extent::write(&fixture.space, &[&block]).unwrap());
+        // A read waits for the write.
+        assert!(intact.read().is_ok() && damaged.read().is_ok());
         damage(&fixture.open_only_file()).unwrap();
         assert_eq!(damaged.read().err().unwrap().kind, ErrorKind::SpillFailure);
         assert!(*intact.read().unwrap() == BLOCK);
@@ -163,4 +169,109 @@ fn page_store_keeps_order_and_accounting_under_random_refusals_and_spills() {
     }
     assert!(fixture.space.get_written_bytes() > 0);
     fixture.wait_until_released();
+}
+
+#[test]
+fn failed_background_write_fails_its_read_and_the_next_write_only() {
+    let fixture = Fixture::new(|_| {});
+    let first = Extent::write(&fixture.space, &[&BLOCK]).unwrap();
+    first.read().unwrap();
+    let full_device = OpenOptions::new().read(true).write(true).open("/dev/full").unwrap();
+    let descriptor = fixture.list_open_files()[0].file_name().unwrap().to_str().unwrap().parse().unwrap();
+    // SAFETY: both descriptors are open, and the spill file's stays open with another target.
+    assert_eq!(unsafe { libc::dup2(full_device.as_raw_fd(), descriptor) }, descriptor);
+
+    // The device reads as zeros, so this checksum alone would not reveal the failure.
+    let lost = Extent::write(&fixture.space, &[&[0; 4096]]).unwrap();
+    assert_eq!(lost.read().unwrap_err().kind, ErrorKind::DiskFull);
+    assert_eq!(Extent::write(&fixture.space, &[&BLOCK]).err().unwrap().kind, ErrorKind::DiskFull);
+    assert!(write_blocks(&fixture.space, 1)[0].read().unwrap() == BLOCK);
+    drop((first, lost));
+    fixture.wait_until_released();
+}
+
+#[test]
+fn hung_write_holds_its_file_and_blocks_only_its_reader_or_a_writer_without_a_buffer() {
+    static IS_HUNG: AtomicBool = AtomicBool::new(false);
+    let fixture = Fixture::new(|config| {
+        config.before_io = || {
+            while std::thread::current().name() == Some("spill-disk") && IS_HUNG.load(Relaxed) {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
+    });
+    IS_HUNG.store(true, Relaxed);
+    let [kept, cancelled] = [&fixture.space, &fixture.directory.create_space()]
+        .map(|space| Extent::write(space, &[&BLOCK]).unwrap());
+    drop(cancelled);
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(|| kept.read().unwrap());
+        let writer = scope.spawn(|| write_blocks(&fixture.space, 1));
+        std::thread::sleep(Duration::from_millis(100));
+        let were_waiting = !reader.is_finished() && !writer.is_finished();
+        let file_count = fixture.list_open_files().len();
+        IS_HUNG.store(false, Relaxed);
+        assert!(were_waiting && file_count == 2 && reader.join().unwrap() == BLOCK);
+    });
+    drop(kept);
+    fixture.wait_until_released();
+}
+
+#[test]
+fn unused_file_is_retained_only_while_little_of_the_quota_is_used() {
+    let fixture = Fixture::new(|config| {
+        (config.file_retention, config.worker_quota_bytes) = (Duration::from_secs(3600), 16 * 4096)
+    });
+    write_blocks(&fixture.space, 1)[0].read().unwrap();
+    std::thread::sleep(Duration::from_millis(100));
+    assert_eq!((fixture.list_open_files().len(), fixture.directory.get_used_bytes()), (1, 4096));
+    write_blocks(&fixture.directory.create_space(), 4);
+    fixture.wait_until_released();
+}
+
+/// Returns a store on disk whose chunk `index` has `index + 1` rows without columns.
+fn write_chunks(fixture: &Fixture, memory: &QueryMemory, count: usize) -> PageStore {
+    let (mut store, reservation) = (PageStore::with_chunk_bytes(1), memory.create_reservation(Usage::State));
+    for row_count in 1..=count {
+        let pages = encode_batch(&Batch::new(Vec::new(), row_count));
+        store.append(pages.get_all(), &reservation, &fixture.space).unwrap();
+    }
+    store.spill(&fixture.space, usize::MAX).unwrap();
+    store
+}
+
+#[test]
+fn read_ahead_keeps_order_within_its_memory_and_releases_it_when_abandoned() {
+    let fixture = Fixture::new(|_| {});
+    for (pool_bytes, read_count) in [(0, 20), (40, 20), (1 << 20, 20), (1 << 20, 5)] {
+        let pool = MemoryPool::new(pool_bytes);
+        let memory = pool.create_account(0, Priority { class: QueryClass::Long, deadline: 0 });
+        let mut store = write_chunks(&fixture, &memory, 20);
+        let mut row_counts = Vec::new();
+        for (chunk, ()) in
+            read_ahead(std::iter::from_fn(|| Some((store.pop_chunk()?, ()))), &memory).take(read_count)
+        {
+            assert!(pool_bytes < 1 << 20 || pool.get_reserved_bytes() > 0, "no read was started");
+            let record = |batch: Batch| {
+                row_counts.push(batch.row_count);
+                Ok(())
+            };
+            chunk.decode(&[], record).unwrap();
+        }
+        assert_eq!(row_counts, Vec::from_iter(1..=read_count));
+        drop(store);
+        fixture.wait_until_released();
+        assert_eq!(pool.get_reserved_bytes(), 0);
+    }
+}
+
+#[test]
+fn read_ahead_detects_damage() {
+    let (fixture, pool) = (Fixture::new(|_| {}), MemoryPool::new(1 << 20));
+    let memory = pool.create_account(0, Priority { class: QueryClass::Long, deadline: 0 });
+    let chunk = write_chunks(&fixture, &memory, 1).pop_chunk().unwrap();
+    chunk.read(|_| Ok(())).unwrap();
+    fixture.open_only_file().write_all_at(&[2], 4).unwrap();
+    let (chunk, ()) = read_ahead([(chunk, ())].into_iter(), &memory).next().unwrap();
+    assert_eq!(chunk.decode(&[], |_| Ok(())).unwrap_err().kind, ErrorKind::SpillFailure);
 }

@@ -15,7 +15,7 @@ use plimsoll_protocol::plan::{Output, QueryPlan};
 use plimsoll_protocol::result::{ResultPart, ResultSpec, ResultTarget};
 use plimsoll_protocol::{ErrorKind, Result, bail};
 use plimsoll_scan::Storage;
-use plimsoll_spill::{SpillConfig, SpillDirectory};
+use plimsoll_spill::{DiskBuffers, SpillConfig, SpillDirectory};
 use plimsoll_store::{Manifest, Store};
 use plimsoll_worker::execution::{Executor, ExecutorConfig};
 use tokio::sync::{Semaphore, mpsc};
@@ -45,6 +45,8 @@ impl LocalExecutor {
             worker_quota_bytes: 0,
             query_quota_bytes: 0,
             max_extent_count: 0,
+            file_retention: Duration::ZERO,
+            buffers: DiskBuffers::new(0)?,
             before_io: || (),
         })?;
         let executor = Executor::new(ExecutorConfig {

@@ -16,7 +16,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use plimsoll_protocol::execution::{Priority, QueryClass};
-use plimsoll_spill::{SpillConfig, SpillDirectory};
+use plimsoll_spill::{DiskBuffers, SpillConfig, SpillDirectory};
 
 use query::{MAX_EXCHANGE_COUNT, Query, compute_minimum_bytes};
 use world::World;
@@ -181,6 +181,8 @@ fn simulate_seeds(
         worker_quota_bytes: 1 << 34,
         query_quota_bytes: 1 << 33,
         max_extent_count: 1 << 20,
+        file_retention: Default::default(),
+        buffers: DiskBuffers::new(2).unwrap(),
         before_io: || {},
     });
     let directory = std::panic::AssertUnwindSafe(directory.unwrap());

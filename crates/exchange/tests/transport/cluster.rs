@@ -11,7 +11,7 @@ use plimsoll_memory::{MemoryPool, QueryMemory};
 use plimsoll_page::{Batch, EncodedPages, Partitioning, decode_batches, encode_partitions};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::{AttemptId, Peer, Priority, QueryClass, QueryId, WorkerId};
-use plimsoll_spill::{SpillConfig, SpillDirectory, SpillSpace};
+use plimsoll_spill::{DiskBuffers, SpillConfig, SpillDirectory, SpillSpace};
 use tempfile::TempDir;
 
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -59,6 +59,8 @@ impl Worker {
             worker_quota_bytes: 1 << 32,
             query_quota_bytes: 1 << 32,
             max_extent_count: 1 << 20,
+            file_retention: Duration::ZERO,
+            buffers: DiskBuffers::new(2).unwrap(),
             before_io: || {},
         })
         .unwrap();

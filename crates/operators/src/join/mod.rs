@@ -18,6 +18,7 @@ mod lookup;
 mod matcher;
 mod pairs;
 mod plan;
+mod promotion;
 mod resident;
 mod rounds;
 mod table;

@@ -18,6 +18,7 @@ use super::layout::RowLayout;
 use super::lookup::TableSet;
 use super::matcher::Matcher;
 use super::plan::{BUILD, PROBE, RowUse};
+use super::promotion::Promotion;
 use super::table::Table;
 use super::table_builder::{MAX_TABLE_ROWS, TableBuilder, TableCost};
 use crate::partitioner::PartitionedPages;
@@ -42,6 +43,7 @@ pub struct ProbePhase {
     pub(super) probe_pages: Arc<PartitionedPages>,
     /// Whether the tables are of a later round. Their rows may then have matched in an earlier one.
     is_reloaded: bool,
+    pub(super) promotion: Promotion,
 }
 
 /// Evicted tables that are not yet written out, with their partitions.
@@ -54,6 +56,7 @@ pub struct TablePhase {
     order: Vec<usize>,
     next_index: AtomicUsize,
     median_cost_bytes: usize,
+    is_mostly_cold: bool,
 }
 
 impl TablePhase {
@@ -98,20 +101,25 @@ impl TablePhase {
             evicted: Mutex::default(),
             probe_pages,
             is_reloaded,
+            promotion: Promotion::default(),
             join: join.clone(),
         });
-        Arc::new(Self { probe_phase, order, next_index: AtomicUsize::new(0), median_cost_bytes })
+        let is_mostly_cold = join.build_pages.is_cold(order[order.len() / 2]);
+        Arc::new(Self {
+            probe_phase,
+            order,
+            next_index: AtomicUsize::new(0),
+            median_cost_bytes,
+            is_mostly_cold,
+        })
     }
 
     /// Reserves a partition's table and the temporary memory to build it, spilling later partitions for them.
     fn reserve_table(&self, index: usize, cost: TableCost) -> Result<Option<(Reservation, Reservation)>> {
-        let (context, pages) = (&self.probe_phase.join.context, &self.probe_phase.join.build_pages);
+        let pages = &self.probe_phase.join.build_pages;
         loop {
-            let (mut table, mut temporary) =
-                (context.reservation.create_sibling(), context.memory.create_reservation(Usage::Stream));
-            if table.try_grow_revoking(cost.table_bytes) && temporary.try_grow_revoking(cost.temporary_bytes)
-            {
-                return Ok(Some((table, temporary)));
+            if let Some(reservations) = self.probe_phase.try_reserve_table(cost) {
+                return Ok(Some(reservations));
             }
             let unclaimed = &self.order[self.next_index.load(Relaxed).clamp(index + 1, self.order.len())..];
             match unclaimed.iter().rfind(|&&partition| pages.get_resident_bytes(partition) > 0) {
@@ -124,38 +132,32 @@ impl TablePhase {
 
 impl Source for TablePhase {
     fn step(&self, output: &mut dyn Output) -> Result<Step> {
-        let (join, layout) = (&self.probe_phase.join, &self.probe_phase.layout);
-        // As a round fills memory, its lanes leave one by one, so that their temporary memory goes to tables.
-        let needed_bytes = (output.get_lane() + 1) * self.median_cost_bytes;
-        if self.probe_phase.is_reloaded && join.context.memory.get_uncontested_bytes() < needed_bytes {
+        let (join, pages) = (&self.probe_phase.join, &self.probe_phase.join.build_pages);
+        // As memory fills, the lanes leave one by one, so that their temporary memory goes to tables.
+        // In the first pass one lane stays, to spill the partitions that get no table.
+        let may_leave = self.probe_phase.is_reloaded || (self.is_mostly_cold && output.get_lane() > 0);
+        let is_short = || may_leave && join.context.memory.get_uncontested_bytes() < self.median_cost_bytes;
+        for &partition in
+            self.order.iter().skip(self.next_index.load(Relaxed)).rev().take_while(|_| is_short())
+        {
+            self.probe_phase.probe_pages.flush_write_buffer(partition)?;
+        }
+        if is_short() {
             return Ok(Step::Finished);
         }
         let index = self.next_index.fetch_add(1, Relaxed);
         let Some(&partition) = self.order.get(index) else { return Ok(Step::Finished) };
-        let (side, pages) = (&join.plan.sides[BUILD], &join.build_pages);
-        let (row_count, string_bytes) = pages.get_size(partition);
-        let cost = TableCost::compute(layout, row_count as usize, string_bytes as usize);
-        let is_possible = row_count <= MAX_TABLE_ROWS
-            && cost.get_total_bytes() < join.context.memory.get_pool_capacity_bytes();
         // A cold partition is worth loading only if the memory is spare.
         let margin_factor = if self.probe_phase.is_reloaded { 1 } else { 2 };
-        let is_worthwhile = !pages.is_cold(partition)
-            || margin_factor * cost.get_total_bytes() < join.context.memory.get_uncontested_bytes();
-        let reservations = if is_possible && is_worthwhile { self.reserve_table(index, cost)? } else { None };
-        let Some((mut reservation, _temporary)) = reservations else {
-            if !self.probe_phase.is_reloaded {
-                pages.spill_partition(partition)?;
-            }
-            return Ok(Step::Continue);
-        };
-        let mut builder = TableBuilder::with_capacity(layout, row_count as usize);
-        pages.drain_batches(partition, &side.types, |batch| {
-            builder.push(&batch, &side.hash_keys(&batch));
-            output.yield_cpu()
-        })?;
-        let table = builder.finish(join.plan.get_row_use(BUILD));
-        reservation.shrink_to(table.get_allocated_bytes());
-        self.probe_phase.tables.lock()[partition] = Some(Arc::new(ResidentTable { table, reservation }));
+        let cost = self.probe_phase.compute_table_cost(partition).filter(|cost| {
+            !pages.is_cold(partition)
+                || margin_factor * cost.get_total_bytes() < join.context.memory.get_uncontested_bytes()
+        });
+        match cost.map_or(Ok(None), |cost| self.reserve_table(index, cost))? {
+            Some((reservation, _temporary)) => self.probe_phase.load_table(partition, reservation, output)?,
+            None if self.probe_phase.is_reloaded => {}
+            None => pages.spill_partition(partition)?,
+        }
         Ok(Step::Continue)
     }
 
@@ -165,6 +167,48 @@ impl Source for TablePhase {
 }
 
 impl ProbePhase {
+    /// Returns `None` if the partition's table could never be built.
+    pub(super) fn compute_table_cost(&self, partition: usize) -> Option<TableCost> {
+        let (row_count, string_bytes) = self.join.build_pages.get_size(partition);
+        let cost = TableCost::compute(&self.layout, row_count as usize, string_bytes as usize);
+        (row_count <= MAX_TABLE_ROWS
+            && cost.get_total_bytes() < self.join.context.memory.get_pool_capacity_bytes())
+        .then_some(cost)
+    }
+
+    /// Returns the reservations for a table, and for the temporary memory to build it.
+    pub(super) fn try_reserve_table(&self, cost: TableCost) -> Option<(Reservation, Reservation)> {
+        let context = &self.join.context;
+        let (mut table, mut temporary) =
+            (context.reservation.create_sibling(), context.memory.create_reservation(Usage::Stream));
+        (table.try_grow_revoking(cost.table_bytes) && temporary.try_grow_revoking(cost.temporary_bytes))
+            .then_some((table, temporary))
+    }
+
+    /// Converts the partition's build rows to its resident table.
+    pub(super) fn load_table(
+        &self,
+        partition: usize,
+        mut reservation: Reservation,
+        output: &mut dyn Output,
+    ) -> Result<()> {
+        let (plan, pages) = (&self.join.plan, &self.join.build_pages);
+        let mut builder = TableBuilder::with_capacity(&self.layout, pages.get_size(partition).0 as usize);
+        pages.drain_batches(partition, &plan.sides[BUILD].types, |batch| {
+            builder.push(&batch, &plan.sides[BUILD].hash_keys(&batch));
+            output.yield_cpu()
+        })?;
+        let table = builder.finish(plan.get_row_use(BUILD));
+        reservation.shrink_to(table.get_allocated_bytes());
+        self.tables.lock()[partition] = Some(Arc::new(ResidentTable { table, reservation }));
+        Ok(())
+    }
+
+    /// Whether all build rows of a partition that has no resident table are known to be in its pages.
+    pub(super) fn is_written_out(&self, partition: usize) -> bool {
+        self.evicted.try_lock().is_some_and(|evicted| evicted.iter().all(|(other, _)| *other != partition))
+    }
+
     /// Returns the table of each partition, or `None` for a cold one.
     pub(super) fn list_tables(&self) -> Vec<Option<Arc<ResidentTable>>> {
         self.tables.lock().clone()
@@ -264,6 +308,7 @@ impl Operator for ProbePhase {
         self.try_write_evicted_tables()?;
         if let Some((partitioning, _)) = cold_rows {
             self.probe_pages.append_partitioned(&batch, &partitioning)?;
+            self.promote_hot_partition(&is_cold, output)?;
         }
         plan.emit_rows(PROBE, &matched, output)
     }
@@ -309,13 +354,11 @@ impl Revocable for ProbePhase {
             evicted.iter().map(|(_, resident)| resident.reservation.get_bytes()).sum::<usize>()
         };
         while get_evicted_bytes(&evicted) < bytes {
-            let victim = self
-                .tables
-                .lock()
-                .iter_mut()
-                .enumerate()
-                .rev()
-                .find_map(|(partition, table)| Some((partition, table.take()?)));
+            let (tables, hot_partition) = (&mut *self.tables.lock(), self.promotion.partition.get().copied());
+            let others = (0..tables.len()).rev().filter(|&partition| Some(partition) != hot_partition);
+            let victim = others
+                .chain(hot_partition)
+                .find_map(|partition| Some((partition, tables[partition].take()?)));
             let Some(victim) = victim else { break };
             evicted.push(victim);
         }

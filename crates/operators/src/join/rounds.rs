@@ -2,16 +2,23 @@
 //!
 //! Each *round* loads the tables of as many cold partitions as fit, and streams their probe rows at equal rates.
 //! The output then keeps the rough order of the input, on which a later aggregation may depend for its locality,
-//! and all lanes share a hot partition. Partitions that suit no round are joined as [`super::pairs`].
+//! and all lanes share a hot partition. Each lane takes its own part of that order, so that the lanes' aggregations
+//! meet different groups. Partitions that suit no round are joined as [`super::pairs`].
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use plimsoll_protocol::Result;
+use plimsoll_spill::{Chunk, read_ahead};
 
 use super::pairs::{Pair, PairJoiner};
 use super::plan::PROBE;
-use super::resident::{ProbePhase, TablePhase};
+use super::resident::{ProbePhase, ResidentTable, TablePhase};
 use crate::pipeline::{Output, Source, Step};
+
+/// Within a step, each chunk is read while the previous one is joined.
+const CHUNKS_PER_STEP: usize = 64;
 
 /// Returns the sources that emit the rest of the join. Each must be exhausted before the next is requested.
 pub fn list_final_sources(first_phase: Arc<ProbePhase>) -> impl Iterator<Item = Arc<dyn Source>> + Send {
@@ -38,39 +45,54 @@ pub fn list_final_sources(first_phase: Arc<ProbePhase>) -> impl Iterator<Item = 
         let pairs = Pair::list_partitions(pages, join.radix, u64::MAX).collect();
         Arc::new(PairJoiner::new(join, pairs)) as Arc<dyn Source>
     });
-    std::iter::once(first_phase as Arc<dyn Source>).chain(rounds.flatten()).chain(pairs)
+    let replay =
+        first_phase.promotion.partition.get().map(|_| Arc::new(Replay::new(first_phase.clone())) as _);
+    replay.into_iter().chain([first_phase as Arc<dyn Source>]).chain(rounds.flatten()).chain(pairs)
 }
 
 /// Streams the stored probe rows of the partitions whose tables are resident.
 struct Replay {
     phase: Arc<ProbePhase>,
-    /// The probe rows of each partition at the start.
-    row_counts: Vec<u64>,
+    /// By partition.
+    chunk_counts: Vec<usize>,
+    /// Each *position* in the input has at most one chunk of each partition.
+    position_count: usize,
+    /// By lane, its remaining steps. Step `position * partition_count + partition` streams one chunk or none.
+    steps: Mutex<Vec<Range<usize>>>,
 }
 
 impl Replay {
     fn new(phase: Arc<ProbePhase>) -> Self {
         let partitions = 0..phase.join.radix.get_partition_count();
-        Self {
-            row_counts: partitions.map(|partition| phase.probe_pages.get_size(partition).0).collect(),
-            phase,
-        }
+        let chunk_counts: Vec<_> =
+            partitions.map(|partition| phase.probe_pages.count_chunks(partition)).collect();
+        let position_count = chunk_counts.iter().copied().max().unwrap_or(0);
+        let (step_count, lane_count) = (position_count * chunk_counts.len(), phase.join.context.lane_count);
+        let steps =
+            (0..lane_count).map(|lane| lane * step_count / lane_count..(lane + 1) * step_count / lane_count);
+        Self { chunk_counts, position_count, steps: Mutex::new(steps.collect()), phase }
+    }
+
+    /// Removes the next chunk of `lane` or, after its last, of a following lane. Returns it with its table.
+    fn claim_chunk(&self, lane: usize) -> Option<(Arc<Chunk>, Arc<ResidentTable>)> {
+        let (tables, mut steps) = (self.phase.list_tables(), self.steps.lock());
+        let (earlier_steps, later_steps) = steps.split_at_mut(lane);
+        later_steps.iter_mut().chain(earlier_steps).flatten().find_map(|step| {
+            let (position, partition) = (step / tables.len(), step % tables.len());
+            let get_index = |position| position * self.chunk_counts[partition] / self.position_count;
+            let table =
+                tables[partition].as_ref().filter(|_| get_index(position) < get_index(position + 1))?;
+            Some((self.phase.probe_pages.take_chunk(partition, get_index(position))?, table.clone()))
+        })
     }
 }
 
 impl Source for Replay {
     fn step(&self, output: &mut dyn Output) -> Result<Step> {
-        let (plan, pages) = (&self.phase.join.plan, &self.phase.probe_pages);
-        let tables = self.phase.list_tables().into_iter().enumerate();
-        let pending = tables.filter_map(|(partition, table)| {
-            let remaining_share = pages.get_size(partition).0 as f64 / self.row_counts[partition] as f64;
-            (remaining_share > 0.0).then_some((remaining_share, partition, table?))
-        });
-        let Some((_, partition, resident)) = pending.max_by(|left, right| left.0.total_cmp(&right.0)) else {
-            return Ok(Step::Finished);
-        };
-        let tables = [&resident.table];
-        if let Some(chunk) = pages.pop_chunk(partition) {
+        let (join, lane, mut step) = (&self.phase.join, output.get_lane(), Step::Finished);
+        let (plan, chunks) = (&join.plan, std::iter::from_fn(|| self.claim_chunk(lane)));
+        for (chunk, resident) in read_ahead(chunks.take(CHUNKS_PER_STEP), &join.context.memory) {
+            let tables = [&resident.table];
             chunk.decode(&plan.sides[PROBE].types, |batch| {
                 let hashes = plan.sides[PROBE].hash_keys(&batch);
                 plan.emit_rows(
@@ -79,9 +101,11 @@ impl Source for Replay {
                     output,
                 )
             })?;
+            drop(resident);
+            self.phase.try_write_evicted_tables()?;
+            step = Step::Continue;
         }
-        drop(resident);
-        self.phase.try_write_evicted_tables().map(|()| Step::Continue)
+        Ok(step)
     }
 
     fn get_max_row_bytes(&self) -> usize {

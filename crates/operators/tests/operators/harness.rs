@@ -10,7 +10,7 @@ use plimsoll_operators::pipeline::{Operator, Output, Source, Step};
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::{NodeMetrics, Priority, QueryClass};
-use plimsoll_spill::{SpillConfig, SpillDirectory};
+use plimsoll_spill::{DiskBuffers, SpillConfig, SpillDirectory};
 
 const LANE_COUNT: usize = 3;
 const ROOMY_POOL_BYTES: usize = 1 << 30;
@@ -84,6 +84,8 @@ impl Harness {
             worker_quota_bytes: 1 << 33,
             query_quota_bytes: 1 << 33,
             max_extent_count: 1 << 20,
+            file_retention: Duration::ZERO,
+            buffers: DiskBuffers::new(2).unwrap(),
             before_io: || {},
         })
         .unwrap();

@@ -239,6 +239,45 @@ fn joins_cold_partitions_in_rounds() {
 }
 
 #[test]
+fn loads_the_cold_partition_of_a_hot_probe_key() {
+    const HOT_ROW_COUNT: usize = 100_000;
+    for (join_type, seed) in JOIN_TYPES.into_iter().zip(800..) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut case = Case::draw(random, &[DataType::Int64], [HOT_ROW_COUNT + 10_000, 2000], 1 << 20);
+        case.build[0][FIRST_KEY] = Scalar::Integer(-7);
+        case.probe[..HOT_ROW_COUNT].iter_mut().for_each(|row| row[FIRST_KEY] = Scalar::Integer(-7));
+        case.probe.shuffle(random);
+        let (spec, harness) = (case.build_spec(join_type), Harness::new(Mode::Roomy, 0, seed));
+        let (memory, types) = (&harness.context.memory, &case.types);
+        let join = HashJoin::new(&harness.context, &spec, types, types, 0).unwrap();
+        memory.set_random_refusals(1.0, seed);
+        harness.push_batches(&*join, &build_batches(random, types, &case.build)).unwrap();
+        let table_phase = TablePhase::new(join);
+        harness.drain_source(&*table_phase).unwrap();
+        memory.set_random_refusals(0.0, seed);
+        // The first half leaves the table loaded for the second.
+        let halves = case.probe.chunks(case.probe.len() / 2).map(|rows| build_batches(random, types, rows));
+        let mut batches: Vec<_> =
+            halves.flat_map(|half| harness.push_batches(&*table_phase.probe_phase, &half).unwrap()).collect();
+        // No partition had a table at first, so only a loaded one has matched rows by now.
+        let has_matched = batches.iter().any(|batch| batch.row_count > 0);
+        if join_type == INNER || join_type == (false, RowOutput::Matched, RowOutput::None) {
+            assert!(has_matched, "{join_type:?}");
+        }
+        // Half of the cases lose the table again before its stored probe rows are joined.
+        if seed % 2 == 1 {
+            plimsoll_memory::Revocable::revoke(&*table_phase.probe_phase, usize::MAX);
+        }
+        for source in list_final_sources(table_phase.probe_phase.clone()) {
+            batches.extend(harness.drain_source(&*source).unwrap());
+        }
+        assert_same_rows(&list_rows(&batches), &case.compute_reference(&spec), &format!("{join_type:?}"));
+        drop(table_phase);
+        harness.finish();
+    }
+}
+
+#[test]
 fn joins_on_keys_of_every_type() {
     for (key_type, seed) in TYPES.iter().flat_map(|key_type| [key_type; 6]).zip(0..) {
         let random = &mut StdRng::seed_from_u64(seed);

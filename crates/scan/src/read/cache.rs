@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use plimsoll_protocol::scan::RowGroup;
-use plimsoll_spill::{Extent, ExtentBytes, SpillDirectory, SpillSpace};
+use plimsoll_spill::{Extent, SpillDirectory, SpillSpace};
 
 /// An upper bound on the heap that one block takes in [`Index`], whose containers may be half empty.
 pub const CACHE_INDEX_BYTES_PER_BLOCK: usize = 160;
@@ -58,7 +58,7 @@ impl InputCache {
     }
 
     /// Blocks on the disk.
-    pub(super) fn read_block(&self, key: BlockKey) -> Option<ExtentBytes> {
+    pub(super) fn read_block(&self, key: BlockKey) -> Option<Vec<u8>> {
         let extent = self.index.lock().extents.get(&key)?.clone()?;
         let result = extent.read().inspect_err(|error| {
             tracing::warn!(%error, "cannot read a block of the input cache");
@@ -67,7 +67,7 @@ impl InputCache {
         result.ok()
     }
 
-    /// Blocks on the disk, and copies `bytes` once.
+    /// Blocks on the disk if no disk buffer is free.
     pub(super) fn write_block(&self, key: BlockKey, bytes: &[u8]) {
         let length = bytes.len().next_multiple_of(DISK_BLOCK_BYTES) as u64;
         if length > self.capacity_bytes || self.contains_block(key) {

@@ -10,7 +10,6 @@ use std::ops::Range;
 
 use plimsoll_protocol::scan::RowGroup;
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_spill::ExtentBytes;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::cache::BlockKey;
@@ -48,7 +47,6 @@ enum Block {
     Requested(AbortOnDropHandle<Result<Vec<u8>>>),
     Received(Vec<u8>),
     Cached,
-    Loaded(ExtentBytes),
 }
 
 /// Returns the scratch that a [`Prefetcher`] of `row_group` holds.
@@ -57,10 +55,7 @@ pub fn compute_prefetch_bytes(row_group: &RowGroup, storage: &Storage) -> usize 
         let request_bytes = CONNECTION_BYTES + stream.block_bytes.min(MAX_RESPONSE_BUFFER_BYTES);
         (stream.block_bytes + request_bytes) as usize * stream.block_count
     };
-    let streams = plan_streams(row_group, storage);
-    let copy_bytes =
-        streams.iter().map(|stream| stream.block_bytes).max().filter(|_| storage.input_cache.is_some());
-    streams.iter().map(get_bytes).sum::<usize>() + copy_bytes.unwrap_or(0) as usize
+    plan_streams(row_group, storage).iter().map(get_bytes).sum()
 }
 
 fn plan_streams(row_group: &RowGroup, storage: &Storage) -> Vec<Stream> {
@@ -134,7 +129,6 @@ impl<'a> Prefetcher<'a> {
         loop {
             match block {
                 Block::Received(bytes) => return Ok(bytes),
-                Block::Loaded(bytes) => return Ok(bytes),
                 Block::Requested(request) => {
                     let _wait = self.storage.fetcher.start_wait();
                     let bytes = self.storage.block_on(request).map_err(|source| error!(Io, "{source}"))??;
@@ -145,7 +139,7 @@ impl<'a> Prefetcher<'a> {
                 }
                 Block::Cached => {
                     let bytes = self.locate_in_cache(range).and_then(|(cache, key)| cache.read_block(key));
-                    *block = bytes.map_or_else(|| self.request_block(range), Block::Loaded);
+                    *block = bytes.map_or_else(|| self.request_block(range), Block::Received);
                 }
             }
         }
@@ -190,7 +184,7 @@ mod tests {
     use object_store::{ObjectStore, ObjectStoreExt};
     use plimsoll_protocol::ErrorKind;
     use plimsoll_protocol::scan::{Codec, ColumnChunk, ColumnFormat, ColumnSource, PhysicalType};
-    use plimsoll_spill::{SpillConfig, SpillDirectory};
+    use plimsoll_spill::{DiskBuffers, SpillConfig, SpillDirectory};
 
     use super::*;
 
@@ -214,6 +208,8 @@ mod tests {
                 worker_quota_bytes: u64::MAX,
                 query_quota_bytes: quota_bytes,
                 max_extent_count: u64::MAX,
+                file_retention: Default::default(),
+                buffers: DiskBuffers::new(2).unwrap(),
                 before_io: || (),
             };
             let directory = SpillDirectory::open(config).unwrap();
@@ -295,7 +291,8 @@ mod tests {
     fn a_corrupted_block_is_requested_again() {
         let fixture = Fixture::new(64 << 20, 1000);
         let object = fixture.write_object();
-        fixture.check_read(&object, 0..1, 0).unwrap();
+        // The second read waits for the writes of the first.
+        (0..2).for_each(|_| fixture.check_read(&object, 0..1, 0).unwrap());
         assert!(fixture.directory.get_used_bytes() >= CHUNK_BYTES);
         let descriptors = std::fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().path());
         let files: Vec<_> = descriptors

@@ -3,17 +3,21 @@
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use plimsoll_link::LinkConfig;
 use plimsoll_memory::CapBudget;
 use plimsoll_protocol::{Result, error};
-use plimsoll_spill::{Extent, SpillConfig};
+use plimsoll_spill::{DiskBuffers, Extent, SpillConfig};
 
 /// By default one query may spill this fraction of the worker's quota...
 const QUERY_QUOTA_DIVISOR: u64 = 4;
 /// ...and at most this multiple of the memory cap, in case several workers share the disk.
 const QUERY_QUOTA_CAP_FACTOR: u64 = 64;
+/// Long enough for a join's last round to end.
+const SPILL_FILE_RETENTION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct WorkerConfig {
@@ -87,7 +91,11 @@ impl WorkerConfig {
         self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get)
     }
 
-    pub(super) fn build_spill_config(&self, budget: &CapBudget) -> Result<SpillConfig> {
+    pub(super) fn build_spill_config(
+        &self,
+        budget: &CapBudget,
+        buffers: Arc<DiskBuffers>,
+    ) -> Result<SpillConfig> {
         let worker_quota_bytes = match self.spill_quota {
             Some(quota) => quota.as_u64(),
             None => self.measure_free_disk_bytes()?.saturating_sub(self.input_cache_size.as_u64()) / 10 * 9,
@@ -101,17 +109,21 @@ impl WorkerConfig {
                 .query_spill_quota
                 .map_or(default_query_quota_bytes, |quota| quota.as_u64()),
             max_extent_count: (budget.extent_index_bytes / Extent::INDEX_BYTES) as u64,
+            file_retention: SPILL_FILE_RETENTION,
+            buffers,
             before_io: crate::release_cpu,
         })
     }
 
     /// The cache is the directory's only query, and limits the number of its extents itself.
-    pub(super) fn build_cache_config(&self) -> SpillConfig {
+    pub(super) fn build_cache_config(&self, buffers: Arc<DiskBuffers>) -> SpillConfig {
         SpillConfig {
             path: self.spill_dir.clone(),
             worker_quota_bytes: u64::MAX,
             query_quota_bytes: self.input_cache_size.as_u64(),
             max_extent_count: u64::MAX,
+            file_retention: Duration::ZERO,
+            buffers,
             before_io: crate::release_cpu,
         }
     }

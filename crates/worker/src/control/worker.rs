@@ -9,12 +9,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use plimsoll_exchange::{Transport, TransportConfig};
 use plimsoll_link::{Link, encode_message};
-use plimsoll_memory::{CapBudget, MemoryPool};
+use plimsoll_memory::{CapBudget, DISK_BUFFER_BYTES, MemoryPool};
 use plimsoll_protocol::control::{ConnectionId, Registration, WorkerStatus};
 use plimsoll_protocol::execution::{AttemptId, Peer, WorkerId};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_scan::{CACHE_INDEX_BYTES_PER_BLOCK, InputCache, Storage};
-use plimsoll_spill::SpillDirectory;
+use plimsoll_spill::{DiskBuffers, SpillDirectory};
 use plimsoll_store::Store;
 use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, mpsc};
@@ -67,6 +67,7 @@ impl Worker {
             may_borrow: !config.minimum_credit,
             ..TransportConfig::new(worker_id, address, link.clone())
         })?;
+        let buffers = DiskBuffers::new(budget.disk_buffer_bytes / DISK_BUFFER_BYTES)?;
         let control = Control {
             state: ControlState::new(budget.pool_bytes as u64),
             connections: HashMap::new(),
@@ -79,8 +80,8 @@ impl Worker {
             pool: MemoryPool::new(budget.pool_bytes),
             draining: CancellationToken::new(),
             drained: CancellationToken::new(),
-            spill_directory: SpillDirectory::open(config.build_spill_config(&budget)?)?,
-            cache_directory: SpillDirectory::open(config.build_cache_config())?,
+            spill_directory: SpillDirectory::open(config.build_spill_config(&budget, buffers.clone())?)?,
+            cache_directory: SpillDirectory::open(config.build_cache_config(buffers))?,
             transport,
             executor: OnceCell::new(),
             control: Mutex::new(control),

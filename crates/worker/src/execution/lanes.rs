@@ -83,22 +83,7 @@ impl Lanes {
     }
 
     pub async fn run_inbox(self: Arc<Self>, inbox: Arc<Inbox>, types: Arc<[DataType]>) -> Result<()> {
-        let (lanes, ended) = (&self, CancellationToken::new());
-        let (inbox, types, ended) = (&inbox, &types, &ended);
-        let run_lane = |lane| async move {
-            // The extra lane costs a partial aggregation's table, so it starts only once much has spilled.
-            while lane >= lanes.attempt.config.thread_count
-                && lanes.attempt.spill_space.get_query_written_bytes()
-                    < lanes.attempt.config.pool.get_capacity_bytes() as u64 / 2
-            {
-                if ended.run_until_cancelled(tokio::time::sleep(POLL_INTERVAL)).await.is_none() {
-                    return Ok(());
-                }
-            }
-            let _guard = ended.drop_guard_ref();
-            lanes.run_inbox_lane(lane, inbox, types).await
-        };
-        self.run_lanes(self.source_context.lane_count, run_lane).await
+        self.run_lanes(self.source_context.lane_count, |lane| self.run_inbox_lane(lane, &inbox, &types)).await
     }
 
     async fn run_inbox_lane(

@@ -90,12 +90,11 @@ impl<'a> StageRunner<'a> {
     }
 
     fn create_context(&self, usage: Usage) -> Arc<Context> {
-        // The extra lane computes while another waits for the disk.
         Context::new(
             &self.attempt.client.memory,
             usage,
             &self.attempt.spill_space,
-            self.attempt.config.thread_count + 1,
+            self.attempt.config.thread_count,
         )
     }
 

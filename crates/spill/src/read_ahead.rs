@@ -1,0 +1,48 @@
+//! Reads a sequence of chunks ahead of its consumer.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use arrow_schema::DataType;
+use plimsoll_memory::{QueryMemory, Usage};
+use plimsoll_page::{Batch, decode_batches};
+use plimsoll_protocol::Result;
+
+use crate::Chunk;
+use crate::extent::PendingRead;
+
+const READ_AHEAD_COUNT: usize = 3;
+
+/// A chunk that may already be on its way from the disk.
+pub struct ChunkRead {
+    chunk: Arc<Chunk>,
+    pending: Option<PendingRead>,
+}
+
+impl ChunkRead {
+    /// Like [`Chunk::decode`].
+    pub fn decode(self, types: &[DataType], mut visit: impl FnMut(Batch) -> Result<()>) -> Result<()> {
+        let Some(pending) = self.pending else { return self.chunk.decode(types, visit) };
+        let (pages, _reservation) = pending.wait()?;
+        decode_batches(types, &pages).try_for_each(|batch| visit(batch?))
+    }
+}
+
+/// Starts to read the next few chunks before it returns one, as far as `memory` has room for them.
+/// Each chunk comes with a value of the caller's.
+pub fn read_ahead<T>(
+    chunks: impl Iterator<Item = (Arc<Chunk>, T)>,
+    memory: &QueryMemory,
+) -> impl Iterator<Item = (ChunkRead, T)> {
+    let start_read = |(chunk, value): (Arc<Chunk>, T)| {
+        let pending = chunk
+            .get_extent()
+            .and_then(|extent| extent.try_start_read(memory.create_reservation(Usage::Stream)));
+        (ChunkRead { chunk, pending }, value)
+    };
+    let (mut reads, mut started) = (chunks.fuse().map(start_read), VecDeque::new());
+    std::iter::from_fn(move || {
+        started.extend(reads.by_ref().take(READ_AHEAD_COUNT + 1 - started.len()));
+        started.pop_front()
+    })
+}
