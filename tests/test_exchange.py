@@ -1,5 +1,6 @@
 """Situations in which other engines' exchanges have run out of memory, deadlocked, leaked or lost rows."""
 
+import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -64,8 +65,13 @@ def routing(request, monkeypatch):
 
 def list_spill_descriptors(cluster, worker):
     spill_directory = (cluster.state_directory / "spill").resolve()
-    descriptors = Path(f"/proc/{worker.pid}/fd").iterdir()
-    return [path for path in descriptors if path.resolve().is_relative_to(spill_directory)]
+    descriptors = []
+    for path in Path(f"/proc/{worker.pid}/fd").iterdir():
+        # The worker may close a descriptor after it was listed.
+        with contextlib.suppress(FileNotFoundError):
+            if path.readlink().is_relative_to(spill_directory):
+                descriptors.append(path)
+    return descriptors
 
 
 def wait_until_spilling(cluster):
