@@ -87,6 +87,52 @@ impl Field {
     }
 }
 
+/// Rows whose fields are read one field at a time.
+pub trait Rows {
+    fn read_field(&self, field: Field) -> impl ExactSizeIterator<Item = u64>;
+}
+
+impl Rows for [Row<'_>] {
+    #[inline(always)]
+    fn read_field(&self, field: Field) -> impl ExactSizeIterator<Item = u64> {
+        self.iter().map(move |&row| field.read(row))
+    }
+}
+
+/// Copies of the 8-byte words that cover the columns of some rows. Reading a field from them vectorizes.
+pub struct RowWords<'table> {
+    /// Each word's byte offset in a row, and its value in each row.
+    words: Vec<(usize, Vec<u64>)>,
+    /// The words may hold the addresses of the table's strings.
+    table: PhantomData<&'table [u8]>,
+}
+
+impl<'table> RowWords<'table> {
+    pub fn with_capacity(layout: &RowLayout, row_count: usize) -> Self {
+        let words = layout.word_offsets.iter().map(|&offset| (offset, Vec::with_capacity(row_count)));
+        Self { words: words.collect(), table: PhantomData }
+    }
+
+    #[inline(always)]
+    pub fn append_rows(&mut self, rows: impl Iterator<Item = Row<'table>> + Clone) {
+        for &mut (byte_offset, ref mut values) in &mut self.words {
+            let field = Field { byte_offset, shift: 0, mask: u64::MAX };
+            values.extend(rows.clone().map(move |row| field.read(row)));
+        }
+    }
+}
+
+impl Rows for RowWords<'_> {
+    #[inline(always)]
+    fn read_field(&self, field: Field) -> impl ExactSizeIterator<Item = u64> {
+        let index = self.words.partition_point(|&(offset, _)| offset <= field.byte_offset);
+        // A field of no bits may precede every word.
+        let (offset, values) = &self.words[index.saturating_sub(1)];
+        let shift = 8 * field.byte_offset.saturating_sub(*offset) as u32 + field.shift;
+        values.iter().map(move |value| value >> shift & field.mask)
+    }
+}
+
 #[derive(Clone, Copy)]
 enum Encoding {
     /// The column is recovered from the exact hash.
@@ -147,6 +193,8 @@ pub struct RowLayout {
     pub split: HashSplit,
     pub fingerprint: Field,
     pub stride: usize,
+    /// The ascending byte offsets of one or more words. A column's field lies in the last that starts at or before it.
+    word_offsets: Vec<usize>,
     columns: Vec<ColumnLayout>,
 }
 
@@ -169,8 +217,15 @@ impl RowLayout {
         let fingerprint_bits =
             if exact_key.is_some() { unused_bits } else { unused_bits.min(INEXACT_FINGERPRINT_BITS) };
         let mut row_bits = 0;
-        let mut allocate = |width| Field::allocate(&mut row_bits, width);
-        let fingerprint = allocate(fingerprint_bits);
+        let fingerprint = Field::allocate(&mut row_bits, fingerprint_bits);
+        let mut word_offsets = Vec::new();
+        let mut allocate = |width| {
+            let field = Field::allocate(&mut row_bits, width);
+            if width > 0 && word_offsets.last().is_none_or(|offset| row_bits as usize > 8 * (offset + 8)) {
+                word_offsets.push(field.byte_offset);
+            }
+            field
+        };
         let columns = types
             .iter()
             .enumerate()
@@ -190,7 +245,11 @@ impl RowLayout {
                 ColumnLayout { data_type: data_type.clone(), encoding, validity }
             })
             .collect();
+        if word_offsets.is_empty() {
+            word_offsets.push(0);
+        }
         Self {
+            word_offsets,
             split: HashSplit { partition_bits, bucket_bits, fingerprint_bits },
             fingerprint,
             stride: row_bits.div_ceil(8) as usize,
@@ -284,42 +343,54 @@ impl RowLayout {
 
     /// Returns the total length of the row's strings.
     pub fn get_string_bytes(&self, row: Row) -> usize {
-        self.columns.iter().map(|column| column.get_string_length(row)).sum()
+        let get_length = |column: &ColumnLayout| match column.encoding {
+            Encoding::String { min_length, length, .. }
+                if column.validity.is_none_or(|field| field.read(row) != 0) =>
+            {
+                min_length as usize + length.read(row) as usize
+            }
+            _ => 0,
+        };
+        self.columns.iter().map(get_length).sum()
     }
 
     /// Reads one column of `rows`, which must not be the column in the hash.
-    pub fn gather_column(&self, column: usize, rows: &[Row]) -> ArrayRef {
+    pub fn gather_column(&self, column: usize, rows: &(impl Rows + ?Sized)) -> ArrayRef {
         let layout = &self.columns[column];
+        let nulls = layout.validity.map(|field| {
+            let mut bits = rows.read_field(field);
+            NullBuffer::new(BooleanBuffer::collect_bool(bits.len(), |_| bits.next() == Some(1)))
+        });
         let values = match layout.encoding {
             Encoding::Hash => unreachable!("the key is recovered from the hash"),
             Encoding::Packed { base, offset } => match_physical_type!(&layout.data_type,
                 Native => gather_integers::<Native>(rows, base, offset),
                 _ => unreachable!("strings are not packed"),
             ),
-            Encoding::Wide { low, high } => i128::wrap_values(
-                rows.iter()
-                    .map(|&row| i128::from(low.read(row)) | i128::from(high.read(row)) << 64)
-                    .collect(),
-            ),
-            Encoding::String { address, .. } => {
-                let get_start = |row| std::ptr::with_exposed_provenance::<u8>(address.read(row) as usize);
-                rows.iter().for_each(|&row| plimsoll_page::prefetch(get_start(row)));
-                let mut builder = StringsBuilder::with_capacity(rows.len());
-                for &row in rows {
-                    let length = layout.get_string_length(row);
+            Encoding::Wide { low, high } => {
+                let halves = rows.read_field(low).zip(rows.read_field(high));
+                i128::wrap_values(
+                    halves.map(|(low, high)| i128::from(low) | i128::from(high) << 64).collect(),
+                )
+            }
+            Encoding::String { min_length, length, address } => {
+                let list_starts = || {
+                    rows.read_field(address)
+                        .map(|start| std::ptr::with_exposed_provenance::<u8>(start as usize))
+                };
+                list_starts().for_each(plimsoll_page::prefetch);
+                let mut builder = StringsBuilder::with_capacity(list_starts().len());
+                for (row, (start, offset)) in list_starts().zip(rows.read_field(length)).enumerate() {
+                    let is_valid = nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
+                    let length = if is_valid { min_length as usize + offset as usize } else { 0 };
                     // SAFETY: `write_rows` stored the address of `length` bytes in a padded buffer that the
                     // row's table owns. For a NULL the length is 0, and the address is within that buffer too.
-                    builder.push_prefix(
-                        unsafe { std::slice::from_raw_parts(get_start(row), length + STRING_PADDING_BYTES) },
-                        length,
-                    );
+                    let bytes = unsafe { std::slice::from_raw_parts(start, length + STRING_PADDING_BYTES) };
+                    builder.push_prefix(bytes, length);
                 }
                 builder.finish()
             }
         };
-        let nulls = layout.validity.map(|field| {
-            NullBuffer::new(BooleanBuffer::collect_bool(rows.len(), |index| field.read(rows[index]) != 0))
-        });
         Column { values, nulls }.into_array(&layout.data_type)
     }
 
@@ -334,22 +405,9 @@ impl RowLayout {
     }
 }
 
-impl ColumnLayout {
-    #[inline]
-    fn get_string_length(&self, row: Row) -> usize {
-        match self.encoding {
-            Encoding::String { min_length, length, .. }
-                if self.validity.is_none_or(|field| field.read(row) != 0) =>
-            {
-                min_length as usize + length.read(row) as usize
-            }
-            _ => 0,
-        }
-    }
-}
-
-fn gather_integers<T: Integer>(rows: &[Row], base: i64, offset: Field) -> Values {
-    T::wrap_values(
-        rows.iter().map(move |&row| T::from_word(base.wrapping_add(offset.read(row) as i64))).collect(),
-    )
+fn gather_integers<T: Integer>(rows: &(impl Rows + ?Sized), base: i64, offset: Field) -> Values {
+    let offsets = rows.read_field(offset);
+    let mut values = Vec::with_capacity(offsets.len());
+    vectorize!(values.extend(offsets.map(move |offset| T::from_word(base.wrapping_add(offset as i64)))));
+    T::wrap_values(values)
 }

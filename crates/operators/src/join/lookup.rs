@@ -7,10 +7,10 @@
 
 use std::hint::select_unpredictable;
 
-use arrow::buffer::NullBuffer;
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use plimsoll_page::{prefetch, vectorize};
 
-use super::layout::{Field, HashSplit, MAX_COPIED_ROW_BYTES, ROW_PADDING_BYTES, Row, RowLayout};
+use super::layout::{Field, HashSplit, MAX_COPIED_ROW_BYTES, ROW_PADDING_BYTES, Row, RowLayout, RowWords};
 use super::table::{Bucket, Table};
 
 const BLOCK_ROWS: usize = 32;
@@ -68,6 +68,11 @@ impl<'a> TableSet<'a> {
         self.tables[(hash >> (64 - self.layout.split.partition_bits)) as usize & (self.tables.len() - 1)]
     }
 
+    /// Returns whether a key has several rows in some table.
+    pub fn has_runs(&self) -> bool {
+        self.tables.iter().any(|table| !table.run_starts.is_empty())
+    }
+
     /// Looks up the rows that are valid in `validity`.
     ///
     /// If `copies` is given, single rows may be copied there while they are in cache. A copy has no flags.
@@ -77,25 +82,41 @@ impl<'a> TableSet<'a> {
         validity: Option<&NullBuffer>,
         copies: Option<&'a mut Vec<u8>>,
     ) -> Matches<'a> {
-        assert!(
-            self.tables.len().is_power_of_two(),
-            "{} tables cannot be selected by bits",
-            self.tables.len()
-        );
-        let RowLayout { split, stride, fingerprint, .. } = *self.layout;
-        let starts: Vec<_> =
-            self.tables.iter().map(|table| (table.directory.as_ptr(), table.get_row(0, 0))).collect();
-        let stages = Stages { set: *self, split, stride, fingerprint, starts: &starts };
-        if self.tables.iter().any(|table| !table.run_starts.is_empty()) {
-            return stages.run::<true>(hashes, validity, None);
+        let (has_runs, stride) = (self.has_runs(), self.layout.stride);
+        let mut matches = Matches {
+            probe_rows: Vec::with_capacity(hashes.len()),
+            first_rows: Vec::with_capacity(hashes.len()),
+            run_lengths: has_runs.then(|| Vec::with_capacity(hashes.len())),
+        };
+        if has_runs {
+            self.run_stages::<true>(
+                hashes,
+                validity,
+                #[inline(always)]
+                |block, bits, start| self.append_matches(block, bits, start, &mut matches),
+            );
+            return matches;
         }
         let is_large =
             self.tables.iter().map(|table| table.rows.len()).sum::<usize>() > MAX_CACHED_TABLE_BYTES;
-        let Some(copies) = copies.filter(|_| is_large && stride <= MAX_COPIED_ROW_BYTES) else {
-            return stages.run::<false>(hashes, validity, None);
-        };
-        copies.resize(hashes.len() * stride + ROW_PADDING_BYTES, 0);
-        let mut matches = stages.run::<false>(hashes, validity, Some(copies));
+        let mut copies = copies.filter(|_| is_large && stride <= MAX_COPIED_ROW_BYTES);
+        if let Some(copies) = &mut copies {
+            copies.resize(hashes.len() * stride + ROW_PADDING_BYTES, 0);
+        }
+        self.run_stages::<false>(
+            hashes,
+            validity,
+            #[inline(always)]
+            |block, bits, start| {
+                let first_match = matches.first_rows.len();
+                self.append_matches(block, bits, start, &mut matches);
+                if let Some(copies) = &mut copies {
+                    self.layout
+                        .copy_rows(&matches.first_rows[first_match..], &mut copies[first_match * stride..]);
+                }
+            },
+        );
+        let Some(copies) = copies else { return matches };
         vectorize! {
             let (start, stride) = (copies.as_ptr(), stride);
             for (position, row) in matches.first_rows.iter_mut().enumerate() {
@@ -105,32 +126,59 @@ impl<'a> TableSet<'a> {
         }
         matches
     }
-}
 
-impl<'a> Stages<'a, '_> {
-    fn run<const HAS_RUNS: bool>(
-        self,
+    /// Like [`Self::find_matches`], for tables without runs. Returns which probe rows match, and their matches.
+    pub fn find_unique_matches(
+        &self,
         hashes: &[u64],
         validity: Option<&NullBuffer>,
-        mut copies: Option<&mut [u8]>,
-    ) -> Matches<'a> {
-        let mut matches = Matches {
-            probe_rows: Vec::with_capacity(hashes.len()),
-            first_rows: Vec::with_capacity(hashes.len()),
-            run_lengths: HAS_RUNS.then(|| Vec::with_capacity(hashes.len())),
-        };
+    ) -> (BooleanBuffer, RowWords<'a>) {
+        let mut mask = Vec::<u32>::with_capacity(hashes.len().div_ceil(BLOCK_ROWS));
+        let mut words = RowWords::with_capacity(self.layout, hashes.len());
+        self.run_stages::<false>(
+            hashes,
+            validity,
+            #[inline(always)]
+            |block, bits, _| {
+                mask.push(bits.to_le());
+                match bits {
+                    u32::MAX => words.append_rows(block.rows[0].iter().copied()),
+                    _ => words.append_rows(list_indexes(bits).map(|index| block.rows[0][index])),
+                }
+            },
+        );
+        (BooleanBuffer::new(mask.into(), 0, hashes.len()), words)
+    }
+
+    /// Calls `accept` with each block, a bit for each of its probe rows that matches, and its first probe row.
+    #[inline(always)]
+    fn run_stages<const HAS_RUNS: bool>(
+        &self,
+        hashes: &[u64],
+        validity: Option<&NullBuffer>,
+        mut accept: impl FnMut(&Block<'a>, u32, u32),
+    ) {
+        assert!(
+            self.tables.len().is_power_of_two(),
+            "{} tables cannot be selected by bits",
+            self.tables.len()
+        );
+        let RowLayout { split, stride, fingerprint, .. } = *self.layout;
+        let starts: Vec<_> =
+            self.tables.iter().map(|table| (table.directory.as_ptr(), table.get_row(0, 0))).collect();
+        let stages = Stages { set: *self, split, stride, fingerprint, starts: &starts };
         let valid_words: Vec<_> =
             validity.map_or(Vec::new(), |nulls| nulls.inner().bit_chunks().iter_padded().collect());
         let empty_block = Block {
             hashes: [0; BLOCK_ROWS],
-            buckets: [&self.set.tables[0].directory[0]; BLOCK_ROWS],
+            buckets: [&self.tables[0].directory[0]; BLOCK_ROWS],
             fingerprints: [NO_FINGERPRINT; BLOCK_ROWS],
             runs: [0; BLOCK_ROWS],
             collision_counts: [0; BLOCK_ROWS],
-            rows: [[self.starts[0].1; BLOCK_ROWS]; 2],
+            rows: [[starts[0].1; BLOCK_ROWS]; 2],
         };
         vectorize! {
-            let (stages, mut blocks) = (self, [empty_block; MAX_STAGE_COUNT]);
+            let (stages, mut blocks) = (stages, [empty_block; MAX_STAGE_COUNT]);
             let (block_count, last_stage) = (hashes.len().div_ceil(BLOCK_ROWS), 2 + usize::from(HAS_RUNS));
             for step in 0..block_count + last_stage {
                 let get_index = |stage: usize| step.checked_sub(stage).filter(|&index| index < block_count);
@@ -147,20 +195,44 @@ impl<'a> Stages<'a, '_> {
                 let (block, start) = (&mut blocks[index % MAX_STAGE_COUNT], index * BLOCK_ROWS);
                 let valid_bits = valid_words.get(start / 64).map_or(u32::MAX, |word| (word >> (start % 64)) as u32);
                 let bits = stages.compare_rows(block) & valid_bits & u32::MAX >> (start + BLOCK_ROWS).saturating_sub(hashes.len());
-                let first_match = matches.first_rows.len();
-                stages.append_matches(block, bits, start as u32, &mut matches);
-                if let Some(copies) = &mut copies {
-                    stages.set.layout.copy_rows(&matches.first_rows[first_match..], &mut copies[first_match * stages.stride..]);
-                }
+                accept(block, bits, start as u32);
             }
         }
-        matches
     }
 
     #[inline(always)]
+    fn append_matches(&self, block: &Block<'a>, bits: u32, first_probe_row: u32, matches: &mut Matches<'a>) {
+        if bits == u32::MAX {
+            matches.probe_rows.extend(first_probe_row..first_probe_row + BLOCK_ROWS as u32);
+            matches.first_rows.extend_from_slice(&block.rows[0]);
+        } else {
+            matches.probe_rows.extend(list_indexes(bits).map(|index| first_probe_row + index as u32));
+            matches.first_rows.extend(list_indexes(bits).map(|index| block.rows[0][index]));
+        }
+        if let Some(run_lengths) = &mut matches.run_lengths {
+            run_lengths.extend(list_indexes(bits).map(|index| {
+                let (table, run) = (self.get_table(block.hashes[index]), block.runs[index]);
+                (table.get_run_start(run + 1) - table.get_run_start(run)) as u32
+            }));
+        }
+    }
+}
+
+/// Returns the indexes of the set bits, with a length that `extend` trusts.
+#[inline(always)]
+fn list_indexes(mut bits: u32) -> impl Iterator<Item = usize> + Clone {
+    (0..bits.count_ones()).map(move |_| {
+        let index = bits.trailing_zeros() as usize % BLOCK_ROWS;
+        bits &= bits - 1;
+        index
+    })
+}
+
+impl<'a> Stages<'a, '_> {
+    #[inline(always)]
     fn get_starts(self, hash: u64) -> (*const Bucket, Row<'a>) {
         let index = (hash >> (64 - self.split.partition_bits)) as usize & (self.starts.len() - 1);
-        // SAFETY: `find_matches` checked that the length is a power of two.
+        // SAFETY: `run_stages` checked that the length is a power of two.
         unsafe { *self.starts.get_unchecked(index) }
     }
 
@@ -274,30 +346,5 @@ impl<'a> Stages<'a, '_> {
             (block.runs[index], block.rows[0][index]) = (run, row);
             self.fingerprint.read(row) == expected
         })
-    }
-
-    #[inline(always)]
-    fn append_matches(self, block: &Block<'a>, bits: u32, first_probe_row: u32, matches: &mut Matches<'a>) {
-        let list_indexes = || {
-            let mut remaining_bits = bits;
-            (0..bits.count_ones()).map(move |_| {
-                let index = remaining_bits.trailing_zeros() as usize % BLOCK_ROWS;
-                remaining_bits &= remaining_bits - 1;
-                index
-            })
-        };
-        if bits == u32::MAX {
-            matches.probe_rows.extend(first_probe_row..first_probe_row + BLOCK_ROWS as u32);
-            matches.first_rows.extend_from_slice(&block.rows[0]);
-        } else {
-            matches.probe_rows.extend(list_indexes().map(|index| first_probe_row + index as u32));
-            matches.first_rows.extend(list_indexes().map(|index| block.rows[0][index]));
-        }
-        if let Some(run_lengths) = &mut matches.run_lengths {
-            run_lengths.extend(list_indexes().map(|index| {
-                let (table, run) = (self.set.get_table(block.hashes[index]), block.runs[index]);
-                (table.get_run_start(run + 1) - table.get_run_start(run)) as u32
-            }));
-        }
     }
 }

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use arrow::array::{ArrayRef, Int8Array, UInt32Array};
-use arrow::compute::take;
+use arrow::array::{ArrayRef, BooleanArray, Int8Array, UInt32Array};
+use arrow::buffer::NullBuffer;
+use arrow::compute::{FilterBuilder, take};
+use arrow::error::ArrowError;
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
 use plimsoll_protocol::Result;
 
-use super::layout::Row;
+use super::layout::{Row, Rows};
 use super::lookup::{Matches, TableSet};
 use super::plan::{JoinPlan, SideColumn, get_match_flags};
 use super::table::{Flag, get_run_row};
@@ -45,12 +47,6 @@ impl<'a> Matcher<'a> {
     pub fn match_batch(&self, mut batch: Batch, hashes: &[u64], output: &mut dyn Output) -> Result<Batch> {
         let side = &self.plan.sides[1 - self.hashed_side];
         let mut copies = Vec::new();
-        let only_reads_rows = self.plan.emits_pairs && !self.is_hashed_side_tracked();
-        let matches = self.tables.find_matches(
-            hashes,
-            side.get_key_validity(&batch).as_ref(),
-            only_reads_rows.then_some(&mut copies),
-        );
         let max_pair_bytes = batch.bound_row_bytes() + self.max_hashed_row_bytes;
         let fixed_pair_bytes = batch.get_fixed_row_bytes() + self.get_fixed_hashed_bytes();
         let has_outliers = max_pair_bytes > 4 * fixed_pair_bytes;
@@ -69,10 +65,18 @@ impl<'a> Matcher<'a> {
             max_fixed_pair_count: count_pairs(fixed_pair_bytes),
             output,
         };
-        match &matches.run_lengths {
-            _ if !self.plan.emits_pairs && self.plan.condition.is_none() => probe.flag_runs(&matches),
-            None => probe.process_pairs(&matches.probe_rows, &matches.first_rows)?,
-            Some(run_lengths) => probe.enumerate_runs(&matches, run_lengths)?,
+        let only_reads_rows = self.plan.emits_pairs && !self.is_hashed_side_tracked();
+        let validity = side.get_key_validity(&batch);
+        if only_reads_rows && self.plan.condition.is_none() && !has_outliers && !self.tables.has_runs() {
+            probe.emit_unique_pairs(validity)?;
+        } else {
+            let copies = only_reads_rows.then_some(&mut copies);
+            let matches = self.tables.find_matches(hashes, validity.as_ref(), copies);
+            match &matches.run_lengths {
+                _ if !self.plan.emits_pairs && self.plan.condition.is_none() => probe.flag_runs(&matches),
+                None => probe.process_pairs(&matches.probe_rows, &matches.first_rows)?,
+                Some(run_lengths) => probe.enumerate_runs(&matches, run_lengths)?,
+            }
         }
         let flags = probe.flags;
         if let Some(column) = batch.columns.last_mut().filter(|_| side.is_tracked()) {
@@ -85,12 +89,50 @@ impl<'a> Matcher<'a> {
         self.plan.sides[self.hashed_side].is_tracked()
     }
 
+    /// Builds `columns` of pairs, given their hashed rows and a function that selects from a streamed column.
+    fn gather_columns<'c>(
+        &self,
+        columns: impl Iterator<Item = &'c SideColumn>,
+        rows: &(impl Rows + ?Sized),
+        select_streamed: impl Fn(usize) -> Result<ArrayRef, ArrowError>,
+    ) -> Result<Vec<ArrayRef>> {
+        let layout = self.tables.layout;
+        let columns = columns.map(|&SideColumn { side, column }| match side == self.hashed_side {
+            false => select_streamed(column),
+            true if layout.is_column_in_hash(column) => select_streamed(self.plan.sides[1 - side].keys[0]),
+            true => Ok(layout.gather_column(column, rows)),
+        });
+        Ok(columns.collect::<Result<_, _>>()?)
+    }
+
     fn get_fixed_hashed_bytes(&self) -> usize {
         self.plan.sides[self.hashed_side].types.iter().map(get_decoded_width).sum()
     }
 }
 
 impl<'a> Probe<'a, '_> {
+    /// Emits the pairs of a join in which equal hashes match, and each streamed row has at most one match.
+    fn emit_unique_pairs(&mut self, validity: Option<NullBuffer>) -> Result<()> {
+        let matcher = self.matcher;
+        let slice_count = self.hashes.len().div_ceil(self.max_pair_count);
+        let slice_rows = self.hashes.len().div_ceil(slice_count.max(1)).max(1);
+        for (hashes, start) in self.hashes.chunks(slice_rows).zip((0..).step_by(slice_rows)) {
+            let validity = validity.as_ref().map(|validity| validity.slice(start, hashes.len()));
+            let (mask, words) = matcher.tables.find_unique_matches(hashes, validity.as_ref());
+            if !self.flags.is_empty() {
+                mask.set_indices().for_each(|row| self.flags[start + row] = 1);
+            }
+            let filter = FilterBuilder::new(&BooleanArray::new(mask, None)).optimize().build();
+            matcher.counters.pair_count.fetch_add(filter.count() as u64, Relaxed);
+            let columns = matcher.gather_columns(matcher.plan.output.iter().flatten(), &words, |column| {
+                filter.filter(&self.batch.columns[column].slice(start, hashes.len()))
+            })?;
+            drop(words);
+            self.output.emit(Batch::new(columns, filter.count()))?;
+        }
+        Ok(())
+    }
+
     /// Records matches that hashes alone prove, visiting each hashed row at most once.
     fn flag_runs(&mut self, matches: &Matches<'a>) {
         let tables = &self.matcher.tables;
@@ -253,15 +295,8 @@ impl<'a> Probe<'a, '_> {
         probe_rows: &[u32],
         rows: &[Row<'a>],
     ) -> Result<Batch> {
-        let (matcher, layout) = (self.matcher, self.matcher.tables.layout);
         let indexes = UInt32Array::from(probe_rows.to_vec());
-        let take_streamed =
-            |column: usize| Result::<ArrayRef>::Ok(take(&self.batch.columns[column], &indexes, None)?);
-        let columns = columns.map(|&SideColumn { side, column }| match side == matcher.hashed_side {
-            false => take_streamed(column),
-            true if layout.is_column_in_hash(column) => take_streamed(matcher.plan.sides[1 - side].keys[0]),
-            true => Ok(layout.gather_column(column, rows)),
-        });
-        Ok(Batch::new(columns.collect::<Result<_>>()?, rows.len()))
+        let take_streamed = |column: usize| take(&self.batch.columns[column], &indexes, None);
+        Ok(Batch::new(self.matcher.gather_columns(columns, rows, take_streamed)?, rows.len()))
     }
 }
