@@ -61,6 +61,11 @@ impl Mapping {
         self.advise(pages, libc::MADV_NOHUGEPAGE);
     }
 
+    /// Makes the pages resident at once. Otherwise each would take a fault, or two if it were first read.
+    pub fn populate(self, pages: Range<usize>) {
+        self.advise(pages, libc::MADV_POPULATE_WRITE);
+    }
+
     /// Splits the huge page around `page`. A cgroup is charged for all of it until then, however much is purged.
     pub fn split_huge_page(self, page: usize) {
         self.advise(page..page + 1, libc::MADV_COLD);

@@ -70,10 +70,13 @@ fn allocate_pages(layout: Layout) -> (*mut u8, bool) {
     let alignment = layout.align().div_ceil(PAGE_BYTES);
     let mut heap = lock_heap();
     let Some(grant) = heap.arena.allocate(page_count + alignment - 1) else { return (null_mut(), false) };
-    if !grant.huge_pages.is_empty() {
+    if !grant.huge_pages.is_empty() || grant.is_zero {
         let mapping = heap.arena.mapping;
         drop(heap);
-        mapping.back_with_huge_pages(grant.huge_pages);
+        if !grant.huge_pages.is_empty() {
+            mapping.back_with_huge_pages(grant.huge_pages);
+        }
+        mapping.populate(grant.pages.clone());
         heap = lock_heap();
     }
     let address = heap.arena.mapping.get_address(grant.pages.start);
