@@ -9,7 +9,7 @@
 //! then goes straight to the pages, so that each row meets only one partition's table, in cache.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, new_null_array};
 use arrow::datatypes::{DataType, Decimal128Type};
@@ -21,7 +21,7 @@ use plimsoll_protocol::{Result, bail, error};
 
 use super::bypass::convert_to_state_rows;
 use super::slots::BLOCK_ROWS;
-use super::table::{GroupTable, GrowthLimits};
+use super::table::{BlockBuffers, GroupTable, GrowthLimits};
 use super::{Grouping, revoke_tables};
 use crate::Context;
 use crate::partitioner::{PartitionedPages, Radix};
@@ -51,8 +51,8 @@ pub struct CompleteAggregate {
     is_overflowing: AtomicBool,
     estimated_row_count: u64,
     phase: Mutex<Phase>,
-    /// The rows of the last merge that ended, in the high half, and its groups.
-    last_merge_counts: AtomicU64,
+    /// The groups for each row in the last merge that ended.
+    last_distinct_share: Mutex<f64>,
     has_input: AtomicBool,
     max_row_bytes: AtomicUsize,
     /// After the input has ended, the next table to emit or flush.
@@ -106,7 +106,7 @@ impl CompleteAggregate {
             is_overflowing: AtomicBool::new(expected_bytes > pool_bytes),
             estimated_row_count,
             phase: Mutex::new(Phase::Cached { row_count: 0 }),
-            last_merge_counts: AtomicU64::new(0),
+            last_distinct_share: Mutex::new(1.0),
             has_input: AtomicBool::new(false),
             max_row_bytes: AtomicUsize::new(0),
             next_table: AtomicUsize::new(0),
@@ -156,7 +156,7 @@ impl CompleteAggregate {
     /// Aggregates a batch whose rows are in the order of `partitioning`.
     fn update_tables(&self, batch: &Batch, partitioning: &Partitioning, lane: usize) -> Result<()> {
         let input = self.grouping.prepare_input(batch);
-        let (partition_count, mut key_words) = (self.tables.len(), Vec::new());
+        let (partition_count, mut buffers) = (self.tables.len(), BlockBuffers::default());
         let first_partition = lane * partition_count / self.context.lane_count;
         for partition in (first_partition..partition_count).chain(0..first_partition) {
             let mut rows = partitioning.get_range(partition);
@@ -176,9 +176,9 @@ impl CompleteAggregate {
                     self.flush_table(partition, table)?;
                 }
             }
-            table.update(&input, &mut rows, &mut key_words)?;
+            table.update(&input, &mut rows, &mut buffers)?;
             while !rows.is_empty() && self.make_room(partition, table)? {
-                table.update(&input, &mut rows, &mut key_words)?;
+                table.update(&input, &mut rows, &mut buffers)?;
             }
             if !rows.is_empty() {
                 convert_to_state_rows(&self.grouping, &batch.slice(rows), |batch| {
@@ -219,12 +219,11 @@ impl CompleteAggregate {
         let scratch_bytes = 2 * self.context.table_scratch_bytes + 4 * merge.pages.get_max_row_bytes();
         let row_count = merge.pages.get_size(merge.partition).0;
         // Partitions are alike, so the last one tells how many of this one's rows are distinct.
-        let last_counts = self.last_merge_counts.load(Relaxed);
-        let distinct_share = f64::from(last_counts as u32) / f64::from((last_counts >> 32) as u32);
+        let distinct_share = *self.last_distinct_share.lock();
         let expected_group_count = (row_count as f64 * (1.2 * distinct_share).min(1.0)) as usize + BLOCK_ROWS;
         let limits = GrowthLimits { scratch_bytes, expected_group_count, ..GrowthLimits::NONE };
-        let (mut table, mut key_words) =
-            (GroupTable::new(&self.merging, &self.context.reservation, limits), Vec::new());
+        let (mut table, mut buffers) =
+            (GroupTable::new(&self.merging, &self.context.reservation, limits), BlockBuffers::default());
         let mut children: Option<(Arc<PartitionedPages>, Radix)> = None;
         let repartition = |(pages, radix): &(Arc<PartitionedPages>, Radix), batch: Batch| {
             pages.append_partitioned(&batch, &radix.partition_rows(&self.merging.hash_keys(&batch)))
@@ -235,7 +234,7 @@ impl CompleteAggregate {
             let mut row_limit = rows.len();
             while !rows.is_empty() {
                 let mut block = rows.start..rows.end.min(rows.start + row_limit);
-                table.update(&input, &mut block, &mut key_words)?;
+                table.update(&input, &mut block, &mut buffers)?;
                 rows.start = block.start;
                 if block.is_empty() {
                     continue;
@@ -263,7 +262,7 @@ impl CompleteAggregate {
             output.yield_cpu()
         })?;
         let Some(children) = children else {
-            self.last_merge_counts.store(row_count << 32 | table.get_group_count() as u64, Relaxed);
+            *self.last_distinct_share.lock() = table.get_group_count() as f64 / row_count.max(1) as f64;
             return table.flush(|batch| self.emit_groups(batch, output));
         };
         table.flush(|batch| repartition(&children, batch))?;

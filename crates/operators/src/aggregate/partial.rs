@@ -17,7 +17,7 @@ use plimsoll_protocol::plan::AggregateSpec;
 
 use super::bypass::convert_to_state_rows;
 use super::direct::DirectPolicy;
-use super::table::{GroupTable, GrowthLimits};
+use super::table::{BlockBuffers, GroupTable, GrowthLimits};
 use super::{Grouping, revoke_tables};
 use crate::Context;
 use crate::partitioner::PartitionedPages;
@@ -128,7 +128,7 @@ impl Operator for PartialAggregate {
             return self.bypass_table(lane, &batch, output);
         }
         let input = self.grouping.prepare_input(&batch);
-        let (mut rows, mut key_words) = (0..batch.row_count, Vec::new());
+        let (mut rows, mut buffers) = (0..batch.row_count, BlockBuffers::default());
         if let Some(policy) = &mut lane.direct_policy {
             let emit = |batch| output.emit(batch);
             if policy.prepare_table(
@@ -143,7 +143,7 @@ impl Operator for PartialAggregate {
         }
         while lane.sketch.is_none() {
             let start = rows.start;
-            lane.table.update(&input, &mut rows, &mut key_words)?;
+            lane.table.update(&input, &mut rows, &mut buffers)?;
             lane.row_count += rows.start - start;
             if rows.is_empty() {
                 return Ok(());

@@ -6,6 +6,7 @@
 //! A *direct* table has a slot for every possible key, so it neither hashes nor compares.
 
 use std::hash::{BuildHasher, RandomState};
+use std::hint::select_unpredictable;
 
 use plimsoll_page::{prefetch, vectorize};
 
@@ -14,6 +15,8 @@ pub const BLOCK_ROWS: usize = 512;
 /// The most words in one table, whose offsets are 32 bits.
 pub const MAX_WORD_COUNT: usize = 1 << 28;
 const CACHE_LINE_WORDS: usize = 8;
+/// Fewer rows than this cannot overlap their cache misses, so each follows its probe sequence to the end.
+const MIN_ROUND_ROWS: usize = 4;
 
 pub struct Slots {
     pub words: Vec<u64>,
@@ -134,36 +137,47 @@ impl Slots {
         self.group_count += vectorize! {
             let (words, keys, groups, stride, slot_count, seed) = (words, keys, groups, stride, slot_count, seed);
             let word_count = if WORD_COUNT == 0 { key_word_count } else { WORD_COUNT };
-            let is_equal = |slot: &[u64], key: &[u64]| slot[..word_count].iter().zip(key).fold(0, |difference, (a, b)| difference | (a ^ b)) == 0;
             for (group, key) in groups.iter_mut().zip(keys.chunks_exact(word_count)) {
                 *group = (locate_key(key, seed, slot_count) * stride) as u32;
             }
             prefetch_slots(words, groups, stride);
 
-            // Most keys are in their first slot. The others are listed without branching, and wait for the next lines.
-            let (mut retries, mut retry_count) = ([0u16; BLOCK_ROWS], 0);
-            for (index, (&group, key)) in groups.iter().zip(keys.chunks_exact(word_count)).enumerate() {
-                retries[retry_count % BLOCK_ROWS] = index as u16;
-                retry_count += usize::from(!is_equal(&words[group as usize..], key));
-            }
-            for offset in retries[..retry_count].iter().map(|&index| groups[usize::from(index)] as usize) {
-                let step = if words[offset] == 0 { 0 } else { stride.max(CACHE_LINE_WORDS) };
-                prefetch(words.as_ptr().wrapping_add(offset + step));
-                prefetch(words.as_ptr().wrapping_add(offset + 2 * step));
-            }
-
+            // Probing is unpredictable. So in each round every remaining row tries one slot, without a branch.
             let mut inserted_count = 0;
-            for index in retries[..retry_count].iter().map(|&index| usize::from(index)) {
-                let (key, mut offset) = (&keys[index * word_count..][..word_count], groups[index] as usize);
-                while !is_equal(&words[offset..], key) {
-                    if words[offset] == 0 {
-                        words[offset..][..word_count].copy_from_slice(key);
-                        inserted_count += 1;
-                        break;
-                    }
-                    offset = if offset + stride == words.len() { 0 } else { offset + stride };
+            let mut try_slot = |words: &mut [u64], group: &mut u32, key: &[u64]| {
+                let slot = &mut words[*group as usize..][..word_count];
+                let (is_empty, mut difference) = (slot[0] == 0, 0);
+                let key_mask = u64::from(is_empty).wrapping_neg();
+                for (word, &key_word) in slot.iter_mut().zip(key) {
+                    *word |= key_word & key_mask;
+                    difference |= *word ^ key_word;
                 }
-                groups[index] = offset as u32;
+                inserted_count += usize::from(is_empty);
+                let next = *group + stride as u32;
+                let next = select_unpredictable(next as usize == words.len(), 0, next);
+                *group = select_unpredictable(difference == 0, *group, next);
+                difference == 0
+            };
+            let (mut remaining, mut remaining_count) = ([0u16; BLOCK_ROWS], 0);
+            for (index, (group, key)) in groups.iter_mut().zip(keys.chunks_exact(word_count)).enumerate() {
+                remaining[remaining_count % BLOCK_ROWS] = index as u16;
+                remaining_count += usize::from(!try_slot(words, group, key));
+            }
+            let get_key = |index: u16| &keys[usize::from(index) * word_count..][..word_count];
+            while remaining_count >= MIN_ROUND_ROWS {
+                for &index in &remaining[..remaining_count] {
+                    let slot = words.as_ptr().wrapping_add(groups[usize::from(index)] as usize);
+                    prefetch(slot);
+                    prefetch(slot.wrapping_add(stride.max(CACHE_LINE_WORDS)));
+                }
+                for position in 0..std::mem::take(&mut remaining_count) {
+                    let index = remaining[position % BLOCK_ROWS];
+                    remaining[remaining_count % BLOCK_ROWS] = index;
+                    remaining_count += usize::from(!try_slot(words, &mut groups[usize::from(index)], get_key(index)));
+                }
+            }
+            for &index in &remaining[..remaining_count] {
+                while !try_slot(words, &mut groups[usize::from(index)], get_key(index)) {}
             }
             inserted_count
         };

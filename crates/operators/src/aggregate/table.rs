@@ -8,7 +8,7 @@ use plimsoll_memory::{Reservation, get_allocation_bytes};
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Strings, ValueRange, get_decoded_width};
 use plimsoll_protocol::Result;
 
-use super::accumulator::Accumulator;
+use super::accumulator::{Accumulator, WordUpdates};
 use super::keys::KeyCodec;
 use super::slots::{BLOCK_ROWS, MAX_WORD_COUNT, Slots, choose_stride, count_slots};
 use super::{Grouping, Input};
@@ -32,6 +32,13 @@ pub struct GrowthLimits {
 impl GrowthLimits {
     pub const NONE: Self =
         Self { max_slot_bytes: usize::MAX, scratch_bytes: 0, margin_bytes: 0, expected_group_count: 0 };
+}
+
+/// Temporary memory that consecutive calls of [`GroupTable::update`] reuse.
+#[derive(Default)]
+pub struct BlockBuffers {
+    key_words: Vec<u64>,
+    pending: WordUpdates,
 }
 
 pub struct GroupTable {
@@ -123,8 +130,13 @@ impl GroupTable {
     }
 
     /// Aggregates leading `rows` until the table cannot grow, and advances `rows` past them.
-    /// `key_words` is a temporary buffer.
-    pub fn update(&mut self, input: &Input, rows: &mut Range<usize>, key_words: &mut Vec<u64>) -> Result<()> {
+    pub fn update(
+        &mut self,
+        input: &Input,
+        rows: &mut Range<usize>,
+        buffers: &mut BlockBuffers,
+    ) -> Result<()> {
+        let BlockBuffers { key_words, pending } = buffers;
         let mut groups = [0; BLOCK_ROWS];
         let block_rows = (MAX_BATCH_BYTES / self.estimate_slot_bytes(1).max(1) / 2).clamp(1, BLOCK_ROWS);
         while rows.start < rows.end {
@@ -136,8 +148,9 @@ impl GroupTable {
             self.codec.encode(&input.keys, block.clone(), key_words);
             self.slots.find_or_insert(key_words, groups);
             for (accumulator, argument) in self.accumulators.iter_mut().zip(&input.arguments) {
-                accumulator.update(&mut self.slots.words, groups, block.start, argument.as_ref())?;
+                accumulator.update(pending, &mut self.slots.words, groups, block.start, argument.as_ref())?;
             }
+            pending.apply(&mut self.slots.words, groups);
             rows.start = block.end;
         }
         Ok(())

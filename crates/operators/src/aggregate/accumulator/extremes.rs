@@ -4,13 +4,37 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use plimsoll_page::format::get_bit_mask;
 use plimsoll_page::{Integer, StringsBuilder, Values, match_physical_type, prefetch};
 use plimsoll_protocol::Result;
 
+use super::words::WordOperation::UnsignedMaximum;
 use super::{Position, States, Update, get_strings, list_states};
 use crate::aggregate::bound_growth_bytes;
 
-/// Minimums or maximums of fixed-width values, ordered by `get_rank`. A state is its value XOR `identity`.
+/// Minimums or maximums of integers that fit in a word. A state is its value XOR `identity`, as an unsigned integer,
+/// which is larger for the value that replaces the other.
+struct WordExtremes<T> {
+    identity: T,
+}
+
+impl<T: Integer> States for WordExtremes<T> {
+    fn update(&mut self, mut update: Update, position: Position, argument: Option<&Values>) -> Result<()> {
+        let values = update
+            .slice_values(argument.and_then(T::unwrap_values).expect("the argument has the state's type"));
+        let (identity, mask) = (self.identity, get_bit_mask(8 * size_of::<T>() as u32));
+        let operands = values.iter().map(move |&value| (value ^ identity).to_word() as u64 & mask);
+        update.queue(position.state, UnsignedMaximum, operands);
+        Ok(())
+    }
+
+    fn emit(&self, words: &[u64], groups: &[u32], position: Position) -> Values {
+        let states = list_states(words, groups, position);
+        T::wrap_values(states.map(|state| T::from_word(state[0] as i64) ^ self.identity).collect())
+    }
+}
+
+/// Minimums or maximums of other fixed-width values, ordered by `get_rank`. A state is its value XOR `identity`.
 struct Extremes<T, F, const IS_MAX: bool> {
     /// The value that every other one replaces.
     identity: T,
@@ -41,9 +65,12 @@ pub(super) fn create_extremes<const IS_MAX: bool>(data_type: &DataType) -> Box<d
             })
         }
         _ => match_physical_type!(data_type,
-            Native => match data_type.is_unsigned_integer() {
-                true => create::<Native, _, IS_MAX>([0, -1], |value| value ^ Native::MIN),
-                false => create::<Native, _, IS_MAX>([Native::MIN, Native::MAX], |value| value),
+            Native => {
+                let bounds: [Native; 2] = if data_type.is_unsigned_integer() { [0, -1] } else { [Native::MIN, Native::MAX] };
+                match size_of::<Native>() {
+                    ..=8 => Box::new(WordExtremes { identity: bounds[usize::from(!IS_MAX)] }),
+                    _ => create::<Native, _, IS_MAX>(bounds, |value| value),
+                }
             },
             _ => Box::new(StringExtremes { data: Vec::new(), replacing_order: if IS_MAX { Ordering::Greater } else { Ordering::Less } }),
         ),

@@ -5,6 +5,7 @@
 
 mod extremes;
 mod sums;
+mod words;
 
 use std::ops::Range;
 
@@ -16,6 +17,8 @@ use plimsoll_protocol::plan::AggregateFunction;
 
 use self::extremes::create_extremes;
 use self::sums::{Counts, FloatSums, Sums};
+use self::words::WordOperation;
+pub use self::words::WordUpdates;
 
 /// One aggregate's input column.
 pub struct Argument {
@@ -31,9 +34,25 @@ struct Update<'a> {
     first_row: usize,
     /// The argument's validity, if any of these rows is NULL.
     nulls: Option<&'a NullBuffer>,
+    pending: &'a mut WordUpdates,
 }
 
 impl Update<'_> {
+    /// Queues an update of the word at `offset` in the slot of each non-NULL row.
+    #[inline(always)]
+    fn queue(&mut self, offset: usize, operation: WordOperation, operands: impl Iterator<Item = u64>) {
+        let operands = self.pending.push(self.words, self.groups, offset, operation, operands);
+        if let Some(nulls) = self.nulls {
+            let validity = nulls.inner().slice(self.first_row, operands.len());
+            (!&validity).set_indices().for_each(|row| operands[row] = 0);
+        }
+    }
+
+    /// Returns the values of these rows.
+    fn slice_values<'v, T>(&self, values: &'v [T]) -> &'v [T] {
+        &values[self.first_row..][..self.groups.len()]
+    }
+
     /// Calls `apply` with the words from `offset` in the slot of each non-NULL row, and with the row's input.
     #[inline(always)]
     fn apply<T>(
@@ -159,8 +178,10 @@ impl Accumulator {
         }
     }
 
+    /// The update is complete only once `pending` has been applied.
     pub fn update(
         &mut self,
+        pending: &mut WordUpdates,
         words: &mut [u64],
         groups: &[u32],
         first_row: usize,
@@ -170,7 +191,7 @@ impl Accumulator {
         let nulls = column
             .filter(|column| column.has_nulls_in(rows.clone()))
             .and_then(|column| column.nulls.as_ref());
-        let mut update = Update { words, groups, first_row, nulls };
+        let mut update = Update { words, groups, first_row, nulls, pending };
         if let Some(offset) = self.has_value {
             update.apply(offset, rows, |flag, _| flag[0] = 1);
         }

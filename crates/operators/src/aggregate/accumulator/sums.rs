@@ -6,6 +6,7 @@ use plimsoll_expr::ExactSum;
 use plimsoll_page::{Integer, StringsBuilder, Values, match_values};
 use plimsoll_protocol::{Result, bail};
 
+use super::words::WordOperation::WrappingAdd;
 use super::{Position, States, Update, get_strings, list_states};
 use crate::aggregate::bound_growth_bytes;
 
@@ -16,12 +17,8 @@ pub struct Counts {
 impl States for Counts {
     fn update(&mut self, mut update: Update, position: Position, argument: Option<&Values>) -> Result<()> {
         match argument.filter(|_| self.adds_argument) {
-            None => update.apply(position.state, 0..update.groups.len(), |count, _| count[0] += 1),
-            Some(Values::I64(values)) => {
-                update.apply(position.state, values[update.first_row..].iter(), |count, &value| {
-                    count[0] += value as u64
-                })
-            }
+            None => update.queue(position.state, WrappingAdd, update.groups.iter().map(|_| 1)),
+            Some(Values::I64(values)) => _ = Sums::add(update, position, values),
             Some(_) => bail!(Internal, "SumCounts needs an Int64 argument"),
         }
         Ok(())
@@ -41,11 +38,9 @@ fn join_words(low: u64, high: u64) -> i128 {
 impl Sums {
     /// Returns whether a sum overflowed.
     fn add<T: Integer>(mut update: Update, position: Position, values: &[T]) -> bool {
-        let (values, mut has_overflowed) = (values[update.first_row..].iter(), false);
+        let (values, mut has_overflowed) = (update.slice_values(values).iter(), false);
         match position.high {
-            None => update.apply(position.state, values, |sum, value| {
-                sum[0] = sum[0].wrapping_add(value.to_word() as u64)
-            }),
+            None => update.queue(position.state, WrappingAdd, values.map(|value| value.to_word() as u64)),
             Some(high) => update.apply(position.state, values, |sum, &value| {
                 let (result, overflows) = join_words(sum[0], sum[high]).overflowing_add(value.into());
                 (sum[0], sum[high]) = (result as u64, (result >> 64) as u64);
