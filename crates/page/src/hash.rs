@@ -44,7 +44,8 @@ fn fold_wide(value: u128) -> u64 {
 
 /// Hashes the rows of `keys`. With no keys, every hash is 0.
 pub fn hash_rows<'a>(keys: impl IntoIterator<Item = &'a ArrayRef>, row_count: usize) -> Vec<u64> {
-    let mut hashes = vec![0; row_count];
+    // It stays empty until the first key, which stands for hashes of 0.
+    let mut hashes = Vec::with_capacity(row_count);
     for key in keys {
         let column = Column::from_interval_lengths(key).unwrap_or_else(|| Column::from_key_array(key));
         let null_hashes: Vec<_> = column
@@ -53,7 +54,7 @@ pub fn hash_rows<'a>(keys: impl IntoIterator<Item = &'a ArrayRef>, row_count: us
             .flat_map(|nulls| {
                 (!nulls.inner())
                     .set_indices()
-                    .map(|row| (row, combine(hashes[row], NULL_WORD)))
+                    .map(|row| (row, combine(hashes.get(row).copied().unwrap_or(0), NULL_WORD)))
                     .collect::<Vec<_>>()
             })
             .collect();
@@ -72,6 +73,7 @@ pub fn hash_rows<'a>(keys: impl IntoIterator<Item = &'a ArrayRef>, row_count: us
             hashes[row] = hash;
         }
     }
+    hashes.resize(row_count, 0);
     hashes
 }
 
@@ -80,8 +82,11 @@ fn combine(hash: u64, word: u64) -> u64 {
     mix(hash.rotate_left(23) ^ word)
 }
 
-fn combine_words(hashes: &mut [u64], words: impl Iterator<Item = u64>) {
+fn combine_words(hashes: &mut Vec<u64>, words: impl Iterator<Item = u64>) {
     vectorize! {
+        if hashes.is_empty() {
+            return hashes.extend(words.map(|word| combine(0, word)));
+        }
         for (hash, word) in hashes.iter_mut().zip(words) {
             *hash = combine(*hash, word);
         }

@@ -16,46 +16,50 @@ impl Partitioning {
     pub fn new(partitions: &[u32], partition_count: usize) -> Self {
         // Interleaving independent stripes of the input hides the latency of updating the same counter.
         const STRIPE_COUNT: usize = 4;
-        let stripe_length = partitions.len() / STRIPE_COUNT;
-        let (striped, tail) = partitions.split_at(stripe_length * STRIPE_COUNT);
-        let stripes: [&[u32]; STRIPE_COUNT] =
-            std::array::from_fn(|index| &striped[index * stripe_length..][..stripe_length]);
-
+        let (row_count, stripe_length) = (partitions.len(), partitions.len() / STRIPE_COUNT);
+        let max_partition = vectorize!(partitions.iter().fold(0, |max, &partition| max.max(partition)));
+        assert!(
+            max_partition as usize <= partition_count,
+            "partition {max_partition} exceeds {partition_count}"
+        );
         let mut cursors = vec![[0u32; STRIPE_COUNT]; partition_count + 1];
-        for index in 0..stripe_length {
-            for (stripe, partitions) in stripes.iter().enumerate() {
-                cursors[partitions[index] as usize][stripe] += 1;
+        /// Calls `visit` with each row and the cursor of its partition and stripe.
+        #[inline(always)]
+        fn visit_rows(
+            partitions: &[u32],
+            stripe_length: usize,
+            cursors: &mut [[u32; STRIPE_COUNT]],
+            mut visit: impl FnMut(usize, &mut u32),
+        ) {
+            // SAFETY: the loops below stay within `partitions`, whose maximum was checked against the cursors.
+            let mut visit_row = |row: usize, stripe: usize| unsafe {
+                visit(row, &mut cursors.get_unchecked_mut(*partitions.get_unchecked(row) as usize)[stripe])
+            };
+            for index in 0..stripe_length {
+                (0..STRIPE_COUNT).for_each(|stripe| visit_row(stripe * stripe_length + index, stripe));
             }
+            (STRIPE_COUNT * stripe_length..partitions.len()).for_each(|row| visit_row(row, STRIPE_COUNT - 1));
         }
-        tail.iter().for_each(|&partition| cursors[partition as usize][STRIPE_COUNT - 1] += 1);
+        visit_rows(partitions, stripe_length, &mut cursors, |_, cursor| *cursor += 1);
 
         let mut total = 0;
         cursors.iter_mut().flatten().for_each(|cursor| total += std::mem::replace(cursor, total));
         let offsets = cursors.iter().map(|cursors| cursors[0]).collect();
 
-        let mut rows = vec![0; partitions.len()];
-        let mut place = |partition: u32, stripe: usize, row: usize| {
-            let cursor = &mut cursors[partition as usize][stripe];
-            rows[*cursor as usize] = row as u32;
-            *cursor += 1;
-        };
-        for index in 0..stripe_length {
-            for (stripe, partitions) in stripes.iter().enumerate() {
-                place(partitions[index], stripe, stripe * stripe_length + index);
-            }
-        }
-        tail.iter()
-            .zip(striped.len()..)
-            .for_each(|(&partition, row)| place(partition, STRIPE_COUNT - 1, row));
+        let mut rows = vec![0; row_count];
+        let output = &mut rows[..];
+        visit_rows(partitions, stripe_length, &mut cursors, |row, cursor| {
+            let position = std::mem::replace(cursor, *cursor + 1);
+            // SAFETY: each cursor advances as often as it was counted, so it stays below the total.
+            unsafe { *output.get_unchecked_mut(position as usize) = row as u32 };
+        });
         Self { rows, offsets }
     }
 
     /// Groups the rows by a function of their hashes.
     pub fn from_hashes(hashes: &[u64], partition_count: usize, get_partition: impl Fn(u64) -> u32) -> Self {
-        let mut partitions = vec![0; hashes.len()];
-        vectorize! {
-            partitions.iter_mut().zip(hashes).for_each(|(partition, &hash)| *partition = get_partition(hash));
-        }
+        let mut partitions = Vec::with_capacity(hashes.len());
+        vectorize!(partitions.extend(hashes.iter().map(|&hash| get_partition(hash))));
         Self::new(&partitions, partition_count)
     }
 
