@@ -12,6 +12,7 @@
 //! that needs more than the static budget can ever give queues for the pool, which revokes to make room.
 
 mod queue;
+mod shares;
 
 use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -52,6 +53,7 @@ pub struct Client {
     priority: Mutex<Priority>,
     is_cancelled: AtomicBool,
     cpu_nanoseconds: AtomicU64,
+    start_time: Instant,
 }
 
 impl Client {
@@ -61,6 +63,7 @@ impl Client {
             priority: Mutex::new(priority),
             is_cancelled: false.into(),
             cpu_nanoseconds: 0.into(),
+            start_time: Instant::now(),
         })
     }
 
@@ -194,7 +197,7 @@ impl Scheduler {
     }
 
     fn dispatch(self: &Arc<Self>, mut state: MutexGuard<State>) {
-        while let Some((waiter, scratch)) = state.queue.pop() {
+        while let Some((waiter, scratch)) = state.queue.pop(Instant::now()) {
             self.launch(&mut state, waiter, scratch);
         }
     }
@@ -322,7 +325,7 @@ impl Task {
             is_boosted,
             action,
         });
-        let nested = match state.queue.pop()? {
+        let nested = match state.queue.pop(Instant::now())? {
             (Waiter { action: Action::Start(job), spec, sequence, .. }, Some(scratch))
                 if self.can_nest(&spec) =>
             {

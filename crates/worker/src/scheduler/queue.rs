@@ -2,18 +2,14 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use plimsoll_memory::{Reservation, Usage};
 use plimsoll_protocol::execution::QueryClass;
 
+use super::shares::Shares;
 use super::{TaskKind, TaskSpec};
 
-/// By [`QueryClass`], the virtual time that one unit of CPU time costs. Short queries thus get an eighth of
-/// the CPU while both classes have work, so that a stream of them cannot starve the long ones.
-const CLASS_COSTS: [u32; 2] = [7, 1];
-/// The most virtual time that an idle class saves up. It lets an occasional short query run at full speed.
-const MAX_SAVED_TIME: Duration = Duration::from_millis(210);
 /// The static scratch that scans leave for the tasks that drain their output.
 pub const DRAIN_SCRATCH_BYTES: usize = 4 << 20;
 
@@ -41,7 +37,7 @@ pub struct Queue<T> {
     live_task_count: usize,
     /// By [`QueryClass`].
     live_scan_counts: [usize; 2],
-    virtual_times: [Duration; 2],
+    shares: Shares,
     waiters: Vec<Waiter<T>>,
     is_starved: bool,
 }
@@ -54,7 +50,7 @@ impl<T> Queue<T> {
             free_scratch_bytes: scratch_bytes,
             live_task_count: 0,
             live_scan_counts: [0; 2],
-            virtual_times: [Duration::ZERO; 2],
+            shares: Shares::new(),
             waiters: Vec::new(),
             is_starved: false,
         }
@@ -75,9 +71,11 @@ impl<T> Queue<T> {
 
     pub fn release_cpu(&mut self, class: QueryClass, elapsed: Duration) {
         self.free_cpu_count += 1;
-        self.virtual_times[class as usize] += elapsed * CLASS_COSTS[class as usize];
-        let floor = self.virtual_times[class as usize].saturating_sub(MAX_SAVED_TIME);
-        self.virtual_times = self.virtual_times.map(|time| time.max(floor));
+        // CPU time that no long query waits for is free.
+        let is_long = |waiter: &Waiter<T>| waiter.spec.client.get_priority().class == QueryClass::Long;
+        if class == QueryClass::Long || self.waiters.iter().any(is_long) {
+            self.shares.charge_time(class, elapsed);
+        }
     }
 
     pub fn finish_task(&mut self, spec: &TaskSpec, scratch: Scratch) {
@@ -91,15 +89,18 @@ impl<T> Queue<T> {
     }
 
     /// Gives a free CPU to the best waiter that can run, with scratch if it has not started yet.
-    pub fn pop(&mut self) -> Option<(Waiter<T>, Option<Scratch>)> {
+    pub fn pop(&mut self, now: Instant) -> Option<(Waiter<T>, Option<Scratch>)> {
         self.is_starved = false;
         if self.free_cpu_count == 0 {
             return None;
         }
-        let virtual_times = self.virtual_times;
         self.waiters.sort_by_cached_key(|waiter| {
             let (client, priority) = (&waiter.spec.client, waiter.spec.client.get_priority());
-            let class_rank = (virtual_times[priority.class as usize], priority.class);
+            let class_rank = match priority.class {
+                QueryClass::Short if self.shares.is_short_preferred(now - client.start_time) => 0,
+                QueryClass::Long => 1,
+                QueryClass::Short => 2,
+            };
             (
                 !client.is_cancelled(),
                 class_rank,
@@ -159,6 +160,7 @@ mod tests {
 
     use super::*;
     use crate::scheduler::Client;
+    use crate::scheduler::shares::MAX_DELAY;
 
     const MIB: usize = 1 << 20;
     const LONG_SCAN: TaskKind = TaskKind::Scan(QueryClass::Long);
@@ -184,7 +186,7 @@ mod tests {
     }
 
     fn pop_name(queue: &mut Queue<&'static str>) -> Option<&'static str> {
-        queue.pop().map(|(waiter, _)| waiter.action)
+        queue.pop(Instant::now()).map(|(waiter, _)| waiter.action)
     }
 
     #[test]
@@ -198,19 +200,29 @@ mod tests {
         assert_eq!(names, ["drain", "early scan", "late scan"]);
     }
 
-    #[test]
-    fn gives_short_queries_an_eighth_of_a_contended_cpu() {
-        let mut queue = Queue::new(1, 64 * MIB);
-        submit(&mut queue, "short", QueryClass::Short, 0, TaskKind::Produce, MIB);
-        submit(&mut queue, "long", QueryClass::Long, 0, TaskKind::Produce, MIB);
-        let mut short_slice_count = 0;
-        for _ in 0..1200 {
-            let (waiter, _) = queue.pop().unwrap();
-            short_slice_count += usize::from(waiter.action == "short");
+    /// Runs slices of 1 ms at the time `now`, and returns how many went to the short query.
+    fn count_short_slices(queue: &mut Queue<&'static str>, now: Instant, slice_count: usize) -> usize {
+        let run_slice = |_: &usize| {
+            let (waiter, _) = queue.pop(now).unwrap();
+            let is_short = waiter.action == "short";
             queue.release_cpu(waiter.spec.client.get_priority().class, Duration::from_millis(1));
             queue.push(Waiter { is_started: true, ..waiter });
-        }
-        assert_eq!(short_slice_count, 150);
+            is_short
+        };
+        (0..slice_count).filter(run_slice).count()
+    }
+
+    #[test]
+    fn gives_short_queries_saved_time_then_a_small_share_and_a_quarter_once_overdue() {
+        let (mut queue, start_time) = (Queue::new(1, 64 * MIB), Instant::now());
+        submit(&mut queue, "short", QueryClass::Short, 0, TaskKind::Produce, MIB);
+        assert_eq!(count_short_slices(&mut queue, start_time, 100), 100);
+        submit(&mut queue, "long", QueryClass::Long, 0, TaskKind::Produce, MIB);
+        assert_eq!(count_short_slices(&mut queue, start_time, 30), 30);
+        assert_eq!(count_short_slices(&mut queue, start_time, 3200), 100);
+        let overdue_time = Instant::now() + MAX_DELAY;
+        count_short_slices(&mut queue, overdue_time, 100);
+        assert_eq!(count_short_slices(&mut queue, overdue_time, 1200), 300);
     }
 
     #[test]
