@@ -42,6 +42,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("data", type=Path, help="a directory written by `plimsoll generate`")
     parser.add_argument("--workers", type=int, default=100)
     parser.add_argument("--coordinators", type=int, default=1)
+    parser.add_argument("--threads", type=int, default=1, help="of each worker")
+    parser.add_argument("--cap-bytes", type=int, default=200_000_000, help="of each worker")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--all-workers", action="store_true", help="run every stage on every worker")
     parser.add_argument("--routing", default="off", help="values of force_routing, used in turn")
@@ -69,8 +71,8 @@ def run_queries(
 ) -> None:
     """Run `queries` at once, spread over the coordinators, and print one line of figures."""
 
-    def measure_cpu_seconds() -> float:
-        return sum(read_cpu_seconds(worker.pid) for worker in cluster.workers)
+    def measure_cpu_seconds() -> list[float]:
+        return [read_cpu_seconds(worker.pid) for worker in cluster.workers]
 
     def execute(index: int) -> tuple[float, Future[str]]:
         query = queries[index]
@@ -81,7 +83,7 @@ def run_queries(
     with ThreadPoolExecutor(len(queries)) as executor:
         results = list(executor.map(execute, range(len(queries))))
     seconds = max(finish_time for finish_time, _ in results) - start
-    cpu_seconds = measure_cpu_seconds() - start_cpu_seconds
+    cpu_seconds = [end - start for start, end in zip(start_cpu_seconds, measure_cpu_seconds(), strict=True)]
     end_bytes, end_packet_count = read_loopback_counters()
     for query, (_, digest) in zip(queries, results, strict=True):
         if digest.result() != digests[query.sql]:
@@ -93,7 +95,7 @@ def run_queries(
     widths = [width + "r" * ("relay's group" in output) for width, output in stages]
     name = queries[0].name + (f" and {len(queries) - 1} others" if len(queries) > 1 else "")
     print(
-        f"{name}: exact, {seconds:.2f} s, {cpu_seconds:.1f} worker CPU s, "
+        f"{name}: exact, {seconds:.2f} s, {sum(cpu_seconds):.1f} worker CPU s (at most {max(cpu_seconds):.2f}), "
         f"{(end_packet_count - start_packet_count) / len(cluster.workers):.0f} packets and "
         f"{(end_bytes - start_bytes) / len(cluster.workers) / 1e6:.1f} MB a worker, "
         f"stage widths {' '.join(widths[::-1])}; "
@@ -127,7 +129,8 @@ def main() -> None:
         config = ClusterConfig(
             data=options.data,
             worker_count=options.workers,
-            thread_count=1,
+            thread_count=options.threads,
+            memory_cap_bytes=options.cap_bytes,
             coordinator_arguments=link_arguments,
             worker_arguments=link_arguments + ["--minimum-credit"] * options.minimum_credit,
         )
