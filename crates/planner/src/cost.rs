@@ -1,10 +1,8 @@
 //! What operators cost, in nanoseconds of CPU summed over all workers. Costs affect only speed.
 
-use plimsoll_exchange::compute_frame_bytes;
-use plimsoll_protocol::routing::Hop;
-
 use crate::ClusterShape;
 use crate::relation::JoinKind;
+use crate::traffic::ExchangeRouting;
 
 /// A thread is worth starting for about this much work.
 const MIN_THREAD_COST: f64 = 1e6;
@@ -12,12 +10,6 @@ const MIN_THREAD_COST: f64 = 1e6;
 const STAGE_COST: f64 = 2e6;
 /// Of each sender and receiver of an exchange, however few rows pass between them.
 const PAIR_COST: f64 = 1e5;
-/// Of each frame, with its announcement and grant, at both ends.
-const FRAME_COST: f64 = 1.5e5;
-/// Of each byte in the kernel and in TLS, at both ends.
-const NETWORK_BYTE_COST: f64 = 1.0;
-/// Of the control messages and wake-ups with which one worker starts and ends a stage, in frames.
-const STAGE_FRAME_COUNT: f64 = 64.0;
 /// One operator is planned to use at most this part of a worker's pool, which other queries share.
 const POOL_FRACTION: f64 = 0.25;
 /// A larger hash table does not stay in a core's cache.
@@ -74,43 +66,6 @@ pub enum JoinDistribution {
     Partitioned,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ExchangeRouting {
-    Direct,
-    Relay,
-}
-
-/// What one exchange carries.
-pub struct Traffic {
-    pub size: Size,
-    /// The rows that relays would send on, which are fewer if they merge groups.
-    pub relayed_row_count: f64,
-    pub sender_count: u32,
-    pub destination_count: u32,
-    pub is_broadcast: bool,
-}
-
-impl Traffic {
-    fn get_sender_count(&self, hop: Hop) -> f64 {
-        f64::from(if hop == Hop::FromRelay { self.destination_count } else { self.sender_count })
-    }
-
-    fn get_channel_count(&self, hop: Hop) -> usize {
-        hop.get_max_route_count(self.destination_count as usize)
-    }
-
-    /// Returns what one sender of `hop` sends on all its channels.
-    pub fn get_sent_size(&self, hop: Hop) -> Size {
-        let row_count = if hop == Hop::FromRelay { self.relayed_row_count } else { self.size.row_count };
-        let copy_count = match hop {
-            _ if !self.is_broadcast => 1,
-            Hop::ToRelay => self.get_channel_count(hop),
-            Hop::Direct | Hop::FromRelay => self.destination_count as usize,
-        };
-        Size { row_count: row_count * copy_count as f64 / self.get_sender_count(hop), ..self.size }
-    }
-}
-
 pub struct CostModel {
     pub shape: ClusterShape,
     /// Runs every stage on all workers, and every join that can be in this way, whatever their sizes.
@@ -132,26 +87,6 @@ impl CostModel {
         let for_cpu = for_cpu.min((cost / (PAIR_COST * f64::from(self.shape.thread_count))).sqrt());
         let for_memory = state_bytes / self.get_operator_bytes();
         self.limit_width(for_cpu.max(for_memory))
-    }
-
-    /// Whether two hops cost less than one.
-    pub fn should_relay(&self, traffic: &Traffic) -> bool {
-        let get_hop_cost = |hop| {
-            let (size, channel_count) = (traffic.get_sent_size(hop), traffic.get_channel_count(hop));
-            let bytes = size.get_state_bytes();
-            let slot_count = if traffic.is_broadcast { 1 } else { channel_count };
-            let frame_bytes = compute_frame_bytes(slot_count, self.shape.pool_bytes as usize);
-            let frame_count = size.row_count.min(channel_count as f64) + bytes / frame_bytes as f64;
-            traffic.get_sender_count(hop) * (frame_count * FRAME_COST + bytes * NETWORK_BYTE_COST)
-        };
-        let stage_cost = f64::from(traffic.destination_count) * STAGE_FRAME_COUNT * FRAME_COST;
-        let relayed = Size { row_count: traffic.relayed_row_count, ..traffic.size };
-        let relay_cost = get_hop_cost(Hop::ToRelay)
-            + get_hop_cost(Hop::FromRelay)
-            + stage_cost
-            + relayed.get_exchange_cost();
-        self.forced_routing
-            .map_or(relay_cost < get_hop_cost(Hop::Direct), |forced| forced == ExchangeRouting::Relay)
     }
 
     /// Returns the number of workers that gives each split a thread.
@@ -238,35 +173,5 @@ impl CostModel {
             is_excluded(&left.0).cmp(&is_excluded(&right.0)).then(left.1.total_cmp(&right.1))
         });
         best.expect("a partitioned join is always possible")
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Each sender has `row_count` rows of 10 bytes, of which relays would send on `relayed_fraction`.
-    fn should_relay(worker_count: u32, pool_bytes: u64, row_count: f64, relayed_fraction: f64) -> bool {
-        let shape = ClusterShape { worker_count, thread_count: 1, pool_bytes };
-        let row_count = row_count * f64::from(worker_count);
-        CostModel { shape, forced_distribution: None, forced_routing: None }.should_relay(&Traffic {
-            size: Size { row_count, row_bytes: 10.0 },
-            relayed_row_count: row_count * relayed_fraction,
-            sender_count: worker_count,
-            destination_count: worker_count,
-            is_broadcast: false,
-        })
-    }
-
-    #[test]
-    fn relays_replace_only_small_frames() {
-        for row_count in [0.0, 1e3, 1e5, 1e7, 1e9] {
-            assert!(!should_relay(16, 110 << 20, row_count, 1.0));
-        }
-        assert!(should_relay(400, 110 << 20, 1e5, 1.0));
-        assert!(!should_relay(400, 110 << 20, 15e6, 1.0));
-        assert!(should_relay(400, 110 << 20, 15e6, 0.05));
-        assert!(should_relay(1000, 110 << 20, 15e6, 1.0));
-        assert!(!should_relay(1000, 40 << 30, 15e6, 1.0));
     }
 }

@@ -19,6 +19,7 @@ mod scalar;
 mod simplify;
 mod sql;
 mod table;
+mod traffic;
 
 use std::sync::{Arc, LazyLock};
 
@@ -89,8 +90,8 @@ pub fn set_forced_distribution(state: &mut SessionState, value: &str) {
 /// Applies the `force_routing` setting, whose `value` is `off`, `direct` or `relay`.
 pub fn set_forced_routing(state: &mut SessionState, value: &str) {
     match value {
-        "direct" => state.config_mut().set_extension(Arc::new(cost::ExchangeRouting::Direct)),
-        "relay" => state.config_mut().set_extension(Arc::new(cost::ExchangeRouting::Relay)),
+        "direct" => state.config_mut().set_extension(Arc::new(traffic::ExchangeRouting::Direct)),
+        "relay" => state.config_mut().set_extension(Arc::new(traffic::ExchangeRouting::Relay)),
         _ => {}
     }
 }

@@ -6,7 +6,8 @@ use plimsoll_protocol::plan::{AggregateSpec, Distribution, Node, NodeKind, Outpu
 use plimsoll_protocol::routing::Hop;
 
 use super::{Distributor, resources};
-use crate::cost::{Size, Traffic};
+use crate::cost::Size;
+use crate::traffic::{ExchangeRouting, Traffic};
 
 impl Distributor<'_> {
     /// Inserts a stage of relays after each stage whose exchange is cheaper in two hops.
@@ -62,15 +63,16 @@ impl Distributor<'_> {
             Distribution::Broadcast => Some(Distribution::Broadcast),
             Distribution::Range(_) | Distribution::Any => None,
         };
+        let (forced_routing, shape) = (self.cost_model.forced_routing, &self.cost_model.shape);
+        let routing = forced_routing.unwrap_or_else(|| traffic.choose_routing(shape.pool_bytes));
         let second_distribution =
-            second_distribution.filter(|_| width > 1 && self.cost_model.should_relay(&traffic));
+            second_distribution.filter(|_| width > 1 && routing == ExchangeRouting::Relay);
         let hops: &[Hop] =
             if second_distribution.is_some() { &[Hop::ToRelay, Hop::FromRelay] } else { &[Hop::Direct] };
         for &hop in hops.iter().filter(|_| !traffic.is_broadcast) {
             let sent_bytes = traffic.get_sent_size(hop).get_state_bytes();
-            let channel_count = hop.get_max_route_count(width as usize);
             self.state_bytes +=
-                resources::estimate_outbox_bytes(sent_bytes, channel_count, &self.cost_model.shape);
+                resources::estimate_outbox_bytes(sent_bytes, traffic.get_channel_count(hop), shape);
         }
         let output =
             Output::Exchange { consumer: *consumer, distribution: second_distribution?, hop: Hop::FromRelay };
