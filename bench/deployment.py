@@ -47,7 +47,7 @@ def parse_options() -> argparse.Namespace:
         "--peak", type=float, metavar="SECONDS", help="then run 31 clients; 0 is one query each"
     )
     parser.add_argument(
-        "--full-sorts", type=int, default=0, help="`route_day` clients that run `full_sort` instead"
+        "--clients", type=json.loads, default=PEAK_CLIENT_COUNTS, help='another mix, such as {"full_sort": 2}'
     )
     parser.add_argument("--timeout", type=float, default=900, metavar="SECONDS")
     return parser.parse_args()
@@ -92,10 +92,8 @@ class Deployment:
             flush=True,
         )
 
-    def run_peak(self, duration_seconds: float, full_sort_count: int) -> None:
+    def run_peak(self, duration_seconds: float, counts: dict[str, int]) -> None:
         """Each client submits its next query as soon as the last one ends, until `duration_seconds` pass."""
-        counts = {**PEAK_CLIENT_COUNTS, "full_sort": full_sort_count}
-        counts["route_day"] -= full_sort_count
         names = [name for name, count in counts.items() for _ in range(count)]
         random.Random(0).shuffle(names)
         start_time, first_index = time.time(), len(self.samples)
@@ -146,7 +144,7 @@ def main() -> None:
         for name in filter(None, options.queries.split(",")):
             deployment.run_alone(name)
         if options.peak is not None:
-            deployment.run_peak(options.peak, options.full_sorts)
+            deployment.run_peak(options.peak, options.clients)
         sys.exit(0 if deployment.check_promises() else 1)
 
 

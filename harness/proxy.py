@@ -18,8 +18,8 @@ def start_thread(function: Callable[..., None], *arguments: object) -> None:
 class Proxy:
     """Forwards `port` to `target_port`. During a cut, neither bytes nor a close get through.
 
-    Bytes for the target are delayed by `delay_seconds`. `reply_rate` limits the bytes a second from the target,
-    on each connection that is opened after it is set.
+    Bytes for the target are delayed by `delay_seconds`. `reply_rate` limits the bytes a second from the
+    target, on each connection that is opened after it is set.
     """
 
     def __init__(self, target_port: int, delay_seconds: float = 0) -> None:

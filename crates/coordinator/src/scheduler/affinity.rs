@@ -3,12 +3,14 @@
 //!
 //! Each pair of worker and split has a pseudo-random *affinity*. A split waits for the worker with the highest
 //! that has no more than its share. Coordinators thus agree without talking, and a lost worker moves few splits.
+//! A stolen split stays with its thief in later queries, so the placement adapts to the workers' speeds.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use plimsoll_page::mix;
 use plimsoll_protocol::execution::WorkerId;
 use plimsoll_protocol::scan::Split;
@@ -18,6 +20,12 @@ use plimsoll_scan::is_local;
 const MAX_EXCESS_SPLIT_COUNT: usize = 2;
 /// A split is stolen, and probably misses the cache, once it would wait this long for its own partition.
 const MAX_SPLIT_WAIT: Duration = Duration::from_secs(2);
+
+/// At this many, which take about 30 MB, all stolen splits return to their first workers.
+const MAX_THIEF_COUNT: usize = 1 << 20;
+
+/// The worker that last stole each split, by the split's hash. All scans of a coordinator share it.
+pub type Thieves = Arc<Mutex<HashMap<u64, WorkerId>>>;
 
 struct PartitionQueue {
     worker_id: WorkerId,
@@ -44,6 +52,7 @@ pub struct UnassignedSplits {
     /// By partition. It is empty if the workers have no caches.
     queues: Vec<PartitionQueue>,
     shared_queue: VecDeque<Split>,
+    thieves: Thieves,
     length: usize,
     pushed_count: usize,
     /// The file of the last remote split, and that split's index among the file's.
@@ -52,14 +61,14 @@ pub struct UnassignedSplits {
 
 impl UnassignedSplits {
     /// `caching_workers` is by partition, or empty.
-    pub fn new(caching_workers: &[WorkerId]) -> Self {
+    pub fn new(caching_workers: &[WorkerId], thieves: Thieves) -> Self {
         let create_queue = |&worker_id| PartitionQueue {
             worker_id,
             splits: VecDeque::new(),
             pushed_count: 0,
             last_progress_time: Duration::ZERO,
         };
-        Self { queues: caching_workers.iter().map(create_queue).collect(), ..Self::default() }
+        Self { queues: caching_workers.iter().map(create_queue).collect(), thieves, ..Self::default() }
     }
 
     pub fn get_length(&self) -> usize {
@@ -76,15 +85,20 @@ impl UnassignedSplits {
         self.last_position = (url.clone(), if last_url == url { index + 1 } else { 0 });
         let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(&self.last_position);
         let max_count = self.pushed_count / self.queues.len() + MAX_EXCESS_SPLIT_COUNT;
-        let queue = (self.queues.iter_mut().filter(|queue| queue.pushed_count < max_count))
-            .max_by_key(|queue| queue.compute_affinity(hash))
+        let (owner, owner_index) = (self.queues.iter_mut().zip(0..))
+            .filter(|(queue, _)| queue.pushed_count < max_count)
+            .max_by_key(|(queue, _)| queue.compute_affinity(hash))
             .expect("some partition has no more than the mean");
+        // A stolen split also counts for its owner, so that it moves no other split.
+        owner.pushed_count += 1;
+        self.pushed_count += 1;
+        let thief_id = self.thieves.lock().get(&hash).copied();
+        let thief_index = thief_id.and_then(|id| self.queues.iter().position(|queue| queue.worker_id == id));
+        let queue = &mut self.queues[thief_index.unwrap_or(owner_index)];
         if queue.splits.is_empty() {
             queue.last_progress_time = now;
         }
         queue.splits.push_back((hash, split));
-        queue.pushed_count += 1;
-        self.pushed_count += 1;
     }
 
     /// Takes a split that waits for `partition` or for any partition.
@@ -96,15 +110,23 @@ impl UnassignedSplits {
         own_split.or_else(|| self.shared_queue.pop_front()).inspect(|_| self.length -= 1)
     }
 
-    /// Takes the last split of a partition that lags, or of any if `is_urgent`. Affinity decides among them, so
-    /// that the choice tends to repeat.
+    /// Takes a split of a partition that lags, or of any if `is_urgent`. Affinity decides among them, so that a
+    /// worker tends to take back its own splits, and coordinators tend to choose alike.
     pub fn steal(&mut self, partition: usize, is_urgent: bool, now: Duration) -> Option<Split> {
         let thief = self.queues.get(partition)?;
         let victims = self.queues.iter().zip(0..).filter(|(queue, _)| is_urgent || queue.is_lagging(now));
-        let (_, victim) = victims
-            .filter_map(|(queue, index)| Some((thief.compute_affinity(queue.splits.back()?.0), index)))
-            .max()?;
+        let candidates = victims.flat_map(|(queue, victim)| {
+            let hashes = queue.splits.iter().map(|(hash, _)| *hash).zip(0..);
+            hashes.map(move |(hash, index)| (thief.compute_affinity(hash), victim, index))
+        });
+        let (thief_id, (_, victim, index)) = (thief.worker_id, candidates.max()?);
+        let (hash, split) = self.queues[victim].splits.remove(index)?;
         self.length -= 1;
-        self.queues[victim].splits.pop_back().map(|(_, split)| split)
+        let mut thieves = self.thieves.lock();
+        if thieves.len() == MAX_THIEF_COUNT {
+            thieves.clear();
+        }
+        thieves.insert(hash, thief_id);
+        Some(split)
     }
 }

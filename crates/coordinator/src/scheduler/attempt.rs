@@ -119,8 +119,8 @@ impl Scheduler {
         query.cpu_microseconds = 0;
         query.retry = None;
         let metrics = vec![AttemptMetrics::default(); connections.len()];
-        query.phase =
-            Phase::Running { driver: StageDriver::start(plan.decoded.clone(), &caching_workers), metrics };
+        let driver = StageDriver::start(plan.decoded.clone(), &caching_workers, &self.thieves);
+        query.phase = Phase::Running { driver, metrics };
         self.drive_stages(attempt_id, now, |_| {});
     }
 

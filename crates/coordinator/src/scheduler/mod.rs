@@ -75,6 +75,7 @@ pub struct Scheduler {
     /// The error of each pair of workers that has failed to talk since the last tick. By the tick, a crash has
     /// also closed the worker's connection, and so counts as a failure of all its queries.
     new_cuts: BTreeMap<[ConnectionId; 2], String>,
+    thieves: affinity::Thieves,
     effects: Vec<Effect>,
 }
 
@@ -87,6 +88,7 @@ impl Scheduler {
             queries: BTreeMap::new(),
             workerless_duration: Duration::ZERO,
             new_cuts: BTreeMap::new(),
+            thieves: Default::default(),
             effects: Vec::new(),
         }
     }

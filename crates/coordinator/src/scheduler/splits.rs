@@ -9,7 +9,7 @@ use std::time::Duration;
 use plimsoll_protocol::execution::WorkerId;
 use plimsoll_protocol::scan::Split;
 
-use super::affinity::UnassignedSplits;
+use super::affinity::{Thieves, UnassignedSplits};
 
 pub const SPREAD_DURATION: Duration = Duration::from_millis(10);
 /// Splits are listed this many at a time, and only while fewer than this many are unassigned...
@@ -38,9 +38,9 @@ pub struct SplitQueue {
 
 impl SplitQueue {
     /// `caching_workers` is by partition, or empty if the workers have no input caches.
-    pub fn new(width: usize, caching_workers: &[WorkerId]) -> Self {
+    pub fn new(width: usize, caching_workers: &[WorkerId], thieves: Thieves) -> Self {
         Self {
-            unassigned: UnassignedSplits::new(&caching_workers[..width.min(caching_workers.len())]),
+            unassigned: UnassignedSplits::new(&caching_workers[..width.min(caching_workers.len())], thieves),
             listed_count: 0,
             listing: Listing::Idle,
             assigned_counts: vec![0; width],
@@ -132,7 +132,7 @@ mod tests {
     }
 
     fn create_queue(width: usize, split_count: usize) -> SplitQueue {
-        let mut queue = SplitQueue::new(width, &[]);
+        let mut queue = SplitQueue::new(width, &[], Thieves::default());
         queue.add_splits(vec![Split::default(); split_count], Duration::ZERO);
         queue.add_splits(Vec::new(), Duration::ZERO);
         queue
@@ -153,13 +153,13 @@ mod tests {
         assert_eq!(request_splits(&mut queue, &[]), [(0, true)]);
     }
 
-    fn create_remote_queue(worker_ids: &[WorkerId], split_count: u64) -> SplitQueue {
+    fn create_remote_queue(worker_ids: &[WorkerId], split_count: u64, thieves: &Thieves) -> SplitQueue {
         let create_split = |index: u64| {
             let (version, columns, conjuncts) = Default::default();
             let url = format!("s3://bucket/{}", index / 4).into();
             Split { row_groups: vec![RowGroup { url, version, rows: 0..index, columns, conjuncts }] }
         };
-        let mut queue = SplitQueue::new(worker_ids.len(), worker_ids);
+        let mut queue = SplitQueue::new(worker_ids.len(), worker_ids, thieves.clone());
         queue.add_splits((0..split_count).map(create_split).collect(), Duration::ZERO);
         queue.add_splits(Vec::new(), Duration::ZERO);
         queue.end_spreading();
@@ -168,7 +168,8 @@ mod tests {
 
     /// Returns the worker that gets each of 400 splits.
     fn assign_remote_splits(worker_ids: &[WorkerId]) -> HashMap<u64, WorkerId> {
-        let (mut queue, mut workers) = (create_remote_queue(worker_ids, 400), HashMap::new());
+        let (mut queue, mut workers) =
+            (create_remote_queue(worker_ids, 400, &Thieves::default()), HashMap::new());
         (0..worker_ids.len() as u32)
             .cycle()
             .take(1000)
@@ -192,7 +193,7 @@ mod tests {
 
     #[test]
     fn remote_splits_are_stolen_only_from_a_partition_that_lags() {
-        let mut queue = create_remote_queue(&[WorkerId(1), WorkerId(2)], 20);
+        let mut queue = create_remote_queue(&[WorkerId(1), WorkerId(2)], 20, &Thieves::default());
         let own_count = request_splits(&mut queue, &[0; 21]).len();
         assert!((8..=12).contains(&own_count));
         // The other partition has not asked. After 1 s it keeps one split, and after 2 s none.
@@ -203,8 +204,24 @@ mod tests {
     }
 
     #[test]
+    fn a_stolen_split_stays_with_its_thief_while_that_takes_part() {
+        let (worker_ids, thieves) = ([1, 2, 3].map(WorkerId), Thieves::default());
+        let count_own_splits = |worker_ids, partition| {
+            let answers =
+                request_splits(&mut create_remote_queue(worker_ids, 30, &thieves), &[partition; 30]);
+            answers.len()
+        };
+        let own_count = count_own_splits(&worker_ids[..], 0);
+        let mut queue = create_remote_queue(&worker_ids, 30, &thieves);
+        request_splits(&mut queue, &vec![0; own_count + 5]);
+        queue.answer_requests(Duration::from_secs(2), |_, _| ());
+        assert_eq!(count_own_splits(&worker_ids, 0), own_count + 5);
+        assert_eq!(count_own_splits(&worker_ids[1..], 0) + count_own_splits(&worker_ids[1..], 1), 30);
+    }
+
+    #[test]
     fn listing_pauses_while_a_batch_is_unassigned() {
-        let mut queue = SplitQueue::new(1, &[]);
+        let mut queue = SplitQueue::new(1, &[], Thieves::default());
         assert!(queue.begin_listing() && !queue.begin_listing());
         assert_eq!(request_splits(&mut queue, &[0]), []);
         queue.add_splits(vec![Split::default(); SPLIT_BATCH_LENGTH], Duration::ZERO);

@@ -17,6 +17,7 @@ use plimsoll_protocol::plan::{Node, NodeKind, Output, QueryPlan, ScanId, StageId
 use plimsoll_protocol::result::ResultPart;
 use plimsoll_protocol::scan::Split;
 
+use super::affinity::Thieves;
 use super::splits::SplitQueue;
 
 /// The part of a scanning stage's progress that the assignment of its splits accounts for.
@@ -77,7 +78,7 @@ pub struct StageDriver {
 
 impl StageDriver {
     /// `caching_workers` is by partition, or empty if the workers have no input caches.
-    pub fn start(plan: Arc<QueryPlan>, caching_workers: &[WorkerId]) -> Self {
+    pub fn start(plan: Arc<QueryPlan>, caching_workers: &[WorkerId], thieves: &Thieves) -> Self {
         let mut stages = Vec::new();
         let mut scan_widths = vec![1; plan.scans.len()];
         for stage in &plan.stages {
@@ -95,7 +96,10 @@ impl StageDriver {
             state.scans.iter().for_each(|&scan| scan_widths[scan as usize] = stage.width as usize);
             stages.push(state);
         }
-        let scans = scan_widths.into_iter().map(|width| SplitQueue::new(width, caching_workers)).collect();
+        let scans = scan_widths
+            .into_iter()
+            .map(|width| SplitQueue::new(width, caching_workers, thieves.clone()))
+            .collect();
         let mut driver =
             Self { plan, stages, scans, parts: Vec::new(), actions: Vec::new(), now: Duration::ZERO };
         driver.start_next_root();
