@@ -29,8 +29,8 @@ from harness.workload import QUERY_NAMES, Query, draw_query
 QUERY_TIMEOUT_SECONDS = 900
 MAX_WARNING_COUNT = 10
 QUERIES = {name: draw_query(name, random.Random(name)) for name in QUERY_NAMES}
-QUERIES["full_sort"] = Query(
-    "full_sort",
+QUERIES["sorted_join"] = Query(
+    "sorted_join",
     """SELECT p.tracking_number, e.scanned_at, e.depot_id, e.event_type, p.price
        FROM scan_events e JOIN parcels p ON e.parcel_id = p.parcel_id
        WHERE e.dwell_seconds % 100 > 98 ORDER BY 1, 2, 3, 4""",
@@ -50,7 +50,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--explain", action="store_true", help="finally print EXPLAIN ANALYZE of a query")
     parser.add_argument("--minimum-credit", action="store_true", help="confine exchanges to their minimum")
     parser.add_argument("--concurrent", type=int, default=0, help="finally run this many queries at once")
-    parser.add_argument("--queries", default="route_day,route_day,full_sort,depot_day", help="run in turn")
+    parser.add_argument("--queries", default="route_day,route_day,sorted_join,depot_day", help="run in turn")
     parser.add_argument("--state-dir", type=Path, default="target", help="for spill files and logs")
     return parser.parse_args()
 
@@ -95,7 +95,8 @@ def run_queries(
     widths = [width + "r" * ("relay's group" in output) for width, output in stages]
     name = queries[0].name + (f" and {len(queries) - 1} others" if len(queries) > 1 else "")
     print(
-        f"{name}: exact, {seconds:.2f} s, {sum(cpu_seconds):.1f} worker CPU s (at most {max(cpu_seconds):.2f}), "
+        f"{name}: exact, {seconds:.2f} s, "
+        f"{sum(cpu_seconds):.1f} worker CPU s (at most {max(cpu_seconds):.2f}), "
         f"{(end_packet_count - start_packet_count) / len(cluster.workers):.0f} packets and "
         f"{(end_bytes - start_bytes) / len(cluster.workers) / 1e6:.1f} MB a worker, "
         f"stage widths {' '.join(widths[::-1])}; "

@@ -181,9 +181,10 @@ impl Staging {
         // Buffers grow with the slot, and are large enough for several pieces like this one.
         let max_bytes = (self.get_frame_bytes() / 4).next_power_of_two().min(MAX_BUFFER_BYTES);
         let (slot, length) = (&mut self.slots[index], piece.bytes.len());
-        let roomy_bytes = (8 * length).max(2 * slot.byte_count as usize).next_power_of_two().min(max_bytes);
+        let preferred_bytes =
+            (8 * length).max(2 * slot.byte_count as usize).next_power_of_two().min(max_bytes);
         let capacity =
-            if piece.fragment.is_none() && length <= roomy_bytes / 2 { roomy_bytes } else { length };
+            if piece.fragment.is_none() && length <= preferred_bytes / 2 { preferred_bytes } else { length };
         let create = |capacity| Segment::try_create(&self.allowance, piece, capacity, reference_count);
         let Some(segment) = create(capacity).or_else(|| create(length)) else { return false };
         self.leased_bytes += segment.lease.get_bytes();
