@@ -90,9 +90,7 @@ impl Batch {
 
     /// Returns an upper bound on the decoded bytes of one row.
     pub fn bound_row_bytes(&self) -> usize {
-        let max_lengths =
-            self.list_strings().into_iter().map(|strings| strings.iterate_lengths().max().unwrap_or(0));
-        self.get_fixed_row_bytes() + max_lengths.sum::<usize>()
+        self.get_fixed_row_bytes() + self.list_strings().iter().map(Strings::get_max_length).sum::<usize>()
     }
 
     /// Returns the decoded bytes of each row.

@@ -15,6 +15,10 @@ use crate::vectorize;
 /// The longest string that an Arrow view holds inline.
 pub const MAX_INLINE_LENGTH: usize = 12;
 
+/// A copy of constant size needs no call. The next string overwrites its excess.
+pub const STRING_COPY_BYTES: usize = 32;
+const LENGTH_WORD: usize = if cfg!(target_endian = "little") { 0 } else { 3 };
+
 /// By length, the bits of a string's leading bytes.
 static INLINE_MASKS: [u128; MAX_INLINE_LENGTH + 1] = {
     let (mut masks, mut length) = ([0; _], 0);
@@ -349,17 +353,26 @@ impl Strings {
     }
 
     pub fn get_total_length(&self) -> usize {
-        self.iterate_lengths().sum()
+        vectorize!(self.get_view_words().iter().map(|words| u64::from(words[LENGTH_WORD])).sum::<u64>())
+            as usize
+    }
+
+    pub fn get_max_length(&self) -> usize {
+        vectorize!(self.get_view_words().iter().fold(0, |max, words| words[LENGTH_WORD].max(max))) as usize
+    }
+
+    /// Loops over these vectorize, as those over 128-bit integers do not.
+    #[inline(always)]
+    fn get_view_words(&self) -> &[[u32; 4]] {
+        bytemuck::cast_slice(self.get_views())
     }
 
     /// Appends the first `lengths[row]` bytes of each of `rows`.
     pub(crate) fn copy_prefixes(&self, rows: &[u32], lengths: &[i32], output: &mut Vec<u8>) {
-        // A copy of constant size needs no call. The next string overwrites its excess.
-        const COPY_BYTES: usize = 32;
         let (views, buffers) = (&self.0.views()[..], self.0.data_buffers());
         let mut end = output.len();
         output.resize(
-            end + rows.iter().map(|&row| lengths[row as usize] as usize).sum::<usize>() + COPY_BYTES,
+            end + rows.iter().map(|&row| lengths[row as usize] as usize).sum::<usize>() + STRING_COPY_BYTES,
             0,
         );
         for row in rows.iter().map(|&row| row as usize) {
@@ -368,9 +381,13 @@ impl Strings {
                 target[..16].copy_from_slice(&(view >> 32).to_le_bytes());
             } else {
                 let source = &buffers[(view >> 64) as u32 as usize][(view >> 96) as usize..];
-                match source.first_chunk::<COPY_BYTES>().filter(|_| length <= COPY_BYTES) {
-                    Some(block) => target[..COPY_BYTES].copy_from_slice(block),
-                    None => target[..length].copy_from_slice(&source[..length]),
+                let mut copied_bytes = 0;
+                if let Some(block) = source.first_chunk::<STRING_COPY_BYTES>() {
+                    target[..STRING_COPY_BYTES].copy_from_slice(block);
+                    copied_bytes = STRING_COPY_BYTES;
+                }
+                if length > copied_bytes {
+                    target[copied_bytes..length].copy_from_slice(&source[copied_bytes..length]);
                 }
             }
             end += length;
@@ -431,17 +448,30 @@ impl StringsBuilder {
         Self { views: Vec::with_capacity(row_count), data: Vec::new() }
     }
 
+    /// Makes room for strings of `length` bytes in all.
+    pub fn reserve_bytes(&mut self, length: usize) {
+        self.data.reserve_exact(length + STRING_COPY_BYTES);
+    }
+
     #[inline]
     pub fn push(&mut self, bytes: &[u8]) {
         self.push_prefix(bytes, bytes.len());
     }
 
-    /// Appends `bytes[..length]`. It is faster if `bytes` continues for at least 16 bytes.
-    #[inline]
+    /// Appends `bytes[..length]`. It is faster if `bytes` has at least [`STRING_COPY_BYTES`].
+    #[inline(always)]
     pub fn push_prefix(&mut self, bytes: &[u8], length: usize) {
         let (value, offset) = (&bytes[..length], self.data.len());
         if length > MAX_INLINE_LENGTH {
-            self.data.extend_from_slice(value);
+            let mut copied_bytes = 0;
+            if let Some(block) = bytes.first_chunk::<STRING_COPY_BYTES>() {
+                self.data.extend_from_slice(block);
+                copied_bytes = STRING_COPY_BYTES;
+            }
+            if length > copied_bytes {
+                self.data.extend_from_slice(&value[copied_bytes..]);
+            }
+            self.data.truncate(offset + length);
         }
         self.views.push(build_view(bytes, length, offset));
     }

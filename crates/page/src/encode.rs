@@ -91,7 +91,9 @@ pub fn encode_partitions(batch: &Batch, partitioning: &Partitioning) -> EncodedP
         }
     }
     offsets.push((bytes.len(), partitioning.get_all_rows().len()));
-    let max_row_bytes = row_bytes.and_then(|sizes| sizes.into_iter().max()).unwrap_or(fixed_row_bytes);
+    let max_row_bytes = row_bytes.map_or(fixed_row_bytes, |sizes| {
+        vectorize!(sizes.iter().fold(fixed_row_bytes, |max, &size| max.max(size)))
+    });
     EncodedPages {
         bytes,
         offsets,

@@ -11,7 +11,7 @@ use crate::{Column, Integer, Values, match_values, vectorize};
 
 const MULTIPLIER: u64 = 0xD6E8_FEB8_6659_FD93;
 const INVERSE_MULTIPLIER: u64 = 0xCFEE_444D_8B59_A89B;
-const GOLDEN_RATIO: u64 = 0x9E37_79B9_7F4A_7C15;
+pub(crate) const GOLDEN_RATIO: u64 = 0x9E37_79B9_7F4A_7C15;
 const NULL_WORD: u64 = 0x5851_F42D_4C95_7F2D;
 const _: () = assert!(MULTIPLIER.wrapping_mul(INVERSE_MULTIPLIER) == 1);
 

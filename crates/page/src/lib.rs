@@ -14,7 +14,9 @@ mod simd;
 mod strings;
 
 pub use batch::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
-pub use column::{Column, Integer, MAX_INLINE_LENGTH, Strings, StringsBuilder, ValueRange, Values};
+pub use column::{
+    Column, Integer, MAX_INLINE_LENGTH, STRING_COPY_BYTES, Strings, StringsBuilder, ValueRange, Values,
+};
 pub use decode::{decode_batch, decode_batches};
 pub use encode::{EncodedPages, Pages, encode_batch, encode_partitions};
 pub use hash::{get_destination, hash_rows, mix, unmix};

@@ -2,7 +2,8 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{MAX_INLINE_LENGTH, Strings, mix, vectorize};
+use crate::hash::GOLDEN_RATIO;
+use crate::{MAX_INLINE_LENGTH, Strings, vectorize};
 
 pub(crate) const PLAIN_ENCODING: u8 = 0;
 pub(crate) const NIBBLE_ENCODING: u8 = 1;
@@ -34,10 +35,12 @@ impl Dictionary {
     /// Returns `None` if the strings are many or long. `lengths` has 0 for NULL, which counts as the empty string.
     pub fn try_build(strings: &Strings, lengths: &[i32]) -> Option<Self> {
         let max_entry_count = (lengths.len() / MIN_ROWS_PER_ENTRY).min(u8::MAX.into());
-        let mut slots = [u8::MAX; 1 << SLOT_BITS];
-        let (mut entries, mut indexes) = (Vec::<(u128, &[u8])>::new(), Vec::with_capacity(lengths.len()));
-        for (row, (&length, &view)) in lengths.iter().zip(strings.get_views()).enumerate() {
-            // A short string is its own key. A long one has its length, prefix and hash.
+        let (mut slots, mut keys) = ([u8::MAX; 1 << SLOT_BITS], [u128::MAX; 256]);
+        let (mut entries, mut indexes) = (Vec::<&[u8]>::new(), vec![0; lengths.len()]);
+        for (row, ((&length, &view), index)) in
+            lengths.iter().zip(strings.get_views()).zip(&mut indexes).enumerate()
+        {
+            // A short string is its own key. A long one has its length, prefix and hash. No key is `u128::MAX`.
             let is_inline = length as usize <= MAX_INLINE_LENGTH;
             let key = match is_inline {
                 true if length == 0 => 0,
@@ -45,25 +48,25 @@ impl Dictionary {
                 false if length > u8::MAX.into() => return None,
                 false => u128::from(view as u64) | u128::from(xxh3_64(strings.get_bytes(row))) << 64,
             };
-            let mut slot =
-                (mix(key as u64 ^ ((key >> 64) as u64).rotate_left(8)) >> (64 - SLOT_BITS)) as usize;
-            while let Some(&(entry_key, bytes)) = entries.get(usize::from(slots[slot]))
-                && !(entry_key == key && (is_inline || bytes == strings.get_bytes(row)))
-            {
-                slot = (slot + 1) % slots.len();
-            }
-            if slots[slot] == u8::MAX {
-                if entries.len() == max_entry_count {
+            let hash = (key as u64 ^ ((key >> 64) as u64).rotate_left(8)).wrapping_mul(GOLDEN_RATIO);
+            let mut slot = (hash >> (64 - SLOT_BITS)) as usize;
+            *index = loop {
+                let entry = usize::from(slots[slot]);
+                if keys[entry] == key && (is_inline || entries[entry] == strings.get_bytes(row)) {
+                    break entry as i16;
+                } else if entry < entries.len() {
+                    slot = (slot + 1) % slots.len();
+                } else if entries.len() < max_entry_count {
+                    (slots[slot], keys[entries.len()]) = (entries.len() as u8, key);
+                    entries.push(&strings.get_bytes(row)[..length as usize]);
+                } else {
                     return None;
                 }
-                slots[slot] = entries.len() as u8;
-                entries.push((key, &strings.get_bytes(row)[..length as usize]));
-            }
-            indexes.push(slots[slot].into());
+            };
         }
         let mut bytes = vec![entries.len() as u8];
-        bytes.extend(entries.iter().map(|(_, entry)| entry.len() as u8));
-        entries.iter().for_each(|(_, entry)| bytes.extend_from_slice(entry));
+        bytes.extend(entries.iter().map(|entry| entry.len() as u8));
+        entries.iter().for_each(|entry| bytes.extend_from_slice(entry));
         let total_length: usize = lengths.iter().map(|&length| length as usize).sum();
         let min_row_count = (2 * bytes.len() * lengths.len()).checked_div(total_length)?;
         Some(Self { indexes, index_width: entries.len().next_power_of_two().ilog2(), bytes, min_row_count })

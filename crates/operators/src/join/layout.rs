@@ -11,15 +11,15 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
 use plimsoll_page::format::{MAX_SHIFTED_WIDTH, get_bit_mask};
 use plimsoll_page::{
-    Column, Integer, Strings, StringsBuilder, ValueRange, Values, match_physical_type, match_values,
-    vectorize,
+    Column, Integer, MAX_INLINE_LENGTH, Strings, StringsBuilder, ValueRange, Values, match_physical_type,
+    match_values, vectorize,
 };
 
 /// The bytes after the last row, which let fields be accessed as whole words and rows be copied in blocks.
 pub const ROW_PADDING_BYTES: usize = 16;
 pub const MAX_COPIED_ROW_BYTES: usize = 64;
-/// The bytes after the last string, which let any string be read as a whole view.
-const STRING_PADDING_BYTES: usize = 16;
+/// The bytes after the last string, which let any string be read as a whole block.
+const STRING_PADDING_BYTES: usize = plimsoll_page::STRING_COPY_BYTES;
 /// Linux maps nothing above this many address bits unless a process asks for it.
 const ADDRESS_BITS: u32 = 48;
 /// The hash bits that select one of the 32 slots of a directory bucket.
@@ -378,11 +378,18 @@ impl RowLayout {
                     rows.read_field(address)
                         .map(|start| std::ptr::with_exposed_provenance::<u8>(start as usize))
                 };
-                list_starts().for_each(plimsoll_page::prefetch);
-                let mut builder = StringsBuilder::with_capacity(list_starts().len());
-                for (row, (start, offset)) in list_starts().zip(rows.read_field(length)).enumerate() {
-                    let is_valid = nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
-                    let length = if is_valid { min_length as usize + offset as usize } else { 0 };
+                let mut lengths: Vec<_> =
+                    rows.read_field(length).map(|offset| min_length as usize + offset as usize).collect();
+                nulls
+                    .iter()
+                    .for_each(|nulls| (!nulls.inner()).set_indices().for_each(|row| lengths[row] = 0));
+                let mut builder = StringsBuilder::with_capacity(lengths.len());
+                builder.reserve_bytes(lengths.iter().filter(|&&length| length > MAX_INLINE_LENGTH).sum());
+                for start in list_starts() {
+                    plimsoll_page::prefetch(start);
+                    plimsoll_page::prefetch(start.wrapping_add(STRING_PADDING_BYTES - 1));
+                }
+                for (start, length) in list_starts().zip(lengths) {
                     // SAFETY: `write_rows` stored the address of `length` bytes in a padded buffer that the
                     // row's table owns. For a NULL the length is 0, and the address is within that buffer too.
                     let bytes = unsafe { std::slice::from_raw_parts(start, length + STRING_PADDING_BYTES) };
