@@ -1,6 +1,7 @@
 //! A column reduced to its physical representation, so that kernels specialize by width and not by type.
 
 use std::hint::select_unpredictable;
+use std::mem::MaybeUninit;
 use std::ops::{BitXor, Range};
 use std::sync::Arc;
 
@@ -68,6 +69,25 @@ macro_rules! implement_integer {
     )*};
 }
 implement_integer!(i8 => I8, i16 => I16, i32 => I32, i64 => I64, i128 => I128);
+
+/// Appends [`Integer::from_word`] of each word, with vector instructions even for `i128`.
+#[inline(always)]
+pub fn extend_from_words<T: Integer>(values: &mut Vec<T>, words: impl ExactSizeIterator<Item = i64>) {
+    if size_of::<T>() <= 8 || cfg!(target_endian = "big") {
+        return vectorize!(values.extend(words.map(T::from_word)));
+    }
+    values.reserve(words.len());
+    let spare = values.spare_capacity_mut();
+    // SAFETY: an `i128` has the size of two words, and at least their alignment.
+    let halves = unsafe {
+        std::slice::from_raw_parts_mut(spare.as_mut_ptr().cast::<MaybeUninit<[i64; 2]>>(), spare.len())
+    };
+    let count = vectorize!(
+        halves.iter_mut().zip(words).map(|(halves, word)| halves.write([word, word >> 63])).count()
+    );
+    // SAFETY: `count` elements were just written.
+    unsafe { values.set_len(values.len() + count) };
+}
 
 /// Values as bit patterns. Booleans are `I8`, and floats and unsigned integers are signed integers.
 #[derive(Clone)]
@@ -238,8 +258,18 @@ fn compute_bounds<T: Integer>(values: &[T], nulls: Option<&NullBuffer>) -> (i128
 fn fold_bounds<T: Integer, Key: Integer>(
     values: &[T],
     nulls: Option<&NullBuffer>,
-    get_key: impl Fn(T) -> Key,
+    get_key: impl Fn(T) -> Key + Copy,
 ) -> (i128, i128) {
+    // A few NULLs need not be masked if none of them holds a bound.
+    if let Some(nulls) = nulls.filter(|nulls| nulls.null_count() < nulls.len() / 32) {
+        let (min, max) = fold_bounds(values, None, get_key);
+        if (!nulls.inner())
+            .set_indices()
+            .all(|row| (min.saturating_add(1)..max).contains(&get_key(values[row]).into()))
+        {
+            return (min, max);
+        }
+    }
     let (min, max) = vectorize! {
         let include = |(min, max): (Key, Key), (low, high): (Key, Key)| (min.min(low), max.max(high));
         let empty = (Key::MAX, Key::MIN);

@@ -5,11 +5,12 @@ use arrow::buffer::NullBuffer;
 use arrow::datatypes::DataType;
 use plimsoll_protocol::{Result, bail, error};
 
-use crate::format::{HAS_NULLS_TAG, HEADER_BYTES, MAX_SHIFTED_WIDTH, PageHeader, WIDE_TAG, get_bit_mask};
+use crate::bit_packing::unpack;
+use crate::format::{HAS_NULLS_TAG, HEADER_BYTES, MAX_SHIFTED_WIDTH, PageHeader, WIDE_TAG};
 use crate::strings::{Alphabet, DICTIONARY_ENCODING, NIBBLE_ENCODING, PLAIN_ENCODING, SYMBOL_COUNT};
 use crate::{
     Batch, Column, Integer, MAX_BATCH_BYTES, MAX_BATCH_ROWS, StringsBuilder, Values, get_decoded_width,
-    match_physical_type, vectorize,
+    match_physical_type,
 };
 
 /// Decodes the leading pages of `input` that fit in one batch, and advances `input` past them.
@@ -199,45 +200,4 @@ impl<'a> PageReader<'a> {
         }
         Ok(())
     }
-}
-
-/// Appends `row_count` values of `width` bits from the start of `packed`.
-fn unpack<T: Integer>(packed: &[u8], row_count: usize, base: i64, width: usize, output: &mut Vec<T>) {
-    if width == 0 {
-        return output.resize(output.len() + row_count, T::from_word(base));
-    }
-    let mask = get_bit_mask(width as u32);
-    let extract =
-        move |word: u64, bit: usize| T::from_word(base.wrapping_add(((word >> (bit % 8)) & mask) as i64));
-    let whole_word_count = (packed.len().saturating_sub(8) * 8 / width).min(row_count);
-    output.reserve(row_count);
-    let destination = &mut output.spare_capacity_mut()[..whole_word_count];
-    vectorize! {
-        let (source, width, extract) = (packed.as_ptr(), width, extract);
-        // SAFETY: it is called for rows below `whole_word_count`, which start 8 bytes or more before the end.
-        let load = move |offset: usize| u64::from_le(unsafe { source.add(offset).cast::<u64>().read_unaligned() });
-        if width == 64 {
-            for (row, value) in destination.iter_mut().enumerate() {
-                value.write(extract(load(8 * row), 0));
-            }
-        } else {
-            // Each group of 8 values starts at a byte boundary, so offsets and shifts repeat.
-            let (groups, tail) = destination.as_chunks_mut::<8>();
-            for (group_index, group) in groups.iter_mut().enumerate() {
-                for (index, value) in group.iter_mut().enumerate() {
-                    value.write(extract(load(group_index * width + index * width / 8), index * width));
-                }
-            }
-            for (value, row) in tail.iter_mut().zip(8 * groups.len()..) {
-                value.write(extract(load(row * width / 8), row * width));
-            }
-        }
-    }
-    // SAFETY: the loops above initialized `whole_word_count` elements of the spare capacity.
-    unsafe { output.set_len(output.len() + whole_word_count) };
-    output.extend((whole_word_count..row_count).map(|row| {
-        let word =
-            packed[row * width / 8..].iter().take(8).rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
-        extract(word, row * width)
-    }));
 }

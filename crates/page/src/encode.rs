@@ -1,12 +1,9 @@
 //! Batches to pages.
 
-use crate::format::{
-    HAS_NULLS_TAG, HEADER_BYTES, MAX_PAGE_BYTES, MAX_SHIFTED_WIDTH, PageHeader, WIDE_TAG, get_bit_mask,
-};
+use crate::bit_packing::pack;
+use crate::format::{HAS_NULLS_TAG, HEADER_BYTES, MAX_PAGE_BYTES, MAX_SHIFTED_WIDTH, PageHeader, WIDE_TAG};
 use crate::strings::{Alphabet, DICTIONARY_ENCODING, Dictionary, NIBBLE_ENCODING, PLAIN_ENCODING};
-use crate::{
-    Batch, Column, Integer, MAX_BATCH_ROWS, Partitioning, ValueRange, Values, match_values, vectorize,
-};
+use crate::{Batch, Column, MAX_BATCH_ROWS, Partitioning, ValueRange, Values, match_values};
 
 /// Zero or more whole pages.
 #[derive(Clone, Copy, Default)]
@@ -179,59 +176,5 @@ impl ColumnEncoder {
                 }
             },
         )
-    }
-}
-
-/// Appends `values[row] - base` for each of `rows`, in `width` bits each.
-fn pack<T: Integer>(values: &[T], rows: &[u32], base: i64, width: u32, output: &mut Vec<u8>) {
-    if width == 0 {
-        return;
-    }
-    assert!(width <= MAX_SHIFTED_WIDTH || width == 64, "width {width} cannot be packed");
-    let byte_count = (rows.len() * width as usize).div_ceil(8);
-    output.reserve(byte_count + 8);
-    let destination = output.spare_capacity_mut().as_mut_ptr();
-    let mask = get_bit_mask(width);
-    // SAFETY: each offset is below `byte_count`, and `byte_count + 8` bytes are reserved.
-    let store = move |offset: usize, word: u64| unsafe {
-        destination.add(offset).cast::<u64>().write_unaligned(word.to_le())
-    };
-    vectorize! {
-        let (mask, width, store, values) = (mask, width, store, values);
-        let get_delta = move |&row: &u32| values[row as usize].to_word().wrapping_sub(base) as u64;
-        // Each word waits for the one before it, so narrow values share words.
-        match width {
-            64 => rows.iter().map(get_delta).enumerate().for_each(|(index, delta)| store(8 * index, delta)),
-            ..=14 => pack_words::<4>(rows, width, |row| get_delta(row) & mask, store),
-            15..=28 => pack_words::<2>(rows, width, |row| get_delta(row) & mask, store),
-            _ => pack_words::<1>(rows, width, |row| get_delta(row) & mask, store),
-        }
-    }
-    // SAFETY: the stores above overlap or adjoin, and the last one covers the final byte.
-    unsafe { output.set_len(output.len() + byte_count) };
-}
-
-/// Packs `COUNT` values at a time, which together have at most [`MAX_SHIFTED_WIDTH`] bits. Each word goes to `store`
-/// with the offset of the byte that holds the first bit of its first value.
-#[inline(always)]
-fn pack_words<const COUNT: usize>(
-    rows: &[u32],
-    width: u32,
-    get_delta: impl Fn(&u32) -> u64,
-    store: impl Fn(usize, u64),
-) {
-    let (mut offset, mut pending, mut pending_width) = (0, 0u64, 0);
-    let (groups, tail) = rows.as_chunks::<COUNT>();
-    let combine = |rows: &[u32]| rows.iter().rev().fold(0, |word, row| word << width | get_delta(row));
-    for group in groups {
-        pending |= combine(group) << pending_width;
-        pending_width += COUNT as u32 * width;
-        store(offset, pending);
-        offset += (pending_width / 8) as usize;
-        pending >>= pending_width & !7;
-        pending_width &= 7;
-    }
-    if !tail.is_empty() {
-        store(offset, pending | combine(tail) << pending_width);
     }
 }

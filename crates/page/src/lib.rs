@@ -4,6 +4,7 @@
 //! shipped or spilled is a sequence of *pages*: see [`format`]. This crate does no I/O.
 
 mod batch;
+pub mod bit_packing;
 mod column;
 mod decode;
 mod encode;
@@ -15,7 +16,7 @@ mod strings;
 
 pub use batch::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
 pub use column::{
-    Column, Integer, MAX_INLINE_LENGTH, STRING_COPY_BYTES, Strings, StringsBuilder, ValueRange, Values,
+    Column, Integer, MAX_INLINE_LENGTH, STRING_COPY_BYTES, Strings, StringsBuilder, ValueRange, Values, extend_from_words,
 };
 pub use decode::{decode_batch, decode_batches};
 pub use encode::{EncodedPages, Pages, encode_batch, encode_partitions};

@@ -11,7 +11,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
 use plimsoll_page::format::{MAX_SHIFTED_WIDTH, get_bit_mask};
 use plimsoll_page::{
-    Column, Integer, MAX_INLINE_LENGTH, Strings, StringsBuilder, ValueRange, Values, match_physical_type,
+    Column, Integer, MAX_INLINE_LENGTH, Strings, StringsBuilder, ValueRange, Values, extend_from_words, match_physical_type,
     match_values, vectorize,
 };
 
@@ -413,8 +413,10 @@ impl RowLayout {
 }
 
 fn gather_integers<T: Integer>(rows: &(impl Rows + ?Sized), base: i64, offset: Field) -> Values {
-    let offsets = rows.read_field(offset);
-    let mut values = Vec::with_capacity(offsets.len());
-    vectorize!(values.extend(offsets.map(move |offset| T::from_word(base.wrapping_add(offset as i64)))));
+    let mut values = Vec::new();
+    extend_from_words(
+        &mut values,
+        rows.read_field(offset).map(move |offset| base.wrapping_add(offset as i64)),
+    );
     T::wrap_values(values)
 }

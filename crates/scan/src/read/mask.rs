@@ -5,9 +5,8 @@
 use std::ops::Range;
 
 use arrow::buffer::BooleanBuffer;
+use plimsoll_page::bit_packing::read_bits;
 use plimsoll_page::vectorize;
-
-use super::rle::read_bits;
 
 /// The bits past `length` are zero.
 #[derive(Clone, Default)]

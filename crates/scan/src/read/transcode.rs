@@ -2,12 +2,12 @@
 //!
 //! Unlike the parquet crate's decoders, these allocate nothing in proportion to a count that a page claims.
 
+use plimsoll_page::bit_packing::read_bits;
 use plimsoll_protocol::scan::PhysicalType;
 use plimsoll_protocol::{Result, bail};
 
 use super::header::encoding;
 use super::page::create_truncation_error;
-use super::rle::read_bits;
 use super::scratch::ScratchBuffer;
 use crate::varint::{read_signed, read_unsigned};
 
