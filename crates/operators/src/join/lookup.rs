@@ -291,10 +291,16 @@ impl<'a> Stages<'a, '_> {
             block.rows[0][index] = get_row(run);
             block.rows[1][index] = get_row(run + block.collision_counts[index].min(1));
         }
+        // Narrow rows are fetched as far as `search_bucket` usually reads, since a miss there overlaps nothing.
         let last_byte = self.stride.max(ROW_PADDING_BYTES) - 1;
-        for (row, next_row) in block.rows[0].iter().zip(&block.rows[1]) {
+        let search_stride = if self.stride <= ROW_PADDING_BYTES { self.stride } else { 0 };
+        let mut ends = [std::ptr::null(); BLOCK_ROWS];
+        for ((end, row), count) in ends.iter_mut().zip(&block.rows[1]).zip(&block.collision_counts) {
+            *end = row.get_address().wrapping_add(count.saturating_sub(1) as usize * search_stride + last_byte);
+        }
+        for (row, end) in block.rows[0].iter().zip(ends) {
             prefetch(row.get_address());
-            prefetch(next_row.get_address().wrapping_add(last_byte));
+            prefetch(end);
         }
     }
 

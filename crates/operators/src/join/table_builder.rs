@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU8;
 
 use plimsoll_memory::get_allocation_bytes;
-use plimsoll_page::Batch;
+use plimsoll_page::{Batch, prefetch};
 
 use super::layout::{ROW_PADDING_BYTES, Row, RowLayout};
 use super::plan::RowUse;
@@ -14,7 +14,8 @@ pub const MAX_TABLE_ROWS: u64 = (1 << 30) - 1;
 /// The sort uses this many hash bits beyond the bucket's, which leaves few rows in each cell.
 const CELL_BITS: u32 = 3;
 const MAX_INSERTION_SORT_ROWS: u32 = 16;
-const COPY_BLOCK_ROWS: usize = 1024;
+/// Random accesses are prefetched this many at a time, because few loads that miss the cache overlap.
+const BLOCK_ROWS: usize = 256;
 
 /// Upper bounds on the memory that building one table takes.
 #[derive(Clone, Copy)]
@@ -100,16 +101,19 @@ impl<'a> TableBuilder<'a> {
         }
         let row_count = sorted.len();
 
-        let mut rows = vec![0; row_count * stride + ROW_PADDING_BYTES];
-        for (block, entries) in sorted.chunks(COPY_BLOCK_ROWS).enumerate() {
+        let (mut rows, mut sources) = (vec![0; row_count * stride + ROW_PADDING_BYTES], Vec::new());
+        for (block, entries) in sorted.chunks(BLOCK_ROWS).enumerate() {
             // SAFETY: `push` wrote a row at each index, and padded the buffer.
             let get_row = |entry: &SortEntry| unsafe {
                 Row::new(self.rows.as_ptr().add(entry.index as usize * stride))
             };
-            self.layout.copy_rows(
-                &entries.iter().map(get_row).collect::<Vec<_>>(),
-                &mut rows[block * COPY_BLOCK_ROWS * stride..],
-            );
+            sources.clear();
+            sources.extend(entries.iter().map(get_row));
+            for source in sources.iter().map(|row| row.get_address()) {
+                prefetch(source);
+                prefetch(source.wrapping_add(stride.max(ROW_PADDING_BYTES) - 1));
+            }
+            self.layout.copy_rows(&sources, &mut rows[block * BLOCK_ROWS * stride..]);
         }
 
         let is_run_start =
@@ -154,7 +158,10 @@ struct SortEntry {
 fn sort_rows(keys: &[u64], cell_bits: u32) -> Vec<SortEntry> {
     let get_cell = |key: u64| (key >> (64 - cell_bits)) as usize;
     let mut cursors = vec![0u32; 1 << cell_bits];
-    keys.iter().for_each(|&key| cursors[get_cell(key)] += 1);
+    for keys in keys.chunks(BLOCK_ROWS) {
+        keys.iter().for_each(|&key| prefetch(cursors.as_ptr().wrapping_add(get_cell(key))));
+        keys.iter().for_each(|&key| cursors[get_cell(key)] += 1);
+    }
     let (mut total, mut large_cells) = (0, Vec::new());
     for cursor in &mut cursors {
         if *cursor > MAX_INSERTION_SORT_ROWS {
@@ -163,10 +170,17 @@ fn sort_rows(keys: &[u64], cell_bits: u32) -> Vec<SortEntry> {
         total += std::mem::replace(cursor, total);
     }
     let mut sorted = vec![SortEntry::default(); keys.len()];
-    for (&key, index) in keys.iter().zip(0..) {
-        let cursor = &mut cursors[get_cell(key)];
-        sorted[*cursor as usize] = SortEntry { key, index };
-        *cursor += 1;
+    let mut positions = [0; BLOCK_ROWS];
+    for (keys, first_index) in keys.chunks(BLOCK_ROWS).zip((0..).step_by(BLOCK_ROWS)) {
+        keys.iter().for_each(|&key| prefetch(cursors.as_ptr().wrapping_add(get_cell(key))));
+        for (position, &key) in positions.iter_mut().zip(keys) {
+            let cursor = &mut cursors[get_cell(key)];
+            *position = std::mem::replace(cursor, *cursor + 1) as usize;
+            prefetch(sorted.as_ptr().wrapping_add(*position));
+        }
+        for ((&position, &key), index) in positions.iter().zip(keys).zip(first_index..) {
+            sorted[position] = SortEntry { key, index };
+        }
     }
     large_cells.into_iter().for_each(|cell| sorted[cell].sort_unstable_by_key(|entry| entry.key));
     for end in 1..sorted.len() {
