@@ -10,11 +10,11 @@ from pathlib import Path
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import read_cpu_seconds, wait_until
+from harness.workload import ENDLESS_SQL
 
 IDLE_SECONDS = 10
 QUERY_COUNT = 200
 ONE_PARTITION_SQL = "SELECT count(*) FROM routes WHERE route_id % 2 = 0"
-ENDLESS_SQL = "SELECT count(*) FROM scan_events a JOIN scan_events b ON a.depot_id + b.depot_id = -1"
 
 
 def measure_seconds(action: Callable[[], object]) -> float:

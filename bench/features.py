@@ -12,6 +12,7 @@ import psycopg
 
 from bench.engines import connect_pinned_duckdb
 from bench.options import parse_numbers, parse_size
+from bench.report import print_table
 from harness.cluster import Cluster, ClusterConfig, Row
 from harness.process import REPOSITORY_ROOT, read_cpu_seconds
 from harness.reference import assert_same_rows
@@ -87,22 +88,17 @@ def measure_features(options: argparse.Namespace, data: Path) -> dict[str, tuple
 def main() -> int:
     options = parse_options()
     small, large = (measure_features(options, data) for data in options.data)
-    print(
-        "| Feature | Small, s | DuckDB | Large, s | DuckDB | Ratio | CPU ratio | Growth |\n"
-        + "|---" * 8
-        + "|"
-    )
     names = [name for name in large if name in small]
+    rows = []
     for name in names:
         ((small_time, _), (small_reference, _)), ((large_time, cpu), (reference, reference_cpu)) = (
             small[name],
             large[name],
         )
-        times = " | ".join(
-            f"{seconds:.2f}" for seconds in (small_time, small_reference, large_time, reference)
-        )
+        times = (small_time, small_reference, large_time, reference)
         ratios = (large_time / reference, cpu / reference_cpu, large_time / small_time)
-        print(f"| {name} | {times} |", *(f"{ratio:.1f} |" for ratio in ratios))
+        rows.append([name, *(f"{seconds:.2f}" for seconds in times), *(f"{ratio:.1f}" for ratio in ratios)])
+    print_table(["Feature", "Small, s", "DuckDB", "Large, s", "DuckDB", "Ratio", "CPU ratio", "Growth"], rows)
     return 0 if len(names) == len(options.features) else 1
 
 

@@ -50,5 +50,23 @@ keys: `top_customers`, whose estimate is seven times too high, went from 22 to 1
 `parcel_rollup` still spends 32 ns a row in the lookup. 43% of that was in probe chains beyond the prefetched line, and prefetching two more
 lines for the rows that miss took it from 39 ns. Not built: buffering rows by partition, which by arithmetic saves 10 of the query's 100 ns a row.
 
+## Fewer passes and fewer branches
+
+The method is that of [the join table](join-table.md#another-processor-and-a-finer-method).
+
+Each aggregate made its own pass over a block, at 1.0 to 1.3 ns a row. Counts, narrow sums and integer extremes all reduce to an addition or an unsigned
+maximum of one word, for which 0 is neutral, so that NULL needs no branch either. Four adjacent words now take one vector operation.
+
+| Change | Effect by itself | Kept |
+|---|---|---|
+| One update for up to four words | `route_day`'s updates 1,780 to 1,110 ms, 2.2% of the query | yes |
+| Probing in rounds without branches | `parcel_rollup`'s lookup 5,030 to 4,510 ms, 3% of the query | yes |
+| A load of at most a half instead of two thirds | lookup 10% less, but more flushes: total unchanged | no |
+| One prefetched line in each round instead of two | lookup 20% slower | no |
+| Three lines in each round; or two in the first round as well | lookup 8% and 36% slower | no |
+
+We had expected mispredicted branches to be half of the lookup, since half of its samples were in the probe loop. The last three rows show that it is
+bound by the lines that it moves. Only buffering rows by partition would reduce those.
+
 **Refused memory.** Thirty-one queries on their minimum wrote extents of a few kilobytes, and exceeded the limit on the
 extent index. A store now rewrites each eight small extents as one.

@@ -73,6 +73,36 @@ machine's noise: one run each at scale 0.05, in which unchanged code gave 5.86 a
 At 22 ns a row for 2.3 cache lines, the lookup is near the 8 ns a line that a loop of nothing but prefetches reaches. A further gain needs fewer
 lines, or fewer rows: filters pushed across the exchange would serve selective joins, but not this one.
 
+### Another processor, and a finer method
+
+These attempts were on an AMD EPYC of the Zen 5 generation. Both builds ran at the same time on the same 8 cores, each with 4 workers,
+and their profiles were compared function by function. Unchanged functions then agree within about 5%, and the whole query within 2 to 3%,
+where alternating runs had differed by 10%. A percentage is of `route_day`'s CPU time, about 95 ns an event before these changes.
+
+A microbenchmark gave the limits: a prefetched random line of 128 MB costs 4.5 ns, and **that time does not overlap computation**, however
+the prefetches are spread. A plain load that misses costs about 26 ns, even among hundreds of independent ones.
+
+| Change | Effect by itself | Kept |
+|---|---|---|
+| A match without duplicates or a condition is copied as 8-byte words, whose columns are extracted by vector shifts. The probe columns are filtered instead of gathered | 5% less | yes |
+| Prefetches in the table builder's counting sort and copy | builder 840 to 637 ms, 1.2% | yes |
+| The row prefetch reaches as far as the bucket search reads | lookup 2 to 4% less | yes |
+| Pages are unpacked by the scan's AVX2 kernel; widening to 128 bits vectorizes; a few NULLs are not masked for the bounds | 1.3% less | yes |
+| No bounds checks in partitioning; no zeroing of hashes | partitioning 1,115 to 811 ms, 1%. The zeroing's time moved to the hash function | yes |
+| A new run of the heap is populated by one system call | kernel time 4% less, within noise | yes |
+| Plain loads in passes over 128 or 512 rows, instead of prefetches | **lookup 3 times slower** | no |
+| Prefetches in passes over 128 or 256 rows, instead of a pipeline of blocks | lookup 17% slower | no |
+| Non-temporal prefetch, a third time | within noise | no |
+| Slices of 2,048 rows from the lookup to the aggregation | 2% more | no |
+| Partitions of 100,000 rows instead of 200,000 | builder 20% less, total unchanged | no |
+| Bit packing by vector merges of neighbouring values | packing 20 to 50% slower, with or without gather instructions | no |
+| Prefetching a frame before decoding it, a dictionary before using it, or each new buffer | each under 1%, or a loss | no |
+| A cache of freed runs for each thread, so that batch buffers stay in the second-level cache; also with batches of 4,096 rows | 3% less in both cases | no: up to 12 threads would each hold over 1 MB outside the pool |
+| Time slices of 4 ms; three times the exchange's backlog and window | within noise | no |
+
+The lookup is left at about 19 ns, half of it waiting for memory. Not built: buckets of 128 bytes with their rows inline, and the overflow
+in the present table. By arithmetic that saves 8% of the query, for 6% more memory and a second kind of table.
+
 ## When most of the table spills
 
 On 4 workers of 200 MB at scale 0.1, 70% of the partitions are cold. `route_day` took 28.6 s and 143 CPU s, against 10 to 13 s with

@@ -45,11 +45,27 @@ about 3%, for 120 queries a second. The clients are closed-loop, so making their
 | 1/12 | 124, 134, 212 | 0.56, 0.65 (the last two runs) | three, on hosts of varying speed |
 | 1/8 (chosen) | 66 | 0.68 | one, on another machine |
 
-A twelfth once exceeded the limit of about 180 ms, so we chose an eighth, although it costs `route_day` some time. These runs are too few to
-say how much. Both give up the target of three times the idle time under `peak`, which we estimate needs a quarter of the cluster. An
-occasional short query is unaffected, since it runs on saved time.
+A twelfth once exceeded the limit of about 180 ms, so we went back to an eighth (commit 0d0acb8).
+
+### A bound on the delay instead of a share
+
+A fixed share served both sides badly. Most short queries were fast, which kept the clients' rate and its cost high, and a few were slow: they
+met a worker whose class was in debt, partly for CPU time that no long query had wanted. Now uncontended time is free, the prompt share is
+only 1/32, and a query that is 50 ms old gets up to a quarter. The latency then no longer depends on the machine's speed.
+
+| Policy, on 4 workers at scale 0.025 | `depot_day` a second | p50, ms | p95, ms |
+|---|---|---|---|
+| An eighth (two runs) | 112, 106 | 37, 38 | 121, 146 |
+| Bounded delay (one run) | 92 | 70 | 86 |
+
+Other jobs changed the machine's speed too much between these runs to show the gain for `route_day`. Either policy gives up the target of three times
+the idle time under `peak`, which we estimate needs a quarter of the cluster. An occasional short query is unaffected, since it runs on saved time.
 
 ## Idle cores
 
 With the other half of the machine saturated, 15% of our cores were idle while compute threads spent a third as long waiting to run as
 running. Pinning each worker to two cores, lowering the compute threads' priority, and `SCHED_BATCH` changed nothing beyond noise.
+
+A trace of the kernel's scheduler during `peak` showed 8.6% idle, and for 8.3 of those points another thread of the cluster was runnable but queued
+on a busy core. So the engine has the work, and this kernel does not spread it. A 100 µs slice for the network thread, `SCHED_IDLE` for compute
+threads and pinning were each tried for four periods of 2.5 s in one run. All stayed between 6% and 15% idle, as did the default.

@@ -60,7 +60,7 @@ impl Allowance {
         })
     }
 
-    /// Makes less deserving holders spill, on the calling thread. Returns whether `bytes` became free.
+    /// Makes less urgent or much larger holders spill, on the calling thread. Returns whether `bytes` became free.
     pub(crate) fn revoke_others(&self, bytes: usize) -> bool {
         let mut probe = self.reservation.lock().create_sibling();
         self.may_borrow && probe.try_grow_revoking(bytes)

@@ -321,7 +321,7 @@ impl QueryMemory {
     /// Whether the query should read more input now. The most urgent long query always may. Another may if it
     /// is expected to fit beside those ahead, or is next once they have stopped reading. Otherwise whatever it
     /// built would only be spilled.
-    pub fn is_favoured(&self) -> bool {
+    pub fn may_read_input(&self) -> bool {
         let (is_next, growth_bytes) = {
             let (pool, ledger) = (&self.handle.pool, self.handle.pool.ledger.lock());
             let list_ahead = || ledger.list_accounts_ahead(self.handle.id);
@@ -336,8 +336,8 @@ impl QueryMemory {
         (is_next && self.has_spare_memory()) || self.get_uncontested_bytes() > growth_bytes
     }
 
-    /// Whether an admitted query should start now, and raise its minimum by `bytes`. One that is neither favoured
-    /// nor next in line would only wait, and many such minimums would displace the running query's state.
+    /// Whether an admitted query should start now, and raise its minimum by `bytes`. One that neither may read input
+    /// nor is next to do so would only wait, and many such minimums would displace the running query's state.
     pub fn should_start(&self, bytes: usize) -> bool {
         let (pool, ledger) = (&self.handle.pool, self.handle.pool.ledger.lock());
         let minimum_bytes: usize = ledger.accounts.values().map(|account| account.minimum_bytes).sum();
@@ -346,7 +346,7 @@ impl QueryMemory {
         drop(ledger);
         minimum_bytes + bytes <= pool.capacity_bytes / EARLY_START_DIVISOR
             || reader_count <= 1
-            || self.is_favoured()
+            || self.may_read_input()
     }
 
     /// Whether a good share of the pool is free, and is not expected to be needed by a more urgent query.

@@ -68,7 +68,7 @@ impl Reservation {
         is_granted
     }
 
-    /// Like [`Self::try_grow`], but first makes less deserving consumers spill if the pool is full.
+    /// Like [`Self::try_grow`], but first makes less urgent or much larger consumers spill if the pool is full.
     /// The spilling runs on the calling thread, which must be a compute thread.
     #[must_use]
     pub fn try_grow_revoking(&mut self, bytes: usize) -> bool {

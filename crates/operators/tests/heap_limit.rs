@@ -80,7 +80,7 @@ fn run_within_limit<T: Operator + Source>(
     create: impl Fn(Arc<Context>) -> Arc<T>,
 ) {
     println!("{} of {table:?} with a pool of {pool_bytes} bytes", std::any::type_name::<T>());
-    let harness = Harness::new(Mode::Tight, pool_bytes, 0);
+    let harness = Harness::new(Mode::SmallPool, pool_bytes, 0);
     let operator = create(harness.context.clone());
     let base_bytes = HEAP.get_statistics().used_bytes + UNRESERVED_BYTES + pool_bytes;
     let set_limit = |scratch_bytes: usize, row_bytes: usize| {

@@ -13,6 +13,8 @@ use crate::Strings;
 pub const MAX_BATCH_ROWS: usize = 8192;
 /// The most decoded bytes that an operator emits in one batch, unless the batch is a single row.
 pub const MAX_BATCH_BYTES: usize = 512 << 10;
+/// The memory of one array beyond its values.
+pub const ARRAY_OVERHEAD_BYTES: usize = 256;
 
 /// Returns the decoded bytes of one value, not counting the content of a string.
 pub fn get_decoded_width(data_type: &DataType) -> usize {

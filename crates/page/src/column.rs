@@ -44,6 +44,12 @@ pub trait Integer: ArrowNativeType + Ord + Into<i128> + BitXor<Output = Self> + 
 
 macro_rules! implement_integer {
     ($($native:ty => $variant:ident),*) => {$(
+        impl From<ScalarBuffer<$native>> for Values {
+            fn from(buffer: ScalarBuffer<$native>) -> Self {
+                Self::$variant(buffer)
+            }
+        }
+
         impl Integer for $native {
             const MIN: Self = <$native>::MIN;
             const MAX: Self = <$native>::MAX;
@@ -289,17 +295,6 @@ fn fold_bounds<T: Integer, Key: Integer>(
     };
     if min > max { (i128::MAX, i128::MIN) } else { (min.into(), max.into()) }
 }
-
-macro_rules! implement_from_buffer {
-    ($($native:ty => $variant:ident),*) => {$(
-        impl From<ScalarBuffer<$native>> for Values {
-            fn from(buffer: ScalarBuffer<$native>) -> Self {
-                Self::$variant(buffer)
-            }
-        }
-    )*};
-}
-implement_from_buffer!(i8 => I8, i16 => I16, i32 => I32, i64 => I64, i128 => I128);
 
 /// The bounds of a column's non-NULL values, or of its string lengths. It is empty if `min > max`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -3,7 +3,7 @@
 use crate::bit_packing::pack;
 use crate::format::{HAS_NULLS_TAG, HEADER_BYTES, MAX_PAGE_BYTES, MAX_SHIFTED_WIDTH, PageHeader, WIDE_TAG};
 use crate::strings::{Alphabet, DICTIONARY_ENCODING, Dictionary, NIBBLE_ENCODING, PLAIN_ENCODING};
-use crate::{Batch, Column, MAX_BATCH_ROWS, Partitioning, ValueRange, Values, match_values};
+use crate::{Batch, Column, MAX_BATCH_ROWS, Partitioning, ValueRange, Values, match_values, vectorize};
 
 /// Zero or more whole pages.
 #[derive(Clone, Copy, Default)]

@@ -14,9 +14,10 @@ mod partitioning;
 mod simd;
 mod strings;
 
-pub use batch::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
+pub use batch::{ARRAY_OVERHEAD_BYTES, Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
 pub use column::{
-    Column, Integer, MAX_INLINE_LENGTH, STRING_COPY_BYTES, Strings, StringsBuilder, ValueRange, Values, extend_from_words,
+    Column, Integer, MAX_INLINE_LENGTH, STRING_COPY_BYTES, Strings, StringsBuilder, ValueRange, Values,
+    extend_from_words,
 };
 pub use decode::{decode_batch, decode_batches};
 pub use encode::{EncodedPages, Pages, encode_batch, encode_partitions};

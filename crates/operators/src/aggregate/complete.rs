@@ -132,7 +132,7 @@ impl CompleteAggregate {
                 let free_bytes = memory.get_uncontested_bytes();
                 let max_page_bytes = match self.grouping.has_string_key() {
                     _ if input_bytes < free_bytes / 3 * 2 => free_bytes,
-                    // Lookups of strings cost most, so for them some memory is staked on the estimate being high.
+                    // Lookups of strings cost most, so they get some memory in case the estimate is too high.
                     true => (free_bytes / 3).min(MAX_RISKED_BYTES),
                     false => 0,
                 };
@@ -177,7 +177,7 @@ impl CompleteAggregate {
                 }
             }
             table.update(&input, &mut rows, &mut buffers)?;
-            while !rows.is_empty() && self.make_room(partition, table)? {
+            while !rows.is_empty() && self.release_memory(partition, table)? {
                 table.update(&input, &mut rows, &mut buffers)?;
             }
             if !rows.is_empty() {
@@ -190,7 +190,7 @@ impl CompleteAggregate {
     }
 
     /// Releases memory after `table` was refused it. Returns false if there is nothing to release.
-    fn make_room(&self, partition: usize, table: &mut GroupTable) -> Result<bool> {
+    fn release_memory(&self, partition: usize, table: &mut GroupTable) -> Result<bool> {
         self.is_overflowing.store(true, Relaxed);
         let page_bytes = self.pages.get_revocable_bytes();
         if page_bytes > MAX_PAGES_TO_TABLES_RATIO * self.get_revocable_bytes()

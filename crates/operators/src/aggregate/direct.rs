@@ -54,8 +54,8 @@ impl DirectPolicy {
         let is_small = bytes <= AMPLE_BYTES.min(max_bytes);
         let used_row_count = self.row_count - std::mem::replace(&mut self.start_row_count, self.row_count);
         if let Some(old_slot_count) = old_slot_count.filter(|_| !is_small) {
-            let has_paid_off = used_row_count >= old_slot_count.max(4 * group_count);
-            self.failure_count = if has_paid_off { 0 } else { self.failure_count + 1 };
+            let was_effective = used_row_count >= old_slot_count.max(4 * group_count);
+            self.failure_count = if was_effective { 0 } else { self.failure_count + 1 };
             table.recycle(&mut emit)?;
             if self.failure_count < MAX_FAILURE_COUNT && table.try_move_ranges(&batch_ranges) {
                 self.ranges = batch_ranges;

@@ -11,8 +11,8 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
 use plimsoll_page::format::{MAX_SHIFTED_WIDTH, get_bit_mask};
 use plimsoll_page::{
-    Column, Integer, MAX_INLINE_LENGTH, Strings, StringsBuilder, ValueRange, Values, extend_from_words, match_physical_type,
-    match_values, vectorize,
+    Column, Integer, MAX_INLINE_LENGTH, Strings, StringsBuilder, ValueRange, Values, extend_from_words,
+    match_physical_type, match_values, vectorize,
 };
 
 /// The bytes after the last row, which let fields be accessed as whole words and rows be copied in blocks.

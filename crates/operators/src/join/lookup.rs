@@ -296,7 +296,8 @@ impl<'a> Stages<'a, '_> {
         let search_stride = if self.stride <= ROW_PADDING_BYTES { self.stride } else { 0 };
         let mut ends = [std::ptr::null(); BLOCK_ROWS];
         for ((end, row), count) in ends.iter_mut().zip(&block.rows[1]).zip(&block.collision_counts) {
-            *end = row.get_address().wrapping_add(count.saturating_sub(1) as usize * search_stride + last_byte);
+            *end =
+                row.get_address().wrapping_add(count.saturating_sub(1) as usize * search_stride + last_byte);
         }
         for (row, end) in block.rows[0].iter().zip(ends) {
             prefetch(row.get_address());

@@ -13,19 +13,20 @@ mod order;
 mod range;
 mod run;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
 
 use arrow::datatypes::DataType;
 use parking_lot::Mutex;
 use plimsoll_memory::{Reservation, Revocable, get_allocation_bytes};
 use plimsoll_page::format::MAX_PAGE_BYTES;
-use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS};
+use plimsoll_page::{ARRAY_OVERHEAD_BYTES, Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::SortKey;
 
 use self::cutoff::Cutoff;
 use self::merge::Merger;
+pub(crate) use self::order::load_word;
 use self::order::{ENTRY_BYTES, has_strings, iterate_slices, sort_batches};
 pub use self::range::{KeySampler, MAX_RANGE_KEY_BYTES, RangePartitioner};
 use self::run::{Run, RunWriter};
@@ -37,8 +38,6 @@ const MIN_RUN_BYTES: usize = 1 << 20;
 const MAX_RUN_BYTES: usize = 32 << 20;
 /// A step merges at least this much, which amortizes reloading cursors that have no reservation.
 const STEP_BYTES: usize = 2 << 20;
-/// The heap bytes of an array besides those that Arrow reports.
-const ARRAY_OVERHEAD_BYTES: usize = 256;
 
 struct Layout {
     types: Vec<DataType>,
@@ -95,16 +94,14 @@ impl Sort {
         let extra_row_bytes = ENTRY_BYTES + keys::get_normalized_row_bytes(&types, &keys);
         let run_bytes = context.memory.get_pool_capacity_bytes() / (4 * (context.lane_count + 1));
         let state = State { buffer: Buffer::new(&context), merger: Merger::default(), limit, cutoff: None };
-        let sort = Arc::new(Self {
+        context.clone().register_holder(Self {
             context,
             layout: Layout { types, keys, extra_row_bytes },
             limit,
             run_bytes: run_bytes.clamp(MIN_RUN_BYTES, MAX_RUN_BYTES),
             max_row_bytes: AtomicUsize::new(0),
             state: Mutex::new(state),
-        });
-        sort.context.memory.register_holder(Arc::downgrade(&sort) as Weak<dyn Revocable>);
-        sort
+        })
     }
 
     /// Returns the sorted rows, which lane 0 emits. Every `push` must have returned.

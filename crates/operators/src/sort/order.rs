@@ -254,9 +254,9 @@ impl Packer<'_> {
     }
 }
 
-/// Returns the first 8 bytes as a big-endian integer, padded with zeros.
+/// Returns the first 8 bytes as a big-endian integer, padded with zeros. It never contradicts the strings' order.
 #[inline]
-pub(super) fn load_word(bytes: &[u8]) -> u64 {
+pub(crate) fn load_word(bytes: &[u8]) -> u64 {
     match bytes.first_chunk() {
         Some(&word) => u64::from_be_bytes(word),
         None => bytes

@@ -73,9 +73,7 @@ pub(super) struct Spool {
 impl Spool {
     pub fn new(context: &Arc<Context>, input_types: &[DataType]) -> Arc<Self> {
         let types = [input_types, &[const { DataType::Int64 }; INDEX_COUNT]].concat();
-        let spool = Arc::new(Self { context: context.clone(), types, entries: Mutex::default() });
-        context.memory.register_holder(Arc::downgrade(&spool) as _);
-        spool
+        context.register_holder(Self { context: context.clone(), types, entries: Mutex::default() })
     }
 
     /// Appends a block within the limits of one batch.

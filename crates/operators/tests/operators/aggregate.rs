@@ -176,8 +176,8 @@ fn computes_every_aggregate_in_every_mode() {
                     3000,
                 );
                 let metrics = case.check(mode, seed % 2 == 0, seed);
-                assert_eq!(metrics.spilled_bytes > 0, mode != Mode::Roomy, "{mode:?}");
-                assert!(metrics.recursion_depth > 0 || mode != Mode::Starved);
+                assert_eq!(metrics.spilled_bytes > 0, mode != Mode::LargePool, "{mode:?}");
+                assert!(metrics.recursion_depth > 0 || mode != Mode::AllRefused);
             });
         }
     });
@@ -211,16 +211,20 @@ fn emits_each_group_once_when_hashes_collide_across_spills() {
     let batches = build_batches(random, &case.types, &case.rows);
     let hashes = batches.iter().flat_map(|batch| hash_rows(&batch.columns[..2], batch.row_count));
     assert_eq!(hashes.collect::<HashSet<_>>().len() as u64, HASH_COUNT);
-    // The scratch of `Mode::Starved` cannot hold the groups of one hash, which is an error.
-    for (mode, seed) in MODES.into_iter().filter(|mode| *mode != Mode::Starved).zip(150..) {
-        assert_eq!(case.check(mode, seed % 2 == 1, seed).spilled_bytes > 0, mode != Mode::Roomy, "{mode:?}");
+    // The scratch of `Mode::AllRefused` cannot hold the groups of one hash, which is an error.
+    for (mode, seed) in MODES.into_iter().filter(|mode| *mode != Mode::AllRefused).zip(150..) {
+        assert_eq!(
+            case.check(mode, seed % 2 == 1, seed).spilled_bytes > 0,
+            mode != Mode::LargePool,
+            "{mode:?}"
+        );
     }
 }
 
 #[test]
 fn groups_by_more_keys_than_one_word_of_null_bits() {
     let key_types: Vec<_> = TYPES.into_iter().cycle().take(70).collect();
-    Case::draw(&mut StdRng::seed_from_u64(200), &key_types, &[], 3000, 40).check(Mode::Roomy, true, 200);
+    Case::draw(&mut StdRng::seed_from_u64(200), &key_types, &[], 3000, 40).check(Mode::LargePool, true, 200);
 }
 
 #[test]
@@ -240,13 +244,13 @@ fn emits_one_row_without_keys() {
 fn bypasses_the_partial_table_when_groups_do_not_repeat() {
     let case =
         Case::draw(&mut StdRng::seed_from_u64(400), &[DataType::Int64], &[DataType::Int32], 400_000, 1 << 22);
-    let harness = Harness::new(Mode::Roomy, 0, 400);
+    let harness = Harness::new(Mode::LargePool, 0, 400);
     let partial = PartialAggregate::new(&harness.context, &case.spec, &case.types);
     let early = harness
         .push_batches(&*partial, &build_batches(&mut StdRng::seed_from_u64(0), &case.types, &case.rows))
         .unwrap();
     assert!(early.iter().map(|batch| batch.row_count).sum::<usize>() > 200_000);
-    case.check(Mode::Roomy, true, 400);
+    case.check(Mode::LargePool, true, 400);
 }
 
 /// The first key drifts through zero and far beyond any direct table, jumps back, and late in the input becomes NULL.
@@ -289,7 +293,7 @@ fn holds_rows_that_do_not_collapse_in_pages_instead_of_tables() {
     let keys = Int64Array::from_iter_values((0..ROW_COUNT as u64).map(|row| mix(row % 1_000_000) as i64));
     let batches = Batch::new(vec![Arc::new(keys)], ROW_COUNT).split_to_limits();
     let [bypassed_bytes, table_bytes] = [ROW_COUNT as u64, u64::MAX].map(|estimated_row_count| {
-        let harness = Harness::new(Mode::Roomy, 0, 0);
+        let harness = Harness::new(Mode::LargePool, 0, 0);
         let aggregate =
             CompleteAggregate::new(&harness.context, &spec, &[DataType::Int64], estimated_row_count, 0);
         harness.push_batches(&*aggregate, &batches).unwrap();
@@ -325,7 +329,11 @@ fn spills_string_states_larger_than_memory() {
                 2500
             }));
         }
-        assert_eq!(case.check(mode, seed % 2 == 0, seed).spilled_bytes > 0, mode != Mode::Roomy, "{mode:?}");
+        assert_eq!(
+            case.check(mode, seed % 2 == 0, seed).spilled_bytes > 0,
+            mode != Mode::LargePool,
+            "{mode:?}"
+        );
     }
 }
 
@@ -336,7 +344,7 @@ fn fails_when_a_sum_exceeds_38_digits() {
             Case::draw(&mut StdRng::seed_from_u64(600), &[], &[DataType::Decimal128(38, 0)], row_count, 1);
         case.rows.fill(vec![Scalar::Integer(6 * 10i128.pow(37))]);
         assert_eq!(
-            case.run(&Harness::new(Mode::Roomy, 0, 0), true, 0).unwrap_err().kind,
+            case.run(&Harness::new(Mode::LargePool, 0, 0), true, 0).unwrap_err().kind,
             ErrorKind::NumericOverflow
         );
     }

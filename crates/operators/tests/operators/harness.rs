@@ -13,28 +13,29 @@ use plimsoll_protocol::execution::{NodeMetrics, Priority, QueryClass};
 use plimsoll_spill::{DiskBuffers, SpillConfig, SpillDirectory};
 
 const LANE_COUNT: usize = 3;
-const ROOMY_POOL_BYTES: usize = 1 << 30;
+const LARGE_POOL_BYTES: usize = 1 << 30;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Mode {
-    Roomy,
+    LargePool,
     /// The pool holds part of the state.
-    Tight,
+    SmallPool,
     /// Every reservation is refused, and scratch is so small that partitions must be split again.
-    Starved,
+    AllRefused,
     RandomRefusals,
     /// A more urgent query repeatedly takes the whole pool.
     Revoked,
 }
 
-pub const MODES: [Mode; 5] = [Mode::Roomy, Mode::Tight, Mode::Starved, Mode::RandomRefusals, Mode::Revoked];
+pub const MODES: [Mode; 5] =
+    [Mode::LargePool, Mode::SmallPool, Mode::AllRefused, Mode::RandomRefusals, Mode::Revoked];
 
 pub struct Harness {
     pub context: Arc<Context>,
     pub mode: Mode,
     pool: Arc<MemoryPool>,
     directory: Arc<SpillDirectory>,
-    pub rival: Option<QueryMemory>,
+    pub urgent_query: Option<QueryMemory>,
     yield_count: AtomicUsize,
     _files: tempfile::TempDir,
 }
@@ -60,12 +61,12 @@ impl Output for Collector<'_> {
 
     fn yield_cpu(&mut self) -> Result<()> {
         let harness = self.harness;
-        if let Some(rival) =
-            harness.rival.as_ref().filter(|_| harness.yield_count.fetch_add(1, Relaxed) % 7 == 2)
+        if let Some(urgent_query) =
+            harness.urgent_query.as_ref().filter(|_| harness.yield_count.fetch_add(1, Relaxed) % 7 == 2)
         {
             // A request just above the free memory takes half of what the operator holds.
-            let bytes = rival.get_uncontested_bytes() + harness.pool.get_reserved_bytes() / 2;
-            let _ = rival.create_reservation(Usage::State).try_grow_revoking(bytes);
+            let bytes = urgent_query.get_uncontested_bytes() + harness.pool.get_reserved_bytes() / 2;
+            let _ = urgent_query.create_reservation(Usage::State).try_grow_revoking(bytes);
         }
         Ok(())
     }
@@ -76,7 +77,7 @@ impl Output for Collector<'_> {
 }
 
 impl Harness {
-    /// `tight_pool_bytes` is the pool of [`Mode::Tight`].
+    /// `tight_pool_bytes` is the pool of [`Mode::SmallPool`].
     pub fn new(mode: Mode, tight_pool_bytes: usize, seed: u64) -> Self {
         let files = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let directory = SpillDirectory::open(SpillConfig {
@@ -90,9 +91,9 @@ impl Harness {
         })
         .unwrap();
         let pool = MemoryPool::new(match mode {
-            Mode::Tight => tight_pool_bytes,
-            Mode::Starved => 0,
-            _ => ROOMY_POOL_BYTES,
+            Mode::SmallPool => tight_pool_bytes,
+            Mode::AllRefused => 0,
+            _ => LARGE_POOL_BYTES,
         });
         let create_account =
             |deadline| pool.create_account(0, Priority { class: QueryClass::Long, deadline });
@@ -101,11 +102,11 @@ impl Harness {
             memory.set_random_refusals(0.25, seed);
         }
         let mut context = Context::new(&memory, Usage::State, &directory.create_space(), LANE_COUNT);
-        if mode == Mode::Starved {
+        if mode == Mode::AllRefused {
             Arc::get_mut(&mut context).unwrap().table_scratch_bytes = 8 << 10;
         }
-        let rival = (mode == Mode::Revoked).then(|| create_account(0));
-        Self { context, mode, pool, directory, rival, yield_count: 0.into(), _files: files }
+        let urgent_query = (mode == Mode::Revoked).then(|| create_account(0));
+        Self { context, mode, pool, directory, urgent_query, yield_count: 0.into(), _files: files }
     }
 
     /// Pushes the batches on all lanes, and returns what the operator emits.

@@ -209,8 +209,8 @@ fn joins_every_type_in_every_mode() {
             for key_types in [&[DataType::Int64][..], &[DataType::Utf8View, DataType::Int32]] {
                 let case = Case { has_residual, ..Case::draw(random, key_types, [14_000, 12_000], 9000) };
                 let metrics = case.check(join_type, mode, seed);
-                assert_eq!(metrics.spilled_bytes > 0, mode != Mode::Roomy, "{mode:?}");
-                assert_eq!(metrics.recursion_depth > 0, mode == Mode::Starved, "{mode:?}");
+                assert_eq!(metrics.spilled_bytes > 0, mode != Mode::LargePool, "{mode:?}");
+                assert_eq!(metrics.recursion_depth > 0, mode == Mode::AllRefused, "{mode:?}");
             }
         });
     }
@@ -218,7 +218,7 @@ fn joins_every_type_in_every_mode() {
 
 #[test]
 fn joins_cold_partitions_in_rounds() {
-    for (mode, base_seed) in [(Mode::Tight, 600), (Mode::Revoked, 700)] {
+    for (mode, base_seed) in [(Mode::SmallPool, 600), (Mode::Revoked, 700)] {
         let total_round_count = AtomicUsize::new(0);
         for_each_join_type(base_seed, |random, join_type, has_residual, seed| {
             let mut case =
@@ -230,7 +230,7 @@ fn joins_cold_partitions_in_rounds() {
                 .for_each(|row| row[1] = Scalar::Integer(random.random::<i64>().into()));
             let harness = Harness::new(mode, 400 << 10, seed);
             // No round starts while a more urgent query is expected to need the pool.
-            harness.rival.iter().for_each(|rival| rival.finish_reading());
+            harness.urgent_query.iter().for_each(|urgent_query| urgent_query.finish_reading());
             let (_, round_count) = case.check_rounds(join_type, harness, seed);
             total_round_count.fetch_add(round_count, Relaxed);
         });
@@ -247,7 +247,7 @@ fn loads_the_cold_partition_of_a_hot_probe_key() {
         case.build[0][FIRST_KEY] = Scalar::Integer(-7);
         case.probe[..HOT_ROW_COUNT].iter_mut().for_each(|row| row[FIRST_KEY] = Scalar::Integer(-7));
         case.probe.shuffle(random);
-        let (spec, harness) = (case.build_spec(join_type), Harness::new(Mode::Roomy, 0, seed));
+        let (spec, harness) = (case.build_spec(join_type), Harness::new(Mode::LargePool, 0, seed));
         let (memory, types) = (&harness.context.memory, &case.types);
         let join = HashJoin::new(&harness.context, &spec, types, types, 0).unwrap();
         memory.set_random_refusals(1.0, seed);
@@ -297,7 +297,7 @@ fn joins_empty_inputs() {
     for_each_join_type(1000, |random, join_type, has_residual, seed| {
         for (row_counts, mode) in [[0, 50], [50, 0], [0, 0]]
             .into_iter()
-            .flat_map(|counts| [(counts, Mode::Roomy), (counts, Mode::Starved)])
+            .flat_map(|counts| [(counts, Mode::LargePool), (counts, Mode::AllRefused)])
         {
             Case { has_residual, ..Case::draw(random, &[DataType::Int32], row_counts, 20) }
                 .check(join_type, mode, seed);
@@ -315,7 +315,7 @@ fn stripes_a_key_that_is_hot_on_both_sides() {
             rows[..hot_count].iter_mut().for_each(|row| row[FIRST_KEY] = Scalar::Integer(7));
             rows.shuffle(random);
         }
-        assert!(case.check(join_type, Mode::Starved, seed).stripe_count > 1);
+        assert!(case.check(join_type, Mode::AllRefused, seed).stripe_count > 1);
     });
 }
 
@@ -323,8 +323,8 @@ fn stripes_a_key_that_is_hot_on_both_sides() {
 fn stripes_a_join_without_keys() {
     for_each_join_type(3000, |random, join_type, has_residual, seed| {
         let case = Case { has_residual, ..Case::draw(random, &[], [330, 300], 1) };
-        assert_eq!(case.check(join_type, Mode::Roomy, seed).stripe_count, 0);
-        assert!(case.check(join_type, Mode::Starved, seed).stripe_count > 1);
+        assert_eq!(case.check(join_type, Mode::LargePool, seed).stripe_count, 0);
+        assert!(case.check(join_type, Mode::AllRefused, seed).stripe_count > 1);
     });
 }
 
@@ -339,7 +339,7 @@ fn keeps_unmatched_rows_at_stripe_boundaries() {
             for rows in [&mut case.probe, &mut case.build] {
                 rows.iter_mut().zip(0..).for_each(|(row, index)| row[0] = Scalar::Integer(index * direction));
             }
-            assert!(case.check(join_type, Mode::Starved, seed).stripe_count > 1);
+            assert!(case.check(join_type, Mode::AllRefused, seed).stripe_count > 1);
         }
     }
 }
@@ -348,7 +348,7 @@ fn keeps_unmatched_rows_at_stripe_boundaries() {
 fn reverses_roles_when_the_build_side_is_hot() {
     for_each_join_type(4000, |random, join_type, has_residual, seed| {
         let case = Case { has_residual, ..Case::draw(random, &[DataType::Int64], [6, 20_000], 2) };
-        let metrics = case.check(join_type, Mode::Starved, seed);
+        let metrics = case.check(join_type, Mode::AllRefused, seed);
         assert!(metrics.role_reversal_count > 0);
         assert_eq!(metrics.stripe_count, 0);
     });
@@ -360,7 +360,7 @@ fn does_not_enumerate_matches_unless_it_emits_pairs() {
         for key_type in [DataType::Int64, DataType::Utf8View] {
             let case = Case::draw(&mut StdRng::seed_from_u64(seed), &[key_type], [3000, 3000], 1);
             // There are about 7 million matching pairs.
-            assert!(case.check(join_type, Mode::Roomy, seed).pair_count < 60_000);
+            assert!(case.check(join_type, Mode::LargePool, seed).pair_count < 60_000);
         }
     }
 }

@@ -99,10 +99,10 @@ fn counters_show_each_mode() {
     let mut case = generate_permuted_rows(150_000);
     for mode in MODES {
         let metrics = case.check(mode, None);
-        assert_eq!(metrics.spilled_bytes > 0, mode != Mode::Roomy, "{mode:?}");
+        assert_eq!(metrics.spilled_bytes > 0, mode != Mode::LargePool, "{mode:?}");
         match mode {
-            Mode::Roomy => assert_eq!(metrics.recursion_depth, 0),
-            Mode::Tight | Mode::Starved => assert!(metrics.recursion_depth >= 2, "{metrics:?}"),
+            Mode::LargePool => assert_eq!(metrics.recursion_depth, 0),
+            Mode::SmallPool | Mode::AllRefused => assert!(metrics.recursion_depth >= 2, "{metrics:?}"),
             Mode::RandomRefusals | Mode::Revoked => {}
         }
     }
@@ -112,7 +112,7 @@ fn counters_show_each_mode() {
 fn top_n_keeps_little_even_if_every_row_beats_the_cutoff() {
     let mut case =
         Case::from_rows(vec![DataType::Int64], (0..400_000).rev().map(|row| vec![Scalar::Integer(row)]));
-    let metrics = case.check(Mode::Roomy, Some(100));
+    let metrics = case.check(Mode::LargePool, Some(100));
     assert!(metrics.peak_memory_bytes < 1 << 20, "{metrics:?}");
 }
 
@@ -122,7 +122,7 @@ fn rows_of_several_megabytes_sort_by_their_last_bytes() {
     let rows =
         (0..30).map(|row| vec![Scalar::Text(format!("{}{}", "x".repeat(lengths[row % 6]), row * 17 % 31))]);
     let mut case = Case::from_rows(vec![DataType::Utf8View], rows);
-    for mode in [Mode::Roomy, Mode::Starved, Mode::Revoked] {
+    for mode in [Mode::LargePool, Mode::AllRefused, Mode::Revoked] {
         case.check(mode, None);
         case.check(mode, Some(25));
     }
@@ -131,7 +131,7 @@ fn rows_of_several_megabytes_sort_by_their_last_bytes() {
 #[test]
 fn a_long_run_of_zero_bytes_does_not_exhaust_the_stack() {
     let rows = (0..3000).map(|row| vec![Scalar::Text(format!("{}{}", "\0".repeat(row * 7 % 3000), row % 2))]);
-    Case::from_rows(vec![DataType::Utf8View], rows).check(Mode::Roomy, None);
+    Case::from_rows(vec![DataType::Utf8View], rows).check(Mode::LargePool, None);
 }
 
 /// Returns the rows of each of `partition_count` sampled ranges.

@@ -239,8 +239,8 @@ fn one_partition_with_large_frames_spills_in_every_short_mode() {
     for mode in MODES {
         let (actual, metrics) = run_window(mode, &[DataType::Int64], &rows, &spec).unwrap();
         assert_same_rows(&actual, &expected, &format!("{mode:?}"));
-        assert_eq!(metrics.spilled_bytes > 0, mode != Mode::Roomy, "{mode:?}");
-        assert!(mode != Mode::Starved || metrics.recursion_depth >= 2);
+        assert_eq!(metrics.spilled_bytes > 0, mode != Mode::LargePool, "{mode:?}");
+        assert!(mode != Mode::AllRefused || metrics.recursion_depth >= 2);
     }
 }
 
@@ -264,7 +264,7 @@ fn a_value_of_megabytes_repeats_in_bounded_batches() {
             ),
         ],
     };
-    for mode in [Mode::Roomy, Mode::Starved] {
+    for mode in [Mode::LargePool, Mode::AllRefused] {
         check_window(
             mode,
             &[DataType::Int64, DataType::Utf8View],
@@ -286,7 +286,7 @@ fn a_sum_overflows_only_if_its_result_does() {
         let functions = vec![create_aggregate(AggregateFunction::Sum, 1, frame)];
         let spec =
             WindowSpec { partition_keys: vec![], order_keys: vec![create_ascending_key(0)], functions };
-        run_window(Mode::Roomy, &[DataType::Int64, DataType::Decimal128(38, 0)], &rows, &spec)
+        run_window(Mode::LargePool, &[DataType::Int64, DataType::Decimal128(38, 0)], &rows, &spec)
     };
     assert!(run(WHOLE_PARTITION).unwrap().0.iter().all(|row| row[2] == Scalar::Integer(max)));
     assert_eq!(
@@ -304,7 +304,7 @@ fn string_agg_past_the_row_limit_is_an_error() {
         order_keys: vec![],
         functions: vec![WindowFunction::Ordered(aggregate)],
     };
-    let error = run_window(Mode::Tight, &[DataType::Utf8View], &rows, &spec).unwrap_err();
+    let error = run_window(Mode::SmallPool, &[DataType::Utf8View], &rows, &spec).unwrap_err();
     assert_eq!(error.kind, ErrorKind::LimitExceeded);
     assert!(error.message.contains(&MAX_ROW_BYTES.to_string()));
 }

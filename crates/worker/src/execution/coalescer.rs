@@ -1,10 +1,7 @@
 //! Combines small batches, so that the next operator's cost for each batch stays negligible.
 
-use plimsoll_page::{Batch, MAX_BATCH_BYTES};
+use plimsoll_page::{ARRAY_OVERHEAD_BYTES, Batch, MAX_BATCH_BYTES};
 use plimsoll_protocol::Result;
-
-/// What one buffered column costs beyond its values.
-const ARRAY_OVERHEAD_BYTES: usize = 256;
 
 #[derive(Default)]
 pub struct Coalescer {

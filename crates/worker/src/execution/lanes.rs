@@ -129,7 +129,7 @@ impl Lanes {
         let attempt = &self.attempt;
         let poll_interval = compute_poll_interval(attempt.spec.peers.len());
         loop {
-            while !attempt.client.memory.is_favoured() {
+            while !attempt.client.memory.may_read_input() {
                 self.wait_unless_stopped(tokio::time::sleep(poll_interval)).await?;
             }
             self.wait_for_credit().await?;

@@ -11,6 +11,7 @@ use plimsoll_protocol::Result;
 use super::words::WordOperation::UnsignedMaximum;
 use super::{Position, States, Update, get_strings, list_states};
 use crate::aggregate::bound_growth_bytes;
+use crate::sort::load_word;
 
 /// Minimums or maximums of integers that fit in a word. A state is its value XOR `identity`, as an unsigned integer,
 /// which is larger for the value that replaces the other.
@@ -108,7 +109,7 @@ impl<T: Integer, R: Ord, F: Fn(T) -> R + Send, const IS_MAX: bool> States for Ex
     }
 }
 
-/// A state is an offset in `data`, a length and a capacity of 32 bits each, and the [`read_prefix`] of the value.
+/// A state is an offset in `data`, a length and a capacity of 32 bits each, and the [`load_word`] of the value.
 /// A capacity of 0 means that the group has had no value.
 struct StringExtremes {
     data: Vec<u8>,
@@ -118,15 +119,6 @@ struct StringExtremes {
 /// Leaves room for a longer value, which keeps the abandoned space of a group within a constant factor.
 fn choose_capacity(length: usize) -> usize {
     length + length / 4 + 1
-}
-
-/// Returns the first 8 bytes, padded with zeros, as an integer that never contradicts the order of the strings.
-#[inline(always)]
-fn read_prefix(bytes: &[u8]) -> u64 {
-    match bytes.first_chunk() {
-        Some(&prefix) => u64::from_be_bytes(prefix),
-        None => bytes.iter().zip((0..8).rev()).map(|(&byte, index)| u64::from(byte) << (8 * index)).sum(),
-    }
 }
 
 impl States for StringExtremes {
@@ -148,7 +140,7 @@ impl States for StringExtremes {
             let (mut offset, length, mut capacity) =
                 (state[0] as usize, state[1] as u32 as usize, (state[1] >> 32) as usize);
             let value = strings.get_bytes(row);
-            let prefix = read_prefix(value);
+            let prefix = load_word(value);
             if capacity > 0
                 && prefix.cmp(&state[2]).then_with(|| value.cmp(&data[offset..][..length]))
                     != self.replacing_order
