@@ -69,3 +69,6 @@ running. Pinning each worker to two cores, lowering the compute threads' priorit
 A trace of the kernel's scheduler during `peak` showed 8.6% idle, and for 8.3 of those points another thread of the cluster was runnable but queued
 on a busy core. So the engine has the work, and this kernel does not spread it. A 100 µs slice for the network thread, `SCHED_IDLE` for compute
 threads and pinning were each tried for four periods of 2.5 s in one run. All stayed between 6% and 15% idle, as did the default.
+
+We then suspected the handoff between compute threads, in which the woken thread may queue on another core while this one goes idle. Pinning it
+to the leaving thread's core until it ran was switched on and off every 0.3 s in one run: 7.1% idle with it, and 6.7% without.
