@@ -292,6 +292,38 @@ fn joins_on_keys_of_every_type() {
     }
 }
 
+/// Without duplicates or a condition, matches are copied as words. Wide payloads split a probe batch into slices.
+#[test]
+fn joins_unique_build_keys_with_payloads_of_every_type() {
+    for (payload_type, base_seed) in TYPES.iter().zip((4000..).step_by(10)) {
+        for ((join_type, is_constant), seed) in JOIN_TYPES[..2]
+            .iter()
+            .flat_map(|&join_type| [(join_type, false), (join_type, true)])
+            .zip(base_seed..)
+        {
+            let random = &mut StdRng::seed_from_u64(seed);
+            let mut case = Case::draw(random, &[DataType::Int64], [20_000, 5000], 5050);
+            case.types[1] = payload_type.clone();
+            for row in case.probe.iter_mut().chain(&mut case.build) {
+                row[1] = match is_constant {
+                    true if *payload_type == DataType::Utf8View => Scalar::Text("x".repeat(80)),
+                    true => create_value(payload_type, 5),
+                    false => draw_value(random, payload_type, 1 << 20, 0.1),
+                };
+            }
+            case.build
+                .iter_mut()
+                .zip(0..)
+                .for_each(|(row, index)| row[FIRST_KEY] = create_value(&DataType::Int64, index));
+            case.check(
+                join_type,
+                if is_constant { Mode::LargePool } else { *MODES.choose(random).unwrap() },
+                seed,
+            );
+        }
+    }
+}
+
 #[test]
 fn joins_empty_inputs() {
     for_each_join_type(1000, |random, join_type, has_residual, seed| {
