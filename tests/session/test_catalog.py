@@ -3,6 +3,7 @@
 import io
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg
 import pyarrow as pa
@@ -177,6 +178,50 @@ def test_copy_is_atomic_and_never_overwrites(cluster, connection, store):
     assert store.read_object("exports/out/race.csv") == f"writer\n{winner}\n".encode()
     assert store.read_object("exports/out/all.parquet") == content
     assert store.list_keys("exports") == ["exports/out/all.parquet", "exports/out/race.csv"]
+
+
+@pytest.mark.parametrize("fault", ["deleted", "all deleted", "emptied", "truncated", "added", "nested"])
+def test_table_with_changed_files_fails_until_they_are_restored(cluster, connection, store, fault):
+    previous_keys = store.list_keys("tables")
+    connection.execute("SET force_distribution = hash")
+    connection.execute("CREATE TABLE damaged AS SELECT DISTINCT value FROM numbers")
+    contents = {key: store.read_object(key) for key in store.list_keys("tables") if key not in previous_keys}
+    assert len(contents) > 1
+    assert cluster.fetch_value("SELECT count(*) FROM damaged") == 300_000
+    key = min(contents)
+    directory, _, name = key.rpartition("/")
+    changes, message = {
+        "deleted": ({key: None}, f"{name} is missing"),
+        "all deleted": (dict.fromkeys(contents), f"{name} is missing"),
+        "emptied": ({key: b""}, f"{name} is missing or empty"),
+        "truncated": ({key: contents[key][:100]}, f"{name} has 100 bytes"),
+        "added": ({f"{directory}/copy.parquet": contents[key]}, "copy.parquet is unexpected"),
+        "nested": ({f"{directory}/copy/{name}": contents[key]}, "copy is unexpected"),
+    }[fault]
+
+    def set_object(key, content):
+        store.filesystem.delete_file(key) if content is None else store.write_object(key, content)
+
+    for changed_key, content in changes.items():
+        set_object(changed_key, content)
+    for coordinator in cluster.coordinators:
+        with pytest.raises(psycopg.errors.DataCorrupted, match=f'table "damaged" is corrupted: .*{message}'):
+            coordinator.fetch_value("SELECT count(*) FROM damaged")
+    for changed_key in changes:
+        set_object(changed_key, contents.get(changed_key))
+    if fault == "nested":
+        store.filesystem.delete_dir(f"{directory}/copy")
+    assert cluster.fetch_value("SELECT count(*) FROM damaged") == 300_000
+    connection.execute("DROP TABLE damaged")
+    wait_until(lambda: not store.list_keys(directory), "the files are deleted", 30)
+
+
+def test_table_of_format_1_is_readable(tmp_path):
+    fixture = Path(__file__).parents[2] / "crates/store/tests/fixtures/format-1"
+    shutil.copytree(fixture, tmp_path / "store")
+    [path] = fixture.glob("tables/*/*.parquet")
+    with Cluster(ClusterConfig(worker_count=1), tmp_path) as cluster:
+        assert cluster.fetch_value("SELECT count(*) FROM managed") == pq.read_metadata(path).num_rows > 0
 
 
 def test_copy_of_the_store_is_a_complete_backup(cluster, store, data, tmp_path):

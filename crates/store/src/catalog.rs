@@ -48,6 +48,8 @@ pub enum Definition {
     /// `directory` is relative to the store, so that a copy of the store is complete.
     Managed {
         directory: String,
+        /// The bytes of each file, by name. Tables that earlier builds created have no such record.
+        file_sizes: Option<BTreeMap<String, u64>>,
     },
     View {
         sql: String,

@@ -246,7 +246,7 @@ fn skip_unreadable<T>(read: Result<T>) -> Result<Option<T>> {
 impl Definition {
     fn get_managed_directory(&self) -> Option<&str> {
         match self {
-            Self::Managed { directory } => Some(directory),
+            Self::Managed { directory, .. } => Some(directory),
             _ => None,
         }
     }

@@ -41,11 +41,12 @@ pub(crate) fn get_part_key(
     partition: u32,
     sequence: u32,
 ) -> String {
+    format!("{}/{}", get_attempt_prefix(target, attempt_id), get_part_name(target, partition, sequence))
+}
+
+pub(crate) fn get_part_name(target: ResultTarget, partition: u32, sequence: u32) -> String {
     let extension = if target == ResultTarget::Table { "parquet" } else { "arrows" };
-    format!(
-        "{}/{partition:04}-{sequence:06}.v{FORMAT_VERSION}.{extension}",
-        get_attempt_prefix(target, attempt_id)
-    )
+    format!("{partition:04}-{sequence:06}.v{FORMAT_VERSION}.{extension}")
 }
 
 /// Where one partition's parts go.

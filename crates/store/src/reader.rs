@@ -16,7 +16,8 @@ use plimsoll_protocol::result::{ResultPart, ResultTarget};
 use plimsoll_protocol::{Result, bail, error};
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::part_file::{get_attempt_prefix, get_part_key};
+use crate::catalog::Definition;
+use crate::part_file::{get_attempt_prefix, get_part_key, get_part_name};
 use crate::{Manifest, Store};
 
 const VERIFY_CONCURRENCY: usize = 8;
@@ -65,12 +66,19 @@ impl Store {
             .boxed())
     }
 
-    /// Verifies every file of a new table, and returns the key of their directory.
-    pub async fn verify_table(&self, manifest: &Manifest) -> Result<String> {
+    /// Verifies every file of a new table, and returns its definition.
+    pub async fn verify_table(&self, manifest: &Manifest) -> Result<Definition> {
         let verifications =
             stream::iter(0..manifest.parts.len()).map(|index| self.verify_file(manifest, index));
         verifications.buffer_unordered(VERIFY_CONCURRENCY).try_collect::<()>().await?;
-        Ok(get_attempt_prefix(manifest.target, manifest.attempt_id))
+        let file_sizes = manifest
+            .parts
+            .iter()
+            .map(|part| (get_part_name(manifest.target, part.partition, part.sequence), part.byte_count));
+        Ok(Definition::Managed {
+            directory: get_attempt_prefix(manifest.target, manifest.attempt_id),
+            file_sizes: Some(file_sizes.collect()),
+        })
     }
 
     async fn load_part(

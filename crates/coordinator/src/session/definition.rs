@@ -53,7 +53,7 @@ impl Execution<'_> {
                 if self.check_new_name(target, false).await? {
                     let location = self.session.service.locations.resolve_readable(location).await?;
                     let definition = Definition::External { location, columns: columns.clone() };
-                    self.run_cancellable(self.resolver.open_definition(&definition, 0)).await?;
+                    self.run_cancellable(self.resolver.open_definition(&target.name, &definition, 0)).await?;
                     self.commit_relation(target, definition).await?;
                 }
                 Ok("CREATE TABLE".into())
@@ -102,8 +102,8 @@ impl Execution<'_> {
         let begin = Change::SetPending { query_id: self.handle.get_id().to_string(), is_pending: true };
         self.run_cancellable(service.store.update_catalog(|_| Ok(vec![begin.clone()]))).await?;
         let manifest = self.run_plan(&plan, spec).await?.manifest;
-        let directory = self.run_cancellable(service.store.verify_table(&manifest)).await?;
-        self.commit_relation(target, Definition::Managed { directory }).await?;
+        let definition = self.run_cancellable(service.store.verify_table(&manifest)).await?;
+        self.commit_relation(target, definition).await?;
         Ok(format!("SELECT {}", manifest.get_row_count()))
     }
 

@@ -97,7 +97,7 @@ impl<'a> Resolver<'a> {
     async fn open_relation(&self, name: &str, depth: usize) -> Result<Arc<dyn TableProvider>> {
         let namespace = self.get_namespace().await?;
         if let Some(relation) = namespace.catalog.relations.get(name) {
-            return self.open_definition(&relation.definition, depth).await;
+            return self.open_definition(name, &relation.definition, depth).await;
         }
         let url = namespace.find_data_table(name);
         self.open_table(url.ok_or_else(|| error!(UndefinedTable, "relation \"{name}\" does not exist"))?, &[])
@@ -106,13 +106,17 @@ impl<'a> Resolver<'a> {
 
     pub async fn open_definition(
         &self,
+        name: &str,
         definition: &Definition,
         depth: usize,
     ) -> Result<Arc<dyn TableProvider>> {
         let service = &self.session.service;
         match definition {
-            Definition::Managed { directory } => {
-                self.open_table(&format!("{}/{directory}", service.store.get_url()), &[]).await
+            Definition::Managed { directory, file_sizes } => {
+                let url = format!("{}/{directory}", service.store.get_url());
+                let Some(file_sizes) = file_sizes else { return self.open_table(&url, &[]).await };
+                let table = Table::open_with_files(&service.storage, &url, name, file_sizes).await?;
+                Ok(Arc::new(ParquetTable::new(table)))
             }
             Definition::External { location, columns } => {
                 let fields =

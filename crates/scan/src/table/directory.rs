@@ -3,6 +3,7 @@
 //! A directory is listed at most once, so the files of a [`super::Table`] never change, and a query that needs
 //! one partition lists only that one and its ancestors.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::stream::{self, BoxStream};
@@ -76,11 +77,31 @@ fn run_in_parallel<T: Send + 'static>(
 }
 
 impl Directory {
-    /// Opens a directory, or the parent of a single file as a directory of that file alone.
-    pub async fn open_root(storage: &Storage, url: &str) -> Result<Arc<Self>> {
+    pub fn create_root(storage: &Storage, url: &str) -> Result<Self> {
         let url = normalize_url(url)?;
         let location = storage.resolve_url(&url)?;
-        let root = Self { url, location, partition: Vec::new(), listing: OnceCell::new() };
+        Ok(Self { url, location, partition: Vec::new(), listing: OnceCell::new() })
+    }
+
+    /// Describes each entry in which the listing differs from `file_sizes`, the expected bytes by file name.
+    pub async fn list_differences(&self, file_sizes: &BTreeMap<String, u64>) -> Result<Vec<String>> {
+        let Listing { files, directories } = self.get_listing().await?;
+        let damaged = file_sizes.iter().filter_map(|(name, &expected_bytes)| {
+            match files.binary_search_by(|file| (*file.name).cmp(name)).map(|index| files[index].bytes) {
+                Ok(bytes) if bytes == expected_bytes => None,
+                Ok(bytes) => Some(format!("file {name} has {bytes} bytes instead of {expected_bytes}")),
+                Err(_) => Some(format!("file {name} is missing or empty")),
+            }
+        });
+        let added_files = files.iter().map(|file| &*file.name).filter(|&name| !file_sizes.contains_key(name));
+        let added =
+            added_files.chain(directories.iter().map(|directory| &directory.url[self.url.len() + 1..]));
+        Ok(damaged.chain(added.map(|name| format!("{name} is unexpected"))).collect())
+    }
+
+    /// Opens a directory, or the parent of a single file as a directory of that file alone.
+    pub async fn open_root(storage: &Storage, url: &str) -> Result<Arc<Self>> {
+        let root = Self::create_root(storage, url)?;
         // A bucket may have both an object and a prefix of this name, and answers the two requests in parallel.
         if is_local(&root.url) && !root.get_listing().await?.is_empty() {
             return Ok(Arc::new(root));

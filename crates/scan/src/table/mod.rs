@@ -12,6 +12,7 @@ mod splits;
 mod statistics;
 mod summary;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
@@ -79,11 +80,33 @@ impl Table {
 
     /// Like [`Self::open`], but with declared `columns`. If all are partition columns, the rest are inferred.
     pub async fn open_with_columns(storage: &Storage, url: &str, columns: &[Field]) -> Result<Arc<Self>> {
-        let root = Directory::open_root(storage, url).await?;
+        Self::open_directory(storage, Directory::open_root(storage, url).await?, columns).await
+    }
+
+    /// Like [`Self::open`], but fails unless the directory has exactly the files of `file_sizes`.
+    pub async fn open_with_files(
+        storage: &Storage,
+        url: &str,
+        table_name: &str,
+        file_sizes: &BTreeMap<String, u64>,
+    ) -> Result<Arc<Self>> {
+        let root = Directory::create_root(storage, url)?;
+        let differences = root.list_differences(file_sizes).await?;
+        if let Some(first) = differences.first() {
+            bail!(
+                DataCorrupted,
+                "table \"{table_name}\" is corrupted: {first} in {url} (entries that differ from the catalog: {}); restore the directory from a backup",
+                differences.len()
+            );
+        }
+        Self::open_directory(storage, Arc::new(root), &[]).await
+    }
+
+    async fn open_directory(storage: &Storage, root: Arc<Directory>, columns: &[Field]) -> Result<Arc<Self>> {
         let select_all: DirectoryFilter = Arc::new(|_| Ok(true));
         let sample = sample_footers(storage, &root, &select_all).await?;
         if columns.is_empty() && sample.is_empty() {
-            bail!(UndefinedTable, "there is no Parquet file at {url}");
+            bail!(UndefinedTable, "there is no Parquet file at {}", root.url);
         }
         let (fields, is_inferred) = schema::choose_fields(&root, &sample, columns)?;
         let may_lack_columns = is_inferred && root.count_known_files() != Some(sample.len());

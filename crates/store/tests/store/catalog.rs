@@ -5,8 +5,10 @@ use plimsoll_store::{Catalog, Change, Definition, Relation};
 use super::*;
 
 pub fn build_table_change(name: &str, directory: &str) -> Change {
-    let relation =
-        Relation { owner: "analyst".into(), definition: Definition::Managed { directory: directory.into() } };
+    let relation = Relation {
+        owner: "analyst".into(),
+        definition: Definition::Managed { directory: directory.into(), file_sizes: None },
+    };
     Change::SetRelation { name: name.into(), relation: Some(Arc::new(relation)) }
 }
 

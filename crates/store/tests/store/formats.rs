@@ -42,7 +42,8 @@ async fn format_1_is_readable() {
             columns: vec![("id".into(), "bigint".into())],
         },
         Definition::Managed {
-            directory: store.verify_table(&*read_manifest(&store, 3).await).await.unwrap(),
+            directory: get_table_directory(&store, &*read_manifest(&store, 3).await).await,
+            file_sizes: None,
         },
         Definition::View {
             sql: "TABLE managed".into(),

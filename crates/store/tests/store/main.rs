@@ -112,3 +112,10 @@ fn list_entries(directory: &Path) -> Vec<PathBuf> {
     entries.sort();
     entries
 }
+
+async fn get_table_directory(store: &Store, manifest: &Manifest) -> String {
+    match store.verify_table(manifest).await {
+        Ok(plimsoll_store::Definition::Managed { directory, .. }) => directory,
+        other => panic!("{other:?}"),
+    }
+}

@@ -98,7 +98,7 @@ async fn a_table_is_written_whole_with_any_memory() {
         let writer = create_writer(&store, attempt_id, 0, &build_spec(Table), &memory);
         write_rows(&writer, 0..200_000).unwrap();
         let manifest = publish_parts(&store, attempt_id, Table, writer.finish().unwrap()).await.unwrap();
-        let files = list_entries(&directory.path().join(store.verify_table(&manifest).await.unwrap()));
+        let files = list_entries(&directory.path().join(get_table_directory(&store, &manifest).await));
         let open_file =
             |path| ParquetRecordBatchReaderBuilder::try_new(std::fs::File::open(path).unwrap()).unwrap();
         let batches = files.iter().flat_map(|path| open_file(path).build().unwrap().map(Result::unwrap));
