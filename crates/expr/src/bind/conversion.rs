@@ -17,6 +17,13 @@ use crate::values::zone::Zone;
 /// The scale of `numeric` with no precision, for a value whose own scale is not known when planning.
 const DEFAULT_SCALE: i8 = 16;
 
+fn is_constant(expr: &Expr) -> bool {
+    match expr {
+        Expr::Call { arguments, .. } => arguments.iter().all(is_constant),
+        _ => matches!(expr, Expr::Literal(..)),
+    }
+}
+
 impl Binder<'_> {
     /// Binds `CAST(expr AS target)`. A quoted literal is parsed now.
     pub fn cast(&self, expr: Expr, target: &DataType) -> Result<Expr> {
@@ -129,6 +136,24 @@ impl Binder<'_> {
         }
     }
 
+    /// `operands` are a value and the list that it is compared with. The elements first get their common type,
+    /// in which `real` beats `numeric`. In an IN list only constants do, if there are several, and the value's
+    /// type counts too.
+    pub(super) fn round_list_to_real(&self, operands: Vec<Expr>, is_in_list: bool) -> Result<Vec<Expr>> {
+        let is_converted = |index: usize, operand: &Expr| index > 0 && (!is_in_list || is_constant(operand));
+        let elements = operands.iter().enumerate().filter(|(index, operand)| is_converted(*index, operand));
+        let mut candidates: Vec<_> = elements.map(|(_, operand)| operand.clone()).collect();
+        let element_count = candidates.len();
+        candidates.extend(is_in_list.then(|| operands[0].clone()));
+        if element_count < 2 || self.find_common_type(&candidates, "IN") != Ok(Float32) {
+            return Ok(operands);
+        }
+        let convert = |(index, operand)| {
+            if is_converted(index, &operand) { self.cast(operand, &Float32) } else { Ok(operand) }
+        };
+        operands.into_iter().enumerate().map(convert).collect()
+    }
+
     /// Converts the operands of a comparison to one type. Where the literals fit the type of the other
     /// operands, those operands get no cast, which is faster and lets scans prune by them.
     pub(super) fn unify_operands(&self, operands: Vec<Expr>, operator: &str) -> Result<Vec<Expr>> {
@@ -136,9 +161,6 @@ impl Binder<'_> {
         let common_type = self.combine_types(&operands, &types, |left, right| {
             error!(UndefinedFunction, "operator does not exist: {left} {operator} {right}")
         })?;
-        // An IN list of several elements has the common type of a CASE, in which `real` beats `numeric`.
-        let common_type =
-            if operands.len() > 2 { self.find_common_type(&operands, "IN")? } else { common_type };
         let mut variable_types =
             operands.iter().zip(&types).filter(|(operand, _)| !matches!(operand, Expr::Literal(..)));
         let narrow_type = variable_types.next().map(|(_, first)| first).filter(|&first| {

@@ -16,6 +16,7 @@ use crate::functions::{Type, list_public_names, select_overload};
 use crate::types::{
     TIMESTAMP, build_decimal_type, build_timestamptz_type, get_engine_type, get_exact_digits,
 };
+use crate::values::calendar::MIN_DATE;
 use crate::values::unit::Unit;
 
 /// Other names for functions of the allowlist.
@@ -79,6 +80,12 @@ impl Binder<'_> {
             ("date_part", 2) => self.bind_date_part(arguments),
             ("power", 2) => self.bind_power(arguments),
             ("date_trunc", 2) => self.bind_date_trunc(arguments),
+            ("abs", 1) if self.get_known_type(&arguments[0])? == DataType::Float32 => {
+                self.cast(self.bind_overload(name, arguments)?, &DataType::Float32)
+            }
+            ("to_char", 2) if self.get_known_type(&arguments[0])? == DataType::Float32 => {
+                self.bind_overload("to_char real", arguments)
+            }
             ("row key", 1..) => self.bind_row_key(arguments),
             ("concat" | "concat_ws" | "format", _) => self.bind_overload(
                 name,
@@ -190,6 +197,12 @@ impl Binder<'_> {
                 }
             };
             arguments.push(source);
+        }
+        if unit == Some(Unit::Julian) && matches!(source_type, DataType::Timestamp(..)) {
+            let build_integer = |value| Expr::Literal(Scalar::Integer(value), DataType::Int32);
+            let seconds = self.bind_extract(vec![build_text_literal("epoch"), arguments.remove(1)])?;
+            let days = self.bind_call("/", vec![seconds, build_integer(86_400)])?;
+            return self.bind_call("-", vec![days, build_integer(MIN_DATE.into())]);
         }
         let Expr::Call { function, arguments, .. } = self.bind_overload("extract", arguments)? else {
             bail!(Internal, "extract is not bound to a call");

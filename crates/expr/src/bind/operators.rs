@@ -25,6 +25,7 @@ const COMPARISONS: &[(&str, Function)] = &[
     ("is distinct from", Function::IsDistinctFrom),
     ("is not distinct from", Function::IsNotDistinctFrom),
     ("in", Function::In),
+    ("in array", Function::In),
 ];
 const ARITHMETIC: &[(&str, Function)] = &[
     ("+", Function::Add),
@@ -47,7 +48,11 @@ impl Binder<'_> {
         if let Some(function) = find_function(COMPARISONS, name)
             && (arguments.len() == 2 || function == Function::In && arguments.len() > 2)
         {
-            let mut operands = self.unify_operands(arguments, if name == "in" { "=" } else { name })?;
+            if function == Function::In {
+                arguments = self.round_list_to_real(arguments, name == "in")?;
+            }
+            let mut operands =
+                self.unify_operands(arguments, if function == Function::In { "=" } else { name })?;
             // An optimizer can turn each of these, or its negation, into a join key.
             if !name.starts_with(['<', '>']) || function == Function::NotEqual {
                 operands = operands
@@ -115,9 +120,21 @@ impl Binder<'_> {
                 let data_type = self.find_common_type(&arguments, &name.to_uppercase())?;
                 Ok(build_named_call(name, self.convert_all(arguments, &data_type)?, data_type))
             }
-            ("nullif", [value, _]) => {
-                let null = Expr::Literal(Scalar::Null, Null);
-                self.bind_case(vec![self.bind_operator("=", arguments.clone())?, null, value.clone()])
+            ("nullif", [value, other]) => {
+                // The result has the type that the comparison converts `value` to.
+                let result = match (self.get_known_type(value)?, self.get_known_type(other)?) {
+                    (Int16 | Int32 | Int64 | Decimal128(..), Float32 | Float64) => {
+                        self.cast(value.clone(), &Float64)?
+                    }
+                    (Int16 | Int32 | Int64, Decimal128(..)) => self.cast_to_numeric(value.clone())?,
+                    (Null, other_type) if other_type != Null => self.coerce(value.clone(), &other_type)?,
+                    _ => value.clone(),
+                };
+                self.bind_case(vec![
+                    self.bind_operator("=", arguments)?,
+                    Expr::Literal(Scalar::Null, Null),
+                    result,
+                ])
             }
             ("||", [_, _]) => self.bind_concatenation(arguments),
             ("!~~" | "!~~*" | "!~" | "!~*", [_, _]) => {

@@ -11,11 +11,14 @@ use crate::values::calendar::{
 };
 use crate::values::datetime_input::{build_time_of_day, parse_timestamp};
 use crate::values::interval::Interval;
+use crate::values::zone::{Zone, parse_offset};
 
 pub(super) const OVERLOADS: &[Overload] = &[
     define_integer("date_bin", &[Type::Interval, Timestamp, Timestamp], find_bin).with_result(Timestamp),
     define_integer("date_bin", &[Type::Interval, TimestampTz, TimestampTz], find_bin)
         .with_result(TimestampTz),
+    define_integer("round timestamp", &[Timestamp, Integer], round_timestamp).with_result(Timestamp),
+    define_integer("round timestamp", &[TimestampTz, Integer], round_timestamp).with_result(TimestampTz),
     define_integer("timezone", &[Text, TimestampTz], |row| {
         row.get_zone(0)?.convert_to_local(row.get_integer(1))
     })
@@ -23,11 +26,11 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_integer("timezone", &[Text, Timestamp], |row| row.get_zone(0)?.convert_to_utc(row.get_integer(1)))
         .with_result(TimestampTz),
     define_integer("timezone", &[Type::Interval, TimestampTz], |row| {
-        Interval::new(0, 0, row.get_interval(0).microseconds).add_to_timestamp(row.get_integer(1))
+        get_zone_offset(row)?.add_to_timestamp(row.get_integer(1))
     })
     .with_result(Timestamp),
     define_integer("timezone", &[Type::Interval, Timestamp], |row| {
-        Interval::new(0, 0, -row.get_interval(0).microseconds).add_to_timestamp(row.get_integer(1))
+        get_zone_offset(row)?.negate()?.add_to_timestamp(row.get_integer(1))
     })
     .with_result(TimestampTz),
     define_integer("timestamptz_pl_interval", &[SessionZone, TimestampTz, Type::Interval], |row| {
@@ -57,8 +60,16 @@ pub(super) const OVERLOADS: &[Overload] = &[
         "make_timestamptz",
         &[SessionZone, Integer, Integer, Integer, Integer, Integer, Float, Text],
         |row| {
-            row.get_zone(if row.get_argument_count() > 7 { 7 } else { 0 })?
-                .convert_to_utc(make_timestamp(row, 1)?)
+            // Only in this function is a bare offset east of UTC.
+            let zone = match row.get_or(7, Row::get_text, "") {
+                name if name.starts_with(['+', '-'])
+                    && let Some(seconds) = parse_offset(name) =>
+                {
+                    Zone::Fixed(seconds)
+                }
+                _ => row.get_zone(if row.get_argument_count() > 7 { 7 } else { 0 })?,
+            };
+            zone.convert_to_utc(make_timestamp(row, 1)?)
         },
     )
     .with_optional(1)
@@ -87,6 +98,21 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_interval("justify_interval", &[Type::Interval], |row| row.get_interval(0).justify(true, true)),
     define_boolean("isfinite", &[TimestampTz], |row| Ok(is_valid_timestamp(row.get_integer(0)))),
 ];
+
+fn get_zone_offset(row: &Row) -> Result<Interval> {
+    match row.get_interval(0) {
+        offset @ Interval { months: 0, days: 0, .. } => Ok(offset),
+        _ => bail!(InvalidArgument, "an interval time zone must not include months or days"),
+    }
+}
+
+/// Rounds to a number of digits of a second. A tie rounds away from the start of 2000, PostgreSQL's epoch.
+fn round_timestamp(row: &Row) -> Result<i64> {
+    const EPOCH: i128 = 946_684_800_000_000;
+    let step = 10i128.pow(6 - row.get_integer(1).clamp(0, 6) as u32);
+    let offset = i128::from(row.get_integer(0)) - EPOCH;
+    check_timestamp(EPOCH + (offset + offset.signum() * (step / 2)) / step * step)
+}
 
 fn make_date(row: &Row, first: usize) -> Result<i64> {
     let year = match row.get_integer(first) {

@@ -5,6 +5,7 @@ use plimsoll_protocol::{Result, bail, error};
 use super::Type::{self, Date, SessionZone, Text, Time, Timestamp, TimestampTz};
 use super::{Overload, define_integer, define_text};
 use crate::format::{write_integer, write_utc_offset};
+use crate::row::Row;
 use crate::text_writer::TextWriter;
 use crate::values::calendar::{
     CivilDate, DAY_NAMES, MICROSECONDS_PER_HOUR, MICROSECONDS_PER_MINUTE, MICROSECONDS_PER_SECOND, MIN_DATE,
@@ -17,20 +18,21 @@ use crate::values::zone::Zone;
 
 pub(super) const OVERLOADS: &[Overload] = &[
     define_text("to_char", &[Timestamp, Text], |row, output| {
-        Moment::new(check_timestamp(row.get_integer(0).into())?).write(row.get_text(1), output)
+        Moment::new(check_timestamp(row.get_integer(0).into())?).write(row, output)
     }),
     define_text("to_char", &[SessionZone, TimestampTz, Text], |row, output| {
         let (zone, instant) = (row.get_zone(0)?, row.get_integer(1));
         Moment { zone: Some((zone, instant)), ..Moment::new(zone.convert_to_local(instant)?) }
-            .write(row.get_text(2), output)
+            .write(row, output)
     }),
     define_text("to_char", &[Type::Interval, Text], |row, output| {
         let interval = row.get_interval(0);
         let civil = CivilDate { year: interval.months / 12, month: interval.months % 12, day: interval.days };
-        Moment { civil, date: None, time: interval.microseconds, zone: None }.write(row.get_text(1), output)
+        Moment { civil, date: None, time: interval.microseconds, zone: None }.write(row, output)
     }),
     define_text("to_char", &[Time, Text], |row, output| {
-        Moment { date: None, ..Moment::new(row.get_integer(0)) }.write(row.get_text(1), output)
+        let civil = CivilDate { year: 0, month: 0, day: 0 };
+        Moment { civil, date: None, time: row.get_integer(0), zone: None }.write(row, output)
     }),
     define_integer("to_date", &[Text, Text], |row| {
         ParsedFields::parse(row.get_text(0), row.get_text(1))?.build_date()
@@ -122,7 +124,21 @@ fn read_token<'a>(template: &mut &'a str) -> Option<Token<'a>> {
     if let Some(quoted) = template.strip_prefix('"') {
         let text;
         (text, *template) = quoted.split_once('"').unwrap_or((quoted, ""));
+        if text.contains('\\') {
+            let field = Field::Unsupported;
+            return Some(Token::Keyword(Keyword {
+                spelling: text,
+                field,
+                width: 0,
+                is_unpadded: false,
+                ordinal: None,
+            }));
+        }
         return Some(Token::Literal(text));
+    }
+    if let Some(rest) = template.strip_prefix("\\\"") {
+        *template = rest;
+        return Some(Token::Literal("\""));
     }
     let prefix = ["FM", "TM"].iter().find_map(|prefix| strip_keyword(template, prefix));
     let text = prefix.map_or(*template, |(_, rest)| rest);
@@ -133,7 +149,8 @@ fn read_token<'a>(template: &mut &'a str) -> Option<Token<'a>> {
         let (spelling, rest) = strip_keyword(text, keyword)?;
         let is_name = matches!(field, Field::MonthName | Field::DayName);
         let is_one_case = spelling == keyword || !spelling.bytes().any(|byte| byte.is_ascii_uppercase());
-        (is_name || is_one_case).then_some((spelling, rest, field, width))
+        let is_capitalized = is_name && !spelling[1..].bytes().any(|byte| byte.is_ascii_uppercase());
+        (is_capitalized || is_one_case).then_some((spelling, rest, field, width))
     });
     let Some((spelling, rest, field, width)) = found else {
         let literal;
@@ -141,7 +158,8 @@ fn read_token<'a>(template: &mut &'a str) -> Option<Token<'a>> {
             if prefix.is_some() { ("", text) } else { template.split_at(first.len_utf8()) };
         return Some(Token::Literal(literal));
     };
-    let suffix = strip_keyword(rest, "TH");
+    let suffix = strip_keyword(rest, "TH").filter(|(suffix, _)| ["TH", "th"].contains(suffix));
+    let rest = rest.strip_prefix("SP").unwrap_or(rest);
     *template = suffix.map_or(rest, |(_, rest)| rest);
     Some(Token::Keyword(Keyword {
         spelling,
@@ -203,7 +221,12 @@ impl Moment {
         Self { civil: CivilDate::from_date(date), date: Some(date), time, zone: None }
     }
 
-    fn write(&self, mut template: &str, output: &mut TextWriter) -> Result<()> {
+    /// The last argument of `row` is the template.
+    fn write(&self, row: &Row, output: &mut TextWriter) -> Result<()> {
+        let mut template = row.get_text(row.get_argument_count() - 1);
+        if template.is_empty() {
+            return row.return_null();
+        }
         let get_offset = || self.zone.map_or(0, |(zone, instant)| zone.get_offset_seconds(instant));
         while let Some(token) = read_token(&mut template) {
             let keyword = match token {
@@ -217,13 +240,20 @@ impl Moment {
                 (Field::Unsupported, _) => {
                     bail!(Unsupported, "formatting field \"{}\" is not supported", keyword.spelling)
                 }
+                (Field::ZoneName | Field::ZoneOffset | Field::ZoneHour | Field::ZoneMinute, _)
+                    if self.date.is_none() =>
+                {
+                    self.get_number(&keyword).map(drop)
+                }
                 (Field::ZoneName, _) => match self.zone.map(|(zone, instant)| zone.get_abbreviation(instant))
                 {
                     Some(Some(name)) => keyword.write_name(&name, output),
                     Some(None) => output.push_formatted(|text| write_utc_offset(text, get_offset())),
                     None => Ok(()),
                 },
-                (Field::ZoneOffset, _) => output.push_formatted(|text| write_utc_offset(text, get_offset())),
+                (Field::ZoneOffset, _) => {
+                    output.push_formatted(|text| write_utc_offset(text, get_offset() / 60 * 60))
+                }
                 (Field::ZoneHour, _) => write!(
                     output,
                     "{}{:02}",
@@ -270,7 +300,9 @@ impl Moment {
             date_field => {
                 let date = get_date()?;
                 i64::from(match date_field {
-                    Field::IsoYear => shorten_year(get_iso_week(date).0),
+                    Field::IsoYear => {
+                        shorten_year(CivilDate { year: get_iso_week(date).0, ..civil }.get_era_year())
+                    }
                     Field::Century => (civil.year + 99).div_euclid(100) - i32::from(civil.year <= 0),
                     Field::Quarter => (civil.month + 2) / 3,
                     Field::MonthName => civil.month - 1,
@@ -323,7 +355,24 @@ impl ParsedFields {
                 }
             }
         }
-        Ok(fields)
+        fields.check_combination().map(|()| fields)
+    }
+
+    /// Refuses two notations for one part of the value.
+    fn check_combination(&self) -> Result<()> {
+        use Field::*;
+        const CONFLICTS: &[[&[Field]; 2]] = &[
+            [&[IsoYear, IsoWeek, IsoDayOfWeek], &[Year, Month, MonthName, Day, DayOfYear, DayOfWeek, Week]],
+            [&[DayOfYear, Week], &[Month, MonthName, Day]],
+            [&[DayOfYear], &[Week]],
+            [&[IsoWeek], &[DayName]],
+            [&[SecondOfDay], &[Hour, ClockHour, Minute, Second]],
+        ];
+        let has_any = |fields: &&[Field]| fields.iter().any(|&field| self.get_value(field).is_some());
+        if CONFLICTS.iter().any(|conflict| conflict.iter().all(has_any)) {
+            bail!(InvalidDatetime, "invalid combination of date conventions");
+        }
+        Ok(())
     }
 
     /// Returns the text after the field. With `is_adjacent`, the next field's digits follow directly.
@@ -357,8 +406,11 @@ impl ParsedFields {
                     Field::Fraction if digits.len() <= keyword.width => {
                         number * 10i64.pow(6 - digits.len() as u32)
                     }
+                    Field::Fraction if keyword.spelling.starts_with(['F', 'f']) => return Err(build_error()),
                     Field::Fraction => number * 10i64.pow(6 - keyword.width as u32),
-                    Field::Year | Field::IsoYear if keyword.width < 4 => complete_year(number),
+                    Field::Year | Field::IsoYear if keyword.width < 4 && digits.len() < 4 => {
+                        complete_year(number)
+                    }
                     _ => number,
                 };
                 (value, if keyword.ordinal.is_some() { rest.get(2..).unwrap_or("") } else { rest })
@@ -370,7 +422,14 @@ impl ParsedFields {
                 names.iter().zip(0..).find_map(strip_name).ok_or_else(build_error)?
             }
         };
-        self.values[keyword.field as usize] = Some(value);
+        let previous = self.values[keyword.field as usize].replace(value);
+        if previous.is_some_and(|previous| previous != value || keyword.field == Field::Fraction) {
+            bail!(
+                InvalidDatetime,
+                "conflicting values for \"{}\" field in formatting string",
+                keyword.spelling
+            );
+        }
         Ok(rest)
     }
 
@@ -392,6 +451,9 @@ impl ParsedFields {
             return check_date(
                 fourth - i64::from(count_days_since_monday(fourth as i32)) + 7 * (week - 1) + day,
             );
+        }
+        if get_ordinal(Field::DayOfYear).is_some() && self.get_value(Field::Year).is_none() {
+            bail!(InvalidDatetime, "cannot calculate day of year without year information");
         }
         let year = self.get_value(Field::Year).or(self.get_value(Field::IsoYear)).unwrap_or(0);
         let year = if self.get_value(Field::Era) == Some(1) { 1 - year } else { year };

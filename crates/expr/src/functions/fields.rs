@@ -161,6 +161,10 @@ fn extract_from_timestamps(call: &Call, unit: Unit) -> Result<ArrayRef> {
             map_field(call, unit, |timestamp: i64| timestamp.rem_euclid(MICROSECONDS_PER_MINUTE))
         }
         Unit::Minute => map_field(call, unit, |timestamp| get_minutes(timestamp) % 60),
+        // A time can be 24:00.
+        Unit::Hour if matches!(call.arguments[1].get_type(), DataType::Time64(_)) => {
+            map_field(call, unit, |time: i64| time / MICROSECONDS_PER_HOUR)
+        }
         Unit::Hour => map_field(call, unit, |timestamp| get_minutes(timestamp) / 60),
         Unit::Epoch => map_field(call, unit, |timestamp: i64| timestamp),
         _ if matches!(call.arguments[1].get_type(), DataType::Time64(_)) => Err(build_unit_error(call, unit)),

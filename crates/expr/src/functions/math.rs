@@ -107,8 +107,8 @@ pub(super) const OVERLOADS: &[Overload] = &[
     }),
     define_float("pi", &[], |_| Ok(PI)).mark_infallible(),
     define_float("random", &[], |_| Ok(rand::random())).mark_volatile(),
-    define_total!("degrees", |x| x / (PI / 180.0)),
-    define_total!("radians", |x| x * (PI / 180.0)),
+    define_float("degrees", &[Float], |row| scale_angle(row, |angle| angle / (PI / 180.0))),
+    define_float("radians", &[Float], |row| scale_angle(row, |angle| angle * (PI / 180.0))),
     define_partial!("sin", f64::sin),
     define_partial!("cos", f64::cos),
     define_partial!("tan", f64::tan),
@@ -152,6 +152,11 @@ pub(super) const OVERLOADS: &[Overload] = &[
         .mark_variadic()
         .mark_infallible(),
 ];
+
+fn scale_angle(row: &Row, scale: fn(f64) -> f64) -> Result<f64> {
+    let angle = row.get_float(0);
+    check_float(scale(angle), angle.is_infinite(), angle == 0.0)
+}
 
 fn narrow_unsigned(value: u128) -> Result<i64> {
     value.try_into().map_err(|_| build_range_error(&DataType::Int64))

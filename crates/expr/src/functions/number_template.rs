@@ -4,6 +4,7 @@ use plimsoll_protocol::{Result, bail};
 
 use super::Type::{Numeric, OnlyFloat, Text};
 use super::{Overload, define_text};
+use crate::row::Row;
 use crate::text_writer::TextWriter;
 
 const MAX_TEMPLATE_BYTES: usize = 256;
@@ -14,13 +15,24 @@ pub(super) const OVERLOADS: &[Overload] = &[
         let rounded = row.get_decimal(0).round(template.fraction_count as i64)?;
         template.write(&rounded.to_string(), output)
     }),
-    define_text("to_char", &[OnlyFloat, Text], |row, output| {
-        let template = Template::parse(row.get_text(1))?;
-        let integer_count = format!("{:.0}", row.get_float(0).abs()).len();
-        let precision = template.fraction_count.min((f64::DIGITS as usize).saturating_sub(integer_count));
-        template.write(&format!("{:.precision$}", row.get_float(0)), output)
-    }),
+    define_text("to_char", &[OnlyFloat, Text], |row, output| write_float(row, f64::DIGITS, output)),
+    define_text("to_char real", &[OnlyFloat, Text], |row, output| write_float(row, f32::DIGITS, output)),
 ];
+
+/// The template loses its fraction digits after the `digit_count` that the value's type holds.
+fn write_float(row: &Row, digit_count: u32, output: &mut TextWriter) -> Result<()> {
+    let (value, mut template) = (row.get_float(0), Template::parse(row.get_text(1))?);
+    if !value.is_finite() {
+        bail!(Unsupported, "to_char of {value} is not supported");
+    }
+    let integer_count = format!("{:.0}", value.abs()).len();
+    let precision = template.fraction_count.min((digit_count as usize).saturating_sub(integer_count));
+    for _ in precision..std::mem::replace(&mut template.fraction_count, precision) {
+        let last_digit = template.symbols.iter().rposition(|symbol| matches!(symbol, Symbol::Digit { .. }));
+        last_digit.into_iter().for_each(|index| _ = template.symbols.remove(index));
+    }
+    template.write(&format!("{value:.precision$}"), output)
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Symbol {
@@ -59,6 +71,7 @@ impl Template {
         while let Some(character) = characters.next() {
             let next = characters.clone().next().map(|next| next.to_ascii_uppercase());
             let symbol = match (character.to_ascii_uppercase(), next) {
+                ('\\', Some('"')) => characters.next().map_or(Symbol::Literal('"'), Symbol::Literal),
                 ('"', _) => {
                     template
                         .symbols
@@ -76,10 +89,10 @@ impl Template {
                 | ('T', Some('H'))
                 | ('P', Some('L'))
                 | ('S', Some('G'))
-                | ('V', _) => {
+                | ('B' | 'C' | 'V', _) => {
                     bail!(
                         Unsupported,
-                        "the number template symbols EEEE, RN, TH, PL, SG and V are not supported"
+                        "the number template symbols EEEE, RN, TH, PL, SG, B, C and V are not supported"
                     )
                 }
                 ('9' | '0', _) => Symbol::Digit { is_forced: character == '0' },
@@ -98,13 +111,19 @@ impl Template {
             }
             template.symbols.push(symbol);
         }
+        let is_digit = |symbol: &Symbol| matches!(symbol, Symbol::Digit { .. });
+        let digit_runs = template.symbols.split(|&symbol| symbol == Symbol::Sign);
+        if digit_runs.filter(|run| run.iter().any(is_digit)).count() != 1 && !text.is_empty() {
+            bail!(Unsupported, "a number template must have a digit, and no S between its digits");
+        }
         Ok(template)
     }
 
     /// Returns the character for each digit symbol, or `None` where a zero is suppressed.
     fn arrange_digits(&self, magnitude: &str) -> Vec<Option<char>> {
         let (integer, fraction) = magnitude.split_once('.').unwrap_or((magnitude, ""));
-        let integer = if integer == "0" && self.fraction_count > 0 { "" } else { integer };
+        let integer =
+            if integer == "0" && self.fraction_count > 0 && self.integer_count > 0 { "" } else { integer };
         let digit_count = self.integer_count + self.fraction_count;
         if integer.len() > self.integer_count || !integer.bytes().all(|byte| byte.is_ascii_digit()) {
             return vec![Some('#'); digit_count];
@@ -128,7 +147,9 @@ impl Template {
 
     fn write(&self, number: &str, output: &mut TextWriter) -> Result<()> {
         let is_negative = number.starts_with('-');
-        let mut digits = self.arrange_digits(number.trim_start_matches('-')).into_iter();
+        let digits = self.arrange_digits(number.trim_start_matches('-'));
+        let has_point = self.fraction_count > 0 || digits.iter().all(|&digit| digit == Some('#'));
+        let mut digits = digits.into_iter();
         let padding = if self.is_unpadded { "" } else { " " };
         let choose = |if_negative, if_positive| if is_negative { if_negative } else { if_positive };
         let find = |target| self.symbols.iter().position(|&symbol| symbol == target);
@@ -141,7 +162,7 @@ impl Template {
                 (.., Some(_)) => choose("<", padding),
                 _ => choose("-", padding),
             });
-        for &symbol in &self.symbols {
+        for &symbol in self.symbols.iter().filter(|&&symbol| symbol != Symbol::Point || has_point) {
             let visible = match symbol {
                 Symbol::Digit { .. } => digits.next().flatten(),
                 _ => (symbol == Symbol::Point).then_some('.'),

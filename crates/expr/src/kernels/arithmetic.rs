@@ -200,7 +200,12 @@ fn build_temporal_kernel(function: &Function, mut types: Vec<DataType>) -> Resul
         (Add | Subtract, [Timestamp(..), DataType::Interval(_)]) => {
             Box::new(move |call| add_intervals(call, sign))
         }
-        (Subtract, [Timestamp(..), Timestamp(..)] | [Time64(_), Time64(_)]) => Box::new(|call| {
+        (Subtract, [Time64(_), Time64(_)]) => Box::new(|call| {
+            call.map_binary_exact(|left: i64, right: i64| {
+                Interval::new(0, 0, left.saturating_sub(right)).to_arrow()
+            })
+        }),
+        (Subtract, [Timestamp(..), Timestamp(..)]) => Box::new(|call| {
             call.map_binary_exact(|left: i64, right: i64| {
                 let difference = left.checked_sub(right).ok_or_else(|| build_range_error(&INTERVAL))?;
                 let days = (difference / MICROSECONDS_PER_DAY) as i32;

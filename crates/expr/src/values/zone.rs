@@ -6,7 +6,9 @@ use chrono::{DateTime, Offset, TimeZone};
 use chrono_tz::{OffsetName, TZ_VARIANTS, Tz, TzOffset};
 use plimsoll_protocol::{Result, error};
 
-use super::calendar::{MICROSECONDS_PER_DAY, MICROSECONDS_PER_SECOND, check_timestamp, split_timestamp};
+use super::calendar::{
+    CivilDate, MICROSECONDS_PER_DAY, MICROSECONDS_PER_SECOND, check_timestamp, split_timestamp,
+};
 use super::text::quote_input;
 
 /// Abbreviations name fixed offsets, in minutes east of UTC. They take precedence over zones of the same name.
@@ -18,6 +20,7 @@ const ABBREVIATIONS: &[(&str, i32)] = &[
     ("WET", 0),
     ("BST", 60),
     ("CET", 60),
+    ("MET", 60),
     ("CEST", 120),
     ("EET", 120),
     ("EEST", 180),
@@ -141,12 +144,15 @@ fn find_offset_seconds(zone: Tz, timestamp: i64) -> i32 {
 }
 
 fn find_offset(zone: Tz, timestamp: i64) -> TzOffset {
-    // The zone database lists transitions up to a fixed year. Later years repeat its last 28-year cycle.
+    // The zone database lists transitions up to a fixed year. A later year takes those of a year with the same calendar.
     const LAST_LISTED_SECOND: i64 = 4_070_908_800;
-    const CYCLE_SECONDS: i64 = (28 * 365 + 7) * 86_400;
     let mut seconds = timestamp.div_euclid(MICROSECONDS_PER_SECOND);
     if seconds > LAST_LISTED_SECOND {
-        seconds = LAST_LISTED_SECOND - (LAST_LISTED_SECOND - seconds).rem_euclid(CYCLE_SECONDS);
+        let get_first_date = |year| CivilDate { year, month: 1, day: 1 }.to_date();
+        let get_calendar = |year| (get_first_date(year) % 7, get_first_date(year + 1) % 7);
+        let year = CivilDate::from_date(split_timestamp(timestamp).0).year;
+        let listed_year = (2071..2099).rfind(|&listed| get_calendar(listed) == get_calendar(year));
+        seconds -= 86_400 * i64::from(get_first_date(year) - get_first_date(listed_year.unwrap_or(year)));
     }
     let instant = DateTime::from_timestamp(seconds, 0).unwrap_or(DateTime::<chrono::Utc>::MIN_UTC);
     zone.offset_from_utc_datetime(&instant.naive_utc())

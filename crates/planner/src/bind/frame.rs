@@ -84,6 +84,15 @@ impl Binder<'_> {
             (data_type, None) => data_type.clone(),
         };
         let binder = self.create_scalar_binder();
+        // As in `time + interval`, months and days do not count.
+        let offset = match self.types[key.column] {
+            DataType::Time64(_) => {
+                let unit = Expr::Literal(Scalar::Text("day".into()), DataType::Utf8View);
+                let days = binder.bind_call("date_trunc", vec![unit, offset.clone()])?;
+                binder.bind_call("-", vec![offset, days])?
+            }
+            _ => offset,
+        };
         let wide_key = binder.cast(Expr::Column(key.column), &wide_type)?;
         let operator = if is_preceding == key.is_descending { "+" } else { "-" };
         let bound = binder.bind_call(operator, vec![wide_key.clone(), offset])?;

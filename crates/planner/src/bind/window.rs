@@ -271,7 +271,13 @@ impl Binder<'_> {
 
 /// Converts the default of `lag` or `lead` to the type of `column`, unless that would round it.
 fn convert_default(default: &Expr, column: ColumnId, name: &str, types: &ColumnTypes) -> Result<Expr> {
-    let (source, target) = (default.get_type(types), &types[column]);
+    let (binder, target) = (plimsoll_expr::Binder { input_types: types, time_zone: "UTC" }, &types[column]);
+    let source = match (default, target) {
+        (Expr::Literal(Scalar::Text(_), _), DataType::Decimal128(..)) => {
+            binder.cast_to_numeric(default.clone())?.get_type(types)
+        }
+        _ => default.get_type(types),
+    };
     let get_scale = |data_type: &DataType| get_exact_digits(data_type).map_or(i8::MAX, |(_, scale)| scale);
     if source.is_numeric() && get_scale(&source) > get_scale(target)
         || source.is_temporal() && source != *target
@@ -282,5 +288,5 @@ fn convert_default(default: &Expr, column: ColumnId, name: &str, types: &ColumnT
             "a default of {name} with a wider type than its first argument is not supported; add a cast"
         );
     }
-    plimsoll_expr::Binder { input_types: types, time_zone: "UTC" }.cast(default.clone(), target)
+    binder.cast(default.clone(), target)
 }

@@ -41,7 +41,6 @@ impl Dialect for SqlDialect {
         is_delimited_identifier_start(character: char) -> bool,
         is_identifier_start(character: char) -> bool,
         is_identifier_part(character: char) -> bool,
-        is_custom_operator_part(character: char) -> bool,
         is_reserved_for_identifier(keyword: Keyword) -> bool,
         prec_value(precedence: Precedence) -> u8,
         allow_extract_custom() -> bool,
@@ -63,10 +62,26 @@ impl Dialect for SqlDialect {
         supports_unicode_string_literal() -> bool,
     }
 
+    /// A sign after an operator belongs to the operand, as in `x<>-1`.
+    fn is_custom_operator_part(&self, character: char) -> bool {
+        !matches!(character, '+' | '-') && PostgreSqlDialect {}.is_custom_operator_part(character)
+    }
+
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
-        match is_next_isnull(parser) {
-            true => Some(Ok(self.prec_value(Precedence::Is))),
-            false => PostgreSqlDialect {}.get_next_precedence(parser),
+        match parser.peek_token_ref().token {
+            _ if is_next_isnull(parser) => Some(Ok(self.prec_value(Precedence::Is))),
+            Token::Tilde
+            | Token::TildeAsterisk
+            | Token::ExclamationMarkTilde
+            | Token::ExclamationMarkTildeAsterisk
+            | Token::DoubleTilde
+            | Token::DoubleTildeAsterisk
+            | Token::ExclamationMarkDoubleTilde
+            | Token::ExclamationMarkDoubleTildeAsterisk => Some(Ok(self.prec_value(Precedence::PgOther))),
+            Token::Word(ref word) if word.keyword == Keyword::OPERATOR => {
+                Some(Ok(self.prec_value(Precedence::PgOther)))
+            }
+            _ => PostgreSqlDialect {}.get_next_precedence(parser),
         }
     }
 

@@ -30,6 +30,7 @@ const SYNTAX_NAMES: &[&str] = &[
     "between symmetric",
     "case",
     "cast",
+    "in array",
     "is distinct from",
     "is false",
     "is not distinct from",

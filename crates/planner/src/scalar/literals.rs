@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 
 use datafusion::sql::sqlparser::ast::{
-    DateTimeField, Expr, Interval, SelectItem, SetExpr, UnaryOperator, Value, ValueWithSpan,
+    DateTimeField, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
+    Interval, SelectItem, SetExpr, UnaryOperator, Value, ValueWithSpan,
 };
 
 use super::sql_types::build_named_cast;
-use super::syntax::{build_call, build_null, build_text, get_function_name, list_arguments};
+use super::syntax::{
+    build_call, build_null, build_text, get_function_name, list_arguments, remove_parentheses,
+};
 use crate::sql::build_number;
 
 /// The longest VALUES entry that is repeated to give its type to the quoted literals of its column.
@@ -76,13 +79,35 @@ pub(super) fn type_output_literals(body: &mut SetExpr) {
 
 /// DataFusion makes every integer literal a `bigint`. As an operand, a small one is an `integer`.
 fn type_integer(expr: &mut Expr) {
-    let unsigned = match &*expr {
+    if is_integer_literal(expr) {
+        *expr = build_call("+", [expr.clone()]);
+    }
+}
+
+/// Returns whether `expr` is a literal of type `integer`.
+pub fn is_integer_literal(expr: &Expr) -> bool {
+    let unsigned = match remove_parentheses(expr) {
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } => expr,
         other => other,
     };
-    if matches!(unsigned, Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. }) if digits.parse::<i32>().is_ok())
+    matches!(unsigned, Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. }) if digits.parse::<i32>().is_ok())
+}
+
+/// Types the literal whose type an aggregate or window function returns, and those in its ORDER BY, which
+/// are not positions.
+pub(super) fn type_aggregate_literals(name: &str, function: &mut Function) {
+    const NAMES: &[&str] =
+        &["sum", "min", "max", "any_value", "lag", "lead", "first_value", "last_value", "nth_value"];
+    let FunctionArguments::List(list) = &mut function.args else { return };
+    if let (true, Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(value)))) =
+        (NAMES.contains(&name), list.args.first_mut())
     {
-        *expr = build_call("+", [expr.clone()]);
+        type_integer(value);
+    }
+    for clause in &mut list.clauses {
+        if let FunctionArgumentClause::OrderBy(keys) = clause {
+            keys.iter_mut().for_each(|key| type_integer(&mut key.expr));
+        }
     }
 }
 

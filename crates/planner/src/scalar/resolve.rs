@@ -48,7 +48,7 @@ pub fn get_time_zone(options: &ConfigOptions) -> String {
     match name.split_at_checked(1) {
         Some(("+", offset)) => format!("-{offset}"),
         Some(("-", offset)) => format!("+{offset}"),
-        _ if ["CET", "EET", "WET"].contains(&name) => format!(":{name}"),
+        _ if ["CET", "EET", "MET", "WET"].contains(&name) => format!(":{name}"),
         _ => name.to_owned(),
     }
 }

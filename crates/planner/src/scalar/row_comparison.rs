@@ -3,6 +3,7 @@
 use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Value, ValueWithSpan};
 use plimsoll_protocol::{Result, bail};
 
+use super::literals::type_column;
 use super::syntax::{build_call, build_null, build_operation, build_text, negate_if, remove_parentheses};
 
 /// The comparisons repeat their left operands. This limits the copies in one statement.
@@ -11,12 +12,14 @@ const MAX_REPEATED_BYTES: usize = 1 << 20;
 /// Expands comparisons of rows, and comparisons with the elements of an array literal.
 pub(super) fn rewrite_comparison(expr: Expr, repeated_bytes: &mut usize) -> Result<Expr> {
     use BinaryOperator::{And, Eq, NotEq, Or};
-    let build_in = |value: &Expr, list: &[Expr], negated| Expr::InList {
-        expr: Box::new(value.clone()),
-        list: list.to_vec(),
-        negated,
+    let is_parameter =
+        |expr: &Expr| matches!(expr, Expr::Value(ValueWithSpan { value: Value::Placeholder(_), .. }));
+    // DataFusion infers the types of parameters in its own IN.
+    let build_in = |value: &Expr, list: &[Expr], negated| match list.iter().any(is_parameter) {
+        true => Expr::InList { expr: Box::new(value.clone()), list: list.to_vec(), negated },
+        false => negate_if(negated, build_call("in array", [value].into_iter().chain(list).cloned())),
     };
-    let array_elements;
+    let mut array_elements;
     let (value, operator, elements, connective) = match &expr {
         Expr::BinaryOp { left, op: operator, right }
             if matches!((&**left, &**right), (Expr::Tuple(_), Expr::Tuple(_))) =>
@@ -37,7 +40,10 @@ pub(super) fn rewrite_comparison(expr: Expr, repeated_bytes: &mut usize) -> Resu
                 (Eq, true) | (NotEq, false) if !array_elements.is_empty() => {
                     return Ok(build_in(left, &array_elements, compare_op == &NotEq));
                 }
-                (_, is_any) => (left, compare_op, &array_elements[..], if is_any { Or } else { And }),
+                (_, is_any) => {
+                    type_column(array_elements.iter_mut().collect());
+                    (left, compare_op, &array_elements[..], if is_any { Or } else { And })
+                }
             }
         }
         _ => return Ok(expr),
@@ -107,6 +113,9 @@ pub(super) fn list_array_elements(expr: &Expr) -> Result<Option<Vec<Expr>>> {
             Unsupported,
             "quoted and nested elements in an array literal are not supported: use ARRAY[...]"
         );
+    }
+    if !list.trim().is_empty() && list.split(',').any(|element| element.trim().is_empty()) {
+        bail!(InvalidText, "malformed array literal: an element is empty");
     }
     let convert_element =
         |element: &str| if element.eq_ignore_ascii_case("null") { build_null() } else { build_text(element) };

@@ -8,6 +8,7 @@ use datafusion::sql::sqlparser::ast::{
 use plimsoll_expr::build_timestamptz_type;
 use plimsoll_protocol::{Result, bail};
 
+use super::padding::check_padded_cast;
 use super::row_comparison::list_array_elements;
 use super::syntax::{build_call, build_text};
 use crate::sql::build_number;
@@ -26,6 +27,7 @@ pub(super) fn build_cast(expr: Expr, sql_type: SqlType) -> Result<Expr> {
         let elements = elements.into_iter().map(|element| build_cast(element, (**element_type).clone()));
         return Ok(Expr::Array(Array { elem: elements.collect::<Result<_>>()?, named: true }));
     }
+    check_padded_cast(&expr, &sql_type)?;
     let target = convert_type(&sql_type)?;
     let expr = match expr {
         // DataFusion infers a parameter's type from a cast of its own.
@@ -53,35 +55,23 @@ pub(super) fn build_cast(expr: Expr, sql_type: SqlType) -> Result<Expr> {
         | SqlType::Decimal(ExactNumberInfo::None)
         | SqlType::Dec(ExactNumberInfo::None) => build_call("numeric", [expr]),
         SqlType::Varchar(Some(length)) | SqlType::CharacterVarying(Some(length)) => {
-            build_call("left", [cast(expr), build_length(Some(length))])
+            build_call("left", [cast(expr), build_number(get_length(length))])
         }
-        // The padding of `char(n)` is insignificant, and is not kept.
-        SqlType::Char(length) | SqlType::Character(length) => {
-            build_call("rtrim", [build_call("left", [cast(expr), build_length(length)])])
+        SqlType::Timestamp(Some(digit_count @ ..6), _) => {
+            build_call("round timestamp", [cast(expr), build_number(digit_count)])
         }
-        SqlType::Timestamp(Some(digit_count @ ..6), _) | SqlType::Time(Some(digit_count @ ..6), _) => {
-            let step = 10u32.pow(6 - digit_count as u32);
-            let build_interval = |microseconds| {
-                build_named_cast(build_text(format!("{microseconds} us")), "Interval(MonthDayNano)")
-            };
-            let shifted = build_call("+", [cast(expr), build_interval(step / 2)]);
-            match target {
-                DataType::Time64(_) => {
-                    bail!(Unsupported, "type time({digit_count}) is not supported: use time")
-                }
-                _ => build_call("date_bin", [build_interval(step), shifted, build_text("2000-01-01")]),
-            }
+        SqlType::Time(Some(digit_count @ ..6), _) => {
+            bail!(Unsupported, "type time({digit_count}) is not supported: use time")
         }
         _ => cast(expr),
     })
 }
 
-fn build_length(length: Option<CharacterLength>) -> Expr {
-    build_number(match length {
-        Some(CharacterLength::IntegerLength { length, .. }) => length.min(i32::MAX as u64),
-        Some(CharacterLength::Max) => i32::MAX as u64,
-        None => 1,
-    })
+pub(super) fn get_length(length: CharacterLength) -> u64 {
+    match length {
+        CharacterLength::IntegerLength { length, .. } => length.min(i32::MAX as u64),
+        CharacterLength::Max => i32::MAX as u64,
+    }
 }
 
 fn build_relative_time(word: &str) -> Option<Expr> {
@@ -137,15 +127,21 @@ fn convert_type(sql_type: &SqlType) -> Result<DataType> {
         SqlType::Interval { fields: None, precision: None | Some(6..) } => {
             DataType::Interval(IntervalUnit::MonthDayNano)
         }
-        SqlType::Custom(name, _) => match name.to_string().to_lowercase().trim_start_matches("pg_catalog.") {
-            "text" | "varchar" | "bpchar" | "name" => DataType::Utf8View,
-            "bool" => DataType::Boolean,
-            "int2" => DataType::Int16,
-            "int4" => DataType::Int32,
-            "int8" | "oid" => DataType::Int64,
-            "float8" => DataType::Float64,
-            _ => bail!(UndefinedObject, "type \"{name}\" does not exist"),
-        },
+        SqlType::Custom(name, modifiers) => {
+            match name.to_string().to_lowercase().trim_start_matches("pg_catalog.") {
+                "bpchar" => DataType::Utf8View,
+                "text" | "varchar" | "name" if !modifiers.is_empty() => {
+                    bail!(Unsupported, "type {sql_type} is not supported: use varchar(n)")
+                }
+                "text" | "varchar" | "name" => DataType::Utf8View,
+                "bool" => DataType::Boolean,
+                "int2" => DataType::Int16,
+                "int4" => DataType::Int32,
+                "int8" | "oid" => DataType::Int64,
+                "float8" => DataType::Float64,
+                _ => bail!(UndefinedObject, "type \"{name}\" does not exist"),
+            }
+        }
         other => bail!(Unsupported, "type {other} is not supported"),
     })
 }

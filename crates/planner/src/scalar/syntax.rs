@@ -4,12 +4,15 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, CastKind, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, Ident, LimitClause, ObjectName, Query, Statement, Subscript, TableFactor,
+    FunctionArguments, Ident, LimitClause, ObjectName, Query, Select, Statement, Subscript, TableFactor,
     TrimWhereField, UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut,
 };
 use plimsoll_protocol::{Error, Result, bail, error};
 
-use super::literals::{is_quoted, rewrite_interval, rewrite_number, type_output_literals};
+use super::literals::{
+    is_quoted, rewrite_interval, rewrite_number, type_aggregate_literals, type_output_literals,
+};
+use super::padding::remove_padding;
 use super::row_comparison::{rewrite_comparison, test_distinctness, test_fields};
 use super::series::wrap_series_arguments;
 use super::sql_types::{build_cast, build_named_cast};
@@ -29,6 +32,11 @@ struct Rewriter {
 impl VisitorMut for Rewriter {
     type Break = Error;
 
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        remove_padding(expr);
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         let rewritten = rewrite_expr(std::mem::replace(expr, build_null()));
         match rewritten.and_then(|rewritten| rewrite_comparison(rewritten, &mut self.repeated_bytes)) {
@@ -40,6 +48,13 @@ impl VisitorMut for Rewriter {
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
         wrap_series_arguments(factor);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        for condition in [&mut select.selection, &mut select.having] {
+            *condition = condition.take().map(type_condition);
+        }
         ControlFlow::Continue(())
     }
 
@@ -94,10 +109,26 @@ pub(super) fn negate_if(is_negated: bool, expr: Expr) -> Expr {
 fn rewrite_expr(expr: Expr) -> Result<Expr> {
     Ok(match expr {
         Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. }) => rewrite_number(digits),
+        Expr::Value(ValueWithSpan { value: Value::NationalStringLiteral(text), .. })
+            if text.ends_with(' ') =>
+        {
+            bail!(Unsupported, "trailing spaces in N'...' are not supported: omit the N")
+        }
         Expr::Value(ValueWithSpan {
             value: Value::UnicodeStringLiteral(text) | Value::NationalStringLiteral(text),
             ..
         }) => build_text(text),
+        Expr::Substring {
+            substring_from: Some(pattern),
+            substring_for: Some(escape),
+            shorthand: false,
+            ..
+        } if is_quoted(&pattern) && is_quoted(&escape) => {
+            bail!(
+                Unsupported,
+                "substring with a SIMILAR TO pattern is not supported: use a regular expression"
+            )
+        }
         Expr::Cast {
             kind: CastKind::Cast | CastKind::DoubleColon,
             expr,
@@ -126,6 +157,10 @@ fn rewrite_expr(expr: Expr) -> Result<Expr> {
             }
         },
         Expr::UnaryOp { op: UnaryOperator::Not, expr } => negate_if(true, enclose_logic(*expr)),
+        Expr::BinaryOp { left, op: BinaryOperator::And, right } => {
+            let [left, right] = [left, right].map(|operand| Box::new(type_condition(*operand)));
+            Expr::BinaryOp { left, op: BinaryOperator::And, right }
+        }
         Expr::IsNull(operand) => test_fields("is null", *operand),
         Expr::IsNotNull(operand) => test_fields("is not null", *operand),
         Expr::IsTrue(operand) => build_call("is true", [*operand]),
@@ -152,6 +187,10 @@ fn rewrite_expr(expr: Expr) -> Result<Expr> {
         Expr::CompoundFieldAccess { root, access_chain } => rewrite_subscript(*root, access_chain),
         other => rewrite_string_syntax(other),
     })
+}
+
+fn type_condition(condition: Expr) -> Expr {
+    if is_quoted(remove_parentheses(&condition)) { build_named_cast(condition, "Boolean") } else { condition }
 }
 
 /// DataFusion identifies an aggregate by its text, which it prints with no parentheses. A call keeps
@@ -277,10 +316,19 @@ pub fn list_arguments(function: &Function) -> Option<Vec<Expr>> {
 
 fn rewrite_function(mut function: Function) -> Result<Expr> {
     let Some(name) = get_function_name(&function.name) else { return Ok(Expr::Function(function)) };
+    check_scalar_call(&name, &function)?;
     let build_now = |type_name| build_named_cast(build_call("now", []), type_name);
     let list_values =
         || list_arguments(&function).ok_or_else(|| error!(Syntax, "{name} takes only positional arguments"));
     Ok(match name.as_str() {
+        "current_timestamp" | "localtimestamp" if let [digit_count] = &list_values()?[..] => {
+            let now =
+                if name == "localtimestamp" { build_now("Timestamp(µs)") } else { build_call("now", []) };
+            build_call("round timestamp", [now, digit_count.clone()])
+        }
+        "current_time" | "localtime" if !list_values()?.is_empty() => {
+            bail!(Unsupported, "a precision for {name} is not supported")
+        }
         "current_timestamp" | "transaction_timestamp" | "statement_timestamp" | "clock_timestamp" => {
             build_call("now", [])
         }
@@ -301,12 +349,28 @@ fn rewrite_function(mut function: Function) -> Result<Expr> {
             {
                 *row = build_call("row key", std::mem::take(fields));
             }
+            type_aggregate_literals(&name, &mut function);
             if function.name.0.len() == 2 {
                 function.name.0.remove(0);
             }
             Expr::Function(function)
         }
     })
+}
+
+/// DataFusion would ignore the clauses of an aggregate, as in `round(avg(x)) OVER ()`.
+fn check_scalar_call(name: &str, function: &Function) -> Result<()> {
+    let has_clause = function.over.is_some()
+        || function.filter.is_some()
+        || !function.within_group.is_empty()
+        || matches!(&function.args, FunctionArguments::List(list) if list.duplicate_treatment.is_some() || !list.clauses.is_empty());
+    if has_clause && (name == "date" || plimsoll_expr::list_function_names().contains(&name)) {
+        bail!(
+            WrongObjectType,
+            "{name} is not an aggregate or window function, so it cannot have OVER, FILTER, DISTINCT or ORDER BY"
+        );
+    }
+    Ok(())
 }
 
 fn order_interval_arguments(arguments: FunctionArguments) -> Result<Vec<Expr>> {

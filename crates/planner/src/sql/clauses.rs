@@ -3,12 +3,15 @@
 use datafusion::sql::sqlparser::ast::{self, Expr, GroupByExpr, LimitClause, TableFactor};
 use plimsoll_protocol::{Result, bail};
 
-use super::syntax::build_number;
+use super::syntax::{build_number, fill_expr, take_expr};
 use super::windows::inline_named_windows;
 
 pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
     if !query.locks.is_empty() {
         bail!(Unsupported, "FOR UPDATE and FOR SHARE are not supported: tables are read-only");
+    }
+    if let Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), .. }) = &mut query.order_by {
+        keys.iter_mut().for_each(|key| unwrap_sort_key(&mut key.expr));
     }
     if let Some(fetch) = query.fetch.take() {
         if fetch.with_ties || fetch.percent {
@@ -25,6 +28,13 @@ pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
     Ok(())
 }
 
+/// A position or an output name keeps its meaning in parentheses.
+fn unwrap_sort_key(key: &mut Expr) {
+    while let Expr::Nested(inner) = key {
+        *key = take_expr(inner);
+    }
+}
+
 pub fn check_table_factor(factor: &TableFactor) -> Result<()> {
     match factor {
         TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } => {
@@ -33,7 +43,19 @@ pub fn check_table_factor(factor: &TableFactor) -> Result<()> {
         TableFactor::Table { with_ordinality: true, .. } => {
             bail!(Unsupported, "WITH ORDINALITY is not supported")
         }
+        TableFactor::NestedJoin { table_with_joins, .. } => check_joins(table_with_joins),
         _ => Ok(()),
+    }
+}
+
+/// DataFusion would take a join that lacks its condition for a cross join.
+fn check_joins(table: &ast::TableWithJoins) -> Result<()> {
+    use ast::JoinOperator::{Inner, Join};
+    match table.joins.iter().find(|join| {
+        matches!(join.join_operator, Join(ast::JoinConstraint::None) | Inner(ast::JoinConstraint::None))
+    }) {
+        Some(_) => bail!(Syntax, "JOIN needs ON or USING; for all pairs, write CROSS JOIN"),
+        None => Ok(()),
     }
 }
 
@@ -41,8 +63,24 @@ pub fn rewrite_select(select: &mut ast::Select, order_by: &mut Option<ast::Order
     if select.into.is_some() {
         bail!(Unsupported, "SELECT INTO is not supported; use CREATE TABLE AS");
     }
+    select.from.iter().try_for_each(check_joins)?;
+    // The parser takes the second of two adjacent strings for an alias.
+    for item in &select.projection {
+        if let ast::SelectItem::ExprWithAlias { alias, .. } = item
+            && alias.quote_style == Some('\'')
+        {
+            bail!(Syntax, "unexpected string {alias}: concatenate with ||, or put an alias in double quotes");
+        }
+    }
+    if let Some(ast::Distinct::On(keys)) = &mut select.distinct {
+        keys.iter_mut().for_each(unwrap_sort_key);
+    }
     if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
         *keys = std::mem::take(keys).into_iter().flat_map(expand_grouping_lists).collect();
+        // HAVING alone makes one group, which DataFusion does only for an aggregate.
+        if let Some(condition) = select.having.as_mut().filter(|_| keys.is_empty()) {
+            *condition = fill_expr("$1 AND count(*) >= 0", &[take_expr(condition)])?;
+        }
     }
     inline_named_windows(select, order_by)
 }

@@ -194,7 +194,10 @@ impl VisitorMut for Rewriter<'_> {
                 if name.to_string().eq_ignore_ascii_case(SERIES_NAME) =>
             {
                 convert_to_flow(set_functions::check_series_arguments(arguments))?;
-                set_functions::name_only_column(alias, SERIES_NAME)
+                set_functions::name_only_column(alias, SERIES_NAME);
+                convert_to_flow(
+                    clauses::check_table_factor(factor).and_then(|()| set_functions::narrow_series(factor)),
+                )?
             }
             TableFactor::Derived { alias: alias @ None, .. } => {
                 *alias = Some(build_alias(quote_name(&self.generate_name())))

@@ -4,7 +4,7 @@ use datafusion::sql::sqlparser::ast::{self, Expr, FunctionArguments, TableFactor
 use plimsoll_protocol::{Result, bail};
 
 use super::syntax::{build_alias, fill_template, normalize_name, quote_name, visit_own_exprs};
-use crate::scalar::list_arguments;
+use crate::scalar::{is_integer_literal, list_arguments};
 
 /// Turns `SELECT f(...)` without FROM into `SELECT f FROM f(...)`. A second call stays, and is refused.
 pub fn move_call_to_from(select: &mut ast::Select) -> Result<()> {
@@ -50,6 +50,26 @@ pub fn check_series_arguments(arguments: &mut ast::TableFunctionArgs) -> Result<
     if has_expr(arguments, is_variable) {
         bail!(Unsupported, "generate_series is not supported with a column or a subquery as an argument");
     }
+    Ok(())
+}
+
+/// DataFusion's series is of `bigint`. With `integer` literals as arguments, it is of `integer`.
+pub fn narrow_series(factor: &mut TableFactor) -> Result<()> {
+    let TableFactor::Table { alias, args: Some(arguments), .. } = factor else { return Ok(()) };
+    let get_literal = |argument: &ast::FunctionArg| match argument {
+        ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(expr)) if is_integer_literal(expr) => {
+            Some(expr.clone())
+        }
+        _ => None,
+    };
+    let Some(literals) = arguments.args.iter().map(get_literal).collect::<Option<Vec<_>>>() else {
+        return Ok(());
+    };
+    let placeholders = format_placeholders(literals.len(), ", ");
+    let template =
+        format!("SELECT CAST(n AS integer) AS n FROM generate_series({placeholders}) AS series (n)");
+    let subquery = fill_template(&template, |parser| parser.parse_query(), &literals)?;
+    *factor = TableFactor::Derived { lateral: false, subquery, alias: alias.take(), sample: None };
     Ok(())
 }
 

@@ -66,8 +66,10 @@ impl Expander {
                 );
             }
             Expr::Cast { expr: operand, data_type, .. } => return self.translate_cast(operand, data_type),
+            // A name with COLLATE stays an expression, which ORDER BY does not take for an output name.
             Expr::Collate { expr, collation }
-                if ["default", "C"].contains(&get_base_name(collation).as_str()) =>
+                if ["default", "C"].contains(&get_base_name(collation).as_str())
+                    && !matches!(**expr, Expr::Identifier(_)) =>
             {
                 return Ok(Some((**expr).clone()));
             }
@@ -112,7 +114,8 @@ impl Expander {
                 return self.expand_macro(if is_column { "format_type" } else { "to_regtype" }, arguments);
             }
             "oid" => "bigint",
-            "name" | "char" | "regproc" | "regnamespace" => "text",
+            "char" => "varchar(1)",
+            "name" | "regproc" | "regnamespace" => "text",
             other => other,
         };
         let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql_type);
