@@ -8,6 +8,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use futures::FutureExt;
 use plimsoll_protocol::scan::RowGroup;
 use plimsoll_protocol::{Result, bail, error};
 use tokio_util::task::AbortOnDropHandle;
@@ -26,6 +27,7 @@ const CONNECTION_BYTES: u64 = 64 << 10;
 /// With a cache, the columns read count as a power of two and at least this many bytes. A chunk's blocks then
 /// do not depend on the other columns, so that different queries share them.
 const MIN_CACHED_TOTAL_BYTES: u64 = 16 << 20;
+const MIN_CACHED_STREAM_COUNT: usize = 8;
 
 pub struct Prefetcher<'a> {
     storage: &'a Storage,
@@ -70,13 +72,17 @@ fn plan_streams(row_group: &RowGroup, storage: &Storage) -> Vec<Stream> {
         is_merged
     });
     let mut total_bytes: u64 = ranges.iter().map(|range| range.end - range.start).sum();
+    let mut stream_count = ranges.len().max(1);
     if storage.input_cache.is_some() {
         total_bytes = total_bytes.next_power_of_two().max(MIN_CACHED_TOTAL_BYTES);
+        stream_count = stream_count.next_power_of_two().max(MIN_CACHED_STREAM_COUNT);
     }
+    // A server's cost is mostly by request, so a chunk that fits in an equal share is a single block.
+    let max_whole_bytes = ((storage.prefetch_bytes / stream_count) as u64).clamp(MAX_BLOCK_BYTES / 4, 2 * MAX_BLOCK_BYTES);
     let create_stream = |range: Range<u64>| {
         let length = range.end - range.start;
         let share_bytes = (storage.prefetch_bytes as f64 * length as f64 / total_bytes as f64) as u64;
-        let block_bytes = if length <= MAX_BLOCK_BYTES / 4 {
+        let block_bytes = if length <= max_whole_bytes {
             length.max(1)
         } else {
             (share_bytes / 2).clamp(MIN_BLOCK_BYTES, MAX_BLOCK_BYTES).min(length)
@@ -131,7 +137,9 @@ impl<'a> Prefetcher<'a> {
                 Block::Received(bytes) => return Ok(bytes),
                 Block::Requested(request) => {
                     let _wait = self.storage.fetcher.start_wait();
-                    let bytes = self.storage.block_on(request).map_err(|source| error!(Io, "{source}"))??;
+                    // The task keeps its CPU if the block has arrived.
+                    let result = request.now_or_never().unwrap_or_else(|| self.storage.block_on(request));
+                    let bytes = result.map_err(|source| error!(Io, "{source}"))??;
                     if let Some((cache, key)) = self.locate_in_cache(range) {
                         cache.write_block(key, &bytes);
                     }
@@ -191,6 +199,29 @@ mod tests {
     const CHUNK_BYTES: u64 = 1_000_000;
     const CHUNK_COUNT: u64 = 6;
 
+    fn create_row_group(version: &str, chunks: Range<u64>) -> RowGroup {
+            let create_column = |index: u64| {
+                ColumnSource::Chunk(ColumnChunk {
+                    format: ColumnFormat {
+                        physical_type: PhysicalType::Int64,
+                        stored_type: DataType::Int64,
+                        is_nullable: false,
+                    },
+                    codec: Codec::Uncompressed,
+                    byte_range: index * CHUNK_BYTES..(index + 1) * CHUNK_BYTES,
+                    sizes: Default::default(),
+                    has_ordered_bounds: false,
+                })
+            };
+            RowGroup {
+                url: "s3://bucket/object".into(),
+                version: version.into(),
+                rows: 0..1,
+                columns: chunks.map(create_column).collect(),
+                conjuncts: vec![],
+            }
+    }
+
     /// One object of several column chunks, and a cache.
     struct Fixture {
         runtime: tokio::runtime::Runtime,
@@ -233,26 +264,7 @@ mod tests {
             chunks: Range<u64>,
             skipped_bytes: u64,
         ) -> Result<()> {
-            let create_column = |index: u64| {
-                ColumnSource::Chunk(ColumnChunk {
-                    format: ColumnFormat {
-                        physical_type: PhysicalType::Int64,
-                        stored_type: DataType::Int64,
-                        is_nullable: false,
-                    },
-                    codec: Codec::Uncompressed,
-                    byte_range: index * CHUNK_BYTES..(index + 1) * CHUNK_BYTES,
-                    sizes: Default::default(),
-                    has_ordered_bounds: false,
-                })
-            };
-            let row_group = RowGroup {
-                url: "s3://bucket/object".into(),
-                version: object.0.as_str().into(),
-                rows: 0..1,
-                columns: chunks.clone().map(create_column).collect(),
-                conjuncts: vec![],
-            };
+            let row_group = create_row_group(&object.0, chunks.clone());
             let location = Location { store: self.store.clone(), path: "object".into() };
             let scratch = Scratch::new(usize::MAX);
             let mut bytes = vec![0; (CHUNK_BYTES - skipped_bytes) as usize];
@@ -272,6 +284,17 @@ mod tests {
         fixture.check_read(&old_object, 0..CHUNK_COUNT, 777_777).unwrap();
         assert_eq!(fixture.check_read(&old_object, 1..2, 0).unwrap_err().kind, ErrorKind::SourceChanged);
         fixture.check_read(&new_object, 0..1, 0).unwrap();
+    }
+
+    #[test]
+    fn a_chunk_within_an_equal_share_is_one_request() {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let storage = Storage::new(runtime.handle().clone(), || ());
+        let count_requests = |chunk_count| {
+            let streams = plan_streams(&create_row_group("", 0..chunk_count), &storage);
+            streams.iter().map(|stream| CHUNK_BYTES.div_ceil(stream.block_bytes)).sum::<u64>()
+        };
+        assert_eq!([4, 8].map(count_requests), [4, 32]);
     }
 
     #[test]
