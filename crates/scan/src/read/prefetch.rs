@@ -78,7 +78,8 @@ fn plan_streams(row_group: &RowGroup, storage: &Storage) -> Vec<Stream> {
         stream_count = stream_count.next_power_of_two().max(MIN_CACHED_STREAM_COUNT);
     }
     // A server's cost is mostly by request, so a chunk that fits in an equal share is a single block.
-    let max_whole_bytes = ((storage.prefetch_bytes / stream_count) as u64).clamp(MAX_BLOCK_BYTES / 4, 2 * MAX_BLOCK_BYTES);
+    let max_whole_bytes =
+        ((storage.prefetch_bytes / stream_count) as u64).clamp(MAX_BLOCK_BYTES / 4, 2 * MAX_BLOCK_BYTES);
     let create_stream = |range: Range<u64>| {
         let length = range.end - range.start;
         let share_bytes = (storage.prefetch_bytes as f64 * length as f64 / total_bytes as f64) as u64;
@@ -200,26 +201,26 @@ mod tests {
     const CHUNK_COUNT: u64 = 6;
 
     fn create_row_group(version: &str, chunks: Range<u64>) -> RowGroup {
-            let create_column = |index: u64| {
-                ColumnSource::Chunk(ColumnChunk {
-                    format: ColumnFormat {
-                        physical_type: PhysicalType::Int64,
-                        stored_type: DataType::Int64,
-                        is_nullable: false,
-                    },
-                    codec: Codec::Uncompressed,
-                    byte_range: index * CHUNK_BYTES..(index + 1) * CHUNK_BYTES,
-                    sizes: Default::default(),
-                    has_ordered_bounds: false,
-                })
-            };
-            RowGroup {
-                url: "s3://bucket/object".into(),
-                version: version.into(),
-                rows: 0..1,
-                columns: chunks.map(create_column).collect(),
-                conjuncts: vec![],
-            }
+        let create_column = |index: u64| {
+            ColumnSource::Chunk(ColumnChunk {
+                format: ColumnFormat {
+                    physical_type: PhysicalType::Int64,
+                    stored_type: DataType::Int64,
+                    is_nullable: false,
+                },
+                codec: Codec::Uncompressed,
+                byte_range: index * CHUNK_BYTES..(index + 1) * CHUNK_BYTES,
+                sizes: Default::default(),
+                has_ordered_bounds: false,
+            })
+        };
+        RowGroup {
+            url: "s3://bucket/object".into(),
+            version: version.into(),
+            rows: 0..1,
+            columns: chunks.map(create_column).collect(),
+            conjuncts: vec![],
+        }
     }
 
     /// One object of several column chunks, and a cache.

@@ -14,9 +14,9 @@ use super::{TaskKind, TaskSpec};
 pub const DRAIN_SCRATCH_BYTES: usize = 4 << 20;
 
 /// Where a live task's scratch comes from.
-pub enum Scratch {
-    Static(usize),
-    Pool(#[expect(dead_code, reason = "held for its release on drop")] Reservation),
+pub struct Scratch {
+    static_bytes: usize,
+    _reservation: Option<Reservation>,
 }
 
 pub struct Waiter<T> {
@@ -83,9 +83,7 @@ impl<T> Queue<T> {
         if let TaskKind::Scan(class) = spec.kind {
             self.live_scan_counts[class as usize] -= 1;
         }
-        if let Scratch::Static(bytes) = scratch {
-            self.free_scratch_bytes += bytes;
-        }
+        self.free_scratch_bytes += scratch.static_bytes;
     }
 
     /// Gives a free CPU to the best waiter that can run, with scratch if it has not started yet.
@@ -139,12 +137,16 @@ impl<T> Queue<T> {
         let bytes = if is_cancelled { 0 } else { spec.scratch_bytes };
         let kept_bytes = if scan_class.is_some() && bytes > 0 { DRAIN_SCRATCH_BYTES } else { 0 };
         let scratch = if bytes + kept_bytes <= self.free_scratch_bytes {
-            self.free_scratch_bytes -= bytes;
-            Scratch::Static(bytes)
+            Scratch { static_bytes: bytes, _reservation: None }
         } else {
+            // The pool gives only what the static scratch lacks.
+            let kept_bytes = if spec.kind == TaskKind::Drain { 0 } else { DRAIN_SCRATCH_BYTES };
+            let static_bytes = self.free_scratch_bytes.saturating_sub(kept_bytes);
             let mut reservation = spec.client.memory.create_reservation(Usage::Stream);
-            reservation.try_grow(bytes).then_some(Scratch::Pool(reservation))?
+            let is_granted = reservation.try_grow(bytes - static_bytes);
+            is_granted.then_some(Scratch { static_bytes, _reservation: Some(reservation) })?
         };
+        self.free_scratch_bytes -= scratch.static_bytes;
         self.live_task_count += 1;
         if let Some(class) = scan_class {
             self.live_scan_counts[class as usize] += 1;
@@ -223,6 +225,21 @@ mod tests {
         let overdue_time = Instant::now() + MAX_DELAY;
         count_short_slices(&mut queue, overdue_time, 100);
         assert_eq!(count_short_slices(&mut queue, overdue_time, 1200), 300);
+    }
+
+    #[test]
+    fn takes_from_the_pool_only_what_the_static_scratch_lacks() {
+        let (mut queue, pool) = (Queue::<()>::new(3, 10 * MIB), MemoryPool::new(64 * MIB));
+        let priority = Priority { class: QueryClass::Long, deadline: 0 };
+        let client = Client::new(pool.create_account(0, priority), priority);
+        let started = [(LONG_SCAN, 0), (LONG_SCAN, 4), (TaskKind::Drain, 5)].map(|(kind, expected_mib)| {
+            let spec = TaskSpec { client: client.clone(), kind, stage: 0, scratch_bytes: 5 * MIB };
+            let scratch = queue.try_start(&spec).unwrap();
+            assert_eq!(pool.get_reserved_bytes(), expected_mib * MIB);
+            (spec, scratch)
+        });
+        started.into_iter().for_each(|(spec, scratch)| queue.finish_task(&spec, scratch));
+        assert_eq!((queue.free_scratch_bytes, pool.get_reserved_bytes()), (10 * MIB, 0));
     }
 
     #[test]
