@@ -195,12 +195,14 @@ impl Keyword<'_> {
 
     fn write_number(&self, number: i64, output: &mut TextWriter) -> Result<()> {
         let width = if self.is_unpadded && self.field != Field::Fraction { 1 } else { self.width };
+        // Only in the days of an interval does the sign take the place of a digit.
+        let width = width - usize::from(number < 0 && self.field == Field::Day);
         output.push_str(if number < 0 { "-" } else { "" })?;
         let digit_count = number.unsigned_abs().checked_ilog10().unwrap_or(0) as usize + 1;
         output.push_repeated("0", width.saturating_sub(digit_count))?;
         output.push_formatted(|text| write_integer(text, number.abs()))?;
         let Some(ordinal) = self.ordinal else { return Ok(()) };
-        let index = if number / 10 % 10 == 1 { 0 } else { (number % 10) as usize };
+        let index = if number.abs() / 10 % 10 == 1 { 0 } else { (number.abs() % 10) as usize };
         output.push_ascii_case(["th", "st", "nd", "rd"].get(index).unwrap_or(&"th"), ordinal == "TH")
     }
 }

@@ -57,6 +57,14 @@ pub(super) fn check_padded_cast(operand: &Expr, sql_type: &SqlType) -> Result<()
     }
 }
 
+fn is_padded(expr: &Expr) -> bool {
+    matches!(remove_parentheses(expr), Expr::Cast { data_type, .. } if get_padded_length(data_type).is_some())
+}
+
+fn is_untyped(expr: &Expr) -> bool {
+    matches!(remove_parentheses(expr), Expr::Value(_))
+}
+
 /// Replaces a cast to a padded type by its text without trailing spaces. Returns whether `expr` was one.
 fn convert_to_text(expr: &mut Expr) -> bool {
     let (operand, length) = match remove_parentheses(expr) {
@@ -106,6 +114,16 @@ pub(super) fn remove_padding(expr: &mut Expr) {
         Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
         | Expr::IsDistinctFrom(left, right)
         | Expr::IsNotDistinctFrom(left, right) => convert_comparison(left, [&mut **right]),
+        // One padded element gives its type to all the quoted literals.
+        Expr::InList { expr: value, list, .. }
+            if list.iter().any(is_padded)
+                && list.iter().chain([&**value]).all(|operand| is_padded(operand) || is_untyped(operand)) =>
+        {
+            for operand in list.iter_mut().chain([&mut **value]) {
+                convert_to_text(operand);
+                trim_untyped(operand);
+            }
+        }
         // PostgreSQL converts a list of constants to one type, even if they are `text`.
         Expr::InList { expr: value, list, .. }
             if list.iter().all(|element| !matches!(element, Expr::Cast { data_type: SqlType::Text, .. })) =>

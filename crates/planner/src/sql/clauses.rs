@@ -1,14 +1,39 @@
 //! Clauses that DataFusion lacks or silently ignores.
 
 use datafusion::sql::sqlparser::ast::{self, Expr, GroupByExpr, LimitClause, TableFactor};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use plimsoll_protocol::{Result, bail};
 
 use super::syntax::{build_number, fill_expr, take_expr};
 use super::windows::inline_named_windows;
 
+/// Refuses what PostgreSQL reads as one token, and the parser as several: `0b1` would be `0 AS b1`.
+pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
+    for (index, first) in tokens.iter().enumerate() {
+        let get_next = |distance: usize| tokens.get(index + distance).map(|next| &next.token);
+        match (&first.token, get_next(1), get_next(2)) {
+            (Token::Number(digits, _), Some(Token::Word(word)), _) if word.quote_style.is_none() => {
+                bail!(Syntax, "trailing junk after numeric literal: {digits}{word}")
+            }
+            (Token::Word(prefix), Some(Token::Ampersand), Some(Token::Word(name)))
+                if prefix.quote_style.is_none()
+                    && prefix.value.eq_ignore_ascii_case("u")
+                    && name.quote_style.is_some() =>
+            {
+                bail!(Unsupported, "the identifier U&{name} is not supported: write it without escapes")
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
 pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
     if !query.locks.is_empty() {
         bail!(Unsupported, "FOR UPDATE and FOR SHARE are not supported: tables are read-only");
+    }
+    if let Some(clause) = &query.for_clause {
+        bail!(Syntax, "{clause} is not supported");
     }
     if let Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), .. }) = &mut query.order_by {
         keys.iter_mut().for_each(|key| unwrap_sort_key(&mut key.expr));
@@ -63,6 +88,9 @@ pub fn rewrite_select(select: &mut ast::Select, order_by: &mut Option<ast::Order
     if select.into.is_some() {
         bail!(Unsupported, "SELECT INTO is not supported; use CREATE TABLE AS");
     }
+    if !select.connect_by.is_empty() {
+        bail!(Syntax, "CONNECT BY is not supported");
+    }
     select.from.iter().try_for_each(check_joins)?;
     // The parser takes the second of two adjacent strings for an alias.
     for item in &select.projection {
@@ -97,12 +125,19 @@ fn expand_grouping_lists(key: Expr) -> Vec<Expr> {
     }
 }
 
-/// DataFusion would take `count(name.*)` for `count(*)`, which also counts NULL-extended rows.
+/// DataFusion would take `count(name.*)` for `count(*)`, which also counts NULL-extended rows, and
+/// `count(DISTINCT *)` for the count of one constant.
 pub fn check_expr(expr: &Expr) -> Result<()> {
     if let Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), .. }) = expr
         && let [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::QualifiedWildcard(name))] = &list.args[..]
     {
         bail!(Unsupported, "{name}.* is not supported as an argument; name a column");
+    }
+    if let Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), .. }) = expr
+        && list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct)
+        && list.args == [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Wildcard)]
+    {
+        bail!(Syntax, "DISTINCT * is not valid as an argument; name the columns");
     }
     Ok(())
 }

@@ -25,6 +25,7 @@ const MAX_ARRAY_DIMENSIONS: usize = 6;
 pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     let tokens = Tokenizer::new(&SqlDialect::new(sql), sql).tokenize_with_location();
     let tokens = tokens.map_err(|source| error!(Syntax, "syntax error: {source}"))?;
+    super::clauses::check_tokens(&tokens)?;
     // The parser nests a type once for each `[]`, without counting.
     let mut dimension_count = 0;
     for token in &tokens {
