@@ -129,7 +129,7 @@ Starting the third lane at the first spilled byte was a mistake. Its aggregation
 cluster the spill rose from 67 to 500 MB. It now starts once the query has spilled half a pool.
 
 A background writer thread would also have hidden the writes. We chose the extra lane because it needs no queue, no completion
-and no second path for errors.
+and no second path for errors. [Hiding spill I/O](spill-io.md) later reversed that.
 
 ## Match state
 

@@ -42,6 +42,26 @@ were between the same two tables, so it took these for independent.
 - `top_customers` is estimated at 85 million events for 12 million. Footers hold no frequencies, so a better estimate needs a data
   page to be read while planning. I did not try it.
 - I expected the shapes to lose by CPU time. At scale 0.1 they take at most 1.25 times DuckDB's, but `wide_join` spills 17 GB and keeps
-  only 10 of 16 cores busy.
-- From S3, `route_day` spilled 994 MB, against 81 MB from local files of the other writer. The read-ahead buffers are the likely cause; I did not confirm it.
-- One worker with 32 threads keeps only 15 cores busy under 31 queries. I did not profile it.
+  only 10 of 16 cores busy. [Hiding spill I/O](spill-io.md) takes that up.
+- One worker with 32 threads keeps only 15 cores busy under 31 queries. With 8 threads and 1 GB it kept 5.2 of 8 busy, on cores that its clients shared.
+  The heap's contended lock was 0.8% of that profile, and I found no other. The cause remains unknown.
+
+## From S3
+
+Scale 0.05, 4 workers x 2 threads x 256 MiB, with MinIO on the same 8 cores of a loaded machine; two or three alternating runs. The latency runs are of one
+worker at scale 0.01, behind a proxy that delays each request by 30 ms.
+
+For `top_customers`, MinIO took 21 CPU s and the workers 12 to 15. It read 11.8 GB to send 3.8, about 2 MiB for each request of any size.
+
+| Change | `top_customers`, s | `route_day`, s | Its spill, MB | At 30 ms: `top_customers`, `route_day` | Kept |
+|---|---|---|---|---|---|
+| Aligned blocks of 512 KiB | 4.9 to 4.9 | 11.5 to 12.1 | 814 to 992 | | no |
+| Aligned blocks of 1 MiB, each stream's last one requested once its first has arrived | 4.9 to 3.7 | 11.5 to 10.6 | 814 to 983 | 5.9 to 7.5, 10.4 to 14.3 | no |
+| Aligned blocks of 1 MiB | 4.1 to 2.8 | 7.9 to 8.4 | 723 to 1,150 | 5.8 to 4.8, 9.6 to 8.9 | no |
+| A chunk within an equal share of the read-ahead is one request; a block that has arrived costs no CPU turn | 4.2 to 3.6 | 8.8 to 9.2 | 812 to 815 | | yes |
+| A task takes what is left of the static scratch, and only the rest from the pool | 3.6 to 3.4 | 9.2 to 8.8 | 815 to 653 | Both together: 6.0 to 5.1, 9.8 to 10.0 | yes |
+
+I expected alignment to halve what MinIO reads. It did not: only fewer requests did.
+
+The read-ahead is the cause of the extra spill, which is 261 MB from files. This join almost fits, and each evicted table of 2 MB spills about 25 MB, so the 7 MB of each of
+two scans cost that much. A smaller read-ahead would slow every scan that waits for a real S3.
