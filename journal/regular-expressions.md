@@ -22,3 +22,6 @@ Seconds for 1 million URLs on 2 workers of 2 threads, best of 3, on a loaded mac
 | `regexp_replace(t, '\d+', 'x')` | 0.27 | 0.25 |
 | `regexp_substr(t, 'TRACK\|example')` | 0.17 | 0.18 |
 | `regexp_replace(t, '^https?://(?:www\.)?([^/]+)/.*$', '\1')` | 1.10 | 0.79 |
+| `t ~ '\d{3}/'` | 0.24 | 0.37 |
+
+The last row was as slow in two more runs, and its cause is not known: `~` does not divide matches. Allowing a full DFA did not change it.
