@@ -95,7 +95,6 @@ fn open_directory() -> Arc<SpillDirectory> {
         worker_quota_bytes,
         query_quota_bytes,
         max_extent_count: 1 << 16,
-        file_retention: Duration::ZERO,
         buffers: DiskBuffers::new(2).unwrap(),
         before_io: || {},
     };

@@ -6,7 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use plimsoll_protocol::access::AccessTracker;
@@ -18,9 +18,6 @@ use crate::run_queue::measure_run_queue_delay;
 
 /// A query's quota is divided into this many files, so that space returns while it runs.
 const SEGMENTS_PER_QUOTA: u64 = 128;
-/// Unused files are retained only while the worker uses less than this fraction of its quota.
-const RETENTION_QUOTA_DIVISOR: u64 = 8;
-const RETENTION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct SpillConfig {
     pub path: PathBuf,
@@ -29,9 +26,6 @@ pub struct SpillConfig {
     pub query_quota_bytes: u64,
     /// The limit on live extents. Each takes [`crate::Extent::INDEX_BYTES`] of unreserved heap.
     pub max_extent_count: u64,
-    /// How long a file without extents stays open while little of the quota is used. Freeing its blocks slows the
-    /// disk's other accesses, such as those of its query's last reads.
-    pub file_retention: Duration,
     pub buffers: Arc<DiskBuffers>,
     /// Runs before each wait for the disk, so that the scheduler can give the CPU to another task.
     pub before_io: fn(),
@@ -46,8 +40,8 @@ pub struct SpillDirectory {
     run_queue_microseconds: AtomicU64,
     transfer_count: AtomicU64,
     transferred_bytes: AtomicU64,
-    /// Closing a large file takes long, so a background thread does it. Each comes with the end of its retention.
-    closer: mpsc::Sender<(Instant, File, DiskCharge)>,
+    /// Closing a large file takes long, so a background thread does it.
+    closer: mpsc::Sender<(File, DiskCharge)>,
 }
 
 impl SpillDirectory {
@@ -71,7 +65,9 @@ impl SpillDirectory {
         directory.access_disk(|| {
             DirBuilder::new().recursive(true).mode(0o700).create(&directory.config.path)?;
             directory.create_file()?;
-            std::thread::Builder::new().name("spill-closer".into()).spawn(|| close_files(unused_files))
+            std::thread::Builder::new()
+                .name("spill-closer".into())
+                .spawn(|| unused_files.into_iter().for_each(drop))
         })?;
         Ok(Arc::new(directory))
     }
@@ -265,20 +261,8 @@ impl Drop for Segment {
         let charge = DiskCharge { directory: directory.clone(), bytes };
         if let Some(file) = self.file.take() {
             // If the closer has stopped, the failed message is dropped here with the same effect.
-            let _ = directory.closer.send((Instant::now() + directory.config.file_retention, file, charge));
+            let _ = directory.closer.send((file, charge));
         }
-    }
-}
-
-fn close_files(unused_files: mpsc::Receiver<(Instant, File, DiskCharge)>) {
-    for (deadline, file, charge) in unused_files {
-        let directory = &charge.directory;
-        while Instant::now() < deadline
-            && directory.get_used_bytes() < directory.config.worker_quota_bytes / RETENTION_QUOTA_DIVISOR
-        {
-            std::thread::sleep(RETENTION_POLL_INTERVAL);
-        }
-        drop(file);
     }
 }
 

@@ -33,7 +33,6 @@ impl Fixture {
             worker_quota_bytes: 1 << 30,
             query_quota_bytes: 1 << 30,
             max_extent_count: 1 << 20,
-            file_retention: Duration::ZERO,
             buffers: DiskBuffers::new(2).unwrap(),
             before_io: || {},
         };
@@ -214,18 +213,6 @@ fn hung_write_holds_its_file_and_blocks_only_its_reader_or_a_writer_without_a_bu
         assert!(were_waiting && file_count == 2 && reader.join().unwrap() == BLOCK);
     });
     drop(kept);
-    fixture.wait_until_released();
-}
-
-#[test]
-fn unused_file_is_retained_only_while_little_of_the_quota_is_used() {
-    let fixture = Fixture::new(|config| {
-        (config.file_retention, config.worker_quota_bytes) = (Duration::from_secs(3600), 16 * 4096)
-    });
-    write_blocks(&fixture.space, 1)[0].read().unwrap();
-    std::thread::sleep(Duration::from_millis(100));
-    assert_eq!((fixture.list_open_files().len(), fixture.directory.get_used_bytes()), (1, 4096));
-    write_blocks(&fixture.directory.create_space(), 4);
     fixture.wait_until_released();
 }
 

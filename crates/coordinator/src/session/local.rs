@@ -45,7 +45,6 @@ impl LocalExecutor {
             worker_quota_bytes: 0,
             query_quota_bytes: 0,
             max_extent_count: 0,
-            file_retention: Duration::ZERO,
             buffers: DiskBuffers::new(0)?,
             before_io: || (),
         })?;

@@ -181,7 +181,6 @@ fn simulate_seeds(
         worker_quota_bytes: 1 << 34,
         query_quota_bytes: 1 << 33,
         max_extent_count: 1 << 20,
-        file_retention: Default::default(),
         buffers: DiskBuffers::new(2).unwrap(),
         before_io: || {},
     });

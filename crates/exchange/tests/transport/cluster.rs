@@ -59,7 +59,6 @@ impl Worker {
             worker_quota_bytes: 1 << 32,
             query_quota_bytes: 1 << 32,
             max_extent_count: 1 << 20,
-            file_retention: Duration::ZERO,
             buffers: DiskBuffers::new(2).unwrap(),
             before_io: || {},
         })

@@ -85,7 +85,6 @@ impl Harness {
             worker_quota_bytes: 1 << 33,
             query_quota_bytes: 1 << 33,
             max_extent_count: 1 << 20,
-            file_retention: Duration::ZERO,
             buffers: DiskBuffers::new(2).unwrap(),
             before_io: || {},
         })

@@ -240,7 +240,6 @@ mod tests {
                 worker_quota_bytes: u64::MAX,
                 query_quota_bytes: quota_bytes,
                 max_extent_count: u64::MAX,
-                file_retention: Default::default(),
                 buffers: DiskBuffers::new(2).unwrap(),
                 before_io: || (),
             };

@@ -4,7 +4,6 @@ use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytesize::ByteSize;
 use plimsoll_link::LinkConfig;
@@ -16,8 +15,6 @@ use plimsoll_spill::{DiskBuffers, Extent, SpillConfig};
 const QUERY_QUOTA_DIVISOR: u64 = 4;
 /// ...and at most this multiple of the memory cap, in case several workers share the disk.
 const QUERY_QUOTA_CAP_FACTOR: u64 = 64;
-/// Long enough for a join's last round to end.
-const SPILL_FILE_RETENTION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct WorkerConfig {
@@ -109,7 +106,6 @@ impl WorkerConfig {
                 .query_spill_quota
                 .map_or(default_query_quota_bytes, |quota| quota.as_u64()),
             max_extent_count: (budget.extent_index_bytes / Extent::INDEX_BYTES) as u64,
-            file_retention: SPILL_FILE_RETENTION,
             buffers,
             before_io: crate::release_cpu,
         })
@@ -122,7 +118,6 @@ impl WorkerConfig {
             worker_quota_bytes: u64::MAX,
             query_quota_bytes: self.input_cache_size.as_u64(),
             max_extent_count: u64::MAX,
-            file_retention: Duration::ZERO,
             buffers,
             before_io: crate::release_cpu,
         }
