@@ -46,6 +46,13 @@ def cluster(freight, tmp_path_factory):
         yield cluster
 
 
+# This precedes the spilling tests: a plan has no histogram while one of the two workers' disks counts as slow.
+@pytest.mark.parametrize("name", HISTOGRAM_QUERIES)
+def test_histogram_answer_matches_duckdb(cluster, freight_reference, name):
+    assert "get_bucket" in str(cluster.fetch_rows(f"EXPLAIN {HISTOGRAM_QUERIES[name]}"))
+    assert assert_matches_duckdb(cluster, freight_reference, HISTOGRAM_QUERIES[name], ordered=True)
+
+
 @pytest.mark.parametrize("name", QUERIES)
 def test_spilled_answer_matches_duckdb(cluster, freight_reference, name):
     assert assert_matches_duckdb(cluster, freight_reference, QUERIES[name], ordered=True)
@@ -53,12 +60,6 @@ def test_spilled_answer_matches_duckdb(cluster, freight_reference, name):
     assert spilled_bytes_by_sql[QUERIES[name].strip()] > 0
     cluster.check_memory_cap()
     cluster.wait_until_released()
-
-
-@pytest.mark.parametrize("name", HISTOGRAM_QUERIES)
-def test_histogram_answer_matches_duckdb(cluster, freight_reference, name):
-    assert "get_bucket" in str(cluster.fetch_rows(f"EXPLAIN {HISTOGRAM_QUERIES[name]}"))
-    assert assert_matches_duckdb(cluster, freight_reference, HISTOGRAM_QUERIES[name], ordered=True)
 
 
 def test_a_full_sort_is_ordered_across_workers(cluster, freight_reference):
