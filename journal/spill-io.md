@@ -66,6 +66,18 @@ partition's encoded bytes as the bound on its strings. That no longer holds, so 
 
 My first constant-size copy gained nothing: the compiler merged both arms of a `match` into one `memmove` of variable length.
 
+## Result
+
+Medians of three runs that alternate with commit 0d0acb8, with every answer checked. The new build also has other changes to the join and the aggregation.
+
+| Query | Before, s | After, s | Reference, s | Ratio before | Ratio after |
+|---|---|---|---|---|---|
+| `route_day` at 200 MB | 16.0 | 11.5 | With 16 GiB: 8.7 before, 6.8 after | 1.84 | 1.70 |
+| `string_join` | 23.7 | 17.0 | DuckDB: 17.8 | 1.34 | 0.96 |
+| `wide_join` | 28.2 | 17.6 | DuckDB: 25.2 | 1.12 | 0.70 |
+
+The target of 1.3 for `route_day` is missed. It takes 74 CPU s against 49, so hiding the remaining I/O would reach only 1.5.
+
 ## What is left
 
 - Only 10 of 64 partitions stay resident. Of a pool of 120 MB, the final aggregation takes 29, write buffers 14, the partial aggregation up to 30,
