@@ -37,6 +37,19 @@ class Fault:
     """Until each query that was running, and restarted during a lasting fault, did so."""
 
 
+def list_stale_file_ages(worker: Process, disk: Path, oldest_start_time: float) -> list[float]:
+    """Return the ages of the open files on `disk` last written before the monotonic `oldest_start_time`."""
+    # The threshold is a timestamp, so the result does not depend on the duration of the listing.
+    min_modification_time = time.time() - time.monotonic() + oldest_start_time
+    ages = []
+    for descriptor in list_open_files(worker, disk):
+        with suppress(OSError):
+            status = descriptor.stat()
+            if status.st_dev == disk.stat().st_dev and status.st_mtime < min_modification_time:
+                ages.append(time.time() - status.st_mtime)
+    return ages
+
+
 class Checker:
     def __init__(self, testbed: Testbed, data_directory: Path, seed: int) -> None:
         self.testbed, self.cluster, self.rng = testbed, testbed.cluster, random.Random(seed)
@@ -133,15 +146,9 @@ class Checker:
             owners = [
                 each for each in self.clients.requests if not each.end_time or each.end_time > cutoff_time
             ]
-            max_age_seconds = time.monotonic() - min(
-                (each.start_time for each in owners), default=cutoff_time
-            )
-            for descriptor in list_open_files(worker, disk):
-                with suppress(OSError):
-                    status = descriptor.stat()
-                    age_seconds = time.time() - status.st_mtime
-                    if status.st_dev == disk.stat().st_dev and age_seconds > max_age_seconds:
-                        self.report_violation(f"{disk.name} holds a spill file of {age_seconds:.0f} s ago")
+            oldest_start_time = min((each.start_time for each in owners), default=cutoff_time)
+            for age_seconds in list_stale_file_ages(worker, disk, oldest_start_time):
+                self.report_violation(f"{disk.name} holds a spill file of {age_seconds:.0f} s ago")
 
     def check_release(self) -> None:
         """Let all queries end, and then ask both the coordinators and the kernel what is still held."""

@@ -23,10 +23,12 @@ def digest_rows(rows: Iterable[Row], sql: str) -> str:
 
 
 def compute_expected_digests(data_directory: Path, rng: random.Random) -> dict[str, str]:
-    """Return heavy workload queries with DuckDB's digests. `route_day` keeps a sixteenth of its groups."""
+    """Return workload queries with DuckDB's digests. `route_day` keeps a sixteenth of its groups."""
     sample = "SELECT * FROM ({}) AS totals WHERE (route_id + scan_count) % 16 = 0"
     statements = [sample.format(draw_query("route_day", rng).sql) for _ in range(3)]
-    statements += [draw_query(name, rng).sql for name in ("parcel_rollup", "undelivered", "top_customers")]
+    # `depot_day` is in the scheduler's short class, which has its own queue, memory and CPU share.
+    names = ("parcel_rollup", "undelivered", "top_customers", "depot_day")
+    statements += [draw_query(name, rng).sql for name in names]
     reference = connect_duckdb(data_directory)
     return {sql: digest_rows(reference.execute(sql).fetchall(), sql) for sql in statements}
 

@@ -4,9 +4,13 @@ import json
 import os
 import subprocess
 import sys
+import time
+from types import SimpleNamespace
 
 import pytest
 
+from faults import checker
+from faults.injection import list_open_files
 from harness.process import REPOSITORY_ROOT
 from harness.programs import require_program
 
@@ -22,3 +26,22 @@ def test_promises_hold_under_each_kind_of_fault(tmp_path):
     summary = json.loads(result.stdout.splitlines()[-1])
     assert summary["fault_count"] == 14
     assert min(summary["answer_count"], summary["retried_count"], summary["spilled_count"]) > 0
+
+
+@pytest.mark.parametrize("listing_seconds", [0, 1])
+@pytest.mark.parametrize(("write_offset_seconds", "expected_count"), [(-0.5, 1), (0.5, 0)])
+def test_only_a_file_older_than_every_query_is_stale(
+    tmp_path, monkeypatch, listing_seconds, write_offset_seconds, expected_count
+):
+    def list_with_delay(*arguments):
+        time.sleep(listing_seconds)
+        return list_open_files(*arguments)
+
+    monkeypatch.setattr(checker, "list_open_files", list_with_delay)
+    with (tmp_path / "spill").open("wb", buffering=0) as file:
+        os.unlink(file.name)
+        file.write(b"rows")
+        query_start_time, write_time = time.monotonic() - 10, time.time() - 10 + write_offset_seconds
+        os.utime(file.fileno(), (write_time, write_time))
+        ages = checker.list_stale_file_ages(SimpleNamespace(pid=os.getpid()), tmp_path, query_start_time)
+    assert len(ages) == expected_count
