@@ -2,7 +2,7 @@
 
 ## Problem
 
-The machines of `docs/deployment.md` read scale 1 from 64 MinIO servers. `route_day` needs about 95 GB of column chunks, and
+400 small machines read scale 1 from 64 MinIO servers. `route_day` needs about 95 GB of column chunks, and
 the servers deliver about 20 MB/s each: MinIO reads whole 1 MiB erasure stripes from its peers for a request of 100 to
 500 KB, so each delivered byte crosses the network five times. The join itself needs about 18 CPU seconds a worker.
 
@@ -33,8 +33,12 @@ the total is rounded up to a power of two, from 16 MiB. Queries in different siz
 I expected the first version to converge, because a thief's choice repeats. With 15 splits a worker, their Poisson spread and
 machines that differ by a factor of two kept the tail different in each run. The second is only somewhat better: when
 workers are busy with the join, a split takes about 1 s, so any queue of three counts as lagging. On 400 workers the stolen
-splits saturate the servers for about 5 s at the end of each scan. Remembering the last reader on the coordinator would adapt to
-speeds, but each of three coordinators would fill the caches anew. It was not built.
+splits saturate the servers for about 5 s at the end of each scan.
+
+A coordinator therefore now remembers who stole each split, and gives it to that worker first. The split still counts for its owner,
+so no other split moves. On 16 workers with faster servers (`scale-400.md`), the three runs after a cold one took 8.7, 7.5 and 7.4 s without
+this, and 7.2, 7.5 and 7.0 s with it, on other machines. On 400, the first warm run is no longer slower than the next, and the servers
+use 4% of a cold run's CPU time. Each coordinator learns separately.
 
 Waiting for the owner would slow a cluster without caches, so workers say whether they have one, and others keep list order.
 
@@ -46,4 +50,4 @@ of 400 splits on 20 workers. An excess of 4 gives 97% and 86%, and a longer tail
 MinIO first ran with a limit of 31 requests a server, by mistake, and every query failed with status 429. The documented 15 s of
 retries were really 6 retries, which ended after 1.5 s. Now only time limits them. That was tested against a mock server
 and not again at size: the later run had no limit, and the overloaded servers then let requests time out instead.
-Workers have no way to slow down together.
+`scale-400.md` describes how workers now back off.

@@ -1,6 +1,7 @@
 # Running on 400 and 1,000 workers
 
-`docs/deployment.md` describes the machines and has the final figures. There were two runs of the large cluster.
+`docs/deployment.md` describes the machines and has the final figures. There were three runs of the large cluster. The sections up to
+"What remained" describe the first two.
 
 ## The reference
 
@@ -30,39 +31,85 @@ lone `route_day` on 400 workers, and it barely did: 34.7 and 33.6 s before; 32.5
 changes. In the last run on 192 workers, 8 of them had failed to start; their logs were not kept. The 1,000 workers
 were run again only at scale 0.04.
 
-## What remains under load
+## What remained after the second run
 
-At scale 1 and 200 MB, the minimum reservations of 25 admitted queries take about half of the pool although only one or two run.
-The partial aggregation of `route_day` then gets 26 MiB, is bypassed, and sends 5.3 billion rows instead of about 1.4. A query takes
-72 s instead of 30. An exchange's minimum could be charged only from its stage's start, or fewer queries be admitted.
+`route_day` took 30 s warm and never finished cold. In the mix with faults, 2 of 13 finished, 72 s apart, before I cancelled the rest. The
+third run had the changes below and those of `wide-exchanges.md` together, so only the small runs separate their gains.
 
-The wide `route_day` has the same weakness alone: its join takes 103 MiB, the partial aggregation passes on all 5.9 billion rows, and
-only 58 of 189 GB are spilled by the join. A first try, with the events cached, was stopped unfinished after 150 s.
+| `route_day` on 400 workers | Second run | Third run |
+|---|---|---|
+| Cold | unfinished at 160 s | 43 s |
+| Warm | 47.7, 32.5, 30.3 s | 18.5, 20.3, 19.3 s |
+| Throughput of a worker, against 16 | 26% | 35% |
+| Wide | 328 s in three attempts, 189 GB spilled | 94 s with most events cached, 84 GB |
+| 31 queries with faults | 11 done after 288 s | all done after 407 s |
 
-After a pause and a cut had healed, the next query lost two attempts to failed exchanges within a second. I suspect idle
-connections that the other end had closed during the fault. The errors' full text was not kept.
+### Minimums of waiting queries
 
-## Coalescing against two-level routing
+The minimum reservations of 25 admitted queries took half of the pool although only one or two ran. The partial aggregation of
+`route_day` then got 26 MiB, was bypassed, and sent 5.3 billion rows instead of about 1.4.
+
+| Option | Verdict |
+|---|---|
+| Admit fewer queries | Tickets are first come, first served, so medium queries would queue behind every long one. Not built |
+| Charge an exchange from its stage's start | Each stage would gain a wait for memory while its query holds state. Not built |
+| Admit as before, but start the attempt on a worker only when it is next in line | Chosen. Admission still guarantees the minimum, and nothing is sent to a worker that has not started |
+
+A wide query cannot begin until all its workers have started it, so two long narrow queries on one worker could hold it up. Queries
+therefore still start at once while all minimums are under 1/16 of the pool, which at a large cap is always.
+
+Its own gain is small where I could isolate it. On 16 machines, with relays forced to enlarge the minimums, one run of the mix took
+150 s against 160 s. It spilled 5.5 against 3.7 GB, and `depot_week` took 17 against 4 s, with colder caches; I did not find out why. On 400
+the mix now takes 351 s, where 13 lone `route_day` would take 250 s.
+
+### S3
+
+Distributed MinIO moved each delivered byte five times (`input-cache.md`). Standalone servers behind a proxy that routes by file name move
+it once. Running one beside each worker needs no further cores, where the 64 servers had 128, and costs a machine 5 CPU seconds in a cold
+`route_day`. It is why the cold run now finishes. It also mixes the two roles' CPU time, and the machines with faults had to hold no data.
+
+Workers now also halve their open requests while the mean latency exceeds 2 s, and continue a request that times out. A mean over a second,
+rather than each slow request, keeps S3's ordinary tail from lowering the limit. The stall check used to time one block, so a
+slow store restarted every query; it now times the absence of any byte. These are tested against a mock server and a throttled MinIO.
+I did not record whether the limit ever fell on the 400 machines, so backing off has not been seen at size.
+
+### Stale connections
+
+After a pause and a cut had healed, the next query had lost two attempts. One end times a connection out during the fault, and the
+other, which is idle, learns of it only from the reset that answers its next announcement. Keepalives would cost 200 packets a second with
+1,000 peers, and pings on rejoining cover one direction only. Unanswered announcements on a connection that has been idle for 5 s are now
+repeated once. The cause is inferred, since the errors were not kept. With the change, no query lost a further attempt after healing, on
+16 or on 400 workers.
+
+### Workers that did not restart
+
+I reproduced this on all of 16 workers: "Address already in use". After `kill -9`, the main thread is a zombie while other threads still
+hold the listening socket, and my script took the zombie for the end of the process. Waiting for the last thread fixed it. The worker is unchanged.
+
+### Coalescing
 
 Frames were a fixed 2 MiB divided by the destinations, so 24 KiB at 400. On these machines a round trip costs each side about
-0.5 ms of CPU with 24 KB and 0.8 ms with 96 KB, so they are now a quarter of the pool. In `benches/shuffle.rs` at 400 peers that
-gave 75 KiB and 34 ns a row; the earlier 61 ns was on a more loaded machine.
+0.5 ms of CPU with 24 KB and 0.8 ms with 96 KB, so they became a share of the pool. Two hops among 32 peers then promised half the CPU time
+of 1,000 direct peers, which led to `wide-exchanges.md`. On 399 workers, for each machine:
 
-Two-level routing was not built. Two hops among 32 peers are a lower bound on its cost, from the same benchmark with TLS:
+| `route_day` | Seconds | Busy seconds | MB | Packets |
+|---|---|---|---|---|
+| Direct, one run | 27.6 | 16.2 | 316 | 25,800 |
+| The planner's choice | 18.2, 20.6 | 11.7 | 289 | 16,400 |
+| All through relays; the counts are of the second run | 23.7, 18.7 | 10.1 | 383 | 13,300 |
+| The planner's choice at 500 MB | 14.6, 15.0 | 9.1 | 251 | 12,600 |
 
-| Case | 1,000 peers, direct | 32 peers | Two hops |
-|---|---|---|---|
-| One query | 78 ns, 27 KiB | 17 ns, 497 KiB | 35 ns |
-| One query, with encoding and decoding | 110 ns | 28 ns | 56 ns |
-| 31 queries at once | 320 ns, 2.5 KiB | 23 ns, 44 KiB | 46 ns |
+The join without aggregation took 13.3 s direct, 11.2 s by choice and 12.8 s through relays.
 
-At 1,000 small workers it would thus halve the CPU time, at twice the bytes and one more exchange's minimum. It is the
-next step for weak scaling: a worker is busy for 18 s at 400 against 5 s at 16, and receives 41,000 packets against 9,000. At 48 GB frames are
-full anyway, and only the small pages remain.
+## What remains
 
-## Left as it was
-
+- Weak scaling is 35% to 47%, against a target of 70%. In a run of 20 s, the machines were 60% idle for the first 4 s, while 900 splits of the
+  build side went to 400 workers. Most were saturated for the next 4 s, ever fewer for 8 s, and all nearly idle for the last 4 s. I did not
+  find what that tail waits for: the run's `EXPLAIN ANALYZE` and query histories were not kept. Even with no idle time it would be 42%.
+- Hash partitions are equal, and the slowest machine is busy for twice as long as the fastest. Weighted partitions were not tried.
+- The wide `route_day` leaves its partial aggregation no memory, and sends 7 times the packets.
+- `depot_day` takes over 10 s in the first moments of the mix. Cold reads are part of it, but it was also slow in the second mix.
+- Waiting queries lose an attempt with each fault. Three faults used three of their four.
 - Hot keys on 16 workers stay below the router's threshold, and cost 1.0 to 1.1 times. Spreading them would read the build side again.
-- Each sender broadcasts its hot keys to all workers, which took about 1 s on 400. Gathering them first needs another minimum.
-- Each worker still receives the list of all peers, 17 MB for a query on 1,000 workers, or 0.14 s of this network in 39 s.
-- Hash partitions are equal, so the slowest of 400 machines ends a query 3 to 6 s after the others. Weighted partitions were not tried.
+- Each worker still receives the list of all peers, 17 MB for a query on 1,000 workers, or 0.14 s of a coordinator's network. Sending
+  differences would put membership state on every control connection, for under 1% of such a query's time.
