@@ -46,7 +46,7 @@ def cluster(freight, tmp_path_factory):
         yield cluster
 
 
-# This precedes the spilling tests: a plan has no histogram while one of the two workers' disks counts as slow.
+# This precedes the spilling tests: a plan has no histogram while one of two workers' disks counts as slow.
 @pytest.mark.parametrize("name", HISTOGRAM_QUERIES)
 def test_histogram_answer_matches_duckdb(cluster, freight_reference, name):
     assert "get_bucket" in str(cluster.fetch_rows(f"EXPLAIN {HISTOGRAM_QUERIES[name]}"))
