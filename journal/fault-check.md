@@ -99,7 +99,7 @@ Tests that had changed since 03f51d9:
 - The short soak allows the coordinator 50 MiB in 7.5 s, where it allowed 100 MiB in 9 s. Its check of workers is new, and failed on a planted leak of 8 MB/s.
   The long form's median ignores growth in two of five rounds, and no RSS check sees a leak that fits in memory that the heap has retained.
 
-These are all the runs. Each is two clusters on 8 cores each, and none had a violation. [The promises](../docs/promises.md#results) has the last one's other figures.
+These are all the runs of that review. Each is two clusters on 8 cores each, and none had a violation.
 
 | Commit | Seeds | Faults | Answers | Spilled | Highest VmHWM | Slowest retry after a kill; a pause or cut; a pairwise cut |
 |---|---|---|---|---|---|---|
@@ -114,3 +114,32 @@ Open findings:
 2. **One frozen store can cost a query two attempts.** Its retry failed with the same error within 10 ms, probably on a worker whose own report of the stall
    was about to arrive. That query was one of the five that ran out of attempts, and would otherwise have had one more.
 3. Only 30% of the answered queries spill at scale 0.002, so 4 of 7 lasting slow disks restarted nothing.
+
+## After background spill I/O and relays
+
+A third review, again by an author of neither the engine nor the check, made two changes before it ran the check.
+
+**The check of spill files' ages had a race.** `tests/test_faults.py` failed twice with "holds a spill file of 2 s ago". In the log
+examined, that was before the first fault, about 2 s into the load, when no query could have ended 30 s earlier. The check computed the age
+of the oldest query, then listed the descriptors, and then computed each file's age. Beside 31 client threads, that takes up to 5 s, and
+each file seemed older by the delay. The 2 s retention of unused files, which was blamed first, could only lengthen the listing.
+The check now compares each file's modification time with the same query's start time.
+
+| On one loaded cluster, without the retention | Old check | New check |
+|---|---|---|
+| No leak, 1.5 s added to each listing | 7 violations | None |
+| A planted unlinked file, in the checks that ended 7, 17 and 29 s later | None | None |
+| The same, 40 s later | 1 violation | 1 violation |
+
+**No client sent a query meant for the short class**, which has its own queue, memory and CPU share. `depot_day` is now one of seven statements, and gave 790 answers.
+
+[The promises](../docs/promises.md#results) has the figures of all four runs, at 16192ef. None had a violation.
+
+Open findings:
+
+1. **Scale 0.002 now spills too little**: 453 queries and 7.2 GB, after 1,207 and 30.9 GB. 19 of 28 lasting disk faults restarted no running query.
+   At 0.004, 189 queries spilled for 451 answers, and the longest attempt took 25 s under disk faults alone. That scale is untested with the other faults.
+2. **None of 15 lasting slow disks restarted a running query**, where 3 of 7 did before. All queries ended within 23 s. Whether background writes
+   hide the slowness from the queries or from the detection was not determined.
+3. A pairwise cut still misses the aim of 15 s, in 18 of 176 retries.
+4. A lasting frozen store now causes no retry. Most queries fail with 53000 after 24 to 26 s, since no worker is available.
