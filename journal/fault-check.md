@@ -140,6 +140,6 @@ Open findings:
 1. **Scale 0.002 now spills too little**: 453 queries and 7.2 GB, after 1,207 and 30.9 GB. 19 of 28 lasting disk faults restarted no running query.
    At 0.004, 189 queries spilled for 451 answers, and the longest attempt took 25 s under disk faults alone. That scale is untested with the other faults.
 2. **None of 15 lasting slow disks restarted a running query**, where 3 of 7 did before. All queries ended within 23 s. Whether background writes
-   hide the slowness from the queries or from the detection was not determined.
+   hide the slowness from the queries or from the detection was not determined. The coordinators judged a disk slow only while it was frozen.
 3. A pairwise cut still misses the aim of 15 s, in 18 of 176 retries.
 4. A lasting frozen store now causes no retry. Most queries fail with 53000 after 24 to 26 s, since no worker is available.
