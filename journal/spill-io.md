@@ -47,8 +47,8 @@ is now one field: a failed write marks its file, and whoever next reads or exten
 aggregation table, and so two of the join's.
 
 I first reused idle files, since overwriting is faster. That keeps a query's file open for as long as the load lasts, which breaks the
-promise that it is gone after 30 s, so at first only the delay remained. It was removed as well: its gain was within the noise, a query
-that spills in small pieces kept hundreds of files open, and the fault check failed with it.
+promise that it is gone after 30 s, so at first only the delay remained. It was removed as well: its gain was within the noise, and a query
+that spills in small pieces keeps a file open for each. We also blamed it for a failure of the fault check, wrongly: that was [a race in the check](fault-check.md).
 
 ## Strings
 
