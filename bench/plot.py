@@ -41,6 +41,7 @@ def draw_solo_ratios(axes: Axes, timings: Timings) -> None:
             bar.set_color(STYLES[engine_name]["color"])
         bars.set_label(STYLES[engine_name]["label"])
         axes.bar_label(bars, fmt="%.2f", padding=2, fontsize=8)
+    axes.margins(x=0.1)
     axes.axvline(1, color=STYLES[DUCKDB]["color"], label=STYLES[DUCKDB]["label"], zorder=0)
     axes.set_yticks(range(len(reference)), list(reference))
     axes.invert_yaxis()

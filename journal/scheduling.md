@@ -58,7 +58,9 @@ only 1/32, and a query that is 50 ms old gets up to a quarter. The latency then 
 | An eighth (two runs) | 112, 106 | 37, 38 | 121, 146 |
 | Bounded delay (one run) | 92 | 70 | 86 |
 
-Other jobs changed the machine's speed too much between these runs to show the gain for `route_day`. Either policy gives up the target of three times
+Other jobs changed the machine's speed too much between these runs to show the gain for `route_day`. The full benchmark did not show one either: with
+this policy and faster kernels, its ratio was 0.70 (0.57 to 0.80 by round), against 0.63 and 0.68 before on other hosts, although the query alone
+went from 0.65 to 0.51. The two builds were not run in turn. Either policy gives up the target of three times
 the idle time under `peak`, which we estimate needs a quarter of the cluster. An occasional short query is unaffected, since it runs on saved time.
 
 ## Idle cores
