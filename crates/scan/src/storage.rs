@@ -245,7 +245,7 @@ pub fn is_local(url: &str) -> bool {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
 
     #[test]
@@ -260,10 +260,8 @@ mod tests {
         assert!(configure_s3(AmazonS3Builder::new().with_access_key_id("key")).is_ok());
     }
 
-    #[test]
-    fn a_throttled_request_is_repeated() {
-        use std::io::{BufRead, BufReader, Write};
-
+    /// Returns a loopback listener, and the builder of a bucket that sends its requests there.
+    pub(crate) fn bind_mock_bucket() -> (std::net::TcpListener, AmazonS3Builder) {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let builder = AmazonS3Builder::new()
             .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
@@ -271,6 +269,14 @@ mod tests {
             .with_bucket_name("bucket")
             .with_access_key_id("key")
             .with_secret_access_key("secret");
+        (listener, builder)
+    }
+
+    #[test]
+    fn a_throttled_request_is_repeated() {
+        use std::io::{BufRead, BufReader, Write};
+
+        let (listener, builder) = bind_mock_bucket();
         std::thread::spawn(move || {
             for status in [["429 Too Many Requests"; 8].as_slice(), &["200 OK"]].concat() {
                 let (mut stream, _) = listener.accept().unwrap();

@@ -179,22 +179,16 @@ mod tests {
     use std::io::{BufRead, BufReader, Write};
 
     use object_store::RetryConfig;
-    use object_store::aws::AmazonS3Builder;
 
     use super::*;
+    use crate::storage::tests::bind_mock_bucket;
 
     const CONTENT: &str = "0123456789";
 
     /// Serves `CONTENT` on loopback, and closes each connection after `byte_count` bytes of the body.
     fn start_server(byte_count: usize) -> Location {
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let builder = AmazonS3Builder::new()
-            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
-            .with_allow_http(true)
-            .with_bucket_name("bucket")
-            .with_access_key_id("key")
-            .with_secret_access_key("secret")
-            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        let (listener, builder) = bind_mock_bucket();
+        let builder = builder.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
         std::thread::spawn(move || {
             for mut stream in listener.incoming().map(Result::unwrap) {
                 let lines = BufReader::new(&stream).lines().map(Result::unwrap);
