@@ -99,3 +99,11 @@ past the timeout still loses its queries, now with 40001. A retry would need a n
 
 Deleting every old `KEY#1` is unsafe. Its writer may only be paused, a rival may then create the same name, and the first
 would link the rival's bytes as its own commit. That link fails once `KEY` exists, which is the condition for early deletion.
+
+## A lost file of a managed table
+
+A review found that a table was whatever its directory listed, so a lost file silently removed its rows from every answer. The catalog now records
+the name and size of each file, and a query compares them with the listing that it makes anyway. No other design was built.
+
+A short query's median of 300 went from 8.5 to 8.7 ms on a directory, and from 18.2 to 18.4 ms on S3. The record is optional, so that earlier
+tables still open; they stay unchecked until they are recreated. Damage that keeps a file's size is not noticed by this check.
