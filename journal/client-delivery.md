@@ -41,7 +41,7 @@ the planner's stack mappings, and hand-offs between threads.
 
 ## Flight SQL into data frames
 
-`bench/delivery.py`, now part of `bench/results.py`, timed the same destination over both protocols, query included. The cores were shared in every run.
+`tools/bench/delivery.py`, now part of `tools/bench/results.py`, timed the same destination over both protocols, query included. The cores were shared in every run.
 Into pandas and Polars, Flight SQL was 3.2 to 4.5 times as fast as ADBC's PostgreSQL driver, in two runs before the changes
 below and two after ([one in full](../docs/clients.md#flight-sql)). A run with only the first change gave 2.5 for pandas
 and 3.4 for Polars, and one at a load average of 170 gave 2.1 and 1.8. Against libpq's undecoded text the

@@ -7,7 +7,7 @@ All tuning had used one join on one 64-bit key, on files from one writer. Nothin
 ## Method
 
 Computing a string or composite key in the query would have timed the cast too, so DuckDB rewrites the tables with those keys
-as stored columns. The copy also serves as the second Parquet writer. The queries are in `workload/shapes/`.
+as stored columns. The copy also serves as the second Parquet writer. The queries are in `tools/bench/workload/shapes/`.
 
 ## Profiles
 

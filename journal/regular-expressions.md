@@ -2,7 +2,7 @@
 
 The `regex` crate takes the first match in backtracking order, and its classes were set to ASCII. PostgreSQL takes the
 longest or shortest match, and its classes know Unicode. `substring('ab' FROM 'a|ab')` was `a`, and
-`regexp_replace('Zürich', '\W', '', 'g')` dropped the `ü`. The probes of `fuzz.postgres` showed it in about 230 calls.
+`regexp_replace('Zürich', '\W', '', 'g')` dropped the `ü`. The probes of `sql_fuzz.postgres` showed it in about 230 calls.
 
 | Option | Outcome |
 |---|---|

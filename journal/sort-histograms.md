@@ -31,7 +31,7 @@ test files check them.
 
 ## Result
 
-Seconds for the larger size of `bench/features.sql`, on loaded cores. The runs before and after had different loads, so
+Seconds for the larger size of `tools/bench/features.sql`, on loaded cores. The runs before and after had different loads, so
 compare the ratios to DuckDB, which ran beside each.
 
 | Feature | Before | Ratio | Growth | After | Ratio | Growth |

@@ -1,10 +1,10 @@
-"""The quick form of `python -m fuzz`."""
+"""The quick form of `python -m sql_fuzz`."""
 
-from fuzz.comparison import Outcome, compare_queries
-from fuzz.queries import generate_queries
-from fuzz.tables import write_tables
 from harness.cluster import Cluster, ClusterConfig
 from harness.reference import connect_duckdb
+from sql_fuzz.comparison import Outcome, compare_queries
+from sql_fuzz.queries import generate_queries
+from sql_fuzz.tables import write_tables
 
 QUERY_COUNT = 300
 

@@ -36,7 +36,7 @@ def cluster(tables, tmp_path_factory):
 
 
 def read_queries():
-    for path in sorted((Path(__file__).parent / "sql").glob("*.sql")):
+    for path in sorted((Path(__file__).parent / "duckdb_queries").glob("*.sql")):
         queries = re.sub(r"--.*", "", path.read_text()).split(";")[:-1]
         yield from (pytest.param(sql.strip(), id=f"{path.stem}-{index}") for index, sql in enumerate(queries))
 

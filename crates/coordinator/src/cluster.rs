@@ -8,9 +8,10 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use plimsoll_link::{Channel, Link, Listener, encode_message};
-use plimsoll_planner::ClusterShape;
 use plimsoll_protocol::Result;
-use plimsoll_protocol::control::{ConnectionId, Greeting, LEASE_TICK_COUNT, Registration, TICK_INTERVAL};
+use plimsoll_protocol::control::{
+    ClusterShape, ConnectionId, Greeting, LEASE_TICK_COUNT, Registration, TICK_INTERVAL,
+};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_store::Store;
 use tokio::sync::{Notify, mpsc};

@@ -7,19 +7,27 @@ use arrow::datatypes::SchemaRef;
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
-use plimsoll_planner::{ClusterShape, PlannedQuery, format_plan};
+use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::execution::{AttemptId, NodeMetrics, QueryId};
 use plimsoll_protocol::plan::{QueryPlan, ScanId};
 use plimsoll_protocol::result::ResultSpec;
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::{Result, error};
-use plimsoll_scan::Table;
 use plimsoll_store::Manifest;
 use tokio::sync::mpsc;
 
 use crate::cluster::Shared;
 use crate::scheduler::{Completion, Directive, SPLIT_BATCH_LENGTH, SPREAD_DURATION};
 use crate::{Cluster, QueryHandle};
+
+/// What the coordinator needs from the planner, which it does not depend on.
+pub struct ExecutablePlan {
+    pub plan: Arc<QueryPlan>,
+    /// The names and engine types of the result's columns.
+    pub schema: SchemaRef,
+    pub list_splits: Box<dyn Fn(ScanId) -> BoxStream<'static, Result<Split>> + Send + Sync>,
+    pub format_plan: fn(&QueryPlan, Option<&[Vec<NodeMetrics>]>) -> String,
+}
 
 pub struct QueryOutcome {
     pub manifest: Arc<Manifest>,
@@ -32,7 +40,7 @@ type SplitBatches = BoxStream<'static, Vec<Result<Split>>>;
 
 /// The outcome of an operation that a directive started.
 enum Progress {
-    Planned(Result<PlannedQuery>),
+    Planned(Result<ExecutablePlan>),
     Listed(AttemptId, ScanId, Vec<Result<Split>>, SplitBatches),
     SpreadTimerExpired(AttemptId, ScanId),
 }
@@ -41,7 +49,7 @@ enum Progress {
 struct Execution<'a> {
     shared: &'a Arc<Shared>,
     query_id: QueryId,
-    planned: Option<(Arc<QueryPlan>, Vec<Arc<Table>>, SchemaRef)>,
+    planned: Option<ExecutablePlan>,
     listings: HashMap<(AttemptId, ScanId), SplitBatches>,
     is_published: bool,
 }
@@ -50,7 +58,7 @@ impl Cluster {
     /// Queues the query, runs it with retries, and publishes its result. Dropping the future cancels it.
     ///
     /// `replan` is called again, and must then use the same tables, if a plan no longer fits on the workers.
-    pub async fn run_query<Planning: Future<Output = Result<PlannedQuery>> + Send>(
+    pub async fn run_query<Planning: Future<Output = Result<ExecutablePlan>> + Send>(
         &self,
         handle: &QueryHandle,
         replan: impl Fn(ClusterShape) -> Planning,
@@ -71,8 +79,9 @@ impl Cluster {
         let Completion { attempt_id, parts, node_metrics } =
             execution.execute_directives(directives, replan).await?;
 
-        let (plan, _, schema) = execution.planned.clone().expect("a completed query has a plan");
-        execution.set_plan_text(&plan, Some(&node_metrics));
+        let planned = execution.planned.as_ref().expect("a completed query has a plan");
+        let (plan, schema) = (planned.plan.clone(), planned.schema.clone());
+        execution.set_plan_text(Some(&node_metrics));
         let manifest = shared.store.publish(attempt_id, &handle.user_name, &result, schema, parts).await?;
         execution.is_published = true;
         Ok(QueryOutcome { manifest, plan, node_metrics })
@@ -81,7 +90,7 @@ impl Cluster {
 
 impl Execution<'_> {
     /// Follows the scheduler's directives until it ends the query.
-    async fn execute_directives<Planning: Future<Output = Result<PlannedQuery>> + Send>(
+    async fn execute_directives<Planning: Future<Output = Result<ExecutablePlan>> + Send>(
         &mut self,
         mut directives: mpsc::UnboundedReceiver<Directive>,
         replan: impl Fn(ClusterShape) -> Planning,
@@ -103,9 +112,9 @@ impl Execution<'_> {
     }
 
     fn list_splits(&mut self, attempt_id: AttemptId, scan: ScanId) -> BoxFuture<'static, Progress> {
-        let (plan, tables, _) = self.planned.as_ref().expect("a running query has a plan");
+        let planned = self.planned.as_ref().expect("a running query has a plan");
         let mut batches = self.listings.remove(&(attempt_id, scan)).unwrap_or_else(|| {
-            let splits = tables[scan as usize].list_splits(&plan.scans[scan as usize]);
+            let splits = (planned.list_splits)(scan);
             splits.ready_chunks(SPLIT_BATCH_LENGTH).boxed()
         });
         Box::pin(async move {
@@ -117,12 +126,9 @@ impl Execution<'_> {
     fn report_progress(&mut self, progress: Progress) -> Result<()> {
         match progress {
             Progress::Planned(planned) => {
-                let PlannedQuery { plan, tables, schema } = planned?;
-                let plan = Arc::new(plan);
-                self.planned = Some((plan.clone(), tables, schema));
-                self.shared
-                    .update_state(|state, now| state.scheduler.submit_plan(self.query_id, plan.clone(), now));
-                self.set_plan_text(&plan, None);
+                let plan = self.planned.insert(planned?).plan.clone();
+                self.shared.update_state(|state, now| state.scheduler.submit_plan(self.query_id, plan, now));
+                self.set_plan_text(None);
             }
             Progress::Listed(attempt_id, scan, batch, batches) => {
                 self.listings.insert((attempt_id, scan), batches);
@@ -137,8 +143,9 @@ impl Execution<'_> {
         Ok(())
     }
 
-    fn set_plan_text(&self, plan: &QueryPlan, metrics: Option<&[Vec<NodeMetrics>]>) {
-        let text = format_plan(plan, metrics).into();
+    fn set_plan_text(&self, metrics: Option<&[Vec<NodeMetrics>]>) {
+        let planned = self.planned.as_ref().expect("the query has a plan");
+        let text = (planned.format_plan)(&planned.plan, metrics).into();
         self.shared.update_state(|state, _| state.registry.set_plan_text(self.query_id, text));
     }
 }

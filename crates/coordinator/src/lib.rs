@@ -4,9 +4,8 @@ mod cluster;
 mod execution;
 mod registry;
 pub mod scheduler;
-pub mod session;
 
 pub use cluster::{Cluster, ClusterConfig};
-pub use execution::QueryOutcome;
-pub use registry::{QueryHandle, QueryInfo, QueryState};
+pub use execution::{ExecutablePlan, QueryOutcome};
+pub use registry::{MAX_ENDED_COUNT, QueryHandle, QueryInfo, QueryState};
 pub use scheduler::{QueryStatistics, QueueLimits, WorkerInfo, WorkerState};

@@ -13,7 +13,7 @@ use crate::Cluster;
 use crate::cluster::State;
 use crate::scheduler::QueryStatistics;
 
-pub(crate) const MAX_ENDED_COUNT: usize = 1000;
+pub const MAX_ENDED_COUNT: usize = 1000;
 /// Longer statements are listed truncated.
 const MAX_SQL_BYTES: usize = 64 << 10;
 
@@ -134,7 +134,7 @@ impl Cluster {
     }
 
     /// Lists a query that ended in another process.
-    pub(crate) fn restore_query(&self, info: QueryInfo) {
+    pub fn restore_query(&self, info: QueryInfo) {
         self.shared.update_state(|state, _| state.registry.add_ended(info));
     }
 

@@ -1,7 +1,8 @@
 //! The memory of one outbox or inbox: a guaranteed part that it always keeps, and whatever it can borrow.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::Mutex;
 use plimsoll_memory::{QueryMemory, Reservation, Usage};

@@ -37,13 +37,12 @@ mod staging;
 mod transport;
 mod wire;
 
-use plimsoll_protocol::execution::AttemptId;
-use plimsoll_protocol::plan::StageId;
-use serde::{Deserialize, Serialize};
-
 pub use endpoint::TransportMetrics;
 pub use inbox::{Frame, Inbox, get_inbox_minimum_bytes};
 pub use outbox::{Outbox, get_outbox_minimum_bytes};
+use plimsoll_protocol::execution::AttemptId;
+use plimsoll_protocol::plan::StageId;
+use serde::{Deserialize, Serialize};
 pub use staging::{compute_frame_bytes, estimate_staged_bytes};
 pub use transport::{Transport, TransportConfig};
 

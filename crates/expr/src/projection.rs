@@ -6,7 +6,6 @@
 //! that passes its own budget is an error.
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, new_empty_array};
-
 use arrow::datatypes::DataType;
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
 use plimsoll_protocol::expr::{Expr, Scalar};

@@ -1,7 +1,8 @@
 //! Reserved bytes, returned to the pool on drop.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::QueryMemory;
 

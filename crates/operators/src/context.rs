@@ -1,7 +1,8 @@
 //! The resources and statistics of one plan node.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use plimsoll_memory::{QueryMemory, Reservation, Revocable, Usage};

@@ -5,7 +5,8 @@
 //! Some rows of every key therefore reach their destination before any is kept back.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use plimsoll_page::{Partitioning, get_destination};

@@ -4,7 +4,8 @@
 //! only a write buffer in memory, so that the other partitions stay whole.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use arrow::datatypes::DataType;
 use parking_lot::Mutex;

@@ -1,6 +1,7 @@
 //! Operators that keep no rows, and literal rows.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::datatypes::DataType;
 use plimsoll_expr::{CompiledExpr, Projection, build_array};

@@ -27,16 +27,16 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
-use plimsoll_protocol::Result;
-use plimsoll_protocol::plan::QueryPlan;
-use plimsoll_scan::Table;
-use tokio::runtime::{Builder, Handle, Runtime};
-
 pub use error::convert_error;
 pub use explain::format_plan;
+use plimsoll_protocol::Result;
+use plimsoll_protocol::control::ClusterShape;
+use plimsoll_protocol::plan::QueryPlan;
+use plimsoll_scan::Table;
 pub use scalar::list_arguments;
 pub use sql::{MAX_SQL_BYTES, build_number, convert_to_flow, create_logical_plan, normalize_name, parse_sql};
 pub use table::ParquetTable;
+use tokio::runtime::{Builder, Handle, Runtime};
 
 /// Address space for recursion over the largest plan that the limits admit. Only touched pages take memory.
 const PLANNING_STACK_BYTES: usize = 256 << 20;
@@ -48,16 +48,6 @@ static PLANNING_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
     builder.thread_name("planning").thread_stack_size(PLANNING_STACK_BYTES);
     builder.build().expect("a runtime without drivers opens no resource")
 });
-
-/// The workers that a query may use.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ClusterShape {
-    pub worker_count: u32,
-    /// The compute threads of one worker.
-    pub thread_count: u32,
-    /// The buffer pool of one worker.
-    pub pool_bytes: u64,
-}
 
 #[derive(Clone, Debug)]
 pub struct PlannedQuery {

@@ -105,7 +105,7 @@ pub struct DiskCounters {
     /// The reads and writes that have completed, and their bytes.
     pub access_count: u64,
     pub byte_count: u64,
-    /// The accesses that took longer than [`crate::access::LONG_ACCESS_DURATION`].
+    /// The accesses that took longer than `LONG_ACCESS_DURATION`.
     pub long_access_count: u64,
 }
 
@@ -126,4 +126,14 @@ pub enum WorkerMessage {
     Recalled(AttemptId),
     Event(AttemptId, StageEvent),
     Metrics(AttemptId, AttemptMetrics),
+}
+
+/// The workers that a query may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClusterShape {
+    pub worker_count: u32,
+    /// The compute threads of one worker.
+    pub thread_count: u32,
+    /// The buffer pool of one worker.
+    pub pool_bytes: u64,
 }

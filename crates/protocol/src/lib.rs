@@ -2,7 +2,6 @@
 //!
 //! This crate does no I/O.
 
-pub mod access;
 pub mod control;
 pub mod error;
 pub mod execution;

@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::scan::{ScanColumn, ScanSpec, Split};
-use plimsoll_scan::{ScanOutcome, Scanner, SplitProgress, Storage, Table};
+use plimsoll_scan::{ScanOutcome, Scanner, SplitProgress, Table, TableStorage};
 
 const REPETITION_COUNT: usize = 5;
 const PLAN_REPETITION_COUNT: usize = 100;
@@ -106,7 +106,7 @@ fn main() -> Result<()> {
     let data_url = std::env::args().nth(1).expect("usage: measure_scans DATA_URL [NAME_PREFIX]");
     let prefix = std::env::args().nth(2).unwrap_or_default();
     let runtime = tokio::runtime::Runtime::new().expect("a runtime starts");
-    let storage = Storage::new(runtime.handle().clone(), || {});
+    let storage = TableStorage::new(runtime.handle().clone(), || {});
     println!("scan                       plan ms  read rows  output rows  ns/row  scratch MB  restarts");
     for (query, table_name, output, comparisons) in list_scans() {
         let name = format!("{query}/{table_name}");

@@ -5,14 +5,12 @@
 
 mod conjunct;
 mod read;
-mod storage;
 mod table;
+mod table_storage;
 mod thrift;
 mod types;
 mod varint;
 
 pub use read::{CACHE_INDEX_BYTES_PER_BLOCK, InputCache, ScanOutcome, Scanner, SplitProgress};
-pub use storage::{
-    Location, Storage, convert_storage_error, is_local, limit_file_request, normalize_url, split_bucket,
-};
 pub use table::{ColumnStatistics, ScanEstimate, Table, list_tables};
+pub use table_storage::TableStorage;

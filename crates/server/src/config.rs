@@ -4,9 +4,9 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
 use plimsoll_coordinator::QueueLimits;
-use plimsoll_coordinator::session::ServiceConfig;
 use plimsoll_link::LinkConfig;
 use plimsoll_protocol::{Result, bail};
+use plimsoll_session::ServiceConfig;
 
 const DEFAULT_SQL_PORT: u16 = 5433;
 

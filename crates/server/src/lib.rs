@@ -11,11 +11,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use plimsoll_coordinator::session::Service;
 use plimsoll_coordinator::{Cluster, ClusterConfig, WorkerState};
 use plimsoll_link::Link;
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_scan::Storage;
+use plimsoll_scan::TableStorage;
+use plimsoll_session::Service;
 use plimsoll_store::Store;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -53,7 +53,7 @@ impl Coordinator {
             bind_listener(config.get_address(Endpoint::Flight), "--flight-port")?;
 
         let Some(store_location) = &config.store else { bail!(InvalidArgument, "--store is required") };
-        let storage = Storage::new(Handle::current(), || ());
+        let storage = TableStorage::new(Handle::current(), || ());
         let store = Store::open(&storage, store_location).await?;
         store.probe().await?;
         let (address, link) = (config.get_address(Endpoint::Control), Link::new(&config.link)?);

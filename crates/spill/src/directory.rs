@@ -4,14 +4,15 @@ use std::fs::{DirBuilder, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use plimsoll_protocol::access::AccessTracker;
 use plimsoll_protocol::control::DiskCounters;
 use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_storage::access::AccessTracker;
 
 use crate::buffers::{BLOCK_BYTES, DiskBuffer, DiskBuffers};
 use crate::run_queue::measure_run_queue_delay;

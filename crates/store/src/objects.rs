@@ -13,13 +13,12 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
 use plimsoll_protocol::result::ResultTarget;
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_scan::{Location, Storage, normalize_url};
+use plimsoll_storage::{Location, Storage, normalize_url};
 use tokio::sync::Semaphore;
 
-use crate::Catalog;
-use crate::commit_content;
 use crate::document::{Document, FORMAT_VERSION};
 use crate::part_file::get_parts_root;
+use crate::{Catalog, commit_content};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// The bytes of verified parts that one process keeps between verification and delivery.

@@ -10,7 +10,7 @@ use object_store::{
 use plimsoll_protocol::execution::{AttemptId, QueryId};
 use plimsoll_protocol::result::ResultTarget;
 use plimsoll_protocol::{Error, Result, error};
-use plimsoll_scan::{Location, Storage, convert_storage_error, normalize_url, split_bucket};
+use plimsoll_storage::{Location, Storage, convert_storage_error, normalize_url, split_bucket};
 
 use crate::Store;
 use crate::conditional_upload::ConditionalUploadConnector;

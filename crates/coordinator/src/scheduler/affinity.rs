@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use plimsoll_page::mix;
 use plimsoll_protocol::execution::WorkerId;
 use plimsoll_protocol::scan::Split;
-use plimsoll_scan::is_local;
+use plimsoll_storage::is_local;
 
 /// The splits that a partition may get beyond an equal share. With fewer, more splits move with each change.
 const MAX_EXCESS_SPLIT_COUNT: usize = 2;

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use plimsoll_planner::ClusterShape;
-use plimsoll_protocol::control::{ConnectionId, LEASE_TICK_COUNT, Registration, WorkerStatus};
+use plimsoll_protocol::control::{ClusterShape, ConnectionId, LEASE_TICK_COUNT, Registration, WorkerStatus};
 use plimsoll_protocol::execution::{Peer, WorkerId};
 use serde::Serialize;
 

@@ -30,16 +30,16 @@ mod stages;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use plimsoll_planner::ClusterShape;
-use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, Registration, WorkerMessage};
+pub(crate) use admission::{WORKER_WAIT_TIMEOUT, build_no_worker_error};
+use membership::Membership;
+pub use membership::{WorkerInfo, WorkerState};
+use plimsoll_protocol::control::{
+    ClusterShape, ConnectionId, CoordinatorMessage, Registration, WorkerMessage,
+};
 use plimsoll_protocol::execution::{AttemptId, QueryId};
 use plimsoll_protocol::plan::ScanId;
 use plimsoll_protocol::result::ResultSpec;
 use plimsoll_protocol::{Result, error};
-
-pub(crate) use admission::{WORKER_WAIT_TIMEOUT, build_no_worker_error};
-use membership::Membership;
-pub use membership::{WorkerInfo, WorkerState};
 use query::Query;
 pub use query::{Completion, QueryStatistics};
 use queue::FairQueue;

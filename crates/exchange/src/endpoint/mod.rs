@@ -17,15 +17,15 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use plimsoll_protocol::execution::{Peer, QueryClass, WorkerId};
 use plimsoll_protocol::{Error, Result, bail, error};
+pub(crate) use receiving::InboxPoll;
+use receiving::{InboxState, IssuedGrant, Request};
+use sending::{OutboxState, ReceivedGrant};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::ExchangeId;
 use crate::allowance::Lease;
 use crate::wire::{Message, Outgoing};
-pub(crate) use receiving::InboxPoll;
-use receiving::{InboxState, IssuedGrant, Request};
-use sending::{OutboxState, ReceivedGrant};
 
 pub(crate) const MAX_FRAME_BYTES: usize = 512 << 10;
 /// The ticks that a peer may stay silent while it owes a reply.

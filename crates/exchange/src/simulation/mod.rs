@@ -17,7 +17,6 @@ use std::sync::Arc;
 
 use plimsoll_protocol::execution::{Priority, QueryClass};
 use plimsoll_spill::{DiskBuffers, SpillConfig, SpillDirectory};
-
 use query::{MAX_EXCHANGE_COUNT, Query, compute_minimum_bytes};
 use world::World;
 

@@ -18,7 +18,6 @@ macro_rules! install_bounded_heap {
     () => {
         const _: () = {
             use ::std::ffi::{c_int, c_void};
-
             use $crate::c_interface::{self, MALLOC_ALIGNMENT};
 
             #[global_allocator]

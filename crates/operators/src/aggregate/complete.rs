@@ -9,7 +9,8 @@
 //! then goes straight to the pages, so that each row meets only one partition's table, in cache.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, new_null_array};
 use arrow::datatypes::{DataType, Decimal128Type};

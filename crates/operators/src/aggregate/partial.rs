@@ -6,7 +6,8 @@
 //! Integer keys in small ranges get a [direct](super::direct) table instead.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::datatypes::DataType;
 use parking_lot::Mutex;

@@ -4,7 +4,8 @@
 //! out only once no probe holds it, which is also when its match flags are complete.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::BooleanArray;
 use arrow::buffer::BooleanBuffer;

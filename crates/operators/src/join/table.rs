@@ -6,7 +6,8 @@
 //! and the directory costs 1.3 to 2.7 bytes a row.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::Int8Array;
 use plimsoll_memory::get_allocation_bytes;

@@ -14,7 +14,8 @@ mod range;
 mod run;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::datatypes::DataType;
 use parking_lot::Mutex;

@@ -1,7 +1,8 @@
 //! Runs operators on several threads, as a worker does, under a chosen shortage of memory.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use plimsoll_memory::{MemoryPool, QueryMemory, Usage};

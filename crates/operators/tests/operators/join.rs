@@ -1,7 +1,8 @@
 //! Every join type against a reference that tests each pair of rows with equal keys.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::datatypes::DataType;
 use plimsoll_operators::join::{HashJoin, TablePhase, list_final_sources};

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use arrow::datatypes::{Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, DataFusionError};
-
 use datafusion::logical_expr::{self as logical, ExprSchemable, SortExpr};
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::plan::SortKey;

@@ -1,7 +1,6 @@
 //! Window functions, and the clauses that are expressed with `row_number`.
 
 use arrow::datatypes::DataType;
-
 use datafusion::logical_expr::expr::{NullTreatment, WindowFunctionParams};
 use datafusion::logical_expr::{self as logical, DistinctOn, WindowFunctionDefinition};
 use plimsoll_expr::get_exact_digits;

@@ -5,7 +5,6 @@ use plimsoll_protocol::plan::{Aggregate, AggregateSpec, NodeKind};
 use super::Distributor;
 use super::fragment::Fragment;
 use crate::cost::Size;
-
 use crate::relation::{ColumnId, ColumnSet};
 
 impl Distributor<'_> {

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Result as DataFusionResult, ScalarValue, internal_err};
-
+use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
     ColumnarValue, Expr as LogicalExpr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
     Signature, TypeSignature, Volatility,
@@ -19,7 +19,6 @@ use super::lower::convert_argument;
 use super::resolve::{build_timestamp_literal, get_time_zone};
 use super::series::SeriesArgument;
 use super::wrap_error;
-use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 
 /// Carries the offsets of a RANGE frame, in order, through DataFusion. It is never evaluated.
 pub const RANGE_OFFSETS: &str = "range offsets";

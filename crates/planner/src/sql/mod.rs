@@ -16,13 +16,11 @@ use std::sync::Arc;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::{DFParserBuilder, Statement};
-
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
-use plimsoll_protocol::{Result, bail};
-
 pub use limits::{MAX_NESTING, MAX_SQL_BYTES};
 pub use outputs::restore_output_names;
+use plimsoll_protocol::{Result, bail};
 pub use syntax::{build_number, convert_to_flow, normalize_name};
 
 use crate::scalar::SqlDialect;

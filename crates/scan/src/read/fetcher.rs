@@ -11,13 +11,11 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::{GetOptions, GetResultPayload};
 use parking_lot::Mutex;
-use plimsoll_protocol::access::{Access, AccessTracker};
 use plimsoll_protocol::{ErrorKind, Result, bail};
+use plimsoll_storage::access::{Access, AccessTracker};
+use plimsoll_storage::{Location, convert_read_error};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
-
-use crate::Location;
-use crate::storage::convert_read_error;
 
 /// The limit is halved after a period whose mean latency exceeds this, and otherwise grows by a quarter.
 const MAX_MEAN_LATENCY: Duration = Duration::from_secs(2);
@@ -179,9 +177,9 @@ mod tests {
     use std::io::{BufRead, BufReader, Write};
 
     use object_store::RetryConfig;
+    use plimsoll_storage::bind_mock_bucket;
 
     use super::*;
-    use crate::storage::tests::bind_mock_bucket;
 
     const CONTENT: &str = "0123456789";
 

@@ -8,13 +8,13 @@ use std::os::unix::fs::FileExt;
 use object_store::{GetOptions, GetResultPayload};
 use plimsoll_protocol::scan::RowGroup;
 use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_storage::{convert_read_error, is_local};
 use rustix::fs::{FsWord, fstatfs};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 use super::prefetch::Prefetcher;
 use super::scratch::Scratch;
-use crate::Storage;
-use crate::storage::{convert_read_error, is_local};
+use crate::TableStorage;
 
 /// The file system type of tmpfs, which refuses `RWF_NOWAIT` although its files are in memory.
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
@@ -27,7 +27,7 @@ pub enum Input<'a> {
 }
 
 pub struct LocalFile<'a> {
-    storage: &'a Storage,
+    storage: &'a TableStorage,
     /// `None` only while it is being dropped.
     file: Option<File>,
     metadata: object_store::ObjectMeta,
@@ -36,7 +36,7 @@ pub struct LocalFile<'a> {
 }
 
 impl<'a> Input<'a> {
-    pub fn open(storage: &'a Storage, row_group: &'a RowGroup, scratch: &'a Scratch) -> Result<Self> {
+    pub fn open(storage: &'a TableStorage, row_group: &'a RowGroup, scratch: &'a Scratch) -> Result<Self> {
         if row_group.list_chunks().next().is_none() {
             return Ok(Self::Unused);
         }

@@ -37,6 +37,7 @@ use arrow::datatypes::DataType;
 use plimsoll_page::{Batch, MAX_BATCH_BYTES};
 use plimsoll_protocol::scan::{Codec, ColumnChunk, RowGroup, ScanSpec, Split};
 use plimsoll_protocol::{ErrorKind, Result};
+use plimsoll_storage::{is_local, name_file};
 
 pub use self::cache::{CACHE_INDEX_BYTES_PER_BLOCK, InputCache};
 pub(crate) use self::fetcher::{Fetcher, fetch_range};
@@ -46,9 +47,8 @@ use self::prefetch::compute_prefetch_bytes;
 use self::row_group::{RowGroupReader, compute_batch_scratch_bytes};
 use self::scratch::Scratch;
 use self::values::Values;
-use crate::Storage;
+use crate::TableStorage;
 use crate::conjunct::Conjunct;
-use crate::storage::{is_local, name_file};
 
 /// How many copies of a row larger than a batch the scan's consumers may hold in its scratch.
 const OVERSIZE_ROW_COPIES: usize = 6;
@@ -79,13 +79,13 @@ pub struct Scanner {
     types: Vec<DataType>,
     conjuncts: Vec<Conjunct>,
     distinct_output: Vec<usize>,
-    storage: Storage,
+    storage: TableStorage,
     /// The most by which an estimate has fallen short. The splits of a table tend to be alike.
     shortfall_bytes: AtomicUsize,
 }
 
 impl Scanner {
-    pub fn new(spec: &ScanSpec, storage: Storage) -> Result<Self> {
+    pub fn new(spec: &ScanSpec, storage: TableStorage) -> Result<Self> {
         let mut distinct_output = spec.output.clone();
         distinct_output.sort_unstable();
         distinct_output.dedup();

@@ -11,11 +11,12 @@ use std::ops::Range;
 use futures::FutureExt;
 use plimsoll_protocol::scan::RowGroup;
 use plimsoll_protocol::{Result, bail, error};
+use plimsoll_storage::Location;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::cache::BlockKey;
 use super::scratch::{Charge, Scratch};
-use crate::{InputCache, Location, Storage};
+use crate::{InputCache, TableStorage};
 
 const MAX_BLOCK_BYTES: u64 = 1 << 20;
 const MIN_BLOCK_BYTES: u64 = 64 << 10;
@@ -30,7 +31,7 @@ const MIN_CACHED_TOTAL_BYTES: u64 = 16 << 20;
 const MIN_CACHED_STREAM_COUNT: usize = 8;
 
 pub struct Prefetcher<'a> {
-    storage: &'a Storage,
+    storage: &'a TableStorage,
     location: Location,
     row_group: &'a RowGroup,
     streams: Vec<RefCell<Stream>>,
@@ -52,7 +53,7 @@ enum Block {
 }
 
 /// Returns the scratch that a [`Prefetcher`] of `row_group` holds.
-pub fn compute_prefetch_bytes(row_group: &RowGroup, storage: &Storage) -> usize {
+pub fn compute_prefetch_bytes(row_group: &RowGroup, storage: &TableStorage) -> usize {
     let get_bytes = |stream: &Stream| {
         let request_bytes = CONNECTION_BYTES + stream.block_bytes.min(MAX_RESPONSE_BUFFER_BYTES);
         (stream.block_bytes + request_bytes) as usize * stream.block_count
@@ -60,7 +61,7 @@ pub fn compute_prefetch_bytes(row_group: &RowGroup, storage: &Storage) -> usize 
     plan_streams(row_group, storage).iter().map(get_bytes).sum()
 }
 
-fn plan_streams(row_group: &RowGroup, storage: &Storage) -> Vec<Stream> {
+fn plan_streams(row_group: &RowGroup, storage: &TableStorage) -> Vec<Stream> {
     let mut ranges: Vec<_> = row_group.list_chunks().map(|chunk| chunk.byte_range.clone()).collect();
     ranges.sort_by_key(|range| range.start);
     ranges.dedup_by(|next, merged| {
@@ -96,7 +97,7 @@ fn plan_streams(row_group: &RowGroup, storage: &Storage) -> Vec<Stream> {
 
 impl<'a> Prefetcher<'a> {
     pub fn start(
-        storage: &'a Storage,
+        storage: &'a TableStorage,
         location: Location,
         row_group: &'a RowGroup,
         scratch: &'a Scratch,
@@ -226,7 +227,7 @@ mod tests {
     /// One object of several column chunks, and a cache.
     struct Fixture {
         runtime: tokio::runtime::Runtime,
-        storage: Storage,
+        storage: TableStorage,
         store: Arc<dyn ObjectStore>,
         path: tempfile::TempDir,
         directory: Arc<SpillDirectory>,
@@ -245,7 +246,7 @@ mod tests {
             };
             let directory = SpillDirectory::open(config).unwrap();
             let cache = InputCache::new(&directory, quota_bytes, max_block_count);
-            let storage = Storage::new(runtime.handle().clone(), || ()).with_input_cache(Some(cache));
+            let storage = TableStorage::new(runtime.handle().clone(), || ()).with_input_cache(Some(cache));
             Self { runtime, storage, store: Arc::new(InMemory::new()), path, directory }
         }
 
@@ -289,7 +290,7 @@ mod tests {
     #[test]
     fn a_chunk_within_an_equal_share_is_one_request() {
         let runtime = tokio::runtime::Runtime::new().unwrap();
-        let storage = Storage::new(runtime.handle().clone(), || ());
+        let storage = TableStorage::new(runtime.handle().clone(), || ());
         let count_requests = |chunk_count| {
             let streams = plan_streams(&create_row_group("", 0..chunk_count), &storage);
             streams.iter().map(|stream| CHUNK_BYTES.div_ceil(stream.block_bytes)).sum::<u64>()

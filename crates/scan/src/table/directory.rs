@@ -10,13 +10,15 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::{ObjectMeta, ObjectStoreExt};
 use plimsoll_protocol::{Result, bail, error};
+use plimsoll_storage::{
+    Location, convert_storage_error, is_local, limit_file_request, limit_request, name_file, normalize_url,
+};
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::footer::MAGIC;
 use super::summary::Footer;
-use crate::storage::{is_local, limit_file_request, limit_request, name_file, normalize_url};
-use crate::{Location, Storage, convert_storage_error};
+use crate::TableStorage;
 
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 const CONCURRENT_LISTINGS: usize = 32;
@@ -54,7 +56,7 @@ pub struct File {
 }
 
 impl File {
-    pub async fn load_footer(self, storage: Storage) -> Result<(Self, Arc<Footer>)> {
+    pub async fn load_footer(self, storage: TableStorage) -> Result<(Self, Arc<Footer>)> {
         let cache = storage.footers.get_or_init(Arc::default).clone();
         if let Some(footer) = cache.get_footer(&self.url, &self.version) {
             return Ok((self, footer));
@@ -77,7 +79,7 @@ fn run_in_parallel<T: Send + 'static>(
 }
 
 impl Directory {
-    pub fn create_root(storage: &Storage, url: &str) -> Result<Self> {
+    pub fn create_root(storage: &TableStorage, url: &str) -> Result<Self> {
         let url = normalize_url(url)?;
         let location = storage.resolve_url(&url)?;
         Ok(Self { url, location, partition: Vec::new(), listing: OnceCell::new() })
@@ -100,7 +102,7 @@ impl Directory {
     }
 
     /// Opens a directory, or the parent of a single file as a directory of that file alone.
-    pub async fn open_root(storage: &Storage, url: &str) -> Result<Arc<Self>> {
+    pub async fn open_root(storage: &TableStorage, url: &str) -> Result<Arc<Self>> {
         let root = Self::create_root(storage, url)?;
         // A bucket may have both an object and a prefix of this name, and answers the two requests in parallel.
         if is_local(&root.url) && !root.get_listing().await?.is_empty() {
@@ -279,7 +281,7 @@ fn parse_partition(name: &str) -> Result<Option<(String, Option<String>)>> {
 }
 
 /// Returns the name and URL of each subdirectory and top-level Parquet file of `url`, sorted by name.
-pub async fn list_tables(storage: &Storage, url: &str) -> Result<Vec<(String, String)>> {
+pub async fn list_tables(storage: &TableStorage, url: &str) -> Result<Vec<(String, String)>> {
     let root = Directory::open_root(storage, url).await?;
     let listing = root.get_listing().await?;
     let name_directory =

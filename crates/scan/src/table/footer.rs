@@ -6,10 +6,10 @@ use std::sync::Arc;
 use parquet::file::metadata::{ParquetMetaDataOptions, ParquetMetaDataReader};
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Result, bail, error};
+use plimsoll_storage::Location;
 use tokio::sync::Semaphore;
 
 use super::summary::{ChunkSummary, FileColumn, Footer, RowGroupSummary, summarize_file};
-use crate::Location;
 use crate::read::fetch_range;
 use crate::thrift::walk_struct;
 

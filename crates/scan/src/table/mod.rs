@@ -30,7 +30,7 @@ use self::splits::{SplitSizer, group_into_splits};
 pub use self::statistics::ColumnStatistics;
 use self::statistics::{SampledChunk, combine_chunks};
 use self::summary::Footer;
-use crate::Storage;
+use crate::TableStorage;
 
 /// The most directories of one level, and the most files, in a sample.
 const SAMPLED_DIRECTORY_COUNT: usize = 32;
@@ -49,7 +49,7 @@ pub struct ScanEstimate {
 }
 
 pub struct Table {
-    storage: Storage,
+    storage: TableStorage,
     root: Arc<Directory>,
     schema: SchemaRef,
     /// The columns whose types were declared, and not inferred.
@@ -74,18 +74,22 @@ impl std::fmt::Debug for Table {
 
 impl Table {
     /// Opens a directory or a single file, and infers its columns.
-    pub async fn open(storage: &Storage, url: &str) -> Result<Arc<Self>> {
+    pub async fn open(storage: &TableStorage, url: &str) -> Result<Arc<Self>> {
         Self::open_with_columns(storage, url, &[]).await
     }
 
     /// Like [`Self::open`], but with declared `columns`. If all are partition columns, the rest are inferred.
-    pub async fn open_with_columns(storage: &Storage, url: &str, columns: &[Field]) -> Result<Arc<Self>> {
+    pub async fn open_with_columns(
+        storage: &TableStorage,
+        url: &str,
+        columns: &[Field],
+    ) -> Result<Arc<Self>> {
         Self::open_directory(storage, Directory::open_root(storage, url).await?, columns).await
     }
 
     /// Like [`Self::open`], but fails unless the directory has exactly the files of `file_sizes`.
     pub async fn open_with_files(
-        storage: &Storage,
+        storage: &TableStorage,
         url: &str,
         table_name: &str,
         file_sizes: &BTreeMap<String, u64>,
@@ -102,7 +106,11 @@ impl Table {
         Self::open_directory(storage, Arc::new(root), &[]).await
     }
 
-    async fn open_directory(storage: &Storage, root: Arc<Directory>, columns: &[Field]) -> Result<Arc<Self>> {
+    async fn open_directory(
+        storage: &TableStorage,
+        root: Arc<Directory>,
+        columns: &[Field],
+    ) -> Result<Arc<Self>> {
         let select_all: DirectoryFilter = Arc::new(|_| Ok(true));
         let sample = sample_footers(storage, &root, &select_all).await?;
         if columns.is_empty() && sample.is_empty() {
@@ -176,7 +184,7 @@ impl Table {
 }
 
 async fn sample_footers(
-    storage: &Storage,
+    storage: &TableStorage,
     root: &Arc<Directory>,
     filter: &DirectoryFilter,
 ) -> Result<Vec<SampledFile>> {

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::scan::{ColumnChunk, ColumnFormat, ColumnSource, RowGroup, ScanColumn, ScanSpec};
+use plimsoll_storage::name_file;
 
 use super::directory::{Directory, File};
 use super::prune::{Domain, Pruner, ValueSet};
@@ -15,7 +17,6 @@ use super::schema::{find_column, get_partition_value};
 use super::splits::divide_row_group;
 use super::summary::{ChunkSummary, Footer, RowGroupSummary};
 use crate::conjunct::Conjunct;
-use crate::storage::name_file;
 use crate::types::get_engine_type;
 
 pub struct Selector {

@@ -4,8 +4,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::scan::{RowGroup, Split};
-
-use crate::storage::is_local;
+use plimsoll_storage::is_local;
 
 /// Early splits are smaller, so that a small table still spreads over workers.
 const MIN_SPLIT_ROWS: u64 = 50_000;

@@ -1,5 +1,6 @@
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::{AsArray, Int64Array, RecordBatch, StringArray};
 use arrow::datatypes::TimestampMicrosecondType;
@@ -14,7 +15,7 @@ use parquet::schema::parser::parse_message_type;
 use parquet::schema::types::SchemaDescriptor;
 use plimsoll_page::{Batch, MAX_BATCH_ROWS};
 use plimsoll_protocol::{ErrorKind, Result};
-use plimsoll_scan::{ScanOutcome, Scanner, SplitProgress, Storage};
+use plimsoll_scan::{ScanOutcome, Scanner, SplitProgress, TableStorage};
 use rand::prelude::*;
 
 use crate::fixture::{Fixture, assert_batches_equal, encode_file, select_all};
@@ -183,7 +184,8 @@ fn reads_snappy_copies_from_beyond_the_usual_window() {
 fn reading_a_file_in_tmpfs_announces_no_wait() {
     static WAIT_COUNT: AtomicUsize = AtomicUsize::new(0);
     let mut fixture = Fixture::create_in(tempfile::tempdir_in("/dev/shm").unwrap());
-    fixture.storage = Storage::new(fixture.runtime.handle().clone(), || _ = WAIT_COUNT.fetch_add(1, Relaxed));
+    fixture.storage =
+        TableStorage::new(fixture.runtime.handle().clone(), || _ = WAIT_COUNT.fetch_add(1, Relaxed));
     fixture.write_columns("file", &[("id", Arc::new(Int64Array::from_iter_values(0..100_000)))]);
     assert_eq!(fixture.scan_all().unwrap().row_count, 100_000);
     assert_eq!(WAIT_COUNT.load(Relaxed), 0);

@@ -12,12 +12,12 @@ use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::scan::{ScanColumn, ScanSpec, Split};
-use plimsoll_scan::{ScanOutcome, Scanner, SplitProgress, Storage, Table};
+use plimsoll_scan::{ScanOutcome, Scanner, SplitProgress, Table, TableStorage};
 
 pub struct Fixture {
     directory: tempfile::TempDir,
     pub runtime: tokio::runtime::Runtime,
-    pub storage: Storage,
+    pub storage: TableStorage,
 }
 
 impl Fixture {
@@ -28,7 +28,7 @@ impl Fixture {
     pub fn create_in(directory: tempfile::TempDir) -> Self {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let storage = Storage::new(runtime.handle().clone(), || {});
+        let storage = TableStorage::new(runtime.handle().clone(), || {});
         Self { directory, runtime, storage }
     }
 

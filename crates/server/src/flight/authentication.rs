@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 
 use parking_lot::Mutex;
-use plimsoll_coordinator::session::{Identity, Session, Settings};
 use plimsoll_protocol::{Result, bail, error};
+use plimsoll_session::{Identity, Session, Settings};
 use tonic::metadata::MetadataMap;
 
 use super::FlightServer;
@@ -64,5 +64,4 @@ impl FlightServer {
     }
 }
 
-pub type RequestSession =
-    (Session, tokio::sync::mpsc::UnboundedReceiver<plimsoll_coordinator::session::Notice>);
+pub type RequestSession = (Session, tokio::sync::mpsc::UnboundedReceiver<plimsoll_session::Notice>);

@@ -11,8 +11,8 @@ use arrow_flight::{FlightData, IpcMessage, SchemaAsIpc};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use plimsoll_coordinator::session::{RowStream, encode_batches};
 use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_session::{RowStream, encode_batches};
 
 /// Replaces the view types, which many Arrow libraries cannot read yet.
 pub fn convert_schema(schema: &Schema) -> SchemaRef {

@@ -5,8 +5,8 @@ use arrow::datatypes::{DataType, Field, Schema};
 use arrow_flight::error::FlightError;
 use arrow_flight::sql::metadata::SqlInfoDataBuilder;
 use arrow_flight::sql::{Command, SqlInfo};
-use plimsoll_coordinator::session::{CATALOG_NAME, RelationInfo, Session, USER_SCHEMA};
 use plimsoll_protocol::{Result, bail, error};
+use plimsoll_session::{CATALOG_NAME, RelationInfo, Session, USER_SCHEMA};
 use plimsoll_store::Definition;
 
 use super::encoding::convert_schema;

@@ -13,8 +13,8 @@ mod statements;
 use std::sync::Arc;
 
 use arrow_flight::flight_service_server::FlightServiceServer;
-use plimsoll_coordinator::session::Service;
 use plimsoll_protocol::{Error, ErrorKind, Result, error};
+use plimsoll_session::Service;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tonic::transport::server::TcpIncoming;

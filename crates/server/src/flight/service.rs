@@ -12,8 +12,8 @@ use arrow_flight::{
 };
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use plimsoll_coordinator::session::{RowStream, Session};
 use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_session::{RowStream, Session};
 use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 

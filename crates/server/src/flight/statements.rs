@@ -8,12 +8,12 @@ use arrow_flight::sql::{ProstMessageExt, TicketStatementQuery};
 use arrow_flight::{FlightData, FlightEndpoint, FlightInfo, Ticket};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use plimsoll_coordinator::session::{
-    Command, Interrupt, Notice, Response, RowStream, Session, Statement, parse_statements, run_with_observer,
-};
 use plimsoll_pgformat::{Parameter, Type};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
+use plimsoll_session::{
+    Command, Interrupt, Notice, Response, RowStream, Session, Statement, parse_statements, run_with_observer,
+};
 use prost::Message;
 use tokio_util::sync::CancellationToken;
 

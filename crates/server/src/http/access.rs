@@ -8,7 +8,7 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use plimsoll_coordinator::session::Service;
+use plimsoll_session::Service;
 
 use crate::credentials::Credentials;
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use plimsoll_coordinator::session::Identity;
 use plimsoll_coordinator::{QueryInfo, QueryState, QueryStatistics};
 use plimsoll_protocol::Error;
+use plimsoll_session::Identity;
 use serde::Serialize;
 
 use super::HttpServer;

@@ -8,12 +8,12 @@ use futures::FutureExt;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{self, EmptyQueryResponse, ReadyForQuery};
 use pgwire::messages::startup::ParameterStatus;
-use plimsoll_coordinator::session::{
+use plimsoll_pgformat::Parameter;
+use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
+use plimsoll_session::{
     Identity, Interrupt, Notice, Response, Session, Settings, Statement, TransactionStatus, parse_statements,
     run_with_observer,
 };
-use plimsoll_pgformat::Parameter;
-use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use tokio::sync::mpsc;
 
 use super::delivery::Description;

@@ -5,11 +5,11 @@ use futures::TryStreamExt;
 use pgwire::messages::copy::{CopyDone, CopyOutResponse};
 use pgwire::messages::data::{FieldDescription, NoData, RowDescription};
 use pgwire::messages::response::CommandComplete;
-use plimsoll_coordinator::session::{Interrupt, RowStream};
 use plimsoll_pgformat::{
     RowEncoder, RowFormat, ValueFormat, get_postgres_type, get_type_modifier, get_type_size,
 };
 use plimsoll_protocol::{Result, bail};
+use plimsoll_session::{Interrupt, RowStream};
 
 use super::connection::Connection;
 

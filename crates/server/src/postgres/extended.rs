@@ -8,9 +8,9 @@ use pgwire::messages::extendedquery::{
     Bind, BindComplete, CloseComplete, Parse, ParseComplete, TARGET_TYPE_BYTE_PORTAL,
     TARGET_TYPE_BYTE_STATEMENT,
 };
-use plimsoll_coordinator::session::{Statement, parse_statements};
 use plimsoll_pgformat::{Parameter, Type, ValueFormat};
 use plimsoll_protocol::{Result, bail, error};
+use plimsoll_session::{Statement, parse_statements};
 
 use super::connection::Connection;
 use super::delivery::{Description, expand_formats};

@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use plimsoll_coordinator::session::{Interrupt, Service};
 use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_session::{Interrupt, Service};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;

@@ -7,11 +7,11 @@ use arrow::datatypes::SchemaRef;
 use futures::TryStreamExt;
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::EmptyQueryResponse;
-use plimsoll_coordinator::session::{
-    Command, ConnectionCommand, Interrupt, Response, RowStream, Statement, TransactionStatus,
-};
 use plimsoll_pgformat::{Parameter, Type, get_postgres_type};
 use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_session::{
+    Command, ConnectionCommand, Interrupt, Response, RowStream, Statement, TransactionStatus,
+};
 
 use super::connection::Connection;
 use super::delivery::Description;

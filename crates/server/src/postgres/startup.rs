@@ -15,8 +15,8 @@ use pgwire::messages::startup::{
     SecretKey, Startup,
 };
 use pgwire::tokio::server::negotiate_tls;
-use plimsoll_coordinator::session::{Identity, SCRAM_ITERATION_COUNT, Service, Settings};
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
+use plimsoll_session::{Identity, SCRAM_ITERATION_COUNT, Service, Settings};
 use plimsoll_store::Role;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;

@@ -16,7 +16,7 @@ use plimsoll_page::Batch;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::{AttemptId, Priority, QueryClass, QueryId};
 use plimsoll_protocol::result::{ResultPart, ResultSpec, ResultTarget};
-use plimsoll_scan::Storage;
+use plimsoll_storage::Storage;
 use plimsoll_store::{Manifest, ResultWriter, Store};
 
 const TYPES: [DataType; 2] = [DataType::Int64, DataType::Utf8View];

@@ -10,14 +10,13 @@ mod worker;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+pub use config::WorkerConfig;
 use plimsoll_memory::{BoundedHeap, CapBudget};
 use plimsoll_protocol::control::TICK_INTERVAL;
 use plimsoll_protocol::{Result, error};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, MissedTickBehavior};
-
-pub use config::WorkerConfig;
 use worker::Worker;
 
 /// The runtime has one networking thread for this many compute threads.

@@ -13,7 +13,7 @@ use plimsoll_memory::{CapBudget, DISK_BUFFER_BYTES, MemoryPool};
 use plimsoll_protocol::control::{ConnectionId, Registration, WorkerStatus};
 use plimsoll_protocol::execution::{AttemptId, Peer, WorkerId};
 use plimsoll_protocol::{Result, bail};
-use plimsoll_scan::{CACHE_INDEX_BYTES_PER_BLOCK, InputCache, Storage};
+use plimsoll_scan::{CACHE_INDEX_BYTES_PER_BLOCK, InputCache, TableStorage};
 use plimsoll_spill::{DiskBuffers, SpillDirectory};
 use plimsoll_store::Store;
 use tokio::runtime::Handle;
@@ -93,7 +93,7 @@ impl Worker {
     /// Starts the executor on the store at `url`, or checks that it already uses that store.
     pub async fn attach_store(&self, url: &str) -> Result<()> {
         let create_executor = async || {
-            let storage = Storage::new(Handle::current(), crate::release_cpu)
+            let storage = TableStorage::new(Handle::current(), crate::release_cpu)
                 .fit_to_scratch(self.budget.scratch_bytes)
                 .with_input_cache(self.create_input_cache());
             let store = Store::open(&storage, url).await?;
@@ -157,7 +157,7 @@ impl Worker {
             is_draining: self.draining.is_cancelled(),
             is_disk_stalled: self.spill_directory.get_stall_duration() > DISK_STALL_TIMEOUT
                 || self.cache_directory.get_stall_duration() > DISK_STALL_TIMEOUT
-                || self.executor.get().is_some_and(|(store, _)| store.get_storage().is_stalled()),
+                || self.executor.get().is_some_and(|(_, executor)| executor.is_storage_stalled()),
             spill_disk: self.spill_directory.get_counters(),
         }
     }

@@ -13,7 +13,8 @@ mod stage;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,7 +27,7 @@ use plimsoll_protocol::execution::{AttemptMetrics, AttemptSpec, StageCommand, St
 use plimsoll_protocol::plan::{Node, NodeKind, Output, StageId};
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::{Error, Result};
-use plimsoll_scan::Storage;
+use plimsoll_scan::TableStorage;
 use plimsoll_spill::{SpillDirectory, SpillSpace};
 use plimsoll_store::Store;
 use tokio::sync::SetOnce;
@@ -47,7 +48,7 @@ pub struct ExecutorConfig {
     pub spill_directory: Arc<SpillDirectory>,
     /// Without one, plans must have no exchanges.
     pub transport: Option<Arc<Transport>>,
-    pub storage: Storage,
+    pub storage: TableStorage,
     pub store: Store,
 }
 
@@ -67,6 +68,10 @@ impl Executor {
             _revoker: AbortOnDropHandle::new(tokio::spawn(serve_revocations(config.pool.clone()))),
             config: Arc::new(config),
         }
+    }
+
+    pub fn is_storage_stalled(&self) -> bool {
+        self.config.storage.is_stalled()
     }
 
     /// `memory` must hold the plan's minimum reservation, unused.

@@ -1,7 +1,8 @@
 //! The operators that end a stage.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use plimsoll_exchange::Outbox;
 use plimsoll_operators::hot_keys::HotKeyRouter;

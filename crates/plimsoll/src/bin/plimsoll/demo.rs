@@ -14,7 +14,7 @@ use crate::sql::client::{Client, parse_size};
 use crate::sql::connection::ConnectionConfig;
 use crate::sql::output::{Format, create_writer};
 
-const MAIN_JOB: &str = include_str!("../../../../../workload/route_day.sql");
+const MAIN_JOB: &str = include_str!("../../../../../tools/bench/workload/route_day.sql");
 const CLUSTER_OPTIONS: [&str; 5] =
     ["--workers=2", "--threads=2", "--memory-cap=200MB", "--port=0", "--log-level=error"];
 const SHOWN_ROW_COUNT: usize = 10;

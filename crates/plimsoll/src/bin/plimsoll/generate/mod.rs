@@ -12,7 +12,7 @@ use object_store::buffered::BufWriter;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
-use plimsoll_scan::{Location, Storage};
+use plimsoll_storage::{Location, Storage};
 use tokio::runtime::Handle;
 use tokio_util::io::SyncIoBridge;
 

@@ -1,0 +1,65 @@
+//! Storage, with the prefetching and the caches that reading tables needs.
+
+use std::ops::Deref;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use plimsoll_storage::Storage;
+use tokio::runtime::Handle;
+
+use crate::InputCache;
+use crate::read::Fetcher;
+use crate::table::FooterCache;
+
+/// An access that outlasts this counts as stalled, and so does a scan of a bucket that delivers nothing for
+/// this long. It is below the time in which a bucket's request fails.
+const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+
+#[derive(Clone)]
+pub struct TableStorage {
+    storage: Storage,
+    pub(crate) fetcher: Arc<Fetcher>,
+    /// The bytes that one scan requests ahead of its decoders.
+    pub(crate) prefetch_bytes: usize,
+    pub(crate) input_cache: Option<Arc<InputCache>>,
+    /// Only a coordinator creates it.
+    pub(crate) footers: Arc<OnceLock<Arc<FooterCache>>>,
+}
+
+impl TableStorage {
+    /// Takes the arguments of [`Storage::new`].
+    pub fn new(runtime: Handle, before_io: fn()) -> Self {
+        Self {
+            storage: Storage::new(runtime, before_io),
+            fetcher: Arc::default(),
+            prefetch_bytes: 4 << 20,
+            input_cache: None,
+            footers: Arc::default(),
+        }
+    }
+
+    /// Sizes prefetching for a worker's scratch, and keeps few idle connections, since each retains a buffer.
+    pub fn fit_to_scratch(self, scratch_bytes: usize) -> Self {
+        let prefetch_bytes = (scratch_bytes / 4).clamp(2 << 20, 64 << 20);
+        let storage = self.storage.with_idle_connection_limit(2 * (prefetch_bytes >> 20));
+        Self { storage, prefetch_bytes, ..self }
+    }
+
+    pub fn with_input_cache(self, input_cache: Option<InputCache>) -> Self {
+        Self { input_cache: input_cache.map(Arc::new), ..self }
+    }
+
+    /// Returns whether an access has outlasted `STALL_TIMEOUT`, in which case a worker gives up all its queries.
+    /// A file access cannot be interrupted. A bucket's can, but each query would wait for its own timeout in turn.
+    pub fn is_stalled(&self) -> bool {
+        self.storage.get_stall_duration().max(self.fetcher.get_stall_duration()) > STALL_TIMEOUT
+    }
+}
+
+impl Deref for TableStorage {
+    type Target = Storage;
+
+    fn deref(&self) -> &Storage {
+        &self.storage
+    }
+}

@@ -1,0 +1,303 @@
+//! Replaces a query's parameters and session functions by literals, in its syntax tree.
+//!
+//! A bound query therefore has exactly the types, pruning and plan of one that was written with literals.
+//! Values never pass through SQL text.
+
+use std::ops::ControlFlow;
+
+use datafusion::common::TableReference;
+use datafusion::sql::parser::Statement as PlannerStatement;
+use datafusion::sql::resolve::resolve_table_references;
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, FunctionArg, FunctionArgExpr,
+    FunctionArguments, Ident, SelectItem, SetExpr, TableFactor, TimezoneInfo, Value, ValueWithSpan, VisitMut,
+    VisitorMut,
+};
+use plimsoll_pgformat::{Parameter, Type};
+use plimsoll_planner::{convert_error, convert_to_flow};
+use plimsoll_protocol::{Error, Result, bail, error};
+
+use crate::command::{Query, Statement};
+use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA};
+use crate::saved_result::bind_result_call;
+use crate::{SERVER_VERSION, Session, pg_catalog};
+
+const MAX_DECIMAL_PRECISION: usize = 38;
+/// Bounds how far repeated references to large parameters expand a query.
+const MAX_BOUND_BYTES: usize = 16 << 20;
+const LITERAL_OVERHEAD_BYTES: usize = 128;
+
+pub struct BoundQuery {
+    /// Always a query.
+    pub statement: PlannerStatement,
+    /// The relations and table functions that it names, other than its own CTEs.
+    pub references: Vec<TableReference>,
+    /// The numbers of the array parameters that were kept. Each stands in the statement for one element.
+    pub untyped_array_numbers: Vec<usize>,
+}
+
+impl Statement {
+    /// Returns the highest `n` among the statement's `$n`.
+    pub fn count_parameters(&self) -> usize {
+        let mut parameter_count = 0;
+        _ = self.command.get_query().map(|query| {
+            ast::visit_expressions(&*query.tree, |expr| {
+                parameter_count = get_parameter_number(expr).unwrap_or(0).max(parameter_count);
+                ControlFlow::<()>::Continue(())
+            })
+        });
+        parameter_count
+    }
+}
+
+impl Session {
+    /// With `keeps_untyped`, a parameter of unknown type stays a placeholder, so that its type can be inferred.
+    pub(crate) fn bind_query(
+        &self,
+        query: &Query,
+        parameters: &[Parameter],
+        keeps_untyped: bool,
+    ) -> Result<BoundQuery> {
+        let mut tree = (*query.tree).clone();
+        if self.get_settings().get_current_schema() == INFORMATION_SCHEMA {
+            pg_catalog::qualify_information_schema(&mut tree)?;
+        }
+        self.bind_tree(tree, parameters, keeps_untyped)
+    }
+
+    /// The names in a view do not depend on the session's `search_path`.
+    pub(crate) fn bind_view(&self, query: &Query) -> Result<BoundQuery> {
+        self.bind_tree((*query.tree).clone(), &[], false)
+    }
+
+    fn bind_tree(
+        &self,
+        mut tree: ast::Query,
+        parameters: &[Parameter],
+        keeps_untyped: bool,
+    ) -> Result<BoundQuery> {
+        let mut binder = Binder {
+            session: self,
+            parameters,
+            keeps_untyped,
+            untyped_array_numbers: Vec::new(),
+            bound_bytes: 0,
+            has_relations: false,
+            reads_catalog: false,
+        };
+        tree.visit(&mut binder).break_value().map_or(Ok(()), Err)?;
+        if binder.reads_catalog || !binder.has_relations {
+            pg_catalog::rewrite_query(&mut tree)?;
+        }
+        let statement = PlannerStatement::Statement(Box::new(ast::Statement::Query(Box::new(tree))));
+        let (references, _) = resolve_table_references(&statement, true).map_err(convert_error)?;
+        Ok(BoundQuery { statement, references, untyped_array_numbers: binder.untyped_array_numbers })
+    }
+
+    /// Returns the value of `expr` if it calls a function whose value depends only on the session.
+    fn evaluate_function(&self, expr: &Expr) -> Result<Option<(String, Value)>> {
+        let (name, arguments) = match expr {
+            Expr::Function(function) => {
+                (function.name.0.last().and_then(|part| part.as_ident()), Some(&function.args))
+            }
+            Expr::Identifier(name) if name.quote_style.is_none() => (Some(name), None),
+            _ => return Ok(None),
+        };
+        let name = name.map(|name| name.value.to_ascii_lowercase()).unwrap_or_default();
+        let value = match (name.as_str(), arguments) {
+            ("current_user" | "session_user" | "current_role", _) | ("user", Some(_)) => {
+                &self.identity.user_name
+            }
+            ("current_catalog", _) | ("current_database", Some(_)) => CATALOG_NAME,
+            ("current_schema", _) => self.get_settings().get_current_schema(),
+            ("pg_backend_pid", Some(_)) => {
+                return Ok(Some((name, Value::Number(self.backend_pid.to_string(), false))));
+            }
+            ("version", Some(_)) => &format!("PostgreSQL {SERVER_VERSION}"),
+            ("current_setting", Some(FunctionArguments::List(list))) => match get_string_argument(&list.args)
+            {
+                Some(setting) => self.get_settings().get_entry(setting)?.1,
+                None => bail!(Unsupported, "current_setting takes one string literal"),
+            },
+            _ => return Ok(None),
+        };
+        Ok(Some((name, Value::SingleQuotedString(value.into()))))
+    }
+}
+
+/// Returns the only argument, if it is a string literal.
+pub fn get_string_argument(arguments: &[FunctionArg]) -> Option<&str> {
+    match arguments {
+        [FunctionArg::Unnamed(FunctionArgExpr::Expr(expr))] => get_string_literal(expr),
+        _ => None,
+    }
+}
+
+fn get_string_literal(expr: &Expr) -> Option<&str> {
+    match expr {
+        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => Some(text),
+        Expr::Cast { expr, data_type: DataType::Text | DataType::Varchar(None), .. } | Expr::Nested(expr) => {
+            get_string_literal(expr)
+        }
+        _ => None,
+    }
+}
+
+struct Binder<'a> {
+    session: &'a Session,
+    parameters: &'a [Parameter],
+    keeps_untyped: bool,
+    untyped_array_numbers: Vec<usize>,
+    bound_bytes: usize,
+    has_relations: bool,
+    reads_catalog: bool,
+}
+
+impl VisitorMut for Binder<'_> {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        convert_to_flow(self.name_columns(&mut query.body))
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        if let TableFactor::Table { name, .. } = factor {
+            self.has_relations = true;
+            self.reads_catalog |= pg_catalog::is_catalog_relation(name);
+        }
+        convert_to_flow(bind_result_call(factor))
+    }
+
+    /// An array parameter is bound before its placeholder is reached, and everything else afterwards.
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        convert_to_flow(self.bind_array_comparison(expr))
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        convert_to_flow(self.bind_expr(expr))
+    }
+}
+
+impl<'a> Binder<'a> {
+    /// Gives the output columns that become literals the names that they would otherwise have.
+    fn name_columns(&self, body: &mut SetExpr) -> Result<()> {
+        let SetExpr::Select(select) = body else { return Ok(()) };
+        for item in &mut select.projection {
+            if let SelectItem::UnnamedExpr(expr) = item
+                && let Ok(Some((name, _))) = self.session.evaluate_function(expr)
+            {
+                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
+            }
+        }
+        Ok(())
+    }
+
+    fn bind_expr(&mut self, expr: &mut Expr) -> Result<()> {
+        if let Some(parameter) = self.find_parameter(expr)? {
+            if !(self.keeps_untyped && parameter.value_type == Type::UNKNOWN) {
+                *expr = self.build_literal(parameter)?;
+            }
+        } else if let Some((_, value)) = self.session.evaluate_function(expr)? {
+            *expr = Expr::value(value);
+        }
+        Ok(())
+    }
+
+    /// Turns `x = ANY($1)` and `x <> ALL($1)` into lists.
+    fn bind_array_comparison(&mut self, expr: &mut Expr) -> Result<()> {
+        let (left, mut right, negated) = match &*expr {
+            Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => (left, right, false),
+            Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } => (left, right, true),
+            _ => return Ok(()),
+        };
+        while let Expr::Nested(inner) | Expr::Cast { expr: inner, .. } = &**right {
+            right = inner;
+        }
+        let Some(parameter) = self.find_parameter(right)? else { return Ok(()) };
+        *expr = match parameter.list_elements()? {
+            None if self.keeps_untyped && parameter.value_type == Type::UNKNOWN => {
+                self.untyped_array_numbers.extend(get_parameter_number(right));
+                Expr::BinaryOp { left: left.clone(), op: BinaryOperator::Eq, right: right.clone() }
+            }
+            None => build_cast(Value::Null, DataType::Boolean),
+            Some(elements) if elements.is_empty() => Expr::value(Value::Boolean(negated)),
+            Some(elements) => {
+                let list =
+                    elements.iter().map(|element| self.build_literal(element)).collect::<Result<_>>()?;
+                Expr::InList { expr: left.clone(), list, negated }
+            }
+        };
+        Ok(())
+    }
+
+    fn find_parameter(&self, expr: &Expr) -> Result<Option<&'a Parameter>> {
+        let Some(number) = get_parameter_number(expr) else { return Ok(None) };
+        let parameter = number.checked_sub(1).and_then(|index| self.parameters.get(index));
+        parameter.map(Some).ok_or_else(|| error!(UndefinedParameter, "there is no parameter ${number}"))
+    }
+
+    fn build_literal(&mut self, Parameter { value_type, text }: &Parameter) -> Result<Expr> {
+        self.bound_bytes += LITERAL_OVERHEAD_BYTES + text.as_ref().map_or(0, String::len);
+        if self.bound_bytes > MAX_BOUND_BYTES {
+            bail!(LimitExceeded, "the statement with its parameters exceeds {MAX_BOUND_BYTES} bytes");
+        }
+        let value = text.clone().map_or(Value::Null, Value::SingleQuotedString);
+        let data_type = match *value_type {
+            Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR if text.is_none() => {
+                DataType::Text
+            }
+            Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR | Type::UNKNOWN => {
+                return Ok(Expr::value(value));
+            }
+            Type::BOOL => DataType::Boolean,
+            Type::INT2 => DataType::SmallInt(None),
+            Type::INT4 => DataType::Integer(None),
+            Type::INT8 | Type::OID => DataType::BigInt(None),
+            Type::FLOAT4 => DataType::Real,
+            Type::FLOAT8 => DataType::DoublePrecision,
+            Type::NUMERIC => get_decimal_type(text.as_deref().unwrap_or("0"))?,
+            Type::DATE => DataType::Date,
+            Type::TIME => DataType::Time(None, TimezoneInfo::None),
+            Type::TIMESTAMP => DataType::Timestamp(None, TimezoneInfo::None),
+            Type::TIMESTAMPTZ => DataType::Timestamp(None, TimezoneInfo::WithTimeZone),
+            Type::INTERVAL => DataType::Interval { fields: None, precision: None },
+            Type::BYTEA => DataType::Bytea,
+            _ => bail!(Unsupported, "a parameter of type {value_type} is not supported here"),
+        };
+        Ok(build_cast(value, data_type))
+    }
+}
+
+pub fn get_parameter_number(expr: &Expr) -> Option<usize> {
+    match expr {
+        Expr::Value(value) => match &value.value {
+            Value::Placeholder(name) => name.strip_prefix('$')?.parse::<u16>().ok().map(usize::from),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+fn build_cast(value: Value, data_type: DataType) -> Expr {
+    Expr::Cast {
+        kind: CastKind::Cast,
+        expr: Box::new(Expr::value(value)),
+        data_type,
+        array: false,
+        format: None,
+    }
+}
+
+/// Returns the smallest decimal type that holds the number in `text` exactly.
+fn get_decimal_type(text: &str) -> Result<DataType> {
+    let (mantissa, exponent) = text.trim().split_once(['e', 'E']).unwrap_or((text.trim(), "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let exponent: isize =
+        exponent.parse::<i16>().map_err(|_| error!(InvalidText, "invalid number \"{text}\""))?.into();
+    let scale = fraction.len().saturating_add_signed(-exponent);
+    let precision = whole.trim_start_matches(['-', '+', '0']).len().saturating_add_signed(exponent) + scale;
+    if precision > MAX_DECIMAL_PRECISION {
+        bail!(NumericOverflow, "numeric parameter {text} has more than {MAX_DECIMAL_PRECISION} digits");
+    }
+    Ok(DataType::Decimal(ExactNumberInfo::PrecisionAndScale(precision.max(1) as u64, scale as i64)))
+}

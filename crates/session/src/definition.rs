@@ -1,0 +1,203 @@
+//! Statements that create and drop relations. Each takes effect in one catalog transaction, or not at all.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use datafusion::common::TableReference;
+use plimsoll_planner::get_result_schema;
+use plimsoll_protocol::result::{ResultSpec, ResultTarget};
+use plimsoll_protocol::{Result, bail};
+use plimsoll_store::{Catalog, Change, Definition, Relation, Role};
+
+use crate::command::{Command, DropRelations, NewRelation, Query};
+use crate::export::check_parquet_types;
+use crate::namespace::USER_SCHEMA;
+use crate::pg_catalog;
+use crate::query::Execution;
+use crate::resolver::get_column_names;
+
+fn is_view(definition: &Definition) -> bool {
+    matches!(definition, Definition::View { .. })
+}
+
+fn get_dependencies(definition: &Definition) -> &[String] {
+    match definition {
+        Definition::View { dependencies, .. } => dependencies,
+        _ => &[],
+    }
+}
+
+/// Returns `names` and the views that depend on them, directly or not.
+fn find_dependents(catalog: &Catalog, mut names: BTreeSet<String>) -> BTreeSet<String> {
+    while let Some((name, _)) = catalog.relations.iter().find(|(name, relation)| {
+        !names.contains(*name)
+            && get_dependencies(&relation.definition).iter().any(|used| names.contains(used))
+    }) {
+        names.insert(name.clone());
+    }
+    names
+}
+
+impl Execution<'_> {
+    /// Returns the command tag.
+    pub async fn run_writing_command(&self, command: &Command) -> Result<String> {
+        self.session.identity.require_role(Role::Writer, "this statement")?;
+        let schema = self.session.get_settings().get_current_schema();
+        if schema != USER_SCHEMA && !matches!(command, Command::CopyToFile { .. }) {
+            bail!(UndefinedSchema, "cannot change schema \"{schema}\"; set search_path to \"{USER_SCHEMA}\"");
+        }
+        match command {
+            Command::CreateTable { target, query } => self.create_table(target, query).await,
+            Command::CreateView { target, query } => self.create_view(target, query).await,
+            Command::CreateExternalTable { target, location, columns } => {
+                if self.check_new_name(target, false).await? {
+                    let location = self.session.service.locations.resolve_readable(location).await?;
+                    let definition = Definition::External { location, columns: columns.clone() };
+                    self.run_cancellable(self.resolver.open_definition(&target.name, &definition, 0)).await?;
+                    self.commit_relation(target, definition).await?;
+                }
+                Ok("CREATE TABLE".into())
+            }
+            Command::CopyToFile { query, location, format } => {
+                self.copy_to_file(query, location, format.as_ref()).await
+            }
+            Command::Drop(command) => self.drop_relations(command).await,
+            _ => bail!(Internal, "the statement writes nothing"),
+        }
+    }
+
+    async fn create_view(&self, target: &NewRelation, query: &Query) -> Result<String> {
+        if self.check_new_name(target, true).await? {
+            self.run_cancellable(self.resolver.plan_view(&query.sql, &target.column_names, 1)).await?;
+            let references = self.session.bind_view(query)?.references.into_iter();
+            let namespace = self.resolver.get_namespace().await?;
+            let dependencies = references
+                .filter(|reference| matches!(reference.schema(), None | Some(USER_SCHEMA)))
+                .filter(|reference| pg_catalog::find_view_sql(reference).is_none())
+                .map(|reference| reference.table().to_owned())
+                .filter(|name| namespace.has_relation(name))
+                .collect();
+            let column_names = target.column_names.clone();
+            self.commit_relation(
+                target,
+                Definition::View { sql: query.sql.to_string(), column_names, dependencies },
+            )
+            .await?;
+        }
+        Ok("CREATE VIEW".into())
+    }
+
+    async fn create_table(&self, target: &NewRelation, query: &Query) -> Result<String> {
+        if !self.check_new_name(target, false).await? {
+            return Ok("CREATE TABLE AS".into());
+        }
+        let (service, state) = (&self.session.service, &self.resolver.state);
+        let plan = self.plan_logically(query).await?;
+        check_parquet_types(&*get_result_schema(state, &plan)?)?;
+        let spec = ResultSpec {
+            target: ResultTarget::Table,
+            column_names: get_column_names(state, &plan, &target.column_names)?,
+            quota_bytes: service.config.table_quota.as_u64(),
+        };
+        let begin = Change::SetPending { query_id: self.handle.get_id().to_string(), is_pending: true };
+        self.run_cancellable(service.store.update_catalog(|_| Ok(vec![begin.clone()]))).await?;
+        let manifest = self.run_plan(&plan, spec).await?.manifest;
+        let definition = self.run_cancellable(service.store.verify_table(&manifest)).await?;
+        self.commit_relation(target, definition).await?;
+        Ok(format!("SELECT {}", manifest.get_row_count()))
+    }
+
+    /// Fails early if the commit would fail now. Returns false if `IF NOT EXISTS` leaves nothing to do.
+    async fn check_new_name(&self, target: &NewRelation, is_new_view: bool) -> Result<bool> {
+        if pg_catalog::find_view_sql(&TableReference::bare(target.name.as_str())).is_some() {
+            bail!(DuplicateTable, "relation \"{}\" already exists in pg_catalog", target.name);
+        }
+        let namespace = self.run_cancellable(self.resolver.get_namespace()).await?;
+        match namespace.find_data_table(&target.name) {
+            None => self.check_replacement(&namespace.catalog, target, is_new_view),
+            Some(_) if target.if_not_exists => Ok(false),
+            Some(_) => bail!(DuplicateTable, "relation \"{}\" already exists in --data", target.name),
+        }
+    }
+
+    fn check_replacement(&self, catalog: &Catalog, target: &NewRelation, is_new_view: bool) -> Result<bool> {
+        match catalog.relations.get(&target.name) {
+            None => Ok(true),
+            Some(_) if target.if_not_exists => Ok(false),
+            Some(existing) if target.or_replace => {
+                self.check_removal(&target.name, existing, is_new_view).map(|()| true)
+            }
+            Some(_) => bail!(DuplicateTable, "relation \"{}\" already exists", target.name),
+        }
+    }
+
+    fn check_removal(&self, name: &str, relation: &Relation, is_view_expected: bool) -> Result<()> {
+        if is_view(&relation.definition) != is_view_expected {
+            bail!(WrongObjectType, "\"{name}\" is not a {}", if is_view_expected { "view" } else { "table" });
+        }
+        if !self.session.identity.may_access(&relation.owner) {
+            bail!(PermissionDenied, "must be owner of \"{name}\", or an administrator");
+        }
+        Ok(())
+    }
+
+    async fn commit_relation(&self, target: &NewRelation, definition: Definition) -> Result<()> {
+        let (name, query_id) = (&target.name, self.handle.get_id().to_string());
+        let relation = Arc::new(Relation { owner: self.session.identity.user_name.clone(), definition });
+        let namespace = self.resolver.get_namespace().await?;
+        let plan_changes = |catalog: &Catalog| {
+            let mut changes = Vec::new();
+            if matches!(relation.definition, Definition::Managed { .. }) {
+                if !catalog.pending_query_ids.contains(&query_id) {
+                    bail!(
+                        SourceChanged,
+                        "the files of \"{name}\" were collected while the coordinator was unresponsive"
+                    );
+                }
+                changes.push(Change::SetPending { query_id: query_id.clone(), is_pending: false });
+            }
+            let dependents = find_dependents(catalog, BTreeSet::from([name.clone()]));
+            for used in get_dependencies(&relation.definition) {
+                if dependents.contains(used) {
+                    bail!(DependentObjects, "view \"{name}\" would depend on itself through \"{used}\"");
+                }
+                if !catalog.relations.contains_key(used) && namespace.find_data_table(used).is_none() {
+                    bail!(UndefinedTable, "relation \"{used}\" does not exist");
+                }
+            }
+            if self.check_replacement(catalog, target, is_view(&relation.definition))? {
+                changes.push(Change::SetRelation { name: name.clone(), relation: Some(relation.clone()) });
+            }
+            Ok(changes)
+        };
+        self.session.service.store.update_catalog(plan_changes).await
+    }
+
+    async fn drop_relations(&self, command: &DropRelations) -> Result<String> {
+        let namespace = self.run_cancellable(self.resolver.get_namespace()).await?;
+        let plan_changes = |catalog: &Catalog| {
+            let mut names = BTreeSet::new();
+            for name in &command.names {
+                match catalog.relations.get(name) {
+                    Some(relation) => self.check_removal(name, relation, command.is_view)?,
+                    None if namespace.find_data_table(name).is_some() => {
+                        bail!(PermissionDenied, "table \"{name}\" is in --data, which is read-only")
+                    }
+                    None if command.if_exists => continue,
+                    None => bail!(UndefinedTable, "relation \"{name}\" does not exist"),
+                }
+                names.insert(name.clone());
+            }
+            let dropped = find_dependents(catalog, names.clone());
+            for view in dropped.difference(&names) {
+                if !command.cascade {
+                    bail!(DependentObjects, "view \"{view}\" depends on what is being dropped; use CASCADE");
+                }
+                self.check_removal(view, &catalog.relations[view], true)?;
+            }
+            Ok(dropped.into_iter().map(|name| Change::SetRelation { name, relation: None }).collect())
+        };
+        self.session.service.store.update_catalog(plan_changes).await?;
+        Ok(if command.is_view { "DROP VIEW" } else { "DROP TABLE" }.into())
+    }
+}

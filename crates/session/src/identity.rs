@@ -1,0 +1,184 @@
+//! Users, their roles and their passwords.
+//!
+//! Users are in the catalog, so all coordinators share them. The user `admin` comes from each coordinator's
+//! configuration. Without it, the coordinator listens only on loopback and trusts every client.
+
+use std::path::Path;
+
+use aws_lc_rs::{constant_time, hmac};
+use pgwire::api::auth::sasl::scram::gen_salted_password;
+use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_store::{Change, Role, User};
+
+use crate::command::UserCommand;
+use crate::{Service, Session};
+
+pub const SCRAM_ITERATION_COUNT: usize = 4096;
+const BOOTSTRAP_USER: &str = "admin";
+const MIN_PASSWORD_BYTES: usize = 8;
+const SALT_BYTES: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    pub user_name: String,
+    pub role: Role,
+    /// Changes with the password, which ends the sessions that used the old one.
+    salt: Vec<u8>,
+}
+
+impl Identity {
+    /// `user` is the entry against which the client has proved its password.
+    pub fn new(user_name: &str, user: &User) -> Self {
+        Self { user_name: user_name.into(), role: user.role, salt: user.salt.clone() }
+    }
+
+    pub fn may_access(&self, owner: &str) -> bool {
+        self.role == Role::Administrator || self.user_name == owner
+    }
+
+    pub(crate) fn require_role(&self, role: Role, action: &str) -> Result<()> {
+        if self.role < role {
+            let (user_name, role_name) = (&self.user_name, role.get_name());
+            bail!(
+                PermissionDenied,
+                "permission denied: {action} needs the role {role_name}, which \"{user_name}\" lacks"
+            );
+        }
+        Ok(())
+    }
+}
+
+pub(crate) struct Credentials {
+    bootstrap_user: User,
+    /// Derives a stable salt for each unknown name, so that a login does not reveal which users exist.
+    mock_salt_key: hmac::Key,
+}
+
+impl Credentials {
+    pub fn load(password_file: &Path) -> Result<Self> {
+        let password = std::fs::read_to_string(password_file).map_err(|source| {
+            error!(Io, "cannot read --admin-password-file {}: {source}", password_file.display())
+        })?;
+        Ok(Self {
+            bootstrap_user: build_user(password.trim_end_matches(['\r', '\n']), Role::Administrator)?,
+            mock_salt_key: hmac::Key::new(hmac::HMAC_SHA256, &rand::random::<[u8; 32]>()),
+        })
+    }
+}
+
+fn build_user(password: &str, role: Role) -> Result<User> {
+    if password.len() < MIN_PASSWORD_BYTES {
+        bail!(InvalidArgument, "a password must have at least {MIN_PASSWORD_BYTES} bytes");
+    }
+    let salt = rand::random::<[u8; SALT_BYTES]>().to_vec();
+    Ok(User { role, salted_password: gen_salted_password(password, &salt, SCRAM_ITERATION_COUNT), salt })
+}
+
+impl Service {
+    /// Returns the identity of a client that gives only a name, if this coordinator needs no passwords.
+    pub fn find_trusted_identity(&self, user_name: &str) -> Option<Identity> {
+        let identity = Identity { user_name: user_name.into(), role: Role::Administrator, salt: Vec::new() };
+        self.credentials.is_none().then_some(identity)
+    }
+
+    /// Returns the entry to check a password against. No password matches that of an unknown name.
+    pub async fn get_login_entry(&self, user_name: &str) -> User {
+        self.refresh_catalog_briefly().await;
+        self.find_user(user_name).unwrap_or_else(|| {
+            let salt =
+                self.credentials.iter().map(|keys| hmac::sign(&keys.mock_salt_key, user_name.as_bytes()));
+            let salt = salt.flat_map(|tag| tag.as_ref()[..SALT_BYTES].to_vec()).collect();
+            User { role: Role::Reader, salt, salted_password: rand::random::<[u8; 32]>().to_vec() }
+        })
+    }
+
+    /// Authenticates a client that sends its password, as those of HTTP and Flight SQL do.
+    pub async fn authenticate(&self, user_name: &str, password: &str) -> Result<Identity> {
+        if let Some(identity) = self.find_trusted_identity(user_name) {
+            return Ok(identity);
+        }
+        let user = self.get_login_entry(user_name).await;
+        let salted_password = gen_salted_password(password, &user.salt, SCRAM_ITERATION_COUNT);
+        match constant_time::verify_slices_are_equal(&salted_password, &user.salted_password) {
+            Ok(()) => Ok(Identity::new(user_name, &user)),
+            Err(_) => Err(Self::build_login_error(user_name)),
+        }
+    }
+
+    pub fn build_login_error(user_name: &str) -> Error {
+        error!(InvalidPassword, "password authentication failed for user \"{user_name}\"")
+    }
+
+    /// Returns `identity` with its current role. It fails if the user was dropped or has a new password.
+    pub fn refresh_identity(&self, identity: &Identity) -> Result<Identity> {
+        let user_name = &identity.user_name;
+        let user = self.find_user(user_name).filter(|user| user.salt == identity.salt);
+        let current =
+            self.find_trusted_identity(user_name).or(user.map(|user| Identity::new(user_name, &user)));
+        current.ok_or_else(|| {
+            error!(InvalidAuthorization, "user \"{user_name}\" was dropped or has a new password")
+        })
+    }
+
+    fn find_user(&self, user_name: &str) -> Option<User> {
+        match user_name {
+            BOOTSTRAP_USER => self.credentials.as_ref().map(|credentials| credentials.bootstrap_user.clone()),
+            _ => self.store.get_cached_catalog().users.get(user_name).cloned(),
+        }
+    }
+
+    /// During a store outage, the users last seen can still log in and read `system.*`.
+    async fn refresh_catalog_briefly(&self) {
+        _ = tokio::time::timeout(std::time::Duration::from_secs(1), self.store.read_catalog()).await;
+    }
+}
+
+impl Session {
+    /// Returns the command tag.
+    pub(crate) async fn change_user(&mut self, command: &UserCommand) -> Result<&'static str> {
+        let (UserCommand::Set { name, .. } | UserCommand::Drop { name, .. }) = command;
+        let is_own_password = matches!(command, UserCommand::Set { is_new: false, role: None, .. })
+            && *name == self.identity.user_name;
+        if !is_own_password {
+            self.identity.require_role(Role::Administrator, "changing users")?;
+        }
+        if name == BOOTSTRAP_USER {
+            bail!(PermissionDenied, "user \"{name}\" is defined by --admin-password-file");
+        }
+        let store = &self.service.store;
+        store
+            .update_catalog(|catalog| {
+                let user = apply_user_command(command, name, catalog.users.get(name))?;
+                Ok(vec![Change::SetUser { name: name.clone(), user }])
+            })
+            .await?;
+        if let Some(user) = self.service.find_user(name).filter(|_| is_own_password) {
+            self.identity = Identity::new(name, &user);
+        }
+        Ok(match command {
+            UserCommand::Set { is_new: true, .. } => "CREATE ROLE",
+            UserCommand::Set { .. } => "ALTER ROLE",
+            UserCommand::Drop { .. } => "DROP ROLE",
+        })
+    }
+}
+
+fn apply_user_command(command: &UserCommand, name: &str, existing: Option<&User>) -> Result<Option<User>> {
+    match (command, existing) {
+        (UserCommand::Set { is_new: true, .. }, Some(_)) => {
+            bail!(DuplicateObject, "user \"{name}\" already exists")
+        }
+        (UserCommand::Set { is_new: false, .. } | UserCommand::Drop { if_exists: false, .. }, None) => {
+            bail!(UndefinedObject, "user \"{name}\" does not exist")
+        }
+        (UserCommand::Drop { .. }, _) => Ok(None),
+        (UserCommand::Set { password, role, .. }, _) => {
+            let role = role.or(existing.map(|user| user.role)).unwrap_or(Role::Reader);
+            match (password, existing) {
+                (Some(password), _) => build_user(password, role).map(Some),
+                (None, Some(user)) => Ok(Some(User { role, ..user.clone() })),
+                (None, None) => bail!(InvalidArgument, "CREATE USER needs a PASSWORD"),
+            }
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! Runs small queries that read no files on the coordinator, so that they answer when the cluster is full.
+//!
+//! It embeds a worker's executor with a small pool, no spill space and no transport, so an answer is the one
+//! that a worker would give. A query that does not fit is handed back, and then runs on the cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use plimsoll_memory::MemoryPool;
+use plimsoll_planner::PlannedQuery;
+use plimsoll_protocol::control::ClusterShape;
+use plimsoll_protocol::execution::{
+    AttemptId, AttemptSpec, Priority, QueryClass, QueryId, StageCommand, StageEvent,
+};
+use plimsoll_protocol::plan::{Output, QueryPlan};
+use plimsoll_protocol::result::{ResultPart, ResultSpec, ResultTarget};
+use plimsoll_protocol::{ErrorKind, Result, bail};
+use plimsoll_scan::TableStorage;
+use plimsoll_spill::{DiskBuffers, SpillConfig, SpillDirectory};
+use plimsoll_store::{Manifest, Store};
+use plimsoll_worker::execution::{Executor, ExecutorConfig};
+use tokio::sync::{Semaphore, mpsc};
+
+use crate::RowStream;
+
+const POOL_BYTES: usize = 128 << 20;
+const SCRATCH_BYTES: usize = 96 << 20;
+const MAX_RUNNING_COUNT: usize = 4;
+const MAX_RESULT_BYTES: u64 = 8 << 20;
+const TIMEOUT: Duration = Duration::from_secs(2);
+pub const LOCAL_SHAPE: ClusterShape =
+    ClusterShape { worker_count: 1, thread_count: 2, pool_bytes: POOL_BYTES as u64 };
+
+pub struct LocalExecutor {
+    executor: Executor,
+    pool: Arc<MemoryPool>,
+    store: Store,
+    permits: Semaphore,
+}
+
+impl LocalExecutor {
+    pub fn new(storage: TableStorage, store: Store) -> Result<Self> {
+        let pool = MemoryPool::new(POOL_BYTES);
+        let spill_directory = SpillDirectory::open(SpillConfig {
+            path: Default::default(),
+            worker_quota_bytes: 0,
+            query_quota_bytes: 0,
+            max_extent_count: 0,
+            buffers: DiskBuffers::new(0)?,
+            before_io: || (),
+        })?;
+        let executor = Executor::new(ExecutorConfig {
+            thread_count: LOCAL_SHAPE.thread_count as usize,
+            scratch_bytes: SCRATCH_BYTES,
+            pool: pool.clone(),
+            spill_directory,
+            transport: None,
+            storage,
+            store: store.clone(),
+        });
+        Ok(Self { executor, pool, store, permits: Semaphore::new(MAX_RUNNING_COUNT) })
+    }
+
+    /// Returns `None` if the query needs the cluster.
+    pub async fn run_query(
+        &self,
+        PlannedQuery { plan, schema, .. }: PlannedQuery,
+    ) -> Result<Option<RowStream>> {
+        let has_exchange = plan.stages.iter().any(|stage| matches!(stage.output, Output::Exchange { .. }));
+        if has_exchange
+            || !plan.scans.is_empty()
+            || plan.minimum_reservation_bytes as usize > POOL_BYTES / MAX_RUNNING_COUNT
+        {
+            return Ok(None);
+        }
+        let _permit = self.permits.acquire().await;
+        let attempt_id = AttemptId { query_id: QueryId(0), attempt: 0 };
+        let parts = match tokio::time::timeout(TIMEOUT, self.run_stages(attempt_id, plan)).await {
+            Err(_) => return Ok(None),
+            Ok(Err(error)) if matches!(error.kind, ErrorKind::QuotaExceeded | ErrorKind::OutOfMemory) => {
+                return Ok(None);
+            }
+            Ok(parts) => parts?,
+        };
+        let manifest =
+            Manifest { attempt_id, user_name: String::new(), target: ResultTarget::Memory, schema, parts };
+        RowStream::read_result(&self.store, Arc::new(manifest)).await.map(Some)
+    }
+
+    /// With no exchanges, the stages run one after another.
+    async fn run_stages(&self, attempt_id: AttemptId, plan: QueryPlan) -> Result<Vec<ResultPart>> {
+        let priority = Priority { class: QueryClass::Short, deadline: 0 };
+        let memory = self.pool.open_account(plan.minimum_reservation_bytes as usize, 0, priority).await;
+        let result = ResultSpec {
+            target: ResultTarget::Memory,
+            column_names: Vec::new(),
+            quota_bytes: MAX_RESULT_BYTES,
+        };
+        let stage_count = plan.stages.len() as u32;
+        let spec = AttemptSpec {
+            attempt_id,
+            plan: Arc::new(plan),
+            peers: Arc::new([]),
+            partition: 0,
+            priority,
+            result,
+        };
+        let (sender, mut events) = mpsc::unbounded_channel();
+        let attempt = self.executor.start_attempt(spec, memory, move |event| _ = sender.send(event));
+        let mut last_parts = Vec::new();
+        for stage in 0..stage_count {
+            attempt.handle_command(StageCommand::Start(stage));
+            match events.recv().await {
+                Some(StageEvent::Finished { parts, .. }) => last_parts = parts,
+                Some(StageEvent::Failed { error, .. }) => return Err(error),
+                _ => bail!(Internal, "stage {stage} did not finish on the coordinator"),
+            }
+        }
+        Ok(last_parts)
+    }
+}

@@ -1,0 +1,177 @@
+//! A coordinator's background work on the store: history, its claim on live queries, and collection.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use plimsoll_coordinator::{MAX_ENDED_COUNT, QueryInfo, QueryState, QueryStatistics};
+use plimsoll_protocol::execution::QueryId;
+use plimsoll_protocol::{ErrorKind, Result};
+use plimsoll_store::{Collector, QueryRecord};
+use tokio::time::{Instant, sleep};
+
+use crate::{Identity, Service};
+
+/// Also bounds how long another coordinator's change to a user, or its cancellation, takes to apply.
+const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
+/// How many times activity is renewed, and collection runs, within one orphan timeout.
+const PASSES_PER_ORPHAN_TIMEOUT: u32 = 5;
+/// An activity object is rewritten often, so it holds only the start of each statement.
+const MAX_ACTIVITY_SQL_BYTES: usize = 1 << 10;
+
+fn build_record(info: QueryInfo) -> QueryRecord {
+    QueryRecord {
+        query_id: info.query_id.to_string(),
+        user_name: info.user_name,
+        sql: info.sql.to_string(),
+        submitted_at: info.submitted_at.as_micros() as u64,
+        elapsed_ms: info.elapsed_ms,
+        queued_ms: info.statistics.queued_ms,
+        cpu_ms: info.statistics.cpu_ms,
+        attempt_count: info.statistics.attempt_count,
+        peak_memory_bytes: info.statistics.peak_memory_bytes,
+        spilled_bytes: info.statistics.spilled_bytes,
+        error: info.error,
+        plan_text: info.plan_text.map(|text| text.to_string()),
+    }
+}
+
+fn parse_record(record: QueryRecord) -> Option<QueryInfo> {
+    let QueryRecord { attempt_count, queued_ms, cpu_ms, peak_memory_bytes, spilled_bytes, .. } = record;
+    let progress = if record.error.is_none() { 1.0 } else { 0.0 };
+    Some(QueryInfo {
+        query_id: record.query_id.parse().ok()?,
+        user_name: record.user_name,
+        sql: record.sql.into(),
+        state: match &record.error {
+            None => QueryState::Finished,
+            Some(error) if error.kind == ErrorKind::Cancelled => QueryState::Cancelled,
+            Some(_) => QueryState::Failed,
+        },
+        submitted_at: Duration::from_micros(record.submitted_at),
+        elapsed_ms: record.elapsed_ms,
+        statistics: QueryStatistics {
+            attempt_count,
+            queued_ms,
+            cpu_ms,
+            peak_memory_bytes,
+            spilled_bytes,
+            progress,
+            ..QueryStatistics::default()
+        },
+        error: record.error,
+        plan_text: record.plan_text.map(Into::into),
+    })
+}
+
+/// What this coordinator last wrote as its activity.
+#[derive(Default)]
+pub struct Activity {
+    query_ids: Vec<String>,
+    written_at: Option<Instant>,
+}
+
+impl Service {
+    pub(crate) async fn start_maintenance(self: &Arc<Self>) -> Result<()> {
+        self.restore_history(self.store.read_history(MAX_ENDED_COUNT).await?.into_iter().rev());
+        tokio::spawn(run_flushes(Arc::downgrade(self)));
+        let collector = Collector::new(self.store.clone(), self.config.get_retention());
+        tokio::spawn(run_collections(Arc::downgrade(self), collector, self.get_pass_interval()));
+        Ok(())
+    }
+
+    /// Queues a query that has ended for the next flush. During a store outage the oldest are dropped.
+    pub(crate) fn record_query(&self, info: Option<QueryInfo>) {
+        let mut unsaved = self.unsaved_history.lock();
+        unsaved.extend(info.map(build_record));
+        let excess = unsaved.len().saturating_sub(MAX_ENDED_COUNT);
+        unsaved.drain(..excess);
+    }
+
+    /// Saves the queries that have ended, and then claims those that have not.
+    pub async fn flush_history(&self) -> Result<()> {
+        let mut activity = self.activity.lock().await;
+        let mut live = self.list_live_records();
+        let ended = std::mem::take(&mut *self.unsaved_history.lock());
+        if !ended.is_empty() {
+            self.store
+                .append_history(&ended)
+                .await
+                .inspect_err(|_| _ = self.unsaved_history.lock().splice(..0, ended.clone()))?;
+        }
+        let query_ids: Vec<_> = live.iter().map(|record| record.query_id.clone()).collect();
+        let is_due = activity.written_at.is_some_and(|instant| instant.elapsed() >= self.get_pass_interval());
+        if query_ids != activity.query_ids || is_due {
+            for record in &mut live {
+                record.sql.truncate(record.sql.floor_char_boundary(MAX_ACTIVITY_SQL_BYTES));
+                record.plan_text = None;
+            }
+            self.store.write_activity(self.coordinator_id, &live).await?;
+            *activity = Activity { query_ids, written_at: (!live.is_empty()).then(Instant::now) };
+        }
+        Ok(())
+    }
+
+    async fn synchronize(&self) -> Result<()> {
+        let catalog = self.store.read_catalog().await;
+        self.flush_history().await?;
+        if !self.activity.lock().await.query_ids.is_empty() {
+            for query_id in self.store.list_cancellations().await? {
+                self.cluster.cancel_query(query_id);
+            }
+        }
+        catalog.map(drop)
+    }
+
+    /// Like [`Self::cancel_query`], but also reaches a query that another coordinator has claimed.
+    pub(crate) async fn cancel_query_anywhere(&self, identity: &Identity, query_id: QueryId) -> Result<()> {
+        if self.cluster.find_query(query_id).is_none() {
+            let claimed = self.store.read_activity().await?.into_iter().filter_map(parse_record);
+            if claimed
+                .filter(|info| info.query_id == query_id)
+                .any(|info| identity.may_access(&info.user_name))
+            {
+                return self.store.request_cancellation(query_id).await;
+            }
+        }
+        self.cancel_query(identity, query_id)
+    }
+
+    fn get_pass_interval(&self) -> Duration {
+        *self.config.orphan_timeout / PASSES_PER_ORPHAN_TIMEOUT
+    }
+
+    fn list_live_records(&self) -> Vec<QueryRecord> {
+        self.cluster
+            .list_queries()
+            .into_iter()
+            .filter(|info| !info.state.has_ended())
+            .map(build_record)
+            .collect()
+    }
+
+    fn restore_history(&self, records: impl IntoIterator<Item = QueryRecord>) {
+        records.into_iter().filter_map(parse_record).for_each(|info| self.cluster.restore_query(info));
+    }
+}
+
+async fn run_flushes(service: Weak<Service>) -> Option<()> {
+    loop {
+        sleep(FLUSH_INTERVAL).await;
+        let service = service.upgrade()?;
+        if let Err(error) = service.synchronize().await {
+            tracing::warn!("cannot synchronize with the store: {error}");
+        }
+    }
+}
+
+async fn run_collections(service: Weak<Service>, mut collector: Collector, interval: Duration) -> Option<()> {
+    loop {
+        let live_query_ids =
+            service.upgrade()?.list_live_records().into_iter().map(|record| record.query_id).collect();
+        match collector.collect(live_query_ids).await {
+            Ok(lost_queries) => service.upgrade()?.restore_history(lost_queries),
+            Err(error) => tracing::warn!("cannot collect unused objects: {error}"),
+        }
+        sleep(interval).await;
+    }
+}

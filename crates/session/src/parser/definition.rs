@@ -1,0 +1,89 @@
+//! Statements that change the catalog.
+
+use plimsoll_protocol::{Result, bail};
+use plimsoll_store::Role;
+
+use super::parse_query;
+use super::tokens::Tokens;
+use crate::command::{Command, DropRelations, NewRelation, UserCommand};
+
+pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
+    let verbs = ["create user", "alter user", "drop user", "drop table", "drop view", "create"];
+    let Some(verb) = tokens.take_any(&verbs) else { return Ok(None) };
+    Ok(Some(match verb {
+        "create" => return parse_create(tokens),
+        "create user" | "alter user" => Command::User(parse_user(tokens, verb == "create user")?),
+        "drop user" => {
+            let if_exists = tokens.take_words("if exists");
+            Command::User(UserCommand::Drop { name: tokens.parse_identifier()?, if_exists })
+        }
+        _ => Command::Drop(DropRelations {
+            is_view: verb == "drop view",
+            if_exists: tokens.take_words("if exists"),
+            names: tokens.parse_separated(",", Tokens::parse_relation_name)?,
+            cascade: tokens.take_any(&["cascade", "restrict"]) == Some("cascade"),
+        }),
+    }))
+}
+
+fn parse_create(tokens: &mut Tokens) -> Result<Option<Command>> {
+    let or_replace = tokens.take_words("or replace");
+    let Some(kind) = tokens.take_any(&["table", "view", "external table"]) else { return Ok(None) };
+    let if_not_exists = tokens.take_words("if not exists");
+    let name = tokens.parse_relation_name()?;
+    let mut target = NewRelation { name, column_names: Vec::new(), if_not_exists, or_replace };
+    if kind == "external table" {
+        return parse_external_table(tokens, target).map(Some);
+    }
+    match tokens.parse_list(Tokens::parse_identifier) {
+        Err(_) if kind == "table" => bail!(
+            Unsupported,
+            "CREATE TABLE with column types is not supported; use CREATE TABLE AS or CREATE EXTERNAL TABLE"
+        ),
+        column_names => target.column_names = column_names?,
+    }
+    tokens.expect_words("as")?;
+    let query = parse_query(tokens.take_rest())?;
+    Ok(Some(match kind {
+        "table" => Command::CreateTable { target, query },
+        _ => Command::CreateView { target, query },
+    }))
+}
+
+fn parse_external_table(tokens: &mut Tokens, target: NewRelation) -> Result<Command> {
+    let (mut columns, mut location) = (tokens.parse_list(Tokens::parse_column)?, None);
+    while let Some(clause) = tokens.take_any(&["stored as", "partitioned by", "location"]) {
+        match clause {
+            "location" => location = Some(tokens.parse_string()?),
+            "stored as" => match tokens.parse_identifier()?.as_str() {
+                "parquet" => {}
+                format => bail!(Unsupported, "tables stored as {format} are not supported; use Parquet"),
+            },
+            // A partition column without a type is either declared already, or inferred.
+            _ => columns.extend(
+                tokens.parse_list(Tokens::parse_column)?.into_iter().filter(|column| !column.1.is_empty()),
+            ),
+        }
+    }
+    let location = location.ok_or_else(|| tokens.build_error("LOCATION"))?;
+    Ok(Command::CreateExternalTable { target, location, columns })
+}
+
+fn parse_user(tokens: &mut Tokens, is_new: bool) -> Result<UserCommand> {
+    let (name, mut password, mut role) = (tokens.parse_identifier()?, None, None);
+    tokens.take_words("with");
+    while let Some(clause) = tokens.take_any(&["password", "role"]) {
+        match clause {
+            "password" => password = Some(tokens.parse_string()?),
+            _ => {
+                role = Some(match tokens.take_any(&["reader", "writer", "administrator"]) {
+                    Some("reader") => Role::Reader,
+                    Some("writer") => Role::Writer,
+                    Some(_) => Role::Administrator,
+                    None => return Err(tokens.build_error("reader, writer or administrator")),
+                })
+            }
+        }
+    }
+    Ok(UserCommand::Set { name, is_new, password, role })
+}

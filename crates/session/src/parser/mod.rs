@@ -1,0 +1,72 @@
+//! SQL text to [`Statement`]s. The planner parses each query, and this module what surrounds it.
+
+mod control;
+mod copy;
+mod definition;
+pub mod tokens;
+
+use std::sync::Arc;
+
+use datafusion::sql::parser::Statement as PlannerStatement;
+use datafusion::sql::sqlparser::ast;
+use plimsoll_planner::parse_sql;
+use plimsoll_protocol::{Result, bail};
+
+use self::tokens::Tokens;
+use crate::command::{Command, Query, Statement};
+
+/// Parses all statements in `sql`, so that a syntax error in one prevents all from running.
+pub fn parse_statements(sql: &str) -> Result<Vec<Statement>> {
+    let parse_statement = |mut tokens: Tokens| {
+        let command = parse_command(&mut tokens)?;
+        tokens.expect_end()?;
+        Ok(Statement { sql: tokens.get_sql().into(), command })
+    };
+    tokens::split_statements(sql)?.into_iter().map(parse_statement).collect()
+}
+
+pub(crate) fn parse_query(sql: &str) -> Result<Query> {
+    if let Some((_, rest)) =
+        sql.split_once(char::is_whitespace).filter(|(word, _)| word.eq_ignore_ascii_case("table"))
+    {
+        return parse_query(&format!("SELECT * FROM {rest}"));
+    }
+    if let Ok([PlannerStatement::Statement(statement)]) = <[_; 1]>::try_from(parse_sql(sql)?)
+        && let ast::Statement::Query(tree) = *statement
+    {
+        return Ok(Query { sql: sql.into(), tree: Arc::from(tree) });
+    }
+    let words: Vec<_> = sql.split_whitespace().take(2).collect();
+    bail!(Unsupported, "the statement \"{} ...\" is not supported", words.join(" "))
+}
+
+fn parse_command(tokens: &mut Tokens) -> Result<Command> {
+    for parse in [control::parse_command, definition::parse_command] {
+        if let Some(command) = parse(tokens)? {
+            return Ok(command);
+        }
+        tokens.rewind();
+    }
+    if tokens.take_words("copy") {
+        copy::parse_copy(tokens)
+    } else if tokens.take_words("explain") {
+        parse_explain(tokens)
+    } else {
+        parse_query(tokens.take_rest()).map(Command::Query)
+    }
+}
+
+fn parse_explain(tokens: &mut Tokens) -> Result<Command> {
+    let mut is_analyzed = tokens.take_words("analyze") || tokens.take_words("analyse");
+    tokens.take_words("verbose");
+    if !["( select", "( with", "( ("].iter().any(|words| tokens.starts_with(words)) {
+        for (name, value) in tokens.parse_list(Tokens::parse_option)? {
+            match (name.as_str(), value.to_lowercase().as_str()) {
+                ("analyze" | "analyse", value) => is_analyzed = super::settings::parse_boolean(&name, value)?,
+                ("verbose" | "costs" | "timing" | "summary" | "buffers", _) | ("format", "text") => {}
+                _ => bail!(Unsupported, "EXPLAIN option {name} {value} is not supported"),
+            }
+        }
+    }
+    Ok(Command::Explain { query: parse_query(tokens.take_rest())?, is_analyzed })
+}

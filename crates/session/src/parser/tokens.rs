@@ -1,0 +1,188 @@
+//! A cursor over the tokens of one statement, which can also return the source text of any range of them.
+
+use std::ops::Range;
+
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
+use plimsoll_planner::MAX_SQL_BYTES;
+use plimsoll_protocol::{Error, Result, bail, error};
+
+use crate::namespace::get_relation_name;
+
+pub struct Tokens<'a> {
+    source: &'a str,
+    /// Each token, other than whitespace and comments, with its bytes in `source`. Never empty.
+    tokens: Vec<(Token, Range<usize>)>,
+    index: usize,
+}
+
+/// Returns the statements of `source` that are not empty.
+pub fn split_statements(source: &str) -> Result<Vec<Tokens<'_>>> {
+    if source.len() > MAX_SQL_BYTES {
+        bail!(LimitExceeded, "the SQL text has {} bytes; the limit is {MAX_SQL_BYTES}", source.len());
+    }
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, source).tokenize_with_location();
+    let (mut location, mut characters) = (Location::new(1, 1), source.chars());
+    let mut advance_to = |target: Location| {
+        while location < target
+            && let Some(character) = characters.next()
+        {
+            location = match character {
+                '\n' => Location::new(location.line + 1, 1),
+                _ => Location::new(location.line, location.column + 1),
+            };
+        }
+        source.len() - characters.as_str().len()
+    };
+    let (mut statements, mut current) = (Vec::new(), Vec::new());
+    for token in tokens.map_err(|source| error!(Syntax, "syntax error: {source}"))? {
+        match token.token {
+            Token::Whitespace(_) => {}
+            Token::SemiColon => statements.push(std::mem::take(&mut current)),
+            other => current.push((other, advance_to(token.span.start)..advance_to(token.span.end))),
+        }
+    }
+    let statements = statements.into_iter().chain([current]).filter(|tokens| !tokens.is_empty());
+    Ok(statements.map(|tokens| Tokens { source, tokens, index: 0 }).collect())
+}
+
+impl<'a> Tokens<'a> {
+    pub fn get_sql(&self) -> &'a str {
+        self.get_text(0..self.tokens.len())
+    }
+
+    pub fn rewind(&mut self) {
+        self.index = 0;
+    }
+
+    pub fn is_at_end(&self) -> bool {
+        self.index == self.tokens.len()
+    }
+
+    /// `words` are keywords or punctuation, separated by spaces.
+    pub fn starts_with(&self, words: &str) -> bool {
+        let mut texts = self.tokens[self.index..].iter().map(|(_, bytes)| &self.source[bytes.clone()]);
+        words.split(' ').all(|word| texts.next().is_some_and(|text| text.eq_ignore_ascii_case(word)))
+    }
+
+    /// Consumes `words` if all of them are next.
+    pub fn take_words(&mut self, words: &str) -> bool {
+        let is_match = self.starts_with(words);
+        self.index += if is_match { words.split(' ').count() } else { 0 };
+        is_match
+    }
+
+    /// Consumes the first of `alternatives` that is next.
+    pub fn take_any<'w>(&mut self, alternatives: &[&'w str]) -> Option<&'w str> {
+        alternatives.iter().copied().find(|words| self.take_words(words))
+    }
+
+    pub fn expect_words(&mut self, words: &str) -> Result<()> {
+        if self.take_words(words) { Ok(()) } else { Err(self.build_error(&words.to_uppercase())) }
+    }
+
+    pub fn expect_end(&self) -> Result<()> {
+        if self.is_at_end() { Ok(()) } else { Err(self.build_error("the end of the statement")) }
+    }
+
+    pub fn take_rest(&mut self) -> &'a str {
+        self.take_until(&[])
+    }
+
+    /// Consumes the text before the first of `terminators` that is outside parentheses.
+    pub fn take_until(&mut self, terminators: &[Token]) -> &'a str {
+        let (start, mut depth) = (self.index, 0);
+        while let Some((token, _)) = self.tokens.get(self.index)
+            && (depth > 0 || !terminators.contains(token))
+        {
+            depth += i32::from(*token == Token::LParen) - i32::from(*token == Token::RParen);
+            self.index += 1;
+        }
+        self.get_text(start..self.index)
+    }
+
+    pub fn parse_identifier(&mut self) -> Result<String> {
+        self.parse_token("a name", |token| match token {
+            Token::Word(word) if word.quote_style.is_none() => Some(word.value.to_ascii_lowercase()),
+            Token::Word(word) => Some(word.value.clone()).filter(|name| !name.is_empty()),
+            _ => None,
+        })
+    }
+
+    pub fn parse_qualified_name(&mut self) -> Result<Vec<String>> {
+        self.parse_separated(".", Self::parse_identifier)
+    }
+
+    pub fn parse_relation_name(&mut self) -> Result<String> {
+        get_relation_name(self.parse_qualified_name()?)
+    }
+
+    /// Returns a column's name and the text of its type, which may be empty.
+    pub fn parse_column(&mut self) -> Result<(String, String)> {
+        Ok((self.parse_identifier()?, self.take_until(&[Token::Comma, Token::RParen]).into()))
+    }
+
+    pub fn parse_string(&mut self) -> Result<String> {
+        self.parse_token("a string", |token| match token {
+            Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => Some(text.clone()),
+            Token::DollarQuotedString(text) => Some(text.value.clone()),
+            _ => None,
+        })
+    }
+
+    pub fn parse_number(&mut self) -> Result<String> {
+        let sign = self.take_any(&["-", "+"]).unwrap_or_default();
+        self.parse_token("a number", |token| match token {
+            Token::Number(digits, _) => Some(format!("{sign}{digits}")),
+            _ => None,
+        })
+    }
+
+    pub fn parse_value(&mut self) -> Result<String> {
+        let value = self.parse_string().or_else(|_| self.parse_identifier()).or_else(|_| self.parse_number());
+        value.map_err(|_| self.build_error("a value"))
+    }
+
+    /// Parses a name and its value, which is `true` if it is omitted.
+    pub fn parse_option(&mut self) -> Result<(String, String)> {
+        Ok((self.parse_identifier()?, self.parse_value().unwrap_or_else(|_| "true".into())))
+    }
+
+    pub fn parse_separated<T>(
+        &mut self,
+        separator: &str,
+        parse: impl Fn(&mut Self) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let mut items = vec![parse(self)?];
+        while self.take_words(separator) {
+            items.push(parse(self)?);
+        }
+        Ok(items)
+    }
+
+    /// Parses a list in parentheses, if one is next.
+    pub fn parse_list<T>(&mut self, parse: impl Fn(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        if !self.take_words("(") {
+            return Ok(Vec::new());
+        }
+        let items = self.parse_separated(",", parse)?;
+        self.expect_words(")").map(|()| items)
+    }
+
+    pub fn build_error(&self, expected: &str) -> Error {
+        match self.tokens.get(self.index) {
+            Some((token, _)) => error!(Syntax, "syntax error at or near \"{token}\": expected {expected}"),
+            None => error!(Syntax, "syntax error at end of input: expected {expected}"),
+        }
+    }
+
+    fn parse_token(&mut self, expected: &str, convert: impl Fn(&Token) -> Option<String>) -> Result<String> {
+        let value = self.tokens.get(self.index).and_then(|(token, _)| convert(token));
+        value.ok_or_else(|| self.build_error(expected)).inspect(|_| self.index += 1)
+    }
+
+    fn get_text(&self, indexes: Range<usize>) -> &'a str {
+        let tokens = &self.tokens[indexes];
+        tokens.first().zip(tokens.last()).map_or("", |(first, last)| &self.source[first.1.start..last.1.end])
+    }
+}

@@ -1,0 +1,195 @@
+//! Translates the functions, types and operators that only catalog queries use.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
+use datafusion::sql::sqlparser::ast::{
+    self, AccessExpr, BinaryOperator, CaseWhen, DataType, Expr, Ident, Select, SelectItem, Subscript, Value,
+    VisitMut, VisitorMut,
+};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use plimsoll_planner::{build_number, convert_to_flow, list_arguments};
+use plimsoll_protocol::{Error, Result, bail};
+
+use super::{DEFINITIONS, get_base_name, get_column_name};
+use crate::USER_SCHEMA;
+use crate::binding::get_parameter_number;
+
+/// A macro may repeat its arguments, so nested calls could grow without this limit.
+const MAX_EXPANDED_BYTES: usize = 256 << 10;
+
+pub fn expand_query(query: &mut ast::Query) -> Result<()> {
+    query.visit(&mut Expander { expanded_bytes: 0 }).break_value().map_or(Ok(()), Err)
+}
+
+struct Expander {
+    expanded_bytes: usize,
+}
+
+impl VisitorMut for Expander {
+    type Break = Error;
+
+    /// A column that a macro replaces keeps the function's name.
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        for item in &mut select.projection {
+            if let SelectItem::UnnamedExpr(expr @ Expr::Function(_)) = item
+                && DEFINITIONS.macros.contains_key(&get_column_name(expr))
+            {
+                let alias = Ident::with_quote('"', get_column_name(expr));
+                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        convert_to_flow(self.translate_expr(expr).map(|replacement| {
+            if let Some(replacement) = replacement {
+                *expr = replacement;
+            }
+        }))
+    }
+}
+
+impl Expander {
+    /// Changes `expr` in place, or returns its replacement.
+    fn translate_expr(&mut self, expr: &mut Expr) -> Result<Option<Expr>> {
+        match expr {
+            Expr::Function(function) => {
+                if function.name.0.len() == 2 && function.name.0[0].to_string() == "pg_catalog" {
+                    function.name.0.remove(0);
+                }
+                return self.expand_macro(
+                    &get_base_name(&function.name),
+                    &list_arguments(function).unwrap_or_default(),
+                );
+            }
+            Expr::Cast { expr: operand, data_type, .. } => return self.translate_cast(operand, data_type),
+            // A name with COLLATE stays an expression, which ORDER BY does not take for an output name.
+            Expr::Collate { expr, collation }
+                if ["default", "C"].contains(&get_base_name(collation).as_str())
+                    && !matches!(**expr, Expr::Identifier(_)) =>
+            {
+                return Ok(Some((**expr).clone()));
+            }
+            Expr::CompoundFieldAccess { root, access_chain } => {
+                return Ok(select_element(root, access_chain));
+            }
+            Expr::BinaryOp { left, op, right } => {
+                // A reference to a function is text here, and PostgreSQL shows the id 0 as a dash.
+                if **right == build_number(0)
+                    && ["typreceive", "typsend"].contains(&get_column_name(left).as_str())
+                {
+                    **right = Expr::value(Value::SingleQuotedString("-".into()));
+                }
+                if let BinaryOperator::PGCustomBinaryOperator(parts) = op {
+                    match parts.last().map(String::as_str) {
+                        Some("~") => *op = BinaryOperator::PGRegexMatch,
+                        Some("!~") => *op = BinaryOperator::PGRegexNotMatch,
+                        Some("=") => *op = BinaryOperator::Eq,
+                        _ => {}
+                    }
+                }
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    fn translate_cast(&mut self, operand: &Expr, data_type: &mut DataType) -> Result<Option<Expr>> {
+        let type_name = match &*data_type {
+            DataType::Regclass => "regclass".into(),
+            DataType::Custom(name, modifiers) if modifiers.is_empty() => get_base_name(name),
+            _ => return Ok(None),
+        };
+        // A column holds an id, and is cast to show its name. Anything else is a name to look up.
+        let is_column = matches!(operand, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+        let arguments = std::slice::from_ref(operand);
+        let sql_type = match type_name.as_str() {
+            "regclass" => {
+                return self.expand_macro(if is_column { "regclassout" } else { "to_regclass" }, arguments);
+            }
+            "regtype" => {
+                return self.expand_macro(if is_column { "format_type" } else { "to_regtype" }, arguments);
+            }
+            "oid" => "bigint",
+            "char" => "varchar(1)",
+            "name" | "regproc" | "regnamespace" => "text",
+            other => other,
+        };
+        let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql_type);
+        if let Ok(parsed) = parser.and_then(|mut parser| parser.parse_data_type()) {
+            *data_type = parsed;
+        }
+        Ok(None)
+    }
+
+    /// An argument that the call omits is NULL.
+    fn expand_macro(&mut self, name: &str, arguments: &[Expr]) -> Result<Option<Expr>> {
+        let Some(mut body) = DEFINITIONS.macros.get(name).cloned() else {
+            return Ok(evaluate_array_function(name, arguments));
+        };
+        body.visit(self).break_value().map_or(Ok(()), Err)?;
+        let substitution = ast::visit_expressions_mut(&mut body, |expr| {
+            if let Some(number) = get_parameter_number(expr) {
+                let argument = arguments.get(number - 1).cloned();
+                *expr =
+                    argument.map_or(Expr::value(Value::Null), |argument| Expr::Nested(Box::new(argument)));
+                self.expanded_bytes += expr.to_string().len();
+            }
+            if self.expanded_bytes > MAX_EXPANDED_BYTES {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
+        });
+        if substitution.is_break() {
+            bail!(
+                StatementTooComplex,
+                "calls of catalog functions expand to more than {MAX_EXPANDED_BYTES} bytes"
+            );
+        }
+        Ok(Some(body))
+    }
+}
+
+fn get_elements(array: &Expr) -> Option<&[Expr]> {
+    match array {
+        Expr::Nested(array) => get_elements(array),
+        Expr::Array(array) => Some(&array.elem),
+        _ => None,
+    }
+}
+
+/// The engine has no arrays, so the search path exists only as an array literal that is consumed here.
+fn evaluate_array_function(name: &str, arguments: &[Expr]) -> Option<Expr> {
+    match (name, arguments) {
+        ("current_schemas", [Expr::Value(literal)]) => {
+            let names = ["pg_catalog", USER_SCHEMA]
+                .into_iter()
+                .skip(usize::from(literal.value != Value::Boolean(true)));
+            let elem = names.map(|name| Expr::value(Value::SingleQuotedString(name.into()))).collect();
+            Some(Expr::Array(ast::Array { elem, named: true }))
+        }
+        ("array_upper", [array, dimension]) if *dimension == build_number(1) => get_elements(array)
+            .filter(|elements| !elements.is_empty())
+            .map(|elements| build_number(elements.len())),
+        _ => None,
+    }
+}
+
+/// Turns `(ARRAY[...])[index]` into a `CASE`.
+fn select_element(array: &Expr, access_chain: &[AccessExpr]) -> Option<Expr> {
+    let [AccessExpr::Subscript(Subscript::Index { index })] = access_chain else { return None };
+    let elements = get_elements(array)?.iter().cloned().zip(1..);
+    Some(Expr::Case {
+        case_token: AttachedToken::empty(),
+        end_token: AttachedToken::empty(),
+        operand: Some(Box::new(index.clone())),
+        conditions: elements
+            .map(|(result, position)| CaseWhen { condition: build_number(position), result })
+            .collect(),
+        else_result: None,
+    })
+}

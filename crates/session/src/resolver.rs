@@ -1,0 +1,209 @@
+//! Opens the relations that one query names, each once, so that all its attempts read the same files.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, SchemaRef};
+use datafusion::catalog::{
+    CatalogProvider, CatalogProviderList, MemoryCatalogProvider, MemoryCatalogProviderList,
+    MemorySchemaProvider, TableProvider,
+};
+use datafusion::common::TableReference;
+use datafusion::datasource::ViewTable;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
+use plimsoll_planner::{
+    ParquetTable, convert_error, create_logical_plan, get_result_schema, set_forced_distribution,
+    set_forced_routing,
+};
+use plimsoll_protocol::execution::QueryId;
+use plimsoll_protocol::{Result, bail, error};
+use plimsoll_scan::Table;
+use plimsoll_store::Definition;
+use tokio::sync::OnceCell;
+
+use crate::binding::BoundQuery;
+use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA, Namespace, SYSTEM_SCHEMA, USER_SCHEMA};
+use crate::parser::parse_query;
+use crate::saved_result::RESULT_SCHEMA;
+use crate::{Session, pg_catalog, system_tables};
+
+const MAX_VIEW_DEPTH: usize = 32;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// Only the columns of the query matter, so relations that are costly to fill stay empty.
+    Describe,
+    /// Holds the query's id, unless it runs on the coordinator.
+    Run(Option<QueryId>),
+}
+
+pub struct Resolver<'a> {
+    session: &'a Session,
+    purpose: Purpose,
+    pub state: Arc<SessionState>,
+    namespace: OnceCell<Namespace>,
+    schemas: Arc<MemoryCatalogProvider>,
+}
+
+impl<'a> Resolver<'a> {
+    pub fn new(session: &'a Session, purpose: Purpose) -> Result<Self> {
+        let (schemas, catalogs) = (Arc::new(MemoryCatalogProvider::new()), MemoryCatalogProviderList::new());
+        for name in [USER_SCHEMA, SYSTEM_SCHEMA, RESULT_SCHEMA, "pg_catalog", INFORMATION_SCHEMA] {
+            schemas.register_schema(name, Arc::new(MemorySchemaProvider::new())).map_err(convert_error)?;
+        }
+        catalogs.register_catalog(CATALOG_NAME.into(), schemas.clone());
+        let mut state = session.service.planner_state.clone();
+        state.register_catalog_list(Arc::new(catalogs));
+        state.config_mut().options_mut().execution.time_zone =
+            Some(session.get_settings().get_time_zone_name().into());
+        set_forced_distribution(&mut state, session.get_settings().get_entry("force_distribution")?.1);
+        set_forced_routing(&mut state, session.get_settings().get_entry("force_routing")?.1);
+        state.mark_start_execution();
+        Ok(Self { session, purpose, state: Arc::new(state), namespace: OnceCell::new(), schemas })
+    }
+
+    pub async fn get_namespace(&self) -> Result<&Namespace> {
+        self.namespace.get_or_try_init(|| self.session.service.read_namespace()).await
+    }
+
+    pub async fn plan_query(&self, query: BoundQuery) -> Result<LogicalPlan> {
+        self.plan_at_depth(query, 0).await
+    }
+
+    pub async fn describe_relation(&self, name: &str) -> Result<SchemaRef> {
+        let provider = self.open_relation(name, 0).await?;
+        provider
+            .get_logical_plan()
+            .map_or_else(|| Ok(provider.schema()), |plan| get_result_schema(&self.state, &plan))
+    }
+
+    pub async fn plan_view(&self, sql: &str, column_names: &[String], depth: usize) -> Result<LogicalPlan> {
+        if depth > MAX_VIEW_DEPTH {
+            bail!(StatementTooComplex, "views are nested more than {MAX_VIEW_DEPTH} deep");
+        }
+        let query = self.session.bind_view(&parse_query(sql)?)?;
+        let plan = self.plan_at_depth(query, depth).await?;
+        let names = get_column_names(&self.state, &plan, column_names)?;
+        let columns = plan.schema().columns().into_iter().zip(names);
+        let renamed = columns.map(|(column, name)| Expr::Column(column).alias(name));
+        LogicalPlanBuilder::from(plan)
+            .project(renamed)
+            .and_then(LogicalPlanBuilder::build)
+            .map_err(convert_error)
+    }
+
+    async fn open_relation(&self, name: &str, depth: usize) -> Result<Arc<dyn TableProvider>> {
+        let namespace = self.get_namespace().await?;
+        if let Some(relation) = namespace.catalog.relations.get(name) {
+            return self.open_definition(name, &relation.definition, depth).await;
+        }
+        let url = namespace.find_data_table(name);
+        self.open_table(url.ok_or_else(|| error!(UndefinedTable, "relation \"{name}\" does not exist"))?, &[])
+            .await
+    }
+
+    pub async fn open_definition(
+        &self,
+        name: &str,
+        definition: &Definition,
+        depth: usize,
+    ) -> Result<Arc<dyn TableProvider>> {
+        let service = &self.session.service;
+        match definition {
+            Definition::Managed { directory, file_sizes } => {
+                let url = format!("{}/{directory}", service.store.get_url());
+                let Some(file_sizes) = file_sizes else { return self.open_table(&url, &[]).await };
+                let table = Table::open_with_files(&service.storage, &url, name, file_sizes).await?;
+                Ok(Arc::new(ParquetTable::new(table)))
+            }
+            Definition::External { location, columns } => {
+                let fields =
+                    try_join_all(columns.iter().map(|(name, sql_type)| self.build_field(name, sql_type)))
+                        .await?;
+                self.open_table(&service.locations.resolve_readable(location).await?, &fields).await
+            }
+            Definition::View { sql, column_names, .. } => self.open_view(sql, column_names, depth).await,
+        }
+    }
+
+    async fn open_view(
+        &self,
+        sql: &str,
+        column_names: &[String],
+        depth: usize,
+    ) -> Result<Arc<dyn TableProvider>> {
+        Ok(Arc::new(ViewTable::new(self.plan_view(sql, column_names, depth + 1).await?, None)))
+    }
+
+    fn plan_at_depth(&self, query: BoundQuery, depth: usize) -> BoxFuture<'_, Result<LogicalPlan>> {
+        async move {
+            try_join_all(query.references.iter().map(|reference| self.register_relation(reference, depth)))
+                .await?;
+            create_logical_plan(&self.state, query.statement).await
+        }
+        .boxed()
+    }
+
+    async fn register_relation(&self, reference: &TableReference, depth: usize) -> Result<()> {
+        let build_error = || error!(UndefinedTable, "relation \"{reference}\" does not exist");
+        let (schema_name, name) = (reference.schema().unwrap_or(USER_SCHEMA), reference.table());
+        let schema = self.schemas.schema(schema_name).ok_or_else(build_error)?;
+        if schema.table_exist(name) || self.is_table_function(name).await? {
+            return Ok(());
+        }
+        let provider = match (pg_catalog::find_view_sql(reference), schema_name, self.purpose) {
+            (Some(sql), ..) => self.open_view(sql, &[], depth).await?,
+            (_, USER_SCHEMA, _) => self.open_relation(name, depth).await?,
+            (_, SYSTEM_SCHEMA, _) => {
+                system_tables::build_table(self.session, name, self.purpose).await?.ok_or_else(build_error)?
+            }
+            (_, RESULT_SCHEMA, Purpose::Run(reader)) => self.session.open_result_table(name, reader).await?,
+            (_, RESULT_SCHEMA, Purpose::Describe) => self.session.open_result_table(name, None).await?,
+            _ => return Err(build_error()),
+        };
+        // If two views opened the relation at once, both use the one that was registered first.
+        _ = schema.register_table(name.into(), provider);
+        Ok(())
+    }
+
+    /// A relation may have the name of a table function.
+    async fn is_table_function(&self, name: &str) -> Result<bool> {
+        Ok(self.state.table_functions().contains_key(name) && !self.get_namespace().await?.has_relation(name))
+    }
+
+    async fn open_table(&self, url: &str, columns: &[Field]) -> Result<Arc<dyn TableProvider>> {
+        let storage = &self.session.service.storage;
+        let table = match columns {
+            [] => Table::open(storage, url).await?,
+            _ => Table::open_with_columns(storage, url, columns).await?,
+        };
+        Ok(Arc::new(ParquetTable::new(table)))
+    }
+
+    async fn build_field(&self, name: &str, sql_type: &str) -> Result<Field> {
+        let query = parse_query(&format!("SELECT CAST(NULL AS {sql_type})"))?;
+        let plan =
+            create_logical_plan(&self.state, self.session.bind_query(&query, &[], false)?.statement).await?;
+        Ok(get_result_schema(&self.state, &plan)?.field(0).clone().with_name(name))
+    }
+}
+
+/// Returns the column names of a new relation: `overrides`, and then those of the query's remaining columns.
+pub fn get_column_names(
+    state: &SessionState,
+    plan: &LogicalPlan,
+    overrides: &[String],
+) -> Result<Vec<String>> {
+    let schema = get_result_schema(state, plan)?;
+    if overrides.len() > schema.fields().len() {
+        bail!(Syntax, "{} column names were given for {} columns", overrides.len(), schema.fields().len());
+    }
+    let remaining = schema.fields().iter().skip(overrides.len()).map(|field| field.name());
+    let names: Vec<_> = overrides.iter().chain(remaining).cloned().collect();
+    match names.iter().enumerate().find(|(index, name)| names[..*index].contains(name)) {
+        Some((_, name)) => bail!(DuplicateColumn, "column \"{name}\" specified more than once"),
+        None => Ok(names),
+    }
+}

@@ -1,0 +1,151 @@
+//! What all sessions of one coordinator share.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use datafusion::execution::SessionState;
+use datafusion::prelude::SessionConfig;
+use parking_lot::Mutex;
+use plimsoll_coordinator::{Cluster, QueryInfo};
+use plimsoll_planner::create_session_state;
+use plimsoll_protocol::execution::QueryId;
+use plimsoll_protocol::{Result, bail, error};
+use plimsoll_scan::TableStorage;
+use plimsoll_store::{QueryRecord, Retention, Store};
+use tokio::sync::OnceCell;
+
+use crate::identity::Credentials;
+use crate::local::LocalExecutor;
+use crate::locations::Locations;
+use crate::maintenance::Activity;
+use crate::namespace::{CATALOG_NAME, USER_SCHEMA};
+use crate::{Identity, RelationInfo};
+
+/// Longer than the interval at which a coordinator claims its live queries.
+const MIN_ORPHAN_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ServiceConfig {
+    /// Directory or S3 URL in which each subdirectory, and each top-level Parquet file, is a table
+    #[arg(long, value_name = "LOCATION")]
+    pub data: Option<String>,
+
+    /// Further directories or S3 URLs that CREATE EXTERNAL TABLE may read
+    #[arg(long, value_name = "LOCATION", value_delimiter = ',')]
+    pub external_location: Vec<String>,
+
+    /// Directories or S3 URLs that COPY TO may write; relative names go to the first [default: STORE/exports]
+    #[arg(long, value_name = "LOCATION", value_delimiter = ',')]
+    pub export_location: Vec<String>,
+
+    /// Limit on the size of one query's saved result
+    #[arg(long, value_name = "SIZE", default_value = "16GiB")]
+    pub result_quota: ByteSize,
+
+    /// Limit on the size of one table that CREATE TABLE AS writes
+    #[arg(long, value_name = "SIZE", default_value = "256GiB")]
+    pub table_quota: ByteSize,
+
+    /// How long query_result can return a result
+    #[arg(long, value_name = "DURATION", default_value = "1h")]
+    pub result_retention: humantime::Duration,
+
+    /// How long the store keeps the record of a query
+    #[arg(long, value_name = "DURATION", default_value = "7days")]
+    pub history_retention: humantime::Duration,
+
+    /// How long the files of a dropped table, or of a lost coordinator's query, are kept
+    #[arg(long, value_name = "DURATION", default_value = "20s")]
+    pub orphan_timeout: humantime::Duration,
+
+    /// File with the password of the user `admin`. It turns on authentication, and is required off loopback
+    #[arg(long, value_name = "FILE")]
+    pub admin_password_file: Option<PathBuf>,
+}
+
+impl ServiceConfig {
+    pub(crate) fn get_retention(&self) -> Retention {
+        Retention {
+            results: *self.result_retention,
+            history: *self.history_retention,
+            orphan_timeout: *self.orphan_timeout,
+        }
+    }
+}
+
+pub struct Service {
+    pub(crate) config: ServiceConfig,
+    pub(crate) cluster: Cluster,
+    pub(crate) store: Store,
+    pub(crate) storage: TableStorage,
+    pub(crate) locations: Locations,
+    /// `None` if every client is trusted.
+    pub(crate) credentials: Option<Credentials>,
+    /// Has no tables. Each query adds its own to a clone.
+    pub(crate) planner_state: SessionState,
+    pub(crate) local_executor: LocalExecutor,
+    pub(crate) builtin_relations: OnceCell<Vec<RelationInfo>>,
+    pub(crate) coordinator_id: u64,
+    pub(crate) unsaved_history: Mutex<Vec<QueryRecord>>,
+    pub(crate) activity: tokio::sync::Mutex<Activity>,
+}
+
+impl Service {
+    pub async fn start(
+        config: ServiceConfig,
+        cluster: Cluster,
+        store: Store,
+        storage: TableStorage,
+    ) -> Result<Arc<Self>> {
+        if *config.orphan_timeout < MIN_ORPHAN_TIMEOUT {
+            bail!(InvalidArgument, "--orphan-timeout must be at least {MIN_ORPHAN_TIMEOUT:?}");
+        }
+        store.verify_catalog().await?;
+        let planner_config = SessionConfig::new().with_default_catalog_and_schema(CATALOG_NAME, USER_SCHEMA);
+        let service = Arc::new(Self {
+            locations: Locations::new(&config, &store)?,
+            credentials: config.admin_password_file.as_deref().map(Credentials::load).transpose()?,
+            planner_state: create_session_state(planner_config),
+            local_executor: LocalExecutor::new(storage.clone(), store.clone())?,
+            builtin_relations: OnceCell::new(),
+            coordinator_id: rand::random(),
+            unsaved_history: Mutex::default(),
+            activity: Default::default(),
+            config,
+            cluster,
+            store,
+            storage,
+        });
+        // A wrong --data fails the start, not the first query.
+        service.list_data_tables().await?;
+        service.start_maintenance().await?;
+        Ok(service)
+    }
+
+    pub fn get_cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// Returns the queries that `identity` may see, oldest first.
+    pub fn list_queries(&self, identity: &Identity) -> Vec<QueryInfo> {
+        let mut queries = self.cluster.list_queries();
+        queries.retain(|query| identity.may_access(&query.user_name));
+        queries
+    }
+
+    /// Another user's query is reported as unknown.
+    pub fn find_query(&self, identity: &Identity, query_id: QueryId) -> Result<QueryInfo> {
+        let query = self.cluster.find_query(query_id).filter(|query| identity.may_access(&query.user_name));
+        query.ok_or_else(|| error!(UndefinedObject, "query {query_id} is not known to this coordinator"))
+    }
+
+    pub fn cancel_query(&self, identity: &Identity, query_id: QueryId) -> Result<()> {
+        self.find_query(identity, query_id)?;
+        if !self.cluster.cancel_query(query_id) {
+            bail!(UndefinedObject, "query {query_id} has already ended");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,238 @@
+//! The run-time parameters of a session, under PostgreSQL's names.
+//!
+//! A value that would change behaviour that is not implemented is refused, not ignored.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use plimsoll_pgformat::Zone;
+use plimsoll_protocol::{Result, bail, error};
+
+use crate::namespace::{INFORMATION_SCHEMA, USER_SCHEMA};
+
+pub const SERVER_VERSION: &str = concat!("15.0 (Plimsoll ", env!("CARGO_PKG_VERSION"), ")");
+const MAX_VALUE_BYTES: usize = 1024;
+
+enum Kind {
+    ReadOnly,
+    /// The default is the only behaviour. These values, without punctuation, select it.
+    Fixed(&'static [&'static str]),
+    Choice(&'static [&'static str]),
+    Boolean,
+    Duration,
+    TimeZone,
+    SearchPath,
+    Text,
+}
+
+struct Definition {
+    name: &'static str,
+    default: &'static str,
+    kind: Kind,
+    /// Whether clients are told of every change.
+    is_reported: bool,
+}
+
+const fn define(name: &'static str, default: &'static str, kind: Kind, is_reported: bool) -> Definition {
+    Definition { name, default, kind, is_reported }
+}
+
+/// Each statement lists its tables anew, which is `read committed`.
+const ISOLATION: Kind = Kind::Fixed(&["readcommitted", "readuncommitted"]);
+const MESSAGE_LEVELS: &[&str] = &["debug", "log", "info", "notice", "warning", "error"];
+const DEFINITIONS: &[Definition] = &[
+    define("application_name", "", Kind::Text, true),
+    define("bytea_output", "hex", Kind::Fixed(&["hex"]), false),
+    define("client_encoding", "UTF8", Kind::Fixed(&["utf8", "unicode", "sqlascii"]), true),
+    define("client_min_messages", "notice", Kind::Choice(MESSAGE_LEVELS), false),
+    define("DateStyle", "ISO, MDY", Kind::Fixed(&["iso", "isomdy", "isoymd"]), true),
+    define("default_table_access_method", "parquet", Kind::ReadOnly, false),
+    define("default_transaction_isolation", "read committed", ISOLATION, false),
+    define("default_transaction_read_only", "off", Kind::Boolean, true),
+    define("extra_float_digits", "1", Kind::Choice(&["1", "2", "3"]), false),
+    define("force_distribution", "off", Kind::Choice(&["off", "broadcast", "hash"]), false),
+    define("force_routing", "off", Kind::Choice(&["off", "direct", "relay"]), false),
+    define("idle_in_transaction_session_timeout", "0", Kind::Fixed(&["0"]), false),
+    define("in_hot_standby", "off", Kind::ReadOnly, true),
+    define("integer_datetimes", "on", Kind::ReadOnly, true),
+    define("IntervalStyle", "postgres", Kind::Fixed(&["postgres"]), true),
+    define("lc_collate", "C", Kind::ReadOnly, false),
+    // No statement takes a lock, so none can wait for one.
+    define("lock_timeout", "0", Kind::Duration, false),
+    define("max_identifier_length", "63", Kind::ReadOnly, false),
+    define("max_index_keys", "32", Kind::ReadOnly, false),
+    define("search_path", "public", Kind::SearchPath, false),
+    define("server_encoding", "UTF8", Kind::ReadOnly, true),
+    define("server_version", SERVER_VERSION, Kind::ReadOnly, true),
+    define("server_version_num", "150000", Kind::ReadOnly, false),
+    define("standard_conforming_strings", "on", Kind::Fixed(&["on", "true"]), true),
+    define("statement_timeout", "0", Kind::Duration, false),
+    define("TimeZone", "UTC", Kind::TimeZone, true),
+    define("transaction_isolation", "read committed", ISOLATION, false),
+    define("transaction_read_only", "off", Kind::Boolean, false),
+];
+
+/// The values that differ from their defaults, in canonical form.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Settings(BTreeMap<&'static str, String>);
+
+impl Settings {
+    /// Returns the setting's canonical name and its value.
+    pub fn get_entry(&self, name: &str) -> Result<(&'static str, &str)> {
+        find_definition(name).map(|definition| (definition.name, self.get_value(definition)))
+    }
+
+    pub fn list_entries(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        DEFINITIONS.iter().map(|definition| (definition.name, self.get_value(definition)))
+    }
+
+    pub fn list_reported_entries(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        self.list_entries()
+            .zip(DEFINITIONS)
+            .filter(|(_, definition)| definition.is_reported)
+            .map(|(entry, _)| entry)
+    }
+
+    pub fn set_value(&mut self, name: &str, value: &str) -> Result<()> {
+        let definition = find_definition(name)?;
+        self.0.insert(definition.name, definition.normalize_value(value)?);
+        Ok(())
+    }
+
+    /// Gives the setting the value that it has in `source`.
+    pub fn copy_value(&mut self, name: &str, source: &Self) -> Result<()> {
+        let (name, value) = source.get_entry(name)?;
+        self.0.insert(name, value.into());
+        Ok(())
+    }
+
+    /// Returns an IANA name, or an ISO offset such as `+05:30`.
+    pub fn get_time_zone_name(&self) -> &str {
+        let value = self.0.get("TimeZone").map_or("UTC", String::as_str);
+        value.strip_prefix('<').and_then(|rest| rest.split_once('>')).map_or(value, |(offset, _)| offset)
+    }
+
+    pub fn get_time_zone(&self) -> Zone {
+        Zone::parse_setting(self.get_time_zone_name()).expect("set_value accepts only valid time zones")
+    }
+
+    /// Returns the first schema of `search_path`.
+    pub fn get_current_schema(&self) -> &str {
+        self.0.get("search_path").and_then(|path| path.split(',').next()).unwrap_or(USER_SCHEMA)
+    }
+
+    pub fn get_statement_timeout(&self) -> Option<Duration> {
+        self.0
+            .get("statement_timeout")
+            .and_then(|value| parse_duration(value))
+            .filter(|timeout| !timeout.is_zero())
+    }
+
+    pub fn are_notices_enabled(&self) -> bool {
+        !matches!(self.0.get("client_min_messages").map(String::as_str), Some("warning" | "error"))
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        let value = self.0.get("transaction_read_only").or(self.0.get("default_transaction_read_only"));
+        value.is_some_and(|value| value == "on")
+    }
+
+    fn get_value(&self, definition: &Definition) -> &str {
+        self.0.get(definition.name).map_or(definition.default, String::as_str)
+    }
+}
+
+impl Definition {
+    fn normalize_value(&self, value: &str) -> Result<String> {
+        let name = self.name;
+        let letters: String = value.to_lowercase().chars().filter(char::is_ascii_alphanumeric).collect();
+        let normalized = match self.kind {
+            _ if value.len() > MAX_VALUE_BYTES => {
+                bail!(LimitExceeded, "the value of parameter \"{name}\" exceeds {MAX_VALUE_BYTES} bytes")
+            }
+            Kind::ReadOnly => bail!(InvalidArgument, "parameter \"{name}\" cannot be changed"),
+            Kind::Fixed(spellings) if spellings.contains(&letters.as_str()) => Some(self.default.into()),
+            Kind::Fixed(_) => {
+                bail!(Unsupported, "{name} \"{value}\" is not supported, only \"{}\"", self.default)
+            }
+            Kind::Choice(choices) => {
+                Some(value.to_lowercase()).filter(|value| choices.contains(&value.as_str()))
+            }
+            Kind::Boolean => Some(if parse_boolean(name, value)? { "on" } else { "off" }.into()),
+            Kind::Duration => parse_duration(value).map(format_duration),
+            Kind::TimeZone => normalize_time_zone(value),
+            Kind::SearchPath => match letters.as_str() {
+                "public" | "userpublic" | "publicpgcatalog" => Some(self.default.into()),
+                "informationschema" | "informationschemapublic" => {
+                    Some(format!("{INFORMATION_SCHEMA}, {USER_SCHEMA}"))
+                }
+                _ => bail!(
+                    Unsupported,
+                    "{name} \"{value}\" is not supported, only \"{USER_SCHEMA}\" or \"{INFORMATION_SCHEMA}\""
+                ),
+            },
+            Kind::Text => Some(value.into()),
+        };
+        normalized
+            .ok_or_else(|| error!(InvalidArgument, "invalid value for parameter \"{name}\": \"{value}\""))
+    }
+}
+
+fn find_definition(name: &str) -> Result<&'static Definition> {
+    let found = DEFINITIONS.iter().find(|definition| definition.name.eq_ignore_ascii_case(name));
+    found.ok_or_else(|| error!(UndefinedObject, "unrecognized configuration parameter \"{name}\""))
+}
+
+pub(crate) fn parse_boolean(name: &str, value: &str) -> Result<bool> {
+    match value.to_lowercase().as_str() {
+        "on" | "true" | "yes" | "1" => Ok(true),
+        "off" | "false" | "no" | "0" => Ok(false),
+        _ => bail!(InvalidArgument, "\"{name}\" requires a Boolean value, not \"{value}\""),
+    }
+}
+
+const DURATION_UNITS: [(&str, u32); 5] =
+    [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+
+/// A number without a unit is in milliseconds.
+fn parse_duration(value: &str) -> Option<Duration> {
+    let (number, unit) = value.split_at(value.find(char::is_alphabetic).unwrap_or(value.len()));
+    let unit = if unit.is_empty() { "ms" } else { unit.trim() };
+    let (_, unit_ms) = DURATION_UNITS.iter().find(|(name, _)| *name == unit)?;
+    let milliseconds = number.trim().parse::<f64>().ok()? * f64::from(*unit_ms);
+    (0.0..=i32::MAX.into())
+        .contains(&milliseconds)
+        .then(|| Duration::from_millis(milliseconds.round() as u64))
+}
+
+fn format_duration(duration: Duration) -> String {
+    let milliseconds = duration.as_millis() as u32;
+    match DURATION_UNITS.iter().find(|(_, unit_ms)| milliseconds > 0 && milliseconds.is_multiple_of(*unit_ms))
+    {
+        Some((unit, unit_ms)) => format!("{}{unit}", milliseconds / unit_ms),
+        None => "0".into(),
+    }
+}
+
+/// Accepts a name from the IANA database in any case, a number of hours east, or a POSIX offset (west).
+/// An offset becomes POSIX text with the ISO offset as its name, so that setting it again changes nothing.
+fn normalize_time_zone(value: &str) -> Option<String> {
+    if let Some(zone) = chrono_tz::TZ_VARIANTS.iter().find(|zone| zone.name().eq_ignore_ascii_case(value)) {
+        return Some(zone.name().into());
+    }
+    let minutes_east = match value.parse::<f64>() {
+        Ok(hours) if hours.is_finite() => (hours * 60.0) as i32,
+        _ => {
+            let offset = value.strip_prefix("GMT").or(value.strip_prefix("UTC"));
+            let offset = offset.unwrap_or_else(|| value.split_once('>').map_or(value, |(_, offset)| offset));
+            let (hours, minutes) = offset.split_once(':').unwrap_or((offset, "0"));
+            let magnitude =
+                i32::from(hours.parse::<i8>().ok()?).abs() * 60 + i32::from(minutes.parse::<u8>().ok()?);
+            if offset.starts_with('-') { magnitude } else { -magnitude }
+        }
+    };
+    let (hours, minutes) = (minutes_east.unsigned_abs() / 60, minutes_east.unsigned_abs() % 60);
+    let (iso_sign, posix_sign) = if minutes_east < 0 { ('-', '+') } else { ('+', '-') };
+    let magnitude = if minutes == 0 { format!("{hours:02}") } else { format!("{hours:02}:{minutes:02}") };
+    (hours < 16).then(|| format!("<{iso_sign}{magnitude}>{posix_sign}{magnitude}"))
+}

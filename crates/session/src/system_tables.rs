@@ -1,0 +1,165 @@
+//! The tables of the schema `system`: snapshots of this coordinator's state.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, Float64Array, Int32Array, Int64Array, RecordBatch, StringViewArray, TimestampMicrosecondArray,
+};
+use datafusion::catalog::{MemTable, TableProvider};
+use plimsoll_coordinator::{QueryInfo, WorkerInfo};
+use plimsoll_pgformat::{get_postgres_type, get_type_modifier};
+use plimsoll_planner::convert_error;
+use plimsoll_protocol::Result;
+use plimsoll_store::Definition;
+
+use crate::relations::compute_owner_id;
+use crate::resolver::Purpose;
+use crate::{RelationInfo, Session};
+
+type Columns = Vec<(&'static str, ArrayRef)>;
+
+pub async fn build_table(
+    session: &Session,
+    name: &str,
+    purpose: Purpose,
+) -> Result<Option<Arc<dyn TableProvider>>> {
+    let list_relations = async |with_schemas| match purpose {
+        Purpose::Describe => Ok(Vec::new()),
+        Purpose::Run(_) => session.list_relations(with_schemas).await,
+    };
+    let list_builtin_relations = async || match purpose {
+        Purpose::Describe => Ok(&[][..]),
+        Purpose::Run(_) => session.list_builtin_relations().await,
+    };
+    let columns = match name {
+        "workers" => list_worker_columns(&session.service.cluster.list_workers()),
+        "queries" => list_query_columns(&session.service.list_queries(&session.identity)),
+        "users" => list_user_columns(session),
+        "settings" => list_setting_columns(session),
+        "relations" => list_relation_columns(&list_relations(false).await?),
+        "columns" => list_field_columns(&list_relations(true).await?),
+        "builtin_relations" => list_relation_columns(list_builtin_relations().await?),
+        "builtin_columns" => list_field_columns(list_builtin_relations().await?),
+        _ => return Ok(None),
+    };
+    build_memory_table(columns).map(Some)
+}
+
+fn build_memory_table(columns: Columns) -> Result<Arc<dyn TableProvider>> {
+    let columns = columns.into_iter().map(|(name, array)| (name, array, true));
+    let batch = RecordBatch::try_from_iter_with_nullable(columns)?;
+    Ok(Arc::new(MemTable::try_new(batch.schema(), vec![vec![batch]]).map_err(convert_error)?))
+}
+
+fn build_text<T, Text: Into<Option<String>>>(rows: &[T], get_value: impl Fn(&T) -> Text) -> ArrayRef {
+    Arc::new(rows.iter().map(|row| get_value(row).into()).collect::<StringViewArray>())
+}
+
+fn build_integers<T>(rows: &[T], get_value: impl Fn(&T) -> u64) -> ArrayRef {
+    Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| get_value(row) as i64)))
+}
+
+fn list_worker_columns(workers: &[WorkerInfo]) -> Columns {
+    vec![
+        ("worker_id", build_text(workers, |worker| format!("{:016x}", worker.worker_id.0))),
+        ("address", build_text(workers, |worker| worker.address.to_string())),
+        ("pid", build_integers(workers, |worker| worker.pid.into())),
+        ("state", build_text(workers, |worker| worker.state.get_name().to_owned())),
+        ("memory_cap_bytes", build_integers(workers, |worker| worker.memory_cap_bytes)),
+        ("peak_rss_bytes", build_integers(workers, |worker| worker.peak_rss_bytes)),
+        ("reserved_bytes", build_integers(workers, |worker| worker.reserved_bytes)),
+        ("spill_bytes", build_integers(workers, |worker| worker.spill_bytes)),
+        ("rss_bytes", build_integers(workers, |worker| worker.rss_bytes)),
+        ("thread_count", build_integers(workers, |worker| worker.thread_count.into())),
+    ]
+}
+
+fn list_query_columns(queries: &[QueryInfo]) -> Columns {
+    let submission_times = queries.iter().map(|query| query.submitted_at.as_micros() as i64);
+    vec![
+        ("query_id", build_text(queries, |query| query.query_id.to_string())),
+        ("user_name", build_text(queries, |query| query.user_name.clone())),
+        ("sql", build_text(queries, |query| query.sql.to_string())),
+        ("state", build_text(queries, |query| query.state.get_name().to_owned())),
+        ("attempt_count", build_integers(queries, |query| query.statistics.attempt_count.into())),
+        ("queued_ms", build_integers(queries, |query| query.statistics.queued_ms)),
+        ("elapsed_ms", build_integers(queries, |query| query.elapsed_ms)),
+        ("peak_memory_bytes", build_integers(queries, |query| query.statistics.peak_memory_bytes)),
+        ("spilled_bytes", build_integers(queries, |query| query.statistics.spilled_bytes)),
+        ("error", build_text(queries, |query| query.error.as_ref().map(|error| error.message.clone()))),
+        (
+            "sqlstate",
+            build_text(queries, |query| query.error.as_ref().map(|error| error.kind.get_sqlstate().into())),
+        ),
+        (
+            "submitted_at",
+            Arc::new(TimestampMicrosecondArray::from_iter_values(submission_times).with_timezone("UTC")),
+        ),
+        ("cpu_ms", build_integers(queries, |query| query.statistics.cpu_ms)),
+        (
+            "progress",
+            Arc::new(Float64Array::from_iter_values(queries.iter().map(|query| query.statistics.progress))),
+        ),
+        ("wait_reason", build_text(queries, |query| query.statistics.wait_reason.clone())),
+        ("retry_reason", build_text(queries, |query| query.statistics.retry_reason.clone())),
+    ]
+}
+
+fn list_user_columns(session: &Session) -> Columns {
+    let catalog = session.service.store.get_cached_catalog();
+    let users: Vec<_> = catalog.users.iter().filter(|(name, _)| session.identity.may_access(name)).collect();
+    vec![
+        ("user_name", build_text(&users, |(name, _)| name.to_string())),
+        ("role", build_text(&users, |(_, user)| user.role.get_name().to_owned())),
+    ]
+}
+
+fn list_setting_columns(session: &Session) -> Columns {
+    let entries: Vec<_> = session.get_settings().list_entries().collect();
+    vec![
+        ("name", build_text(&entries, |(name, _)| name.to_string())),
+        ("setting", build_text(&entries, |(_, value)| value.to_string())),
+    ]
+}
+
+fn build_small_integers<T>(rows: &[T], get_value: impl Fn(&T) -> i32) -> ArrayRef {
+    Arc::new(Int32Array::from_iter_values(rows.iter().map(get_value)))
+}
+
+fn list_relation_columns(relations: &[RelationInfo]) -> Columns {
+    let describe = |info: &RelationInfo| match &info.relation.definition {
+        Definition::External { location, .. } => ("external table", Some(location.clone()), None),
+        Definition::Managed { .. } => ("table", None, None),
+        Definition::View { sql, .. } => ("view", None, Some(sql.clone())),
+    };
+    vec![
+        ("relation_id", build_small_integers(relations, |info| info.id)),
+        ("name", build_text(relations, |info| info.name.clone())),
+        ("kind", build_text(relations, |info| describe(info).0.to_owned())),
+        ("owner_id", build_small_integers(relations, |info| compute_owner_id(&info.relation.owner))),
+        ("owner", build_text(relations, |info| info.relation.owner.clone())),
+        ("location", build_text(relations, |info| describe(info).1)),
+        ("definition", build_text(relations, |info| describe(info).2)),
+    ]
+}
+
+fn list_field_columns(relations: &[RelationInfo]) -> Columns {
+    let fields = relations.iter().flat_map(|info| {
+        info.schema
+            .iter()
+            .flat_map(|schema| schema.fields())
+            .zip(1..)
+            .map(|(field, position)| (info.id, position, field))
+    });
+    let fields: Vec<_> = fields.collect();
+    vec![
+        ("relation_id", build_small_integers(&fields, |(id, ..)| *id)),
+        ("ordinal_position", build_small_integers(&fields, |(_, position, _)| *position)),
+        ("name", build_text(&fields, |(.., field)| field.name().clone())),
+        (
+            "type_id",
+            build_small_integers(&fields, |(.., field)| get_postgres_type(field.data_type()).oid() as i32),
+        ),
+        ("type_modifier", build_small_integers(&fields, |(.., field)| get_type_modifier(field.data_type()))),
+    ]
+}

@@ -1,0 +1,277 @@
+//! Access to directories and S3 buckets by URL.
+//!
+//! A URL is `s3://BUCKET/KEY`, `file:///PATH` or a bare path. Its path is literal: it is not percent-decoded.
+
+pub mod access;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
+use parking_lot::Mutex;
+use plimsoll_protocol::{Error, Result, bail, error};
+use tokio::runtime::Handle;
+
+use crate::access::{Access, AccessTracker};
+
+const FILE_SCHEME: &str = "file://";
+const S3_SCHEME: &str = "s3://";
+
+/// No retry starts after `RETRY_TIMEOUT`, so an unresponsive store fails a request within 35 seconds.
+/// Only time limits the retries: a server that throttles a whole cluster refuses some requests many times.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(11);
+const CLIENT_DEFAULTS: [(ClientConfigKey, &str); 4] = [
+    (ClientConfigKey::ConnectTimeout, "3s"),
+    (ClientConfigKey::ReadTimeout, "10s"),
+    (ClientConfigKey::Timeout, "20s"),
+    (ClientConfigKey::PoolIdleTimeout, "5s"),
+];
+
+/// How long a coordinator waits for a directory's listing or a file's footer.
+const METADATA_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone)]
+pub struct Storage {
+    runtime: Handle,
+    before_io: fn(),
+    accesses: Arc<AccessTracker>,
+    idle_connection_limit: usize,
+    directories: Arc<dyn ObjectStore>,
+    buckets: Arc<Mutex<HashMap<String, Arc<dyn ObjectStore>>>>,
+}
+
+/// A file or directory in an object store.
+#[derive(Clone, Debug)]
+pub struct Location {
+    pub store: Arc<dyn ObjectStore>,
+    pub path: Path,
+}
+
+impl Storage {
+    /// Requests run on `runtime`. Blocking callers invoke `before_io` just before they wait for storage.
+    pub fn new(runtime: Handle, before_io: fn()) -> Self {
+        let directories = Arc::new(LocalFileSystem::new().with_fsync(true));
+        Self {
+            runtime,
+            before_io,
+            accesses: Arc::default(),
+            idle_connection_limit: 256,
+            directories,
+            buckets: Arc::default(),
+        }
+    }
+
+    pub fn with_idle_connection_limit(self, idle_connection_limit: usize) -> Self {
+        Self { idle_connection_limit, ..self }
+    }
+
+    pub fn resolve_url(&self, url: &str) -> Result<Location> {
+        let url = normalize_url(url)?;
+        let (store, path) = match split_bucket(&url) {
+            Some((bucket, key)) => (self.connect_bucket(bucket)?, key),
+            None => (self.directories.clone(), &url[FILE_SCHEME.len()..]),
+        };
+        let path =
+            Path::parse(path).map_err(|source| error!(InvalidArgument, "invalid location: {source}"))?;
+        Ok(Location { store, path })
+    }
+
+    pub fn get_runtime(&self) -> &Handle {
+        &self.runtime
+    }
+
+    /// Announces that the calling thread is about to wait for a local disk.
+    pub fn notify_before_io(&self) {
+        (self.before_io)();
+    }
+
+    /// Runs a file access that will probably block the calling thread.
+    pub fn access_file<T>(&self, access: impl FnOnce() -> T) -> T {
+        self.notify_before_io();
+        let _access = self.start_access();
+        access()
+    }
+
+    /// Starts an access that counts for [`Self::get_stall_duration`].
+    pub fn start_access(&self) -> Access<'_> {
+        self.accesses.start_access()
+    }
+
+    /// Returns the age of the oldest access in progress.
+    pub fn get_stall_duration(&self) -> Duration {
+        self.accesses.get_stall_duration()
+    }
+
+    /// Blocks the calling thread, which must not belong to a runtime, until `future` completes.
+    pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        self.notify_before_io();
+        self.runtime.block_on(future)
+    }
+
+    /// Returns the configuration of a client for `bucket`, with credentials, timeouts and retries.
+    pub fn configure_bucket(&self, bucket: &str) -> Result<AmazonS3Builder> {
+        let idle_limit_key = AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost);
+        let builder = configure_s3(AmazonS3Builder::from_env())?.with_bucket_name(bucket);
+        Ok(builder.with_config(idle_limit_key, self.idle_connection_limit.to_string()))
+    }
+
+    fn connect_bucket(&self, bucket: &str) -> Result<Arc<dyn ObjectStore>> {
+        let mut buckets = self.buckets.lock();
+        if let Some(store) = buckets.get(bucket) {
+            return Ok(store.clone());
+        }
+        let builder = self.configure_bucket(bucket)?;
+        let store: Arc<dyn ObjectStore> = Arc::new(builder.build().map_err(convert_storage_error)?);
+        buckets.insert(bucket.to_owned(), store.clone());
+        Ok(store)
+    }
+}
+
+/// Adds timeouts, and refuses a configuration in which the client would look for instance credentials unasked.
+fn configure_s3(mut builder: AmazonS3Builder) -> Result<AmazonS3Builder> {
+    use AmazonS3ConfigKey as Key;
+    let is_set = |key| builder.get_config_value(&key).is_some_and(|value| value != "false");
+    let has_credential_source = is_set(Key::AccessKeyId)
+        || is_set(Key::WebIdentityTokenFile) && is_set(Key::RoleArn)
+        || is_set(Key::ContainerCredentialsRelativeUri)
+        || is_set(Key::ContainerCredentialsFullUri) && is_set(Key::ContainerAuthorizationTokenFile)
+        || is_set(Key::MetadataEndpoint)
+        || builder.get_config_value(&Key::SkipSignature).as_deref() == Some("true");
+    if !has_credential_source {
+        bail!(
+            InvalidAuthorization,
+            "no S3 credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, AWS_SKIP_SIGNATURE=true for a \
+             public bucket, or AWS_METADATA_ENDPOINT for instance credentials"
+        );
+    }
+    for (key, value) in CLIENT_DEFAULTS {
+        builder = builder.with_config(Key::Client(key), value);
+    }
+    let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..BackoffConfig::default() };
+    Ok(builder.with_retry(RetryConfig { backoff, max_retries: 1000, retry_timeout: RETRY_TIMEOUT }))
+}
+
+/// Returns `url` as `s3://BUCKET/KEY` or `file:///ABSOLUTE_PATH`, without a trailing slash.
+pub fn normalize_url(url: &str) -> Result<String> {
+    if url.starts_with(S3_SCHEME) {
+        return Ok(url.trim_end_matches('/').to_owned());
+    }
+    let path = url.strip_prefix(FILE_SCHEME).unwrap_or(url);
+    if path.contains("://") {
+        bail!(InvalidArgument, "location \"{url}\" is neither a path nor a file:// or s3:// URL");
+    }
+    let absolute = std::path::absolute(path)
+        .map_err(|source| error!(InvalidArgument, "invalid location \"{url}\": {source}"))?;
+    let mut normalized = std::path::PathBuf::new();
+    for component in absolute.components() {
+        match component {
+            std::path::Component::ParentDir => _ = normalized.pop(),
+            other => normalized.push(other),
+        }
+    }
+    Ok(format!("{FILE_SCHEME}{}", normalized.display()))
+}
+
+/// Fails if `request` outlasts `METADATA_TIMEOUT`. A bucket's client has its own timeouts for each page of a
+/// listing, however many there are.
+pub async fn limit_file_request<T>(url: &str, request: impl Future<Output = T>) -> Result<T> {
+    if is_local(url) { limit_request(url, request).await } else { Ok(request.await) }
+}
+
+pub async fn limit_request<T>(url: &str, request: impl Future<Output = T>) -> Result<T> {
+    let response = tokio::time::timeout(METADATA_TIMEOUT, request).await;
+    response.map_err(|_| error!(Io, "no answer from {url} within {METADATA_TIMEOUT:?}"))
+}
+
+pub fn convert_storage_error(source: object_store::Error) -> Error {
+    use object_store::Error::{PermissionDenied, Unauthenticated};
+    match source {
+        PermissionDenied { .. } | Unauthenticated { .. } => error!(PermissionDenied, "{source}"),
+        _ => error!(Io, "{source}"),
+    }
+}
+
+/// Converts the error of a request for one version of a listed file.
+pub fn convert_read_error(source: object_store::Error) -> Error {
+    match source {
+        object_store::Error::NotFound { .. } => {
+            error!(SourceChanged, "the file was removed during the query")
+        }
+        object_store::Error::Precondition { .. } => {
+            error!(SourceChanged, "the file was replaced during the query")
+        }
+        other => convert_storage_error(other),
+    }
+}
+
+/// Adds the file's URL to an error.
+pub fn name_file(url: &str, error: Error) -> Error {
+    Error::new(error.kind, format!("cannot read {url}: {error}"))
+}
+
+/// Returns the bucket and the key of a normalized URL, unless it is in the file system.
+pub fn split_bucket(url: &str) -> Option<(&str, &str)> {
+    url.strip_prefix(S3_SCHEME).map(|rest| rest.split_once('/').unwrap_or((rest, "")))
+}
+
+/// Returns whether a normalized URL is in the file system.
+pub fn is_local(url: &str) -> bool {
+    url.starts_with(FILE_SCHEME)
+}
+
+/// For tests: returns a loopback listener, and the builder of a bucket that sends its requests there.
+pub fn bind_mock_bucket() -> (std::net::TcpListener, AmazonS3Builder) {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let builder = AmazonS3Builder::new()
+        .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+        .with_allow_http(true)
+        .with_bucket_name("bucket")
+        .with_access_key_id("key")
+        .with_secret_access_key("secret");
+    (listener, builder)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn s3_needs_an_explicit_credential_source() {
+        let error = configure_s3(AmazonS3Builder::new()).unwrap_err();
+        assert!(error.message.contains("AWS_ACCESS_KEY_ID"), "{error}");
+        assert!(
+            configure_s3(AmazonS3Builder::new().with_config(AmazonS3ConfigKey::RoleArn, "role")).is_err()
+        );
+        assert!(configure_s3(AmazonS3Builder::new().with_skip_signature(false)).is_err());
+        assert!(configure_s3(AmazonS3Builder::new().with_skip_signature(true)).is_ok());
+        assert!(configure_s3(AmazonS3Builder::new().with_access_key_id("key")).is_ok());
+    }
+
+    #[test]
+    fn a_throttled_request_is_repeated() {
+        use std::io::{BufRead, BufReader, Write};
+
+        let (listener, builder) = bind_mock_bucket();
+        std::thread::spawn(move || {
+            for status in [["429 Too Many Requests"; 8].as_slice(), &["200 OK"]].concat() {
+                let (mut stream, _) = listener.accept().unwrap();
+                BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+                let headers = "ETag: \"1\"\r\nContent-Length: 0\r\nConnection: close";
+                write!(stream, "HTTP/1.1 {status}\r\n{headers}\r\n\r\n").unwrap();
+            }
+        });
+        let (store, path) = (configure_s3(builder).unwrap().build().unwrap(), Path::from("object"));
+        tokio::runtime::Runtime::new().unwrap().block_on(store.get_opts(&path, Default::default())).unwrap();
+    }
+
+    #[test]
+    fn normalizes_urls() {
+        assert_eq!(normalize_url("/data/./old/../a b%20/").unwrap(), "file:///data/a b%20");
+        assert_eq!(normalize_url("s3://bucket/key/").unwrap(), "s3://bucket/key");
+        assert!(normalize_url("gs://bucket/key").is_err());
+    }
+}

@@ -1,0 +1,41 @@
+"""The six queries over the freight data set and their variants, with their parameters."""
+
+import random
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from datetime import date, timedelta
+from functools import cache
+
+from harness.process import REPOSITORY_ROOT
+
+QUERY_NAMES = ("route_day", "parcel_rollup", "undelivered", "top_customers", "depot_week", "depot_day")
+# Variants with other keys and payloads, for the tables that `bench.data.rewrite_tables` writes.
+SHAPE_NAMES = ("string_join", "composite_join", "wide_join", "string_rollup", "duplicate_scans")
+DEPOT_COUNT = 600
+FIRST_DATE, LAST_DATE = date(2026, 1, 10), date(2026, 6, 1)
+# Runs until it is cancelled: it enumerates every pair of events.
+ENDLESS_SQL = "SELECT sum(a.dwell_seconds % (b.dwell_seconds + 1)) FROM scan_events a, scan_events b"
+
+
+@dataclass(frozen=True)
+class Query:
+    name: str
+    sql: str
+    parameters: Mapping[str, object] = field(default_factory=dict, compare=False)
+
+    @property
+    def is_ordered(self) -> bool:
+        return "ORDER BY" in self.sql
+
+
+@cache
+def read_template(name: str) -> str:
+    directory = REPOSITORY_ROOT / "tools/bench/workload" / ("shapes" if name in SHAPE_NAMES else "")
+    return (directory / f"{name}.sql").read_text().strip()
+
+
+def draw_query(name: str, rng: random.Random) -> Query:
+    """Return query `name` with a random depot and date."""
+    scan_date = FIRST_DATE + timedelta(days=rng.randint(0, (LAST_DATE - FIRST_DATE).days))
+    parameters = {"depot_id": rng.randint(1, DEPOT_COUNT), "date": scan_date}
+    return Query(name, read_template(name).format(**parameters), parameters)

@@ -1,0 +1,82 @@
+"""Runs generated queries on Plimsoll and on the reference."""
+
+from collections import Counter
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from enum import Enum
+from itertools import islice
+
+import duckdb
+import psycopg
+
+from harness.cluster import Endpoint, Row
+from harness.reference import assert_same_rows
+from sql_fuzz.queries import Query, generate_queries
+
+# A third of all queries have no rows. Such a query is kept only as the last of this many.
+MAX_DRAW_COUNT = 3
+
+
+class Outcome(Enum):
+    EQUAL = "equal"
+    EMPTY = "equal and empty"
+    DIFFERENT = "different or failed"
+    UNSUPPORTED = "refused by name"
+    SKIPPED = "not run by DuckDB"
+
+
+@dataclass
+class Report:
+    outcome_counts: Counter[Outcome] = field(default_factory=Counter)
+    feature_counts: Counter[str] = field(default_factory=Counter)
+    """The queries with equal results that use each feature."""
+    differences: list[str] = field(default_factory=list)
+
+
+def choose_query(reference: duckdb.DuckDBPyConnection, seed: int) -> tuple[Query, list[Row] | None]:
+    """Return the seed's first query that has rows, or else its last, and any result of the reference."""
+    for query in islice(generate_queries(seed), MAX_DRAW_COUNT):
+        try:
+            expected = reference.cursor().execute(query.sql).fetchall()
+        except duckdb.Error:
+            return query, None
+        if expected:
+            break
+    return query, expected
+
+
+def compare_query(endpoint: Endpoint, query: Query, expected: list[Row] | None) -> tuple[Outcome, str]:
+    """Return the outcome, and a description of any difference."""
+    if expected is None:
+        return Outcome.SKIPPED, ""
+    try:
+        with endpoint.connect() as connection:
+            connection.execute(f"SET force_distribution = {query.distribution}")
+            connection.execute(f"SET force_routing = {query.routing}")
+            rows = connection.execute(query.sql).fetchall()
+        assert_same_rows(rows, expected, ordered=query.is_ordered)
+    except psycopg.errors.FeatureNotSupported:
+        return Outcome.UNSUPPORTED, ""
+    except (AssertionError, psycopg.Error) as error:
+        return Outcome.DIFFERENT, str(error)
+    return Outcome.EQUAL if expected else Outcome.EMPTY, ""
+
+
+def compare_queries(
+    endpoint: Endpoint, reference: duckdb.DuckDBPyConnection, seeds: Iterable[int], client_count: int
+) -> Report:
+    def compare_seed(seed: int) -> tuple[int, Query, Outcome, str]:
+        query, expected = choose_query(reference, seed)
+        return seed, query, *compare_query(endpoint, query, expected)
+
+    report = Report()
+    with ThreadPoolExecutor(client_count) as clients:
+        for seed, query, outcome, difference in clients.map(compare_seed, seeds):
+            report.outcome_counts[outcome] += 1
+            if outcome in (Outcome.EQUAL, Outcome.EMPTY):
+                report.feature_counts.update(query.features)
+            elif outcome == Outcome.DIFFERENT:
+                settings = f"{query.distribution}, {query.routing}"
+                report.differences.append(f"seed {seed}, {settings}: {query.sql}\n{difference}")
+    return report
