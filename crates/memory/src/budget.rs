@@ -73,6 +73,15 @@ impl CapBudget {
         Self { pool_bytes: self.pool_bytes - bytes, unreserved_bytes: self.unreserved_bytes + bytes, ..self }
     }
 
+    /// Starts the [audit](crate::audit) of this budget. A query may hold `tolerance_bytes` without a reservation.
+    pub fn enable_audit(&self, tolerance_bytes: usize) {
+        let bytes = self.unreserved_bytes + self.extent_index_bytes + self.disk_buffer_bytes;
+        crate::audit::enable(
+            bytes.saturating_sub(crate::BoundedHeap.get_statistics().used_bytes),
+            tolerance_bytes,
+        );
+    }
+
     fn divide_cap(cap_bytes: usize, thread_count: usize, code_bytes: usize) -> Option<Self> {
         let socket_bytes = (cap_bytes / 32).clamp(8 * MIB, 512 * MIB);
         let code_and_kernel_bytes = code_bytes.max(socket_bytes + WORKING_SET_BYTES);

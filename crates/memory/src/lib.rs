@@ -1,5 +1,6 @@
 //! The cap budget, bounded heap, reservations and revocation.
 
+pub mod audit;
 mod budget;
 mod buffer;
 mod heap;

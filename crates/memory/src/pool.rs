@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use plimsoll_protocol::execution::{Priority, QueryClass};
 use tokio::sync::Notify;
 
+use crate::audit::Owner;
 use crate::{Reservation, Usage};
 
 /// The [`Usage::State`] of long queries may not take the last `1 / HEADROOM_DIVISOR` of the pool.
@@ -43,6 +44,9 @@ pub trait Revocable: Send + Sync {
     fn revoke(&self, bytes: usize);
 }
 
+/// A holder, with the audit's owner of its account.
+type Holder = (Weak<dyn Revocable>, Owner);
+
 struct Account {
     minimum_bytes: usize,
     expected_bytes: usize,
@@ -50,7 +54,7 @@ struct Account {
     used_bytes: usize,
     peak_bytes: usize,
     priority: Priority,
-    holders: Vec<Weak<dyn Revocable>>,
+    holders: Vec<Holder>,
     /// The refusal probability scaled to `u64::MAX`, and the generator's state.
     random_refusals: Option<(u64, u64)>,
 }
@@ -91,7 +95,7 @@ impl Ledger {
     }
 
     /// Returns the holders of the borrowing accounts that satisfy `filter`, least urgent first.
-    fn list_holders(&self, filter: impl Fn(u64, &Account) -> bool) -> Vec<Weak<dyn Revocable>> {
+    fn list_holders(&self, filter: impl Fn(u64, &Account) -> bool) -> Vec<Holder> {
         let mut accounts: Vec<_> =
             self.accounts.iter().filter(|(id, account)| filter(**id, account)).collect();
         accounts.sort_by_key(|(_, account)| std::cmp::Reverse(account.priority));
@@ -157,7 +161,9 @@ impl MemoryPool {
             random_refusals: None,
         };
         ledger.accounts.insert(id, account);
-        QueryMemory { handle: Arc::new(AccountHandle { pool: self.clone(), id }) }
+        QueryMemory {
+            handle: Arc::new(AccountHandle { pool: self.clone(), id, owner: Owner::create_account() }),
+        }
     }
 
     pub fn has_waiters(&self) -> bool {
@@ -201,19 +207,15 @@ impl MemoryPool {
 }
 
 /// Revokes from each holder of more than `exempt_bytes` until `get_shortfall_bytes` returns 0.
-fn revoke_from(
-    holders: &[Weak<dyn Revocable>],
-    exempt_bytes: usize,
-    get_shortfall_bytes: impl Fn() -> usize,
-) {
+fn revoke_from(holders: &[Holder], exempt_bytes: usize, get_shortfall_bytes: impl Fn() -> usize) {
     // A holder may reserve while it spills, which must not start another revocation.
     if IS_REVOKING.replace(true) {
         return;
     }
-    for holder in holders.iter().filter_map(Weak::upgrade) {
+    for (holder, owner) in holders.iter().filter_map(|(holder, owner)| Some((holder.upgrade()?, owner))) {
         let shortfall_bytes = get_shortfall_bytes();
         if shortfall_bytes > 0 && holder.get_revocable_bytes() > exempt_bytes {
-            holder.revoke(shortfall_bytes);
+            owner.run_revocation(|| holder.revoke(shortfall_bytes));
         }
     }
     IS_REVOKING.set(false);
@@ -222,6 +224,7 @@ fn revoke_from(
 struct AccountHandle {
     pool: Arc<MemoryPool>,
     id: u64,
+    owner: Owner,
 }
 
 impl Drop for AccountHandle {
@@ -272,10 +275,14 @@ impl QueryMemory {
         pool.released.notify_waiters();
     }
 
+    pub fn get_owner(&self) -> Owner {
+        self.handle.owner
+    }
+
     pub fn register_holder(&self, holder: Weak<dyn Revocable>) {
         self.update_account(|account| {
-            account.holders.retain(|other| other.strong_count() > 0);
-            account.holders.push(holder);
+            account.holders.retain(|(other, _)| other.strong_count() > 0);
+            account.holders.push((holder, self.get_owner()));
         });
     }
 

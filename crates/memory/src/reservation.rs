@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::QueryMemory;
+use crate::audit::Owner;
 
 /// How a reservation is used, which decides how much of the pool it may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,12 +14,15 @@ pub enum Usage {
     State,
     /// Small or short-lived buffers that keep rows moving. They may use the headroom.
     Stream,
+    /// The part of a task's scratch that the static budget lacks. It may use the headroom.
+    Scratch,
 }
 
 /// The bytes of all reservations that descend from one [`QueryMemory::create_reservation`].
 struct Consumer {
     memory: QueryMemory,
     usage: Usage,
+    owner: Owner,
     bytes: AtomicUsize,
     peak_bytes: AtomicUsize,
 }
@@ -30,8 +34,13 @@ pub struct Reservation {
 
 impl Reservation {
     pub(crate) fn new(memory: QueryMemory, usage: Usage) -> Self {
+        let owner = match usage {
+            // The audit credits scratch when its task runs.
+            Usage::Scratch => Owner::UNTRACKED,
+            Usage::State | Usage::Stream => memory.get_owner().find_current_member(),
+        };
         let consumer =
-            Consumer { memory, usage, bytes: AtomicUsize::new(0), peak_bytes: AtomicUsize::new(0) };
+            Consumer { memory, usage, owner, bytes: AtomicUsize::new(0), peak_bytes: AtomicUsize::new(0) };
         Self { consumer: Arc::new(consumer), bytes: 0 }
     }
 
@@ -92,6 +101,7 @@ impl Reservation {
         if let Some(excess @ 1..) = self.bytes.checked_sub(bytes) {
             self.bytes = bytes;
             self.consumer.bytes.fetch_sub(excess, Relaxed);
+            self.consumer.owner.record_reservation(-(excess as isize));
             self.consumer.memory.release(excess);
         }
     }
@@ -114,6 +124,7 @@ impl Reservation {
 
     fn record_growth(&mut self, bytes: usize) {
         self.bytes += bytes;
+        self.consumer.owner.record_reservation(bytes as isize);
         let consumer_bytes = self.consumer.bytes.fetch_add(bytes, Relaxed) + bytes;
         self.consumer.peak_bytes.fetch_max(consumer_bytes, Relaxed);
     }

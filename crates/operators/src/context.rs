@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
+use plimsoll_memory::audit::Owner;
 use plimsoll_memory::{QueryMemory, Reservation, Revocable, Usage};
 use plimsoll_protocol::execution::NodeMetrics;
 use plimsoll_protocol::{Error, Result, error};
@@ -26,6 +27,7 @@ pub struct Counters {
 
 pub struct Context {
     pub memory: QueryMemory,
+    pub owner: Owner,
     /// An empty reservation. The node's state is reserved through its siblings.
     pub reservation: Reservation,
     pub spill_space: SpillSpace,
@@ -37,10 +39,18 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(memory: &QueryMemory, usage: Usage, spill_space: &SpillSpace, lane_count: usize) -> Arc<Self> {
+    pub fn new(
+        name: &'static str,
+        memory: &QueryMemory,
+        usage: Usage,
+        spill_space: &SpillSpace,
+        lane_count: usize,
+    ) -> Arc<Self> {
+        let owner = memory.get_owner().create_sibling(name);
         Arc::new(Self {
             memory: memory.clone(),
-            reservation: memory.create_reservation(usage),
+            owner,
+            reservation: owner.run(|| memory.create_reservation(usage)),
             spill_space: spill_space.create_sibling(),
             lane_count,
             table_scratch_bytes: OPERATOR_SCRATCH_BYTES,
@@ -59,7 +69,7 @@ impl Context {
     /// Serves a revocation by calling `release` until it has released `bytes` in all, or returns 0.
     pub fn revoke_until(&self, mut bytes: usize, mut release: impl FnMut() -> Result<usize>) {
         while bytes > 0 {
-            match release() {
+            match self.owner.run(&mut release) {
                 Ok(released_bytes @ 1..) => bytes = bytes.saturating_sub(released_bytes),
                 result => return self.record_revocation(result.map(drop)),
             }
@@ -69,7 +79,7 @@ impl Context {
     /// Runs a revocation that removes rows from an operator before it stores them elsewhere, and records its
     /// failure or panic. Call it under the operator's lock, so that whoever misses the rows also sees the error.
     pub fn move_revoked_rows(&self, move_rows: impl FnOnce() -> Result<()>) {
-        let outcome = catch_unwind(AssertUnwindSafe(move_rows));
+        let outcome = catch_unwind(AssertUnwindSafe(|| self.owner.run(move_rows)));
         self.record_revocation(outcome.unwrap_or_else(|_| Err(error!(Internal, "a revocation panicked"))));
     }
 

@@ -7,6 +7,7 @@ pub const PAGE_BYTES: usize = 4096;
 pub const HUGE_PAGE_COUNT: usize = 512;
 /// 4 TiB of addresses.
 pub const ARENA_PAGE_COUNT: usize = 1 << 30;
+pub const ARENA_BYTES: usize = ARENA_PAGE_COUNT * PAGE_BYTES;
 
 /// Maps zeroed memory that is never unmapped, and that becomes resident one small page at a time.
 pub fn reserve_addresses(bytes: usize) -> *mut u8 {

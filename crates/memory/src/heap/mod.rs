@@ -25,8 +25,10 @@ use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
 
 use self::arena::Arena;
 pub use self::arena::HeapStatistics;
-pub(crate) use self::mapping::PAGE_BYTES;
+pub(crate) use self::mapping::{ARENA_BYTES, PAGE_BYTES, reserve_addresses};
+pub(crate) use self::slabs::MIN_ALIGNMENT;
 use self::slabs::{SizeClass, Slabs};
+use crate::audit::{record_allocation, record_deallocation};
 
 struct Heap {
     arena: Arena,
@@ -98,10 +100,12 @@ fn resize_pages(pointer: *mut u8, size: usize, new_size: usize) -> bool {
 unsafe impl GlobalAlloc for BoundedHeap {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        match SizeClass::find(layout.size(), layout.align()) {
+        let pointer = match SizeClass::find(layout.size(), layout.align()) {
             Some(class) => thread_cache::allocate(class),
             None => allocate_pages(layout).0,
-        }
+        };
+        record_allocation(pointer, layout.size());
+        pointer
     }
 
     #[inline]
@@ -110,6 +114,7 @@ unsafe impl GlobalAlloc for BoundedHeap {
             Some(class) => (thread_cache::allocate(class), false),
             None => allocate_pages(layout),
         };
+        record_allocation(pointer, layout.size());
         if !is_zero && !pointer.is_null() {
             // SAFETY: `pointer` was just allocated with this size.
             unsafe { pointer.write_bytes(0, layout.size()) };
@@ -119,6 +124,7 @@ unsafe impl GlobalAlloc for BoundedHeap {
 
     #[inline]
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        record_deallocation(pointer, layout.size());
         match SizeClass::find(layout.size(), layout.align()) {
             // SAFETY: the caller gives up an object of this layout, and so of this class.
             Some(class) => unsafe { thread_cache::free(class, pointer) },
@@ -133,6 +139,8 @@ unsafe impl GlobalAlloc for BoundedHeap {
             [class, new_class] => class == new_class,
         };
         if is_resized {
+            record_deallocation(pointer, layout.size());
+            record_allocation(pointer, new_size);
             return pointer;
         }
         // SAFETY: the caller guarantees that the new layout is valid and that `pointer` has the old one.

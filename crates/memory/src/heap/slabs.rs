@@ -4,7 +4,7 @@ use super::arena::Arena;
 use super::free_list::List;
 use super::mapping::PAGE_BYTES;
 
-const MIN_ALIGNMENT: usize = 16;
+pub const MIN_ALIGNMENT: usize = 16;
 const OBJECT_BYTES: [u16; 22] = [
     16, 32, 48, 64, 80, 96, 112, 128, 160, 192, 224, 256, 304, 368, 448, 512, 576, 672, 816, 1024, 1360, 2048,
 ];

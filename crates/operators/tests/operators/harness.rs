@@ -101,7 +101,8 @@ impl Harness {
         if mode == Mode::RandomRefusals {
             memory.set_random_refusals(0.25, seed);
         }
-        let mut context = Context::new(&memory, Usage::State, &directory.create_space(), LANE_COUNT);
+        let mut context =
+            Context::new("Operator", &memory, Usage::State, &directory.create_space(), LANE_COUNT);
         if mode == Mode::AllRefused {
             Arc::get_mut(&mut context).unwrap().table_scratch_bytes = 8 << 10;
         }

@@ -82,10 +82,13 @@ async fn run_attempt(
         }
     }
     memory.raise_minimum(minimum_bytes - message_bytes).await;
-    let plan: Arc<QueryPlan> = Arc::new(decode_message(&{ plan })?);
-    let plan_bytes = minimum_bytes.saturating_sub(plan.minimum_reservation_bytes as usize);
     let mut plan_reservation = memory.create_reservation(Usage::State);
-    assert!(plan_reservation.try_grow_guaranteed(plan_bytes), "growth within the minimum is always granted");
+    assert!(
+        plan_reservation.try_grow_guaranteed(minimum_bytes),
+        "growth within the minimum is always granted"
+    );
+    let plan: Arc<QueryPlan> = Arc::new(memory.get_owner().run(|| decode_message(&{ plan }))?);
+    plan_reservation.shrink_to(minimum_bytes.saturating_sub(plan.minimum_reservation_bytes as usize));
     if let Some(probability) = worker.config.refusal_probability {
         memory.set_random_refusals(probability, rand::random());
     }

@@ -72,6 +72,12 @@ pub struct WorkerConfig {
     #[arg(long, hide = true)]
     pub minimum_credit: bool,
 
+    /// Fail a query as soon as it holds this much more memory than it has reserved
+    // Off by default, because it slows every allocation and its tables are outside the cap. Tests turn it on to
+    // find accounting bugs long before they abort a worker: see journal/memory-audit.md.
+    #[arg(long, hide = true, value_name = "SIZE")]
+    pub audit_memory: Option<ByteSize>,
+
     #[command(flatten)]
     pub link: LinkConfig,
 }

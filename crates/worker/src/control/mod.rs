@@ -29,6 +29,9 @@ pub fn run_worker(config: WorkerConfig) -> Result<()> {
     let budget = CapBudget::compute(config.memory_cap.as_u64() as usize, thread_count)?
         .add_unreserved_bytes(config.link.get_tls_heap_bytes());
     BoundedHeap.set_limit(budget.heap_limit_bytes);
+    if let Some(tolerance) = config.audit_memory {
+        budget.enable_audit(tolerance.as_u64() as usize);
+    }
     // Each peer takes a socket, and each spill segment a file.
     let mut file_limit = getrlimit(Resource::Nofile);
     file_limit.current = file_limit.maximum;

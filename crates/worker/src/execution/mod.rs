@@ -20,6 +20,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use plimsoll_exchange::{ExchangeId, Inbox, Outbox, Transport};
+use plimsoll_memory::audit::Owner;
 use plimsoll_memory::{MemoryPool, QueryMemory};
 use plimsoll_operators::pipeline::OPERATOR_SCRATCH_BYTES;
 use plimsoll_operators::spool::Spool;
@@ -100,7 +101,9 @@ impl Executor {
             spools: Mutex::default(),
             spec,
         });
-        if let Err(error) = state.open_exchanges() {
+        if let Err(error) =
+            state.client.memory.get_owner().create_sibling("Output").run(|| state.open_exchanges())
+        {
             state.report_failure(error);
         }
         Attempt { state, runners: Mutex::default() }
@@ -116,7 +119,9 @@ async fn serve_revocations(pool: Arc<MemoryPool>) {
     loop {
         pool.wait_for_pressure().await;
         let pool = pool.clone();
-        tokio::task::spawn_blocking(move || pool.revoke_for_waiters()).await.expect("a revocation panicked");
+        let revoke =
+            move || Owner::WORKER.run_with_scratch(OPERATOR_SCRATCH_BYTES, || pool.revoke_for_waiters());
+        tokio::task::spawn_blocking(revoke).await.expect("a revocation panicked");
         tokio::time::sleep(REVOCATION_INTERVAL).await;
     }
 }

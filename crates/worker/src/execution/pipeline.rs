@@ -101,7 +101,7 @@ impl Pipeline {
             is_source: true,
             state: &mut state,
         };
-        let mut result = produce(&mut output);
+        let mut result = source.owner.run(|| produce(&mut output));
         output.state.charge_cpu_time(source);
         // Rows that have passed a LIMIT must still arrive after it closes.
         for (index, link) in self.links.iter().enumerate() {
@@ -188,10 +188,8 @@ fn push_batch(
     if links.is_empty() {
         state.wait_for_credit(&link.context)?;
     }
-    let result = link.operator.push(
-        batch,
-        &mut ChainOutput { producer: &link.context, links, coalescers, is_source: false, state },
-    );
+    let mut output = ChainOutput { producer: &link.context, links, coalescers, is_source: false, state };
+    let result = link.context.owner.run(|| link.operator.push(batch, &mut output));
     state.charge_cpu_time(&link.context);
     result
 }

@@ -47,6 +47,25 @@ impl<'a> NodeRun<'a> {
     }
 }
 
+fn get_operator_name(node: &Node) -> &'static str {
+    match &node.kind {
+        NodeKind::Scan(_) => "Scan",
+        NodeKind::Values(_) => "Values",
+        NodeKind::Receive(_) => "Receive",
+        NodeKind::ReadSpool(_) => "ReadSpool",
+        NodeKind::Filter { .. } => "Filter",
+        NodeKind::Project { .. } => "Project",
+        NodeKind::Expand { .. } => "Expand",
+        NodeKind::Limit { .. } => "Limit",
+        NodeKind::Union(_) => "Union",
+        NodeKind::Join { .. } => "Join",
+        NodeKind::Aggregate { spec, .. } if spec.is_partial => "PartialAggregate",
+        NodeKind::Aggregate { .. } => "Aggregate",
+        NodeKind::Sort { .. } => "Sort",
+        NodeKind::Window { .. } => "Window",
+    }
+}
+
 pub struct StageRunner<'a> {
     attempt: &'a Arc<AttemptState>,
     id: StageId,
@@ -57,7 +76,8 @@ impl<'a> StageRunner<'a> {
     /// Runs the stage and reports its outcome.
     pub async fn run_stage(attempt: Arc<AttemptState>, id: StageId) {
         let runner = StageRunner { attempt: &attempt, id, stage: &attempt.spec.plan.stages[id as usize] };
-        let outcome = std::panic::AssertUnwindSafe(runner.run()).catch_unwind().await;
+        let run = attempt.client.memory.get_owner().run_future(runner.run().boxed());
+        let outcome = std::panic::AssertUnwindSafe(run).catch_unwind().await;
         match outcome.unwrap_or_else(|_| Err(error!(Internal, "stage {id} panicked"))) {
             Ok(event) => (attempt.report)(event),
             Err(error) => attempt.report_failure(error),
@@ -65,7 +85,8 @@ impl<'a> StageRunner<'a> {
     }
 
     async fn run(&self) -> Result<StageEvent> {
-        let (root, context) = (self.create_node_run(&self.stage.root), self.create_context(Usage::State));
+        let (root, context) =
+            (self.create_node_run(&self.stage.root), self.create_context("Output", Usage::State));
         let (mut sent_row_counts, mut parts) = (Vec::new(), Vec::new());
         match &self.stage.output {
             Output::Exchange { consumer, distribution, hop } => {
@@ -89,8 +110,9 @@ impl<'a> StageRunner<'a> {
         Ok(StageEvent::Finished { stage: self.id, sent_row_counts, nodes, parts })
     }
 
-    fn create_context(&self, usage: Usage) -> Arc<Context> {
+    fn create_context(&self, name: &'static str, usage: Usage) -> Arc<Context> {
         Context::new(
+            name,
             &self.attempt.client.memory,
             usage,
             &self.attempt.spill_space,
@@ -100,7 +122,8 @@ impl<'a> StageRunner<'a> {
 
     fn create_node_run(&self, node: &'a Node) -> NodeRun<'a> {
         let is_stream = matches!(&node.kind, NodeKind::Aggregate { spec, .. } if spec.is_partial);
-        let context = self.create_context(if is_stream { Usage::Stream } else { Usage::State });
+        let context = self
+            .create_context(get_operator_name(node), if is_stream { Usage::Stream } else { Usage::State });
         NodeRun {
             node,
             context,
@@ -251,7 +274,7 @@ impl<'a> StageRunner<'a> {
 
     /// Pushes all rows of a node through `output`.
     fn run_node<'b>(&'b self, run: &'b NodeRun<'a>, output: &'b Pipeline) -> BoxFuture<'b, Result<()>> {
-        async move {
+        let future = async move {
             let (context, types) = (&run.context, &run.node.types);
             let run_input = |link| async move { self.run_node(&run.inputs[0], &output.prepend(link)).await };
             let run_source = |source: Arc<dyn Source>| self.create_lanes(context, output).run_source(source);
@@ -325,8 +348,8 @@ impl<'a> StageRunner<'a> {
                     run_source(sort.finish()).await
                 }
             }
-        }
-        .boxed()
+        };
+        run.context.owner.run_future(future.boxed()).boxed()
     }
 
     async fn receive(&self, run: &NodeRun<'a>, producer: StageId, output: &Pipeline) -> Result<()> {

@@ -23,6 +23,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
+use plimsoll_memory::audit::Owner;
 use plimsoll_memory::{MemoryPool, QueryMemory};
 use plimsoll_protocol::execution::{Priority, QueryClass};
 use plimsoll_protocol::plan::StageId;
@@ -145,6 +146,8 @@ impl Scheduler {
         mut spec: TaskSpec,
         work: impl FnOnce(&Task) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        let (owner, scratch_bytes) = (spec.client.memory.get_owner(), spec.scratch_bytes);
+        let work = move |task: &Task| owner.run_task(scratch_bytes, || work(task));
         let mut pool_scratch = None;
         if spec.scratch_bytes > self.max_static_scratch_bytes {
             pool_scratch = Some(self.claim_pool_scratch(&spec).await?);
@@ -215,7 +218,7 @@ impl Scheduler {
                 state
                     .idle_threads
                     .pop()
-                    .unwrap_or_else(spawn_thread)
+                    .unwrap_or_else(|| Owner::WORKER.run(spawn_thread))
                     .send(launch)
                     .expect("compute threads never exit");
             }

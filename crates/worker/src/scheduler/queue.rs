@@ -142,7 +142,7 @@ impl<T> Queue<T> {
             // The pool gives only what the static scratch lacks.
             let kept_bytes = if spec.kind == TaskKind::Drain { 0 } else { DRAIN_SCRATCH_BYTES };
             let static_bytes = self.free_scratch_bytes.saturating_sub(kept_bytes);
-            let mut reservation = spec.client.memory.create_reservation(Usage::Stream);
+            let mut reservation = spec.client.memory.create_reservation(Usage::Scratch);
             let is_granted = reservation.try_grow(bytes - static_bytes);
             is_granted.then_some(Scratch { static_bytes, _reservation: Some(reservation) })?
         };
