@@ -70,3 +70,19 @@ In `workday`, the heavy class's p95 was 20.0 s at limit 2 and 22.4 s at limit 8,
 | 03f51d9 | the VM's other half busy, answers unchecked | `peak`: `route_day` p95 83.1 s, 1.04 of DuckDB's; 91.4 s with a worker killed. `workday`: heavy p95 0.82 of DuckDB's, of 9 queries. 200 MB over 16 GiB: 2.03 |
 | f9a7efb | idle, files written by DuckDB | `solo`: `route_day` 5.5 s with 81 MB spilled, 0.71 of DuckDB's; `depot_week` 2.17; geometric mean 0.77 |
 | 14cc293 | idle | The same `route_day` 6.8 s with 429 MB spilled, 0.68. `peak` for 60 s, unchecked: `route_day` p95 50.5 s, `depot_day` p95 124 ms against 11 ms idle. 200 MB over 16 GiB, on 16 cores: 13.1 over 8.3 s, 1.58 |
+
+## Variants and lasting faults
+
+Each variant is a different join, so subtotals cannot serve them, and DuckDB has to run every one. A client's queries therefore
+depend only on the seed and the client, never on timing, and its pauses come from a second generator. A run with a fault, or on
+another build, submits a prefix of the same sequences and finds their digests in the cache.
+
+The slow link reuses the fault check's connection marks: nftables sets a packet's priority, and HTB on the private loopback
+device queues it. A veth pair for one worker was not built, since it needs other listen addresses than the run without a fault.
+At scale 0.005, `link=8` held the worker to 6.1 MB/s sent and 7.4 MB/s received, against 69 MB/s with `link=10000`.
+
+The recovery time counts only queries that started before the first restart. A worker that is cut from one peer is used again
+when its exclusion ends, so later restarts would measure the length of the exclusion, not the detection.
+
+Polling costs the coordinator 5 ms of CPU time for `system.workers` and 13 ms for a full `system.queries`, on a loaded machine.
+That is 3% of one core, and 9% with a fault, when attempts are polled every 0.2 s too. Both builds of a comparison pay it.

@@ -5,7 +5,7 @@
 
 ## The reference
 
-Reading all data once for each key range would have moved 16 x 110 GB. `tools/bench/pieces.py` shuffles once instead: 16 machines of
+Reading all data once for each key range would have moved 16 x 110 GB. `tools/bench/partitioned_reference.py` shuffles once instead: 16 machines of
 8 cores generated, partitioned and evaluated scale 1 with DuckDB in about 7 minutes. Only the digests are kept, since the files
 depend only on scale and seed. A test compares the pieces with DuckDB on the whole at a small scale.
 

@@ -1,5 +1,6 @@
 """The benchmark command, at a tiny scale. Nothing here depends on speed."""
 
+import argparse
 import json
 import math
 import os
@@ -11,12 +12,40 @@ from concurrent.futures import Future
 import pytest
 
 from bench import verification
-from bench.client import compute_digest
-from bench.engines import Sample
+from bench.benchmark import IDLE_REPEAT_COUNT
+from bench.client import Sample
+from bench.loads import ClosedLoad, Mix
+from bench.monitor import compute_recovery_seconds
+from bench.options import parse_fault
 from bench.report import compute_percentile
-from harness.process import REPOSITORY_ROOT
+from harness.digest import compute_digest
+from harness.process import REPOSITORY_ROOT, get_binary_path
+from harness.programs import require_program
 from harness.reference import connect_duckdb
-from harness.workload import QUERY_NAMES, SHAPE_NAMES, draw_query
+from harness.workload import OCCASIONAL_NAMES, QUERY_NAMES, SHAPE_NAMES, draw_query
+
+
+def run_command(directory, *arguments):
+    options = ["--scale=0.00001", "--workers=2", "--duckdb-limits=2", f"--work-dir={directory}"]
+    return subprocess.run(
+        [sys.executable, "-m", "bench", *options, *arguments, f"--json={directory / 'runs.json'}"],
+        cwd=REPOSITORY_ROOT / "tools",
+        env={**os.environ, "XDG_CACHE_HOME": str(directory)},
+        capture_output=True,
+        text=True,
+    )
+
+
+def run_benchmark(directory, *arguments):
+    """Return the output and the runs of a benchmark that succeeded and checked every answer."""
+    result = run_command(directory, *arguments)
+    assert result.returncode == 0, result.stdout + result.stderr
+    runs = json.loads((directory / "runs.json").read_text())
+    answer_count = sum(len(run["samples"]) for run in runs if run["cluster"])
+    if "--occasional" in arguments:
+        answer_count += IDLE_REPEAT_COUNT * len(OCCASIONAL_NAMES)
+    assert f"\n{answer_count} answers checked, 0 wrong" in result.stdout
+    return result.stdout, runs
 
 
 @pytest.mark.parametrize(
@@ -24,26 +53,74 @@ from harness.workload import QUERY_NAMES, SHAPE_NAMES, draw_query
     [
         ["solo", "--repeats=1"],
         ["solo", "--repeats=2", f"--queries={','.join(SHAPE_NAMES)}"],
+        ["solo", "--repeats=1", "--queries=variant=20"],
         ["peak", "--duration=1", "--kill-worker-after=0.5"],
+        ["varied", "--duration=1", "--occasional", "0.1"],
         ["workday", "--duration=1", "--rate=20"],
     ],
-    ids=["solo", "shapes", "peak", "workday"],
+    ids=["solo", "shapes", "variants", "peak", "varied", "workday"],
 )
 def test_benchmark_checks_every_answer(tmp_path, arguments):
-    options = ["--scale=0.00001", "--workers=2", "--duckdb-limits=2", f"--work-dir={tmp_path}"]
-    result = subprocess.run(
-        [sys.executable, "-m", "bench", *arguments, *options, f"--json={tmp_path / 'runs.json'}"],
-        cwd=REPOSITORY_ROOT,
-        env={**os.environ, "XDG_CACHE_HOME": str(tmp_path)},
-        capture_output=True,
-        text=True,
-    )
-    assert result.returncode == 0, result.stdout + result.stderr
-    runs = json.loads((tmp_path / "runs.json").read_text())
-    answer_count = sum(len(run["samples"]) for run in runs if run["engine_name"] == "plimsoll")
-    assert answer_count >= len(QUERY_NAMES)
-    assert f"\n{answer_count} answers checked, 0 wrong" in result.stdout
+    _, runs = run_benchmark(tmp_path, *arguments)
+    assert sum(len(run["samples"]) for run in runs if run["engine_name"] == "plimsoll") >= len(QUERY_NAMES)
     assert runs[1]["engine_name"].startswith("duckdb")
+
+
+def test_precomputed_references_serve_a_burst_on_two_builds(tmp_path):
+    arguments = ["varied", "--burst", "--queries=variant=3,route_day=1", "--client-multiplier=2"]
+    assert "Computing 8 reference answers" in run_command(tmp_path, *arguments, "--references-only").stdout
+    baseline_option = f"--baseline={get_binary_path('plimsoll').parent}"
+    output, runs = run_benchmark(tmp_path, *arguments, "--skip-duckdb", baseline_option)
+    assert [(run["engine_name"], len(run["samples"])) for run in runs] == [("plimsoll", 8), ("baseline", 8)]
+    assert "Computing" not in output
+
+
+def test_clients_are_spread_over_coordinators_with_different_clocks(tmp_path):
+    require_program("faketime")
+    arguments = ["--burst", "--queries=variant=4", "--coordinators=2", "--clock-offset=3600", "--skip-duckdb"]
+    _, [run] = run_benchmark(tmp_path, "varied", *arguments)
+    assert sorted(sample["coordinator_index"] for sample in run["samples"]) == [0, 0, 1, 1]
+
+
+def run_network_fault(directory, *arguments):
+    if os.geteuid() != 0:
+        pytest.skip("a network namespace needs root")
+    require_program("nft")
+    _, [run] = run_benchmark(directory, "peak", "--duration=2", "--skip-duckdb", *arguments)
+    return run
+
+
+def test_cut_off_worker_and_restarts_are_reported(freight, tmp_path):
+    arguments = [f"--data={freight}", "--queries=parcel_rollup=8", "--fault=cut", "--fault-after=1"]
+    summary = run_network_fault(tmp_path, *arguments)["cluster"]
+    assert "worker-1" in summary["inactive_states"]
+    assert summary["restart_count"] >= len(summary["recovery_seconds"]) > 0
+
+
+def test_link_rate_is_limited_in_both_directions(freight, tmp_path):
+    run = run_network_fault(tmp_path, f"--data={freight}", "--queries=parcel_rollup=1", "--fault=link=1")
+    for name in ("sent_bytes", "received_bytes"):
+        assert 0 < run["cluster"]["worker_counters"]["worker-1"][name] < 1.2e6 * run["wall_seconds"]
+
+
+@pytest.mark.parametrize("fault", ["melt", "link", "link=0", "pause=3", "cpu-stop=2"])
+def test_invalid_fault_is_refused(fault):
+    with pytest.raises(argparse.ArgumentTypeError, match="expected"):
+        parse_fault(fault)
+
+
+def test_queries_of_a_client_depend_only_on_the_seed():
+    def list_queries(seed, client_count):
+        load = ClosedLoad(Mix({"variant": client_count}, mean_pause_seconds=1), 60, seed)
+        return {query for _, query in load.list_arrivals()}
+
+    assert list_queries("1", 2) < list_queries("1", 3)
+    assert list_queries("1", 2).isdisjoint(list_queries("2", 2))
+
+
+def test_recovery_counts_only_queries_that_started_before_the_first_restart():
+    attempt_times = [{1: 8, 2: 13}, {1: 2, 2: 5, 3: 14}, {1: 11, 2: 15, 3: 40}, {1: 9}, {1: 30, 2: 40}]
+    assert compute_recovery_seconds(attempt_times, fault_time=10) == [3, 4, 5]
 
 
 @pytest.mark.parametrize(

@@ -2,96 +2,39 @@
 
 import argparse
 import dataclasses
-import itertools
 import os
-import random
 import shutil
+import signal
 import sys
 import tempfile
-import threading
+import time
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import ExitStack, closing
 from pathlib import Path
 
-from bench import loads, machine, report
-from bench.client import ClientPool
+from bench import machine, report
+from bench.benchmark import Benchmark
+from bench.client import ClientPool, ClusterClients
 from bench.data import prepare_data
-from bench.engines import BASELINE, PLIMSOLL, DuckDbEngine, Engine, PlimsollEngine, connect_pinned_duckdb
+from bench.engines import BASELINE, PLIMSOLL, DuckDbEngine, PlimsollEngine, Run, connect_pinned_duckdb
 from bench.options import parse_options
 from bench.verification import find_wrong_answers
-from harness.cgroup import can_create_cgroups
+from faults.lasting import FAULT_KINDS
+from faults.network import PrivateNetwork
 from harness.cluster import Cluster, ClusterConfig
 from harness.minio import Minio
-from harness.workload import draw_query
 
-WORKDAY_UTILIZATION = 0.7
-LOAD_CLIENT_COUNT = 48
+# Client processes beyond one for each client, which take over while others compute digests.
+SPARE_CLIENT_COUNT = 17
 
 
-class Benchmark:
-    def __init__(self, options: argparse.Namespace, builds: list[PlimsollEngine], peers: list[DuckDbEngine]):
-        self.options, self.peers = options, peers
-        self.engines: list[Engine] = [*builds, *peers]
-        self.runs: list[loads.Run] = []
-
-    def record_run(self, label: str, engine: Engine, load: loads.Load) -> None:
-        if self.options.kill_worker_after is not None and isinstance(engine, PlimsollEngine):
-            timer = threading.Timer(self.options.kill_worker_after, engine.kill_worker)
-            timer.start()
-            run = loads.measure_load(engine, load)
-            timer.join()
-            engine.restore_worker()
-        else:
-            run = loads.measure_load(engine, load)
-        self.runs.append(run)
-        print(f"{label:<15}", report.describe_run(run), flush=True)
-
-    def run_solo(self) -> None:
-        for name, repeat_index in itertools.product(self.options.queries, range(self.options.repeats)):
-            query = draw_query(name, random.Random(f"{self.options.seed} {repeat_index} {name}"))
-            for engine in self.engines:
-                self.record_run(name, engine, loads.create_single_query_load(query))
-        report.print_solo_report(self.runs, self.options.queries)
-
-    def repeat_load(
-        self,
-        create_load: Callable[[str], loads.Load],
-        groups: Mapping[str, Collection[str]],
-        percents: Sequence[int],
-    ) -> None:
-        """Alternate the engines until each has `--repeats` runs and `--min-samples` of the first group."""
-        options, main_group = self.options, next(iter(groups.values()))
-        for repeat_index in itertools.count():
-            engines = [
-                engine
-                for engine in self.engines
-                if repeat_index < options.repeats
-                or len(report.select_samples(self.runs, engine.name, main_group)) < options.min_samples
-            ]
-            if not engines:
-                break
-            for engine in engines:
-                self.record_run(options.benchmark, engine, create_load(f"{options.seed} {repeat_index}"))
-        report.print_load_report(self.runs, groups, percents)
-
-    def run_peak(self) -> None:
-        queries, duration = self.options.queries, self.options.duration
-        groups = {name: [name] for name in queries}
-        self.repeat_load(lambda seed: loads.create_closed_load(queries, duration, seed), groups, [50, 95])
-
-    def measure_duckdb_throughput(self) -> float:
-        load = loads.create_saturating_load(self.options.queries, f"{self.options.seed} throughput")
-        runs = [loads.measure_load(peer, load) for peer in self.peers]
-        return max(len(run.samples) / run.wall_seconds for run in runs)
-
-    def run_workday(self) -> None:
-        names, duration = list(self.options.queries), self.options.duration
-        rate = self.options.rate or WORKDAY_UTILIZATION * self.measure_duckdb_throughput()
-        print(f"Arrival rate: {rate:.2f} queries a second", flush=True)
-        groups = {name: members for name, members in loads.WORKDAY_CLASSES.items() if members.keys() & names}
-        self.repeat_load(
-            lambda seed: loads.create_poisson_load(names, rate, duration, seed), groups, [50, 95, 99]
+def check_clock_offset(cluster: Cluster) -> None:
+    """The dynamic linker only warns if it cannot preload libfaketime."""
+    start_time = time.time()
+    coordinator_time = cluster.fetch_value("SELECT now()").timestamp()
+    if not start_time - 0.5 < coordinator_time - cluster.config.clock_offset_seconds < time.time() + 0.5:
+        sys.exit(
+            f"--clock-offset needs libfaketime: the measured offset is {coordinator_time - start_time:.0f} s"
         )
 
 
@@ -104,7 +47,8 @@ def start_builds(options: argparse.Namespace, data_directory: Path, stack: ExitS
         thread_count=options.threads,
         memory_cap_bytes=options.memory_cap,
         cores=options.cores,
-        use_cgroups=not options.no_cgroups and can_create_cgroups(),
+        use_cgroups=options.use_cgroups,
+        clock_offset_seconds=options.clock_offset,
     )
     state_directory = Path(tempfile.mkdtemp(prefix="state-", dir=options.work_dir))
     print(
@@ -114,6 +58,7 @@ def start_builds(options: argparse.Namespace, data_directory: Path, stack: ExitS
         f"Disk: {machine.describe_disk_speed(state_directory)}\nLogs: {state_directory}",
         flush=True,
     )
+    network = PrivateNetwork() if options.fault and FAULT_KINDS[options.fault.name].needs_network else None
     if options.s3:
         stack.callback(shutil.rmtree, state_directory / "objects", ignore_errors=True)
         minio = stack.enter_context(Minio(state_directory, client_cores))
@@ -124,42 +69,58 @@ def start_builds(options: argparse.Namespace, data_directory: Path, stack: ExitS
         for directory_name in ("spill", "store"):
             stack.callback(shutil.rmtree, state_directory / name / directory_name, ignore_errors=True)
         build_config = dataclasses.replace(config, binary_directory=binary_directory)
-        cluster = stack.enter_context(Cluster(build_config, state_directory / name))
-        client_count = 2 if options.benchmark == "solo" else LOAD_CLIENT_COUNT
-        clients = stack.enter_context(closing(ClientPool(cluster.get_conninfo(), client_cores, client_count)))
-        return PlimsollEngine(name, cluster, clients, options.timeout)
+        cluster = stack.enter_context(Cluster(build_config, state_directory / name, options.coordinators))
+        if network:
+            network.add_cluster(cluster)
+        if options.clock_offset:
+            check_clock_offset(cluster)
+        load_client_count = len(options.mix.list_clients()) // options.coordinators + SPARE_CLIENT_COUNT
+        client_count = {"solo": 2, "workday": 48}.get(options.benchmark, load_client_count)
+        pools = [
+            stack.enter_context(closing(ClientPool(coordinator.get_conninfo(), client_cores, client_count)))
+            for coordinator in cluster.coordinators
+        ]
+        return PlimsollEngine(name, cluster, ClusterClients(pools, options.timeout), network)
 
     builds = [start_build(PLIMSOLL, None)]
     return [*builds, start_build(BASELINE, options.baseline)] if options.baseline else builds
 
 
+def check_workers(build: PlimsollEngine, runs: list[Run]) -> None:
+    """The runs also have the VmHWM of the workers that a fault has ended."""
+    build.cluster.check_memory_cap()
+    for worker in build.cluster.workers:
+        worker.require_running()
+    peak_bytes = max(run.peak_rss_bytes for run in runs if run.engine_name == build.name)
+    if peak_bytes > build.cluster.config.memory_cap_bytes:
+        sys.exit(f"{build.name}: a worker's VmHWM of {peak_bytes} bytes exceeded the cap")
+    print(f"{build.name}: no worker passed the cap; largest VmHWM {peak_bytes / 2**20:.1f} MiB", flush=True)
+
+
 def main() -> int:
     options = parse_options()
+    # Unwind, so that no process or cgroup is left behind.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     options.work_dir.mkdir(parents=True, exist_ok=True)
     data_directory = prepare_data(options)
     reference = connect_pinned_duckdb(data_directory, options.cores)
     limits = [] if options.skip_duckdb else options.duckdb_limits
     peers = [DuckDbEngine(reference, options.cores, limit) for limit in limits]
+    benchmark = Benchmark(options, data_directory, peers)
+    if options.references_only:
+        benchmark.precompute_references()
+        return 0
     with ExitStack() as stack:
         builds = start_builds(options, data_directory, stack)
-        benchmark = Benchmark(options, builds, peers)
-        {"solo": benchmark.run_solo, "peak": benchmark.run_peak, "workday": benchmark.run_workday}[
-            options.benchmark
-        ]()
-        samples = [sample for run in benchmark.runs for sample in run.samples]
+        benchmark.run_engines([*builds, *peers])
+        samples = [sample for run in (*benchmark.idle_runs, *benchmark.runs) for sample in run.samples]
         errors = Counter(sample.error for sample in samples if sample.error)
         for error, count in errors.most_common(10):
             print(f"{count} queries failed: {error}")
         if options.json:
             report.write_json(benchmark.runs, options.json)
         for build in builds:
-            build.cluster.check_memory_cap()
-            for worker in build.cluster.workers:
-                worker.require_running()
-            peak_mebibytes = max(build.cluster.read_peak_rss_bytes()) / 2**20
-            print(
-                f"{build.name}: no worker passed the cap; largest VmHWM {peak_mebibytes:.1f} MiB", flush=True
-            )
+            check_workers(build, benchmark.runs)
     reference.close()
     if options.skip_check:
         print("Answers were NOT checked")

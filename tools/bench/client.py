@@ -4,26 +4,35 @@ A query is timed around one call of libpq's PQexec, which returns once it holds 
 reports that time first and computes the result's digest afterwards, while another client takes its place.
 """
 
+import math
 import multiprocessing
 import os
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
 from multiprocessing.connection import Connection
 from queue import Empty, LifoQueue
 
 import psycopg
 from psycopg.adapt import Transformer
 from psycopg.pq import ExecStatus, Format
-from xxhash import xxh3_128_intdigest
+
+from harness.digest import compute_digest
+from harness.workload import Query
 
 TEXT_OID = psycopg.postgres.types["text"].oid
 
 
-def compute_digest(rows: Iterable[tuple[str | None, ...]], is_ordered: bool) -> str:
-    """Return the row count and the sum of the hashes of `rows`, whose values are in text format."""
-    hashes = [xxh3_128_intdigest(repr(item).encode()) for item in (enumerate(rows) if is_ordered else rows)]
-    return f"{len(hashes)} rows, hash {sum(hashes) % (1 << 128):032x}"
+@dataclass
+class Sample:
+    query: Query
+    seconds: float
+    """From submission to the last row; infinite if the query failed, was refused or did not finish."""
+    error: str | None = None
+    digest: Future[str] | None = None
+    spilled_bytes: int | None = None
+    coordinator_index: int = 0
 
 
 def serve_requests(pipe: Connection, conninfo: str, cores: Collection[int]) -> None:
@@ -90,3 +99,19 @@ class ClientPool:
         self.digest_readers.shutdown()
         for process in self.processes:
             process.kill()
+
+
+@dataclass(frozen=True)
+class ClusterClients:
+    """Spreads clients over the coordinators, each of which has one of `pools`."""
+
+    pools: Sequence[ClientPool]
+    timeout_seconds: float
+
+    def run_query(self, query: Query, submit_time: float, client_index: int) -> Sample:
+        index = client_index % len(self.pools)
+        try:
+            finish_time, digest = self.pools[index].execute(query.sql, query.is_ordered, self.timeout_seconds)
+        except RuntimeError as error:
+            return Sample(query, math.inf, error=str(error), coordinator_index=index)
+        return Sample(query, finish_time - submit_time, digest=digest, coordinator_index=index)

@@ -9,6 +9,7 @@ import duckdb
 from bench.machine import load_into_page_cache
 from bench.tpc.suite import create_directory_once
 from harness.process import run_plimsoll
+from harness.reference import connect_duckdb
 
 # Each of the two keys identifies a parcel, as parcel_id does.
 COMPOSITE_KEY = "(parcel_id % 1000)::INTEGER AS carrier_id, parcel_id // 1000 AS serial_number"
@@ -29,6 +30,13 @@ def rewrite_tables(source_directory: Path, output_directory: Path) -> None:
 
     with ThreadPoolExecutor() as executor:
         list(executor.map(rewrite_file, source_directory.rglob("*.parquet")))
+
+
+def list_parcel_ids(data_directory: Path) -> list[int]:
+    """Return the first ids of `parcels`. Ids are hashes, so these are as costly to find as any."""
+    with connect_duckdb(data_directory) as connection:
+        rows = connection.execute("SELECT parcel_id FROM parcels LIMIT 1000").fetchall()
+    return [parcel_id for (parcel_id,) in rows]
 
 
 def prepare_data(options: argparse.Namespace) -> Path:

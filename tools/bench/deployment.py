@@ -2,28 +2,28 @@
 
     python -m bench.deployment answers.json --connect 'host=a user=admin' --queries route_day --peak 300
 
-`answers.json` comes from `bench.pieces`. Clients are spread over the coordinators that `--connect` names.
+`answers.json` comes from `bench.partitioned_reference`, and has separate queries for each client, which
+repeats them in order. Clients are spread over the coordinators that `--connect` names.
 """
 
 import argparse
+import itertools
 import json
-import math
 import os
-import random
 import sys
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Any
 
 import psycopg
 
-from bench.client import ClientPool
-from bench.engines import Sample
-from bench.loads import PEAK_CLIENT_COUNTS
+from bench.client import ClientPool, ClusterClients, Sample
+from bench.loads import Client, ClosedLoad, Mix
+from bench.options import parse_mix
 from bench.report import compute_percentile, print_table
+from bench.scale_queries import format_client_prefix, has_parameters
 from harness.process import wait_until
 from harness.workload import Query
 
@@ -44,10 +44,13 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--connect", action="append", required=True, metavar="CONNINFO")
     parser.add_argument("--queries", default="", help="run these alone, in turn")
     parser.add_argument(
-        "--peak", type=float, metavar="SECONDS", help="then run 31 clients; 0 is one query each"
+        "--peak", type=float, metavar="SECONDS", help="then run the clients; 0 is one query each"
     )
     parser.add_argument(
-        "--clients", type=json.loads, default=PEAK_CLIENT_COUNTS, help='another mix, such as {"full_sort": 2}'
+        "--clients",
+        type=parse_mix,
+        default="peak",
+        help='peak (default), varied, or a mix such as {"full_sort": 2}',
     )
     parser.add_argument("--timeout", type=float, default=900, metavar="SECONDS")
     return parser.parse_args()
@@ -57,22 +60,32 @@ class Deployment:
     def __init__(
         self, pools: list[ClientPool], answers: dict[str, dict[str, str]], timeout_seconds: float
     ) -> None:
-        self.pools, self.answers, self.timeout_seconds = pools, answers, timeout_seconds
+        self.pools, self.answers, self.clients = pools, answers, ClusterClients(pools, timeout_seconds)
         self.samples: list[Sample] = []
 
     def fetch_rows(self, sql: str, *parameters: object, coordinator_index: int = 0) -> list[tuple[Any, ...]]:
         with psycopg.connect(self.pools[coordinator_index].conninfo, autocommit=True) as connection:
             return connection.execute(sql, parameters).fetchall()
 
-    def run_query(self, name: str, client_index: int) -> Sample:
-        query, pool = Query(name, self.answers[name]["sql"]), self.pools[client_index % len(self.pools)]
-        start_time = time.monotonic()
-        try:
-            finish_time, digest = pool.execute(query.sql, query.is_ordered, self.timeout_seconds)
-            sample = Sample(query, finish_time - start_time, digest=digest)
-        except RuntimeError as error:
-            sample = Sample(query, math.inf, error=str(error))
-            print(f"{name} failed after {time.monotonic() - start_time:.0f} s: {error}", flush=True)
+    def get_query(self, name: str) -> Query:
+        return Query(name, self.answers[name]["sql"])
+
+    def list_client_queries(self, client: Client) -> list[Query]:
+        if not has_parameters(client[0]):
+            return [self.get_query(client[0])]
+        if not (names := [name for name in self.answers if name.startswith(format_client_prefix(client))]):
+            sys.exit(
+                f"no answers for client {client}: run bench.partitioned_reference with the same --clients"
+            )
+        return list(map(self.get_query, names))
+
+    def run_query(self, query: Query, submit_time: float, client_index: int) -> Sample:
+        sample = self.clients.run_query(query, submit_time, client_index)
+        if sample.error:
+            print(
+                f"{query.name} failed after {time.monotonic() - submit_time:.0f} s: {sample.error}",
+                flush=True,
+            )
         self.samples.append(sample)
         return sample
 
@@ -82,7 +95,7 @@ class Deployment:
         )
 
     def run_alone(self, name: str) -> None:
-        start_time, sample = time.time(), self.run_query(name, 0)
+        start_time, sample = time.time(), self.run_query(self.get_query(name), time.monotonic(), 0)
         [(saved_ms, cpu_ms, spilled_bytes, attempt_count)] = self.fetch_rows(LAST_QUERY_SQL, sample.query.sql)
         verdict = "exact" if self.is_exact(sample) else "NOT EXACT"
         print(
@@ -92,23 +105,15 @@ class Deployment:
             flush=True,
         )
 
-    def run_peak(self, duration_seconds: float, counts: dict[str, int]) -> None:
-        """Each client submits its next query as soon as the last one ends, until `duration_seconds` pass."""
-        names = [name for name, count in counts.items() for _ in range(count)]
-        random.Random(0).shuffle(names)
-        start_time, first_index = time.time(), len(self.samples)
-
-        def run_client(index: int) -> None:
-            self.run_query(names[index], index)
-            while time.time() < start_time + duration_seconds:
-                self.run_query(names[index], index)
-
-        with ThreadPoolExecutor(len(names)) as executor:
-            list(executor.map(run_client, range(len(names))))
+    def run_peak(self, duration_seconds: float, mix: Mix) -> None:
+        queries = {client: self.list_client_queries(client) for client in mix.list_clients()}
+        load = ClosedLoad(mix, duration_seconds, "0", lambda _seed, client: itertools.cycle(queries[client]))
+        start_time = time.time()
+        all_samples = load.run_queries(self.run_query)
         print(f"{start_time:.1f} peak: {time.time() - start_time:.1f} s until the last query ended")
         rows = []
-        for name in sorted(set(names)):
-            samples = [sample for sample in self.samples[first_index:] if sample.query.name == name]
+        for name in sorted(mix.client_counts):
+            samples = [sample for sample in all_samples if sample.query.name.partition(".")[0] == name]
             seconds = [f"{compute_percentile(samples, percent):.2f}" for percent in (50, 95, 100)]
             rows.append([name, str(len(samples)), str(sum(map(self.is_exact, samples))), *seconds])
         print_table(["Query", "Runs", "Exact", "p50 s", "p95 s", "Max s"], rows)

@@ -1,97 +1,79 @@
-"""The two engines behind one interface: run a query, and report the resources used so far."""
+"""The two engines behind one interface: run a load, and report its samples and the resources used."""
 
 import math
 import os
 import time
 from collections.abc import Collection
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
 
 import duckdb
 
-from bench.client import ClientPool
+from bench.client import ClusterClients, Sample
+from bench.loads import Load
+from bench.monitor import ClusterMonitor, ClusterSummary, compute_recovery_seconds
+from faults.lasting import Fault, FaultDriver
+from faults.network import PrivateNetwork
 from harness.cluster import Cluster
-from harness.process import read_cpu_seconds, read_peak_rss_bytes, read_written_bytes
+from harness.process import read_peak_rss_bytes, read_written_bytes
 from harness.reference import connect_duckdb
 from harness.workload import Query
 
 PLIMSOLL, BASELINE, DUCKDB = "plimsoll", "baseline", "duckdb"
 
 
-@dataclass
-class Sample:
-    query: Query
-    seconds: float
-    """From submission to the last row; infinite if the query failed, was refused or did not finish."""
-    error: str | None = None
-    digest: Future[str] | None = None
-    spilled_bytes: int | None = None
-
-
 @dataclass(frozen=True)
-class Usage:
+class Run:
+    engine_name: str
+    samples: list[Sample]
+    wall_seconds: float
     cpu_seconds: float
     written_bytes: int
     peak_rss_bytes: int
     """DuckDB's process, or the largest of Plimsoll's workers."""
+    cluster: ClusterSummary | None = None
 
 
 class Engine(Protocol):
     name: str
 
-    def run_query(self, query: Query, submit_time: float) -> Sample: ...
-
-    def read_usage(self) -> Usage: ...
-
-    def record_spilled_bytes(self, samples: list[Sample]) -> None: ...
+    def measure_load(self, load: Load, fault: Fault | None = None) -> Run: ...
 
 
 class PlimsollEngine:
-    def __init__(self, name: str, cluster: Cluster, clients: ClientPool, timeout_seconds: float) -> None:
-        self.name = name
-        self.cluster, self.clients, self.timeout_seconds = cluster, clients, timeout_seconds
-        self.usage_by_pid: dict[int, Usage] = {}
+    def __init__(
+        self, name: str, cluster: Cluster, clients: ClusterClients, network: PrivateNetwork | None
+    ) -> None:
+        self.name, self.cluster, self.clients, self.network = name, cluster, clients, network
 
-    def run_query(self, query: Query, submit_time: float) -> Sample:
-        try:
-            finish_time, digest = self.clients.execute(query.sql, query.is_ordered, self.timeout_seconds)
-        except RuntimeError as error:
-            return Sample(query, math.inf, error=str(error))
-        return Sample(query, finish_time - submit_time, digest=digest)
-
-    def read_usage(self) -> Usage:
-        """Sum over all processes, keeping the last reading of those that have exited."""
-        for process in (*self.cluster.coordinators, *self.cluster.workers):
-            if process.is_running():
-                peak_rss_bytes = read_peak_rss_bytes(process.pid) if process in self.cluster.workers else 0
-                self.usage_by_pid[process.pid] = Usage(
-                    read_cpu_seconds(process.pid), read_written_bytes(process.pid), peak_rss_bytes
-                )
-        usages = self.usage_by_pid.values()
-        return Usage(
-            sum(usage.cpu_seconds for usage in usages),
-            sum(usage.written_bytes for usage in usages),
-            max(usage.peak_rss_bytes for usage in usages),
-        )
-
-    def record_spilled_bytes(self, samples: list[Sample]) -> None:
-        """Copy `spilled_bytes` to the samples that `system.queries` still lists."""
-        rows = self.cluster.fetch_rows(
-            "SELECT sql, spilled_bytes FROM system.queries WHERE state = 'finished'"
-        )
-        spilled_bytes_by_sql: dict[str, int] = dict(rows)
+    def measure_load(self, load: Load, fault: Fault | None = None) -> Run:
+        monitor = ClusterMonitor(self.cluster)
+        with (
+            FaultDriver(fault, self.cluster, self.network).apply_fault()
+            if fault
+            else nullcontext() as events,
+            monitor.poll_in_background(should_time_attempts=fault is not None),
+        ):
+            start_time = time.monotonic()
+            samples = load.run_queries(self.clients.run_query)
+            wall_seconds = time.monotonic() - start_time
+        finished = (query for query in monitor.list_queries() if query.state == "finished")
+        spilled_bytes_by_sql = {query.sql: query.spilled_bytes for query in finished}
         for sample in samples:
             sample.spilled_bytes = spilled_bytes_by_sql.get(sample.query.sql)
-
-    def kill_worker(self) -> None:
-        self.read_usage()
-        self.cluster.workers[-1].kill()
-
-    def restore_worker(self) -> None:
-        self.cluster.workers[-1].start()
-        self.cluster.wait_for_workers(self.cluster.workers)
+            if sample.digest:
+                sample.digest.result()
+        summary, totals = monitor.summarize_cluster(), monitor.sum_counters()
+        if events:
+            summary.fault_events = [(max(0, event.time - start_time), event.description) for event in events]
+            summary.recovery_seconds = compute_recovery_seconds(monitor.list_attempt_times(), events[0].time)
+        cpu_seconds, written_bytes = totals["cpu_seconds"], int(totals["written_bytes"])
+        return Run(
+            self.name, samples, wall_seconds, cpu_seconds, written_bytes, monitor.peak_rss_bytes, summary
+        )
 
 
 def create_pinned_executor(thread_count: int, cores: Collection[int]) -> ThreadPoolExecutor:
@@ -114,7 +96,7 @@ class DuckDbEngine:
         self.connection = connection
         self.executor = create_pinned_executor(concurrency_limit, cores)
 
-    def run_query(self, query: Query, submit_time: float) -> Sample:
+    def run_query(self, query: Query, submit_time: float, _client_index: int) -> Sample:
         def execute() -> float:
             self.connection.cursor().sql(query.sql).to_arrow_table()
             return time.monotonic()
@@ -124,8 +106,17 @@ class DuckDbEngine:
         except duckdb.Error as error:
             return Sample(query, math.inf, error=str(error))
 
-    def read_usage(self) -> Usage:
-        return Usage(time.process_time(), read_written_bytes(os.getpid()), read_peak_rss_bytes(os.getpid()))
-
-    def record_spilled_bytes(self, samples: list[Sample]) -> None:
-        """DuckDB is uncapped; whatever it spills shows in `Usage.written_bytes`."""
+    def measure_load(self, load: Load, fault: Fault | None = None) -> Run:
+        """DuckDB has no workers, so `fault` does not apply. What it spills shows in `written_bytes`."""
+        pid = os.getpid()
+        initial_cpu_seconds, initial_written_bytes = time.process_time(), read_written_bytes(pid)
+        start_time = time.monotonic()
+        samples = load.run_queries(self.run_query)
+        return Run(
+            self.name,
+            samples,
+            time.monotonic() - start_time,
+            time.process_time() - initial_cpu_seconds,
+            read_written_bytes(pid) - initial_written_bytes,
+            read_peak_rss_bytes(pid),
+        )

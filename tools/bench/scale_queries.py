@@ -4,10 +4,13 @@ A piece holds the events and parcels of some values of `parcel_id`. Every query 
 first, so its answer is a merge of the pieces' partial results.
 """
 
+import itertools
 import random
 from dataclasses import dataclass
 
-from harness.workload import Query, draw_query
+from bench.loads import Client, Mix, generate_client_queries
+from harness.variants import Variant
+from harness.workload import QUERY_NAMES, VARIANT, Query, draw_query
 
 JOINED_TABLES = "scan_events AS event JOIN parcels AS parcel ON event.parcel_id = parcel.parcel_id"
 FULL_SORT = Query(
@@ -15,6 +18,14 @@ FULL_SORT = Query(
     f"""SELECT tracking_number, scanned_at, depot_id, event_type, price
         FROM {JOINED_TABLES} WHERE dwell_seconds % 1000 > 998 ORDER BY 1, 2, 3, 4""",
 )
+# The number of grouping columns, and the function that merges each aggregate.
+GROUPINGS = {
+    "route_day": (2, "sum sum sum max"),
+    "parcel_rollup": (1, "sum sum"),
+    "undelivered": (2, "sum min"),
+    "depot_week": (2, "sum sum"),
+    "depot_day": (1, "sum max"),
+}
 
 
 @dataclass(frozen=True)
@@ -48,11 +59,38 @@ def build_top_customers(query: Query) -> PiecewiseQuery:
     )
 
 
+def build_drawn_query(name: str, query: Query) -> PiecewiseQuery:
+    """Return `query`, one of the six or a variant, under the unique `name`."""
+    if query.name == "top_customers":
+        return build_top_customers(Query(name, query.sql))
+    if isinstance(variant := query.parameters.get(VARIANT), Variant):
+        functions = " ".join(aggregate.partition("(")[0] for aggregate in variant.aggregates)
+        return build_grouped_query(name, query.sql, len(variant.keys), functions.replace("count", "sum"))
+    return build_grouped_query(name, query.sql, *GROUPINGS[query.name])
+
+
+def has_parameters(name: str) -> bool:
+    return name in (*QUERY_NAMES, VARIANT)
+
+
+def format_client_prefix(client: Client) -> str:
+    """Return the start of the names of the queries of `client`."""
+    return f"{client[0]}.{client[1]}."
+
+
+def list_client_queries(mix: Mix, queries_per_client: int, seed: str) -> list[PiecewiseQuery]:
+    return [
+        build_drawn_query(f"{format_client_prefix(client)}{index}", query)
+        for client in mix.list_clients()
+        if has_parameters(client[0])
+        for index, query in enumerate(
+            itertools.islice(generate_client_queries(seed, client), queries_per_client)
+        )
+    ]
+
+
 def list_queries(hot_key: int) -> list[PiecewiseQuery]:
     """A name that ends in `_even` is its query without skew. `hot_key` has 5% of the events."""
-
-    def draw_sql(name: str) -> str:
-        return draw_query(name, random.Random(name)).sql
 
     def exclude_hot_key(sql: str, column: str) -> str:
         return sql.replace("WHERE", f"WHERE {column} <> {hot_key} AND")
@@ -64,32 +102,28 @@ def list_queries(hot_key: int) -> list[PiecewiseQuery]:
                   FROM scan_events WHERE parcel_id <> {hot_key}) AS event
             LEFT JOIN parcels AS parcel ON event.parcel_id = parcel.parcel_id GROUP BY 1"""
 
-    route_day, rollup = draw_sql("route_day"), draw_sql("parcel_rollup")
+    drawn_queries = {name: draw_query(name, random.Random(name)) for name in QUERY_NAMES}
+    route_day, rollup = drawn_queries["route_day"].sql, drawn_queries["parcel_rollup"].sql
     wide_columns = "max(tracking_number), min(service_level), max(created_at), sum(customer_id)"
     # Its aggregate needs both sides, so no part of it can precede the join.
     mixed_join = f"""SELECT route_id, count(*), sum(dwell_seconds % weight_grams)
         FROM {JOINED_TABLES} WHERE depot_id <> 300 GROUP BY 1"""
     grouped_queries = [
-        ("route_day", route_day, 2, "sum sum sum max"),
-        ("route_day_even", exclude_hot_key(route_day, "event.parcel_id"), 2, "sum sum sum max"),
+        ("route_day_even", exclude_hot_key(route_day, "event.parcel_id"), *GROUPINGS["route_day"]),
         (
             "route_day_wide",
             route_day.replace("FROM", f", {wide_columns} FROM"),
             2,
             "sum sum sum max max min max sum",
         ),
-        ("parcel_rollup", rollup, 1, "sum sum"),
-        ("parcel_rollup_even", exclude_hot_key(rollup, "parcel_id"), 1, "sum sum"),
+        ("parcel_rollup_even", exclude_hot_key(rollup, "parcel_id"), *GROUPINGS["parcel_rollup"]),
         ("mixed_join", mixed_join, 1, "sum sum"),
         ("mixed_join_even", exclude_hot_key(mixed_join, "event.parcel_id"), 1, "sum sum"),
         ("outer_join", build_outer_join(15), 1, "sum sum"),
         ("outer_join_even", build_outer_join(0), 1, "sum sum"),
-        ("undelivered", draw_sql("undelivered"), 2, "sum min"),
-        ("depot_week", draw_sql("depot_week"), 2, "sum sum"),
-        ("depot_day", draw_sql("depot_day"), 1, "sum max"),
     ]
     return [
         *(build_grouped_query(*arguments) for arguments in grouped_queries),
-        build_top_customers(Query("top_customers", draw_sql("top_customers"))),
+        *(build_drawn_query(name, query) for name, query in drawn_queries.items()),
         PiecewiseQuery(FULL_SORT, FULL_SORT.sql, "FROM partials ORDER BY 1, 2, 3, 4"),
     ]

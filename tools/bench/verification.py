@@ -16,8 +16,9 @@ import duckdb
 import pyarrow
 from xxhash import xxh3_128_hexdigest
 
-from bench.client import compute_digest
-from bench.engines import Sample
+from bench.client import Sample
+from bench.loads import Load
+from harness.digest import compute_digest
 from harness.reference import connect_duckdb
 from harness.workload import Query
 
@@ -26,6 +27,7 @@ REFERENCE_DIRECTORY = Path(__file__).parent / "references"
 DEPOTS_PER_PASS = 32
 # Queries on the source tables take gigabytes each.
 SOURCE_QUERY_CONCURRENCY = 2
+PRECOMPUTED_INTERVAL_SECONDS = 30
 
 
 def compute_data_fingerprint(data_directory: Path) -> str:
@@ -82,6 +84,19 @@ def load_expected_digests(queries: set[Query], data_directory: Path) -> dict[str
             digests[query.sql] = digest
             cache.execute("REPLACE INTO digests VALUES (?, ?, ?)", [fingerprint, query.sql, digest])
     return digests
+
+
+def precompute_digests(load: Load, data_directory: Path) -> None:
+    """Fill the cache for `load`, earliest queries first, so that an interrupted call is useful too."""
+    intervals: defaultdict[float, set[Query]] = defaultdict(set)
+    for offset_seconds, query in load.list_arrivals():
+        intervals[offset_seconds // PRECOMPUTED_INTERVAL_SECONDS].add(query)
+    for index in sorted(intervals):
+        load_expected_digests(intervals[index], data_directory)
+        print(
+            f"Cached the references of the first {(index + 1) * PRECOMPUTED_INTERVAL_SECONDS:.0f} s",
+            flush=True,
+        )
 
 
 def find_wrong_answers(samples: list[Sample], data_directory: Path) -> list[str]:

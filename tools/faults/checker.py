@@ -92,7 +92,7 @@ class Checker:
                 recovery_seconds = self.wait_for_recovery(name, target, pending) - start_time
             else:
                 time.sleep(self.rng.uniform(0.2, 2))
-        self.testbed.wait_until_whole()
+        self.cluster.wait_until_whole()
         retry_seconds = [
             round(request.attempt_times[attempt_count] - start_time, 2)
             for request, attempt_count in pending
@@ -129,7 +129,7 @@ class Checker:
         return time.monotonic()
 
     def check_workers(self) -> None:
-        for process in self.testbed.processes:
+        for process in self.cluster.processes:
             process.require_running()
         self.peak_rss_bytes = max(self.peak_rss_bytes, *self.cluster.read_peak_rss_bytes())
         self.cluster.check_memory_cap()

@@ -9,8 +9,8 @@ from pathlib import Path
 
 import psycopg
 
-from bench.client import compute_digest
 from harness.cluster import Coordinator, Row
+from harness.digest import compute_digest
 from harness.reference import connect_duckdb
 from harness.workload import draw_query
 

@@ -9,8 +9,9 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-from faults.testbed import Testbed, run_command
-from harness.process import Process
+from faults.network import PrivateNetwork
+from faults.testbed import Testbed
+from harness.process import Process, run_command
 
 Injection = Generator[Process | None, None, None]
 CORRUPTION_INTERVAL_BYTES = 4096
@@ -30,6 +31,19 @@ def pause_process(process: Process) -> Injection:
         yield process
     finally:
         process.resume()
+
+
+def cut_process(
+    network: PrivateNetwork, process: Process, peers: list[Process], sent: bool = True, received: bool = True
+) -> Injection:
+    peers = [peer for peer in peers if peer != process]
+    network.cut_links(
+        [(process, peer) for peer in peers if sent] + [(peer, process) for peer in peers if received]
+    )
+    try:
+        yield process
+    finally:
+        network.cut_links([])
 
 
 def freeze_disk(directory: Path, target: Process | None) -> Injection:
@@ -115,13 +129,8 @@ class Injector:
 
     def cut_worker(self, *, sent: bool, received: bool, is_pairwise: bool = False) -> Injection:
         worker, other_worker = self.shuffle_workers()[:2]
-        peers = [other_worker] if is_pairwise else [peer for peer in self.testbed.processes if peer != worker]
-        links = [(worker, peer) for peer in peers if sent] + [(peer, worker) for peer in peers if received]
-        self.testbed.cut_links(links)
-        try:
-            yield worker
-        finally:
-            self.testbed.cut_links([])
+        peers = [other_worker] if is_pairwise else self.testbed.cluster.processes
+        return cut_process(self.testbed.network, worker, peers, sent, received)
 
     def fill_spill_disk(self) -> Injection:
         worker = self.choose_worker()

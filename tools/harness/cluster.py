@@ -36,6 +36,8 @@ class ClusterConfig:
     """Whether each worker of a `Cluster` runs in a memory cgroup of its cap."""
     admin_password: str | None = None
     """Turns on authentication in a `Cluster`, whose methods then connect as `admin` by default."""
+    clock_offset_seconds: int = 0
+    """Added to the first coordinator's wall clock by libfaketime. Its monotonic clock is unchanged."""
     binary_directory: Path | None = None
     coordinator_arguments: Sequence[str] = ()
     worker_arguments: Sequence[str] = ()
@@ -45,6 +47,16 @@ class ClusterConfig:
 def format_options(**options: object) -> list[str]:
     """Format keyword arguments as command-line options, omitting those that are None."""
     return [f"--{name.replace('_', '-')}={value}" for name, value in options.items() if value is not None]
+
+
+def build_faketime_environment(offset_seconds: int) -> dict[str, str]:
+    return {
+        # The dynamic linker expands $LIB.
+        "LD_PRELOAD": "/usr/$LIB/faketime/libfaketimeMT.so.1",
+        "FAKETIME": f"{offset_seconds:+}",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "NO_FAKE_STAT": "1",
+    }
 
 
 class Endpoint:
@@ -98,6 +110,10 @@ class Coordinator(Process, Endpoint):
             data=config.data,
             store=config.store or state_directory / "store",
         )
+        environment = dict(config.environment)
+        if config.clock_offset_seconds:
+            # Every coordinator loads the library, so that its overhead is the same on all.
+            environment |= build_faketime_environment(config.clock_offset_seconds if index == 0 else 0)
         super().__init__(
             [
                 str(get_binary_path("plimsoll", config.binary_directory)),
@@ -106,7 +122,7 @@ class Coordinator(Process, Endpoint):
                 *config.coordinator_arguments,
             ],
             state_directory / f"coordinator-{index}.log",
-            environment=config.environment,
+            environment=environment,
             cores=config.cores,
         )
 
@@ -131,6 +147,10 @@ class Cluster(Endpoint):
                 self.add_worker()
             self.wait_for_workers(self.workers)
             on_failure.pop_all()
+
+    @property
+    def processes(self) -> list[Process]:
+        return [*self.coordinators, *self.workers]
 
     def add_worker(
         self,
@@ -173,6 +193,11 @@ class Cluster(Endpoint):
             return all(pids.issubset(coordinator.list_worker_pids()) for coordinator in running)
 
         wait_until(are_registered, f"{len(workers)} workers are registered")
+
+    def wait_until_whole(self) -> None:
+        for coordinator in self.coordinators:
+            coordinator.wait_for_port(coordinator.port)
+        self.wait_for_workers(self.workers)
 
     def read_peak_rss_bytes(self) -> list[int]:
         """Return the VmHWM of each running worker."""

@@ -36,6 +36,10 @@ def run_plimsoll(
     return result
 
 
+def run_command(*arguments: object, stdin: str = "") -> None:
+    subprocess.run(list(map(str, arguments)), input=stdin, text=True, check=True)
+
+
 port_claims: list[socket.socket] = []
 
 

@@ -1,4 +1,4 @@
-"""The six queries over the freight data set and their variants, with their parameters."""
+"""The six queries over the freight data set and the benchmarks' other queries, with their parameters."""
 
 import random
 from collections.abc import Mapping
@@ -7,11 +7,14 @@ from datetime import date, timedelta
 from functools import cache
 
 from harness.process import REPOSITORY_ROOT
+from harness.variants import DEPOT_COUNT, draw_variant
 
 QUERY_NAMES = ("route_day", "parcel_rollup", "undelivered", "top_customers", "depot_week", "depot_day")
-# Variants with other keys and payloads, for the tables that `bench.data.rewrite_tables` writes.
+# Queries with other keys and payloads, for the tables that `bench.data.rewrite_tables` writes.
 SHAPE_NAMES = ("string_join", "composite_join", "wide_join", "string_rollup", "duplicate_scans")
-DEPOT_COUNT = 600
+# Cheap queries that are timed beside a load. `parcel_lookup` needs the parameter `parcel_id`.
+OCCASIONAL_NAMES = ("parcel_lookup", "week_join")
+VARIANT = "variant"
 FIRST_DATE, LAST_DATE = date(2026, 1, 10), date(2026, 6, 1)
 # Runs until it is cancelled: it enumerates every pair of events.
 ENDLESS_SQL = "SELECT sum(a.dwell_seconds % (b.dwell_seconds + 1)) FROM scan_events a, scan_events b"
@@ -34,8 +37,11 @@ def read_template(name: str) -> str:
     return (directory / f"{name}.sql").read_text().strip()
 
 
-def draw_query(name: str, rng: random.Random) -> Query:
-    """Return query `name` with a random depot and date."""
+def draw_query(name: str, rng: random.Random, **fixed_parameters: object) -> Query:
+    """Return query `name` with a random depot and date, or for `VARIANT` a random join."""
+    if name == VARIANT:
+        variant = draw_variant(rng)
+        return Query(name, variant.format_sql(), {VARIANT: variant})
     scan_date = FIRST_DATE + timedelta(days=rng.randint(0, (LAST_DATE - FIRST_DATE).days))
-    parameters = {"depot_id": rng.randint(1, DEPOT_COUNT), "date": scan_date}
+    parameters = {"depot_id": rng.randint(1, DEPOT_COUNT), "date": scan_date, **fixed_parameters}
     return Query(name, read_template(name).format(**parameters), parameters)
