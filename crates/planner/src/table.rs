@@ -1,14 +1,22 @@
-//! A Parquet table as DataFusion's name resolution sees it.
+//! A Parquet table as DataFusion's name resolution sees it, and what a table is told about its statement.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, not_impl_err};
-use datafusion::logical_expr::{Expr, TableType};
+use datafusion::datasource::source_as_provider;
+use datafusion::logical_expr::{Expr, LogicalPlan, TableType};
 use datafusion::physical_plan::ExecutionPlan;
-use plimsoll_scan::Table;
+use datafusion::sql::sqlparser::ast::{self, JoinConstraint, JoinOperator, Visit, Visitor};
+use futures::future::try_join_all;
+use plimsoll_scan::{NameUsage, Table};
+
+use crate::normalize_name;
+use crate::relation::{ColumnSet, Operator, Query};
 
 /// A logical plan that scans this provider keeps its file list, so every attempt reads the same files.
 #[derive(Debug)]
@@ -43,4 +51,77 @@ impl TableProvider for ParquetTable {
     ) -> Result<Arc<dyn ExecutionPlan>> {
         not_impl_err!("reading a Parquet table on the coordinator")
     }
+}
+
+/// Takes one snapshot of each table for all its scans in `query`, whose predicates have been pushed down.
+pub async fn freeze_tables(query: &Query) -> plimsoll_protocol::Result<()> {
+    let mut tables: Vec<(&Arc<Table>, Vec<_>)> = Vec::new();
+    for relation in query.shared.iter().chain([&query.root]) {
+        relation.visit(&mut |operator| {
+            let Operator::Scan(scan) = operator else { return };
+            let spec = scan.build_spec(&ColumnSet::new());
+            match tables.iter_mut().find(|(table, _)| Arc::ptr_eq(table, &scan.table)) {
+                Some((_, specs)) => specs.push(spec),
+                None => tables.push((&scan.table, vec![spec])),
+            }
+        });
+    }
+    try_join_all(tables.iter().map(|(table, specs)| table.freeze(specs))).await.map(drop)
+}
+
+pub fn collect_name_usage(statement: &ast::Statement) -> NameUsage {
+    let mut collector = NameCollector(NameUsage::default());
+    _ = statement.visit(&mut collector);
+    collector.0
+}
+
+/// Passes `usage` to each table that `plan` scans.
+pub fn report_name_usage(plan: &LogicalPlan, usage: &NameUsage) -> Result<()> {
+    let report_to_scan = |node: &LogicalPlan| {
+        if let LogicalPlan::TableScan(scan) = node
+            && let Some(table) = source_as_provider(&scan.source)?.downcast_ref::<ParquetTable>()
+        {
+            table.0.add_name_usage(usage);
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(report_to_scan).map(drop)
+}
+
+struct NameCollector(NameUsage);
+
+impl Visitor for NameCollector {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
+        self.0.has_natural_join |= select.from.iter().any(has_natural_join);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
+        if let ast::Expr::Identifier(name) = expr {
+            self.0.names.insert(normalize_name(name));
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn has_natural_join(table: &ast::TableWithJoins) -> bool {
+    use JoinConstraint::Natural;
+    use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+    let has_nested_join = |factor: &ast::TableFactor| matches!(factor, ast::TableFactor::NestedJoin { table_with_joins, .. } if has_natural_join(table_with_joins));
+    let is_natural = |join: &ast::Join| {
+        matches!(
+            join.join_operator,
+            Join(Natural)
+                | Inner(Natural)
+                | Left(Natural)
+                | LeftOuter(Natural)
+                | Right(Natural)
+                | RightOuter(Natural)
+                | FullOuter(Natural)
+        )
+    };
+    has_nested_join(&table.relation)
+        || table.joins.iter().any(|join| is_natural(join) || has_nested_join(&join.relation))
 }

@@ -12,5 +12,5 @@ mod types;
 mod varint;
 
 pub use read::{CACHE_INDEX_BYTES_PER_BLOCK, InputCache, ScanOutcome, Scanner, SplitProgress};
-pub use table::{ColumnStatistics, ScanEstimate, Table, list_tables};
+pub use table::{ColumnStatistics, File, FileList, NameUsage, ScanEstimate, Table, list_tables};
 pub use table_storage::TableStorage;

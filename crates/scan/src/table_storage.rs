@@ -9,7 +9,7 @@ use tokio::runtime::Handle;
 
 use crate::InputCache;
 use crate::read::Fetcher;
-use crate::table::FooterCache;
+use crate::table::{FooterCache, SharedEntries};
 
 /// An access that outlasts this counts as stalled, and so does a scan of a bucket that delivers nothing for
 /// this long. It is below the time in which a bucket's request fails.
@@ -24,6 +24,7 @@ pub struct TableStorage {
     pub(crate) input_cache: Option<Arc<InputCache>>,
     /// Only a coordinator creates it.
     pub(crate) footers: Arc<OnceLock<Arc<FooterCache>>>,
+    pub(crate) entries: Arc<SharedEntries>,
 }
 
 impl TableStorage {
@@ -35,6 +36,7 @@ impl TableStorage {
             prefetch_bytes: 4 << 20,
             input_cache: None,
             footers: Arc::default(),
+            entries: Arc::default(),
         }
     }
 

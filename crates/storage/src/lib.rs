@@ -3,12 +3,15 @@
 //! A URL is `s3://BUCKET/KEY`, `file:///PATH` or a bare path. Its path is literal: it is not percent-decoded.
 
 pub mod access;
+mod bucket_listing;
+mod file_system;
+mod listing;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
@@ -17,6 +20,9 @@ use plimsoll_protocol::{Error, Result, bail, error};
 use tokio::runtime::Handle;
 
 use crate::access::{Access, AccessTracker};
+use crate::bucket_listing::ListingConnector;
+pub use crate::file_system::{add_checksum, follow_links, open_version, read_local_range};
+pub use crate::listing::{Entries, FileEntry, Preview};
 
 const FILE_SCHEME: &str = "file://";
 const S3_SCHEME: &str = "s3://";
@@ -41,7 +47,7 @@ pub struct Storage {
     accesses: Arc<AccessTracker>,
     idle_connection_limit: usize,
     directories: Arc<dyn ObjectStore>,
-    buckets: Arc<Mutex<HashMap<String, Arc<dyn ObjectStore>>>>,
+    buckets: Arc<Mutex<HashMap<String, Arc<AmazonS3>>>>,
 }
 
 /// A file or directory in an object store.
@@ -71,7 +77,7 @@ impl Storage {
 
     pub fn resolve_url(&self, url: &str) -> Result<Location> {
         let url = normalize_url(url)?;
-        let (store, path) = match split_bucket(&url) {
+        let (store, path): (Arc<dyn ObjectStore>, _) = match split_bucket(&url) {
             Some((bucket, key)) => (self.connect_bucket(bucket)?, key),
             None => (self.directories.clone(), &url[FILE_SCHEME.len()..]),
         };
@@ -119,13 +125,13 @@ impl Storage {
         Ok(builder.with_config(idle_limit_key, self.idle_connection_limit.to_string()))
     }
 
-    fn connect_bucket(&self, bucket: &str) -> Result<Arc<dyn ObjectStore>> {
+    fn connect_bucket(&self, bucket: &str) -> Result<Arc<AmazonS3>> {
         let mut buckets = self.buckets.lock();
         if let Some(store) = buckets.get(bucket) {
             return Ok(store.clone());
         }
-        let builder = self.configure_bucket(bucket)?;
-        let store: Arc<dyn ObjectStore> = Arc::new(builder.build().map_err(convert_storage_error)?);
+        let builder = self.configure_bucket(bucket)?.with_http_connector(ListingConnector);
+        let store = Arc::new(builder.build().map_err(convert_storage_error)?);
         buckets.insert(bucket.to_owned(), store.clone());
         Ok(store)
     }

@@ -24,6 +24,7 @@ pub fn optimize_query(query: &mut Query, cost_model: &CostModel, runtime: &Handl
     sharing::inline_shared_relations(query);
     predicates::push_predicates(query);
     let shared_columns = columns::prune_columns(query);
+    runtime.block_on(crate::table::freeze_tables(query))?;
     let mut estimator = Estimator::new(runtime.clone());
     let root_columns = query.collect_result_columns();
     let (first_index, mut spools) = (query.shared.len(), Vec::new());

@@ -1,14 +1,13 @@
 //! Reads the bytes of one row group, from exactly the file version that the split names.
 
 use std::cell::OnceCell;
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::IoSliceMut;
 use std::os::unix::fs::FileExt;
 
-use object_store::{GetOptions, GetResultPayload};
 use plimsoll_protocol::scan::RowGroup;
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_storage::{convert_read_error, is_local};
+use plimsoll_storage::{is_local, open_version};
 use rustix::fs::{FsWord, fstatfs};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
@@ -30,7 +29,7 @@ pub struct LocalFile<'a> {
     storage: &'a TableStorage,
     /// `None` only while it is being dropped.
     file: Option<File>,
-    metadata: object_store::ObjectMeta,
+    metadata: Metadata,
     /// It is set if the file system refuses `RWF_NOWAIT`.
     is_in_memory: OnceCell<bool>,
 }
@@ -40,24 +39,13 @@ impl<'a> Input<'a> {
         if row_group.list_chunks().next().is_none() {
             return Ok(Self::Unused);
         }
-        let location = storage.resolve_url(&row_group.url)?;
         if !is_local(&row_group.url) {
+            let location = storage.resolve_url(&row_group.url)?;
             return Ok(Self::Remote(Prefetcher::start(storage, location, row_group, scratch)?));
         }
-        // Outside a runtime, the local store opens the file on the calling thread.
-        let options = GetOptions::new().with_if_match(Some(&*row_group.version));
         let _access = storage.start_access();
-        let result = futures::executor::block_on(location.store.get_opts(&location.path, options))
-            .map_err(convert_read_error)?;
-        let GetResultPayload::File(file, _) = result.payload else {
-            bail!(Internal, "the local store returned a stream")
-        };
-        Ok(Self::Local(LocalFile {
-            storage,
-            file: Some(file),
-            metadata: result.meta,
-            is_in_memory: OnceCell::new(),
-        }))
+        let (file, metadata) = open_version(&row_group.url, &row_group.version)?;
+        Ok(Self::Local(LocalFile { storage, file: Some(file), metadata, is_in_memory: OnceCell::new() }))
     }
 
     pub fn read_at(&self, offset: u64, output: &mut [u8]) -> Result<()> {
@@ -73,7 +61,7 @@ impl<'a> Input<'a> {
         let Self::Local(file @ LocalFile { storage, metadata, .. }) = self else { return Ok(()) };
         let _access = storage.start_access();
         let current = file.get_file().metadata().map_err(convert_io_error)?;
-        if current.len() != metadata.size || current.modified().ok() != Some(metadata.last_modified.into()) {
+        if current.len() != metadata.len() || current.modified().ok() != metadata.modified().ok() {
             bail!(SourceChanged, "the file was modified during the query");
         }
         Ok(())

@@ -1,137 +1,145 @@
-//! A table's tree of directories, listed on demand.
-//!
-//! A directory is listed at most once, so the files of a [`super::Table`] never change, and a query that needs
-//! one partition lists only that one and its ancestors.
+//! A table's tree of directories. Each is listed on demand and at most once, so a query that needs one partition
+//! lists only that one and its ancestors.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, HashMap};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::{Arc, Weak};
 
-use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryStreamExt};
-use object_store::{ObjectMeta, ObjectStoreExt};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_storage::{
-    Location, convert_storage_error, is_local, limit_file_request, limit_request, name_file, normalize_url,
-};
+use plimsoll_storage::{Entries, FileEntry, is_local, normalize_url};
 use tokio::sync::OnceCell;
-use tokio_util::task::AbortOnDropHandle;
 
+use super::commit_markers::remove_uncommitted_files;
+use super::file::{File, run_in_parallel};
 use super::footer::MAGIC;
-use super::summary::Footer;
+use super::formats::{check_ancestors, check_directory};
+use super::stream_log::{CommittedTree, STREAM_LOG_NAME};
 use crate::TableStorage;
 
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
-const CONCURRENT_LISTINGS: usize = 32;
+pub const CONCURRENT_LISTINGS: usize = 64;
+
+/// The `key=value` components of a path below the table.
+pub type Partition = Arc<[(String, Option<String>)]>;
 
 /// Whether a directory may hold rows that a query needs.
-pub type DirectoryFilter = Arc<dyn Fn(&Directory) -> Result<bool> + Send + Sync>;
+pub type DirectoryFilter<'a> = &'a (dyn Fn(&Directory) -> Result<bool> + Sync);
 
 pub struct Directory {
     pub url: String,
-    location: Location,
-    /// The `key=value` components of the path below the table.
-    pub partition: Vec<(String, Option<String>)>,
+    pub partition: Partition,
+    is_root: bool,
+    /// What the stream log of an ancestor has committed in this directory.
+    committed: Option<Arc<CommittedTree>>,
     listing: OnceCell<Listing>,
 }
 
-/// Both lists are sorted by name.
 pub struct Listing {
-    files: Vec<FileEntry>,
+    /// The files that belong to the table, sorted by name.
+    pub files: Arc<Vec<FileEntry>>,
+    /// Sorted by name.
     pub directories: Vec<Arc<Directory>>,
+    /// A hash of all entries, including those that do not belong to the table.
+    pub entry_hash: u64,
+    /// As in [`Entries`].
+    pub is_atomic: bool,
+    pub change_times: [i128; 2],
 }
 
-struct FileEntry {
-    name: Box<str>,
-    version: Arc<str>,
-    bytes: u64,
-}
+/// The latest files of each directory that a statement still uses. Statements that list the same files share them.
+#[derive(Default)]
+pub struct SharedEntries(Mutex<HashMap<String, Weak<Vec<FileEntry>>>>);
 
-/// A file of a listed directory.
-#[derive(Clone)]
-pub struct File {
-    pub directory: Arc<Directory>,
-    pub url: Arc<str>,
-    pub version: Arc<str>,
-    bytes: u64,
-}
-
-impl File {
-    pub async fn load_footer(self, storage: TableStorage) -> Result<(Self, Arc<Footer>)> {
-        let cache = storage.footers.get_or_init(Arc::default).clone();
-        if let Some(footer) = cache.get_footer(&self.url, &self.version) {
-            return Ok((self, footer));
-        }
-        let (url, version, bytes) = (self.url.clone(), self.version.clone(), self.bytes);
-        let location = storage.resolve_url(&url)?;
-        // Queries that need the same footer try in turn, so a bucket's timeouts do not bound the wait either.
-        let loading = run_in_parallel(async move { cache.load_footer(url, version, location, bytes).await });
-        let footer = limit_request(&self.url, loading).await?;
-        Ok((self.clone(), footer.map_err(|error| name_file(&self.url, error))?))
+impl SharedEntries {
+    fn intern_files(&self, url: &str, mut files: Vec<FileEntry>) -> Arc<Vec<FileEntry>> {
+        let latest = self.0.lock().get(url).and_then(Weak::upgrade);
+        latest.filter(|latest| **latest == files).unwrap_or_else(|| {
+            files.shrink_to_fit();
+            let (files, mut directories) = (Arc::new(files), self.0.lock());
+            if directories.len() == directories.capacity() {
+                directories.retain(|_, files| files.strong_count() > 0);
+                let live_count = directories.len();
+                directories.reserve(live_count);
+            }
+            directories.insert(url.into(), Arc::downgrade(&files));
+            files
+        })
     }
-}
-
-/// Starts `future` at once on its own task, which dropping the result cancels.
-fn run_in_parallel<T: Send + 'static>(
-    future: impl Future<Output = Result<T>> + Send + 'static,
-) -> impl Future<Output = Result<T>> + Send {
-    AbortOnDropHandle::new(tokio::spawn(future))
-        .map(|result| result.map_err(|source| error!(Internal, "{source}"))?)
 }
 
 impl Directory {
-    pub fn create_root(storage: &TableStorage, url: &str) -> Result<Self> {
-        let url = normalize_url(url)?;
-        let location = storage.resolve_url(&url)?;
-        Ok(Self { url, location, partition: Vec::new(), listing: OnceCell::new() })
-    }
-
-    /// Describes each entry in which the listing differs from `file_sizes`, the expected bytes by file name.
-    pub async fn list_differences(&self, file_sizes: &BTreeMap<String, u64>) -> Result<Vec<String>> {
-        let Listing { files, directories } = self.get_listing().await?;
-        let damaged = file_sizes.iter().filter_map(|(name, &expected_bytes)| {
-            match files.binary_search_by(|file| (*file.name).cmp(name)).map(|index| files[index].bytes) {
-                Ok(bytes) if bytes == expected_bytes => None,
-                Ok(bytes) => Some(format!("file {name} has {bytes} bytes instead of {expected_bytes}")),
-                Err(_) => Some(format!("file {name} is missing or empty")),
-            }
-        });
-        let added_files = files.iter().map(|file| &*file.name).filter(|&name| !file_sizes.contains_key(name));
-        let added =
-            added_files.chain(directories.iter().map(|directory| &directory.url[self.url.len() + 1..]));
-        Ok(damaged.chain(added.map(|name| format!("{name} is unexpected"))).collect())
+    fn create_root(url: String, committed: Option<Arc<CommittedTree>>) -> Self {
+        Self { url, partition: Arc::default(), is_root: true, committed, listing: OnceCell::new() }
     }
 
     /// Opens a directory, or the parent of a single file as a directory of that file alone.
     pub async fn open_root(storage: &TableStorage, url: &str) -> Result<Arc<Self>> {
-        let root = Self::create_root(storage, url)?;
-        // A bucket may have both an object and a prefix of this name, and answers the two requests in parallel.
-        if is_local(&root.url) && !root.get_listing().await?.is_empty() {
-            return Ok(Arc::new(root));
-        }
-        let head = limit_file_request(&root.url, root.location.store.head(&root.location.path));
-        let (object, listing) = tokio::join!(head, root.get_listing());
-        let entry = match object? {
-            Ok(object) => describe_file(object),
-            Err(_) if listing.as_ref().is_ok_and(|listing| !listing.is_empty()) => None,
-            // A missing mount must not pass for an empty table.
-            Err(object_store::Error::NotFound { path, .. })
-                if is_local(&root.url) && !std::path::Path::new(&path).exists() =>
-            {
-                bail!(UndefinedTable, "{} does not exist", root.url)
+        let url = normalize_url(url)?;
+        let (found, committed) = tokio::try_join!(find_root(storage, &url), check_ancestors(storage, &url))?;
+        let (root, listing) = match found {
+            // The log may name files that were written after the listing.
+            Root::Directory(_) if committed.is_some() => return Ok(Self::create_root(url, committed).into()),
+            Root::Directory(entries) => {
+                let root = Self::create_root(url, None);
+                let listing = root.interpret_entries(storage, entries).await?;
+                (root, listing)
             }
-            Err(object_store::Error::NotFound { .. }) => None,
-            Err(source) => return Err(convert_storage_error(source)),
+            Root::File { parent_url, entry } => {
+                let root = Self::create_root(parent_url, None);
+                let files = Vec::from_iter((entry.bytes > 0).then_some(entry));
+                let entries = Entries { files, is_atomic: true, ..Entries::default() };
+                let listing = root.build_listing(storage, entries, 0, None)?;
+                (root, listing)
+            }
         };
-        let (Some(entry), Some((parent, _))) = (entry, root.url.rsplit_once('/')) else {
-            listing?;
-            return Ok(Arc::new(root));
-        };
-        let listing = OnceCell::from(Listing { files: vec![entry], directories: Vec::new() });
-        Ok(Arc::new(Self { url: parent.to_owned(), listing, ..root }))
+        Ok(Arc::new(Self { listing: listing.into(), ..root }))
     }
 
-    pub async fn get_listing(&self) -> Result<&Listing> {
-        limit_file_request(&self.url, self.listing.get_or_try_init(|| self.read_listing())).await?
+    /// Opens a directory that Plimsoll wrote. Also describes each entry in which it differs from `file_sizes`, the
+    /// expected bytes by file name.
+    pub async fn open_managed(
+        storage: &TableStorage,
+        url: &str,
+        file_sizes: &BTreeMap<String, u64>,
+    ) -> Result<(Arc<Self>, Vec<String>)> {
+        let root = Self::create_root(normalize_url(url)?, None);
+        let mut entries = storage.list_directory(&root.url).await?.unwrap_or_default();
+        remove_hidden_entries(&mut entries);
+        let added_files =
+            entries.files.iter().map(|file| &*file.name).filter(|&name| !file_sizes.contains_key(name));
+        let added = added_files.chain(entries.directories.iter().map(String::as_str));
+        let differences = describe_damaged_files(&entries.files, file_sizes)
+            .chain(added.map(|name| format!("{name} is unexpected")))
+            .collect();
+        let listing = root.build_listing(storage, entries, 0, None)?.into();
+        Ok((Arc::new(Self { listing, ..root }), differences))
+    }
+
+    /// Returns the same directory, not yet listed.
+    pub fn clone_unlisted(&self) -> Arc<Self> {
+        let (url, partition, committed) = (self.url.clone(), self.partition.clone(), self.committed.clone());
+        Arc::new(Self { url, partition, is_root: self.is_root, committed, listing: OnceCell::new() })
+    }
+
+    pub async fn load_listing(&self, storage: &TableStorage) -> Result<&Listing> {
+        let read_listing =
+            || async { self.interpret_entries(storage, self.list_entries(storage).await?).await };
+        self.listing.get_or_try_init(read_listing).await
+    }
+
+    /// The directory must have been listed.
+    pub fn get_listing(&self) -> &Listing {
+        self.listing.get().expect("the directory is listed")
+    }
+
+    pub fn get_files(&self) -> &Arc<Vec<FileEntry>> {
+        &self.get_listing().files
+    }
+
+    pub fn get_file(&self, index: usize) -> File {
+        File::new(&self.url, &self.get_files()[index], self.partition.clone())
     }
 
     /// Returns the subdirectories, if the directory was listed.
@@ -139,140 +147,150 @@ impl Directory {
         self.listing.get().map_or(&[], |listing| &listing.directories)
     }
 
-    /// Returns the number of files in the tree, if all its directories were listed.
-    pub fn count_known_files(&self) -> Option<usize> {
-        let listing = self.listing.get()?;
-        let nested = listing.directories.iter().map(|directory| directory.count_known_files());
-        Some(listing.files.len() + nested.sum::<Option<usize>>()?)
-    }
-
-    async fn read_listing(&self) -> Result<Listing> {
-        let store = &self.location.store;
-        let list =
-            |path| store.list_with_delimiter(Some(path)).map(|result| result.map_err(convert_storage_error));
-        let result = list(&self.location.path).await?;
-        let mut directories = Vec::new();
-        for path in &result.common_prefixes {
-            let name = path.filename().unwrap_or_default();
-            let is_iceberg_metadata =
-                |object: &ObjectMeta| object.location.as_ref().contains(".metadata.json");
-            let format = match name {
-                "_delta_log" => Some("Delta Lake"),
-                ".hoodie" => Some("Hudi"),
-                "metadata" if list(path).await?.objects.iter().any(is_iceberg_metadata) => Some("Iceberg"),
-                _ => None,
-            };
-            if let Some(format) = format {
-                bail!(Unsupported, "{} is a table in the {format} format, which is not supported", self.url);
+    async fn list_entries(&self, storage: &TableStorage) -> Result<Entries> {
+        match storage.list_directory(&self.url).await? {
+            Some(entries) => Ok(entries),
+            // An empty table has no prefix in a bucket, and a log's missing files are reported by name.
+            None if self.is_root && !is_local(&self.url) || self.committed.is_some() => {
+                Ok(Entries::default())
             }
-            if !is_hidden(name) {
-                directories.push(Arc::new(Self {
-                    url: format!("{}/{name}", self.url),
-                    location: Location { store: store.clone(), path: path.clone() },
-                    partition: self.partition.iter().cloned().chain(parse_partition(name)?).collect(),
-
-                    listing: OnceCell::new(),
-                }));
-            }
+            None => bail!(SourceChanged, "directory {} was removed during the query", self.url),
         }
-        let mut files: Vec<_> = result.objects.into_iter().filter_map(describe_file).collect();
-        files.retain(|file| !file.name.starts_with(['.', '_']));
-        files.shrink_to_fit();
-        files.sort_unstable_by(|left, right| left.name.cmp(&right.name));
-        directories.sort_unstable_by(|left, right| left.url.cmp(&right.url));
-        Ok(Listing { files, directories })
     }
 
-    fn get_file(self: &Arc<Self>, index: usize) -> File {
-        let entry = &self.listing.get().expect("the directory is listed").files[index];
-        let url = format!("{}/{}", self.url, entry.name).into();
-        File { directory: self.clone(), url, version: entry.version.clone(), bytes: entry.bytes }
+    /// Keeps the entries that belong to the table, according to its commit logs.
+    async fn interpret_entries(&self, storage: &TableStorage, mut entries: Entries) -> Result<Listing> {
+        check_directory(storage, &self.url, &entries).await?;
+        let mut committed = self.committed.clone();
+        if entries.directories.iter().any(|name| name == STREAM_LOG_NAME) {
+            committed = Some(CommittedTree::read_log(storage, &self.url, &entries.directories).await?);
+            // The log may name files that were written after the first listing.
+            entries = self.list_entries(storage).await?;
+        }
+        let entry_hash =
+            BuildHasherDefault::<DefaultHasher>::new().hash_one((&entries.files, &entries.directories));
+        match &committed {
+            Some(committed) => committed.select_entries(&self.url, &mut entries)?,
+            None => remove_uncommitted_files(storage, &self.url, &mut entries.files).await?,
+        }
+        remove_hidden_entries(&mut entries);
+        self.build_listing(storage, entries, entry_hash, committed.as_deref())
     }
 
-    /// Lists the files of the directory, and then those of each subdirectory that passes `filter`.
-    pub fn walk_files(self: Arc<Self>, filter: DirectoryFilter) -> BoxStream<'static, Result<File>> {
-        let walk = async move {
-            let listing = self.get_listing().await?;
-            let directories = listing.filter_directories(&filter)?.into_iter().map(|directory| {
-                run_in_parallel(async move { directory.get_listing().await.map(|_| ()).map(|()| directory) })
-            });
-            let nested = stream::iter(directories).buffered(CONCURRENT_LISTINGS);
-            let nested = nested.map_ok(move |directory| directory.walk_files(filter.clone())).try_flatten();
-            let files = (0..listing.files.len()).map(move |index| Ok(self.get_file(index)));
-            Result::<_>::Ok(stream::iter(files).chain(nested))
+    fn build_listing(
+        &self,
+        storage: &TableStorage,
+        Entries { files, directories, is_atomic, change_times }: Entries,
+        entry_hash: u64,
+        committed: Option<&CommittedTree>,
+    ) -> Result<Listing> {
+        let create_child = |name: String| {
+            Ok(Arc::new(Self {
+                url: format!("{}/{name}", self.url),
+                partition: self.partition.iter().cloned().chain(parse_partition(&name)?).collect(),
+                is_root: false,
+                committed: committed.map(|committed| committed.get_subtree(&name)),
+                listing: OnceCell::new(),
+            }))
         };
-        stream::once(walk).try_flatten().boxed()
+        let directories = directories.into_iter().map(create_child).collect::<Result<_>>()?;
+        let files = storage.entries.intern_files(&self.url, files);
+        Ok(Listing { files, directories, entry_hash, is_atomic, change_times })
     }
 
-    /// Returns evenly spaced files under the directories that pass `filter`, each with the number of files that
-    /// it stands for. Lists at most `directory_limit` directories of each level.
-    pub async fn sample_files(
+    /// Lists the directories of the tree that pass `filter`, and returns them in depth-first order.
+    pub async fn list_tree(
         self: &Arc<Self>,
-        filter: &DirectoryFilter,
-        directory_limit: usize,
-        file_limit: usize,
-    ) -> Result<Vec<(File, f64)>> {
-        let mut files = Vec::new();
-        let (mut level, mut weight) = (vec![self.clone()], 1.0);
-        while !level.is_empty() {
-            let listings =
-                futures::future::try_join_all(level.iter().map(|directory| directory.get_listing())).await?;
-            let mut children = Vec::new();
-            for (directory, listing) in level.iter().zip(listings) {
-                files.push((directory.clone(), listing.files.len(), weight));
-                children.extend(listing.filter_directories(filter)?);
+        storage: &TableStorage,
+        filter: DirectoryFilter<'_>,
+    ) -> Result<Vec<Arc<Self>>> {
+        let (mut selected, mut candidates) = (Vec::new(), vec![self.clone()]);
+        while !candidates.is_empty() {
+            let (level_start, mut unlisted) = (selected.len(), Vec::new());
+            for directory in candidates {
+                if filter(&directory)? {
+                    unlisted.extend((!directory.listing.initialized()).then(|| directory.clone()));
+                    selected.push(directory);
+                }
             }
-            level = spread_indexes(children.len(), directory_limit)
-                .map(|index| children[index].clone())
+            let listings = stream::iter(unlisted).map(|directory| {
+                let storage = storage.clone();
+                run_in_parallel(async move { directory.load_listing(&storage).await.map(drop) })
+            });
+            listings.buffer_unordered(CONCURRENT_LISTINGS).try_collect::<()>().await?;
+            candidates = selected[level_start..]
+                .iter()
+                .flat_map(|parent| parent.get_known_directories())
+                .cloned()
                 .collect();
-            weight *= children.len() as f64 / level.len().max(1) as f64;
         }
-        let file_count: usize = files.iter().map(|(_, count, _)| count).sum();
-        let file_weight = file_count as f64 / spread_indexes(file_count, file_limit).len() as f64;
-        let (mut index, mut start) = (0, 0);
-        let find_file = |position: usize| {
-            while position >= start + files[index].1 {
-                (index, start) = (index + 1, start + files[index].1);
-            }
-            (files[index].0.get_file(position - start), files[index].2 * file_weight)
-        };
-        Ok(spread_indexes(file_count, file_limit).map(find_file).collect())
+        selected.sort_by(|left, right| left.url.split('/').cmp(right.url.split('/')));
+        Ok(selected)
     }
 }
 
-impl Listing {
-    fn is_empty(&self) -> bool {
-        self.files.is_empty() && self.directories.is_empty()
+enum Root {
+    Directory(Entries),
+    File { parent_url: String, entry: FileEntry },
+}
+
+async fn find_root(storage: &TableStorage, url: &str) -> Result<Root> {
+    // A bucket may have both an object and a prefix of this name, and may permit only one of the two requests.
+    match tokio::join!(storage.describe_file(url), storage.list_directory(url)) {
+        // Some tools mark a directory with an empty object of its name.
+        (Ok(Some(FileEntry { bytes: 0, .. }) | None) | Err(_), Ok(Some(entries))) => {
+            Ok(Root::Directory(entries))
+        }
+        (Ok(Some(entry)), _) => {
+            Ok(Root::File { parent_url: url.rsplit_once('/').unwrap_or_default().0.into(), entry })
+        }
+        (Err(error), _) | (_, Err(error)) => Err(error),
+        // A missing mount must not pass for an empty table.
+        (Ok(None), Ok(None)) if is_local(url) => bail!(UndefinedTable, "{url} does not exist"),
+        (Ok(None), Ok(None)) => Ok(Root::Directory(Entries::default())),
     }
-
-    fn filter_directories(&self, filter: &DirectoryFilter) -> Result<Vec<Arc<Directory>>> {
-        let keep = |directory: &Arc<Directory>| {
-            filter(directory).map(|is_kept| is_kept.then(|| directory.clone())).transpose()
-        };
-        self.directories.iter().filter_map(keep).collect()
-    }
 }
 
-/// Returns every index below `count` if there are at most `limit`. Otherwise a sample is incomplete at any size,
-/// so it returns a quarter of `limit`, evenly spaced from the first to the last.
-fn spread_indexes(count: usize, limit: usize) -> impl ExactSizeIterator<Item = usize> {
-    let chosen_count = if count <= limit { count } else { limit / 4 };
-    (0..chosen_count).map(move |index| index * (count - 1) / (chosen_count - 1).max(1))
+/// Describes each file of `file_sizes`, the expected bytes by name, that the sorted `files` lack in that size.
+pub fn describe_damaged_files(
+    files: &[FileEntry],
+    file_sizes: &BTreeMap<String, u64>,
+) -> impl Iterator<Item = String> {
+    file_sizes.iter().filter_map(|(name, &expected_bytes)| {
+        match files.binary_search_by(|file| (*file.name).cmp(name)).map(|index| files[index].bytes) {
+            Ok(bytes) if bytes == expected_bytes => None,
+            Ok(bytes) => Some(format!("file {name} has {bytes} bytes instead of {expected_bytes}")),
+            Err(_) => Some(format!("file {name} is missing or empty")),
+        }
+    })
 }
 
-/// Hadoop's convention for markers and unfinished output. A partition key may start with an underscore.
-fn is_hidden(directory_name: &str) -> bool {
-    directory_name.starts_with('.') || directory_name.starts_with('_') && !directory_name.contains('=')
+/// By Hadoop's convention, markers and unfinished output start with `.` or `_`. Programs that write through
+/// `object_store` append `#` and a number to an unfinished file.
+pub fn is_data_file(file: &FileEntry) -> bool {
+    let is_staged = file.name.split_once(".parquet#").is_some_and(|(_, suffix)| is_number(suffix));
+    file.bytes > 0 && !file.name.starts_with(['.', '_']) && !is_staged
 }
 
-/// Returns `None` for an empty file.
-fn describe_file(object: ObjectMeta) -> Option<FileEntry> {
-    let name = object.location.filename().filter(|_| object.size > 0)?.into();
-    Some(FileEntry { name, version: object.e_tag.as_deref().unwrap_or("*").into(), bytes: object.size })
+pub fn is_number(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+fn remove_hidden_entries(entries: &mut Entries) {
+    entries.files.retain(is_data_file);
+    // A partition key may start with an underscore.
+    entries
+        .directories
+        .retain(|name| !name.starts_with('.') && (!name.starts_with('_') || name.contains('=')));
+}
+
+/// Returns the key and the value in the name of a partition's directory, still percent-encoded.
+pub fn split_partition_name(name: &str) -> Option<(&str, &str)> {
+    name.split_once('=').filter(|(key, _)| !key.is_empty())
 }
 
 fn parse_partition(name: &str) -> Result<Option<(String, Option<String>)>> {
-    let Some((key, value)) = name.split_once('=').filter(|(key, _)| !key.is_empty()) else { return Ok(None) };
+    let Some((key, value)) = split_partition_name(name) else { return Ok(None) };
     let decode = |text| match percent_encoding::percent_decode_str(text).decode_utf8() {
         Ok(decoded) => Ok(decoded.into_owned()),
         Err(_) => Err(error!(InvalidData, "partition directory \"{name}\" does not decode to UTF-8")),
@@ -282,25 +300,24 @@ fn parse_partition(name: &str) -> Result<Option<(String, Option<String>)>> {
 
 /// Returns the name and URL of each subdirectory and top-level Parquet file of `url`, sorted by name.
 pub async fn list_tables(storage: &TableStorage, url: &str) -> Result<Vec<(String, String)>> {
-    let root = Directory::open_root(storage, url).await?;
-    let listing = root.get_listing().await?;
-    let name_directory =
-        |directory: &Arc<Directory>| (directory.url[root.url.len() + 1..].to_owned(), directory.url.clone());
-    let mut tables: Vec<_> = listing.directories.iter().map(name_directory).collect();
-    for entry in &listing.files {
-        let url = format!("{}/{}", root.url, entry.name);
-        let Location { store, path } = storage.resolve_url(&url)?;
+    let url = normalize_url(url)?;
+    let (url, mut entries) = match find_root(storage, &url).await? {
+        Root::Directory(entries) => (url, entries),
+        Root::File { parent_url, entry } => {
+            (parent_url, Entries { files: vec![entry], ..Entries::default() })
+        }
+    };
+    remove_hidden_entries(&mut entries);
+    let directories = entries.directories.iter().filter(|name| !name.is_empty());
+    let mut tables: Vec<_> = directories.map(|name| (name.clone(), format!("{url}/{name}"))).collect();
+    for entry in &entries.files {
+        let file = File::new(&url, entry, Partition::default());
         let name = match entry.name.rsplit_once('.') {
             Some((stem, "parquet" | "parq")) => stem,
-            None if limit_file_request(&url, store.get_range(&path, 0..4))
-                .await?
-                .is_ok_and(|bytes| bytes == MAGIC[..]) =>
-            {
-                &entry.name
-            }
+            None if file.read_start(storage, 4).await.is_ok_and(|bytes| bytes == MAGIC) => &entry.name,
             _ => continue,
         };
-        tables.push((name.to_owned(), url));
+        tables.push((name.to_owned(), file.url.to_string()));
     }
     tables.sort();
     Ok(tables)

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use parquet::file::metadata::{ParquetMetaDataOptions, ParquetMetaDataReader};
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_storage::Location;
+use plimsoll_storage::add_checksum;
 use tokio::sync::Semaphore;
 
+use super::file::File;
 use super::summary::{ChunkSummary, FileColumn, Footer, RowGroupSummary, summarize_file};
-use crate::read::fetch_range;
+use crate::TableStorage;
 use crate::thrift::walk_struct;
 
 pub const MAGIC: &[u8; 4] = b"PAR1";
@@ -37,7 +38,7 @@ struct FooterWeighter;
 
 impl quick_cache::Weighter<(Arc<str>, Arc<str>), Arc<Footer>> for FooterWeighter {
     fn weight(&self, (url, _): &(Arc<str>, Arc<str>), footer: &Arc<Footer>) -> u64 {
-        const ENTRY_BYTES: usize = 256;
+        const ENTRY_BYTES: usize = 384;
         const ALLOCATION_BYTES: usize = 24;
         let get_bound_bytes = |bound: &Scalar| match bound {
             Scalar::Text(text) => ALLOCATION_BYTES + text.len(),
@@ -86,34 +87,23 @@ impl FooterCache {
     }
 
     /// Concurrent calls for one file version share a read.
-    pub async fn load_footer(
-        &self,
-        url: Arc<str>,
-        version: Arc<str>,
-        location: Location,
-        file_bytes: u64,
-    ) -> Result<Arc<Footer>> {
-        let read = self.read_footer(location, version.clone(), file_bytes);
-        self.footers.get_or_insert_async(&(url, version), read).await
+    pub async fn load_footer(&self, storage: &TableStorage, file: &File) -> Result<Arc<Footer>> {
+        let key = (file.url.clone(), file.version.clone());
+        self.footers.get_or_insert_async(&key, self.read_footer(storage, file)).await
     }
 
-    async fn read_footer(
-        &self,
-        location: Location,
-        version: Arc<str>,
-        file_bytes: u64,
-    ) -> Result<Arc<Footer>> {
-        let _permit = self.reads.acquire().await;
-        let tail_range = file_bytes.saturating_sub(TAIL_BYTES)..file_bytes;
-        let tail = fetch_range(location.clone(), version.clone(), tail_range).await?;
+    async fn read_footer(&self, storage: &TableStorage, file: &File) -> Result<Arc<Footer>> {
+        let (_permit, file_bytes) = (self.reads.acquire().await, file.bytes);
+        let tail = file.read_range(storage, file_bytes.saturating_sub(TAIL_BYTES)..file_bytes).await?;
+        let version = add_checksum(&file.url, &file.version, &tail);
         let (tail, footer_bytes) = parse_trailer(&tail, file_bytes)?;
         let data_end = file_bytes - TRAILER_BYTES - footer_bytes;
         if let Some(start) = tail.len().checked_sub(footer_bytes as usize) {
-            return parse_footer(&tail[start..], data_end);
+            return parse_footer(&tail[start..], data_end, version);
         }
         let _permit = self.large_reads.acquire_many(footer_bytes as u32).await;
-        let bytes = fetch_range(location, version, data_end..data_end + footer_bytes).await?;
-        let parsing = tokio::task::spawn_blocking(move || parse_footer(&bytes, data_end));
+        let bytes = file.read_range(storage, data_end..data_end + footer_bytes).await?;
+        let parsing = tokio::task::spawn_blocking(move || parse_footer(&bytes, data_end, version));
         parsing.await.map_err(|source| error!(Internal, "{source}"))?
     }
 }
@@ -137,7 +127,7 @@ fn parse_trailer(tail: &[u8], file_bytes: u64) -> Result<(&[u8], u64)> {
     }
 }
 
-fn parse_footer(bytes: &[u8], data_end: u64) -> Result<Arc<Footer>> {
+fn parse_footer(bytes: &[u8], data_end: u64, version: Arc<str>) -> Result<Arc<Footer>> {
     if check_structure(bytes).is_none() {
         bail!(DataCorrupted, "the footer is invalid, or its schema has more than {MAX_SCHEMA_DEPTH} levels");
     }
@@ -145,7 +135,7 @@ fn parse_footer(bytes: &[u8], data_end: u64) -> Result<Arc<Footer>> {
         let options = ParquetMetaDataOptions::new().with_encoding_stats_as_mask(false);
         let metadata = ParquetMetaDataReader::decode_metadata_with_options(bytes, Some(&options))
             .map_err(|source| error!(DataCorrupted, "the footer is invalid: {source}"))?;
-        summarize_file(&metadata, data_end).map(Arc::new)
+        summarize_file(&metadata, data_end, version).map(Arc::new)
     };
     catch_unwind(parse).unwrap_or_else(|_| Err(error!(DataCorrupted, "the footer is invalid")))
 }

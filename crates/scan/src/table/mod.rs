@@ -1,69 +1,65 @@
-//! A set of Parquet files with one schema, as a coordinator sees it for one query.
+//! A set of Parquet files with one schema, as a coordinator sees it for one statement.
 //!
-//! Opening a table and estimating a scan cost a bounded number of requests, however many files there are: both
-//! look at a sample. Only [`Table::list_splits`] visits every file that the filter allows, as its stream is read.
+//! Opening a table infers its columns from a sample, in a bounded number of requests. Once the statement's
+//! predicates are known, [`Table::freeze`] lists the partitions that they select. Every estimate and every attempt
+//! then uses that snapshot.
 
+mod commit_markers;
 mod directory;
+mod estimate;
+mod file;
 mod footer;
+mod formats;
 mod prune;
+mod sample;
 mod schema;
 mod selector;
+mod snapshot;
 mod splits;
 mod statistics;
+mod stream_log;
 mod summary;
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use plimsoll_protocol::scan::{ScanSpec, Split};
+use parking_lot::Mutex;
+use plimsoll_protocol::scan::{RowGroup, ScanSpec, Split};
 use plimsoll_protocol::{Result, bail};
+use tokio::sync::OnceCell;
 
+use self::directory::Directory;
+pub(crate) use self::directory::SharedEntries;
 pub use self::directory::list_tables;
-use self::directory::{Directory, DirectoryFilter, File};
+pub use self::estimate::ScanEstimate;
+use self::file::load_footers;
+pub use self::file::{File, FileList};
 pub(crate) use self::footer::FooterCache;
 pub(crate) use self::prune::{Domain, Pruner, ValueSet};
-use self::selector::{SelectedRowGroup, Selector};
-use self::splits::{SplitSizer, group_into_splits};
+use self::sample::{SampleLimits, visit_sample};
+pub use self::schema::NameUsage;
+use self::selector::Selector;
+use self::splits::group_into_splits;
 pub use self::statistics::ColumnStatistics;
-use self::statistics::{SampledChunk, combine_chunks};
-use self::summary::Footer;
 use crate::TableStorage;
-
-/// The most directories of one level, and the most files, in a sample.
-const SAMPLED_DIRECTORY_COUNT: usize = 32;
-const SAMPLED_FILE_COUNT: usize = 256;
-const CONCURRENT_FOOTER_READS: usize = 128;
-
-/// What a scan reads after partitions and row groups are pruned.
-#[derive(Clone, Debug)]
-pub struct ScanEstimate {
-    /// The rows before the filter is applied to them.
-    pub row_count: u64,
-    pub compressed_bytes: u64,
-    pub split_count: u64,
-    /// The statistics of those rows, by index in [`ScanSpec::columns`].
-    pub columns: Vec<ColumnStatistics>,
-}
 
 pub struct Table {
     storage: TableStorage,
+    /// The tree that the sample was taken from.
     root: Arc<Directory>,
+    snapshot: OnceCell<Arc<Directory>>,
     schema: SchemaRef,
     /// The columns whose types were declared, and not inferred.
     declared_names: Arc<[String]>,
+    /// The declared columns that no sampled file has.
+    unseen_names: Vec<String>,
     /// Whether the columns were inferred without reading every footer.
     may_lack_columns: bool,
-    sample: Vec<SampledFile>,
-}
-
-struct SampledFile {
-    file: File,
-    footer: Arc<Footer>,
-    /// The number of files that this one stands for.
-    weight: f64,
+    name_usage: Mutex<NameUsage>,
 }
 
 impl std::fmt::Debug for Table {
@@ -84,7 +80,7 @@ impl Table {
         url: &str,
         columns: &[Field],
     ) -> Result<Arc<Self>> {
-        Self::open_directory(storage, Directory::open_root(storage, url).await?, columns).await
+        Self::open_directory(storage, Directory::open_root(storage, url).await?, columns).await.map(Arc::new)
     }
 
     /// Like [`Self::open`], but fails unless the directory has exactly the files of `file_sizes`.
@@ -94,8 +90,7 @@ impl Table {
         table_name: &str,
         file_sizes: &BTreeMap<String, u64>,
     ) -> Result<Arc<Self>> {
-        let root = Directory::create_root(storage, url)?;
-        let differences = root.list_differences(file_sizes).await?;
+        let (root, differences) = Directory::open_managed(storage, url, file_sizes).await?;
         if let Some(first) = differences.first() {
             bail!(
                 DataCorrupted,
@@ -103,31 +98,46 @@ impl Table {
                 differences.len()
             );
         }
-        Self::open_directory(storage, Arc::new(root), &[]).await
+        let table = Self::open_directory(storage, root.clone(), &[]).await?;
+        Ok(Arc::new(Self { snapshot: root.into(), ..table }))
     }
 
-    async fn open_directory(
-        storage: &TableStorage,
-        root: Arc<Directory>,
-        columns: &[Field],
-    ) -> Result<Arc<Self>> {
-        let select_all: DirectoryFilter = Arc::new(|_| Ok(true));
-        let sample = sample_footers(storage, &root, &select_all).await?;
-        if columns.is_empty() && sample.is_empty() {
-            bail!(UndefinedTable, "there is no Parquet file at {}", root.url);
+    async fn open_directory(storage: &TableStorage, root: Arc<Directory>, columns: &[Field]) -> Result<Self> {
+        let (mut sample, mut omissions) = (Vec::new(), sample::Omissions::default());
+        // The sampled directories may all be empty.
+        for limits in [SampleLimits::DEFAULT, SampleLimits::ALL_DIRECTORIES] {
+            let add_file = |file, footer| {
+                sample.push((file, footer));
+                Ok(Continue(()))
+            };
+            omissions = visit_sample(storage, &root, limits, add_file).await?;
+            if !sample.is_empty() || !omissions.exceeds_limits {
+                break;
+            }
+        }
+        let is_partial = omissions.exceeds_limits || omissions.first_error.is_some();
+        match omissions.first_error {
+            Some(error) if sample.is_empty() => return Err(error),
+            _ if sample.is_empty() && columns.is_empty() => {
+                bail!(UndefinedTable, "there is no Parquet file at {}", root.url)
+            }
+            _ => {}
         }
         let (fields, is_inferred) = schema::choose_fields(&root, &sample, columns)?;
-        let may_lack_columns = is_inferred && root.count_known_files() != Some(sample.len());
-        let declared_names = columns.iter().map(|column| column.name().clone()).collect();
-        let schema = Arc::new(Schema::new(fields));
-        Ok(Arc::new(Self {
+        let declared_names: Arc<[_]> = columns.iter().map(|column| column.name().clone()).collect();
+        let mut unseen_names = declared_names.to_vec();
+        unseen_names
+            .retain(|name| !sample.iter().any(|(file, footer)| schema::has_column(file, footer, name)));
+        Ok(Self {
             storage: storage.clone(),
             root,
-            schema,
+            snapshot: OnceCell::new(),
+            schema: Arc::new(Schema::new(fields)),
             declared_names,
-            may_lack_columns,
-            sample,
-        }))
+            unseen_names,
+            may_lack_columns: is_inferred && is_partial,
+            name_usage: Mutex::default(),
+        })
     }
 
     /// Returns the columns in engine types. An unreadable column appears as text, and scanning it is refused.
@@ -135,37 +145,103 @@ impl Table {
         &self.schema
     }
 
+    /// Makes the statement fail if a column outside the schema could have changed how its names were resolved.
+    pub fn add_name_usage(&self, usage: &NameUsage) {
+        if self.may_lack_columns {
+            let mut total = self.name_usage.lock();
+            total.names.extend(usage.names.iter().cloned());
+            total.has_natural_join |= usage.has_natural_join;
+        }
+    }
+
+    /// Fixes the files of `scans`, which are all the statement's scans of the table, unless an earlier call has.
+    /// The methods below accept these scans, also with stricter filters.
+    pub async fn freeze(&self, scans: &[ScanSpec]) -> Result<()> {
+        self.load_snapshot(scans).await.map(drop)
+    }
+
+    async fn load_snapshot(&self, scans: &[ScanSpec]) -> Result<&Arc<Directory>> {
+        let create_snapshot = || async {
+            let selectors: Vec<_> =
+                scans.iter().map(|spec| self.create_selector(spec)).collect::<Result<_>>()?;
+            let is_selected = |directory: &Directory| {
+                selectors.iter().try_fold(false, |is_selected, selector| {
+                    Ok(is_selected || selector.select_directory(directory)?)
+                })
+            };
+            let root = snapshot::take_snapshot(&self.storage, &self.root, &is_selected).await?;
+            self.check_declared_columns(&root, scans).await?;
+            self.check_natural_join(&root).await?;
+            Ok(root)
+        };
+        self.snapshot.get_or_try_init(create_snapshot).await
+    }
+
+    /// Fails if `scans` use a declared column that no file has, unless there is no file.
+    async fn check_declared_columns(&self, root: &Arc<Directory>, scans: &[ScanSpec]) -> Result<()> {
+        let (mut missing_names, mut has_file) = (self.unseen_names.clone(), false);
+        missing_names
+            .retain(|name| scans.iter().flat_map(|spec| &spec.columns).any(|column| column.name == *name));
+        if missing_names.is_empty() {
+            return Ok(());
+        }
+        let search_file = |file, footer: Arc<_>| {
+            has_file = true;
+            missing_names.retain(|name| !schema::has_column(&file, &footer, name));
+            Ok(if missing_names.is_empty() { Break(()) } else { Continue(()) })
+        };
+        visit_sample(&self.storage, root, SampleLimits::ALL_FILES, search_file).await?;
+        match missing_names.first() {
+            Some(name) if has_file => bail!(
+                UndefinedColumn,
+                "column \"{name}\" is declared, but no file or partition directory in {} has it",
+                root.url
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    /// A column of any file can be a key of a natural join, also if the scans skip that file.
+    async fn check_natural_join(&self, root: &Arc<Directory>) -> Result<()> {
+        if !self.name_usage.lock().has_natural_join {
+            return Ok(());
+        }
+        let check_file = |file, footer: Arc<_>| {
+            schema::check_no_other_column(&file, &footer, &self.schema, |_| true).map(Continue)
+        };
+        visit_sample(&self.storage, root, SampleLimits::ALL_FILES, check_file).await.map(drop)
+    }
+
+    /// Returns the snapshot's files in the partitions that `spec` selects.
+    pub async fn list_files(&self, spec: &ScanSpec) -> Result<FileList> {
+        Ok(self.prepare_scan(spec).await?.1)
+    }
+
     /// Fails if `spec` uses an unreadable column.
     pub async fn estimate(&self, spec: &ScanSpec) -> Result<ScanEstimate> {
-        let (selector, filter) = self.create_selector(spec)?;
-        if spec.filter.is_none() || self.root.count_known_files() == Some(self.sample.len()) {
-            return estimate_sample(&selector, spec.columns.len(), &self.sample);
-        }
-        estimate_sample(
-            &selector,
-            spec.columns.len(),
-            &sample_footers(&self.storage, &self.root, &filter).await?,
-        )
+        let (selector, files) = self.prepare_scan(spec).await?;
+        estimate::estimate_scan(&self.storage, &files, &selector, spec.columns.len()).await
     }
 
     /// Lists the splits that may hold matching rows, in file order.
     pub fn list_splits(self: &Arc<Self>, spec: &ScanSpec) -> BoxStream<'static, Result<Split>> {
-        let (selector, filter) = match self.create_selector(spec) {
-            Ok((_, filter)) if filter(&self.root) == Ok(false) => return stream::empty().boxed(),
-            Ok(created) => created,
-            Err(error) => return stream::iter([Err(error)]).boxed(),
-        };
-        let storage = self.storage.clone();
+        group_into_splits(stream::once(self.clone().list_row_groups(spec.clone())).try_flatten().boxed())
+    }
+
+    async fn list_row_groups(
+        self: Arc<Self>,
+        spec: ScanSpec,
+    ) -> Result<BoxStream<'static, Result<RowGroup>>> {
+        let (selector, files) = self.prepare_scan(&spec).await?;
         // A query that reads every known column may have asked for `*`.
-        let all_columns = (self.may_lack_columns && spec.columns.len() == self.schema.fields().len())
-            .then(|| spec.columns.clone());
-        let footers =
-            self.root.clone().walk_files(filter).map_ok(move |file| file.load_footer(storage.clone()));
-        let row_groups = footers.try_buffered(CONCURRENT_FOOTER_READS).map(move |loaded| {
+        let reads_all_columns = spec.columns.len() == self.schema.fields().len();
+        let row_groups = load_footers(&self.storage, files.iterate_files()).map(move |loaded| {
             let (file, footer) = loaded?;
             let selected = selector.select_row_groups(&file, &footer)?;
-            if let Some(columns) = all_columns.as_ref().filter(|_| !selected.is_empty()) {
-                schema::check_no_other_column(&file, &footer, columns)?;
+            if self.may_lack_columns {
+                schema::check_no_other_column(&file, &footer, &self.schema, |name| {
+                    reads_all_columns && !selected.is_empty() || self.name_usage.lock().names.contains(name)
+                })?;
             }
             let row_groups: Vec<_> = selected
                 .into_iter()
@@ -174,60 +250,18 @@ impl Table {
                 .collect();
             Result::<_>::Ok(stream::iter(row_groups))
         });
-        group_into_splits(row_groups.try_flatten().boxed())
+        Ok(row_groups.try_flatten().boxed())
     }
 
-    fn create_selector(&self, spec: &ScanSpec) -> Result<(Arc<Selector>, DirectoryFilter)> {
-        let selector = Arc::new(Selector::new(spec, self.declared_names.clone())?);
-        Ok((selector.clone(), Arc::new(move |directory| selector.select_directory(directory))))
+    async fn prepare_scan(&self, spec: &ScanSpec) -> Result<(Selector, FileList)> {
+        let (selector, root) =
+            (self.create_selector(spec)?, self.load_snapshot(std::slice::from_ref(spec)).await?);
+        let directories =
+            root.list_tree(&self.storage, &|directory| selector.select_directory(directory)).await?;
+        Ok((selector, FileList::new(directories)))
     }
-}
 
-async fn sample_footers(
-    storage: &TableStorage,
-    root: &Arc<Directory>,
-    filter: &DirectoryFilter,
-) -> Result<Vec<SampledFile>> {
-    let files = root.sample_files(filter, SAMPLED_DIRECTORY_COUNT, SAMPLED_FILE_COUNT).await?;
-    let load_footer = |(file, weight): (File, f64)| {
-        let loading = file.load_footer(storage.clone());
-        async move { loading.await.map(|(file, footer)| SampledFile { file, footer, weight }) }
-    };
-    stream::iter(files).map(load_footer).buffered(CONCURRENT_FOOTER_READS).try_collect().await
-}
-
-fn estimate_sample(selector: &Selector, column_count: usize, sample: &[SampledFile]) -> Result<ScanEstimate> {
-    let mut row_groups: Vec<(&File, SelectedRowGroup, f64)> = Vec::new();
-    for SampledFile { file, footer, weight } in sample {
-        row_groups.extend(
-            selector.select_row_groups(file, footer)?.into_iter().map(|row_group| (file, row_group, *weight)),
-        );
+    fn create_selector(&self, spec: &ScanSpec) -> Result<Selector> {
+        Selector::new(spec, self.declared_names.clone())
     }
-    let (mut row_count, mut compressed_bytes, mut split_count) = (0.0, 0.0, 0.0);
-    let mut sizer = SplitSizer::default();
-    for (file, row_group, weight) in &row_groups {
-        row_count += weight * row_group.row_count as f64;
-        for part in selector.describe_row_group(file, row_group) {
-            split_count += weight * f64::from(sizer.add_row_group(&part));
-            if part.rows.start == 0 {
-                let chunk_bytes =
-                    part.list_chunks().map(|chunk| chunk.byte_range.end - chunk.byte_range.start);
-                compressed_bytes += weight * chunk_bytes.sum::<u64>() as f64;
-            }
-        }
-    }
-    let combine_column = |index: usize| {
-        let chunks = row_groups.iter().map(|(_, row_group, weight)| SampledChunk {
-            column: &row_group.columns[index],
-            row_count: row_group.row_count as f64,
-            weight: *weight,
-        });
-        combine_chunks(&chunks.collect::<Vec<_>>())
-    };
-    Ok(ScanEstimate {
-        row_count: row_count.round() as u64,
-        compressed_bytes: compressed_bytes as u64,
-        split_count: split_count.round() as u64 + u64::from(sizer.has_partial_split()),
-        columns: (0..column_count).map(combine_column).collect(),
-    })
 }

@@ -1,19 +1,32 @@
 //! Infers a table's columns from its files and partition directories, and finds them in each file.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::StringArray;
-use arrow::datatypes::{DataType, Field};
+use arrow::datatypes::{DataType, Field, Schema};
 use plimsoll_expr::get_scalar;
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::scan::{ColumnFormat, PhysicalType, ScanColumn};
 use plimsoll_protocol::{Result, bail, error};
 
-use super::SampledFile;
-use super::directory::{Directory, File};
+use super::directory::{Directory, Partition};
+use super::file::File;
 use super::summary::{FileColumn, Footer};
 use crate::types::{convert_array, get_engine_type, is_convertible, widen_types};
+
+/// How older versions of DuckDB name the partition of NULL. In a column of text it is an ordinary value.
+const NULL_LITERAL: &str = "NULL";
+
+type SampledFile = (File, Arc<Footer>);
+
+/// The parts of a statement whose meaning depends on which columns a table lacks.
+#[derive(Default)]
+pub struct NameUsage {
+    /// Unqualified names, which may have resolved to an outer query's column or to an alias instead.
+    pub names: HashSet<String>,
+    pub has_natural_join: bool,
+}
 
 /// Returns the declared columns, unless they are all partition columns. Otherwise returns the files' columns and
 /// then the partition columns, each with its declared type if it has one. The flag is set in the second case.
@@ -48,8 +61,8 @@ fn infer_file_fields(files: &[SampledFile]) -> Vec<Field> {
     let mut columns: Vec<(&str, Vec<&ColumnFormat>)> = Vec::new();
     let mut indexes: HashMap<String, Vec<usize>> = HashMap::new();
     let mut previous: &[FileColumn] = &[];
-    for file in files {
-        if std::mem::replace(&mut previous, &file.footer.columns) == file.footer.columns {
+    for (_, footer) in files {
+        if std::mem::replace(&mut previous, &footer.columns) == footer.columns {
             continue;
         }
         for column in previous {
@@ -86,7 +99,7 @@ fn collect_partition_values<'a>(directory: &'a Directory, partitions: &mut Vec<(
             partitions.push((key, Vec::new()));
             partitions.len() - 1
         });
-        partitions[index].1.extend(value.as_deref());
+        partitions[index].1.extend(value.as_deref().filter(|&value| value != NULL_LITERAL));
     }
     directory.get_known_directories().iter().for_each(|child| collect_partition_values(child, partitions));
 }
@@ -119,19 +132,23 @@ fn is_same_name(left: &str, right: &str) -> bool {
     left.chars().flat_map(char::to_lowercase).eq(right.chars().flat_map(char::to_lowercase))
 }
 
-/// Returns the value that the path of `directory` gives to `column`, if any.
+/// Returns the value that `partition`, which is that of the file or directory `url`, gives to `column`, if any.
 pub fn get_partition_value(
-    directory: &Directory,
+    url: &str,
+    partition: &Partition,
     column: &ScanColumn,
     declared_names: &[String],
 ) -> Result<Option<Scalar>> {
-    let text = match directory.partition.iter().find(|(key, _)| is_same_name(key, &column.name)) {
-        Some((_, Some(text))) => text,
-        Some((_, None)) => return Ok(Some(Scalar::Null)),
-        None => return Ok(None),
-    };
+    let mut values =
+        partition.iter().filter(|(key, _)| is_same_name(key, &column.name)).map(|(_, value)| value);
+    let Some(value) = values.next() else { return Ok(None) };
+    if values.any(|other| other != value) {
+        bail!(AmbiguousColumn, "the path {url} gives column \"{}\" different values", column.name);
+    }
+    let Some(text) = value else { return Ok(Some(Scalar::Null)) };
     let value = match &column.data_type {
         DataType::Utf8View => Some(Scalar::Text(text.clone())),
+        _ if text == NULL_LITERAL => Some(Scalar::Null),
         inferred @ (DataType::Int64 | DataType::Date32) if !declared_names.contains(&column.name) => {
             parse_canonical(text, inferred)
         }
@@ -143,9 +160,8 @@ pub fn get_partition_value(
     value.map(Some).ok_or_else(|| {
         error!(
             TypeMismatch,
-            "partition value \"{text}\" of {} is not of type {data_type}: declare the type of column \"{name}\" \
-             in CREATE EXTERNAL TABLE",
-            directory.url
+            "partition value \"{text}\" of {url} is not of type {data_type}: declare the type of column \"{name}\" \
+             in CREATE EXTERNAL TABLE"
         )
     })
 }
@@ -172,20 +188,34 @@ pub fn find_column<'a>(footer: &'a Footer, column: &ScanColumn) -> Result<Option
     }
 }
 
-/// Fails if the file, or its path, has a column that is not among `columns`.
-pub fn check_no_other_column(file: &File, footer: &Footer, columns: &[ScanColumn]) -> Result<()> {
+/// Returns whether the file, or its path, has the column `name`.
+pub fn has_column(file: &File, footer: &Footer, name: &str) -> bool {
+    let keys = file.partition.iter().map(|(key, _)| key);
+    keys.chain(footer.columns.iter().map(|stored| &stored.name)).any(|other| is_same_name(other, name))
+}
+
+/// Fails if the file, or its path, has a column that is not in `schema` and whose name `is_needed`.
+pub fn check_no_other_column(
+    file: &File,
+    footer: &Footer,
+    schema: &Schema,
+    is_needed: impl Fn(&str) -> bool,
+) -> Result<()> {
+    let known_names = || schema.fields().iter().map(|field| field.name());
     let has_stored_name = |name: &str| footer.columns.iter().any(|stored| stored.name == name);
-    let is_known = |name: &&String| {
-        columns.iter().any(|column| column.name == **name)
-            || columns.iter().any(|column| is_same_name(&column.name, name) && !has_stored_name(&column.name))
+    let is_known = |name: &str| {
+        known_names().any(|known| known == name)
+            || known_names().any(|known| is_same_name(known, name) && !has_stored_name(known))
     };
-    let is_known_key = |key: &&String| columns.iter().any(|column| is_same_name(&column.name, key));
-    let keys = file.directory.partition.iter().map(|(key, _)| key).filter(|key| !is_known_key(key));
-    match footer.columns.iter().map(|stored| &stored.name).filter(|name| !is_known(name)).chain(keys).next() {
+    let is_known_key = |key: &str| known_names().any(|known| is_same_name(known, key));
+    let keys = file.partition.iter().map(|(key, _)| key).filter(|key| is_needed(key) && !is_known_key(key));
+    let names =
+        footer.columns.iter().map(|stored| &stored.name).filter(|name| is_needed(name) && !is_known(name));
+    match names.chain(keys).next() {
         None => Ok(()),
         Some(name) => bail!(
             TypeMismatch,
-            "{} has a column \"{name}\" that the sampled files lack, so a query of all columns would omit it: \
+            "{} has a column \"{name}\" that the sampled files lack, and the query could depend on it: \
              declare the table's columns in CREATE EXTERNAL TABLE",
             file.url
         ),

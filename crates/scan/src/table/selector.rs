@@ -11,7 +11,8 @@ use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::scan::{ColumnChunk, ColumnFormat, ColumnSource, RowGroup, ScanColumn, ScanSpec};
 use plimsoll_storage::name_file;
 
-use super::directory::{Directory, File};
+use super::directory::Directory;
+use super::file::File;
 use super::prune::{Domain, Pruner, ValueSet};
 use super::schema::{find_column, get_partition_value};
 use super::splits::divide_row_group;
@@ -35,6 +36,7 @@ pub struct SelectedRowGroup<'a> {
     pub columns: Vec<SelectedColumn<'a>>,
     /// The conjuncts that are not proven true.
     conjuncts: Vec<usize>,
+    version: &'a Arc<str>,
 }
 
 pub enum SelectedColumn<'a> {
@@ -92,9 +94,12 @@ impl Selector {
     pub fn select_directory(&self, directory: &Directory) -> Result<bool> {
         let mut domains = vec![Domain::UNKNOWN; self.spec.columns.len()];
         for &index in &self.filter_columns {
-            if let Some(value) =
-                get_partition_value(directory, &self.spec.columns[index], &self.declared_names)?
-            {
+            if let Some(value) = get_partition_value(
+                &directory.url,
+                &directory.partition,
+                &self.spec.columns[index],
+                &self.declared_names,
+            )? {
                 domains[index] = Domain::from_constant(&value);
             }
         }
@@ -126,13 +131,13 @@ impl Selector {
         if footer.row_groups.is_empty() {
             return Ok(Vec::new());
         }
-        let place_column = |column| match get_partition_value(&file.directory, column, &self.declared_names)?
-        {
-            Some(value) => Ok(Placement::Constant(value)),
-            None => find_column(footer, column)
-                .map(|storage| storage.map_or(Placement::Constant(Scalar::Null), Placement::Stored))
-                .map_err(|error| name_file(&file.url, error)),
-        };
+        let place_column =
+            |column| match get_partition_value(&file.url, &file.partition, column, &self.declared_names)? {
+                Some(value) => Ok(Placement::Constant(value)),
+                None => find_column(footer, column)
+                    .map(|storage| storage.map_or(Placement::Constant(Scalar::Null), Placement::Stored))
+                    .map_err(|error| name_file(&file.url, error)),
+            };
         let placements: Vec<_> = self.spec.columns.iter().map(place_column).collect::<Result<_>>()?;
         let mut domains = vec![Domain::UNKNOWN; placements.len()];
         let select_row_group = |row_group: &'a RowGroupSummary| {
@@ -150,7 +155,12 @@ impl Selector {
             }
             let conjuncts = self.list_unproven_conjuncts(&domains)?;
             let columns = (0..placements.len()).map(select).collect();
-            Some(SelectedRowGroup { row_count: row_group.row_count, columns, conjuncts })
+            Some(SelectedRowGroup {
+                row_count: row_group.row_count,
+                columns,
+                conjuncts,
+                version: &footer.version,
+            })
         };
         Ok(footer.row_groups.iter().filter_map(select_row_group).collect())
     }
@@ -176,7 +186,7 @@ impl Selector {
         };
         divide_row_group(RowGroup {
             url: file.url.clone(),
-            version: file.version.clone(),
+            version: row_group.version.clone(),
             rows: 0..row_group.row_count,
             columns: row_group.columns.iter().enumerate().map(describe_column).collect(),
             conjuncts: row_group.conjuncts.clone(),

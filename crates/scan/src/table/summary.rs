@@ -1,5 +1,7 @@
 //! Reduces a file's metadata to what planning and scanning need.
 
+use std::sync::Arc;
+
 use arrow::datatypes::{DataType, TimeUnit};
 use parquet::basic::{ColumnOrder, Compression, Encoding, PageType, Repetition, SortOrder};
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
@@ -18,6 +20,8 @@ const TYPICAL_DICTIONARY_LIMIT_BYTES: u64 = 1100 << 10;
 
 #[derive(Debug)]
 pub struct Footer {
+    /// The version by which workers open the file.
+    pub version: Arc<str>,
     pub columns: Vec<FileColumn>,
     pub row_groups: Vec<RowGroupSummary>,
 }
@@ -50,7 +54,7 @@ pub struct ChunkSummary {
 }
 
 /// `data_end` is the offset of the footer.
-pub fn summarize_file(metadata: &ParquetMetaData, data_end: u64) -> Result<Footer> {
+pub fn summarize_file(metadata: &ParquetMetaData, data_end: u64, version: Arc<str>) -> Result<Footer> {
     let schema = metadata.file_metadata().schema_descr();
     let mut columns = Vec::with_capacity(schema.root_schema().get_fields().len());
     let mut leaves = Vec::new();
@@ -96,7 +100,7 @@ pub fn summarize_file(metadata: &ParquetMetaData, data_end: u64) -> Result<Foote
         let row_count = row_count.try_into().map_err(|_| error!(DataCorrupted, "a row count is negative"))?;
         row_groups.push(RowGroupSummary { row_count, chunks });
     }
-    Ok(Footer { columns, row_groups })
+    Ok(Footer { version, columns, row_groups })
 }
 
 /// `order` is `None` if it is from a later version of Parquet, whose statistics a reader must ignore.

@@ -60,6 +60,8 @@ fn file_replaced_or_removed_after_planning_fails_the_scan() {
     let table = fixture.open_table().unwrap();
     let spec = select_all(&table);
     std::fs::rename(fixture.write_columns("_new", &build_ids(10)), &path).unwrap();
+    // The two files are equal, and a coarse clock could give them one modification time.
+    std::fs::File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     assert_eq!(fixture.scan_table(&table, &spec).unwrap_err().kind, ErrorKind::SourceChanged);
     std::fs::remove_file(path).unwrap();
     assert_eq!(fixture.scan_table(&table, &spec).unwrap_err().kind, ErrorKind::SourceChanged);

@@ -60,6 +60,39 @@ fn table_keeps_its_files_and_a_new_table_sees_additions() {
 }
 
 #[test]
+fn snapshot_includes_changes_since_the_sample_and_none_after_it() {
+    let fixture = Fixture::new();
+    (100..140).for_each(|day| write_id(&fixture, &format!("day={day}/a"), day));
+    let table = fixture.open_table().unwrap();
+    let (all_days, root) = (select_all(&table), std::path::Path::new(fixture.get_url()));
+    let select_day = |day| ScanSpec {
+        filter: Some(compare_column(&all_days, 1, Function::Equal, Scalar::Integer(day))),
+        ..all_days.clone()
+    };
+    std::fs::rename(root.join("day=102"), root.join("day=150")).unwrap();
+    fixture.runtime.block_on(table.freeze(&[select_day(103), all_days.clone()])).unwrap();
+    write_id(&fixture, "day=103/b", 1);
+    assert_eq!(fixture.scan_table(&table, &all_days).unwrap().row_count, 40);
+
+    let later_table = fixture.open_table().unwrap();
+    let list_files =
+        |table: &Table, day| fixture.runtime.block_on(table.list_files(&select_day(day))).unwrap();
+    assert_eq!([&table, &later_table].map(|table| list_files(table, 103).get_file_count()), [1, 2]);
+    assert_ne!(list_files(&table, 103), list_files(&later_table, 103));
+    assert_eq!(list_files(&table, 150), list_files(&later_table, 150));
+}
+
+#[test]
+fn estimate_includes_one_large_file_among_small_ones() {
+    let fixture = Fixture::new();
+    (100..400).for_each(|index| write_id(&fixture, &index.to_string(), index));
+    fixture.write_columns("101", &[("id", build_integers(&Vec::from_iter(0..100_000)))]);
+    let table = fixture.open_table().unwrap();
+    let row_count = fixture.runtime.block_on(table.estimate(&select_all(&table))).unwrap().row_count;
+    assert!(row_count.abs_diff(100_299) < 20, "{row_count}");
+}
+
+#[test]
 fn infers_partition_types_and_decodes_values() {
     let fixture = Fixture::new();
     write_id(&fixture, "day=2026-01-02/depot=-7/postcode=01234/a", 1);
@@ -77,18 +110,22 @@ fn infers_partition_types_and_decodes_values() {
 fn declared_columns_override_inference() {
     let fixture = Fixture::new();
     write_id(&fixture, "month=07/a", 1);
+    fixture.write_columns("month=08/a", &[("added", Arc::new(StringArray::from(vec!["new"])))]);
     let columns = [("month", DataType::Int32), ("ID", DataType::Int64), ("added", DataType::Utf8)];
     let columns = columns.map(|(name, data_type)| Field::new(name, data_type, true));
     let table = fixture
         .runtime
         .block_on(Table::open_with_columns(&fixture.storage, fixture.get_url(), &columns))
         .unwrap();
-    assert_eq!(format_rows(&fixture.scan_table(&table, &select_all(&table)).unwrap()), ["7|1|NULL"]);
+    assert_eq!(
+        format_rows(&fixture.scan_table(&table, &select_all(&table)).unwrap()),
+        ["7|1|NULL", "8|NULL|new"]
+    );
 
     let partition_columns = Table::open_with_columns(&fixture.storage, fixture.get_url(), &columns[..1]);
     assert_eq!(
         list_types(&fixture.runtime.block_on(partition_columns).unwrap()),
-        [DataType::Int32, DataType::Int32]
+        [DataType::Int32, DataType::Utf8View, DataType::Int32]
     );
 }
 
@@ -100,7 +137,7 @@ fn query_on_one_partition_does_not_visit_the_others() {
     fixture.write_bytes("depot=101/_delta_log/0.json", b"{}");
     let table = fixture.open_table().unwrap();
     let mut spec = select_all(&table);
-    assert_eq!(fixture.runtime.block_on(table.estimate(&spec)).unwrap().row_count, 200);
+    assert_eq!(fixture.runtime.block_on(table.estimate(&spec)).unwrap_err().kind, ErrorKind::Unsupported);
     assert_eq!(fixture.scan_table(&table, &spec).unwrap_err().kind, ErrorKind::Unsupported);
     spec.filter = Some(compare_column(&spec, 1, Function::Equal, Scalar::Integer(102)));
     assert_eq!(fixture.runtime.block_on(table.estimate(&spec)).unwrap().row_count, 1);

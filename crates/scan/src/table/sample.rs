@@ -1,0 +1,99 @@
+//! The files from which a table's columns are inferred.
+//!
+//! No predicate is known yet, so a directory or a file that cannot be read is left out. It fails the scans that
+//! select it.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use plimsoll_protocol::{Error, ErrorKind, Result};
+
+use super::directory::{CONCURRENT_LISTINGS, Directory};
+use super::file::{File, FileList, load_footers};
+use super::summary::Footer;
+use crate::TableStorage;
+
+/// The most directories of one level, and the most files, that are all visited.
+#[derive(Clone, Copy)]
+pub struct SampleLimits {
+    directory_count: usize,
+    file_count: usize,
+}
+
+impl SampleLimits {
+    pub const DEFAULT: Self = Self { directory_count: 32, file_count: 256 };
+    pub const ALL_DIRECTORIES: Self = Self { directory_count: usize::MAX, ..Self::DEFAULT };
+    pub const ALL_FILES: Self = Self { directory_count: usize::MAX, file_count: usize::MAX };
+}
+
+/// What a sample has left out.
+#[derive(Default)]
+pub struct Omissions {
+    pub exceeds_limits: bool,
+    pub first_error: Option<Error>,
+}
+
+impl Omissions {
+    /// A failure of the storage is not particular to one file, and must not change the table's columns.
+    fn allow_error<T>(&mut self, outcome: Result<T>) -> Result<Option<T>> {
+        match outcome {
+            Err(error) if !matches!(error.kind, ErrorKind::Io | ErrorKind::Internal) => {
+                self.first_error.get_or_insert(error);
+                Ok(None)
+            }
+            other => other.map(Some),
+        }
+    }
+}
+
+/// Passes evenly spaced files under `root` to `visit`, until it breaks.
+pub async fn visit_sample(
+    storage: &TableStorage,
+    root: &Arc<Directory>,
+    limits: SampleLimits,
+    mut visit: impl FnMut(File, Arc<Footer>) -> Result<ControlFlow<()>>,
+) -> Result<Omissions> {
+    let mut omissions = Omissions::default();
+    let (mut listed, mut level) = (Vec::new(), vec![root.clone()]);
+    while !level.is_empty() {
+        omissions.exceeds_limits |= level.len() > limits.directory_count;
+        let chosen: Vec<_> =
+            spread_indexes(level.len(), limits.directory_count).map(|index| level[index].clone()).collect();
+        let list_directory = |directory: Arc<Directory>| async move {
+            directory.load_listing(storage).await?;
+            Ok(directory)
+        };
+        let mut listings = stream::iter(chosen).map(list_directory).buffered(CONCURRENT_LISTINGS);
+        level.clear();
+        while let Some(outcome) = listings.next().await {
+            if let Some(directory) = omissions.allow_error(outcome)? {
+                level.extend_from_slice(directory.get_known_directories());
+                listed.push(directory);
+            }
+        }
+    }
+    let files = FileList::new(listed);
+    omissions.exceeds_limits |= files.get_file_count() > limits.file_count;
+    let mut footers =
+        load_footers(storage, files.select_files(spread_indexes(files.get_file_count(), limits.file_count)));
+    while let Some(outcome) = footers.next().await {
+        if let Some((file, footer)) = omissions.allow_error(outcome)?
+            && visit(file, footer)?.is_break()
+        {
+            break;
+        }
+    }
+    Ok(omissions)
+}
+
+/// A sample of more than `limit` items is incomplete at any size, so it has only a quarter of `limit`.
+pub fn get_sample_size(count: usize, limit: usize) -> usize {
+    if count <= limit { count } else { limit / 4 }
+}
+
+/// Returns a sample of the indexes below `count`, evenly spaced from the first to the last.
+fn spread_indexes(count: usize, limit: usize) -> impl Iterator<Item = usize> {
+    let chosen_count = get_sample_size(count, limit);
+    (0..chosen_count).map(move |index| index * (count - 1) / (chosen_count - 1).max(1))
+}

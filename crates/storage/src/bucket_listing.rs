@@ -1,0 +1,122 @@
+//! Lists a bucket whose keys are arbitrary strings.
+//!
+//! `object_store` rejects a whole page of a listing if one key has an empty segment or a control character. So its
+//! HTTP client removes such keys from the response's body, and attaches the complete page as an extension.
+
+use async_trait::async_trait;
+use object_store::ClientOptions;
+use object_store::aws::AmazonS3;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    ReqwestConnector,
+};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::path::Path;
+use plimsoll_protocol::Result;
+use serde::{Deserialize, Serialize};
+
+use crate::{Entries, FileEntry, convert_storage_error};
+
+#[derive(Clone, Default, Deserialize, Serialize)]
+#[serde(rename = "ListBucketResult", rename_all = "PascalCase", default)]
+struct Page {
+    contents: Vec<Object>,
+    common_prefixes: Vec<CommonPrefix>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next_continuation_token: Option<String>,
+}
+
+#[derive(Clone, Deserialize, Serialize)]
+#[serde(rename_all = "PascalCase")]
+struct Object {
+    key: String,
+    size: u64,
+    last_modified: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    e_tag: Option<String>,
+}
+
+#[derive(Clone, Deserialize, Serialize)]
+#[serde(rename_all = "PascalCase")]
+struct CommonPrefix {
+    prefix: String,
+}
+
+/// The extension of a request whose caller reads the attached [`Page`], so that the body needs no keys.
+#[derive(Clone)]
+struct OmitKeys;
+
+#[derive(Debug)]
+pub struct ListingConnector;
+
+impl HttpConnector for ListingConnector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(ListingClient(ReqwestConnector::default().connect(options)?)))
+    }
+}
+
+#[derive(Debug)]
+struct ListingClient(HttpClient);
+
+#[async_trait]
+impl HttpService for ListingClient {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_listing =
+            request.uri().query().unwrap_or_default().split('&').any(|pair| pair == "list-type=2");
+        let omits_keys = request.extensions().get::<OmitKeys>().is_some();
+        let response = self.0.execute(request).await?;
+        if !is_listing || !response.status().is_success() {
+            return Ok(response);
+        }
+        let (mut parts, body) = response.into_parts();
+        let page: Page = quick_xml::de::from_reader(&*body.bytes().await?)
+            .map_err(|source| HttpError::new(HttpErrorKind::Decode, source))?;
+        let is_kept = |key: &str| !omits_keys && Path::parse(key).is_ok();
+        let filtered = Page {
+            contents: page.contents.iter().filter(|object| is_kept(&object.key)).cloned().collect(),
+            common_prefixes: page
+                .common_prefixes
+                .iter()
+                .filter(|entry| is_kept(&entry.prefix))
+                .cloned()
+                .collect(),
+            next_continuation_token: page.next_continuation_token.clone().filter(|token| !token.is_empty()),
+        };
+        let body = quick_xml::se::to_string(&filtered)
+            .map_err(|source| HttpError::new(HttpErrorKind::Decode, source))?;
+        parts.extensions.insert(page);
+        Ok(HttpResponse::from_parts(parts, body.into()))
+    }
+}
+
+/// Lists up to `page_limit` pages. Returns `None` if no key has `prefix`.
+pub async fn list_prefix(bucket: &AmazonS3, prefix: &str, page_limit: usize) -> Result<Option<Entries>> {
+    let get_name = |key: &str| key.strip_prefix(prefix).map(str::to_owned);
+    let mut options = PaginatedListOptions { delimiter: Some("/".into()), ..Default::default() };
+    options.extensions.insert(OmitKeys);
+    let mut entries = Entries { is_atomic: true, ..Default::default() };
+    for _ in 0..page_limit {
+        let response =
+            bucket.list_paginated(Some(prefix).filter(|prefix| !prefix.is_empty()), options.clone()).await;
+        let mut response = response.map_err(convert_storage_error)?;
+        let page: Page = response.result.extensions.remove().expect("the client attaches each page");
+        entries.files.extend(page.contents.iter().filter_map(|object| {
+            Some(describe_object(&get_name(&object.key)?, object.size, object.e_tag.as_deref()))
+        }));
+        let prefixes = page.common_prefixes.iter();
+        entries.directories.extend(prefixes.filter_map(|entry| get_name(entry.prefix.strip_suffix('/')?)));
+        options.page_token = response.page_token;
+        if options.page_token.is_none() {
+            break;
+        }
+        entries.is_atomic = false;
+    }
+    let exists = !entries.files.is_empty() || !entries.directories.is_empty() || options.page_token.is_some();
+    // The key of a directory's marker object is the prefix itself.
+    entries.files.retain(|file| !file.name.is_empty());
+    Ok(exists.then_some(entries))
+}
+
+pub fn describe_object(name: &str, bytes: u64, entity_tag: Option<&str>) -> FileEntry {
+    FileEntry { name: name.into(), bytes, version: entity_tag.unwrap_or("*").into() }
+}

@@ -1,0 +1,187 @@
+//! Lists directories and opens versions of files, on a file system that each machine mounts for itself.
+//!
+//! A version is `SIZE-MTIME/INODE-CTIME`, to which a reader can add `/CHECKSUM`. Every mount agrees on the first
+//! part. The second shows a replacement that kept the size and the modification time, but it also differs between
+//! mounts. Where it differs, the checksum of the file's last bytes decides.
+
+use std::fs::{self, File, Metadata};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::sync::Arc;
+
+use plimsoll_protocol::{Error, Result, bail, error};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Entries, FILE_SCHEME, FileEntry, Preview, is_local, limit_request, name_file};
+
+/// The bytes at the end of a file that a version's checksum covers.
+const CHECKSUM_BYTES: usize = 32 << 10;
+const PREVIEW_NAME_COUNT: usize = 1000;
+
+fn get_path(url: &str) -> &Path {
+    Path::new(url.strip_prefix(FILE_SCHEME).filter(|path| !path.is_empty()).unwrap_or("/"))
+}
+
+pub(crate) async fn run_blocking<T: Send + 'static>(url: &str, access: fn(&Path) -> Result<T>) -> Result<T> {
+    let path = get_path(url).to_owned();
+    let outcome = limit_request(url, tokio::task::spawn_blocking(move || access(&path))).await?;
+    outcome.map_err(|source| error!(Internal, "{source}"))?.map_err(|error| name_file(url, error))
+}
+
+fn convert_io_error(source: io::Error) -> Error {
+    match source.kind() {
+        ErrorKind::PermissionDenied => error!(PermissionDenied, "{source}"),
+        ErrorKind::UnexpectedEof => error!(SourceChanged, "the file was truncated during the query"),
+        _ => error!(Io, "{source}"),
+    }
+}
+
+/// Returns `None` if the access failed because its path does not exist.
+fn allow_missing<T>(outcome: io::Result<T>) -> Result<Option<T>> {
+    use ErrorKind::{NotADirectory, NotFound, StaleNetworkFileHandle};
+    match outcome {
+        Err(source) if matches!(source.kind(), NotFound | NotADirectory | StaleNetworkFileHandle) => Ok(None),
+        other => other.map(Some).map_err(convert_io_error),
+    }
+}
+
+fn get_change_time(metadata: &Metadata) -> i128 {
+    i128::from(metadata.ctime()) * 1_000_000_000 + i128::from(metadata.ctime_nsec())
+}
+
+fn format_version(metadata: &Metadata) -> String {
+    // Some protocols do not carry nanoseconds.
+    let modification_time =
+        i128::from(metadata.mtime()) * 1_000_000 + i128::from(metadata.mtime_nsec() / 1000);
+    format!("{:x}-{modification_time:x}/{:x}-{:x}", metadata.len(), metadata.ino(), get_change_time(metadata))
+}
+
+fn build_entry(name: &str, metadata: &Metadata) -> FileEntry {
+    FileEntry { name: name.into(), bytes: metadata.len(), version: format_version(metadata).into() }
+}
+
+pub(crate) fn describe_file(path: &Path) -> Result<Option<FileEntry>> {
+    let metadata = allow_missing(fs::metadata(path))?.filter(Metadata::is_file);
+    Ok(metadata.zip(path.file_name()).map(|(metadata, name)| build_entry(&name.to_string_lossy(), &metadata)))
+}
+
+pub(crate) fn list_directory(path: &Path) -> Result<Option<Entries>> {
+    let (Some(before), Some(reader)) =
+        (allow_missing(fs::metadata(path))?, allow_missing(fs::read_dir(path))?)
+    else {
+        if path.is_symlink() && !path.exists() {
+            bail!(UndefinedTable, "the target of the symbolic link does not exist");
+        }
+        if path.to_string_lossy().contains(char::REPLACEMENT_CHARACTER) && !path.exists() {
+            bail!(InvalidEncoding, "the name is not valid UTF-8");
+        }
+        return Ok(None);
+    };
+    if path.is_symlink() {
+        let target = path.canonicalize().map_err(convert_io_error)?;
+        if path.ancestors().skip(1).any(|ancestor| ancestor.canonicalize().is_ok_and(|other| other == target))
+        {
+            bail!(InvalidData, "symbolic links form a loop");
+        }
+    }
+    let mut entries = Entries { is_atomic: true, ..Default::default() };
+    for entry in reader {
+        let Some(entry) = allow_missing(entry)? else { return Ok(None) };
+        entries.is_atomic &= add_entry(&mut entries, &entry)?;
+    }
+    let Some(after) = allow_missing(fs::metadata(path))? else { return Ok(None) };
+    entries.change_times = [&before, &after].map(get_change_time);
+    entries.is_atomic &= entries.change_times[0] == entries.change_times[1];
+    Ok(Some(entries))
+}
+
+/// Returns false if the entry has been removed.
+fn add_entry(entries: &mut Entries, entry: &fs::DirEntry) -> Result<bool> {
+    let Some(file_type) = allow_missing(entry.file_type())? else { return Ok(false) };
+    let metadata = if file_type.is_dir() {
+        None
+    } else if file_type.is_symlink() {
+        fs::metadata(entry.path()).ok().filter(|target| !target.is_dir())
+    } else {
+        let Some(metadata) = allow_missing(entry.metadata())? else { return Ok(false) };
+        Some(metadata)
+    };
+    let name = entry.file_name();
+    match name.to_str().zip(metadata) {
+        Some((name, metadata)) => entries.files.push(build_entry(name, &metadata)),
+        None => entries.directories.push(name.to_string_lossy().into()),
+    }
+    Ok(true)
+}
+
+pub(crate) fn preview_directory(path: &Path) -> Result<Option<Preview>> {
+    let read_names = |reader: fs::ReadDir| {
+        reader.take(PREVIEW_NAME_COUNT).map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+    };
+    let names: Option<Vec<String>> = allow_missing(fs::read_dir(path).and_then(read_names))?;
+    Ok(names.map(|names| Preview { is_complete: names.len() < PREVIEW_NAME_COUNT, names }))
+}
+
+/// Resolves the symbolic links in the part of a file URL that exists.
+pub async fn follow_links(url: &str) -> Result<String> {
+    if !is_local(url) {
+        return Ok(url.into());
+    }
+    let resolve_path = |path: &Path| {
+        let resolve_base = |base: &Path| {
+            let mut resolved = base.canonicalize().ok()?;
+            resolved.extend(path.strip_prefix(base).ok()?);
+            Some(resolved)
+        };
+        Ok(path.ancestors().find_map(resolve_base).unwrap_or_else(|| path.into()))
+    };
+    Ok(format!("{FILE_SCHEME}{}", run_blocking(url, resolve_path).await?.display()))
+}
+
+/// Returns the version by which other machines open a listed file. `tail` is its last 32 KiB or more, or all of it.
+pub fn add_checksum(url: &str, version: &Arc<str>, tail: &[u8]) -> Arc<str> {
+    match is_local(url) {
+        true => format!("{version}/{}", format_checksum(tail)).into(),
+        false => version.clone(),
+    }
+}
+
+fn format_checksum(tail: &[u8]) -> String {
+    format!("{:x}", xxh3_64(&tail[tail.len().saturating_sub(CHECKSUM_BYTES)..]))
+}
+
+/// Opens the file at a local `url` on the calling thread. Fails unless it has `version`.
+pub fn open_version(url: &str, version: &str) -> Result<(File, Metadata)> {
+    let Some(file) = allow_missing(File::open(get_path(url)))? else {
+        bail!(SourceChanged, "the file was removed during the query")
+    };
+    let metadata = file.metadata().map_err(convert_io_error)?;
+    let actual_version = format_version(&metadata);
+    let (mut actual_parts, mut expected_parts) = (actual_version.split('/'), version.split('/'));
+    let mut is_same = actual_parts.next() == expected_parts.next();
+    if is_same
+        && actual_parts.next() != expected_parts.next()
+        && let Some(checksum) = expected_parts.next()
+    {
+        let tail_range = metadata.len().saturating_sub(CHECKSUM_BYTES as u64)..metadata.len();
+        is_same = format_checksum(&read_range(&file, tail_range)?) == checksum;
+    }
+    if !is_same {
+        bail!(SourceChanged, "the file was replaced during the query");
+    }
+    Ok((file, metadata))
+}
+
+fn read_range(file: &File, range: Range<u64>) -> Result<Vec<u8>> {
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    file.read_exact_at(&mut bytes, range.start).map_err(convert_io_error)?;
+    Ok(bytes)
+}
+
+/// Returns exactly the bytes of `range` in one version of the file at a local `url`.
+pub async fn read_local_range(url: Arc<str>, version: Arc<str>, range: Range<u64>) -> Result<Vec<u8>> {
+    let reading = tokio::task::spawn_blocking(move || read_range(&open_version(&url, &version)?.0, range));
+    reading.await.map_err(|source| error!(Internal, "{source}"))?
+}

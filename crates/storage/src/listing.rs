@@ -1,0 +1,85 @@
+//! The entries of a directory, alike for a file system and a bucket. Every URL here is normalized.
+
+use std::sync::Arc;
+
+use object_store::ObjectStoreExt;
+use plimsoll_protocol::Result;
+
+use crate::file_system::{self, run_blocking};
+use crate::{Location, Storage, bucket_listing, convert_storage_error, is_local, split_bucket};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct FileEntry {
+    pub name: Box<str>,
+    pub bytes: u64,
+    /// It changes whenever the content does.
+    pub version: Arc<str>,
+}
+
+#[derive(Debug, Default)]
+pub struct Entries {
+    /// Sorted by name.
+    pub files: Vec<FileEntry>,
+    /// Sorted. An entry that cannot be examined, such as a dangling link, is here too, and listing it fails.
+    pub directories: Vec<String>,
+    /// Whether the directory had exactly these entries at one instant.
+    pub is_atomic: bool,
+    /// The directory's change time in nanoseconds, before and after it was read. Both are 0 in a bucket.
+    pub change_times: [i128; 2],
+}
+
+/// The names of a directory's first entries.
+#[derive(Debug, Default)]
+pub struct Preview {
+    pub names: Vec<String>,
+    pub is_complete: bool,
+}
+
+impl Storage {
+    /// Returns `None` if there is no directory at `url`. In a bucket, a directory exists while a key has its prefix.
+    pub async fn list_directory(&self, url: &str) -> Result<Option<Entries>> {
+        let mut entries = match split_bucket(&format!("{url}/")) {
+            Some((bucket, prefix)) => {
+                bucket_listing::list_prefix(&*self.connect_bucket(bucket)?, prefix, usize::MAX).await?
+            }
+            None => run_blocking(url, file_system::list_directory).await?,
+        };
+        if let Some(entries) = &mut entries {
+            entries.files.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+            entries.directories.sort_unstable();
+            // A rename can show a name twice, and a server can repeat a prefix on the next page.
+            entries.files.dedup_by(|left, right| left.name == right.name);
+            entries.directories.dedup();
+        }
+        Ok(entries)
+    }
+
+    /// Like [`Self::list_directory`], but costs one request however large the directory is.
+    pub async fn preview_directory(&self, url: &str) -> Result<Option<Preview>> {
+        let prefix_url = format!("{url}/");
+        let Some((bucket, prefix)) = split_bucket(&prefix_url) else {
+            return run_blocking(url, file_system::preview_directory).await;
+        };
+        let entries = bucket_listing::list_prefix(&*self.connect_bucket(bucket)?, prefix, 1).await?;
+        Ok(entries.map(|Entries { files, directories, is_atomic, .. }| Preview {
+            names: files.into_iter().map(|file| file.name.into()).chain(directories).collect(),
+            is_complete: is_atomic,
+        }))
+    }
+
+    /// Returns `None` if there is no file at `url`.
+    pub async fn describe_file(&self, url: &str) -> Result<Option<FileEntry>> {
+        if is_local(url) {
+            return run_blocking(url, file_system::describe_file).await;
+        }
+        let Location { store, path } = self.resolve_url(url)?;
+        let Some(name) = path.filename() else { return Ok(None) };
+        match store.head(&path).await {
+            Ok(object) => {
+                Ok(Some(bucket_listing::describe_object(name, object.size, object.e_tag.as_deref())))
+            }
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(source) => Err(convert_storage_error(source)),
+        }
+    }
+}

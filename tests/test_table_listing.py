@@ -1,0 +1,257 @@
+"""A statement reads one consistent list of files, and no answer depends on which of them were sampled."""
+
+import itertools
+import os
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+
+import psycopg
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.mock_bucket import PAGE_LENGTH, MockBucket
+from harness.parquet_bytes import encode_parquet
+from harness.process import wait_until
+from harness.session import raises_sqlstate, run_in_background
+
+ONE_ROW = encode_parquet(v=[1])
+
+
+@pytest.fixture(scope="module")
+def data(tmp_path_factory):
+    return tmp_path_factory.mktemp("data")
+
+
+@pytest.fixture(scope="module")
+def cluster(data, tmp_path_factory):
+    with Cluster(ClusterConfig(data=data), tmp_path_factory.mktemp("state")) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def bucket():
+    with MockBucket() as bucket:
+        yield bucket
+
+
+@pytest.fixture
+def bucket_cluster(bucket, tmp_path):
+    config = ClusterConfig(data="s3://bucket/tables", environment=bucket.client_environment, worker_count=1)
+    with Cluster(config, tmp_path) as cluster:
+        yield cluster
+
+
+def write_files(directory, contents):
+    for name, content in contents.items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_bytes(content)
+
+
+def fetch_after_change(cluster, sql, change_files):
+    """Call `change_files` when the query has been planned and has not started."""
+    with cluster.connect() as connection:
+        for worker in cluster.workers:
+            worker.pause()
+        with run_in_background(connection, sql) as (query_id, future):
+            try:
+                status_sql = f"""SELECT attempt_count > 0 OR wait_reason <> 'planning'
+                    FROM system.queries WHERE query_id = '{query_id}'"""
+                wait_until(lambda: cluster.fetch_value(status_sql), "the query waits for the workers")
+                change_files()
+            finally:
+                for worker in cluster.workers:
+                    worker.resume()
+            return future.result().fetchone()[0]
+
+
+@contextmanager
+def repeat_in_background(action):
+    stop_event = threading.Event()
+
+    def repeat_action():
+        while not stop_event.is_set():
+            action()
+
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(repeat_action)
+        try:
+            yield
+        finally:
+            stop_event.set()
+        future.result()
+
+
+def test_files_are_fixed_before_the_query_waits(cluster, data):
+    days, sql = data / "days", "SELECT sum(v) FROM days"
+    write_files(days, {f"day={day}/a": ONE_ROW for day in range(100, 140)})
+    assert fetch_after_change(cluster, sql, lambda: write_files(days, {"day=102/b": ONE_ROW})) == 40
+    with raises_sqlstate("40001", "day=102"):
+        fetch_after_change(cluster, sql, lambda: (days / "day=102").rename(days / "day=150"))
+    assert cluster.fetch_value(sql) == 41
+
+
+@pytest.mark.parametrize(
+    ("table", "names"),
+    [("moving_file", ["day=101/a", "day=138/b"]), ("moving_directory", ["day=102", "day=150"])],
+)
+def test_concurrent_renames_never_change_the_count(cluster, data, table, names):
+    write_files(data / table, {f"day={day}/a": ONE_ROW for day in range(100, 140)})
+    paths = [data / table / name for name in names]
+
+    def rename_entry():
+        paths[0].rename(paths[1])
+        paths.reverse()
+
+    with repeat_in_background(rename_entry):
+        for _ in range(100):
+            with suppress(psycopg.errors.SerializationFailure):
+                assert cluster.fetch_value(f"SELECT count(*) FROM {table}") == 40
+    assert cluster.fetch_value(f"SELECT count(*) FROM {table}") == 40
+
+
+def test_scans_of_a_growing_table_succeed_and_agree(cluster, data):
+    directory, indexes = data / "growing", itertools.count()
+    write_files(directory, {f"day={day}/a": ONE_ROW for day in range(40)})
+
+    def add_file():
+        (directory / ".new").write_bytes(ONE_ROW)
+        (directory / ".new").rename(directory / f"day={(index := next(indexes)) % 40}/{index}")
+        time.sleep(0.001 + index * 1e-5)
+
+    sql = "SELECT (SELECT count(*) FROM growing WHERE day < 50) - (SELECT sum(v) FROM growing)"
+    with repeat_in_background(add_file):
+        assert [cluster.fetch_value(sql) for _ in range(20)] == [0] * 20
+
+
+@pytest.mark.parametrize("new_key", ["day=150/a", "day=100/b"])
+@pytest.mark.parametrize("remaining_names", [[], ["b"]])
+def test_object_that_moves_during_the_listing_is_read_once(bucket, bucket_cluster, new_key, remaining_names):
+    bucket.objects = {f"tables/t/day={day}/a": ONE_ROW for day in range(100, 140)}
+    bucket.objects |= {f"tables/t/day=102/{name}": ONE_ROW for name in remaining_names}
+
+    def move_object(prefix):
+        if prefix == "tables/t/day=102/" and f"{prefix}a" in bucket.objects:
+            bucket.objects[f"tables/t/{new_key}"] = bucket.objects.pop(f"{prefix}a")
+        return True
+
+    bucket.permit_listing = move_object
+    assert bucket_cluster.fetch_value("SELECT sum(v) FROM t") == 40 + len(remaining_names)
+
+
+def test_query_of_one_partition_lists_few_others(bucket, bucket_cluster):
+    bucket.objects = {f"tables/t/day={day}/a": ONE_ROW for day in range(300)}
+    prefixes = set()
+    bucket.permit_listing = lambda prefix: not prefixes.add(prefix)
+    assert bucket_cluster.fetch_value("SELECT sum(v) FROM t WHERE day = 7") == 1
+    assert len({prefix for prefix in prefixes if "day=" in prefix}) <= 9
+
+
+def test_unusual_key_affects_only_the_queries_that_select_it(bucket, bucket_cluster):
+    keys = ["/x", "tables//x", "tables/../x", "tables/a\tb", "tables/t/day=1/a & b", "tables/t/day=2//a"]
+    bucket.objects = dict.fromkeys(keys, ONE_ROW) | {"tables/t//": b"", "tables/t/day=1/": b"marker"}
+    assert bucket_cluster.fetch_value("SELECT sum(v) FROM t WHERE day = 1") == 1
+    with raises_sqlstate("22023", "day=2//a"):
+        bucket_cluster.fetch_value("SELECT sum(v) FROM t")
+
+
+def test_ancestors_may_be_forbidden_or_large(bucket, bucket_cluster):
+    bucket.objects = {f"tables/t/Day={day}/a": ONE_ROW for day in range(2 * PAGE_LENGTH)}
+    bucket.permit_listing = lambda prefix: prefix.startswith("tables/")
+    bucket_cluster.execute("CREATE EXTERNAL TABLE one_day LOCATION 't/Day=1'")
+    assert bucket_cluster.fetch_value("SELECT sum(v) FROM one_day") == 1
+    bucket.objects["tables/t/_delta_log/0.json"] = b"{}"
+    with raises_sqlstate("0A000", "Delta Lake"):
+        bucket_cluster.fetch_value("SELECT sum(v) FROM one_day")
+
+
+def test_link_into_a_delta_table_is_refused(cluster, data, tmp_path):
+    write_files(tmp_path, {"_delta_log/0.json": b"{}", "day=1/a": ONE_ROW})
+    (data / "linked").symlink_to(tmp_path / "day=1")
+    with raises_sqlstate("0A000", "Delta Lake"):
+        cluster.fetch_value("SELECT sum(v) FROM linked")
+
+
+def test_unreadable_partition_fails_only_the_queries_that_select_it(cluster, data):
+    files = {"day=1/a": ONE_ROW, "day=2/a": ONE_ROW[:-20], "day=3/_delta_log/0.json": b"{}"}
+    write_files(data / "mixed", files | {os.fsdecode(b"day=4/\xff"): ONE_ROW, "day=5/day=6/a": ONE_ROW})
+    (data / "mixed/day=7").symlink_to(data / "unmounted")
+    assert cluster.fetch_rows("SELECT * FROM mixed WHERE day = 1") == [(1, 1)]
+    for day, sqlstate in {2: "XX001", 3: "0A000", 4: "22021", 5: "42702", 7: "42P01"}.items():
+        with raises_sqlstate(sqlstate, f"day={day}"):
+            cluster.fetch_value(f"SELECT count(*) FROM mixed WHERE day IN (1, {day})")
+
+
+def test_any_file_name_is_read_except_that_of_a_staged_upload(cluster, data):
+    write_files(data / "names", dict.fromkeys(["batch#1", "a\nb", "50% é", "c.parquet#1"], ONE_ROW))
+    assert cluster.fetch_value("SELECT sum(v) FROM names") == 3
+
+
+def test_partition_named_null_is_null_unless_the_column_is_text(cluster, data):
+    write_files(data / "nulls", {"day=1/code=x/a": ONE_ROW, "day=NULL/code=NULL/a": ONE_ROW})
+    assert cluster.fetch_rows("SELECT day, code FROM nulls ORDER BY day") == [(1, "x"), (None, "NULL")]
+
+
+def test_version_depends_on_the_content_and_not_on_the_inode(cluster, data):
+    path, sql = data / "copied.parquet", "SELECT sum(v) FROM copied"
+
+    def write_version(value, staging_path):
+        staging_path.write_bytes(encode_parquet(v=[value]))
+        os.utime(staging_path, (1, 1))
+        assert staging_path.rename(path).stat().st_size == len(ONE_ROW)
+
+    write_version(1, path)
+    assert fetch_after_change(cluster, sql, lambda: write_version(1, data / ".copy")) == 1
+    with raises_sqlstate("40001", "replaced"):
+        fetch_after_change(cluster, sql, lambda: write_version(2, data / ".copy"))
+    for value in (3, 4):
+        write_version(value, path)
+        assert cluster.fetch_value(f"{sql} WHERE v = {value}") == value
+
+
+def test_declared_column_must_be_in_some_file(cluster, data):
+    (data / "declared_files").mkdir()
+    cluster.execute("CREATE EXTERNAL TABLE declared (v bigint, w bigint, day int) LOCATION 'declared_files'")
+    assert cluster.fetch_value("SELECT count(w) FROM declared") == 0
+    write_files(data / "declared_files", {f"day={day}/a": ONE_ROW for day in range(100, 140)})
+    for sql in ("SELECT count(w) FROM declared", "SELECT count(*) FROM declared WHERE w IS NULL"):
+        with raises_sqlstate("42703", '"w"'):
+            cluster.fetch_value(sql)
+    assert cluster.fetch_value("SELECT count(v) FROM declared") == 40
+    write_files(data / "declared_files", {"day=102/b": encode_parquet(W=[5])})
+    assert cluster.fetch_value("SELECT sum(w) FROM declared") == 5
+    assert cluster.fetch_value("SELECT count(w) FROM declared WHERE day = 100") == 0
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT count(*) FROM {} NATURAL JOIN (VALUES (1, 5)) u(v, w)",
+        "SELECT count(*) + 1 FROM (SELECT * FROM {} WHERE day = 100) t NATURAL JOIN (VALUES (1, 5)) u(v, w)",
+        "SELECT (SELECT count(*) FROM {} WHERE w = 5) FROM (VALUES (5)) u(w)",
+    ],
+)
+def test_unsampled_column_never_changes_the_meaning_of_a_query(cluster, data, sql):
+    files = {f"day={day}/a": ONE_ROW for day in range(100, 140)} | {"day=102/a": encode_parquet(v=[1], w=[5])}
+    write_files(data / "drifting", files)
+    with raises_sqlstate("42804", "day=102/a"):
+        cluster.fetch_value(sql.format("drifting"))
+    assert cluster.fetch_value("SELECT sum(v) FROM drifting") == 40
+    cluster.execute("CREATE OR REPLACE EXTERNAL TABLE complete (v int, w int, day int) LOCATION 'drifting'")
+    assert cluster.fetch_value(sql.format("complete")) == 1
+
+
+def test_only_file_may_be_outside_the_sample(cluster, data):
+    write_files(
+        data / "sparse", {f"day={day}/_SUCCESS": b"" for day in range(100, 140)} | {"day=102/a": ONE_ROW}
+    )
+    assert cluster.fetch_rows("SELECT * FROM sparse") == [(1, 102)]
+
+
+def test_estimate_finds_the_few_files_that_a_filter_selects(cluster, data):
+    write_files(data / "sorted", {f"{day:03}": encode_parquet(day=[day] * 500) for day in range(600)})
+    for day in (1, 302, 598):
+        rows = cluster.fetch_rows(f"EXPLAIN SELECT * FROM sorted WHERE day = {day}")
+        [scan] = [line for (line,) in rows if "Scan sorted" in line]
+        assert "(estimated rows: 500)" in scan
