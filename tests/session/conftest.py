@@ -41,3 +41,25 @@ def create_store(request, tmp_path_factory):
     """A function that returns a new, empty `Store`."""
     minio = request.getfixturevalue("minio") if request.param == "s3" else None
     return lambda: Store.create(tmp_path_factory.mktemp("store"), minio)
+
+
+@pytest.fixture
+def store(create_store):
+    return create_store()
+
+
+@pytest.fixture
+def start_cluster(data, store, tmp_path):
+    """A function that starts a cluster on `store`, with the shortest orphan timeout."""
+
+    def start(*arguments, coordinator_count=1, **options):
+        config = ClusterConfig(
+            data=data,
+            store=store.url,
+            environment=store.environment,
+            coordinator_arguments=["--orphan-timeout=3s", *arguments],
+            **options,
+        )
+        return Cluster(config, tmp_path, coordinator_count)
+
+    return start

@@ -172,14 +172,6 @@ def test_failed_transaction_refuses_statements_until_rollback(connection):
     assert values == [("1min",), ("UTC",), ("",)]
 
 
-def test_rollback_warns_that_a_definition_stays(connection):
-    severities = []
-    connection.add_notice_handler(lambda notice: severities.append(notice.severity))
-    connection.execute("BEGIN; CREATE VIEW kept AS SELECT 1 AS one; ROLLBACK")
-    assert "WARNING" in severities
-    assert connection.execute("SELECT * FROM kept").fetchall() == [(1,)]
-
-
 @pytest.mark.parametrize(
     ("sql", "sqlstate"),
     [

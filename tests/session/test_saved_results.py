@@ -1,32 +1,11 @@
 """Saved results and history, on a directory and on S3."""
 
 import psycopg
-import pytest
 
-from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
 from harness.session import ENDLESS_QUERY, fetch_with_id, raises_sqlstate, run_in_background
 
 LARGE_QUERY = "SELECT value, 'row ' || value::text AS label FROM numbers ORDER BY value DESC"
-
-
-@pytest.fixture
-def store(create_store):
-    return create_store()
-
-
-@pytest.fixture
-def start_cluster(data, store, tmp_path):
-    def start(*arguments, coordinator_count=1):
-        config = ClusterConfig(
-            data=data,
-            store=store.url,
-            environment=store.environment,
-            coordinator_arguments=["--orphan-timeout=3s", *arguments],
-        )
-        return Cluster(config, tmp_path, coordinator_count)
-
-    return start
 
 
 def test_result_outlives_its_coordinator_and_workers(start_cluster):

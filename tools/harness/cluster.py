@@ -10,7 +10,7 @@
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import ExitStack
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, Self
 
@@ -139,9 +139,8 @@ class Cluster(Endpoint):
         state_directory.mkdir(parents=True, exist_ok=True)
         with ExitStack() as on_failure:
             on_failure.callback(self.close)
-            for index in range(coordinator_count):
-                self.coordinators.append(coordinator := Coordinator(config, state_directory, index))
-                coordinator.wait_for_port(coordinator.port)
+            for _ in range(coordinator_count):
+                self.add_coordinator()
             self.port = self.coordinators[0].port
             for _ in range(config.worker_count):
                 self.add_worker()
@@ -151,6 +150,15 @@ class Cluster(Endpoint):
     @property
     def processes(self) -> list[Process]:
         return [*self.coordinators, *self.workers]
+
+    def add_coordinator(self, **overrides: Any) -> Coordinator:
+        """Start a coordinator with `overrides` of the configuration. Only workers added later join it."""
+        coordinator = Coordinator(
+            replace(self.config, **overrides), self.state_directory, len(self.coordinators)
+        )
+        self.coordinators.append(coordinator)
+        coordinator.wait_for_port(coordinator.port)
+        return coordinator
 
     def add_worker(
         self,

@@ -12,8 +12,9 @@ import psycopg
 import pytest
 from pyarrow import fs
 
-from harness.cluster import Row
+from harness.cluster import Endpoint, Row
 from harness.minio import Minio
+from harness.process import wait_until
 
 ENDLESS_QUERY = "SELECT count(*) FROM numbers a, numbers b WHERE (a.value * b.value) % 1000003 = 17"
 """Compares 90 billion pairs, so it ends only when it is stopped."""
@@ -81,6 +82,21 @@ class Store:
             return self.list_keys(prefix)
         return sorted(entry.path for entry in entries if entry.is_file)
 
+    def list_table_directories(self) -> set[str]:
+        return {key.split("/")[1] for key in self.list_keys("tables")}
+
+    def wait_for_collection(self, endpoint: Endpoint) -> None:
+        """Wait until collectors have had the time to delete whatever is unclaimed now."""
+        # A marker table's files go after one orphan timeout, and those of a pending table after at most two.
+        for _ in range(2):
+            previous = self.list_table_directories()
+            endpoint.execute("CREATE TABLE marker AS SELECT 1 AS one; DROP TABLE marker")
+            assert self.list_table_directories() - previous
+            self.wait_for_table_directories(previous)
+
+    def wait_for_table_directories(self, permitted: set[str]) -> None:
+        wait_until(lambda: self.list_table_directories() <= permitted, "unused table files are deleted", 40)
+
     def is_claimed(self, query_id: str) -> bool:
         """Return whether a coordinator lists the query as live."""
         try:
@@ -96,7 +112,7 @@ class Store:
             return bytes(stream.read())
 
     def write_object(self, key: str, content: bytes) -> None:
-        if "://" not in self.url:
+        if "://" not in self.url and "/" in key:
             self.filesystem.create_dir(key.rpartition("/")[0])
         with self.filesystem.open_output_stream(key) as stream:
             stream.write(content)

@@ -1,4 +1,4 @@
-//! Statements that create and drop relations. Each takes effect in one catalog transaction, or not at all.
+//! Statements that create and drop relations. Each adds its changes to the session's transaction as one step.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,9 +12,9 @@ use plimsoll_store::{Catalog, Change, Definition, Relation, Role};
 use crate::command::{Command, DropRelations, NewRelation, Query};
 use crate::export::check_parquet_types;
 use crate::namespace::USER_SCHEMA;
-use crate::pg_catalog;
 use crate::query::Execution;
 use crate::resolver::get_column_names;
+use crate::{Identity, pg_catalog};
 
 fn is_view(definition: &Definition) -> bool {
     matches!(definition, Definition::View { .. })
@@ -38,6 +38,32 @@ fn find_dependents(catalog: &Catalog, mut names: BTreeSet<String>) -> BTreeSet<S
     names
 }
 
+fn check_replacement(
+    identity: &Identity,
+    catalog: &Catalog,
+    target: &NewRelation,
+    is_new_view: bool,
+) -> Result<bool> {
+    match catalog.relations.get(&target.name) {
+        None => Ok(true),
+        Some(_) if target.if_not_exists => Ok(false),
+        Some(existing) if target.or_replace => {
+            check_removal(identity, &target.name, existing, is_new_view).map(|()| true)
+        }
+        Some(_) => bail!(DuplicateTable, "relation \"{}\" already exists", target.name),
+    }
+}
+
+fn check_removal(identity: &Identity, name: &str, relation: &Relation, is_view_expected: bool) -> Result<()> {
+    if is_view(&relation.definition) != is_view_expected {
+        bail!(WrongObjectType, "\"{name}\" is not a {}", if is_view_expected { "view" } else { "table" });
+    }
+    if !identity.may_access(&relation.owner) {
+        bail!(PermissionDenied, "must be owner of \"{name}\", or an administrator");
+    }
+    Ok(())
+}
+
 impl Execution<'_> {
     /// Returns the command tag.
     pub async fn run_writing_command(&self, command: &Command) -> Result<String> {
@@ -54,7 +80,7 @@ impl Execution<'_> {
                     let location = self.session.service.locations.resolve_readable(location).await?;
                     let definition = Definition::External { location, columns: columns.clone() };
                     self.run_cancellable(self.resolver.open_definition(&target.name, &definition, 0)).await?;
-                    self.commit_relation(target, definition).await?;
+                    self.add_relation(target, definition).await?;
                 }
                 Ok("CREATE TABLE".into())
             }
@@ -78,7 +104,7 @@ impl Execution<'_> {
                 .filter(|name| namespace.has_relation(name))
                 .collect();
             let column_names = target.column_names.clone();
-            self.commit_relation(
+            self.add_relation(
                 target,
                 Definition::View { sql: query.sql.to_string(), column_names, dependencies },
             )
@@ -103,7 +129,7 @@ impl Execution<'_> {
         self.run_cancellable(service.store.update_catalog(|_| Ok(vec![begin.clone()]))).await?;
         let manifest = self.run_plan(&plan, spec).await?.manifest;
         let definition = self.run_cancellable(service.store.verify_table(&manifest)).await?;
-        self.commit_relation(target, definition).await?;
+        self.add_relation(target, definition).await?;
         Ok(format!("SELECT {}", manifest.get_row_count()))
     }
 
@@ -114,38 +140,19 @@ impl Execution<'_> {
         }
         let namespace = self.run_cancellable(self.resolver.get_namespace()).await?;
         match namespace.find_data_table(&target.name) {
-            None => self.check_replacement(&namespace.catalog, target, is_new_view),
+            None => check_replacement(&self.session.identity, &namespace.catalog, target, is_new_view),
             Some(_) if target.if_not_exists => Ok(false),
             Some(_) => bail!(DuplicateTable, "relation \"{}\" already exists in --data", target.name),
         }
     }
 
-    fn check_replacement(&self, catalog: &Catalog, target: &NewRelation, is_new_view: bool) -> Result<bool> {
-        match catalog.relations.get(&target.name) {
-            None => Ok(true),
-            Some(_) if target.if_not_exists => Ok(false),
-            Some(existing) if target.or_replace => {
-                self.check_removal(&target.name, existing, is_new_view).map(|()| true)
-            }
-            Some(_) => bail!(DuplicateTable, "relation \"{}\" already exists", target.name),
-        }
-    }
-
-    fn check_removal(&self, name: &str, relation: &Relation, is_view_expected: bool) -> Result<()> {
-        if is_view(&relation.definition) != is_view_expected {
-            bail!(WrongObjectType, "\"{name}\" is not a {}", if is_view_expected { "view" } else { "table" });
-        }
-        if !self.session.identity.may_access(&relation.owner) {
-            bail!(PermissionDenied, "must be owner of \"{name}\", or an administrator");
-        }
-        Ok(())
-    }
-
-    async fn commit_relation(&self, target: &NewRelation, definition: Definition) -> Result<()> {
-        let (name, query_id) = (&target.name, self.handle.get_id().to_string());
-        let relation = Arc::new(Relation { owner: self.session.identity.user_name.clone(), definition });
-        let namespace = self.resolver.get_namespace().await?;
-        let plan_changes = |catalog: &Catalog| {
+    async fn add_relation(&self, target: &NewRelation, definition: Definition) -> Result<()> {
+        let (target, query_id) = (target.clone(), self.handle.get_id().to_string());
+        let identity = self.session.identity.clone();
+        let data_tables = self.filter_data_tables(get_dependencies(&definition)).await?;
+        let relation = Arc::new(Relation { owner: identity.user_name.clone(), definition });
+        let plan_changes = move |catalog: &Catalog| {
+            let name = &target.name;
             let mut changes = Vec::new();
             if matches!(relation.definition, Definition::Managed { .. }) {
                 if !catalog.pending_query_ids.contains(&query_id) {
@@ -161,26 +168,34 @@ impl Execution<'_> {
                 if dependents.contains(used) {
                     bail!(DependentObjects, "view \"{name}\" would depend on itself through \"{used}\"");
                 }
-                if !catalog.relations.contains_key(used) && namespace.find_data_table(used).is_none() {
+                if !catalog.relations.contains_key(used) && !data_tables.contains(used) {
                     bail!(UndefinedTable, "relation \"{used}\" does not exist");
                 }
             }
-            if self.check_replacement(catalog, target, is_view(&relation.definition))? {
+            if check_replacement(&identity, catalog, &target, is_view(&relation.definition))? {
                 changes.push(Change::SetRelation { name: name.clone(), relation: Some(relation.clone()) });
             }
             Ok(changes)
         };
-        self.session.service.store.update_catalog(plan_changes).await
+        self.session.change_catalog(plan_changes).await.map(drop)
+    }
+
+    /// Returns those of `names` that are tables in `--data`.
+    async fn filter_data_tables(&self, names: &[String]) -> Result<BTreeSet<String>> {
+        let namespace = self.run_cancellable(self.resolver.get_namespace()).await?;
+        Ok(names.iter().filter(|name| namespace.find_data_table(name).is_some()).cloned().collect())
     }
 
     async fn drop_relations(&self, command: &DropRelations) -> Result<String> {
-        let namespace = self.run_cancellable(self.resolver.get_namespace()).await?;
-        let plan_changes = |catalog: &Catalog| {
+        let tag = if command.is_view { "DROP VIEW" } else { "DROP TABLE" };
+        let data_tables = self.filter_data_tables(&command.names).await?;
+        let (command, identity) = (command.clone(), self.session.identity.clone());
+        let plan_changes = move |catalog: &Catalog| {
             let mut names = BTreeSet::new();
             for name in &command.names {
                 match catalog.relations.get(name) {
-                    Some(relation) => self.check_removal(name, relation, command.is_view)?,
-                    None if namespace.find_data_table(name).is_some() => {
+                    Some(relation) => check_removal(&identity, name, relation, command.is_view)?,
+                    None if data_tables.contains(name) => {
                         bail!(PermissionDenied, "table \"{name}\" is in --data, which is read-only")
                     }
                     None if command.if_exists => continue,
@@ -193,11 +208,10 @@ impl Execution<'_> {
                 if !command.cascade {
                     bail!(DependentObjects, "view \"{view}\" depends on what is being dropped; use CASCADE");
                 }
-                self.check_removal(view, &catalog.relations[view], true)?;
+                check_removal(&identity, view, &catalog.relations[view], true)?;
             }
             Ok(dropped.into_iter().map(|name| Change::SetRelation { name, relation: None }).collect())
         };
-        self.session.service.store.update_catalog(plan_changes).await?;
-        Ok(if command.is_view { "DROP VIEW" } else { "DROP TABLE" }.into())
+        self.session.change_catalog(plan_changes).await.map(|_| tag.into())
     }
 }

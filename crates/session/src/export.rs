@@ -48,6 +48,8 @@ impl Execution<'_> {
         }
         let rows = self.fetch_rows(&plan).await?;
         let time_zone = self.session.get_settings().get_time_zone();
+        // A link may have appeared while the query ran.
+        let url = service.locations.resolve_writable(location).await?;
         let mut upload = FileUpload::start(&service.storage, &url).await?;
         let writing = async {
             match format.cloned() {

@@ -8,7 +8,7 @@ use std::path::Path;
 use aws_lc_rs::{constant_time, hmac};
 use pgwire::api::auth::sasl::scram::gen_salted_password;
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_store::{Change, Role, User};
+use plimsoll_store::{Catalog, Change, Role, User};
 
 use crate::command::UserCommand;
 use crate::{Service, Session};
@@ -145,16 +145,19 @@ impl Session {
         if name == BOOTSTRAP_USER {
             bail!(PermissionDenied, "user \"{name}\" is defined by --admin-password-file");
         }
-        let store = &self.service.store;
-        store
-            .update_catalog(|catalog| {
-                let user = apply_user_command(command, name, catalog.users.get(name))?;
-                Ok(vec![Change::SetUser { name: name.clone(), user }])
-            })
-            .await?;
-        if let Some(user) = self.service.find_user(name).filter(|_| is_own_password) {
-            self.identity = Identity::new(name, &user);
-        }
+        // The salt is random, and a commit must arrive at the same change again.
+        let new_login = match command {
+            UserCommand::Set { password: Some(password), .. } => Some(build_user(password, Role::Reader)),
+            _ => None,
+        };
+        let (name, owned_command) = (name.clone(), command.clone());
+        let plan_changes = move |catalog: &Catalog| {
+            let existing = catalog.users.get(&name);
+            let user = apply_user_command(&owned_command, &name, existing, new_login.clone())?;
+            let is_changed = user.as_ref() != existing;
+            Ok(Vec::from_iter(is_changed.then(|| Change::SetUser { name: name.clone(), user })))
+        };
+        self.identity = self.change_catalog(plan_changes).await?;
         Ok(match command {
             UserCommand::Set { is_new: true, .. } => "CREATE ROLE",
             UserCommand::Set { .. } => "ALTER ROLE",
@@ -163,7 +166,13 @@ impl Session {
     }
 }
 
-fn apply_user_command(command: &UserCommand, name: &str, existing: Option<&User>) -> Result<Option<User>> {
+/// `new_login` has the salted form of the command's password.
+fn apply_user_command(
+    command: &UserCommand,
+    name: &str,
+    existing: Option<&User>,
+    new_login: Option<Result<User>>,
+) -> Result<Option<User>> {
     match (command, existing) {
         (UserCommand::Set { is_new: true, .. }, Some(_)) => {
             bail!(DuplicateObject, "user \"{name}\" already exists")
@@ -172,10 +181,10 @@ fn apply_user_command(command: &UserCommand, name: &str, existing: Option<&User>
             bail!(UndefinedObject, "user \"{name}\" does not exist")
         }
         (UserCommand::Drop { .. }, _) => Ok(None),
-        (UserCommand::Set { password, role, .. }, _) => {
+        (UserCommand::Set { role, .. }, _) => {
             let role = role.or(existing.map(|user| user.role)).unwrap_or(Role::Reader);
-            match (password, existing) {
-                (Some(password), _) => build_user(password, role).map(Some),
+            match (new_login, existing) {
+                (Some(login), _) => Ok(Some(User { role, ..login? })),
                 (None, Some(user)) => Ok(Some(User { role, ..user.clone() })),
                 (None, None) => bail!(InvalidArgument, "CREATE USER needs a PASSWORD"),
             }

@@ -28,9 +28,11 @@ mod transaction;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
+use parking_lot::Mutex;
 use plimsoll_pgformat::{Parameter, RowFormat};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail};
+use plimsoll_store::CatalogTransaction;
 use tokio::sync::mpsc;
 
 pub use self::command::{Command, ConnectionCommand, Statement};
@@ -42,8 +44,8 @@ pub use self::relations::RelationInfo;
 pub use self::rows::{EncodedRows, RowStream, encode_batches};
 pub use self::service::{Service, ServiceConfig};
 pub use self::settings::{SERVER_VERSION, Settings};
-pub use self::transaction::TransactionStatus;
 use self::transaction::{ScopedSettings, Transaction};
+pub use self::transaction::{TransactionScope, TransactionStatus};
 
 /// What a session tells its client while a statement runs.
 #[derive(Clone, Copy, Debug)]
@@ -77,8 +79,10 @@ pub struct Session {
     default_settings: Settings,
     settings: ScopedSettings,
     transaction: Option<Transaction>,
-    /// The statements so far that changed the catalog or wrote a file.
-    write_count: u64,
+    /// The uncommitted changes of `transaction`, or without one, of the running statement.
+    catalog_transaction: Arc<Mutex<CatalogTransaction>>,
+    /// The files that `COPY` has written so far.
+    export_count: u64,
     notices: mpsc::UnboundedSender<Notice>,
 }
 
@@ -98,7 +102,8 @@ impl Session {
             default_settings: settings,
             settings: ScopedSettings::default(),
             transaction: None,
-            write_count: 0,
+            catalog_transaction: Arc::default(),
+            export_count: 0,
             notices,
         };
         session.reset_settings();
@@ -140,8 +145,9 @@ impl Session {
             self.check_transaction()?;
         }
         self.refresh_identity()?;
+        self.count_statement();
         let tag = match &statement.command {
-            Command::Transaction(command) => self.control_transaction(command)?,
+            Command::Transaction(command) => self.control_transaction(command).await?,
             Command::Set { assignments, is_local } => {
                 self.assign_settings(assignments, *is_local).map(|()| "SET")?
             }
@@ -167,12 +173,10 @@ impl Session {
             _ if self.get_settings().is_read_only() => {
                 bail!(ReadOnlyTransaction, "cannot write in a read-only transaction")
             }
+            Command::User(command) => self.change_user(command).await?,
             command => {
-                let response = match command {
-                    Command::User(command) => Response::Done(self.change_user(command).await?.into()),
-                    _ => self.execute_data_statement(statement, parameters, interrupt).await?,
-                };
-                self.write_count += 1;
+                let response = self.execute_data_statement(statement, parameters, interrupt).await?;
+                self.export_count += u64::from(matches!(command, Command::CopyToFile { .. }));
                 return Ok(response);
             }
         };

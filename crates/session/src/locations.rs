@@ -1,10 +1,10 @@
-//! The locations that SQL may reach: those that the operator configured, and what is under them.
+//! The locations that SQL may reach: those that the operator configured and what is under them, except the store.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use plimsoll_protocol::{Result, bail, error};
-use plimsoll_storage::{limit_file_request, normalize_url};
-use plimsoll_store::Store;
+use plimsoll_protocol::{Result, bail};
+use plimsoll_storage::normalize_url;
+use plimsoll_store::{Boundary, EXPORT_PREFIX, Overlap, Store};
 
 use crate::ServiceConfig;
 
@@ -13,56 +13,85 @@ pub struct Locations {
     pub data: Option<String>,
     readable: Vec<String>,
     writable: Vec<String>,
+    store_boundary: Boundary,
 }
 
 impl Locations {
-    pub fn new(config: &ServiceConfig, store: &Store) -> Result<Self> {
-        let normalize_all =
-            |urls: &[String]| urls.iter().map(|url| normalize_url(url)).collect::<Result<Vec<_>>>();
-        let data = normalize_all(config.data.as_slice())?;
-        let mut writable = normalize_all(&config.export_location)?;
-        if writable.is_empty() {
-            writable.push(format!("{}/exports", store.get_url()));
-        }
-        let readable = [&data[..], &normalize_all(&config.external_location)?, &writable].concat();
-        Ok(Self { data: data.into_iter().next(), readable, writable })
+    /// Fails if a configured location is a part of the store. It may contain the store.
+    pub async fn new(config: &ServiceConfig, store: &Store) -> Result<Self> {
+        let store_boundary = store.resolve_boundary().await?;
+        let normalize_roots = async |option: &str, roots: &[String], refused: &[Overlap]| {
+            for root in roots {
+                store_boundary.check_option(option, root, refused).await?;
+            }
+            roots.iter().map(|root| normalize_url(root)).collect::<Result<Vec<_>>>()
+        };
+        let default_exports = [format!("{}/{EXPORT_PREFIX}", store.get_url())];
+        let exports =
+            if config.export_location.is_empty() { &default_exports } else { &config.export_location[..] };
+        let data = normalize_roots("--data", config.data.as_slice(), &[Overlap::Reserved]).await?;
+        let external =
+            normalize_roots("--external-location", &config.external_location, &[Overlap::Reserved]).await?;
+        let writable =
+            normalize_roots("--export-location", exports, &[Overlap::Reserved, Overlap::Unreserved]).await?;
+        let readable = [&data[..], &external, &writable].concat();
+        Ok(Self { data: data.into_iter().next(), readable, writable, store_boundary })
     }
 
     pub async fn resolve_readable(&self, location: &str) -> Result<String> {
-        resolve_location(location, &self.readable, "--data, --external-location and --export-location").await
+        let options = "--data, --external-location and --export-location";
+        let (url, target) = self.resolve_location(location, &self.readable, options).await?;
+        check_overlap(location, self.store_boundary.find_overlap(&target)).map(|()| url)
+    }
+
+    /// A table of `--data` may be a link to anywhere but the store.
+    pub async fn check_data_table(&self, url: &str) -> Result<()> {
+        let target = self.store_boundary.canonicalize_location(url).await?;
+        check_overlap(url, self.store_boundary.find_overlap(&target))
     }
 
     pub async fn resolve_writable(&self, location: &str) -> Result<String> {
-        let url = resolve_location(location, &self.writable, "--export-location").await?;
+        let (url, target) = self.resolve_location(location, &self.writable, "--export-location").await?;
+        if matches!(self.store_boundary.find_overlap(&target), Overlap::Reserved | Overlap::Unreserved) {
+            bail!(
+                PermissionDenied,
+                "location \"{location}\" is in --store, where COPY writes only under {EXPORT_PREFIX}/"
+            );
+        }
         if location.ends_with('/') || self.writable.contains(&url) {
             bail!(InvalidArgument, "COPY writes one file, and location \"{location}\" is a directory");
         }
-        Ok(url)
+        // On MinIO, an object hides all keys that have its name as their prefix.
+        check_overlap(location, self.store_boundary.find_overlap(&target)).map(|()| url)
+    }
+
+    /// Returns the URL and its canonical form. A relative location is under the first of `roots`.
+    async fn resolve_location(
+        &self,
+        location: &str,
+        roots: &[String],
+        options: &str,
+    ) -> Result<(String, PathBuf)> {
+        let is_absolute = location.starts_with('/') || location.contains("://");
+        let url =
+            normalize_url(&if is_absolute { location.into() } else { format!("{}/{location}", roots[0]) })?;
+        let target = self.store_boundary.canonicalize_location(&url).await?;
+        let mut is_permitted = false;
+        for root in roots {
+            is_permitted =
+                is_permitted || target.starts_with(self.store_boundary.canonicalize_location(root).await?);
+        }
+        if !is_permitted || url.split('/').any(|segment| segment == "..") {
+            bail!(PermissionDenied, "location \"{location}\" is outside {options}: {}", roots.join(", "));
+        }
+        Ok((url, target))
     }
 }
 
-/// A relative location is under the first of `roots`.
-async fn resolve_location(location: &str, roots: &[String], options: &str) -> Result<String> {
-    let is_absolute = location.starts_with('/') || location.contains("://");
-    let url = normalize_url(&if is_absolute { location.into() } else { format!("{}/{location}", roots[0]) })?;
-    let target = follow_links(&url).await?;
-    let mut is_permitted = false;
-    for root in roots {
-        is_permitted = is_permitted || Path::new(&target).starts_with(follow_links(root).await?);
+/// A table over the store would return other users' results, and the rows of dropped and uncommitted tables.
+fn check_overlap(location: &str, overlap: Overlap) -> Result<()> {
+    if matches!(overlap, Overlap::Reserved | Overlap::Ancestor) {
+        bail!(PermissionDenied, "location \"{location}\" overlaps --store");
     }
-    if !is_permitted || url.split('/').any(|segment| segment == "..") {
-        bail!(PermissionDenied, "location \"{location}\" is outside {options}: {}", roots.join(", "));
-    }
-    Ok(url)
-}
-
-/// Resolves the symbolic links in the part of a file URL that exists.
-async fn follow_links(url: &str) -> Result<String> {
-    let Some(path) = url.strip_prefix("file://").map(PathBuf::from) else { return Ok(url.into()) };
-    let resolve_path = move || {
-        path.ancestors().find_map(|base| Some(base.canonicalize().ok()?.join(path.strip_prefix(base).ok()?)))
-    };
-    let resolved = limit_file_request(url, tokio::task::spawn_blocking(resolve_path)).await?;
-    let resolved = resolved.map_err(|source| error!(Internal, "cannot resolve {url}: {source}"))?;
-    Ok(resolved.map_or_else(|| url.into(), |path| format!("file://{}", path.display())))
+    Ok(())
 }

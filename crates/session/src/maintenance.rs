@@ -1,12 +1,13 @@
 //! A coordinator's background work on the store: history, its claim on live queries, and collection.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use plimsoll_coordinator::{MAX_ENDED_COUNT, QueryInfo, QueryState, QueryStatistics};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{ErrorKind, Result};
-use plimsoll_store::{Collector, QueryRecord};
+use plimsoll_store::{Activity, Collector, QueryRecord};
 use tokio::time::{Instant, sleep};
 
 use crate::{Identity, Service};
@@ -65,8 +66,9 @@ fn parse_record(record: QueryRecord) -> Option<QueryInfo> {
 
 /// What this coordinator last wrote as its activity.
 #[derive(Default)]
-pub struct Activity {
+pub struct WrittenActivity {
     query_ids: Vec<String>,
+    claimed_query_ids: BTreeSet<String>,
     written_at: Option<Instant>,
 }
 
@@ -87,28 +89,49 @@ impl Service {
         unsaved.drain(..excess);
     }
 
-    /// Saves the queries that have ended, and then claims those that have not.
+    /// Saves the queries that have ended, and then claims those that have not, and the files that sessions need.
     pub async fn flush_history(&self) -> Result<()> {
-        let mut activity = self.activity.lock().await;
-        let mut live = self.list_live_records();
+        let mut written = self.activity.lock().await;
+        // A query takes its claims before it ends, so in this order it is in at least one of the two.
+        let (live_queries, claimed_query_ids) =
+            (self.list_live_records(), self.store.list_claimed_query_ids());
         let ended = std::mem::take(&mut *self.unsaved_history.lock());
-        if !ended.is_empty() {
-            self.store
-                .append_history(&ended)
-                .await
-                .inspect_err(|_| _ = self.unsaved_history.lock().splice(..0, ended.clone()))?;
-        }
-        let query_ids: Vec<_> = live.iter().map(|record| record.query_id.clone()).collect();
-        let is_due = activity.written_at.is_some_and(|instant| instant.elapsed() >= self.get_pass_interval());
-        if query_ids != activity.query_ids || is_due {
-            for record in &mut live {
-                record.sql.truncate(record.sql.floor_char_boundary(MAX_ACTIVITY_SQL_BYTES));
-                record.plan_text = None;
-            }
-            self.store.write_activity(self.coordinator_id, &live).await?;
-            *activity = Activity { query_ids, written_at: (!live.is_empty()).then(Instant::now) };
+        let saving = self.store.append_history(&ended).await;
+        saving.inspect_err(|_| _ = self.unsaved_history.lock().splice(..0, ended))?;
+        let query_ids: Vec<_> = live_queries.iter().map(|record| record.query_id.clone()).collect();
+        let is_due = written.written_at.is_some_and(|instant| instant.elapsed() >= self.get_pass_interval());
+        if query_ids != written.query_ids || claimed_query_ids != written.claimed_query_ids || is_due {
+            let activity = self.build_activity(live_queries, claimed_query_ids.clone());
+            self.store.write_activity(self.coordinator_id, activity).await?;
+            let is_empty = query_ids.is_empty() && claimed_query_ids.is_empty();
+            *written =
+                WrittenActivity { query_ids, claimed_query_ids, written_at: (!is_empty).then(Instant::now) };
         }
         Ok(())
+    }
+
+    fn build_activity(
+        &self,
+        mut live_queries: Vec<QueryRecord>,
+        claimed_query_ids: BTreeSet<String>,
+    ) -> Activity {
+        let find_record = |query_id: &String| {
+            let info = query_id.parse().ok().and_then(|query_id| self.cluster.find_query(query_id));
+            info.map_or_else(
+                || QueryRecord { query_id: query_id.clone(), ..QueryRecord::default() },
+                build_record,
+            )
+        };
+        let mut uncommitted_queries: Vec<_> = claimed_query_ids
+            .intersection(&self.store.get_cached_catalog().pending_query_ids)
+            .filter(|query_id| live_queries.iter().all(|record| record.query_id != **query_id))
+            .map(find_record)
+            .collect();
+        for record in live_queries.iter_mut().chain(&mut uncommitted_queries) {
+            record.sql.truncate(record.sql.floor_char_boundary(MAX_ACTIVITY_SQL_BYTES));
+            record.plan_text = None;
+        }
+        Activity { live_queries, uncommitted_queries, claimed_query_ids }
     }
 
     async fn synchronize(&self) -> Result<()> {

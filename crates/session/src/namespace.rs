@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use plimsoll_protocol::{Result, bail};
 use plimsoll_scan::list_tables;
-use plimsoll_store::Catalog;
+use plimsoll_store::{Catalog, CatalogTransaction, Relation, TableClaim};
 
-use crate::Service;
+use crate::{Service, Session};
 
 pub const CATALOG_NAME: &str = "plimsoll";
 pub const USER_SCHEMA: &str = "public";
@@ -26,12 +27,26 @@ pub fn get_relation_name(mut parts: Vec<String>) -> Result<String> {
 }
 
 pub struct Namespace {
+    /// Includes the session's uncommitted changes.
     pub catalog: Arc<Catalog>,
     /// The URL of each table in `--data`.
     pub data_tables: BTreeMap<String, String>,
+    table_claim: Arc<TableClaim>,
+    transaction: Arc<Mutex<CatalogTransaction>>,
 }
 
 impl Namespace {
+    /// Notes that the statement reads `relation`. Its files then stay for as long as the namespace exists.
+    pub fn record_read(&self, name: &str, relation: &Arc<Relation>) {
+        self.table_claim.add_table(relation);
+        self.transaction.lock().record_read(name, relation);
+    }
+
+    /// Called when the statement is planned. Until then, the files of all tables stay.
+    pub fn release_unread_tables(&self) {
+        self.table_claim.release_unopened_tables();
+    }
+
     pub fn has_relation(&self, name: &str) -> bool {
         self.catalog.relations.contains_key(name) || self.find_data_table(name).is_some()
     }
@@ -50,9 +65,23 @@ impl Service {
         let Some(url) = &self.locations.data else { return Ok(BTreeMap::new()) };
         Ok(list_tables(&self.storage, url).await?.into_iter().collect())
     }
+}
 
+impl Session {
     pub(crate) async fn read_namespace(&self) -> Result<Namespace> {
-        let (catalog, data_tables) = tokio::try_join!(self.store.read_catalog(), self.list_data_tables())?;
-        Ok(Namespace { catalog, data_tables })
+        let store = &self.service.store;
+        let claim_catalog = async {
+            let committed = store.read_catalog().await?;
+            Ok((store.claim_tables(committed.clone()), committed))
+        };
+        let ((table_claim, committed), data_tables) =
+            tokio::try_join!(claim_catalog, self.service.list_data_tables())?;
+        let catalog = self.catalog_transaction.lock().overlay_changes(committed);
+        Ok(Namespace { catalog, data_tables, table_claim, transaction: self.catalog_transaction.clone() })
+    }
+
+    /// Returns the newest catalog that this coordinator has seen, with the session's uncommitted changes.
+    pub(crate) fn get_cached_catalog(&self) -> Arc<Catalog> {
+        self.catalog_transaction.lock().overlay_changes(self.service.store.get_cached_catalog())
     }
 }

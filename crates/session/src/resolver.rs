@@ -65,11 +65,13 @@ impl<'a> Resolver<'a> {
     }
 
     pub async fn get_namespace(&self) -> Result<&Namespace> {
-        self.namespace.get_or_try_init(|| self.session.service.read_namespace()).await
+        self.namespace.get_or_try_init(|| self.session.read_namespace()).await
     }
 
     pub async fn plan_query(&self, query: BoundQuery) -> Result<LogicalPlan> {
-        self.plan_at_depth(query, 0).await
+        let plan = self.plan_at_depth(query, 0).await;
+        self.namespace.get().into_iter().for_each(Namespace::release_unread_tables);
+        plan
     }
 
     pub async fn describe_relation(&self, name: &str) -> Result<SchemaRef> {
@@ -97,11 +99,15 @@ impl<'a> Resolver<'a> {
     async fn open_relation(&self, name: &str, depth: usize) -> Result<Arc<dyn TableProvider>> {
         let namespace = self.get_namespace().await?;
         if let Some(relation) = namespace.catalog.relations.get(name) {
+            if self.purpose != Purpose::Describe {
+                namespace.record_read(name, relation);
+            }
             return self.open_definition(name, &relation.definition, depth).await;
         }
         let url = namespace.find_data_table(name);
-        self.open_table(url.ok_or_else(|| error!(UndefinedTable, "relation \"{name}\" does not exist"))?, &[])
-            .await
+        let url = url.ok_or_else(|| error!(UndefinedTable, "relation \"{name}\" does not exist"))?;
+        self.session.service.locations.check_data_table(url).await?;
+        self.open_table(url, &[]).await
     }
 
     pub async fn open_definition(

@@ -19,7 +19,7 @@ use tokio::sync::OnceCell;
 use crate::identity::Credentials;
 use crate::local::LocalExecutor;
 use crate::locations::Locations;
-use crate::maintenance::Activity;
+use crate::maintenance::WrittenActivity;
 use crate::namespace::{CATALOG_NAME, USER_SCHEMA};
 use crate::{Identity, RelationInfo};
 
@@ -56,7 +56,7 @@ pub struct ServiceConfig {
     #[arg(long, value_name = "DURATION", default_value = "7days")]
     pub history_retention: humantime::Duration,
 
-    /// How long the files of a dropped table, or of a lost coordinator's query, are kept
+    /// How long files are kept once no table, result or responsive coordinator needs them
     #[arg(long, value_name = "DURATION", default_value = "20s")]
     pub orphan_timeout: humantime::Duration,
 
@@ -89,7 +89,7 @@ pub struct Service {
     pub(crate) builtin_relations: OnceCell<Vec<RelationInfo>>,
     pub(crate) coordinator_id: u64,
     pub(crate) unsaved_history: Mutex<Vec<QueryRecord>>,
-    pub(crate) activity: tokio::sync::Mutex<Activity>,
+    pub(crate) activity: tokio::sync::Mutex<WrittenActivity>,
 }
 
 impl Service {
@@ -105,7 +105,7 @@ impl Service {
         store.verify_catalog().await?;
         let planner_config = SessionConfig::new().with_default_catalog_and_schema(CATALOG_NAME, USER_SCHEMA);
         let service = Arc::new(Self {
-            locations: Locations::new(&config, &store)?,
+            locations: Locations::new(&config, &store).await?,
             credentials: config.admin_password_file.as_deref().map(Credentials::load).transpose()?,
             planner_state: create_session_state(planner_config),
             local_executor: LocalExecutor::new(storage.clone(), store.clone())?,

@@ -106,7 +106,7 @@ fn list_query_columns(queries: &[QueryInfo]) -> Columns {
 }
 
 fn list_user_columns(session: &Session) -> Columns {
-    let catalog = session.service.store.get_cached_catalog();
+    let catalog = session.get_cached_catalog();
     let users: Vec<_> = catalog.users.iter().filter(|(name, _)| session.identity.may_access(name)).collect();
     vec![
         ("user_name", build_text(&users, |(name, _)| name.to_string())),

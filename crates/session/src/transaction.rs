@@ -1,17 +1,30 @@
-//! Transaction blocks. They scope settings and cursors; a change to the catalog always commits at once.
+//! Transaction blocks. They scope settings, cursors and changes to the catalog, which commit as one version.
 
 use plimsoll_protocol::{Result, bail, error};
+use plimsoll_store::{Catalog, Change};
 
 use crate::command::TransactionCommand;
-use crate::{Notice, Session, Settings};
+use crate::{Identity, Notice, Session, Settings};
 
 const MAX_SAVEPOINT_COUNT: usize = 1000;
+const MAX_CHANGING_STATEMENT_COUNT: usize = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransactionStatus {
     Idle,
     Open,
     Failed,
+}
+
+/// What a transaction encloses. A transaction can only be extended to a later variant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TransactionScope {
+    /// The messages of the extended protocol up to a `Sync`. As in PostgreSQL, it is atomic but is not a block.
+    Pipeline,
+    /// The statements of one `Query` message.
+    Message,
+    /// The statements from `BEGIN` to `COMMIT` or `ROLLBACK`.
+    Explicit,
 }
 
 /// The settings in force, and those that remain after a commit: the difference is `SET LOCAL`.
@@ -21,24 +34,26 @@ pub(crate) struct ScopedSettings {
     pub committed: Settings,
 }
 
+#[derive(Clone)]
 struct Savepoint {
     name: String,
     settings: ScopedSettings,
-    write_count: u64,
+    step_count: usize,
+    export_count: u64,
 }
 
 pub(crate) struct Transaction {
     /// The first is the start of the block, and has an empty name.
     savepoints: Vec<Savepoint>,
     has_failed: bool,
-    /// Whether it encloses the statements of one message, and no `BEGIN` has extended it.
-    is_implicit: bool,
+    scope: TransactionScope,
+    statement_count: u64,
 }
 
 impl Session {
     pub fn get_transaction_status(&self) -> TransactionStatus {
         match &self.transaction {
-            None => TransactionStatus::Idle,
+            None | Some(Transaction { scope: TransactionScope::Pipeline, .. }) => TransactionStatus::Idle,
             Some(transaction) if transaction.has_failed => TransactionStatus::Failed,
             Some(_) => TransactionStatus::Open,
         }
@@ -49,23 +64,92 @@ impl Session {
         self.transaction.iter_mut().for_each(|transaction| transaction.has_failed = true);
     }
 
-    /// Starts a transaction that lasts until [`Self::end_implicit_transaction`], unless one is open.
-    pub fn begin_implicit_transaction(&mut self) {
-        let start = self.build_savepoint("");
-        self.transaction.get_or_insert(Transaction {
-            savepoints: vec![start],
-            has_failed: false,
-            is_implicit: true,
-        });
+    /// Starts a transaction, or extends the open one to `scope`.
+    pub fn begin_transaction(&mut self, scope: TransactionScope) {
+        if let Some(transaction) = &mut self.transaction {
+            transaction.scope = scope.max(transaction.scope);
+            return;
+        }
+        self.discard_changes();
+        let savepoints = vec![self.build_savepoint("")];
+        self.transaction = Some(Transaction { savepoints, has_failed: false, scope, statement_count: 0 });
     }
 
-    /// Commits an implicit transaction, or rolls it back if it has failed.
-    pub fn end_implicit_transaction(&mut self) {
-        if let Some(transaction) = self.transaction.take_if(|transaction| transaction.is_implicit) {
-            if transaction.has_failed {
-                self.settings = transaction.savepoints[0].settings.clone();
-            }
-            self.settings.current = self.settings.committed.clone();
+    /// Commits a transaction that has no `BEGIN`, or rolls it back if it has failed.
+    pub async fn end_implicit_transaction(&mut self) -> Result<()> {
+        if self
+            .transaction
+            .as_ref()
+            .is_some_and(|transaction| transaction.scope != TransactionScope::Explicit)
+        {
+            self.control_transaction(&TransactionCommand::Commit).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn count_statement(&mut self) {
+        match &mut self.transaction {
+            Some(transaction) => transaction.statement_count += 1,
+            None => self.discard_changes(),
+        }
+    }
+
+    /// Adds a statement's changes to the open transaction, or commits them if there is none.
+    /// Returns the session's identity after them.
+    pub(crate) async fn change_catalog(
+        &self,
+        plan_changes: impl Fn(&Catalog) -> Result<Vec<Change>> + Send + Sync + 'static,
+    ) -> Result<Identity> {
+        if self.catalog_transaction.lock().get_step_count() >= MAX_CHANGING_STATEMENT_COUNT {
+            bail!(
+                LimitExceeded,
+                "at most {MAX_CHANGING_STATEMENT_COUNT} statements of a transaction may change the catalog"
+            );
+        }
+        self.service.store.read_catalog().await?;
+        self.catalog_transaction.lock().add_step(&self.service.store, plan_changes)?;
+        match self.transaction {
+            Some(_) => Ok(self.identity.clone()),
+            None => self.commit_changes().await,
+        }
+    }
+
+    /// Returns the session's identity after the changes, so that it outlives a change of its own password.
+    async fn commit_changes(&self) -> Result<Identity> {
+        let changes = std::mem::take(&mut *self.catalog_transaction.lock());
+        if changes.get_step_count() == 0 {
+            return Ok(self.identity.clone());
+        }
+        let is_single_statement = self.transaction.as_ref().is_none_or(|transaction| {
+            transaction.scope == TransactionScope::Pipeline && transaction.statement_count == 1
+        });
+        let plan_commit = |catalog: &Catalog| {
+            self.service.refresh_identity(&self.identity)?;
+            changes.plan_commit(catalog, is_single_statement)
+        };
+        let (catalog, user_name) =
+            (self.service.store.update_catalog(plan_commit).await?, &self.identity.user_name);
+        Ok(catalog
+            .users
+            .get(user_name)
+            .map_or_else(|| self.identity.clone(), |user| Identity::new(user_name, user)))
+    }
+
+    fn discard_changes(&self) {
+        std::mem::take(&mut *self.catalog_transaction.lock());
+    }
+
+    /// If the commit fails, the transaction is rolled back.
+    async fn commit_transaction(&mut self) -> Result<()> {
+        self.identity = self.commit_changes().await.inspect_err(|_| self.abort_transaction())?;
+        self.settings.current = self.settings.committed.clone();
+        self.transaction = None;
+        Ok(())
+    }
+
+    fn abort_transaction(&mut self) {
+        if let Some(transaction) = self.transaction.take() {
+            self.restore_savepoint(&transaction.savepoints[0]);
         }
     }
 
@@ -108,32 +192,27 @@ impl Session {
     }
 
     /// Returns the command tag.
-    pub(crate) fn control_transaction(&mut self, command: &TransactionCommand) -> Result<&'static str> {
+    pub(crate) async fn control_transaction(&mut self, command: &TransactionCommand) -> Result<&'static str> {
         use TransactionCommand::*;
-        let status = self.get_transaction_status();
+        let has_failed = self.transaction.as_ref().is_some_and(|transaction| transaction.has_failed);
         match command {
-            Commit if status != TransactionStatus::Failed => {
-                self.settings.current = self.settings.committed.clone();
-                self.transaction = None;
-                Ok("COMMIT")
-            }
+            Commit if !has_failed => self.commit_transaction().await.map(|()| "COMMIT"),
             Commit | Rollback => {
-                if status != TransactionStatus::Idle {
-                    self.roll_back("")?;
-                }
-                self.transaction = None;
+                self.abort_transaction();
                 Ok("ROLLBACK")
             }
             Savepoint(_) | Release(_) | RollbackTo(_)
-                if self.transaction.as_ref().is_none_or(|transaction| transaction.is_implicit) =>
+                if self
+                    .transaction
+                    .as_ref()
+                    .is_none_or(|transaction| transaction.scope != TransactionScope::Explicit) =>
             {
                 bail!(NoActiveTransaction, "savepoints can only be used in transaction blocks")
             }
             RollbackTo(name) => self.roll_back(name).map(|()| "ROLLBACK"),
-            _ if status == TransactionStatus::Failed => self.check_transaction().map(|()| ""),
+            _ if has_failed => self.check_transaction().map(|()| ""),
             Begin { assignments, tag } => {
-                self.begin_implicit_transaction();
-                self.find_savepoint("")?.0.is_implicit = false;
+                self.begin_transaction(TransactionScope::Explicit);
                 self.assign_settings(assignments, true).map(|()| *tag)
             }
             Savepoint(name) => {
@@ -154,7 +233,12 @@ impl Session {
     }
 
     fn build_savepoint(&self, name: &str) -> Savepoint {
-        Savepoint { name: name.into(), settings: self.settings.clone(), write_count: self.write_count }
+        Savepoint {
+            name: name.into(),
+            settings: self.settings.clone(),
+            step_count: self.catalog_transaction.lock().get_step_count(),
+            export_count: self.export_count,
+        }
     }
 
     fn find_savepoint(&mut self, name: &str) -> Result<(&mut Transaction, usize)> {
@@ -170,14 +254,16 @@ impl Session {
         let (transaction, index) = self.find_savepoint(name)?;
         transaction.savepoints.truncate(index + 1);
         transaction.has_failed = false;
-        let Savepoint { settings, write_count, .. } = &transaction.savepoints[index];
-        let (settings, write_count) = (settings.clone(), *write_count);
-        self.settings = settings;
-        if write_count != self.write_count {
-            self.send_notice(Notice::Warning(
-                "ROLLBACK does not undo CREATE, DROP, ALTER or COPY TO a location",
-            ));
-        }
+        let savepoint = transaction.savepoints[index].clone();
+        self.restore_savepoint(&savepoint);
         Ok(())
+    }
+
+    fn restore_savepoint(&mut self, savepoint: &Savepoint) {
+        self.settings = savepoint.settings.clone();
+        self.catalog_transaction.lock().truncate_steps(savepoint.step_count);
+        if savepoint.export_count != self.export_count {
+            self.send_notice(Notice::Warning("ROLLBACK does not remove the files that COPY has written"));
+        }
     }
 }

@@ -6,20 +6,21 @@
 //! A table's files are written before the catalog refers to them. Its query is *pending* meanwhile, and the
 //! table commits only if it still is. The collector ends that state before it deletes the files.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
+use futures::TryStreamExt;
 use futures::future::try_join_all;
 use plimsoll_protocol::{Error, Result, error};
 use serde::{Deserialize, Serialize};
 
 use crate::Store;
 use crate::document::Document;
+use crate::layout::{CATALOG_PREFIX, CHECKPOINT_KEY};
+use crate::objects::READ_CONCURRENCY;
 
-/// How many versions are requested at once when a process is behind.
-const CATCH_UP_CONCURRENCY: u64 = 32;
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
     pub version: u64,
     /// That of the transaction that made `version`.
@@ -27,8 +28,8 @@ pub struct Catalog {
     pub relations: BTreeMap<String, Arc<Relation>>,
     pub users: BTreeMap<String, User>,
     pub pending_query_ids: BTreeSet<String>,
-    /// The queries that were pending once.
-    pub ended_query_ids: BTreeSet<String>,
+    /// The version at which each query ceased to be pending. A checkpoint drops the old ones that have no files.
+    pub(crate) end_versions: BTreeMap<String, u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +59,16 @@ pub enum Definition {
     },
 }
 
+impl Definition {
+    /// Returns the query that wrote the files of a managed table.
+    pub(crate) fn get_query_id(&self) -> Option<&str> {
+        match self {
+            Self::Managed { directory, .. } => directory.split(['/', '.']).nth(1),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
@@ -85,7 +96,7 @@ pub struct User {
 }
 
 /// A value of `None` removes the entry.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "change", rename_all = "snake_case")]
 pub enum Change {
     SetRelation { name: String, relation: Option<Arc<Relation>> },
@@ -108,27 +119,47 @@ impl Catalog {
     fn apply_transaction(&mut self, transaction: Transaction) {
         self.version += 1;
         self.nonce = transaction.nonce;
-        for change in transaction.changes {
-            match change {
-                Change::SetRelation { name, relation: Some(relation) } => {
-                    _ = self.relations.insert(name, relation)
-                }
-                Change::SetRelation { name, relation: None } => _ = self.relations.remove(&name),
-                Change::SetUser { name, user: Some(user) } => _ = self.users.insert(name, user),
-                Change::SetUser { name, user: None } => _ = self.users.remove(&name),
-                Change::SetPending { query_id, is_pending: true } => {
-                    _ = self.pending_query_ids.insert(query_id)
-                }
-                Change::SetPending { query_id, is_pending: false } => {
-                    self.pending_query_ids.remove(&query_id);
-                    self.ended_query_ids.insert(query_id);
-                }
+        transaction.changes.into_iter().for_each(|change| self.apply_change(change));
+    }
+
+    pub(crate) fn apply_change(&mut self, change: Change) {
+        match change {
+            Change::SetRelation { name, relation: Some(relation) } => {
+                _ = self.relations.insert(name, relation)
+            }
+            Change::SetRelation { name, relation: None } => _ = self.relations.remove(&name),
+            Change::SetUser { name, user: Some(user) } => _ = self.users.insert(name, user),
+            Change::SetUser { name, user: None } => _ = self.users.remove(&name),
+            Change::SetPending { query_id, is_pending: true } => _ = self.pending_query_ids.insert(query_id),
+            Change::SetPending { query_id, is_pending: false } => {
+                self.pending_query_ids.remove(&query_id);
+                self.end_versions.insert(query_id, self.version);
             }
         }
     }
-}
 
-pub(crate) const CATALOG_PREFIX: &str = "catalog";
+    /// Returns the present value of the entry that `change` sets, as the change that would restore it.
+    pub(crate) fn get_entry(&self, change: &Change) -> Change {
+        let mut entry = change.clone();
+        match &mut entry {
+            Change::SetRelation { name, relation } => *relation = self.relations.get(name).cloned(),
+            Change::SetUser { name, user } => *user = self.users.get(name).cloned(),
+            Change::SetPending { query_id, is_pending } => {
+                *is_pending = self.pending_query_ids.contains(query_id)
+            }
+        }
+        entry
+    }
+
+    /// Returns the queries that wrote the managed tables.
+    pub(crate) fn list_table_query_ids(&self) -> HashSet<String> {
+        self.relations
+            .values()
+            .filter_map(|relation| relation.definition.get_query_id())
+            .map(String::from)
+            .collect()
+    }
+}
 
 fn get_version_key(version: u64) -> String {
     format!("{CATALOG_PREFIX}/{version:020}")
@@ -149,36 +180,44 @@ impl Store {
     }
 
     async fn read_new_versions(&self) -> Result<Arc<Catalog>> {
-        let mut catalog = self.get_cached_catalog();
-        let mut request_count = 1;
+        let known = self.get_cached_catalog();
+        let (mut catalog, mut request_count) = (known.clone(), 1);
         loop {
-            let keys: Vec<_> =
-                (1..=request_count).map(|step| get_version_key(catalog.version + step)).collect();
+            let last_version = catalog.version + request_count as u64;
+            let keys: Vec<_> = (catalog.version + 1..=last_version).map(get_version_key).collect();
             let transactions = try_join_all(keys.iter().map(|key| self.read_document(key))).await?;
-            let transactions: Vec<Transaction> = transactions.into_iter().map_while(|found| found).collect();
-            let is_current = transactions.len() < keys.len();
-            if !transactions.is_empty() {
-                self.sync_directory(&keys[0]).await?;
-                self.verify_version(&catalog).await?;
-                catalog = self.install_transactions(catalog, transactions);
+            for transaction in transactions.into_iter().map_while(|found| found) {
+                Arc::make_mut(&mut catalog).apply_transaction(transaction);
             }
-            if is_current {
-                return Ok(catalog);
+            if catalog.version < last_version {
+                break;
             }
-            request_count = CATCH_UP_CONCURRENCY;
+            request_count = READ_CONCURRENCY.min(4 * request_count);
         }
+        if catalog.version > known.version {
+            self.sync_directory(&get_version_key(catalog.version)).await?;
+            self.verify_version(&known).await?;
+        }
+        Ok(self.install_catalog(catalog))
     }
 
-    /// Fails if the store has lost a version that this process has read, or one that later ones follow.
+    /// Loads the catalog, from the checkpoint on, and fails if the store has lost a version since the checkpoint:
+    /// one that this process has read, or one that later ones follow.
     /// Reading stops at such a gap, which would hide the later tables until a new transaction filled it.
     ///
     /// After a loss is found, [`Self::read_catalog`] fails until this succeeds.
     pub async fn verify_catalog(&self) -> Result<()> {
-        let known = self.get_cached_catalog();
-        let objects = self.list_objects(CATALOG_PREFIX).await?;
+        if self.get_cached_catalog().version == 0 {
+            self.load_checkpoint().await?;
+        }
+        let (known, checkpoint_version) = (self.get_cached_catalog(), self.checkpoint_version.load(Relaxed));
+        let offset = get_version_key(checkpoint_version).into();
+        let objects: Vec<_> = self.stream_objects(CATALOG_PREFIX, Some(&offset)).try_collect().await?;
         let versions: BTreeSet<u64> =
             objects.iter().filter_map(|object| object.location.filename()?.parse().ok()).collect();
-        if let Some(version) = (1..=known.version).find(|version| !versions.contains(version)) {
+        if let Some(version) =
+            (checkpoint_version + 1..=known.version).find(|version| !versions.contains(version))
+        {
             return Err(self.record_loss(version));
         }
         self.verify_version(&known).await?;
@@ -202,9 +241,13 @@ impl Store {
     }
 
     fn record_loss(&self, version: u64) -> Error {
+        let alternative = match version == self.checkpoint_version.load(Relaxed) {
+            true => format!(", or delete {CHECKPOINT_KEY} and restart to continue without it"),
+            false => String::new(),
+        };
         let error = error!(
             DataCorrupted,
-            "store {} has lost the committed transaction {}: restore it from a backup",
+            "store {} has lost the committed transaction {}: restore it from a backup{alternative}",
             self.url,
             get_version_key(version)
         );
@@ -212,27 +255,31 @@ impl Store {
     }
 
     /// Commits the changes that `plan_changes` returns for the current catalog, atomically and durably.
-    pub async fn update_catalog(&self, plan_changes: impl Fn(&Catalog) -> Result<Vec<Change>>) -> Result<()> {
+    /// Returns the catalog that they result in.
+    pub async fn update_catalog(
+        &self,
+        plan_changes: impl Fn(&Catalog) -> Result<Vec<Change>>,
+    ) -> Result<Arc<Catalog>> {
         loop {
-            let catalog = self.read_catalog().await?;
+            let mut catalog = self.read_catalog().await?;
             let transaction = Transaction { nonce: rand::random(), changes: plan_changes(&catalog)? };
             if transaction.changes.is_empty() {
-                return Ok(());
+                return Ok(catalog);
             }
             self.verify_version(&catalog).await?;
             if self.create_document(&get_version_key(catalog.version + 1), &transaction).await?.is_none() {
-                self.install_transactions(catalog, vec![transaction]);
-                return Ok(());
+                Arc::make_mut(&mut catalog).apply_transaction(transaction);
+                self.install_catalog(catalog.clone());
+                return Ok(catalog);
             }
         }
     }
 
-    fn install_transactions(&self, base: Arc<Catalog>, transactions: Vec<Transaction>) -> Arc<Catalog> {
-        let mut catalog = Arc::unwrap_or_clone(base);
-        transactions.into_iter().for_each(|transaction| catalog.apply_transaction(transaction));
+    /// Returns the newer of `catalog` and the cached one, and caches it.
+    pub(crate) fn install_catalog(&self, catalog: Arc<Catalog>) -> Arc<Catalog> {
         let mut cached = self.catalog.lock();
         if catalog.version > cached.version {
-            *cached = Arc::new(catalog);
+            *cached = catalog;
         }
         cached.clone()
     }

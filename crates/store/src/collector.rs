@@ -6,17 +6,22 @@
 //! a coordinator therefore fails that coordinator's query, and loses nothing that was reported as saved.
 
 use std::collections::{HashMap, HashSet};
+use std::future::ready;
 use std::time::{Duration, SystemTime};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use plimsoll_protocol::execution::{AttemptId, QueryId};
 use plimsoll_protocol::result::ResultTarget;
 use plimsoll_protocol::{Result, error};
 use tokio::time::Instant;
 
-use crate::history::{ACTIVITY_PREFIX, CANCELLATION_PREFIX, HISTORY_PREFIX, Records};
-use crate::manifest::MANIFEST_PREFIX;
+use crate::activity::StoredActivity;
+use crate::clock::is_expired;
+use crate::document::skip_unreadable;
+use crate::layout::{ACTIVITY_PREFIX, CANCELLATION_PREFIX, DOCUMENT_PREFIXES, MANIFEST_PREFIX};
+use crate::objects::READ_CONCURRENCY;
 use crate::part_file::{get_attempt_prefix, get_parts_root};
-use crate::{Change, Definition, Outcome, QueryRecord, Store};
+use crate::{Catalog, Change, Definition, Outcome, QueryRecord, Store};
 
 const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 /// An orphan timeout takes at least this many passes, so that one pass that the store delays cannot end it.
@@ -38,15 +43,26 @@ pub struct Collector {
     previous_pass_time: Instant,
     /// The attempts whose manifests were read already.
     published: HashSet<AttemptId>,
+    /// Since when each published attempt whose manifest has expired has gone unclaimed. Unlike `candidate_ages`,
+    /// this also runs while the store refuses writes, so that a full store frees space.
+    expired: HashMap<AttemptId, Instant>,
     next_expiry: Instant,
 }
 
 /// What one pass knows.
 struct Pass {
     live_query_ids: HashSet<String>,
+    /// The queries whose files are being read, or are in an open transaction.
+    claimed_query_ids: HashSet<String>,
     previous_ages: HashMap<String, Duration>,
     /// The time since the previous pass that counts toward the orphan timeout.
     elapsed: Duration,
+}
+
+impl Pass {
+    fn is_needed(&self, query_id: &str) -> bool {
+        self.live_query_ids.contains(query_id) || self.claimed_query_ids.contains(query_id)
+    }
 }
 
 impl Collector {
@@ -57,6 +73,7 @@ impl Collector {
             candidate_ages: HashMap::new(),
             previous_pass_time: Instant::now(),
             published: HashSet::new(),
+            expired: HashMap::new(),
             next_expiry: Instant::now(),
         }
     }
@@ -64,17 +81,36 @@ impl Collector {
     /// Runs one pass. `live_query_ids` are this coordinator's. Returns the queries of coordinators that were lost.
     pub async fn collect(&mut self, live_query_ids: HashSet<String>) -> Result<Vec<QueryRecord>> {
         let elapsed = self.measure_writable_time().await;
-        let mut pass =
-            Pass { live_query_ids, previous_ages: std::mem::take(&mut self.candidate_ages), elapsed };
+        let mut pass = Pass {
+            live_query_ids,
+            claimed_query_ids: self.store.list_claimed_query_ids().into_iter().collect(),
+            previous_ages: std::mem::take(&mut self.candidate_ages),
+            elapsed,
+        };
+        let is_expiry_due = Instant::now() >= self.next_expiry;
         let collection = async {
-            self.verify_catalog().await?;
+            self.verify_catalog(is_expiry_due).await?;
             let lost_queries = self.collect_activity(&mut pass).await?;
-            self.expire_objects().await?;
             self.collect_results(&pass).await?;
             self.collect_tables(&pass).await.map(|()| lost_queries)
         };
         // While the store is unavailable no coordinator can renew its claims, so the timeouts start again.
-        collection.await.inspect_err(|_| self.candidate_ages.clear())
+        let lost_queries = collection.await.inspect_err(|_| self.restart_timeouts())?;
+        if is_expiry_due {
+            self.next_expiry = Instant::now() + MAX_EXPIRY_INTERVAL.min(self.retention.results / 4);
+            if let Err(error) = self.write_checkpoint().await {
+                tracing::warn!("cannot write the catalog's checkpoint: {error}");
+            }
+            if let Err(error) = self.expire_objects().await {
+                tracing::warn!("cannot delete expired objects: {error}");
+            }
+        }
+        Ok(lost_queries)
+    }
+
+    fn restart_timeouts(&mut self) {
+        self.candidate_ages.clear();
+        self.expired.values_mut().for_each(|unclaimed_since| *unclaimed_since = Instant::now());
     }
 
     /// Returns the time since the previous pass in which a coordinator could have renewed its claim. It cannot
@@ -89,10 +125,11 @@ impl Collector {
         }
     }
 
-    /// Checks the newest version in each pass, and the whole log when objects expire or once a loss is known.
-    async fn verify_catalog(&self) -> Result<()> {
+    /// Checks the newest version in each pass, and all since the checkpoint before the next is written or once a loss
+    /// is known.
+    async fn verify_catalog(&self, is_checkpoint_due: bool) -> Result<()> {
         let is_loss_known = self.store.catalog_error.lock().is_some();
-        match is_loss_known || Instant::now() >= self.next_expiry {
+        match is_loss_known || is_checkpoint_due {
             true => self.store.verify_catalog().await,
             false => self.store.verify_version(&self.store.get_cached_catalog()).await,
         }
@@ -105,93 +142,107 @@ impl Collector {
     }
 
     fn is_orphan(&mut self, pass: &Pass, query_id: String) -> bool {
-        !pass.live_query_ids.contains(&query_id) && self.is_abandoned(pass, query_id)
+        !pass.is_needed(&query_id) && self.is_abandoned(pass, query_id)
     }
 
     async fn collect_activity(&mut self, pass: &mut Pass) -> Result<Vec<QueryRecord>> {
         let mut lost_queries = Vec::new();
         for object in self.store.list_objects(ACTIVITY_PREFIX).await? {
             let key = object.location.as_ref();
-            let Some(mut records) =
-                skip_unreadable(self.store.read_document::<Records>(key).await)?.flatten()
+            let Some(activity) =
+                skip_unreadable(self.store.read_document::<StoredActivity>(key).await)?.flatten()
             else {
                 continue;
             };
-            if !self.is_abandoned(pass, format!("{key}@{}", records.written_at)) {
-                pass.live_query_ids.extend(records.queries.into_iter().map(|query| query.query_id));
+            let mut queries = activity.get_live_queries().to_vec();
+            if !self.is_abandoned(pass, format!("{key}@{}", activity.nonce)) {
+                pass.live_query_ids.extend(queries.into_iter().map(|query| query.query_id));
+                pass.claimed_query_ids.extend(activity.claimed_query_ids);
                 continue;
             }
-            records.queries.retain(|query| !pass.live_query_ids.contains(&query.query_id));
-            for query in &mut records.queries {
+            queries.retain(|query| !pass.live_query_ids.contains(&query.query_id));
+            for query in &mut queries {
                 let outcome = skip_unreadable(self.store.write_tombstone(query.query_id.parse()?).await)?;
                 if !matches!(outcome, Some(Outcome::Published(manifest)) if manifest.target == ResultTarget::Client)
                 {
                     query.error = Some(error!(ConnectionFailure, "the query's coordinator was lost"));
                 }
             }
-            self.store.append_history(&records.queries).await?;
+            self.store.append_history(&queries).await?;
             self.store.delete_object(key).await?;
-            lost_queries.extend(records.queries);
+            lost_queries.extend(queries);
         }
         Ok(lost_queries)
     }
 
-    async fn expire_objects(&mut self) -> Result<()> {
-        if Instant::now() < self.next_expiry {
-            return Ok(());
-        }
-        let Retention { results, history, orphan_timeout } = self.retention;
-        self.next_expiry = Instant::now() + MAX_EXPIRY_INTERVAL.min(results / 4);
-        self.store.delete_staging_files(orphan_timeout).await?;
-        for (prefix, retention) in
-            [(MANIFEST_PREFIX, results), (CANCELLATION_PREFIX, results), (HISTORY_PREFIX, history)]
-        {
-            for object in self.store.list_objects(prefix).await? {
-                if SystemTime::from(object.last_modified).elapsed().is_ok_and(|age| age > retention) {
-                    self.expire_object(object.location.as_ref()).await?;
-                }
-            }
-        }
-        // Another collector may have expired a manifest, and failed before it deleted the parts.
-        self.published.retain(|_| !rand::random_ratio(1, 16));
-        Ok(())
+    async fn write_checkpoint(&self) -> Result<()> {
+        let listed_version = self.store.get_cached_catalog().version;
+        let attempts = self.list_attempts(ResultTarget::Table).await?;
+        let query_ids = attempts.iter().map(|attempt_id| attempt_id.query_id.to_string()).collect();
+        self.store.write_checkpoint(query_ids, listed_version).await
     }
 
-    /// The manifest goes first, so that a result is never found with parts missing.
-    async fn expire_object(&mut self, key: &str) -> Result<()> {
-        let query_id = key.strip_prefix(MANIFEST_PREFIX).and_then(|name| name[1..].parse::<QueryId>().ok());
-        let outcome = match query_id {
-            Some(query_id) => skip_unreadable(self.store.read_outcome(query_id).await)?.flatten(),
-            None => None,
-        };
-        self.store.delete_object(key).await?;
-        if let Some(Outcome::Published(manifest)) = outcome {
-            self.store
-                .delete_directory(&get_attempt_prefix(ResultTarget::Client, manifest.attempt_id))
-                .await?;
+    async fn expire_objects(&mut self) -> Result<()> {
+        let now = self.store.measure_time().await?;
+        // The manifest goes first, so that a result is never found with parts missing.
+        let retained_ids = self.expire_query_objects(MANIFEST_PREFIX, now).await?;
+        let expired = self.published.extract_if(|attempt_id| !retained_ids.contains(&attempt_id.query_id));
+        self.expired.extend(expired.map(|attempt_id| (attempt_id, Instant::now())));
+        self.expire_query_objects(CANCELLATION_PREFIX, now).await?;
+        for prefix in [""].into_iter().chain(DOCUMENT_PREFIXES) {
+            self.store.delete_staging_files(prefix, now, self.retention.orphan_timeout).await?;
         }
-        Ok(())
+        self.store.expire_history(now, self.retention.history).await
+    }
+
+    /// Applies the retention of results to the objects `prefix/QUERY`. Returns the queries of those that remain.
+    async fn expire_query_objects(&self, prefix: &str, now: SystemTime) -> Result<HashSet<QueryId>> {
+        let mut retained_ids = HashSet::new();
+        let expired = self.store.stream_objects(prefix, None).try_filter(|object| {
+            let has_expired = is_expired(object.last_modified, now, self.retention.results);
+            if !has_expired {
+                retained_ids.extend(object.location.filename().and_then(|name| name.parse::<QueryId>().ok()));
+            }
+            ready(has_expired)
+        });
+        self.store.delete_objects(prefix, expired.boxed()).await?;
+        Ok(retained_ids)
     }
 
     async fn collect_results(&mut self, pass: &Pass) -> Result<()> {
-        let previously_published = std::mem::take(&mut self.published);
-        for attempt_id in self.list_attempts(ResultTarget::Client).await? {
+        let mut attempts = self.list_attempts(ResultTarget::Client).await?;
+        self.published.retain(|attempt_id| attempts.remove(attempt_id));
+        self.expired.retain(|attempt_id, _| attempts.contains(attempt_id));
+        for (attempt_id, unclaimed_since) in &mut self.expired {
+            if pass.is_needed(&attempt_id.query_id.to_string()) {
+                *unclaimed_since = Instant::now();
+            }
+            // The claims were read after the start of this pass, however long it has taken since.
+            if self.previous_pass_time < *unclaimed_since + self.retention.orphan_timeout {
+                attempts.remove(attempt_id);
+            }
+        }
+        let store = &self.store.clone();
+        let reads = stream::iter(attempts)
+            .map(|attempt_id| async move { (attempt_id, store.read_outcome(attempt_id.query_id).await) });
+        // The reads finish first, because a deletion would let their deadlines pass.
+        let outcomes: Vec<_> = reads.buffer_unordered(READ_CONCURRENCY).collect().await;
+        for (attempt_id, outcome) in outcomes {
             let query_id = attempt_id.query_id;
-            let is_published = previously_published.contains(&attempt_id) || {
-                let outcome = match skip_unreadable(self.store.read_outcome(query_id).await)? {
-                    Some(Some(outcome)) => outcome,
-                    Some(None) if self.is_orphan(pass, query_id.to_string()) => {
-                        self.store.write_tombstone(query_id).await?
-                    }
-                    _ => continue,
-                };
-                matches!(outcome, Outcome::Published(manifest) if manifest.attempt_id == attempt_id)
-            };
-            match is_published {
-                true => _ = self.published.insert(attempt_id),
-                false => {
-                    self.store.delete_directory(&get_attempt_prefix(ResultTarget::Client, attempt_id)).await?
+            let outcome = match skip_unreadable(outcome)? {
+                Some(Some(outcome)) => outcome,
+                // A query that has published cannot do so again, so it needs no tombstone.
+                Some(None) if self.expired.contains_key(&attempt_id) => Outcome::Aborted,
+                Some(None) if self.is_orphan(pass, query_id.to_string()) => {
+                    store.write_tombstone(query_id).await?
                 }
+                _ => continue,
+            };
+            if matches!(outcome, Outcome::Published(manifest) if manifest.attempt_id == attempt_id) {
+                self.expired.remove(&attempt_id);
+                self.published.insert(attempt_id);
+            } else {
+                store.delete_directory(&get_attempt_prefix(ResultTarget::Client, attempt_id)).await?;
             }
         }
         Ok(())
@@ -202,8 +253,13 @@ impl Collector {
         for query_id in self.store.read_catalog().await?.pending_query_ids.clone() {
             let outcome = skip_unreadable(self.store.read_outcome(query_id.parse()?).await)?.flatten();
             if outcome == Some(Outcome::Aborted) || self.is_orphan(pass, query_id.clone()) {
-                let change = Change::SetPending { query_id, is_pending: false };
-                self.store.update_catalog(|_| Ok(vec![change.clone()])).await?;
+                let plan_changes = |catalog: &Catalog| {
+                    let query_id = catalog.pending_query_ids.get(&query_id).cloned();
+                    Ok(Vec::from_iter(
+                        query_id.map(|query_id| Change::SetPending { query_id, is_pending: false }),
+                    ))
+                };
+                self.store.update_catalog(plan_changes).await?;
             }
         }
         let catalog = self.store.get_cached_catalog();
@@ -211,12 +267,13 @@ impl Collector {
         let referenced: HashSet<_> = definitions.filter_map(Definition::get_managed_directory).collect();
         for attempt_id in attempts {
             let directory = get_attempt_prefix(ResultTarget::Table, attempt_id);
+            let query_id = attempt_id.query_id.to_string();
+            // Within the timeout, a statement that saw the table before it was dropped has written its claim.
             // Files that the catalog has never heard of stay: the catalog may be incomplete, as during a restore.
-            let has_ended = catalog.ended_query_ids.contains(&attempt_id.query_id.to_string());
-            // The timeout lets most queries that are reading a dropped table finish.
-            if has_ended
-                && !referenced.contains(directory.as_str())
+            if !referenced.contains(directory.as_str())
+                && !pass.is_needed(&query_id)
                 && self.is_abandoned(pass, directory.clone())
+                && catalog.end_versions.contains_key(&query_id)
             {
                 self.store.delete_directory(&directory).await?;
             }
@@ -224,22 +281,13 @@ impl Collector {
         Ok(())
     }
 
-    async fn list_attempts(&self, target: ResultTarget) -> Result<Vec<AttemptId>> {
+    async fn list_attempts(&self, target: ResultTarget) -> Result<HashSet<AttemptId>> {
         let parse_name = |name: &str| {
             let (query_id, attempt) = name.split_once('.')?;
             Some(AttemptId { query_id: query_id.parse().ok()?, attempt: attempt.parse().ok()? })
         };
         let directories = self.store.list_directories(get_parts_root(target)).await?;
         Ok(directories.iter().filter_map(|directory| parse_name(directory.filename()?)).collect())
-    }
-}
-
-/// An object that is corrupted, or from a newer build, decides nothing, and does not stop the pass.
-fn skip_unreadable<T>(read: Result<T>) -> Result<Option<T>> {
-    use plimsoll_protocol::ErrorKind::{DataCorrupted, Unsupported};
-    match read {
-        Err(error) if matches!(error.kind, DataCorrupted | Unsupported) => Ok(None),
-        other => other.map(Some),
     }
 }
 

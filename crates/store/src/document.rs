@@ -3,7 +3,7 @@
 //! The header is `plimsoll <kind> <format version> <CRC-64/NVME of the JSON in hexadecimal>`.
 
 use bytes::Bytes;
-use plimsoll_protocol::{Result, bail, error};
+use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -39,5 +39,16 @@ pub(crate) trait Document: Serialize + DeserializeOwned {
             return Err(build_error("its checksum does not match"));
         }
         serde_json::from_str(json).map_err(|source| build_error(&source.to_string()))
+    }
+}
+
+/// Returns `None` for a document that is corrupted or from a newer build, where the caller can do without it.
+pub(crate) fn skip_unreadable<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(error) if matches!(error.kind, ErrorKind::DataCorrupted | ErrorKind::Unsupported) => {
+            tracing::warn!("skipping an object: {error}");
+            Ok(None)
+        }
+        other => other.map(Some),
     }
 }

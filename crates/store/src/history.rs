@@ -1,21 +1,19 @@
-//! The records of queries: `history/` has those that ended, and `activity/` each coordinator's live ones.
-//! `cancellations/` asks other coordinators to stop theirs.
+//! The records of the queries that have ended. A segment holds those of one coordinator within a second.
 
 use std::collections::HashSet;
-use std::time::SystemTime;
+use std::future::ready;
+use std::time::{Duration, SystemTime};
 
-use futures::{StreamExt, stream};
-use plimsoll_protocol::execution::QueryId;
+use futures::{StreamExt, TryStreamExt};
 use plimsoll_protocol::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::Store;
-use crate::document::Document;
-
-pub(crate) const HISTORY_PREFIX: &str = "history";
-pub(crate) const ACTIVITY_PREFIX: &str = "activity";
-pub(crate) const CANCELLATION_PREFIX: &str = "cancellations";
-const READ_CONCURRENCY: usize = 32;
+use crate::clock::is_expired;
+use crate::document::{Document, skip_unreadable};
+use crate::history_keys::{LISTING_PAGE_LENGTH, convert_to_microseconds};
+use crate::layout::HISTORY_PREFIX;
+use crate::objects::READ_CONCURRENCY;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueryRecord {
@@ -36,73 +34,79 @@ pub struct QueryRecord {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Records {
-    /// Microseconds since the Unix epoch. It makes each write of an activity object differ from the last.
-    pub written_at: u64,
-    pub queries: Vec<QueryRecord>,
+    /// Microseconds since the Unix epoch.
+    written_at: u64,
+    queries: Vec<QueryRecord>,
 }
 
 impl Document for Records {
     const KIND: &'static str = "history";
 }
 
-impl Records {
-    fn new(queries: &[QueryRecord]) -> Self {
-        let written_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        Self { written_at, queries: queries.to_vec() }
-    }
+#[derive(Debug, Default)]
+pub struct HistoryPage {
+    /// The query that ended last is first.
+    pub queries: Vec<QueryRecord>,
+    /// The `end_time` that selects the next page, or `None` if no segment remains.
+    pub next_end_time: Option<u64>,
 }
 
 impl Store {
+    /// `queries` are in the order in which they ended.
     pub async fn append_history(&self, queries: &[QueryRecord]) -> Result<()> {
-        let records = Records::new(queries);
-        let key = format!("{HISTORY_PREFIX}/{:020}-{:08x}", records.written_at, rand::random::<u32>());
-        self.overwrite_document(&key, &records).await
+        if queries.is_empty() {
+            return Ok(());
+        }
+        let written_at = convert_to_microseconds(self.estimate_time().await?);
+        let records = Records { written_at, queries: queries.to_vec() };
+        self.overwrite_document(&self.create_segment_key(written_at), &records).await
     }
 
     /// Returns the last `limit` queries that ended on any coordinator, newest first.
-    /// An object that cannot be read is skipped, because history must not prevent a start.
     pub async fn read_history(&self, limit: usize) -> Result<Vec<QueryRecord>> {
-        let objects = self.list_objects(HISTORY_PREFIX).await?;
-        let mut keys: Vec<String> = objects.into_iter().map(|object| object.location.into()).collect();
-        keys.sort_unstable();
-        let reads =
-            stream::iter(keys.into_iter().rev()).map(async |key| self.read_document::<Records>(&key).await);
-        let segments = reads.buffered(READ_CONCURRENCY).flat_map(|read| {
-            let records = read.inspect_err(|error| tracing::warn!("skipping history: {error}"));
-            stream::iter(records.into_iter().flatten().flat_map(|records| records.queries.into_iter().rev()))
+        let (queries, mut seen_ids) = (self.read_history_page(None, limit).await?.queries, HashSet::new());
+        Ok(queries.into_iter().filter(|query| seen_ids.insert(query.query_id.clone())).take(limit).collect())
+    }
+
+    /// Reads whole segments that were saved before `end_time`, until they hold `min_query_count` queries.
+    /// `end_time` is in microseconds since the Unix epoch, on the store's clock.
+    ///
+    /// A corrupted segment is skipped, and counts as one query, so the number of reads is bounded.
+    pub async fn read_history_page(
+        &self,
+        end_time: Option<u64>,
+        min_query_count: usize,
+    ) -> Result<HistoryPage> {
+        let keys = self.stream_newest_segments(end_time.unwrap_or(u64::MAX)).await?;
+        let reads = keys.map_ok(|segment| async move {
+            let records = self.read_document::<Records>(&segment.key).await;
+            Ok((segment.time, skip_unreadable(records)?.flatten()))
         });
-        let mut queries: Vec<_> = segments.take(limit).collect().await;
-        let mut seen_ids = HashSet::new();
-        queries.retain(|query| seen_ids.insert(query.query_id.clone()));
-        Ok(queries)
-    }
-
-    /// Claims that `queries` are live. Collectors keep their parts for as long as the claim is renewed.
-    pub async fn write_activity(&self, coordinator_id: u64, queries: &[QueryRecord]) -> Result<()> {
-        let key = format!("{ACTIVITY_PREFIX}/{coordinator_id:016x}");
-        match queries {
-            [] => self.delete_object(&key).await,
-            _ => self.overwrite_document(&key, &Records::new(queries)).await,
+        let mut segments = reads.try_buffered(min_query_count.clamp(1, READ_CONCURRENCY));
+        let (mut page, mut query_count) = (HistoryPage::default(), 0);
+        while let Some((time, records)) = segments.try_next().await? {
+            // Segments of the same microsecond go on the same page.
+            if query_count >= min_query_count && page.next_end_time.is_some_and(|previous| time < previous) {
+                return Ok(page);
+            }
+            let queries = records.map(|records| records.queries).unwrap_or_default();
+            query_count += queries.len().max(1);
+            page.queries.extend(queries.into_iter().rev());
+            page.next_end_time = Some(time);
         }
+        Ok(HistoryPage { next_end_time: None, ..page })
     }
 
-    /// Returns the queries that any coordinator has claimed as live.
-    pub async fn read_activity(&self) -> Result<Vec<QueryRecord>> {
-        let mut queries = Vec::new();
-        for object in self.list_objects(ACTIVITY_PREFIX).await? {
-            let records = self.read_document::<Records>(object.location.as_ref()).await?;
-            queries.extend(records.into_iter().flat_map(|records| records.queries));
-        }
-        Ok(queries)
-    }
-
-    pub async fn request_cancellation(&self, query_id: QueryId) -> Result<()> {
-        self.overwrite_document(&format!("{CANCELLATION_PREFIX}/{query_id}"), &Records::new(&[])).await
-    }
-
-    /// A request stays listed until the retention of results ends.
-    pub async fn list_cancellations(&self) -> Result<Vec<QueryId>> {
-        let objects = self.list_objects(CANCELLATION_PREFIX).await?;
-        Ok(objects.iter().filter_map(|object| object.location.filename()?.parse().ok()).collect())
+    /// Deletes the oldest segments. It stops after a page of unexpired ones, not after the first, because the key
+    /// of a segment from an earlier build has the time of its coordinator's clock.
+    pub(crate) async fn expire_history(&self, now: SystemTime, retention: Duration) -> Result<()> {
+        let mut unexpired_count = 0;
+        let oldest = self.stream_oldest_segments().await?.try_take_while(move |object| {
+            unexpired_count += usize::from(!is_expired(object.last_modified, now, retention));
+            ready(Ok(unexpired_count < LISTING_PAGE_LENGTH))
+        });
+        let expired = oldest.try_filter(|object| ready(is_expired(object.last_modified, now, retention)));
+        self.delete_objects(HISTORY_PREFIX, expired.boxed()).await?;
+        self.delete_empty_periods(now, retention).await
     }
 }

@@ -2,25 +2,38 @@
 //!
 //! Objects are immutable, and the conditional create is the only point of agreement between processes.
 
+mod activity;
+mod boundary;
 mod catalog;
+mod checkpoint;
+mod claims;
+mod clock;
 mod collector;
 mod commit;
 mod conditional_upload;
 mod document;
 mod history;
+mod history_keys;
+mod layout;
 mod manifest;
 mod objects;
 mod part_file;
 mod reader;
 mod staging;
+mod transaction;
 mod upload;
 mod writer;
 
+pub use activity::Activity;
+pub use boundary::{Boundary, Overlap};
 pub use catalog::{Catalog, Change, Definition, Relation, Role, User};
+pub use claims::TableClaim;
 pub use collector::{Collector, Retention};
 pub use commit::commit_content;
-pub use history::QueryRecord;
+pub use history::{HistoryPage, QueryRecord};
+pub use layout::EXPORT_PREFIX;
 pub use manifest::{Manifest, Outcome};
 pub use objects::Store;
+pub use transaction::CatalogTransaction;
 pub use upload::FileUpload;
 pub use writer::ResultWriter;

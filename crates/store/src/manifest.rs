@@ -15,7 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Store;
 use crate::document::Document;
+use crate::layout::MANIFEST_PREFIX;
 
+/// The parts stay, even after the result has expired, while an `Arc<Manifest>` from a [`Store`] exists.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Manifest {
     pub attempt_id: AttemptId,
@@ -89,7 +91,7 @@ impl Manifest {
 }
 
 impl StoredOutcome {
-    fn parse(self, query_id: QueryId) -> Result<Outcome> {
+    fn parse(self, store: &Store, query_id: QueryId) -> Result<Outcome> {
         let Self::Published { attempt, user_name, target, schema, parts } = self else {
             return Ok(Outcome::Aborted);
         };
@@ -107,7 +109,7 @@ impl StoredOutcome {
         });
         let schema = decode_base64(schema)?;
         let schema = fb_to_schema(arrow::ipc::root_as_schema(&schema).map_err(|_| build_error())?);
-        Ok(Outcome::Published(Arc::new(Manifest {
+        Ok(Outcome::Published(store.register_claim(Manifest {
             attempt_id: AttemptId { query_id, attempt },
             user_name,
             target,
@@ -116,8 +118,6 @@ impl StoredOutcome {
         })))
     }
 }
-
-pub(crate) const MANIFEST_PREFIX: &str = "manifests";
 
 fn get_manifest_key(query_id: QueryId) -> String {
     format!("{MANIFEST_PREFIX}/{query_id}")
@@ -152,7 +152,7 @@ impl Store {
         check_quota(manifest.get_byte_count(), spec.quota_bytes)?;
         let query_id = attempt_id.query_id;
         match self.create_outcome(query_id, manifest.build_stored()).await? {
-            None => Ok(Arc::new(manifest)),
+            None => Ok(self.register_claim(manifest)),
             Some(Outcome::Published(existing)) => Ok(existing),
             Some(Outcome::Aborted) => bail!(
                 SourceChanged,
@@ -171,11 +171,11 @@ impl Store {
         let key = get_manifest_key(query_id);
         let Some(stored) = self.read_document::<StoredOutcome>(&key).await? else { return Ok(None) };
         self.sync_directory(&key).await?;
-        stored.parse(query_id).map(Some)
+        stored.parse(self, query_id).map(Some)
     }
 
     async fn create_outcome(&self, query_id: QueryId, outcome: StoredOutcome) -> Result<Option<Outcome>> {
         let existing = self.create_document(&get_manifest_key(query_id), &outcome).await?;
-        existing.map(|stored| stored.parse(query_id)).transpose()
+        existing.map(|stored| stored.parse(self, query_id)).transpose()
     }
 }

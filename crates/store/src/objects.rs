@@ -2,25 +2,32 @@
 
 use std::io::ErrorKind::{DirectoryNotEmpty, NotFound};
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
-use plimsoll_protocol::result::ResultTarget;
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_storage::{Location, Storage, normalize_url};
+use plimsoll_storage::{Location, Storage, limit_file_request, normalize_url};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
+use crate::claims::Claim;
 use crate::document::{Document, FORMAT_VERSION};
-use crate::part_file::get_parts_root;
+use crate::layout::{FORMAT_KEY, PROBE_KEY, RESULT_PREFIX, TABLE_PREFIX};
 use crate::{Catalog, commit_content};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// How many small objects one operation requests at once.
+pub(crate) const READ_CONCURRENCY: usize = 128;
+/// The most keys that S3 deletes in one request.
+const DELETION_BATCH_LENGTH: usize = 1000;
 /// The bytes of verified parts that one process keeps between verification and delivery.
 const PART_CACHE_BYTES: usize = 256 << 20;
 const MAX_PART_READ_COUNT: usize = 16;
@@ -39,10 +46,15 @@ pub struct Store {
     pub(crate) catalog: Arc<Mutex<Arc<Catalog>>>,
     /// Set while the store lacks a catalog version that it once had.
     pub(crate) catalog_error: Arc<Mutex<Option<Error>>>,
+    /// The newest version that this process has read from, or written to, the checkpoint.
+    pub(crate) checkpoint_version: Arc<AtomicU64>,
+    pub(crate) claims: Arc<Mutex<Vec<Weak<dyn Claim>>>>,
+    /// A time of the store's clock, and when this process read it.
+    pub(crate) clock_reading: Arc<Mutex<Option<(SystemTime, Instant)>>>,
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
-struct Marker {}
+pub(crate) struct Marker {}
 
 impl Document for Marker {
     const KIND: &'static str = "store";
@@ -63,6 +75,9 @@ impl Store {
             part_read_permits: Arc::new(Semaphore::new(MAX_PART_READ_COUNT)),
             catalog: Arc::default(),
             catalog_error: Arc::default(),
+            checkpoint_version: Arc::default(),
+            claims: Arc::default(),
+            clock_reading: Arc::default(),
         })
     }
 
@@ -76,11 +91,11 @@ impl Store {
 
     /// Initializes an empty store, and checks its format version and that it honours conditional create.
     pub async fn probe(&self) -> Result<()> {
-        let key = "format";
+        let key = FORMAT_KEY;
         if let Some(directory) = &self.directory {
             // It holds every user's results, and the password hashes.
-            for target in [ResultTarget::Client, ResultTarget::Table] {
-                let path = directory.join(get_parts_root(target));
+            for prefix in [RESULT_PREFIX, TABLE_PREFIX] {
+                let path = directory.join(prefix);
                 let creation = tokio::fs::DirBuilder::new().recursive(true).mode(0o700).create(path).await;
                 creation.map_err(|source| self.build_error(key, source))?;
             }
@@ -100,7 +115,7 @@ impl Store {
 
     /// Returns whether the store accepts a write now.
     pub(crate) async fn is_writable(&self) -> bool {
-        self.overwrite_document("probe", &Marker {}).await.is_ok()
+        self.overwrite_document(PROBE_KEY, &Marker {}).await.is_ok()
     }
 
     pub(crate) async fn overwrite_document(&self, key: &str, document: &impl Document) -> Result<()> {
@@ -112,6 +127,16 @@ impl Store {
             match self.objects.get(&Path::from(key)).await {
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
                 response => response?.bytes().await.map(Some),
+            }
+        })
+        .await
+    }
+
+    pub(crate) async fn read_metadata(&self, key: &str) -> Result<Option<ObjectMeta>> {
+        self.run_request(key, async {
+            match self.objects.head(&Path::from(key)).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                response => response.map(Some),
             }
         })
         .await
@@ -144,7 +169,49 @@ impl Store {
 
     /// Lists the objects under `prefix`, at any depth.
     pub(crate) async fn list_objects(&self, prefix: &str) -> Result<Vec<ObjectMeta>> {
-        self.run_request(prefix, self.objects.list(Some(&Path::from(prefix))).try_collect()).await
+        self.stream_objects(prefix, None).try_collect().await
+    }
+
+    /// Lists the objects under `prefix` whose keys are after `offset`. Each page has its own deadline, and is requested
+    /// only when it is needed. Only a bucket lists in key order.
+    pub(crate) fn stream_objects<'a>(
+        &'a self,
+        prefix: &'a str,
+        offset: Option<&Path>,
+    ) -> BoxStream<'a, Result<ObjectMeta>> {
+        let objects = match offset {
+            Some(offset) => self.objects.list_with_offset(Some(&Path::from(prefix)), offset),
+            None => self.objects.list(Some(&Path::from(prefix))),
+        };
+        stream::try_unfold(objects, move |mut objects| async move {
+            Ok(self.run_request(prefix, objects.try_next()).await?.map(|object| (object, objects)))
+        })
+        .boxed()
+    }
+
+    /// Returns the sorted names directly under `prefix` in a directory store, without reading their metadata.
+    pub(crate) async fn list_names(&self, prefix: &str) -> Result<Vec<String>> {
+        self.access_directory(prefix, |directory| {
+            let mut names = Vec::new();
+            for entry in skip_missing(directory.read_dir())?.into_iter().flatten() {
+                names.extend(entry?.file_name().into_string());
+            }
+            names.sort_unstable();
+            Ok(names)
+        })
+        .await
+    }
+
+    /// Calls `access`, which may block, with the path of `prefix`. For a bucket, returns the default.
+    pub(crate) async fn access_directory<T: Default + Send + 'static>(
+        &self,
+        prefix: &str,
+        access: impl FnOnce(&std::path::Path) -> std::io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let Some(path) = self.directory.as_ref().map(|root| root.join(prefix)) else {
+            return Ok(T::default());
+        };
+        self.run_request(prefix, async { tokio::task::spawn_blocking(move || access(&path)).await? }).await
     }
 
     pub(crate) async fn measure_directory(&self, prefix: &str) -> Result<u64> {
@@ -154,8 +221,29 @@ impl Store {
 
     pub(crate) async fn list_directories(&self, prefix: &str) -> Result<Vec<Path>> {
         let listing =
-            self.run_request(prefix, self.objects.list_with_delimiter(Some(&Path::from(prefix)))).await?;
-        Ok(listing.common_prefixes)
+            limit_file_request(&self.url, self.objects.list_with_delimiter(Some(&Path::from(prefix))))
+                .await?;
+        Ok(listing.map_err(|source| self.build_error(prefix, source))?.common_prefixes)
+    }
+
+    /// Deletes `objects`, which are under `prefix`, in batches as they arrive.
+    pub(crate) async fn delete_objects(
+        &self,
+        prefix: &str,
+        objects: BoxStream<'_, Result<ObjectMeta>>,
+    ) -> Result<()> {
+        // A directory deletes one file at a time, so each gets its own deadline.
+        let batch_length = if self.directory.is_some() { 1 } else { DELETION_BATCH_LENGTH };
+        let mut batches = objects.map_ok(|object| Ok(object.location)).try_chunks(batch_length);
+        while let Some(paths) = batches.try_next().await.map_err(|error| error.1)? {
+            let deletions =
+                self.objects.delete_stream(stream::iter(paths).boxed()).map(|deletion| match deletion {
+                    Err(object_store::Error::NotFound { .. }) => Ok(()),
+                    response => response.map(drop),
+                });
+            self.run_request(prefix, deletions.try_collect::<()>()).await?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn delete_object(&self, key: &str) -> Result<()> {
@@ -170,9 +258,7 @@ impl Store {
 
     pub(crate) async fn delete_directory(&self, prefix: &str) -> Result<()> {
         let Some(directory) = &self.directory else {
-            let paths = self.list_objects(prefix).await?.into_iter().map(|object| Ok(object.location));
-            let deletions = self.objects.delete_stream(futures::stream::iter(paths).boxed());
-            return self.run_request(prefix, deletions.try_collect::<Vec<_>>()).await.map(drop);
+            return self.delete_objects(prefix, self.stream_objects(prefix, None)).await;
         };
         let removal = async {
             match tokio::fs::remove_dir_all(directory.join(prefix)).await {
@@ -218,5 +304,13 @@ impl Store {
         };
         path.pop();
         self.run_request(key, async { tokio::fs::File::open(path).await?.sync_all().await }).await
+    }
+}
+
+/// A directory appears with its first object, and a file's writer or another collector may remove it.
+pub(crate) fn skip_missing<T>(outcome: std::io::Result<T>) -> std::io::Result<Option<T>> {
+    match outcome {
+        Err(source) if source.kind() == NotFound => Ok(None),
+        other => other.map(Some),
     }
 }

@@ -17,6 +17,7 @@ use plimsoll_protocol::result::{ResultPart, ResultTarget};
 
 use crate::Store;
 use crate::document::FORMAT_VERSION;
+use crate::layout::{RESULT_PREFIX, TABLE_PREFIX};
 
 const BUFFER_BYTES: usize = 32 << 10;
 /// Only the leading partitions store a part inline, which bounds a manifest's size.
@@ -26,8 +27,8 @@ const UPLOAD_CHUNK_BYTES: u64 = 5 << 20;
 
 pub(crate) fn get_parts_root(target: ResultTarget) -> &'static str {
     match target {
-        ResultTarget::Client | ResultTarget::Memory => "results",
-        ResultTarget::Table => "tables",
+        ResultTarget::Client | ResultTarget::Memory => RESULT_PREFIX,
+        ResultTarget::Table => TABLE_PREFIX,
     }
 }
 

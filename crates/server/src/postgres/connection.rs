@@ -11,8 +11,8 @@ use pgwire::messages::startup::ParameterStatus;
 use plimsoll_pgformat::Parameter;
 use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use plimsoll_session::{
-    Identity, Interrupt, Notice, Response, Session, Settings, Statement, TransactionStatus, parse_statements,
-    run_with_observer,
+    Identity, Interrupt, Notice, Response, Session, Settings, Statement, TransactionScope, TransactionStatus,
+    parse_statements, run_with_observer,
 };
 use tokio::sync::mpsc;
 
@@ -101,6 +101,7 @@ impl Connection {
                 }
                 _ if request.is_extended_query() => {
                     self.phase = Phase::Unsynchronized;
+                    self.session.begin_transaction(TransactionScope::Pipeline);
                     self.handle_request(request).await?;
                 }
                 _ => bail!(ProtocolViolation, "unexpected message type"),
@@ -140,7 +141,7 @@ impl Connection {
         let is_block = statements.len() > 1;
         for statement in statements {
             if is_block {
-                self.session.begin_implicit_transaction();
+                self.session.begin_transaction(TransactionScope::Message);
             }
             let state = PortalState::Bound { statement: Some(Arc::new(statement)), parameters: Vec::new() };
             self.portals.insert(String::new(), Portal::new(state, Vec::new()));
@@ -194,7 +195,10 @@ impl Connection {
     }
 
     async fn send_ready(&mut self) -> Result<()> {
-        self.session.end_implicit_transaction();
+        match self.session.end_implicit_transaction().await {
+            Err(error) if !is_fatal(&error) => self.writer.queue_error("ERROR", &error)?,
+            outcome => outcome?,
+        }
         for (name, value) in self.session.get_settings().list_reported_entries() {
             if self.reported_settings.get(name).is_none_or(|reported| reported != value) {
                 self.reported_settings.insert(name, value.into());

@@ -12,6 +12,24 @@ pub fn build_table_change(name: &str, directory: &str) -> Change {
     Change::SetRelation { name: name.into(), relation: Some(Arc::new(relation)) }
 }
 
+/// Writes and commits a table, as query `query_id`.
+pub async fn create_table(store: &Store, name: &str, query_id: u128) {
+    write_parts(store, build_attempt_id(query_id, 1), ResultTarget::Table, 0, 0..10);
+    let table = build_table_change(name, &format!("tables/{}.1", QueryId(query_id)));
+    store.update_catalog(|_| Ok(vec![build_end_change(query_id), table.clone()])).await.unwrap();
+}
+
+pub async fn drop_table(store: &Store, name: &str) {
+    store
+        .update_catalog(|_| Ok(vec![Change::SetRelation { name: name.into(), relation: None }]))
+        .await
+        .unwrap();
+}
+
+pub fn build_end_change(query_id: u128) -> Change {
+    Change::SetPending { query_id: QueryId(query_id).to_string(), is_pending: false }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn concurrent_transactions_are_serialized() {
     let directory = tempfile::tempdir().unwrap();

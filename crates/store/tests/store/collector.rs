@@ -2,19 +2,23 @@ use std::time::{Duration, SystemTime};
 
 use plimsoll_protocol::ErrorKind;
 use plimsoll_protocol::result::ResultTarget::{Client, Table};
-use plimsoll_store::{Change, Collector, Outcome, QueryRecord, Retention};
+use plimsoll_store::{Activity, Change, Collector, Outcome, QueryRecord, Retention};
 
 use super::catalog::build_table_change;
 use super::*;
 
-const FOREVER: Duration = Duration::from_secs(1 << 30);
+pub const FOREVER: Duration = Duration::from_secs(1 << 30);
 
-fn build_record(query_id: u128) -> QueryRecord {
+pub fn build_record(query_id: u128) -> QueryRecord {
     QueryRecord { query_id: QueryId(query_id).to_string(), sql: "SELECT 1".into(), ..QueryRecord::default() }
 }
 
+fn build_activity(live_ids: &[u128]) -> Activity {
+    Activity { live_queries: live_ids.iter().copied().map(build_record).collect(), ..Activity::default() }
+}
+
 /// Runs one pass of a new collector, and returns the queries that it found lost.
-async fn collect(
+pub async fn collect(
     store: &Store,
     results: Duration,
     orphan_timeout: Duration,
@@ -26,7 +30,7 @@ async fn collect(
 }
 
 /// Returns each attempt that has parts as `query.attempt`.
-fn list_attempts(directory: &Path, root: &str) -> Vec<String> {
+pub fn list_attempts(directory: &Path, root: &str) -> Vec<String> {
     let get_name =
         |path: PathBuf| path.file_name().unwrap().to_str().unwrap().trim_start_matches('0').to_owned();
     list_entries(&directory.join(root)).into_iter().map(get_name).collect()
@@ -41,7 +45,7 @@ async fn parts_go_only_when_the_manifest_key_excludes_them() {
     let [_, published, _, _, orphaned] = [write(1, 1), write(1, 2), write(2, 1), write(3, 1), write(4, 1)];
     let manifest = publish_parts(&store, build_attempt_id(1, 2), Client, published).await.unwrap();
     store.write_tombstone(QueryId(2)).await.unwrap();
-    store.write_activity(7, &[build_record(1), build_record(4)]).await.unwrap();
+    store.write_activity(7, build_activity(&[1, 4])).await.unwrap();
 
     assert_eq!(collect(&store, FOREVER, FOREVER, &[]).await, []);
     assert_eq!(list_attempts(directory.path(), "results"), ["1.2", "3.1", "4.1"]);
@@ -54,7 +58,12 @@ async fn parts_go_only_when_the_manifest_key_excludes_them() {
     let late_publication = publish_parts(&store, build_attempt_id(4, 1), Client, orphaned).await;
     assert_eq!(late_publication.unwrap_err().kind, ErrorKind::SourceChanged);
 
-    collect(&store, Duration::ZERO, FOREVER, &[3]).await;
+    let retention = Retention { results: Duration::ZERO, history: FOREVER, orphan_timeout: Duration::ZERO };
+    let mut collector = Collector::new(store.clone(), retention);
+    // One pass deletes the manifest, and the next the parts.
+    for _ in 0..2 {
+        collector.collect([QueryId(3).to_string()].into()).await.unwrap();
+    }
     assert_eq!(list_attempts(directory.path(), "results"), ["3.1"]);
     assert_eq!(store.read_outcome(QueryId(1)).await, Ok(None));
 }
@@ -90,7 +99,7 @@ async fn a_claim_does_not_expire_while_the_store_refuses_writes() {
     const TIMEOUT: Duration = Duration::from_millis(20);
     let directory = tempfile::tempdir().unwrap();
     let (store, obstacle) = (open_store(directory.path()).await, directory.path().join("probe"));
-    store.write_activity(7, &[build_record(1)]).await.unwrap();
+    store.write_activity(7, build_activity(&[1])).await.unwrap();
     let mut collector =
         Collector::new(store, Retention { results: FOREVER, history: FOREVER, orphan_timeout: TIMEOUT });
     let mut count_lost_queries = async |pass_count| {

@@ -1,8 +1,11 @@
 //! The store on a directory. The end-to-end tests repeat its main paths on S3.
 
 mod catalog;
+mod checkpoint;
+mod claims;
 mod collector;
 mod formats;
+mod history;
 mod results;
 
 use std::path::{Path, PathBuf};

@@ -15,7 +15,7 @@ use plimsoll_protocol::execution::{AttemptId, Peer, WorkerId};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_scan::{CACHE_INDEX_BYTES_PER_BLOCK, InputCache, TableStorage};
 use plimsoll_spill::{DiskBuffers, SpillDirectory};
-use plimsoll_store::Store;
+use plimsoll_store::{Overlap, Store};
 use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, mpsc};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -97,6 +97,12 @@ impl Worker {
                 .fit_to_scratch(self.budget.scratch_bytes)
                 .with_input_cache(self.create_input_cache());
             let store = Store::open(&storage, url).await?;
+            let spill_directory = self.config.spill_dir.to_string_lossy();
+            store
+                .resolve_boundary()
+                .await?
+                .check_option("--spill-dir", &spill_directory, &[Overlap::Reserved])
+                .await?;
             let executor = Executor::new(ExecutorConfig {
                 thread_count: self.config.get_thread_count(),
                 scratch_bytes: self.budget.scratch_bytes,

@@ -1,0 +1,82 @@
+//! `activity/` has each coordinator's live queries and claims. `cancellations/` asks it to stop a query.
+
+use std::collections::BTreeSet;
+
+use plimsoll_protocol::Result;
+use plimsoll_protocol::execution::QueryId;
+use serde::{Deserialize, Serialize};
+
+use crate::document::Document;
+use crate::history::Records;
+use crate::layout::{ACTIVITY_PREFIX, CANCELLATION_PREFIX};
+use crate::objects::Marker;
+use crate::{QueryRecord, Store};
+
+#[derive(Clone, Debug, Default)]
+pub struct Activity {
+    pub live_queries: Vec<QueryRecord>,
+    /// The ended queries whose tables are in open transactions.
+    pub uncommitted_queries: Vec<QueryRecord>,
+    /// From [`Store::list_claimed_query_ids`].
+    pub claimed_query_ids: BTreeSet<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredActivity {
+    /// Makes each write differ from the last. It is only compared for equality.
+    #[serde(rename = "written_at")]
+    pub nonce: u64,
+    /// The live queries, and then the uncommitted ones: an earlier build keeps only the files of what is listed here.
+    queries: Vec<QueryRecord>,
+    #[serde(default)]
+    uncommitted_count: usize,
+    #[serde(default)]
+    pub claimed_query_ids: BTreeSet<String>,
+}
+
+impl Document for StoredActivity {
+    const KIND: &'static str = Records::KIND;
+}
+
+impl StoredActivity {
+    pub fn get_live_queries(&self) -> &[QueryRecord] {
+        &self.queries[..self.queries.len().saturating_sub(self.uncommitted_count)]
+    }
+}
+
+impl Store {
+    /// Collectors keep the files of all queries in `activity` for as long as it is renewed.
+    pub async fn write_activity(&self, coordinator_id: u64, activity: Activity) -> Result<()> {
+        let key = format!("{ACTIVITY_PREFIX}/{coordinator_id:016x}");
+        let stored = StoredActivity {
+            nonce: rand::random(),
+            uncommitted_count: activity.uncommitted_queries.len(),
+            queries: [activity.live_queries, activity.uncommitted_queries].concat(),
+            claimed_query_ids: activity.claimed_query_ids,
+        };
+        match stored.queries.is_empty() && stored.claimed_query_ids.is_empty() {
+            true => self.delete_object(&key).await,
+            false => self.overwrite_document(&key, &stored).await,
+        }
+    }
+
+    /// Returns the queries that any coordinator lists as live.
+    pub async fn read_activity(&self) -> Result<Vec<QueryRecord>> {
+        let mut queries = Vec::new();
+        for object in self.list_objects(ACTIVITY_PREFIX).await? {
+            let activity = self.read_document::<StoredActivity>(object.location.as_ref()).await?;
+            queries.extend(activity.iter().flat_map(StoredActivity::get_live_queries).cloned());
+        }
+        Ok(queries)
+    }
+
+    pub async fn request_cancellation(&self, query_id: QueryId) -> Result<()> {
+        self.overwrite_document(&format!("{CANCELLATION_PREFIX}/{query_id}"), &Marker {}).await
+    }
+
+    /// A request stays listed until the retention of results ends.
+    pub async fn list_cancellations(&self) -> Result<Vec<QueryId>> {
+        let objects = self.list_objects(CANCELLATION_PREFIX).await?;
+        Ok(objects.iter().filter_map(|object| object.location.filename()?.parse().ok()).collect())
+    }
+}

@@ -1,0 +1,142 @@
+//! The uncommitted catalog changes of one session, under optimistic concurrency control.
+//!
+//! Each statement adds a step: a function from a catalog to changes. A commit calls them again on the newest
+//! version, so whatever a statement checked is checked against what others have committed since.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use plimsoll_protocol::{Error, Result, error};
+
+use crate::claims::Claim;
+use crate::{Catalog, Change, Relation, Store};
+
+type PlanChanges = dyn Fn(&Catalog) -> Result<Vec<Change>> + Send + Sync;
+
+struct Step {
+    plan_changes: Box<PlanChanges>,
+    changes: Vec<Change>,
+    /// For each of `changes`, the entry that it replaced.
+    replaced: Vec<Change>,
+}
+
+/// The query that wrote an uncommitted table stays pending for as long as its step exists.
+impl Claim for Step {
+    fn list_query_ids(&self, _: &Catalog) -> Vec<String> {
+        let get_query_id = |change: &Change| match change {
+            Change::SetPending { query_id, .. } => Some(query_id.clone()),
+            _ => None,
+        };
+        self.changes.iter().filter_map(get_query_id).collect()
+    }
+}
+
+impl Step {
+    /// Returns the changes, provided that on `catalog` the statement has the effect that its client has seen.
+    fn validate_changes(&self, catalog: &Catalog) -> Result<Vec<Change>> {
+        if let Some(entry) = self.replaced.iter().find(|entry| catalog.get_entry(entry) != **entry) {
+            return Err(build_conflict_error(describe_conflict(entry)));
+        }
+        let changes = (self.plan_changes)(catalog).map_err(build_conflict_error)?;
+        match changes.iter().find(|change| !self.changes.contains(change)) {
+            Some(change) => Err(build_conflict_error(describe_conflict(change))),
+            None => Ok(self.changes.clone()),
+        }
+    }
+}
+
+fn describe_conflict(change: &Change) -> String {
+    match change {
+        Change::SetRelation { name, .. } => format!("another transaction has changed relation \"{name}\""),
+        Change::SetUser { name, .. } => format!("another transaction has changed user \"{name}\""),
+        Change::SetPending { query_id, .. } => {
+            format!("the files of query {query_id} were collected while the coordinator was unresponsive")
+        }
+    }
+}
+
+fn build_conflict_error(cause: impl std::fmt::Display) -> Error {
+    error!(SourceChanged, "could not serialize access, and nothing was committed: {cause}")
+}
+
+#[derive(Default)]
+pub struct CatalogTransaction {
+    steps: Vec<Arc<Step>>,
+    /// The committed definition of each relation when the transaction first read it.
+    read_relations: BTreeMap<String, Arc<Relation>>,
+}
+
+impl CatalogTransaction {
+    /// Returns `committed` with the transaction's changes.
+    pub fn overlay_changes(&self, mut committed: Arc<Catalog>) -> Arc<Catalog> {
+        self.list_changes().for_each(|change| Arc::make_mut(&mut committed).apply_change(change.clone()));
+        committed
+    }
+
+    /// Adds the changes that `plan_changes` returns for the cached catalog of `store` with the earlier steps.
+    pub fn add_step(
+        &mut self,
+        store: &Store,
+        plan_changes: impl Fn(&Catalog) -> Result<Vec<Change>> + Send + Sync + 'static,
+    ) -> Result<()> {
+        let catalog = self.overlay_changes(store.get_cached_catalog());
+        let changes = plan_changes(&catalog)?;
+        if !changes.is_empty() {
+            let replaced = changes.iter().map(|change| catalog.get_entry(change)).collect();
+            self.steps.push(store.register_claim(Step {
+                plan_changes: Box::new(plan_changes),
+                changes,
+                replaced,
+            }));
+        }
+        Ok(())
+    }
+
+    pub fn get_step_count(&self) -> usize {
+        self.steps.len()
+    }
+
+    pub fn truncate_steps(&mut self, step_count: usize) {
+        self.steps.truncate(step_count);
+    }
+
+    /// Notes that a statement reads `relation`. The transaction may then replace or drop only that definition,
+    /// since it would otherwise discard rows that it has not seen.
+    pub fn record_read(&mut self, name: &str, relation: &Arc<Relation>) {
+        if !self.has_changed_relation(name) {
+            self.read_relations.entry(name.into()).or_insert_with(|| relation.clone());
+        }
+    }
+
+    /// Returns the changes that commit the transaction on `committed`, or `SourceChanged` for a conflict.
+    ///
+    /// If `is_single_statement`, no later statement has seen its changes, so it runs as if it had started now.
+    pub fn plan_commit(&self, committed: &Catalog, is_single_statement: bool) -> Result<Vec<Change>> {
+        for (name, relation) in &self.read_relations {
+            if committed.relations.get(name) != Some(relation) && self.has_changed_relation(name) {
+                let cause =
+                    format!("another transaction has changed relation \"{name}\" since this one read it");
+                return Err(build_conflict_error(cause));
+            }
+        }
+        let (mut catalog, mut all_changes) = (committed.clone(), Vec::new());
+        for step in &self.steps {
+            let changes = match is_single_statement {
+                true => (step.plan_changes)(&catalog)?,
+                false => step.validate_changes(&catalog)?,
+            };
+            changes.iter().for_each(|change| catalog.apply_change(change.clone()));
+            all_changes.extend(changes);
+        }
+        Ok(all_changes)
+    }
+
+    fn list_changes(&self) -> impl Iterator<Item = &Change> {
+        self.steps.iter().flat_map(|step| &step.changes)
+    }
+
+    fn has_changed_relation(&self, relation_name: &str) -> bool {
+        self.list_changes()
+            .any(|change| matches!(change, Change::SetRelation { name, .. } if name == relation_name))
+    }
+}

@@ -1,0 +1,59 @@
+use std::time::Duration;
+
+use super::catalog::{build_end_change, create_table, drop_table};
+use super::collector::{FOREVER, collect, list_attempts};
+use super::*;
+
+async fn list_relations_after_restart(directory: &Path) -> Result<Vec<String>> {
+    let store = open_store(directory).await;
+    store.verify_catalog().await?;
+    Ok(store.read_catalog().await?.relations.keys().cloned().collect())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_checkpoint_and_the_log_cover_each_other() {
+    for (damaged_key, is_whole) in [
+        ("checkpoint", true),
+        ("catalog/00000000000000000001", true),
+        ("catalog/00000000000000000002", false),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, path) = (open_store(directory.path()).await, directory.path().join(damaged_key));
+        create_table(&store, "a", 1).await;
+        create_table(&store, "b", 2).await;
+        collect(&store, FOREVER, FOREVER, &[]).await;
+        match damaged_key {
+            "checkpoint" => std::fs::write(&path, &std::fs::read(&path).unwrap()[..100]).unwrap(),
+            _ => std::fs::remove_file(path).unwrap(),
+        }
+        let relations = list_relations_after_restart(directory.path()).await;
+        match is_whole {
+            true => assert_eq!(relations.unwrap(), ["a", "b"]),
+            false => assert!(relations.unwrap_err().message.contains(damaged_key)),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_of_old_queries_are_collected_after_a_checkpoint() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path()).await;
+    create_table(&store, "dropped_before", 1).await;
+    create_table(&store, "dropped_after", 2).await;
+    create_table(&store, "kept", 3).await;
+    drop_table(&store, "dropped_before").await;
+    let last_version = store.update_catalog(|_| Ok(vec![build_end_change(4)])).await.unwrap().version;
+    let get_path = |version| directory.path().join(format!("catalog/{version:020}"));
+    for version in last_version + 1..1100 {
+        std::fs::hard_link(get_path(last_version), get_path(version)).unwrap();
+    }
+    collect(&store, FOREVER, FOREVER, &[]).await;
+
+    let restarted = open_store(directory.path()).await;
+    restarted.verify_catalog().await.unwrap();
+    drop_table(&restarted, "dropped_after").await;
+    // A worker of a query that has ended was paused until now.
+    write_parts(&store, build_attempt_id(4, 1), ResultTarget::Table, 0, 0..10);
+    collect(&restarted, FOREVER, Duration::ZERO, &[]).await;
+    assert_eq!(list_attempts(directory.path(), "tables"), ["3.1"]);
+}

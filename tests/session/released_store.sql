@@ -1,0 +1,13 @@
+CREATE USER rita PASSWORD 'rita-password';
+CREATE USER walter PASSWORD 'walter-password' ROLE writer;
+CREATE USER former PASSWORD 'former-password';
+DROP USER former;
+CREATE TABLE series AS SELECT n FROM generate_series(1, 100) t(n);
+CREATE TABLE cities AS SELECT 'Bern' AS name;
+CREATE OR REPLACE TABLE cities AS SELECT 'Zürich' AS name;
+CREATE VIEW summary (total, city) AS SELECT sum(n), name FROM series, cities GROUP BY name;
+COPY cities TO 's3://plimsoll/lake/cities.parquet';
+CREATE EXTERNAL TABLE exported (name text) LOCATION 's3://plimsoll/lake/cities.parquet';
+SELECT * FROM summary ORDER BY 1;
+SELECT n::bigint FROM generate_series(0, 4199) t(n) ORDER BY 1;
+SELECT * FROM missing;

@@ -1,0 +1,82 @@
+"""Stores that the previous release wrote, or is still using.
+
+`released_store/` is what the binaries of commit 7eb0671 left after running `released_store.sql`.
+"""
+
+import json
+import os
+from pathlib import Path
+
+from harness.process import wait_until
+from harness.session import fetch_with_id, raises_sqlstate
+
+FIXTURE = Path(__file__).parent / "released_store"
+
+
+def test_released_store_opens_whole(start_cluster, store):
+    for path in filter(Path.is_file, FIXTURE.rglob("*")):
+        store.write_object(str(path.relative_to(FIXTURE)), path.read_bytes())
+    script = FIXTURE.with_suffix(".sql").read_text().split(";\n")[:-1]
+    # The second start reads the checkpoint that the first one wrote.
+    for is_first_start in [True, False]:
+        with start_cluster(admin_password="admin-password", worker_count=1) as cluster:
+            history = cluster.fetch_rows(
+                "SELECT sql, sqlstate, query_id FROM system.queries ORDER BY submitted_at"
+            )
+            expected = [(sql, "42P01" if "missing" in sql else None) for sql in script if " USER " not in sql]
+            assert [row[:2] for row in history[: len(expected)]] == expected
+            small_id, large_id = (query_id for sql, _, query_id in history if sql.endswith("ORDER BY 1"))
+            assert cluster.fetch_rows(f"SELECT * FROM query_result('{small_id}')") == [(5050, "Zürich")]
+            assert cluster.fetch_rows(f"SELECT * FROM query_result('{large_id}')") == [
+                (n,) for n in range(4200)
+            ]
+            sql = "SELECT name, kind, location FROM system.relations WHERE owner = 'admin' ORDER BY name"
+            assert cluster.fetch_rows(sql) == [
+                ("cities", "table", None),
+                ("exported", "external table", "s3://plimsoll/lake/cities.parquet"),
+                ("series", "table", None),
+                ("summary", "view", None),
+            ]
+            assert cluster.fetch_rows("TABLE system.users") == [("rita", "reader"), ("walter", "writer")]
+            with cluster.connect("rita", password="rita-password") as reader:
+                assert reader.execute("SELECT total, city FROM summary").fetchall() == [(5050, "Zürich")]
+            with raises_sqlstate("2BP01"):
+                cluster.execute("DROP TABLE series")
+            if is_first_start:
+                store.wait_for_collection(cluster)
+            assert len(store.list_table_directories()) == 2
+            assert b"summary" in store.read_object("checkpoint")
+
+
+def test_previous_and_new_coordinators_share_a_store(start_cluster, store):
+    """The previous build is in HARNESS_PREVIOUS_BINARY_DIRECTORY. Without one, both are this build."""
+    previous_directory = os.environ.get("HARNESS_PREVIOUS_BINARY_DIRECTORY")
+    with (
+        start_cluster(worker_count=1, binary_directory=previous_directory) as old,
+        start_cluster(worker_count=1) as new,
+        old.connect() as old_session,
+        new.connect() as new_session,
+    ):
+        old.execute("CREATE TABLE from_old AS TABLE numbers")
+        new_session.execute("BEGIN; CREATE TABLE from_new AS TABLE from_old; CREATE VIEW v AS TABLE from_new")
+        results = [
+            fetch_with_id(session, "TABLE from_old LIMIT 9000") for session in [old_session, new_session]
+        ]
+        store.wait_for_collection(old)
+        # The previous release keeps only the files of what an activity object has in `queries`.
+        wait_until(lambda: len(store.list_keys("activity")) == 1, "only the open block is active")
+        activity = json.loads(store.read_object(store.list_keys("activity")[0]).partition(b"\n")[2])
+        assert [query["sql"] for query in activity["queries"]] == ["CREATE TABLE from_new AS TABLE from_old"]
+        new_session.execute("CREATE USER ada PASSWORD 'ada-password'; COMMIT")
+        store.wait_for_collection(new)
+        for cluster in [old, new]:
+            cluster.coordinators[0].stop()
+            cluster.coordinators[0].start()
+            cluster.coordinators[0].wait_for_port(cluster.port)
+            assert cluster.fetch_value("SELECT count(*) FROM v JOIN from_old USING (value)") == 300_000
+            assert cluster.fetch_rows("TABLE system.users") == [("ada", "reader")]
+            states = dict(cluster.fetch_rows("SELECT query_id, state FROM system.queries"))
+            assert set(states.values()) == {"finished"}
+            for query_id, rows in results:
+                assert query_id in states
+                assert cluster.fetch_rows(f"SELECT * FROM query_result('{query_id}')") == rows
