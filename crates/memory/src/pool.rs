@@ -4,20 +4,26 @@
 //! sum of all commitments never exceeds the pool's capacity. Bytes above the minimum are *borrowed*.
 //!
 //! - Growth is granted or refused at once. Growth within the minimum is always granted.
-//! - Raising a minimum is the only wait. Waiters are served in FIFO order. What they wait for cannot be
-//!   borrowed, and [`MemoryPool::revoke_for_waiters`] makes the least urgent queries spill.
+//! - Only a raised minimum and a [`ScratchRequest`] wait, and a minimum never waits behind another waiter. What
+//!   they wait for cannot be borrowed, and [`MemoryPool::revoke_for_waiters`] makes the least urgent queries spill.
 //! - A revocation waits only for the disk, and for locks whose holders do the same.
 //!
 //! The ledger's lock is a leaf: no other lock is taken, and no destructor runs, while it is held.
 
+mod scratch;
+
 use std::cell::Cell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use plimsoll_protocol::execution::{Priority, QueryClass};
+use plimsoll_protocol::{Result, bail};
 use tokio::sync::Notify;
 
+use self::scratch::ScratchEntry;
+pub use self::scratch::ScratchRequest;
 use crate::audit::Owner;
 use crate::{Reservation, Usage};
 
@@ -55,6 +61,7 @@ struct Account {
     peak_bytes: usize,
     priority: Priority,
     holders: Vec<Holder>,
+    has_holder_panicked: bool,
     /// The refusal probability scaled to `u64::MAX`, and the generator's state.
     random_refusals: Option<(u64, u64)>,
 }
@@ -76,7 +83,9 @@ impl Account {
 struct Ledger {
     accounts: BTreeMap<u64, Account>,
     /// The id of each account that waits to raise its minimum, and the increase in bytes.
-    waiters: VecDeque<(u64, usize)>,
+    waiters: Vec<(u64, usize)>,
+    /// Oldest first.
+    scratch_entries: Vec<ScratchEntry>,
     committed_bytes: usize,
     next_id: u64,
 }
@@ -94,12 +103,20 @@ impl Ledger {
             .filter(move |other| other.priority.class == QueryClass::Long && other.priority < priority)
     }
 
-    /// Returns the holders of the borrowing accounts that satisfy `filter`, least urgent first.
-    fn list_holders(&self, filter: impl Fn(u64, &Account) -> bool) -> Vec<Holder> {
+    fn get_awaited_bytes(&self, capacity_bytes: usize) -> usize {
+        let scratch_bytes = self.find_next_scratch(capacity_bytes).map_or(0, |entry| entry.bytes);
+        scratch_bytes + self.waiters.iter().map(|(_, bytes)| bytes).sum::<usize>()
+    }
+
+    /// Returns the holders of the accounts that satisfy `filter`, least urgent first, each with its account's id.
+    fn list_holders(&self, filter: impl Fn(u64, &Account) -> bool) -> Vec<(u64, Holder)> {
         let mut accounts: Vec<_> =
             self.accounts.iter().filter(|(id, account)| filter(**id, account)).collect();
         accounts.sort_by_key(|(_, account)| std::cmp::Reverse(account.priority));
-        accounts.into_iter().flat_map(|(_, account)| account.holders.iter().cloned()).collect()
+        accounts
+            .into_iter()
+            .flat_map(|(id, account)| account.holders.iter().map(|holder| (*id, holder.clone())))
+            .collect()
     }
 }
 
@@ -158,6 +175,7 @@ impl MemoryPool {
             peak_bytes: 0,
             priority,
             holders: Vec::new(),
+            has_holder_panicked: false,
             random_refusals: None,
         };
         ledger.accounts.insert(id, account);
@@ -167,7 +185,8 @@ impl MemoryPool {
     }
 
     pub fn has_waiters(&self) -> bool {
-        !self.ledger.lock().waiters.is_empty()
+        let ledger = self.ledger.lock();
+        !ledger.waiters.is_empty() || ledger.scratch_entries.iter().any(|entry| !entry.is_granted)
     }
 
     /// Completes when an account is waiting for memory.
@@ -181,13 +200,59 @@ impl MemoryPool {
     pub fn revoke_for_waiters(&self) {
         let holders =
             self.ledger.lock().list_holders(|_, account| account.used_bytes > account.minimum_bytes);
-        revoke_from(&holders, 0, || self.get_shortfall_bytes());
+        self.revoke_from(&holders, 0, || self.get_shortfall_bytes());
+    }
+
+    /// Revokes from each holder of more than `exempt_bytes` until `get_shortfall_bytes` returns 0.
+    fn revoke_from(
+        &self,
+        holders: &[(u64, Holder)],
+        exempt_bytes: usize,
+        get_shortfall_bytes: impl Fn() -> usize,
+    ) {
+        // A holder may reserve while it spills, which must not start another revocation.
+        if IS_REVOKING.replace(true) {
+            return;
+        }
+        for (id, holder, owner) in holders.iter().filter_map(|(id, (holder, owner))| Some((id, holder.upgrade()?, owner))) {
+            let shortfall_bytes = get_shortfall_bytes();
+            let outcome = catch_unwind(AssertUnwindSafe(|| {
+                if shortfall_bytes > 0 && holder.get_revocable_bytes() > exempt_bytes {
+                    owner.run_revocation(|| holder.revoke(shortfall_bytes));
+                }
+            }));
+            if outcome.is_err() {
+                self.ledger
+                    .lock()
+                    .accounts
+                    .entry(*id)
+                    .and_modify(|account| account.has_holder_panicked = true);
+            }
+        }
+        IS_REVOKING.set(false);
+    }
+
+    /// Commits `bytes` once they are free and `try_grant` returns true.
+    async fn wait_for_grant(&self, bytes: usize, try_grant: impl Fn(&mut Ledger) -> bool) {
+        loop {
+            let released = self.released.notified();
+            {
+                let mut ledger = self.ledger.lock();
+                if ledger.committed_bytes + bytes <= self.capacity_bytes && try_grant(&mut ledger) {
+                    ledger.committed_bytes += bytes;
+                    break;
+                }
+            }
+            self.pressured.notify_one();
+            released.await;
+        }
+        self.released.notify_waiters();
     }
 
     fn get_shortfall_bytes(&self) -> usize {
         let ledger = self.ledger.lock();
-        let waiting_bytes = ledger.waiters.front().map_or(0, |(_, bytes)| *bytes);
-        (ledger.committed_bytes + waiting_bytes).saturating_sub(self.capacity_bytes)
+        (ledger.committed_bytes + ledger.get_awaited_bytes(self.capacity_bytes))
+            .saturating_sub(self.capacity_bytes)
     }
 
     fn estimate_growth_bytes(&self, account: &Account) -> usize {
@@ -204,21 +269,6 @@ impl MemoryPool {
             _ => self.capacity_bytes,
         }
     }
-}
-
-/// Revokes from each holder of more than `exempt_bytes` until `get_shortfall_bytes` returns 0.
-fn revoke_from(holders: &[Holder], exempt_bytes: usize, get_shortfall_bytes: impl Fn() -> usize) {
-    // A holder may reserve while it spills, which must not start another revocation.
-    if IS_REVOKING.replace(true) {
-        return;
-    }
-    for (holder, owner) in holders.iter().filter_map(|(holder, owner)| Some((holder.upgrade()?, owner))) {
-        let shortfall_bytes = get_shortfall_bytes();
-        if shortfall_bytes > 0 && holder.get_revocable_bytes() > exempt_bytes {
-            owner.run_revocation(|| holder.revoke(shortfall_bytes));
-        }
-    }
-    IS_REVOKING.set(false);
 }
 
 struct AccountHandle {
@@ -255,24 +305,23 @@ impl QueryMemory {
     /// The wait ends provided that all minimums together fit in the pool, which admission ensures.
     pub async fn raise_minimum(&self, bytes: usize) {
         let (pool, id) = (&self.handle.pool, self.handle.id);
-        pool.ledger.lock().waiters.push_back((id, bytes));
-        loop {
-            let released = pool.released.notified();
-            {
-                let mut ledger = pool.ledger.lock();
-                if ledger.waiters[0].0 == id && ledger.committed_bytes + bytes <= pool.capacity_bytes {
-                    ledger.waiters.pop_front();
-                    ledger.committed_bytes += bytes;
-                    let account = ledger.get_account(id);
-                    assert!(account.used_bytes <= account.minimum_bytes, "the account is borrowing");
-                    account.minimum_bytes += bytes;
-                    break;
-                }
-            }
-            pool.pressured.notify_one();
-            released.await;
+        pool.ledger.lock().waiters.push((id, bytes));
+        pool.wait_for_grant(bytes, |ledger| {
+            ledger.waiters.retain(|(other_id, _)| *other_id != id);
+            let account = ledger.get_account(id);
+            assert!(account.used_bytes <= account.minimum_bytes, "the account is borrowing");
+            account.minimum_bytes += bytes;
+            true
+        })
+        .await;
+    }
+
+    /// Fails if one of the query's holders has panicked in a revocation, which may have run in another query's task.
+    pub fn check_revocations(&self) -> Result<()> {
+        if self.update_account(|account| account.has_holder_panicked) {
+            bail!(Internal, "a revocation panicked");
         }
-        pool.released.notify_waiters();
+        Ok(())
     }
 
     pub fn get_owner(&self) -> Owner {
@@ -368,7 +417,7 @@ impl QueryMemory {
     pub(crate) fn try_charge(&self, bytes: usize, usage: Usage) -> bool {
         let pool = &self.handle.pool;
         let mut ledger = pool.ledger.lock();
-        let awaited_bytes: usize = ledger.waiters.iter().map(|(_, bytes)| bytes).sum();
+        let awaited_bytes = ledger.get_awaited_bytes(pool.capacity_bytes);
         let class = ledger.get_account(self.handle.id).priority.class;
         let borrowable_bytes =
             pool.get_limit_bytes(usage, class).saturating_sub(ledger.committed_bytes + awaited_bytes);
@@ -392,7 +441,7 @@ impl QueryMemory {
         account.used_bytes = account.used_bytes.checked_sub(bytes).expect("release exceeds the account");
         let freed_bytes = committed_bytes - account.get_committed_bytes();
         ledger.committed_bytes -= freed_bytes;
-        if !ledger.waiters.is_empty() {
+        if !ledger.waiters.is_empty() || ledger.find_next_scratch(pool.capacity_bytes).is_some() {
             pool.released.notify_waiters();
         }
     }
@@ -416,8 +465,8 @@ impl QueryMemory {
             return false;
         }
         let get_shortfall_bytes = || (pool.get_reserved_bytes() + bytes).saturating_sub(limit_bytes);
-        revoke_from(&less_urgent_holders, 0, get_shortfall_bytes);
-        revoke_from(&own_holders, 2 * (requester_bytes + bytes), get_shortfall_bytes);
+        pool.revoke_from(&less_urgent_holders, 0, get_shortfall_bytes);
+        pool.revoke_from(&own_holders, 2 * (requester_bytes + bytes), get_shortfall_bytes);
         get_shortfall_bytes() == 0
     }
 

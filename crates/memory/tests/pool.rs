@@ -3,7 +3,9 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use parking_lot::Mutex;
-use plimsoll_memory::{Buffer, MemoryPool, QueryMemory, Reservation, Revocable, Usage, get_allocation_bytes};
+use plimsoll_memory::{
+    Buffer, MemoryPool, QueryMemory, Reservation, Revocable, ScratchRequest, Usage, get_allocation_bytes,
+};
 use plimsoll_protocol::execution::{Priority, QueryClass};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -83,18 +85,17 @@ fn only_less_urgent_queries_are_revoked_and_the_least_urgent_first() {
 }
 
 #[test]
-fn waiting_accounts_open_in_order_by_revocation() {
+fn a_minimum_passes_one_that_waits_for_revocation() {
     let pool = MemoryPool::new(CAPACITY_BYTES);
     let holder = Holder::new(&open_account(&pool, 0, 0), 1500);
-    let mut large = pin!(pool.open_account(800, 0, create_priority(1)));
-    let mut small = pin!(pool.open_account(50, 0, create_priority(2)));
-    assert!(poll_once(large.as_mut()).is_none() && poll_once(small.as_mut()).is_none());
+    let memory = open_account(&pool, 0, 1);
+    let mut large = pin!(memory.raise_minimum(800));
+    assert!(poll_once(large.as_mut()).is_none());
+    let _small = open_account(&pool, 50, 2);
     assert!(!holder.0.lock().try_grow(1), "memory that a waiter needs was lent");
     assert!(poll_once(pin!(pool.wait_for_pressure())).is_some());
     pool.revoke_for_waiters();
-    let _large = poll_once(large).unwrap();
-    pool.revoke_for_waiters();
-    let _small = poll_once(small).unwrap();
+    poll_once(large).unwrap();
     assert_eq!(holder.get_revocable_bytes(), 750);
 }
 
@@ -125,14 +126,84 @@ fn a_raised_minimum_is_taken_from_a_more_urgent_borrower() {
 }
 
 #[test]
-fn a_cancelled_waiter_unblocks_the_next() {
+fn a_cancelled_waiter_withholds_nothing() {
     let pool = MemoryPool::new(CAPACITY_BYTES);
-    let _running = open_account(&pool, 1000, 0);
-    let mut cancelled = Box::pin(pool.open_account(1000, 0, create_priority(1)));
-    let mut next = pin!(pool.open_account(600, 0, create_priority(2)));
-    assert!(poll_once(cancelled.as_mut()).is_none() && poll_once(next.as_mut()).is_none());
+    let mut reservation = open_account(&pool, 1000, 0).create_reservation(Usage::Stream);
+    let cancelled = open_account(&pool, 0, 1);
+    assert!(poll_once(pin!(cancelled.raise_minimum(1000))).is_none() && !reservation.try_grow(1001));
     drop(cancelled);
-    assert!(poll_once(next).is_some());
+    assert!(reservation.try_grow(CAPACITY_BYTES));
+}
+
+fn try_acquire(request: &ScratchRequest) -> bool {
+    poll_once(pin!(request.wait_until_granted())).is_some()
+}
+
+#[test]
+fn scratch_that_can_never_be_granted_is_refused() {
+    let pool = MemoryPool::new(CAPACITY_BYTES);
+    let [first, second] = [0, 1].map(|deadline| open_account(&pool, 100, deadline));
+    assert!(first.request_scratch(1401).is_err());
+    let request = first.request_scratch(1400).unwrap();
+    assert!(!try_acquire(&request) && second.request_scratch(1301).is_err());
+    assert!(try_acquire(&second.request_scratch(1300).unwrap()));
+    drop(second);
+    assert!(try_acquire(&request));
+    open_account(&pool, 100, 2);
+}
+
+#[test]
+fn scratch_revokes_and_withholds_memory_only_once_it_fits_beside_the_minimums() {
+    let pool = MemoryPool::new(CAPACITY_BYTES);
+    let (running, request) =
+        (open_account(&pool, 600, 0), open_account(&pool, 0, 1).request_scratch(1000).unwrap());
+    assert!(!try_acquire(&request));
+    let holder = Holder::new(&open_account(&pool, 0, 2), 1000);
+    pool.revoke_for_waiters();
+    assert_eq!(holder.get_revocable_bytes(), 1000);
+    drop(running);
+    assert!(!try_acquire(&request) && !holder.0.lock().try_grow(1));
+    pool.revoke_for_waiters();
+    assert!(try_acquire(&request));
+    drop(request);
+    assert_eq!(pool.get_reserved_bytes(), 600);
+}
+
+#[test]
+fn younger_scratch_passes_a_request_only_while_older_scratch_excludes_it() {
+    let memory = open_account(&MemoryPool::new(CAPACITY_BYTES), 0, 0);
+    let [first, second, third, fourth] =
+        [1000, 1400, 200, 200].map(|bytes| memory.request_scratch(bytes).unwrap());
+    assert_eq!([&first, &second, &third].map(try_acquire), [true, false, true]);
+    assert!(!second.is_oldest());
+    drop(first);
+    assert_eq!([&second, &fourth].map(try_acquire), [false, false]);
+    drop(third);
+    assert!(second.is_oldest() && try_acquire(&second));
+}
+
+#[test]
+fn a_panic_in_a_revocation_fails_only_the_query_of_its_holder() {
+    struct PanickingHolder;
+
+    impl Revocable for PanickingHolder {
+        fn get_revocable_bytes(&self) -> usize {
+            1
+        }
+
+        fn revoke(&self, _: usize) {
+            panic!("injected panic");
+        }
+    }
+
+    let pool = MemoryPool::new(CAPACITY_BYTES);
+    let [requester, victim] = [0, 1].map(|deadline| open_account(&pool, 0, deadline));
+    let panicking_holder = Arc::new(PanickingHolder);
+    victim.register_holder(Arc::downgrade(&panicking_holder) as _);
+    let _holder = Holder::new(&victim, CAPACITY_BYTES);
+    let mut reservation = requester.create_reservation(Usage::Stream);
+    assert!(reservation.try_grow_revoking(100) && reservation.try_grow_revoking(200));
+    assert!(requester.check_revocations().is_ok() && victim.check_revocations().is_err());
 }
 
 #[test]

@@ -183,6 +183,7 @@ impl Lanes {
         produce: impl FnOnce(&Lane, &mut dyn Output) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         self.wait_for_credit().await?;
+        self.source_context.memory.check_revocations()?;
         let spec = TaskSpec { client: self.attempt.client.clone(), kind, stage: self.stage, scratch_bytes };
         let lanes = self.clone();
         self.attempt

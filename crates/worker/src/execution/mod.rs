@@ -121,7 +121,7 @@ async fn serve_revocations(pool: Arc<MemoryPool>) {
         let pool = pool.clone();
         let revoke =
             move || Owner::WORKER.run_with_scratch(OPERATOR_SCRATCH_BYTES, || pool.revoke_for_waiters());
-        tokio::task::spawn_blocking(revoke).await.expect("a revocation panicked");
+        tokio::task::spawn_blocking(revoke).await.expect("the pool catches panics");
         tokio::time::sleep(REVOCATION_INTERVAL).await;
     }
 }

@@ -106,6 +106,7 @@ impl<'a> StageRunner<'a> {
         let contexts: Vec<_> =
             root.list_pre_order().into_iter().map(|run| &run.context).chain([&context]).collect();
         contexts.iter().try_for_each(|context| context.check_revocations())?;
+        context.memory.check_revocations()?;
         let nodes = contexts.iter().map(|context| context.get_metrics()).collect();
         Ok(StageEvent::Finished { stage: self.id, sent_row_counts, nodes, parts })
     }

@@ -24,7 +24,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use plimsoll_memory::audit::Owner;
-use plimsoll_memory::{MemoryPool, QueryMemory};
+use plimsoll_memory::{MemoryPool, QueryMemory, ScratchRequest};
 use plimsoll_protocol::execution::{Priority, QueryClass};
 use plimsoll_protocol::plan::StageId;
 use plimsoll_protocol::{Result, bail, error};
@@ -36,6 +36,7 @@ use self::queue::{DRAIN_SCRATCH_BYTES, Queue, Scratch, Waiter};
 const TIME_SLICE: Duration = Duration::from_millis(1);
 /// A draining task loses its boost after this long, so that an exploding join cannot abuse it.
 const MAX_BOOST_TIME: Duration = Duration::from_millis(20);
+/// How long the oldest request for pool scratch may wait. It ends a cycle of waits across workers.
 const POOL_SCRATCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 thread_local! {
@@ -150,7 +151,7 @@ impl Scheduler {
         let work = move |task: &Task| owner.run_task(scratch_bytes, || work(task));
         let mut pool_scratch = None;
         if spec.scratch_bytes > self.max_static_scratch_bytes {
-            pool_scratch = Some(self.claim_pool_scratch(&spec).await?);
+            pool_scratch = Some(claim_pool_scratch(&spec.client.memory, spec.scratch_bytes).await?);
             spec.scratch_bytes = 0;
         }
         let (sender, receiver) = oneshot::channel();
@@ -186,20 +187,6 @@ impl Scheduler {
         self.dispatch(self.state.lock());
     }
 
-    async fn claim_pool_scratch(&self, spec: &TaskSpec) -> Result<QueryMemory> {
-        let (bytes, capacity_bytes) = (spec.scratch_bytes, self.pool.get_capacity_bytes());
-        if bytes > capacity_bytes {
-            bail!(
-                OutOfMemory,
-                "a row or Parquet page needs {bytes} bytes to process, but the worker has {capacity_bytes}"
-            );
-        }
-        let claim = self.pool.open_account(bytes, 0, spec.client.get_priority());
-        tokio::time::timeout(POOL_SCRATCH_TIMEOUT, claim).await.map_err(|_| {
-            error!(OutOfMemory, "a row or Parquet page needs {bytes} bytes to process, which were not free within {POOL_SCRATCH_TIMEOUT:?}")
-        })
-    }
-
     fn dispatch(self: &Arc<Self>, mut state: MutexGuard<State>) {
         while let Some((waiter, scratch)) = state.queue.pop(Instant::now()) {
             self.launch(&mut state, waiter, scratch);
@@ -222,6 +209,22 @@ impl Scheduler {
                     .send(launch)
                     .expect("compute threads never exit");
             }
+        }
+    }
+}
+
+async fn claim_pool_scratch(memory: &QueryMemory, bytes: usize) -> Result<ScratchRequest> {
+    let request = memory.request_scratch(bytes)?;
+    loop {
+        let was_oldest = request.is_oldest();
+        if tokio::time::timeout(POOL_SCRATCH_TIMEOUT, request.wait_until_granted()).await.is_ok() {
+            return Ok(request);
+        }
+        if was_oldest {
+            bail!(
+                OutOfMemory,
+                "a row or Parquet page needs {bytes} bytes to process, which were not free within {POOL_SCRATCH_TIMEOUT:?}"
+            );
         }
     }
 }

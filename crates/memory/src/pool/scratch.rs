@@ -1,0 +1,126 @@
+//! Requests for scratch that exceeds the worker's static budget.
+//!
+//! Neither minimums nor granted scratch can be revoked, so scratch is granted only if both together leave the
+//! pool's headroom to queries that start later. A request that does not fit has no effect on other queries.
+//! Younger requests pass it only while minimums and older grants exclude it, so they cannot starve it.
+
+use plimsoll_protocol::{Result, bail};
+
+use super::{HEADROOM_DIVISOR, Ledger, QueryMemory};
+
+pub(super) struct ScratchEntry {
+    id: u64,
+    account_id: u64,
+    pub bytes: usize,
+    pub is_granted: bool,
+}
+
+impl Ledger {
+    /// Returns the scratch that fits beside the minimums of the accounts whose id satisfies `filter`.
+    fn compute_scratch_limit(&self, capacity_bytes: usize, filter: impl Fn(u64) -> bool) -> usize {
+        let accounts = self.accounts.iter().filter(|(id, _)| filter(**id));
+        let minimum_bytes: usize = accounts.map(|(_, account)| account.minimum_bytes).sum();
+        capacity_bytes.saturating_sub(capacity_bytes / HEADROOM_DIVISOR + minimum_bytes)
+    }
+
+    /// Returns the request that is granted as soon as enough borrowed memory is released.
+    pub(super) fn find_next_scratch(&self, capacity_bytes: usize) -> Option<&ScratchEntry> {
+        let first_index = self.scratch_entries.iter().position(|entry| !entry.is_granted)?;
+        let (entries, limit_bytes) =
+            (&self.scratch_entries, self.compute_scratch_limit(capacity_bytes, |_| true));
+        let fits_beside = |entry: &ScratchEntry, others: &[ScratchEntry]| {
+            let granted_bytes: usize =
+                others.iter().filter(|other| other.is_granted).map(|other| other.bytes).sum();
+            !entry.is_granted && entry.bytes + granted_bytes <= limit_bytes
+        };
+        let index =
+            (first_index..entries.len()).find(|&index| fits_beside(&entries[index], &entries[..index]))?;
+        Some(&entries[index]).filter(|entry| fits_beside(entry, entries))
+    }
+
+    /// Whether a request for `bytes` could be granted only after the end of queries that in turn wait for its end.
+    fn would_deadlock(&self, capacity_bytes: usize, account_id: u64, bytes: usize) -> bool {
+        let limit_bytes = self.compute_scratch_limit(capacity_bytes, |_| true);
+        let blocked =
+            self.scratch_entries.iter().filter(|entry| !entry.is_granted && entry.bytes > limit_bytes);
+        let requests: Vec<_> =
+            blocked.map(|entry| (entry.account_id, entry.bytes)).chain([(account_id, bytes)]).collect();
+        let is_blocked = |id| requests.iter().any(|(other_id, _)| *other_id == id);
+        let final_limit_bytes = self.compute_scratch_limit(capacity_bytes, is_blocked);
+        requests.iter().all(|(_, bytes)| *bytes > final_limit_bytes)
+    }
+
+    fn get_scratch_index(&self, id: u64) -> usize {
+        self.scratch_entries.iter().position(|entry| entry.id == id).expect("a request has an entry")
+    }
+}
+
+impl QueryMemory {
+    /// Returns the most scratch that the pool can grant to this query.
+    pub fn get_max_scratch_bytes(&self) -> usize {
+        let pool = &self.handle.pool;
+        pool.ledger.lock().compute_scratch_limit(pool.capacity_bytes, |id| id == self.handle.id)
+    }
+
+    /// Queues a request for `bytes` of scratch, or fails if it could never be granted.
+    pub fn request_scratch(&self, bytes: usize) -> Result<ScratchRequest> {
+        let (pool, account_id, max_bytes) = (&self.handle.pool, self.handle.id, self.get_max_scratch_bytes());
+        if bytes > max_bytes {
+            bail!(
+                OutOfMemory,
+                "a row or Parquet page needs {bytes} bytes to process, but the worker has {max_bytes}"
+            );
+        }
+        let mut ledger = pool.ledger.lock();
+        if ledger.would_deadlock(pool.capacity_bytes, account_id, bytes) {
+            bail!(
+                OutOfMemory,
+                "a row or Parquet page needs {bytes} of the worker's {max_bytes} bytes to process, \
+                 and another query already waits for them"
+            );
+        }
+        ledger.next_id += 1;
+        let id = ledger.next_id;
+        ledger.scratch_entries.push(ScratchEntry { id, account_id, bytes, is_granted: false });
+        Ok(ScratchRequest { memory: self.clone(), id, bytes })
+    }
+}
+
+/// Dropping it withdraws the request, or releases the scratch.
+pub struct ScratchRequest {
+    memory: QueryMemory,
+    id: u64,
+    bytes: usize,
+}
+
+impl ScratchRequest {
+    /// Whether every older request has been dropped.
+    pub fn is_oldest(&self) -> bool {
+        self.memory.handle.pool.ledger.lock().get_scratch_index(self.id) == 0
+    }
+
+    /// It is cancel safe, and must not be called again after it has completed.
+    pub async fn wait_until_granted(&self) {
+        let pool = &self.memory.handle.pool;
+        pool.wait_for_grant(self.bytes, |ledger| {
+            let is_next =
+                ledger.find_next_scratch(pool.capacity_bytes).is_some_and(|entry| entry.id == self.id);
+            let index = ledger.get_scratch_index(self.id);
+            ledger.scratch_entries[index].is_granted = is_next;
+            is_next
+        })
+        .await;
+    }
+}
+
+impl Drop for ScratchRequest {
+    fn drop(&mut self) {
+        let pool = &self.memory.handle.pool;
+        let mut ledger = pool.ledger.lock();
+        let index = ledger.get_scratch_index(self.id);
+        if ledger.scratch_entries.remove(index).is_granted {
+            ledger.committed_bytes -= self.bytes;
+        }
+        pool.released.notify_waiters();
+    }
+}
