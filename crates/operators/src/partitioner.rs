@@ -166,6 +166,10 @@ impl PartitionedPages {
         self.access_store(partition, |store| store.take_chunk(index))
     }
 
+    pub fn pop_chunk(&self, partition: usize) -> Option<Arc<Chunk>> {
+        self.access_store(partition, PageStore::pop_chunk)
+    }
+
     pub fn discard(&self, partition: usize) {
         self.access_store(partition, std::mem::take);
     }
@@ -235,7 +239,7 @@ impl PartitionedPages {
         types: &[DataType],
         mut visit: impl FnMut(Batch) -> Result<()>,
     ) -> Result<()> {
-        let chunks = std::iter::from_fn(|| Some((self.access_store(partition, PageStore::pop_chunk)?, ())));
+        let chunks = std::iter::from_fn(|| Some((self.pop_chunk(partition)?, ())));
         read_ahead(chunks, &self.context.memory).try_for_each(|(chunk, ())| chunk.decode(types, &mut visit))
     }
 

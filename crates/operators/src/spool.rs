@@ -43,6 +43,18 @@ impl Operator for Spool {
     }
 }
 
+/// Each lane removes the rows that it has pushed, in order.
+impl Source for Spool {
+    fn step(&self, output: &mut dyn Output) -> Result<Step> {
+        let Some(chunk) = self.pages.pop_chunk(output.get_lane()) else { return Ok(Step::Finished) };
+        chunk.decode(&self.types, |batch| output.emit(batch)).map(|()| Step::Continue)
+    }
+
+    fn get_max_row_bytes(&self) -> usize {
+        self.pages.get_max_row_bytes()
+    }
+}
+
 struct SpoolReader {
     spool: Arc<Spool>,
     /// The index of the next chunk of each partition.

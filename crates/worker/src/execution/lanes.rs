@@ -1,14 +1,21 @@
 //! Feeds a pipeline from a scan, an exchange or an operator's state, on several lanes at once.
+//!
+//! A task whose pipeline needs too much scratch runs only a prefix of it, into a spool. Its lane then runs the
+//! remainder on that spool before it returns to the source, so rows keep their order and a `LIMIT` still ends the scan.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::DataType;
 use futures::FutureExt;
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use plimsoll_exchange::Inbox;
+use plimsoll_memory::Usage;
 use plimsoll_operators::Context;
-use plimsoll_operators::pipeline::{OPERATOR_SCRATCH_BYTES, Output, SOURCE_SCRATCH_BYTES, Source, Step};
+use plimsoll_operators::pipeline::{
+    OPERATOR_SCRATCH_BYTES, OVERSIZE_ROW_COPIES, Output, SOURCE_SCRATCH_BYTES, Source, Step,
+};
 use plimsoll_page::decode_batches;
 use plimsoll_protocol::execution::StageEvent;
 use plimsoll_protocol::plan::{ScanId, StageId};
@@ -21,6 +28,10 @@ use super::AttemptState;
 use super::pipeline::{Lane, Pipeline, build_closed_error, ignore_closed_output};
 use crate::scheduler::{TaskKind, TaskSpec};
 
+/// The operators of all lanes of a pipeline together take at most this fraction of the pool as scratch...
+const PIPELINE_SCRATCH_DIVISOR: usize = 4;
+/// ...within these bounds for each lane. The upper bound also limits the depth of a task's stack.
+const PIPELINE_SCRATCH_BYTES: RangeInclusive<usize> = 8 << 20..=32 << 20;
 /// A task that could go on ends after this much CPU time, so that its scratch can go to a more urgent one.
 const TASK_DURATION: Duration = Duration::from_millis(10);
 /// How often a lane that is held back checks whether it may go on.
@@ -34,6 +45,7 @@ pub fn compute_poll_interval(worker_count: usize) -> Duration {
 }
 
 /// One run of a pipeline.
+#[derive(Clone)]
 pub struct Lanes {
     attempt: Arc<AttemptState>,
     stage: StageId,
@@ -64,22 +76,30 @@ impl Lanes {
         self.run_lanes(self.source_context.lane_count, |lane| self.run_source_lane(lane, &source)).await
     }
 
-    async fn run_source_lane(self: &Arc<Self>, lane: usize, source: &Arc<dyn Source>) -> Result<()> {
-        loop {
-            let (lanes, source) = (self.clone(), source.clone());
-            let scratch_bytes =
-                SOURCE_SCRATCH_BYTES + self.pipeline.get_scratch_bytes(source.get_max_row_bytes());
-            let produce = move |lane: &Lane, output: &mut dyn Output| loop {
-                let step = source.step(output)?;
-                if step == Step::Finished || lanes.should_end_task(lane) {
-                    return Ok(step);
+    fn run_source_lane<'a>(
+        self: &'a Arc<Self>,
+        lane: usize,
+        source: &'a Arc<dyn Source>,
+    ) -> BoxFuture<'a, Result<()>> {
+        async move {
+            loop {
+                let (lanes, source, row_bytes) = (self.clone(), source.clone(), source.get_max_row_bytes());
+                let produce = move |lane: &Lane, output: &mut dyn Output| loop {
+                    let step = source.step(output)?;
+                    if step == Step::Finished || lanes.should_end_task(lane) {
+                        return Ok(step);
+                    }
+                    output.yield_cpu()?;
+                };
+                let step = self
+                    .run_pipeline(lane, TaskKind::Produce, SOURCE_SCRATCH_BYTES, row_bytes, produce)
+                    .await?;
+                if step == Step::Finished {
+                    return Ok(());
                 }
-                output.yield_cpu()?;
-            };
-            if self.run_task(lane, TaskKind::Produce, scratch_bytes, produce).await? == Step::Finished {
-                return Ok(());
             }
         }
+        .boxed()
     }
 
     pub async fn run_inbox(self: Arc<Self>, inbox: Arc<Inbox>, types: Arc<[DataType]>) -> Result<()> {
@@ -94,7 +114,6 @@ impl Lanes {
     ) -> Result<()> {
         while let Some(row_bytes) = self.wait_unless_stopped(inbox.wait_for_frame()).await?? {
             let (lanes, inbox, types) = (self.clone(), inbox.clone(), types.clone());
-            let scratch_bytes = 2 * OPERATOR_SCRATCH_BYTES + self.pipeline.get_scratch_bytes(row_bytes);
             let produce = move |lane: &Lane, output: &mut dyn Output| {
                 while let Some(frame) = inbox.try_take(row_bytes)? {
                     decode_batches(&types, &frame).try_for_each(|batch| output.emit(batch?))?;
@@ -104,7 +123,7 @@ impl Lanes {
                 }
                 Ok(())
             };
-            self.run_task(lane, TaskKind::Drain, scratch_bytes, produce).await?;
+            self.run_pipeline(lane, TaskKind::Drain, 2 * OPERATOR_SCRATCH_BYTES, row_bytes, produce).await?;
         }
         Ok(())
     }
@@ -147,8 +166,7 @@ impl Lanes {
                     Ok((outcome, progress))
                 };
                 let kind = TaskKind::Scan(attempt.client.get_priority().class);
-                let result =
-                    self.run_task(lane, kind, scan_bytes + self.pipeline.get_scratch_bytes(0), produce).await;
+                let result = self.run_pipeline(lane, kind, scan_bytes, 0, produce).await;
                 (outcome, progress) = result.map_err(|error| match (error.kind, &url) {
                     (ErrorKind::OutOfMemory, Some(url)) => {
                         error!(OutOfMemory, "while reading {url}: {error}")
@@ -173,6 +191,38 @@ impl Lanes {
             return Err(build_closed_error());
         }
         Ok(())
+    }
+
+    /// Passes the rows of one call of `produce`, which needs `source_bytes` of scratch and emits rows of up to
+    /// `row_bytes`, through the whole pipeline.
+    async fn run_pipeline<T: Send + 'static>(
+        self: &Arc<Self>,
+        lane: usize,
+        kind: TaskKind,
+        source_bytes: usize,
+        row_bytes: usize,
+        produce: impl FnOnce(&Lane, &mut dyn Output) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let Context { memory, spill_space, lane_count, .. } = &*self.source_context;
+        let limit_bytes = (memory.get_pool_capacity_bytes() / (PIPELINE_SCRATCH_DIVISOR * lane_count))
+            .clamp(*PIPELINE_SCRATCH_BYTES.start(), *PIPELINE_SCRATCH_BYTES.end())
+            .saturating_add(OVERSIZE_ROW_COPIES * row_bytes)
+            .min(memory.get_max_scratch_bytes().saturating_sub(source_bytes));
+        let Some((prefix, spool, remainder)) = self.pipeline.cut_to_fit(row_bytes, limit_bytes) else {
+            return self
+                .run_task(lane, kind, source_bytes + self.pipeline.get_scratch_bytes(row_bytes), produce)
+                .await;
+        };
+        let scratch_bytes = source_bytes + prefix.get_scratch_bytes(row_bytes);
+        let prefix_lanes = Arc::new(Self { pipeline: prefix, ..Self::clone(self) });
+        let result = prefix_lanes.run_task(lane, kind, scratch_bytes, produce).await;
+        if result.as_ref().is_err_and(|error| error.kind != ErrorKind::OutputClosed) {
+            return result;
+        }
+        // The spooled rows may have passed a LIMIT, so `self.stopped` must not stop them. They are already counted.
+        let spool_context = Context::new(memory, Usage::State, spill_space, *lane_count);
+        let remainder_lanes = Self::new(&self.attempt, self.stage, &spool_context, &remainder);
+        remainder_lanes.run_source_lane(lane, &(spool as _)).await.and(result)
     }
 
     async fn run_task<T: Send + 'static>(

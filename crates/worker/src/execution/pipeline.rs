@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use arrow::datatypes::DataType;
 use plimsoll_exchange::Outbox;
 use plimsoll_operators::Context;
 use plimsoll_operators::pipeline::{OPERATOR_SCRATCH_BYTES, OVERSIZE_ROW_COPIES, Operator, Output};
+use plimsoll_operators::spool::Spool;
 use plimsoll_page::format::MAX_PAGE_BYTES;
 use plimsoll_page::{Batch, MAX_BATCH_ROWS};
 use plimsoll_protocol::{Error, ErrorKind, Result, error};
@@ -52,28 +54,55 @@ impl Link {
 #[derive(Clone)]
 pub struct Pipeline {
     links: Vec<Link>,
+    /// The output types of each link but the last.
+    output_types: Vec<Arc<[DataType]>>,
     /// The exchange that the last operator fills.
     pub outbox: Option<Arc<Outbox>>,
 }
 
 impl Pipeline {
     pub fn new(sink: Link, outbox: Option<Arc<Outbox>>) -> Self {
-        Self { links: vec![sink], outbox }
+        Self { links: vec![sink], output_types: Vec::new(), outbox }
     }
 
-    pub fn prepend(&self, link: Link) -> Self {
-        Self { links: [&[link], &self.links[..]].concat(), outbox: self.outbox.clone() }
+    pub fn prepend(&self, link: Link, output_types: &[DataType]) -> Self {
+        Self {
+            links: [&[link], &self.links[..]].concat(),
+            output_types: [&[output_types.into()], &self.output_types[..]].concat(),
+            outbox: self.outbox.clone(),
+        }
     }
 
     /// Returns the operators' scratch for source rows of up to `source_row_bytes`.
     pub fn get_scratch_bytes(&self, source_row_bytes: usize) -> usize {
-        let row_bytes =
-            source_row_bytes + self.links.iter().map(|link| link.operator.get_max_row_bytes()).sum::<usize>();
-        let oversize_bytes = OVERSIZE_ROW_COPIES * row_bytes.saturating_sub(MAX_PAGE_BYTES);
-        let operator_bytes = self.links.iter().map(|link| {
-            if link.min_batch_rows > 0 { OPERATOR_SCRATCH_BYTES } else { OPERATOR_SCRATCH_BYTES / 2 }
-        });
-        oversize_bytes + operator_bytes.sum::<usize>()
+        compute_scratch_bytes(&self.links, source_row_bytes)
+    }
+
+    /// Cuts the pipeline if its scratch exceeds `limit_bytes`, unless a cut would not shorten it. Returns the longest
+    /// prefix that fits, the spool that it fills, and the remainder.
+    pub fn cut_to_fit(
+        &self,
+        source_row_bytes: usize,
+        limit_bytes: usize,
+    ) -> Option<(Self, Arc<Spool>, Self)> {
+        let max_count = self.links.len().saturating_sub(2);
+        if max_count == 0 || self.get_scratch_bytes(source_row_bytes) <= limit_bytes {
+            return None;
+        }
+        let is_within_limit = |&count: &usize| {
+            compute_scratch_bytes(&self.links[..count], source_row_bytes) + OPERATOR_SCRATCH_BYTES
+                <= limit_bytes
+        };
+        let count = (2..=max_count).take_while(is_within_limit).last().unwrap_or(1);
+        let (mut prefix, context) = (self.clone(), &self.links[count - 1].context);
+        let remainder = Self {
+            links: prefix.links.split_off(count),
+            output_types: prefix.output_types.split_off(count),
+            outbox: prefix.outbox.take(),
+        };
+        let spool = Spool::new(context, self.output_types[count - 1].to_vec());
+        prefix.links.push(Link::new(spool.clone(), context));
+        Some((prefix, spool, remainder))
     }
 
     pub fn is_congested(&self) -> bool {
@@ -121,6 +150,16 @@ impl Pipeline {
         }
         result
     }
+}
+
+fn compute_scratch_bytes(links: &[Link], source_row_bytes: usize) -> usize {
+    let row_bytes =
+        source_row_bytes + links.iter().map(|link| link.operator.get_max_row_bytes()).sum::<usize>();
+    let oversize_bytes = OVERSIZE_ROW_COPIES * row_bytes.saturating_sub(MAX_PAGE_BYTES);
+    let operator_bytes = links.iter().map(|link| {
+        if link.min_batch_rows > 0 { OPERATOR_SCRATCH_BYTES } else { OPERATOR_SCRATCH_BYTES / 2 }
+    });
+    oversize_bytes + operator_bytes.sum::<usize>()
 }
 
 /// The task in which a lane currently runs.

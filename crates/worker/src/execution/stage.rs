@@ -218,7 +218,7 @@ impl<'a> StageRunner<'a> {
             .clamp(SAMPLES_PER_DESTINATION, 1024);
         let sampler = Arc::new(KeySampler::new(keys, sample_count));
         let pipeline = Pipeline::new(Link::new(spool.clone(), context), None)
-            .prepend(Link::new(Arc::new(Sampling(sampler.clone())), context));
+            .prepend(Link::new(Arc::new(Sampling(sampler.clone())), context), &root.node.types);
         self.run_node(root, &pipeline).await?;
         let (row_count, sampled_keys) = sampler.finish();
         (self.attempt.report)(StageEvent::Sampled { stage: self.id, row_count, keys: sampled_keys });
@@ -277,7 +277,8 @@ impl<'a> StageRunner<'a> {
     fn run_node<'b>(&'b self, run: &'b NodeRun<'a>, output: &'b Pipeline) -> BoxFuture<'b, Result<()>> {
         let future = async move {
             let (context, types) = (&run.context, &run.node.types);
-            let run_input = |link| async move { self.run_node(&run.inputs[0], &output.prepend(link)).await };
+            let run_input =
+                |link| async move { self.run_node(&run.inputs[0], &output.prepend(link, types)).await };
             let run_source = |source: Arc<dyn Source>| self.create_lanes(context, output).run_source(source);
             match &run.node.kind {
                 NodeKind::Scan(scan) => self.create_lanes(context, output).run_scan(*scan).await,
@@ -379,7 +380,8 @@ impl<'a> StageRunner<'a> {
         }
         let table_phase = TablePhase::new(join);
         self.create_lanes(context, &build_pipeline).run_source(table_phase.clone()).await?;
-        self.run_node(probe, &output.prepend(Link::new(table_phase.probe_phase.clone(), context))).await?;
+        let link = Link::new(table_phase.probe_phase.clone(), context);
+        self.run_node(probe, &output.prepend(link, &run.node.types)).await?;
         for source in list_final_sources(table_phase.probe_phase.clone()) {
             self.create_lanes(context, output).run_source(source).await?;
         }
