@@ -55,6 +55,7 @@ pub trait Source: Send + Sync {
     /// Does a small amount of work, typically one chunk of pages. A source whose order matters emits on lane 0.
     fn step(&self, output: &mut dyn Output) -> Result<Step>;
 
-    /// Returns an upper bound on the decoded bytes of one row that a step handles.
+    /// Returns an upper bound on the decoded bytes of one row that the next step handles. A step that finds a larger
+    /// row raises the bound and returns, and the next step runs with more scratch.
     fn get_max_row_bytes(&self) -> usize;
 }

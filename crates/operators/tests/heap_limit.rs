@@ -94,10 +94,13 @@ fn run_within_limit<T: Operator + Source>(
         row_count += batch.row_count;
         operator.push(batch, &mut output).unwrap();
     }
-    set_limit(SOURCE_SCRATCH_BYTES, Source::get_max_row_bytes(&*operator));
+    let set_step_limit = || set_limit(SOURCE_SCRATCH_BYTES, Source::get_max_row_bytes(&*operator));
+    set_step_limit();
     for lane in 0..harness.context.lane_count {
         output.lane = lane;
-        while operator.step(&mut output).unwrap() == Step::Continue {}
+        while operator.step(&mut output).unwrap() == Step::Continue {
+            set_step_limit();
+        }
     }
     HEAP.set_limit(usize::MAX);
     assert_eq!(output.row_count, row_count);

@@ -21,7 +21,7 @@ use super::gather::NO_POSITION;
 use super::spool::{ColumnReader, Loader};
 use crate::sort::keys::{compare_values, normalize_array};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct SlidingExtreme {
     back: Range<usize>,
     back_best: Option<usize>,

@@ -54,7 +54,7 @@ fn compute_ranges(
 }
 
 /// Computes one function's frames. As in PostgreSQL, neither bound ever moves backwards.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct FrameFinder {
     start: usize,
     end: usize,

@@ -6,17 +6,19 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, Float64Array, Int64Array};
 use arrow::buffer::BooleanBuffer;
+use arrow::compute::cast;
 use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::DataType;
 use plimsoll_expr::find_tile;
+use plimsoll_page::Strings;
 use plimsoll_protocol::plan::{Aggregate, AggregateFunction, SortKey};
 use plimsoll_protocol::window::{OrderedAggregate, WindowFunction};
 use plimsoll_protocol::{Result, bail};
 
 use super::extremes::SlidingExtreme;
 use super::frames::{FrameFinder, Rows};
-use super::gather::{NO_POSITION, gather_values};
-use super::ordered;
+use super::gather::{NO_POSITION, gather_values, truncate_strings};
+use super::ordered::{self, Concatenator};
 use super::spool::{Index, Loader};
 use super::totals::SlidingTotal;
 
@@ -24,6 +26,7 @@ use super::totals::SlidingTotal;
 pub(super) enum Results {
     Computed(ArrayRef),
     Positions { column: usize, positions: Vec<usize>, default_column: Option<usize> },
+    Concatenations { columns: [usize; 2], is_distinct: bool },
 }
 
 impl Results {
@@ -40,12 +43,26 @@ impl Results {
         Self::Computed(Arc::new(Float64Array::from_iter_values(values)))
     }
 
-    /// Returns the results of one or more leading rows of `range`: see [`gather_values`].
-    pub fn read(
+    /// Returns the length of the string that [`Self::read_values`] builds for `row`.
+    pub fn measure_length(&self, rows: &Rows, row: usize, loader: &mut Loader) -> Result<usize> {
+        match *self {
+            Self::Computed(_) => Ok(0),
+            Self::Positions { .. } => {
+                let values = self.read_values(rows, row..row + 1, usize::MAX, loader)?;
+                Ok(Strings::try_from_array(&values).map_or(0, |strings| strings.get_total_length()))
+            }
+            Self::Concatenations { columns, is_distinct } => {
+                Concatenator::new(columns, is_distinct).measure_length(rows, row, loader)
+            }
+        }
+    }
+
+    /// Returns the results of the leading rows of `range` whose strings fit in `limit_bytes`. There may be none.
+    pub fn read_values(
         &self,
         rows: &Rows,
         range: Range<usize>,
-        limit_bytes: usize,
+        mut limit_bytes: usize,
         loader: &mut Loader,
     ) -> Result<ArrayRef> {
         let (column, positions, default_column) = match self {
@@ -53,20 +70,27 @@ impl Results {
             Self::Positions { column, positions, default_column } => {
                 (*column, &positions[range.clone()], default_column)
             }
+            Self::Concatenations { columns, is_distinct } => {
+                let values = Concatenator::new(*columns, *is_distinct).concatenate_strings(
+                    rows,
+                    range,
+                    limit_bytes,
+                    loader,
+                )?;
+                return Ok(cast(&values, rows.block.batch.columns[columns[0]].data_type())?);
+            }
         };
         let columns = &rows.block.batch.columns;
         let values = gather_values(column, columns[column].data_type(), positions, limit_bytes, loader)?;
         let Some(default_column) = *default_column else { return Ok(values) };
         let is_found = BooleanBuffer::collect_bool(values.len(), |row| positions[row] != NO_POSITION);
-        Ok(zip(
-            &BooleanArray::new(is_found, None),
-            &values,
-            &columns[default_column].slice(range.start, values.len()),
-        )?)
+        let defaults = columns[default_column].slice(range.start, values.len());
+        Ok(truncate_strings(zip(&BooleanArray::new(is_found, None), &values, &defaults)?, &mut limit_bytes))
     }
 }
 
 /// A function and what it carries from one row to the next.
+#[derive(Clone)]
 pub(super) struct Evaluator {
     function: WindowFunction,
     output_type: DataType,
@@ -181,8 +205,8 @@ fn aggregate_partitions(
         OrderedAggregate::Mode => {
             Results::from_positions(get_column(), ordered::find_modes(get_column(), rows, loader)?)
         }
-        OrderedAggregate::StringAgg { column, delimiter_column, is_distinct } => Results::Computed(
-            ordered::concatenate_strings([column, delimiter_column], is_distinct, rows, loader)?,
-        ),
+        OrderedAggregate::StringAgg { column, delimiter_column, is_distinct } => {
+            Results::Concatenations { columns: [column, delimiter_column], is_distinct }
+        }
     })
 }

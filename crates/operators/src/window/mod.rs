@@ -4,6 +4,9 @@
 //! [`spool`], and evaluates them once their partition is complete. Every function reads the spool through
 //! cursors that only advance, so it takes linear time and a few blocks of scratch, however large the
 //! partition or the frame.
+//!
+//! The length of a row's results is not known in advance. A step that measures more than its scratch allows raises
+//! the bound on a row and returns, and the next step repeats that evaluation.
 
 mod extremes;
 mod frames;
@@ -17,17 +20,19 @@ mod totals;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use parking_lot::Mutex;
-use plimsoll_expr::{ExactSum, MAX_ROW_BYTES};
+use plimsoll_expr::ExactSum;
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, Partitioning, Strings, hash_rows};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::{Aggregate, AggregateFunction, SortKey};
 use plimsoll_protocol::window::{OrderedAggregate, WindowFunction, WindowSpec};
 
 use self::frames::Rows;
-use self::function::Evaluator;
+use self::function::{Evaluator, Results};
 use self::spool::{Block, Index, Loader, Spool};
 use crate::Context;
 use crate::pipeline::{Operator, Output, Source, Step};
@@ -38,7 +43,6 @@ const BLOCK_BYTES: usize = MAX_BATCH_BYTES / 2;
 /// The scratch for all functions' results, which decides how many rows are evaluated at once.
 const RESULT_BYTES: usize = 768 << 10;
 const EVALUATIONS_PER_STEP: usize = 16;
-const SIZE_BUCKET_BITS: u32 = 10;
 
 /// One lane's progress through its sorted rows, in positions.
 struct Progress {
@@ -46,6 +50,8 @@ struct Progress {
     /// The partition and the peers of the last row evaluated.
     last_ranges: [Range<usize>; 2],
     evaluated_end: usize,
+    /// It exceeds `evaluated_end` after an evaluation that must be repeated.
+    emitted_end: usize,
     /// The end of the complete partitions.
     complete_end: usize,
     spooled_end: usize,
@@ -57,6 +63,8 @@ struct Lane {
     spool: Arc<Spool>,
     /// Only the lane itself locks this.
     progress: Mutex<Progress>,
+    /// The length of one row's results for which the lane has requested scratch.
+    requested_bytes: AtomicUsize,
 }
 
 pub struct Window {
@@ -67,9 +75,6 @@ pub struct Window {
     lanes: Vec<Lane>,
     max_evaluated_rows: usize,
     string_function_count: usize,
-    /// The inputs of `string_agg`, and their bytes by the hash of their partition, which bounds its results.
-    concatenated_columns: Vec<usize>,
-    concatenated_bytes: Mutex<Vec<usize>>,
 }
 
 impl Window {
@@ -89,18 +94,17 @@ impl Window {
                     .collect(),
                 last_ranges: Default::default(),
                 evaluated_end: 0,
+                emitted_end: 0,
                 complete_end: 0,
                 spooled_end: 0,
                 is_sort_finished: false,
             };
             let spool = Spool::new(&context, input_types);
             let sort = Sort::new(context.clone(), input_types.to_vec(), sort_keys.clone(), None);
-            Lane { sort, spool, progress: Mutex::new(progress) }
+            Lane { sort, spool, progress: Mutex::new(progress), requested_bytes: AtomicUsize::new(0) }
         };
         let lane_count = if spec.partition_keys.is_empty() { 1 } else { context.lane_count };
         let result_row_bytes: usize = spec.functions.iter().map(get_result_bytes).sum();
-        let concatenated_columns: Vec<_> =
-            spec.functions.iter().flat_map(list_concatenated_columns).collect();
         Arc::new(Self {
             lanes: (0..lane_count).map(create_lane).collect(),
             context,
@@ -112,12 +116,6 @@ impl Window {
                 .iter()
                 .filter(|data_type| Strings::is_string_type(data_type))
                 .count(),
-            concatenated_bytes: Mutex::new(vec![
-                0;
-                usize::from(!concatenated_columns.is_empty())
-                    << SIZE_BUCKET_BITS
-            ]),
-            concatenated_columns,
         })
     }
 
@@ -135,41 +133,60 @@ impl Window {
         Ok(())
     }
 
-    /// Evaluates and emits the next rows of one block.
-    fn evaluate_rows(&self, progress: &mut Progress, loader: &mut Loader) -> Result<()> {
+    /// Evaluates and emits the next rows of one block. Returns false if it must be repeated with more scratch.
+    fn evaluate_rows(&self, lane: &Lane, progress: &mut Progress, loader: &mut Loader) -> Result<bool> {
         let (start, block) = (progress.evaluated_end, loader.load_block(progress.evaluated_end)?);
         let end = block.positions.end.min(progress.complete_end).min(start + self.max_evaluated_rows);
         let batch = block.batch.slice(start - block.positions.start..end - block.positions.start);
-        let rows = Rows::new(Block { positions: start..end, batch }, &mut progress.last_ranges, loader)?;
+        let (mut evaluators, mut last_ranges) = (progress.evaluators.clone(), progress.last_ranges.clone());
+        let rows = Rows::new(Block { positions: start..end, batch }, &mut last_ranges, loader)?;
         let evaluate = |evaluator: &mut Evaluator| evaluator.evaluate(&self.spec.order_keys, &rows, loader);
-        let results = progress.evaluators.iter_mut().map(evaluate).collect::<Result<Vec<_>>>()?;
+        let results = evaluators.iter_mut().map(evaluate).collect::<Result<Vec<_>>>()?;
 
         let string_limit_bytes = MAX_BATCH_BYTES / self.string_function_count.max(1);
-        let mut range = 0..end - start;
-        while !range.is_empty() {
-            let (mut columns, mut row_count) = (Vec::new(), range.len());
-            for results in &results {
-                columns.push(results.read(
-                    &rows,
-                    range.start..range.start + row_count,
-                    string_limit_bytes,
-                    loader,
-                )?);
-                row_count = columns[columns.len() - 1].len();
+        while progress.emitted_end < end {
+            let row = progress.emitted_end - start;
+            let mut batch = self.read_rows(&rows, &results, row..end - start, string_limit_bytes, loader)?;
+            if batch.row_count == 0 {
+                let lengths = results.iter().map(|results| results.measure_length(&rows, row, loader));
+                let bytes = lengths.sum::<Result<usize>>()?;
+                if bytes > lane.requested_bytes.load(Relaxed).max(MAX_BATCH_BYTES) {
+                    // The margin keeps the number of repetitions logarithmic.
+                    lane.requested_bytes.store(bytes + bytes / 32, Relaxed);
+                    return Ok(false);
+                }
+                batch = self.read_rows(&rows, &results, row..row + 1, bytes, loader)?;
             }
-            let inputs = rows.block.batch.columns[..self.input_column_count].iter();
-            let inputs = inputs.map(|column| column.slice(range.start, row_count));
-            let batch = Batch::new(
-                inputs.chain(columns.iter().map(|column| column.slice(0, row_count))).collect(),
-                row_count,
-            );
+            progress.emitted_end += batch.row_count;
             batch.split_to_limits().into_iter().try_for_each(|batch| loader.output.emit(batch))?;
-            range.start += row_count;
         }
-        progress.evaluated_end = end;
-        let partition = &progress.last_ranges[0];
+        let partition = &last_ranges[0];
         loader.spool.discard_before(if end == partition.end { end } else { partition.start });
-        Ok(())
+        (progress.evaluators, progress.last_ranges, progress.evaluated_end) = (evaluators, last_ranges, end);
+        Ok(true)
+    }
+
+    /// Returns the output for the leading rows of `range` in which each function's strings fit in `limit_bytes`.
+    fn read_rows(
+        &self,
+        rows: &Rows,
+        results: &[Results],
+        mut range: Range<usize>,
+        limit_bytes: usize,
+        loader: &mut Loader,
+    ) -> Result<Batch> {
+        let inputs = rows.block.batch.columns[..self.input_column_count].iter();
+        let mut columns: Vec<ArrayRef> =
+            inputs.map(|column| column.slice(range.start, range.len())).collect();
+        for results in results {
+            let column = results.read_values(rows, range.clone(), limit_bytes, loader)?;
+            if column.is_empty() {
+                return Ok(Batch::new(Vec::new(), 0));
+            }
+            range.end = range.start + column.len();
+            columns.push(column);
+        }
+        Ok(Batch::new(columns.iter().map(|column| column.slice(0, range.len())).collect(), range.len()))
     }
 }
 
@@ -181,15 +198,6 @@ fn get_result_bytes(function: &WindowFunction) -> usize {
             ..
         } => ExactSum::MAX_HEAP_BYTES + size_of::<u128>(),
         _ => size_of::<usize>() + size_of::<u128>(),
-    }
-}
-
-fn list_concatenated_columns(function: &WindowFunction) -> Vec<usize> {
-    match *function {
-        WindowFunction::Ordered(OrderedAggregate::StringAgg { column, delimiter_column, .. }) => {
-            vec![column, delimiter_column]
-        }
-        _ => Vec::new(),
     }
 }
 
@@ -233,17 +241,10 @@ impl Output for Appender<'_, '_> {
 
 impl Operator for Window {
     fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
-        let hashes = hash_rows(&batch.select_columns(&self.spec.partition_keys).columns, batch.row_count);
-        if !self.concatenated_columns.is_empty() {
-            let row_bytes = batch.select_columns(&self.concatenated_columns).compute_row_bytes();
-            let mut buckets = self.concatenated_bytes.lock();
-            for (hash, bytes) in hashes.iter().zip(row_bytes) {
-                buckets[(hash >> (64 - SIZE_BUCKET_BITS)) as usize] += bytes;
-            }
-        }
         if let [lane] = &self.lanes[..] {
             return lane.sort.push(batch, output);
         }
+        let hashes = hash_rows(&batch.select_columns(&self.spec.partition_keys).columns, batch.row_count);
         let get_lane = |hash: u64| (((hash >> 32) * self.lanes.len() as u64) >> 32) as u32;
         let partitioning = Partitioning::from_hashes(&hashes, self.lanes.len(), get_lane);
         self.lanes.iter().enumerate().try_for_each(|(index, lane)| {
@@ -265,8 +266,10 @@ impl Source for Window {
             return self.spool_rows(&lane.sort, &mut progress, loader).map(|()| Step::Continue);
         }
         for _ in 0..EVALUATIONS_PER_STEP {
-            if progress.evaluated_end < progress.complete_end {
-                self.evaluate_rows(&mut progress, &mut loader)?;
+            if progress.evaluated_end == progress.complete_end
+                || !self.evaluate_rows(lane, &mut progress, &mut loader)?
+            {
+                break;
             }
         }
         Ok(Step::Continue)
@@ -275,11 +278,15 @@ impl Source for Window {
     fn get_max_row_bytes(&self) -> usize {
         let input_bytes =
             self.lanes.iter().map(|lane| Source::get_max_row_bytes(&*lane.sort)).max().unwrap_or(0);
-        let concatenated_bytes = self.concatenated_bytes.lock().iter().copied().max().unwrap_or(0);
+        let is_concatenation = |function: &WindowFunction| {
+            matches!(function, WindowFunction::Ordered(OrderedAggregate::StringAgg { .. }))
+        };
+        let unmeasured_bytes = match self.spec.functions.iter().any(is_concatenation) {
+            true => MAX_BATCH_BYTES,
+            false => MAX_BATCH_BYTES.min(input_bytes * self.string_function_count),
+        };
+        let requested_bytes = self.lanes.iter().map(|lane| lane.requested_bytes.load(Relaxed));
         let result_bytes: usize = self.spec.functions.iter().map(get_result_bytes).sum();
-        let max_concatenated_bytes = self.concatenated_columns.len() / 2 * MAX_ROW_BYTES;
-        input_bytes * (1 + self.string_function_count)
-            + concatenated_bytes.min(max_concatenated_bytes)
-            + result_bytes
+        input_bytes + requested_bytes.fold(unmeasured_bytes, usize::max) + result_bytes
     }
 }

@@ -3,10 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryViewBuilder, Float64Array};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, BinaryViewBuilder, Float64Array};
 use arrow::buffer::NullBuffer;
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, Float64Type, Int64Type};
+use arrow::datatypes::{Float64Type, Int64Type};
 use plimsoll_expr::{MAX_ROW_BYTES, interpolate_percentile};
 use plimsoll_page::Strings;
 use plimsoll_protocol::{Result, bail};
@@ -101,42 +100,91 @@ pub(super) fn find_modes(column: usize, rows: &Rows, loader: &mut Loader) -> Res
     map_partitions(column, rows, loader, find).map(fill_positions)
 }
 
-/// With `is_distinct`, equal values must be adjacent.
-pub(super) fn concatenate_strings(
-    [column, delimiter_column]: [usize; 2],
+type StringReader = ColumnReader<(Option<Strings>, Option<NullBuffer>)>;
+
+/// Computes `string_agg`. With `is_distinct`, equal values must be adjacent.
+pub(super) struct Concatenator {
+    values: StringReader,
+    delimiters: StringReader,
     is_distinct: bool,
-    rows: &Rows,
-    loader: &mut Loader,
-) -> Result<ArrayRef> {
-    let convert = |array: &dyn Array| (Strings::try_from_array(array), array.logical_nulls());
-    let (mut values, mut delimiters) =
-        (ColumnReader::new(column, convert), ColumnReader::new(delimiter_column, convert));
-    let mut results = BinaryViewBuilder::with_capacity(rows.partitions.len());
-    let mut bytes = Vec::new();
-    for (position, partition) in rows.iterate() {
-        bytes.clear();
-        let mut last_value_offset = None;
-        for position in if position == partition.start { partition } else { 0..0 } {
-            let Some(value) = get_string(values.read(loader, position)?) else { continue };
-            let delimiter = match last_value_offset {
-                Some(offset) if is_distinct && &bytes[offset..] == value => continue,
-                Some(_) => get_string(delimiters.read(loader, position)?).unwrap_or_default(),
+}
+
+impl Concatenator {
+    pub fn new(columns: [usize; 2], is_distinct: bool) -> Self {
+        let convert: fn(&dyn Array) -> _ = |array| (Strings::try_from_array(array), array.logical_nulls());
+        let [values, delimiters] = columns.map(|column| ColumnReader::new(column, convert));
+        Self { values, delimiters, is_distinct }
+    }
+
+    /// Returns the results of the leading rows of `range` that fit in `limit_bytes` together.
+    pub fn concatenate_strings(
+        mut self,
+        rows: &Rows,
+        range: Range<usize>,
+        mut limit_bytes: usize,
+        loader: &mut Loader,
+    ) -> Result<BinaryViewArray> {
+        let (mut results, mut bytes) = (BinaryViewBuilder::with_capacity(range.len()), Vec::new());
+        for row in range {
+            bytes.clear();
+            let try_append = |part: &[u8], length| {
+                if length <= limit_bytes {
+                    bytes.extend_from_slice(part);
+                }
+                length <= limit_bytes
+            };
+            let length = self.visit_parts(rows, row, loader, try_append)?;
+            let Some(remaining_bytes) = limit_bytes.checked_sub(length.unwrap_or(0)) else { break };
+            limit_bytes = remaining_bytes;
+            results.append_option(length.map(|_| &bytes));
+        }
+        Ok(results.finish())
+    }
+
+    pub fn measure_length(mut self, rows: &Rows, row: usize, loader: &mut Loader) -> Result<usize> {
+        Ok(self.visit_parts(rows, row, loader, |_, _| true)?.unwrap_or(0))
+    }
+
+    /// Calls `visit` with each part of the result of `row`, and the length up to the part's end, until it returns
+    /// false. Returns the last such length, or `None` for NULL.
+    fn visit_parts(
+        &mut self,
+        rows: &Rows,
+        row: usize,
+        loader: &mut Loader,
+        mut visit: impl FnMut(&[u8], usize) -> bool,
+    ) -> Result<Option<usize>> {
+        let partition = rows.partitions[row].clone();
+        if partition.start != rows.block.positions.start + row {
+            return Ok(None);
+        }
+        let (mut total_length, mut last_value) = (None, Vec::new());
+        for position in partition {
+            let Some(value) = get_string(self.values.read(loader, position)?) else { continue };
+            let delimiter = match total_length {
+                Some(_) if self.is_distinct && last_value == value => continue,
+                Some(_) => get_string(self.delimiters.read(loader, position)?).unwrap_or_default(),
                 None => &[],
             };
-            if bytes.len() + delimiter.len() + value.len() > MAX_ROW_BYTES {
-                bail!(
-                    LimitExceeded,
-                    "the result of string_agg exceeds the row limit of {MAX_ROW_BYTES} bytes"
-                );
+            let length = total_length.get_or_insert(0);
+            for part in [delimiter, value] {
+                *length += part.len();
+                if *length > MAX_ROW_BYTES {
+                    bail!(
+                        LimitExceeded,
+                        "the result of string_agg exceeds the row limit of {MAX_ROW_BYTES} bytes"
+                    );
+                }
+                if !visit(part, *length) {
+                    return Ok(total_length);
+                }
             }
-            bytes.extend_from_slice(delimiter);
-            last_value_offset = Some(bytes.len());
-            bytes.extend_from_slice(value);
+            if self.is_distinct {
+                value.clone_into(&mut last_value);
+            }
         }
-        results.append_option(last_value_offset.map(|_| &bytes));
+        Ok(total_length)
     }
-    let data_type: &DataType = rows.block.batch.columns[column].data_type();
-    Ok(cast(&results.finish(), data_type)?)
 }
 
 fn get_string(((strings, nulls), row): (&(Option<Strings>, Option<NullBuffer>), usize)) -> Option<&[u8]> {

@@ -14,7 +14,7 @@ use super::spool::{ColumnReader, Loader};
 
 const NON_FINITE_VALUES: [f64; 3] = [f64::INFINITY, f64::NEG_INFINITY, f64::NAN];
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Total {
     valid_count: i64,
     /// Wider than the result, because only the final sum may overflow.
@@ -25,7 +25,7 @@ struct Total {
 }
 
 /// The total of the most recent frame that was not empty.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct SlidingTotal {
     frame: Range<usize>,
     total: Total,

@@ -86,7 +86,10 @@ impl Lanes {
                 let (lanes, source, row_bytes) = (self.clone(), source.clone(), source.get_max_row_bytes());
                 let produce = move |lane: &Lane, output: &mut dyn Output| loop {
                     let step = source.step(output)?;
-                    if step == Step::Finished || lanes.should_end_task(lane) {
+                    if step == Step::Finished
+                        || lanes.should_end_task(lane)
+                        || source.get_max_row_bytes() > row_bytes
+                    {
                         return Ok(step);
                     }
                     output.yield_cpu()?;
