@@ -181,7 +181,6 @@ impl Drop for Outbox {
     fn drop(&mut self) {
         self.state.hub.update(|endpoint| endpoint.remove_outbox(self.state.exchange_id));
         self.state.seal_all();
-        self.state.overflow.clear();
     }
 }
 

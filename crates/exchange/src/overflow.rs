@@ -2,12 +2,9 @@
 //!
 //! One extent holds pieces for many destinations, so disk accesses stay large however finely a batch is cut.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
-
 use parking_lot::Mutex;
 use plimsoll_protocol::{Result, error};
-use plimsoll_spill::{Extent, SpillSpace};
+use plimsoll_spill::{Extent, ExtentQueue, SpillSpace};
 
 use crate::segment::Piece;
 use crate::staging::Recipients;
@@ -17,28 +14,27 @@ const EXTENT_BYTES: usize = 192 << 10;
 
 pub(crate) struct Overflow {
     space: SpillSpace,
-    /// Each extent, with the offset of its first record that has not been reloaded.
-    extents: Mutex<VecDeque<(Arc<Extent>, usize)>>,
+    /// The extents, and the offset in the first of the first record that has not been reloaded.
+    /// The lock is held during disk I/O.
+    extents: Mutex<(ExtentQueue<0>, usize)>,
+    /// It rises after an extent is added. The lock is never held during disk I/O.
+    extent_count: Mutex<usize>,
 }
 
 impl Overflow {
     pub(crate) fn new(space: SpillSpace) -> Self {
-        Self { space, extents: Mutex::default() }
+        Self { space, extents: Mutex::default(), extent_count: Mutex::default() }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.extents.lock().is_empty()
+        *self.extent_count.lock() == 0
     }
 
     /// Evaluates `condition` while no extent can be added or removed. Pages move between memory and disk by being
     /// copied first, so they cannot evade both this check and a `condition` on memory.
     pub(crate) fn is_empty_while(&self, condition: impl FnOnce() -> bool) -> bool {
-        let extents = self.extents.lock();
-        extents.is_empty() && condition()
-    }
-
-    pub(crate) fn clear(&self) {
-        self.extents.lock().clear();
+        let extent_count = self.extent_count.lock();
+        *extent_count == 0 && condition()
     }
 
     /// Writes the records to disk, on the calling thread.
@@ -57,8 +53,9 @@ impl Overflow {
                 headers.push((header, piece.bytes));
             }
             let parts: Vec<&[u8]> = headers.iter().flat_map(|(header, bytes)| [header, *bytes]).collect();
-            let extent = Arc::new(Extent::write(&self.space, &parts)?);
-            self.extents.lock().push_back((extent, 0));
+            let extent = Extent::write(&self.space, &parts)?;
+            self.extents.lock().0.push_back(&self.space, extent, [])?;
+            *self.extent_count.lock() += 1;
         }
         Ok(())
     }
@@ -66,7 +63,11 @@ impl Overflow {
     /// Reads the oldest extent, and passes its records to `try_add` until that refuses one. Returns whether the
     /// whole extent was accepted. It leaves the queue only then. Calls must not overlap.
     pub(crate) fn reload(&self, mut try_add: impl FnMut(&Recipients, Piece) -> bool) -> Result<bool> {
-        let Some((extent, offset)) = self.extents.lock().front().cloned() else { return Ok(true) };
+        if self.is_empty() {
+            return Ok(true);
+        }
+        let (extent, []) = self.extents.lock().0.find_first(|_| true)?.expect("a counted extent is queued");
+        let offset = self.extents.lock().1;
         let content = extent.read()?;
         let mut unread = &content[offset..];
         while !unread.is_empty() {
@@ -80,9 +81,12 @@ impl Overflow {
             }
             unread = rest;
         }
-        let mut extents = self.extents.lock();
-        if extents.pop_front().is_some() && !unread.is_empty() {
-            extents.push_front((extent, content.len() - unread.len()));
+        let (extents, offset) = &mut *self.extents.lock();
+        *offset = content.len() - unread.len();
+        if unread.is_empty() {
+            extents.pop_front()?;
+            *offset = 0;
+            *self.extent_count.lock() -= 1;
         }
         Ok(unread.is_empty())
     }

@@ -153,20 +153,20 @@ impl PartitionedPages {
         self.partitions[partition].resident_bytes.load(Relaxed)
     }
 
-    pub fn get_chunk(&self, partition: usize, index: usize) -> Option<Arc<Chunk>> {
-        self.access_store(partition, |store| store.get_chunks().get(index).cloned())
+    pub fn get_chunk(&self, partition: usize, index: usize) -> Result<Option<Arc<Chunk>>> {
+        self.access_store(partition, |store| store.get_chunk(index))
     }
 
     pub fn count_chunks(&self, partition: usize) -> usize {
-        self.access_store(partition, |store| store.get_chunks().len())
+        self.access_store(partition, |store| store.count_chunks())
     }
 
     /// See [`PageStore::take_chunk`].
-    pub fn take_chunk(&self, partition: usize, index: usize) -> Option<Arc<Chunk>> {
+    pub fn take_chunk(&self, partition: usize, index: usize) -> Result<Option<Arc<Chunk>>> {
         self.access_store(partition, |store| store.take_chunk(index))
     }
 
-    pub fn pop_chunk(&self, partition: usize) -> Option<Arc<Chunk>> {
+    pub fn pop_chunk(&self, partition: usize) -> Result<Option<Arc<Chunk>>> {
         self.access_store(partition, PageStore::pop_chunk)
     }
 
@@ -239,8 +239,9 @@ impl PartitionedPages {
         types: &[DataType],
         mut visit: impl FnMut(Batch) -> Result<()>,
     ) -> Result<()> {
-        let chunks = std::iter::from_fn(|| Some((self.pop_chunk(partition)?, ())));
-        read_ahead(chunks, &self.context.memory).try_for_each(|(chunk, ())| chunk.decode(types, &mut visit))
+        let chunks =
+            std::iter::from_fn(|| self.pop_chunk(partition).transpose()).map(|chunk| Ok((chunk?, ())));
+        read_ahead(chunks, &self.context.memory).try_for_each(|read| read?.0.decode(types, &mut visit))
     }
 
     /// Makes the partition cold, and writes all that it has in memory.
@@ -304,6 +305,7 @@ impl PartitionedPages {
             released_bytes += chunk.get_resident_bytes();
             self.access_store(index, |store| store.replace_chunk(&chunk, copy));
         }
+        self.access_store(index, |store| store.spill_index(&self.context.spill_space))?;
         Ok(released_bytes)
     }
 

@@ -46,7 +46,7 @@ impl Operator for Spool {
 /// Each lane removes the rows that it has pushed, in order.
 impl Source for Spool {
     fn step(&self, output: &mut dyn Output) -> Result<Step> {
-        let Some(chunk) = self.pages.pop_chunk(output.get_lane()) else { return Ok(Step::Finished) };
+        let Some(chunk) = self.pages.pop_chunk(output.get_lane())? else { return Ok(Step::Finished) };
         chunk.decode(&self.types, |batch| output.emit(batch)).map(|()| Step::Continue)
     }
 
@@ -65,7 +65,7 @@ impl Source for SpoolReader {
     fn step(&self, output: &mut dyn Output) -> Result<Step> {
         for (partition, cursor) in self.cursors.iter().enumerate() {
             let index = cursor.fetch_add(1, Relaxed);
-            if let Some(chunk) = self.spool.pages.get_chunk(partition, index) {
+            if let Some(chunk) = self.spool.pages.get_chunk(partition, index)? {
                 chunk.decode(&self.spool.types, |batch| output.emit(batch))?;
                 return Ok(Step::Continue);
             }

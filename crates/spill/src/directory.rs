@@ -15,17 +15,23 @@ use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_storage::access::AccessTracker;
 
 use crate::buffers::{BLOCK_BYTES, DiskBuffer, DiskBuffers};
+use crate::find_memory_file_system;
 use crate::run_queue::measure_run_queue_delay;
 
 /// A query's quota is divided into this many files, so that space returns while it runs.
-const SEGMENTS_PER_QUOTA: u64 = 128;
+const FILES_PER_QUOTA: u64 = 128;
+/// Indexes move to disk while more than this fraction of [`SpillConfig::max_extent_count`] is in memory.
+const INDEX_SPILL_DIVISOR: u64 = 4;
+/// A query may keep this fraction of [`SpillConfig::max_extent_count`] in memory, whatever the others keep.
+const INDEX_GUARANTEE_DIVISOR: u64 = 64;
 
 pub struct SpillConfig {
     pub path: PathBuf,
     /// The limit on all queries together.
     pub worker_quota_bytes: u64,
     pub query_quota_bytes: u64,
-    /// The limit on live extents. Each takes [`crate::Extent::INDEX_BYTES`] of unreserved heap.
+    /// The limit on the extents whose location is in memory, where each takes [`crate::Extent::INDEX_BYTES`] of
+    /// unreserved heap. Their number follows the spilling operators, not the bytes: see [`crate::ExtentQueue`].
     pub max_extent_count: u64,
     pub buffers: Arc<DiskBuffers>,
     /// Runs before each wait for the disk, so that the scheduler can give the CPU to another task.
@@ -46,7 +52,7 @@ pub struct SpillDirectory {
 }
 
 impl SpillDirectory {
-    /// Creates the directory if necessary, and checks that it supports unlinked files with direct I/O.
+    /// Creates the directory if necessary, and checks that it is on a disk and supports unlinked files with direct I/O.
     /// With a query quota of 0, the disk is never accessed.
     pub fn open(config: SpillConfig) -> Result<Arc<Self>> {
         let (closer, unused_files) = mpsc::channel();
@@ -62,6 +68,14 @@ impl SpillDirectory {
         };
         if directory.config.query_quota_bytes == 0 {
             return Ok(Arc::new(directory));
+        }
+        if let Some(name) = find_memory_file_system(&directory.config.path) {
+            bail!(
+                InvalidArgument,
+                "spill directory {} is on {name}, whose files take memory beyond the cap: put --spill-dir, or a \
+                 cluster's --state-dir, on a disk",
+                directory.config.path.display()
+            );
         }
         directory.access_disk(|| {
             DirBuilder::new().recursive(true).mode(0o700).create(&directory.config.path)?;
@@ -104,7 +118,8 @@ impl SpillDirectory {
             directory: self.clone(),
             used_bytes: AtomicU64::new(0),
             written_bytes: AtomicU64::new(0),
-            open_segment: Mutex::default(),
+            extent_count: AtomicU64::new(0),
+            open_file: Mutex::default(),
         };
         SpillSpace { query: Arc::new(query), written_bytes: Arc::default() }
     }
@@ -138,7 +153,8 @@ struct QuerySpace {
     directory: Arc<SpillDirectory>,
     used_bytes: AtomicU64,
     written_bytes: AtomicU64,
-    open_segment: Mutex<Weak<Segment>>,
+    extent_count: AtomicU64,
+    open_file: Mutex<Weak<SpillFile>>,
 }
 
 /// One consumer's handle on the spill files of a query attempt. Clones share their statistics.
@@ -163,25 +179,31 @@ impl SpillSpace {
         self.query.written_bytes.load(Relaxed)
     }
 
-    /// Allocates `length` bytes at the end of the open segment.
+    /// Whether a holder of many extents should move them to a [`crate::ExtentQueue`].
+    pub fn should_spill_index(&self) -> bool {
+        let directory = &self.query.directory;
+        directory.extent_count.load(Relaxed) > directory.config.max_extent_count / INDEX_SPILL_DIVISOR
+    }
+
+    /// Allocates `length` bytes at the end of the open file.
     pub(crate) fn allocate(&self, length: u64) -> Result<FileRange> {
         let (query, directory) = (&self.query, &self.query.directory);
         let config = &directory.config;
         if config.query_quota_bytes == 0 {
             bail!(QuotaExceeded, "query needs to spill, and its spill quota is 0");
         }
-        let mut open_segment = query.open_segment.lock();
-        let segment_bytes = config.query_quota_bytes / SEGMENTS_PER_QUOTA;
+        let mut open_file = query.open_file.lock();
+        let file_bytes = config.query_quota_bytes / FILES_PER_QUOTA;
         // A file whose write has failed is reported once and then left, so that a cache can outlive the failure.
-        let last_segment = std::mem::take(&mut *open_segment).upgrade();
-        last_segment.as_deref().map(Segment::check_writes).transpose()?;
-        let segment = match last_segment.filter(|segment| segment.length.load(Relaxed) < segment_bytes) {
-            Some(segment) => segment,
+        let last_file = std::mem::take(&mut *open_file).upgrade();
+        last_file.as_deref().map(SpillFile::check_writes).transpose()?;
+        let file = match last_file.filter(|file| file.length.load(Relaxed) < file_bytes) {
+            Some(file) => file,
             None => {
-                let file = Some(directory.access_disk(|| directory.create_file())?);
-                Arc::new(Segment {
+                let descriptor = Some(directory.access_disk(|| directory.create_file())?);
+                Arc::new(SpillFile {
                     query: query.clone(),
-                    file,
+                    descriptor,
                     length: AtomicU64::new(0),
                     pending_offsets: Mutex::default(),
                     written: Condvar::new(),
@@ -189,10 +211,9 @@ impl SpillSpace {
                 })
             }
         };
-        *open_segment = Arc::downgrade(&segment);
+        *open_file = Arc::downgrade(&file);
 
-        let range = FileRange { offset: segment.length.fetch_add(length, Relaxed), segment };
-        let extent_count = directory.extent_count.fetch_add(1, Relaxed) + 1;
+        let range = FileRange::new(file.clone(), file.length.fetch_add(length, Relaxed));
         let worker_bytes = directory.used_bytes.fetch_add(length, Relaxed) + length;
         let query_bytes = query.used_bytes.fetch_add(length, Relaxed) + length;
         if query_bytes > config.query_quota_bytes {
@@ -209,10 +230,12 @@ impl SpillSpace {
                 config.worker_quota_bytes
             );
         }
-        if extent_count > config.max_extent_count {
+        if directory.extent_count.load(Relaxed) > config.max_extent_count
+            && query.extent_count.load(Relaxed) > config.max_extent_count / INDEX_GUARANTEE_DIVISOR
+        {
             bail!(
                 OutOfMemory,
-                "queries together exceed the worker's limit of {} spill extents",
+                "too many operators spill at once: they exceed the worker's index of {} spill extents",
                 config.max_extent_count
             );
         }
@@ -222,11 +245,10 @@ impl SpillSpace {
     }
 }
 
-/// One spill file.
-struct Segment {
+pub(crate) struct SpillFile {
     query: Arc<QuerySpace>,
-    /// `None` only while the segment is being dropped.
-    file: Option<File>,
+    /// `None` only while the file is being dropped.
+    descriptor: Option<File>,
     length: AtomicU64,
     /// The offsets of the writes in progress.
     pending_offsets: Mutex<Vec<u64>>,
@@ -235,7 +257,7 @@ struct Segment {
     write_error: OnceLock<Error>,
 }
 
-impl Segment {
+impl SpillFile {
     fn check_writes(&self) -> Result<()> {
         self.write_error.get().cloned().map_or(Ok(()), Err)
     }
@@ -248,19 +270,19 @@ impl Segment {
     /// Runs `access`, which reads or writes `length` bytes.
     fn transfer(&self, length: usize, access: impl FnOnce(&File) -> io::Result<()>) -> Result<()> {
         let directory = &self.query.directory;
-        directory.access_disk(|| access(self.file.as_ref().expect("a live segment has its file")))?;
+        directory.access_disk(|| access(self.descriptor.as_ref().expect("a live file is open")))?;
         directory.transfer_count.fetch_add(1, Relaxed);
         directory.transferred_bytes.fetch_add(length as u64, Relaxed);
         Ok(())
     }
 }
 
-impl Drop for Segment {
+impl Drop for SpillFile {
     fn drop(&mut self) {
         let (bytes, directory) = (self.length.load(Relaxed), &self.query.directory);
         self.query.used_bytes.fetch_sub(bytes, Relaxed);
         let charge = DiskCharge { directory: directory.clone(), bytes };
-        if let Some(file) = self.file.take() {
+        if let Some(file) = self.descriptor.take() {
             // If the closer has stopped, the failed message is dropped here with the same effect.
             let _ = directory.closer.send((file, charge));
         }
@@ -281,25 +303,31 @@ impl Drop for DiskCharge {
 
 /// The location of one extent.
 pub(crate) struct FileRange {
-    segment: Arc<Segment>,
-    offset: u64,
+    pub(crate) file: Arc<SpillFile>,
+    pub(crate) offset: u64,
 }
 
 impl FileRange {
+    pub(crate) fn new(file: Arc<SpillFile>, offset: u64) -> Self {
+        file.query.extent_count.fetch_add(1, Relaxed);
+        file.query.directory.extent_count.fetch_add(1, Relaxed);
+        Self { file, offset }
+    }
+
     /// Lets `fill` produce the `length` bytes at `start`, and writes them in the background.
     pub(crate) fn start_write(&self, start: usize, length: usize, fill: impl FnOnce(&mut [u8])) {
-        let (segment, offset) = (self.segment.clone(), self.offset + start as u64);
-        let (mut buffer, padded_length) = (segment.acquire_buffer(), length.next_multiple_of(BLOCK_BYTES));
+        let (file, offset) = (self.file.clone(), self.offset + start as u64);
+        let (mut buffer, padded_length) = (file.acquire_buffer(), length.next_multiple_of(BLOCK_BYTES));
         fill(&mut buffer[..length]);
         buffer[length..padded_length].fill(0);
-        segment.pending_offsets.lock().push(offset);
+        file.pending_offsets.lock().push(offset);
         buffer.transfer_in_background(move |bytes| {
-            let write = |file: &File| file.write_all_at(&bytes[..padded_length], offset);
-            if let Err(error) = segment.transfer(padded_length, write) {
-                segment.write_error.get_or_init(|| error);
+            let write = |descriptor: &File| descriptor.write_all_at(&bytes[..padded_length], offset);
+            if let Err(error) = file.transfer(padded_length, write) {
+                file.write_error.get_or_init(|| error);
             }
-            segment.pending_offsets.lock().retain(|&other| other != offset);
-            segment.written.notify_all();
+            file.pending_offsets.lock().retain(|&other| other != offset);
+            file.written.notify_all();
         });
     }
 
@@ -310,27 +338,32 @@ impl FileRange {
         start: usize,
         length: usize,
     ) -> (DiskBuffer, impl Fn(&mut [u8]) -> Result<()> + use<>) {
-        let (segment, offset) = (self.segment.clone(), self.offset + start as u64);
-        if segment.pending_offsets.lock().contains(&offset) {
+        let (file, offset) = (self.file.clone(), self.offset + start as u64);
+        if file.pending_offsets.lock().contains(&offset) {
             self.get_before_io()();
-            segment
-                .written
-                .wait_while(&mut segment.pending_offsets.lock(), |offsets| offsets.contains(&offset));
+            file.written.wait_while(&mut file.pending_offsets.lock(), |offsets| offsets.contains(&offset));
         }
         let length = length.next_multiple_of(BLOCK_BYTES);
-        (segment.acquire_buffer(), move |buffer: &mut [u8]| {
-            segment.check_writes()?;
-            segment.transfer(length, |file| file.read_exact_at(&mut buffer[..length], offset))
+        (file.acquire_buffer(), move |buffer: &mut [u8]| {
+            file.check_writes()?;
+            file.transfer(length, |descriptor| descriptor.read_exact_at(&mut buffer[..length], offset))
         })
     }
 
     pub(crate) fn get_before_io(&self) -> fn() {
-        self.segment.query.directory.config.before_io
+        self.file.query.directory.config.before_io
+    }
+}
+
+impl Clone for FileRange {
+    fn clone(&self) -> Self {
+        Self::new(self.file.clone(), self.offset)
     }
 }
 
 impl Drop for FileRange {
     fn drop(&mut self) {
-        self.segment.query.directory.extent_count.fetch_sub(1, Relaxed);
+        self.file.query.extent_count.fetch_sub(1, Relaxed);
+        self.file.query.directory.extent_count.fetch_sub(1, Relaxed);
     }
 }

@@ -12,10 +12,11 @@ use crate::buffers::{BLOCK_BYTES, MAX_TRANSFER_BYTES};
 use crate::directory::FileRange;
 
 /// Bytes in a spill file. The checksum stays in memory, so a misdirected write is detected too.
+#[derive(Clone)]
 pub struct Extent {
-    range: FileRange,
-    length: u32,
-    checksum: u32,
+    pub(crate) range: FileRange,
+    pub(crate) length: u32,
+    pub(crate) checksum: u32,
 }
 
 impl Extent {

@@ -6,6 +6,8 @@
 mod buffers;
 mod directory;
 mod extent;
+mod extent_queue;
+mod file_system;
 mod page_store;
 mod read_ahead;
 mod run_queue;
@@ -13,5 +15,7 @@ mod run_queue;
 pub use buffers::DiskBuffers;
 pub use directory::{SpillConfig, SpillDirectory, SpillSpace};
 pub use extent::Extent;
+pub use extent_queue::ExtentQueue;
+pub use file_system::find_memory_file_system;
 pub use page_store::{CHUNK_BYTES, Chunk, PageStore};
 pub use read_ahead::{ChunkRead, read_ahead};

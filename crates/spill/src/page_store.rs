@@ -1,6 +1,7 @@
 //! An ordered sequence of pages, held in reserved memory or on disk.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use arrow_schema::DataType;
@@ -8,13 +9,15 @@ use plimsoll_memory::{Buffer, Reservation, get_allocation_bytes};
 use plimsoll_page::{Batch, Pages, decode_batches};
 use plimsoll_protocol::Result;
 
-use crate::{Extent, SpillSpace};
+use crate::{Extent, ExtentQueue, SpillSpace};
 
 /// The size up to which appends are combined into one chunk, and so into one disk access.
 pub const CHUNK_BYTES: usize = 1008 << 10;
 const COMPACTION_FAN_IN: usize = 8;
 const MIN_BUFFER_BYTES: usize = 1 << 10;
 const MAX_BUFFER_BYTES: usize = 64 << 10;
+
+static EMPTY_CHUNK: LazyLock<Arc<Chunk>> = LazyLock::new(|| Arc::new(Chunk::EMPTY));
 
 enum Location {
     Memory(Vec<Buffer>),
@@ -30,6 +33,15 @@ pub struct Chunk {
 
 impl Chunk {
     const EMPTY: Self = Self { location: Location::Memory(Vec::new()), byte_count: 0, row_count: 0 };
+
+    pub fn from_extent(extent: Extent, row_count: usize) -> Self {
+        Self { byte_count: extent.get_length(), row_count, location: Location::Disk(extent) }
+    }
+
+    /// Returns the chunk's extent, or writes one if the chunk is resident.
+    pub fn to_extent(&self, space: &SpillSpace) -> Result<Extent> {
+        self.get_extent().cloned().map_or_else(|| self.write_extent(space, &[]), Ok)
+    }
 
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
@@ -72,19 +84,50 @@ impl Chunk {
 
     /// Writes this resident chunk, followed by `pages`, as one extent.
     pub fn write(&self, space: &SpillSpace, pages: Pages) -> Result<Self> {
-        let parts: Vec<&[u8]> =
-            self.get_buffers().iter().map(|buffer| &**buffer).chain([pages.bytes]).collect();
-        Ok(Self {
-            location: Location::Disk(Extent::write(space, &parts)?),
-            byte_count: self.byte_count + pages.bytes.len(),
-            row_count: self.row_count + pages.row_count,
-        })
+        Ok(Self::from_extent(self.write_extent(space, pages.bytes)?, self.row_count + pages.row_count))
+    }
+
+    fn write_extent(&self, space: &SpillSpace, suffix: &[u8]) -> Result<Extent> {
+        Extent::write(
+            space,
+            &Vec::from_iter(self.get_buffers().iter().map(|buffer| &**buffer).chain([suffix])),
+        )
+    }
+}
+
+/// The leading chunks of a store, once their index is on disk. They have consecutive numbers.
+#[derive(Default)]
+struct SpilledIndex {
+    /// Each extent has its chunk's number and row count.
+    extents: ExtentQueue<2>,
+    numbers: Range<usize>,
+    /// The chunks that [`PageStore::take_chunk`] has emptied.
+    taken_numbers: Vec<Range<usize>>,
+}
+
+impl SpilledIndex {
+    fn get_chunk(&mut self, number: usize) -> Result<Arc<Chunk>> {
+        if self.taken_numbers.iter().any(|numbers| numbers.contains(&number)) {
+            return Ok(EMPTY_CHUNK.clone());
+        }
+        let found = self.extents.find_first(|[other, _]| other >= number)?;
+        let (extent, [_, row_count]) = found.expect("each number has an extent");
+        Ok(Arc::new(Chunk::from_extent(extent, row_count)))
+    }
+
+    fn mark_taken(&mut self, number: usize) {
+        match self.taken_numbers.iter_mut().find(|numbers| numbers.end == number) {
+            Some(numbers) => numbers.end += 1,
+            None => self.taken_numbers.push(number..number + 1),
+        }
     }
 }
 
 /// Spilling changes neither the order nor the indexes of the chunks. A reader that holds a clone of a chunk
 /// keeps its memory reserved until it drops the clone.
 pub struct PageStore {
+    spilled_index: SpilledIndex,
+    /// The chunks that follow those of `spilled_index`.
     chunks: VecDeque<Arc<Chunk>>,
     chunk_bytes: usize,
     byte_count: u64,
@@ -100,7 +143,14 @@ impl Default for PageStore {
 
 impl PageStore {
     pub fn with_chunk_bytes(chunk_bytes: usize) -> Self {
-        Self { chunks: VecDeque::new(), chunk_bytes, byte_count: 0, row_count: 0, resident_bytes: 0 }
+        Self {
+            spilled_index: SpilledIndex::default(),
+            chunks: VecDeque::new(),
+            chunk_bytes,
+            byte_count: 0,
+            row_count: 0,
+            resident_bytes: 0,
+        }
     }
 
     pub fn get_byte_count(&self) -> u64 {
@@ -115,8 +165,15 @@ impl PageStore {
         self.resident_bytes
     }
 
-    pub fn get_chunks(&self) -> &VecDeque<Arc<Chunk>> {
-        &self.chunks
+    pub fn count_chunks(&self) -> usize {
+        self.spilled_index.numbers.len() + self.chunks.len()
+    }
+
+    pub fn get_chunk(&mut self, index: usize) -> Result<Option<Arc<Chunk>>> {
+        match index.checked_sub(self.spilled_index.numbers.len()) {
+            Some(index) => Ok(self.chunks.get(index).cloned()),
+            None => self.spilled_index.get_chunk(self.spilled_index.numbers.start + index).map(Some),
+        }
     }
 
     pub fn list_resident_chunks(&self) -> Vec<Arc<Chunk>> {
@@ -137,20 +194,35 @@ impl PageStore {
         }
     }
 
-    pub fn pop_chunk(&mut self) -> Option<Arc<Chunk>> {
-        let chunk = self.take_chunk(0);
-        self.chunks.pop_front();
-        chunk
+    pub fn pop_chunk(&mut self) -> Result<Option<Arc<Chunk>>> {
+        let chunk = self.take_chunk(0)?;
+        match self.spilled_index.numbers.next() {
+            Some(number) => drop(self.spilled_index.extents.pop_front_if(|[other, _]| other == number)?),
+            None => drop(self.chunks.pop_front()),
+        }
+        Ok(chunk)
     }
 
     /// Replaces a chunk with an empty one, so that the others keep their indexes.
-    pub fn take_chunk(&mut self, index: usize) -> Option<Arc<Chunk>> {
-        static EMPTY_CHUNK: LazyLock<Arc<Chunk>> = LazyLock::new(|| Arc::new(Chunk::EMPTY));
-        let chunk = std::mem::replace(self.chunks.get_mut(index)?, EMPTY_CHUNK.clone());
+    pub fn take_chunk(&mut self, index: usize) -> Result<Option<Arc<Chunk>>> {
+        let Some(chunk) = self.get_chunk(index)? else { return Ok(None) };
+        match index.checked_sub(self.spilled_index.numbers.len()) {
+            Some(index) => self.chunks[index] = EMPTY_CHUNK.clone(),
+            None => self.spilled_index.mark_taken(self.spilled_index.numbers.start + index),
+        }
         self.byte_count -= chunk.byte_count as u64;
         self.row_count -= chunk.row_count as u64;
         self.resident_bytes -= chunk.get_resident_bytes();
-        Some(chunk)
+        if self.byte_count == 0 {
+            // This releases the files.
+            let numbers = self.spilled_index.numbers.clone();
+            self.spilled_index = SpilledIndex {
+                extents: ExtentQueue::default(),
+                taken_numbers: vec![numbers.clone()],
+                numbers,
+            };
+        }
+        Ok(Some(chunk))
     }
 
     pub fn push_chunk(&mut self, chunk: Arc<Chunk>) {
@@ -237,6 +309,29 @@ impl PageStore {
                 self.resident_bytes -= resident_bytes;
             }
         }
+        self.spill_index(space)
+    }
+
+    /// Moves the index of the spilled chunks to disk, if the worker has many extents. It leaves the last chunks to
+    /// [`Self::compact`]. After an error, every chunk is still in the store.
+    pub fn spill_index(&mut self, space: &SpillSpace) -> Result<()> {
+        if !space.should_spill_index() {
+            return Ok(());
+        }
+        let mut suffix_bytes = 0;
+        let last_index = self.chunks.iter().rposition(|chunk| {
+            suffix_bytes += chunk.byte_count;
+            suffix_bytes > self.chunk_bytes && chunk.get_extent().is_some()
+        });
+        for _ in 0..last_index.map_or(0, |index| index + 1) {
+            let extent = self.chunks[0].to_extent(space)?;
+            let (chunk, index) =
+                (self.chunks.pop_front().expect("the chunk was just read"), &mut self.spilled_index);
+            self.resident_bytes -= chunk.get_resident_bytes();
+            index.numbers.end += 1;
+            index.extents.push_back(space, extent, [index.numbers.end - 1, chunk.row_count])?;
+        }
+        self.chunks.shrink_to(2 * self.chunks.len());
         Ok(())
     }
 

@@ -31,16 +31,16 @@ impl ChunkRead {
 /// Starts to read the next few chunks before it returns one, as far as `memory` has room for them.
 /// Each chunk comes with a value of the caller's.
 pub fn read_ahead<T>(
-    chunks: impl Iterator<Item = (Arc<Chunk>, T)>,
+    chunks: impl Iterator<Item = Result<(Arc<Chunk>, T)>>,
     memory: &QueryMemory,
-) -> impl Iterator<Item = (ChunkRead, T)> {
+) -> impl Iterator<Item = Result<(ChunkRead, T)>> {
     let start_read = |(chunk, value): (Arc<Chunk>, T)| {
         let pending = chunk
             .get_extent()
             .and_then(|extent| extent.try_start_read(memory.create_reservation(Usage::Stream)));
         (ChunkRead { chunk, pending }, value)
     };
-    let (mut reads, mut started) = (chunks.fuse().map(start_read), VecDeque::new());
+    let (mut reads, mut started) = (chunks.fuse().map(move |chunk| chunk.map(start_read)), VecDeque::new());
     std::iter::from_fn(move || {
         started.extend(reads.by_ref().take(READ_AHEAD_COUNT + 1 - started.len()));
         started.pop_front()

@@ -11,9 +11,11 @@ use std::time::{Duration, Instant};
 
 use plimsoll_memory::{MemoryPool, QueryMemory, Usage};
 use plimsoll_page::{Batch, Pages, encode_batch};
-use plimsoll_protocol::ErrorKind;
 use plimsoll_protocol::execution::{Priority, QueryClass};
-use plimsoll_spill::{DiskBuffers, Extent, PageStore, SpillConfig, SpillDirectory, SpillSpace, read_ahead};
+use plimsoll_protocol::{ErrorKind, Result};
+use plimsoll_spill::{
+    Chunk, DiskBuffers, Extent, PageStore, SpillConfig, SpillDirectory, SpillSpace, read_ahead,
+};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
@@ -157,7 +159,7 @@ fn page_store_keeps_order_and_accounting_under_random_refusals_and_spills() {
         }
         assert_eq!((store.get_row_count(), store.get_byte_count()), (200, expected.len() as u64));
         let mut actual = Vec::new();
-        while let Some(chunk) = store.pop_chunk() {
+        while let Some(chunk) = store.pop_chunk().unwrap() {
             let collect = |bytes: &[u8]| {
                 actual.extend_from_slice(bytes);
                 Ok(())
@@ -168,6 +170,37 @@ fn page_store_keeps_order_and_accounting_under_random_refusals_and_spills() {
         assert_eq!((store.get_row_count(), pool.get_reserved_bytes()), (0, 0));
     }
     assert!(fixture.space.get_written_bytes() > 0);
+    fixture.wait_until_released();
+}
+
+#[test]
+fn page_store_holds_more_chunks_than_the_index_has_extents() {
+    const CHUNK_COUNT: usize = 1200;
+    let fixture = Fixture::new(|config| config.max_extent_count = 40);
+    let memory = MemoryPool::new(0).create_account(0, Priority { class: QueryClass::Long, deadline: 0 });
+    let (mut store, reservation) = (PageStore::with_chunk_bytes(1), memory.create_reservation(Usage::State));
+    for number in 0..CHUNK_COUNT {
+        store
+            .append(Pages { bytes: &number.to_le_bytes(), row_count: 1 }, &reservation, &fixture.space)
+            .unwrap();
+    }
+    write_blocks(&fixture.directory.create_space(), 10);
+    let read_number = |chunk: Result<Option<Arc<Chunk>>>| {
+        let mut number = None;
+        let parse_number = |bytes: &[u8]| {
+            number = Some(usize::from_le_bytes(bytes.try_into().unwrap()));
+            Ok(())
+        };
+        chunk.unwrap().unwrap().read(parse_number).unwrap();
+        number
+    };
+    for number in 500..700 {
+        assert_eq!(read_number(store.get_chunk(number + 400)), Some(number + 400));
+        assert_eq!(read_number(store.take_chunk(number)), Some(number));
+    }
+    let numbers: Vec<_> = (0..store.count_chunks()).filter_map(|_| read_number(store.pop_chunk())).collect();
+    assert_eq!(numbers, Vec::from_iter((0..500).chain(700..CHUNK_COUNT)));
+    assert_eq!((store.count_chunks(), store.get_row_count()), (0, 0));
     fixture.wait_until_released();
 }
 
@@ -237,7 +270,9 @@ fn read_ahead_keeps_order_within_its_memory_and_releases_it_when_abandoned() {
         let mut store = write_chunks(&fixture, &memory, 20);
         let mut row_counts = Vec::new();
         for (chunk, ()) in
-            read_ahead(std::iter::from_fn(|| Some((store.pop_chunk()?, ()))), &memory).take(read_count)
+            read_ahead(std::iter::from_fn(|| Some(Ok((store.pop_chunk().unwrap()?, ())))), &memory)
+                .take(read_count)
+                .map(Result::unwrap)
         {
             assert!(pool_bytes < 1 << 20 || pool.get_reserved_bytes() > 0, "no read was started");
             let record = |batch: Batch| {
@@ -257,9 +292,9 @@ fn read_ahead_keeps_order_within_its_memory_and_releases_it_when_abandoned() {
 fn read_ahead_detects_damage() {
     let (fixture, pool) = (Fixture::new(|_| {}), MemoryPool::new(1 << 20));
     let memory = pool.create_account(0, Priority { class: QueryClass::Long, deadline: 0 });
-    let chunk = write_chunks(&fixture, &memory, 1).pop_chunk().unwrap();
+    let chunk = write_chunks(&fixture, &memory, 1).pop_chunk().unwrap().unwrap();
     chunk.read(|_| Ok(())).unwrap();
     fixture.open_only_file().write_all_at(&[2], 4).unwrap();
-    let (chunk, ()) = read_ahead([(chunk, ())].into_iter(), &memory).next().unwrap();
+    let (chunk, ()) = read_ahead([Ok((chunk, ()))].into_iter(), &memory).next().unwrap().unwrap();
     assert_eq!(chunk.decode(&[], |_| Ok(())).unwrap_err().kind, ErrorKind::SpillFailure);
 }

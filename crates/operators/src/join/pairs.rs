@@ -262,8 +262,8 @@ impl PairJoiner {
             })?;
             *streamed = StreamedRows { pages: rewritten, partition: 0 };
         } else {
-            for chunk in (0..).map_while(|index| pages.get_chunk(*partition, index)) {
-                chunk.decode(&streamed_side.types, |batch| match_batch(batch, output).map(drop))?;
+            for chunk in (0..).map_while(|index| pages.get_chunk(*partition, index).transpose()) {
+                chunk?.decode(&streamed_side.types, |batch| match_batch(batch, output).map(drop))?;
             }
         }
         if !plan.sides[hashed_side].is_tracked() {

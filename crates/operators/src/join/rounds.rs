@@ -74,7 +74,7 @@ impl Replay {
     }
 
     /// Removes the next chunk of `lane` or, after its last, of a following lane. Returns it with its table.
-    fn claim_chunk(&self, lane: usize) -> Option<(Arc<Chunk>, Arc<ResidentTable>)> {
+    fn claim_chunk(&self, lane: usize) -> Option<Result<(Arc<Chunk>, Arc<ResidentTable>)>> {
         let (tables, mut steps) = (self.phase.list_tables(), self.steps.lock());
         let (earlier_steps, later_steps) = steps.split_at_mut(lane);
         later_steps.iter_mut().chain(earlier_steps).flatten().find_map(|step| {
@@ -82,7 +82,8 @@ impl Replay {
             let get_index = |position| position * self.chunk_counts[partition] / self.position_count;
             let table =
                 tables[partition].as_ref().filter(|_| get_index(position) < get_index(position + 1))?;
-            Some((self.phase.probe_pages.take_chunk(partition, get_index(position))?, table.clone()))
+            let chunk = self.phase.probe_pages.take_chunk(partition, get_index(position)).transpose()?;
+            Some(chunk.map(|chunk| (chunk, table.clone())))
         })
     }
 }
@@ -91,7 +92,8 @@ impl Source for Replay {
     fn step(&self, output: &mut dyn Output) -> Result<Step> {
         let (join, lane, mut step) = (&self.phase.join, output.get_lane(), Step::Finished);
         let (plan, chunks) = (&join.plan, std::iter::from_fn(|| self.claim_chunk(lane)));
-        for (chunk, resident) in read_ahead(chunks.take(CHUNKS_PER_STEP), &join.context.memory) {
+        for read in read_ahead(chunks.take(CHUNKS_PER_STEP), &join.context.memory) {
+            let (chunk, resident) = read?;
             let tables = [&resident.table];
             chunk.decode(&plan.sides[PROBE].types, |batch| {
                 let hashes = plan.sides[PROBE].hash_keys(&batch);

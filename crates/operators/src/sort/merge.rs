@@ -17,7 +17,7 @@ use plimsoll_protocol::Result;
 
 use super::Layout;
 use super::keys::compare_rows;
-use super::run::Run;
+use super::run::{Run, SpilledRuns};
 use crate::Context;
 
 const MAX_FAN_IN: usize = 128;
@@ -44,6 +44,8 @@ pub(super) struct Round {
 pub(super) struct Merger {
     /// Each run, with the number of merges that its rows have been through.
     queue: VecDeque<(Run, u64)>,
+    /// The runs that follow the first [`MAX_FAN_IN`] of `queue`, if the worker has many extents.
+    queue_tail: SpilledRuns,
     /// How many leading runs of `queue` are known to be on disk.
     spilled_run_count: usize,
     merge: Option<Merge>,
@@ -76,6 +78,19 @@ impl Merger {
         Ok(bytes)
     }
 
+    /// Bounds the memory that locates the runs, however many and long they are.
+    pub fn spill_index(&mut self, context: &Context) -> Result<()> {
+        let space = &context.spill_space;
+        if self.queue_tail.run_count > 0 || space.should_spill_index() {
+            self.queue_tail.spill_runs(&mut self.queue, MAX_FAN_IN, space)?;
+            self.spilled_run_count = self.spilled_run_count.min(MAX_FAN_IN);
+        }
+        self.merge
+            .iter_mut()
+            .flat_map(|merge| &mut merge.output)
+            .try_for_each(|run| run.store.spill_index(space))
+    }
+
     pub fn release_cursors(&mut self) {
         if let Some(merge) = &mut self.merge {
             merge.inputs.iter_mut().for_each(Run::drop_cursor);
@@ -85,6 +100,7 @@ impl Merger {
 
     /// Continues or starts a merge. Returns false if no rows are left.
     pub fn begin_step(&mut self, context: &Context, limit: u64) -> Result<bool> {
+        self.spill_index(context)?;
         if let Some(mut merge) = self.merge.take() {
             if merge.output.as_ref().is_some_and(|output| output.get_row_count() >= limit) {
                 merge.inputs.clear();
@@ -116,14 +132,15 @@ impl Merger {
     }
 
     /// Takes the rows that the step wrote, if the merge is not the last.
-    pub fn end_step(&mut self, written: Run) {
-        let Some(merge) = &mut self.merge else { return };
+    pub fn end_step(&mut self, written: Run) -> Result<()> {
+        let Some(merge) = &mut self.merge else { return Ok(()) };
         if let Some(output) = &mut merge.output {
-            output.append_run(written);
+            output.append_run(written)?;
         }
         if merge.reservation.is_none() {
             self.release_cursors();
         }
+        Ok(())
     }
 
     /// Returns `None` if the current merge is complete, or cannot continue for lack of memory.
@@ -134,7 +151,7 @@ impl Merger {
         }
         let row_counts = count_round_rows(&merge.inputs);
         let contributors = merge.inputs.iter_mut().zip(row_counts).filter(|(_, row_count)| *row_count > 0);
-        let batches = contributors.map(|(run, row_count)| run.take_rows(row_count)).collect();
+        let batches = contributors.map(|(run, row_count)| run.take_rows(row_count)).collect::<Result<_>>()?;
         merge.inputs.retain(|run| run.get_row_count() > 0);
         Ok(Some(Round { batches, is_final: merge.output.is_none(), _reservation: merge.reservation.clone() }))
     }
@@ -143,11 +160,11 @@ impl Merger {
     fn start_merge(&mut self, context: &Context) -> Result<Merge> {
         let limit_bytes = context.memory.get_pool_capacity_bytes() / (2 * context.lane_count.max(2));
         let max_fan_in = (MAX_FAN_IN >> self.abandoned_merge_count).max(2);
+        let total_count = self.queue.len() + self.queue_tail.run_count;
         let mut fan_in = self.queue.len().min(max_fan_in);
         let (run_count, reservation) = loop {
             // The last merge but one takes only enough runs to make the last one possible.
-            let run_count =
-                if fan_in == self.queue.len() { fan_in } else { fan_in.min(self.queue.len() - fan_in + 1) };
+            let run_count = if fan_in == total_count { fan_in } else { fan_in.min(total_count - fan_in + 1) };
             let runs = self.queue.iter().take(fan_in).map(|(run, _)| run);
             let bytes = runs.clone().map(Run::get_merge_bytes).sum();
             let is_narrow = fits_scratch(runs);
@@ -158,9 +175,10 @@ impl Merger {
             }
             fan_in -= fan_in.div_ceil(8);
         };
-        let is_final = run_count == self.queue.len();
+        let is_final = run_count == total_count;
         let (inputs, levels): (Vec<_>, Vec<_>) = self.queue.drain(..run_count).unzip();
         self.spilled_run_count = self.spilled_run_count.saturating_sub(run_count);
+        self.queue_tail.load_runs(&mut self.queue, MAX_FAN_IN, &context.spill_space)?;
         let level = levels.into_iter().max().unwrap_or(0) + u64::from(!is_final);
         context.counters.recursion_depth.fetch_max(level, Relaxed);
         Ok(Merge { inputs, output: (!is_final).then(Run::new), level, reservation })

@@ -139,7 +139,7 @@ impl Sort {
         let written = writer.finish()?;
         let mut state = self.state.lock();
         state.limit = limit;
-        state.merger.end_step(written);
+        state.merger.end_step(written)?;
         Ok(Step::Continue)
     }
 
@@ -181,8 +181,9 @@ impl Sort {
         let shortfall_bytes =
             (2 * self.run_bytes).saturating_sub(self.context.memory.get_uncontested_bytes());
         run.store.spill(&self.context.spill_space, shortfall_bytes)?;
-        self.state.lock().merger.add_run(run, 0);
-        Ok(())
+        let merger = &mut self.state.lock().merger;
+        merger.add_run(run, 0);
+        merger.spill_index(&self.context)
     }
 
     /// Turns the buffer into a run without releasing the lock, so that the merge cannot miss its rows.
@@ -190,6 +191,7 @@ impl Sort {
         if state.buffer.row_count > 0 {
             let buffer = std::mem::replace(&mut state.buffer, Buffer::new(&self.context));
             state.merger.add_run(self.write_run(buffer.batches)?, 0);
+            state.merger.spill_index(&self.context)?;
         }
         Ok(())
     }

@@ -1,11 +1,14 @@
 //! Sorted runs, in memory or on disk.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
+
 use arrow::datatypes::DataType;
 use plimsoll_page::format::{MAX_PAGE_BYTES, PageHeader};
 use plimsoll_page::{Batch, Pages, decode_batch, encode_batch};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::SortKey;
-use plimsoll_spill::PageStore;
+use plimsoll_spill::{Chunk, ExtentQueue, PageStore, SpillSpace};
 
 use super::keys::{KeyColumn, normalize_keys};
 use crate::Context;
@@ -48,11 +51,12 @@ impl Run {
     }
 
     /// Moves the rows of `other`, none of which is consumed, to the end of this run.
-    pub fn append_run(&mut self, mut other: Self) {
+    pub fn append_run(&mut self, mut other: Self) -> Result<()> {
         self.max_row_bytes = self.max_row_bytes.max(other.max_row_bytes);
-        while let Some(chunk) = other.store.pop_chunk() {
+        while let Some(chunk) = other.store.pop_chunk()? {
             self.store.push_chunk(chunk);
         }
+        Ok(())
     }
 
     pub fn drop_cursor(&mut self) {
@@ -89,7 +93,7 @@ impl Run {
                 < MAX_PAGE_BYTES / 2
         {
             if cursor.chunk.is_empty() {
-                let chunk = &self.store.get_chunks()[cursor.next_chunk_index];
+                let chunk = self.store.get_chunk(cursor.next_chunk_index)?.expect("the run has more rows");
                 cursor.chunk.reserve_exact(chunk.get_byte_count());
                 chunk.read(|bytes| {
                     cursor.chunk.extend_from_slice(bytes);
@@ -104,7 +108,7 @@ impl Run {
     }
 
     /// Removes and returns the first `row_count` rows of the cursor.
-    pub fn take_rows(&mut self, row_count: usize) -> Batch {
+    pub fn take_rows(&mut self, row_count: usize) -> Result<Batch> {
         let cursor = self.cursor.as_mut().expect("the cursor is filled");
         let rows = cursor.batch.slice(0..row_count);
         cursor.batch = match cursor.batch.row_count - row_count {
@@ -113,14 +117,14 @@ impl Run {
         };
         cursor.keys.clear();
         self.consumed_row_count += row_count;
-        while let Some(chunk) = self.store.get_chunks().front()
+        while let Some(chunk) = self.store.get_chunk(0)?
             && chunk.get_row_count() <= self.consumed_row_count
         {
             self.consumed_row_count -= chunk.get_row_count();
             cursor.next_chunk_index -= 1;
-            self.store.pop_chunk();
+            self.store.pop_chunk()?;
         }
-        rows
+        Ok(rows)
     }
 
     pub fn needs_filling(&self) -> bool {
@@ -145,6 +149,62 @@ impl Cursor {
         self.page_offset += header.encoded_bytes;
         if self.page_offset == self.chunk.len() {
             (self.chunk, self.page_offset) = (Vec::new(), 0);
+        }
+        Ok(())
+    }
+}
+
+/// The end of a queue of runs and their levels, on disk.
+#[derive(Default)]
+pub(super) struct SpilledRuns {
+    /// Each chunk has its row count, the number of chunks that follow in its run, and the run's figures.
+    chunks: ExtentQueue<5>,
+    pub run_count: usize,
+}
+
+impl SpilledRuns {
+    /// Takes the runs of `queue` after the first `kept_count`.
+    pub fn spill_runs(
+        &mut self,
+        queue: &mut VecDeque<(Run, u64)>,
+        kept_count: usize,
+        space: &SpillSpace,
+    ) -> Result<()> {
+        for (mut run, level) in queue.drain(kept_count.min(queue.len())..) {
+            while let Some(chunk) = run.store.pop_chunk()? {
+                let values = [
+                    chunk.get_row_count(),
+                    run.store.count_chunks(),
+                    run.consumed_row_count,
+                    run.max_row_bytes,
+                    level as usize,
+                ];
+                self.chunks.push_back(space, chunk.to_extent(space)?, values)?;
+            }
+            self.run_count += 1;
+        }
+        queue.shrink_to(2 * kept_count);
+        Ok(())
+    }
+
+    /// Returns runs to `queue` until it has `count`.
+    pub fn load_runs(
+        &mut self,
+        queue: &mut VecDeque<(Run, u64)>,
+        count: usize,
+        space: &SpillSpace,
+    ) -> Result<()> {
+        let mut run = Run::new();
+        while queue.len() < count
+            && let Some((extent, [row_count, following_count, consumed_row_count, max_row_bytes, level])) =
+                self.chunks.pop_front()?
+        {
+            run.store.push_chunk(Arc::new(Chunk::from_extent(extent, row_count)));
+            run.store.spill_index(space)?;
+            if following_count == 0 {
+                queue.push_back((Run { consumed_row_count, max_row_bytes, ..run }, level as u64));
+                (run, self.run_count) = (Run::new(), self.run_count - 1);
+            }
         }
         Ok(())
     }

@@ -161,7 +161,7 @@ impl Window {
             batch.split_to_limits().into_iter().try_for_each(|batch| loader.output.emit(batch))?;
         }
         let partition = &last_ranges[0];
-        loader.spool.discard_before(if end == partition.end { end } else { partition.start });
+        loader.spool.discard_before(if end == partition.end { end } else { partition.start })?;
         (progress.evaluators, progress.last_ranges, progress.evaluated_end) = (evaluators, last_ranges, end);
         Ok(true)
     }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use plimsoll_memory::{Reservation, Revocable};
 use plimsoll_page::{Batch, decode_batch, encode_batch};
 use plimsoll_protocol::Result;
-use plimsoll_spill::Extent;
+use plimsoll_spill::{Extent, ExtentQueue};
 
 use crate::Context;
 use crate::pipeline::Output;
@@ -55,7 +55,7 @@ impl Block {
 
 enum Content {
     Resident(Batch, Reservation),
-    Spilled(Arc<Extent>),
+    Spilled(Extent),
 }
 
 struct Entry {
@@ -64,10 +64,19 @@ struct Entry {
     content: Content,
 }
 
+#[derive(Default)]
+struct Entries {
+    /// The leading blocks, if the worker has many extents. Each has its last `PartitionStart` and `PeerStart`, and
+    /// the start and end of its positions.
+    spilled: ExtentQueue<4>,
+    /// The remaining blocks, which include the last.
+    resident: VecDeque<Entry>,
+}
+
 pub(super) struct Spool {
     context: Arc<Context>,
     types: Vec<DataType>,
-    entries: Mutex<VecDeque<Entry>>,
+    entries: Mutex<Entries>,
 }
 
 impl Spool {
@@ -82,29 +91,59 @@ impl Spool {
         let mut reservation = self.context.reservation.create_sibling();
         let content = match reservation.try_grow_revoking(get_retained_bytes(&batch)) {
             true => Content::Resident(batch, reservation),
-            false => self.spill_batch(&batch)?,
+            false => Content::Spilled(self.spill_batch(&batch)?),
         };
         let entry =
             Entry { positions: block.positions.clone(), last_indexes: block.get_last_indexes(), content };
-        self.entries.lock().push_back(entry);
+        let entries = &mut *self.entries.lock();
+        if self.context.spill_space.should_spill_index() {
+            self.spill_index(entries)?;
+        }
+        entries.resident.push_back(entry);
+        Ok(())
+    }
+
+    /// Moves the entries up to the last spilled block to disk.
+    fn spill_index(&self, Entries { spilled, resident }: &mut Entries) -> Result<()> {
+        let last_index = resident.iter().rposition(|entry| matches!(entry.content, Content::Spilled(_)));
+        for Entry { positions, last_indexes, content } in
+            resident.drain(..last_index.map_or(0, |index| index + 1))
+        {
+            let extent = match content {
+                Content::Resident(batch, _reservation) => self.spill_batch(&batch)?,
+                Content::Spilled(extent) => extent,
+            };
+            let [partition_start, peer_start, _] = last_indexes.map(|index| index as usize);
+            spilled.push_back(
+                &self.context.spill_space,
+                extent,
+                [partition_start, peer_start, positions.start, positions.end],
+            )?;
+        }
         Ok(())
     }
 
     /// Drops the blocks that end at or before `position`.
-    pub fn discard_before(&self, position: usize) {
-        let mut entries = self.entries.lock();
-        let count = entries.partition_point(|entry| entry.positions.end <= position);
-        entries.drain(..count);
+    pub fn discard_before(&self, position: usize) -> Result<()> {
+        let Entries { spilled, resident } = &mut *self.entries.lock();
+        while spilled.pop_front_if(|[.., end]| end <= position)?.is_some() {}
+        resident.drain(..resident.partition_point(|entry| entry.positions.end <= position));
+        Ok(())
     }
 
     fn read_block(&self, position: usize) -> Result<Block> {
-        let entries = self.entries.lock();
-        let entry = &entries[entries.partition_point(|entry| entry.positions.end <= position)];
-        let positions = entry.positions.clone();
-        assert!(positions.contains(&position), "position {position} was discarded");
-        let extent = match &entry.content {
-            Content::Resident(batch, _) => return Ok(Block { positions, batch: batch.clone() }),
-            Content::Spilled(extent) => extent.clone(),
+        let mut entries = self.entries.lock();
+        let (extent, positions) = match entries.spilled.find_first(|[.., end]| end > position)? {
+            Some((extent, [.., start, end])) => (extent, start..end),
+            None => {
+                let entry = &entries.resident
+                    [entries.resident.partition_point(|entry| entry.positions.end <= position)];
+                let positions = entry.positions.clone();
+                match &entry.content {
+                    Content::Resident(batch, _) => return Ok(Block { positions, batch: batch.clone() }),
+                    Content::Spilled(extent) => (extent.clone(), positions),
+                }
+            }
         };
         drop(entries);
         let batch = decode_batch(&self.types, &mut &extent.read()?[..])?;
@@ -112,9 +151,8 @@ impl Spool {
         Ok(Block { positions, batch })
     }
 
-    fn spill_batch(&self, batch: &Batch) -> Result<Content> {
-        let extent = Extent::write(&self.context.spill_space, &[encode_batch(batch).get_all().bytes])?;
-        Ok(Content::Spilled(Arc::new(extent)))
+    fn spill_batch(&self, batch: &Batch) -> Result<Extent> {
+        Extent::write(&self.context.spill_space, &[encode_batch(batch).get_all().bytes])
     }
 
     /// Spills the last blocks first, because they are needed last.
@@ -122,7 +160,7 @@ impl Spool {
         for entry in entries.iter_mut().rev() {
             if let (Content::Resident(batch, reservation), 1..) = (&entry.content, bytes) {
                 bytes = bytes.saturating_sub(reservation.get_bytes());
-                entry.content = self.spill_batch(batch)?;
+                entry.content = Content::Spilled(self.spill_batch(batch)?);
             }
         }
         Ok(())
@@ -136,7 +174,7 @@ impl Revocable for Spool {
 
     fn revoke(&self, bytes: usize) {
         if let Some(mut entries) = self.entries.try_lock() {
-            self.context.move_revoked_rows(|| self.spill_entries(&mut entries, bytes));
+            self.context.move_revoked_rows(|| self.spill_entries(&mut entries.resident, bytes));
         }
     }
 }
@@ -163,16 +201,23 @@ impl<'a> Loader<'a> {
                 Rc::new(self.spool.read_block(position)?)
             }
         };
+        assert!(block.positions.contains(&position), "position {position} was discarded");
         self.cache.push(block.clone());
         Ok(block)
     }
 
     /// Returns the position after the partition or the peers that begin at `start`. They must be complete.
     pub fn find_end(&mut self, index: Index, start: i64) -> Result<usize> {
-        let entries = self.spool.entries.lock();
-        let entry_index = entries.partition_point(|entry| entry.last_indexes[index as usize] <= start);
-        let Some(position) = entries.get(entry_index).map(|entry| entry.positions.start) else {
-            return Ok(entries[entry_index - 1].positions.end);
+        let mut entries = self.spool.entries.lock();
+        let Entries { spilled, resident } = &mut *entries;
+        let entry_index = resident.partition_point(|entry| entry.last_indexes[index as usize] <= start);
+        let position = match (
+            spilled.find_first(|values| values[index as usize] > start as usize)?,
+            resident.get(entry_index),
+        ) {
+            (Some((_, [.., position, _])), _) => position,
+            (None, Some(entry)) => entry.positions.start,
+            (None, None) => return Ok(resident[entry_index - 1].positions.end),
         };
         drop(entries);
         Ok(position + self.load_block(position)?.get_indexes(index).partition_point(|&other| other <= start))

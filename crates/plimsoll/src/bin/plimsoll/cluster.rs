@@ -12,6 +12,7 @@ use futures::future::try_join_all;
 use plimsoll::logging::LogConfig;
 use plimsoll::options::{CONFIG_OPTION, get_variable_name};
 use plimsoll_server::{Coordinator, CoordinatorConfig};
+use plimsoll_spill::find_memory_file_system;
 use plimsoll_worker::WorkerConfig;
 use tokio::process::{Child, Command};
 use tokio_util::sync::CancellationToken;
@@ -20,6 +21,8 @@ use tokio_util::sync::CancellationToken;
 const STARTUP_PERIOD: Duration = Duration::from_secs(5);
 const MIN_RESTART_INTERVAL: Duration = Duration::from_secs(1);
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// Unlike `/tmp`, it survives a reboot, so it is on a disk.
+pub const DISK_TEMP_DIRECTORY: &str = "/var/tmp";
 /// The options that the cluster sets for each worker.
 const PER_WORKER_OPTIONS: [&str; 3] = ["coordinator", "spill-dir", "exchange-port"];
 const LOCAL_DEFAULTS: [(&str, &str); 3] =
@@ -75,7 +78,12 @@ impl LocalCluster {
         config.min_workers = workers.into();
         let coordinator = Coordinator::bind(config).await?;
         let workers = (0..workers).map(|index| {
-            let spill_directory = state_dir.join(format!("spill/worker-{index}"));
+            let mut spill_directory = state_dir.join(format!("spill/worker-{index}"));
+            // Spill files have no names, so workers can share a directory.
+            if let Some(name) = find_memory_file_system(&spill_directory) {
+                tracing::warn!("--state-dir is on {name}, so worker {index} spills to {DISK_TEMP_DIRECTORY}");
+                spill_directory = DISK_TEMP_DIRECTORY.into();
+            }
             create_worker_command(matches, coordinator.get_control_address(), spill_directory)
         });
         Ok(Self { workers: workers.collect::<Result<_>>()?, coordinator })

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use clap::Args;
 
-use crate::cluster::{ClusterOptions, LocalCluster, add_worker_options};
+use crate::cluster::{ClusterOptions, DISK_TEMP_DIRECTORY, LocalCluster, add_worker_options};
 use crate::generate::{GenerateConfig, generate_data};
 use crate::listen_for_shutdown;
 use crate::sql::client::{Client, parse_size};
@@ -25,7 +25,7 @@ pub struct DemoConfig {
     #[arg(long, value_name = "F", default_value_t = 0.02)]
     scale: f64,
     /// Where to put the temporary data and spill files, about 4 GB at the default scale
-    #[arg(long, value_name = "DIRECTORY", default_value_os_t = std::env::temp_dir())]
+    #[arg(long, value_name = "DIRECTORY", default_value = DISK_TEMP_DIRECTORY)]
     temp_dir: PathBuf,
 }
 
