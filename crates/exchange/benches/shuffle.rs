@@ -220,7 +220,7 @@ fn measure_socket_bytes(max_descriptor: usize) -> usize {
 fn run_worker(options: Options) {
     let budget = CapBudget::compute(CAP_BYTES, THREAD_COUNT)
         .unwrap()
-        .add_unreserved_bytes(options.link.get_tls_heap_bytes());
+        .add_connection_bytes(options.link.get_tls_connection_bytes());
     BoundedHeap.set_limit(budget.heap_limit_bytes);
     let (network, compute) = (create_runtime(1), create_runtime(THREAD_COUNT));
     let _context = network.enter();

@@ -57,7 +57,7 @@ pub(crate) struct OutboxCore {
     exchange_id: ExchangeId,
     hub: Arc<Hub>,
     allowance: Arc<Allowance>,
-    status: Arc<Status>,
+    pub(crate) status: Arc<Status>,
     staging: Mutex<Staging>,
     /// Copies of the staging's figures that need no lock.
     staged_bytes: AtomicUsize,

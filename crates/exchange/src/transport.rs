@@ -1,6 +1,6 @@
 //! Drives the endpoint with sockets and a timer.
 //!
-//! A worker that dials sends its own id and the id that it expects, and the other answers with a [`Verdict`].
+//! A worker that dials sends its own id and the id that it expects, and the other answers with a [`HandshakeResponse`].
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
@@ -22,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::connection::{DeliveryMonitor, convert_error, run_connection};
 use crate::endpoint::{ConnectionHandle, Endpoint, MAX_FRAME_BYTES, TIMEOUT_TICK_COUNT};
 use crate::outbox::OutboxCore;
+use crate::wire::HandshakeResponse;
 use crate::{ExchangeId, Inbox, Outbox, TransportMetrics};
 
 /// Bounds the memory of handshakes, and the burst when every worker dials every other.
@@ -39,6 +40,7 @@ pub struct TransportConfig {
     pub link: Link,
     /// The limit on the kernel memory of exchange sockets and the frames in their buffers.
     pub socket_bytes: usize,
+    pub max_connection_count: usize,
     /// How long a peer may take to accept a connection, or stay silent while it owes a reply.
     pub peer_timeout: Duration,
     /// Tests turn it off to confine every outbox and inbox to its minimum reservation.
@@ -52,6 +54,7 @@ impl TransportConfig {
             listen_address,
             link,
             socket_bytes: 8 << 20,
+            max_connection_count: usize::MAX,
             peer_timeout: Duration::from_secs(10),
             may_borrow: true,
         }
@@ -72,10 +75,16 @@ impl Hub {
     pub(crate) fn new(
         worker_id: WorkerId,
         socket_bytes: usize,
+        max_connection_count: usize,
         may_borrow: bool,
         dial: DialFunction,
     ) -> Self {
-        Self { worker_id, may_borrow, endpoint: Mutex::new(Endpoint::new(worker_id, socket_bytes)), dial }
+        Self {
+            worker_id,
+            may_borrow,
+            endpoint: Mutex::new(Endpoint::new(worker_id, socket_bytes, max_connection_count)),
+            dial,
+        }
     }
 
     /// Runs `update` under the lock, and then performs its effects.
@@ -103,8 +112,15 @@ pub struct Transport {
 impl Transport {
     /// Starts listening. All network tasks run on the Tokio runtime within which this is called.
     pub fn bind(config: TransportConfig) -> Result<Arc<Self>> {
-        let TransportConfig { worker_id, listen_address, link, socket_bytes, peer_timeout, may_borrow } =
-            config;
+        let TransportConfig {
+            worker_id,
+            listen_address,
+            link,
+            socket_bytes,
+            max_connection_count,
+            peer_timeout,
+            may_borrow,
+        } = config;
         let link =
             link.with_socket_buffer_bytes(2 * MAX_FRAME_BYTES as u32).with_handshake_timeout(peer_timeout);
         let listener = link.listen(listen_address)?;
@@ -117,7 +133,7 @@ impl Transport {
                 }
             });
             Network {
-                hub: Arc::new(Hub::new(worker_id, socket_bytes, may_borrow, dial)),
+                hub: Arc::new(Hub::new(worker_id, socket_bytes, max_connection_count, may_borrow, dial)),
                 link,
                 peer_timeout,
                 dial_permits: Semaphore::new(MAX_CONCURRENT_DIALS),
@@ -173,15 +189,6 @@ impl Drop for Transport {
     }
 }
 
-#[derive(Clone, Copy)]
-#[repr(u8)]
-enum Verdict {
-    Accepted,
-    /// The two workers already have a connection, or are about to.
-    Duplicate,
-    WrongWorker,
-}
-
 struct Network {
     hub: Arc<Hub>,
     link: Link,
@@ -210,15 +217,19 @@ impl Network {
     async fn run_outbox_task(self: Arc<Self>, outbox: Arc<OutboxCore>) {
         let reload = async {
             while outbox.wait_for_reload().await.is_ok() {
-                let (outbox, permit) = (outbox.clone(), self.reload_permits.clone().acquire_owned().await);
+                let (task_outbox, permit) =
+                    (outbox.clone(), self.reload_permits.clone().acquire_owned().await);
                 let task = tokio::task::spawn_blocking(move || {
-                    outbox.reload();
+                    task_outbox.reload();
                     drop(permit);
                 });
                 if let Err(error) = task.await
                     && error.is_panic()
                 {
-                    std::panic::resume_unwind(error.into_panic());
+                    outbox
+                        .status
+                        .set_failure(error!(Internal, "reloading an exchange's backlog panicked"), None);
+                    return;
                 }
             }
         };
@@ -236,13 +247,11 @@ impl Network {
         let Ok(Ok(ids)) = timeout(self.peer_timeout, stream.read_u128()).await else { return };
         let (dialer_id, expected_id) = (WorkerId((ids >> 64) as u64), WorkerId(ids as u64));
         let decision = match expected_id == self.hub.worker_id && dialer_id != expected_id {
-            true => {
-                self.hub.update(|endpoint| endpoint.accept_connection(dialer_id)).ok_or(Verdict::Duplicate)
-            }
-            false => Err(Verdict::WrongWorker),
+            true => self.hub.update(|endpoint| endpoint.accept_connection(dialer_id)),
+            false => Err(HandshakeResponse::WrongWorker),
         };
-        let verdict = decision.as_ref().err().copied().unwrap_or(Verdict::Accepted);
-        let result = write_and_flush(&mut stream, &[verdict as u8]).await;
+        let response = decision.as_ref().err().copied().unwrap_or(HandshakeResponse::Accepted);
+        let result = write_and_flush(&mut stream, &[response as u8]).await;
         if let Ok(handle) = decision {
             run_connection(&self.hub, &handle, async { result.map(|()| attach_monitor(stream)) }).await;
         }
@@ -262,15 +271,18 @@ impl Network {
             self.hub.update(|endpoint| endpoint.begin_dial(handle))?;
             let mut stream = self.link.connect(address).await?;
             write_and_flush(&mut stream, &ids.to_be_bytes()).await?;
-            let verdict = timeout(peer_timeout, stream.read_u8())
+            let response = timeout(peer_timeout, stream.read_u8())
                 .await
                 .map_err(|_| error!(ConnectionFailure, "no answer from {address} within {peer_timeout:?}"))?
                 .map_err(convert_error)?;
-            if verdict == Verdict::Accepted as u8 {
+            if response == HandshakeResponse::Accepted as u8 {
                 self.hub.update(|endpoint| endpoint.establish_connection(handle))?;
                 return Ok(attach_monitor(stream));
             }
-            if verdict != Verdict::Duplicate as u8 {
+            if response == HandshakeResponse::TooManyPeers as u8 {
+                bail!(ConnectionFailure, "the --memory-cap of {address} allows no further connection");
+            }
+            if response != HandshakeResponse::Duplicate as u8 {
                 bail!(ConnectionFailure, "another process listens on {address}");
             }
             drop((permit, stream));

@@ -20,6 +20,17 @@ use crate::segment::{Fragment, Segment};
 const PREFIX_BYTES: usize = 5;
 pub(crate) const MAX_ENVELOPE_BYTES: usize = PREFIX_BYTES + u8::MAX as usize;
 
+/// The byte with which a worker answers a socket that another has dialed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub(crate) enum HandshakeResponse {
+    Accepted,
+    /// The two workers already have a connection, or are about to.
+    Duplicate,
+    WrongWorker,
+    TooManyPeers,
+}
+
 /// Names a channel on the connection between its two workers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ChannelId {

@@ -54,9 +54,9 @@ pub struct LinkConfig {
 }
 
 impl LinkConfig {
-    /// Returns the heap that TLS adds for 1,000 peers: 8 KiB a connection, and the records in flight.
-    pub fn get_tls_heap_bytes(&self) -> usize {
-        if self.cluster_secret_file.is_some() && !self.allow_plaintext { 12 << 20 } else { 0 }
+    /// Returns the heap that TLS adds to a connection: 8 KiB, and a share of the records in flight.
+    pub fn get_tls_connection_bytes(&self) -> usize {
+        if self.cluster_secret_file.is_some() && !self.allow_plaintext { 12 << 10 } else { 0 }
     }
 }
 

@@ -11,6 +11,9 @@ const MIB: usize = 1 << 20;
 /// The size of one of the buffers through which spilled bytes pass.
 pub const DISK_BUFFER_BYTES: usize = MIB;
 const MIN_POOL_BYTES: usize = 32 * MIB;
+const MIN_UNRESERVED_BYTES: usize = 10 * MIB;
+/// The peers whose connections fit in [`MIN_UNRESERVED_BYTES`] without TLS, beside its other content.
+const MIN_PEER_COUNT: usize = 1024;
 /// What a cgroup needs besides sockets: the code that runs, input in the page cache, and kernel objects.
 const WORKING_SET_BYTES: usize = 24 * MIB;
 
@@ -35,6 +38,8 @@ pub struct CapBudget {
     pub scratch_bytes: usize,
     /// The capacity of the [`crate::MemoryPool`].
     pub pool_bytes: usize,
+    /// The connections to other workers that `unreserved_bytes` covers.
+    pub max_peer_count: usize,
 }
 
 impl CapBudget {
@@ -64,13 +69,16 @@ impl CapBudget {
         })
     }
 
-    /// Moves `bytes` from the pool to the unreserved heap.
+    /// Moves `connection_bytes` for each of [`MIN_PEER_COUNT`] peers from the pool to the unreserved heap.
     ///
     /// # Panics
-    /// If `bytes` exceeds half of the smallest pool.
-    pub fn add_unreserved_bytes(self, bytes: usize) -> Self {
+    /// If that exceeds half of the smallest pool.
+    pub fn add_connection_bytes(self, connection_bytes: usize) -> Self {
+        let bytes = MIN_PEER_COUNT * connection_bytes;
         assert!(bytes <= MIN_POOL_BYTES / 2, "{bytes} bytes would leave too small a pool");
-        Self { pool_bytes: self.pool_bytes - bytes, unreserved_bytes: self.unreserved_bytes + bytes, ..self }
+        let unreserved_bytes = self.unreserved_bytes + bytes;
+        let max_peer_count = compute_max_peer_count(unreserved_bytes, connection_bytes);
+        Self { pool_bytes: self.pool_bytes - bytes, unreserved_bytes, max_peer_count, ..self }
     }
 
     /// Starts the [audit](crate::audit) of this budget. A query may hold `tolerance_bytes` without a reservation.
@@ -89,7 +97,7 @@ impl CapBudget {
         let slack_bytes = (cap_bytes / 256).max(MIB);
         let heap_limit_bytes = cap_bytes.checked_sub(code_and_kernel_bytes + stack_bytes + slack_bytes)?;
         let heap_metadata_bytes = cap_bytes / 64;
-        let unreserved_bytes = (cap_bytes / 32).max(10 * MIB);
+        let unreserved_bytes = (cap_bytes / 32).max(MIN_UNRESERVED_BYTES);
         let extent_index_bytes = cap_bytes / 64;
         // Two buffers fill a huge page.
         let disk_buffer_bytes =
@@ -111,8 +119,13 @@ impl CapBudget {
             disk_buffer_bytes,
             scratch_bytes,
             pool_bytes,
+            max_peer_count: compute_max_peer_count(unreserved_bytes, 0),
         })
     }
+}
+
+fn compute_max_peer_count(unreserved_bytes: usize, connection_bytes: usize) -> usize {
+    unreserved_bytes / (MIN_UNRESERVED_BYTES / MIN_PEER_COUNT + connection_bytes)
 }
 
 /// Returns the size of this process's accessible file mappings.

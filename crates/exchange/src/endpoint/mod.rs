@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::ExchangeId;
 use crate::allowance::Lease;
-use crate::wire::{Message, Outgoing};
+use crate::wire::{HandshakeResponse, Message, Outgoing};
 
 pub(crate) const MAX_FRAME_BYTES: usize = 512 << 10;
 /// The ticks that a peer may stay silent while it owes a reply.
@@ -33,6 +33,9 @@ pub(crate) const TIMEOUT_TICK_COUNT: u32 = 10;
 const PING_TICK_COUNT: u32 = 3;
 /// A peer may have timed out a connection on which nothing has arrived for this many ticks.
 const STALE_TICK_COUNT: u32 = TIMEOUT_TICK_COUNT / 2;
+/// An unused connection is closed after this many ticks, or after `TIMEOUT_TICK_COUNT` to make room for another.
+/// The peer then considers it stale, and repeats any announcement that crosses the closure.
+const IDLE_TICK_COUNT: u32 = 60 * TIMEOUT_TICK_COUNT;
 /// The kernel memory that a frame occupies beyond its payload.
 const FRAME_OVERHEAD_BYTES: usize = 1 << 10;
 /// The kernel memory of an idle socket.
@@ -215,6 +218,12 @@ impl Connection {
         self.idle_tick_count >= STALE_TICK_COUNT && self.silent_tick_count < TIMEOUT_TICK_COUNT
     }
 
+    fn is_unused(&self) -> bool {
+        !self.is_awaiting_reply()
+            && !self.has_output()
+            && self.pending_request_count + self.send_budget.used_bytes == 0
+    }
+
     fn is_awaiting_reply(&self) -> bool {
         self.open_announcement_count > 0 || self.awaits_acknowledgement || !self.issued_grants.is_empty()
     }
@@ -223,6 +232,7 @@ impl Connection {
 pub(crate) struct Endpoint {
     worker_id: WorkerId,
     socket_bytes: usize,
+    max_connection_count: usize,
     connections: BTreeMap<WorkerId, Box<Connection>>,
     outboxes: BTreeMap<ExchangeId, OutboxState>,
     inboxes: BTreeMap<ExchangeId, InboxState>,
@@ -238,11 +248,12 @@ pub(crate) struct Endpoint {
 
 impl Endpoint {
     /// `socket_bytes` bounds the kernel memory of all connections and of the frames in their buffers.
-    pub(crate) fn new(worker_id: WorkerId, socket_bytes: usize) -> Self {
+    pub(crate) fn new(worker_id: WorkerId, socket_bytes: usize, max_connection_count: usize) -> Self {
         let budget = Budget { used_bytes: 0, limit_bytes: socket_bytes / 2 };
         Self {
             worker_id,
             socket_bytes,
+            max_connection_count,
             connections: BTreeMap::new(),
             outboxes: BTreeMap::new(),
             inboxes: BTreeMap::new(),
@@ -265,20 +276,28 @@ impl Endpoint {
 
     /// Decides on a socket that `worker_id` has dialed. If two workers dial each other, the socket of the
     /// smaller id wins. A rejected worker dials again unless the winning socket reaches it first.
-    pub(crate) fn accept_connection(&mut self, worker_id: WorkerId) -> Option<ConnectionHandle> {
+    pub(crate) fn accept_connection(
+        &mut self,
+        worker_id: WorkerId,
+    ) -> Result<ConnectionHandle, HandshakeResponse> {
         let Some(connection) = self.connections.get_mut(&worker_id) else {
-            return Some(self.add_connection(worker_id, ConnectionPhase::Established));
+            return self
+                .try_add_connection(worker_id, ConnectionPhase::Established)
+                .ok_or(HandshakeResponse::TooManyPeers);
         };
-        if connection.phase == ConnectionPhase::Established {
-            // If the peer has lost this connection, its kernel answers the ping with a reset.
-            connection.send_control(Message::Ping, &mut self.effects);
-            return None;
+        match connection.phase {
+            ConnectionPhase::Established => {
+                // If the peer has lost this connection, its kernel answers the ping with a reset.
+                connection.send_control(Message::Ping, &mut self.effects);
+                Err(HandshakeResponse::Duplicate)
+            }
+            ConnectionPhase::Dialing if worker_id > self.worker_id => Err(HandshakeResponse::Duplicate),
+            ConnectionPhase::Dialing | ConnectionPhase::Queued => {
+                std::mem::replace(&mut connection.handle, ConnectionHandle::new(worker_id)).closed.cancel();
+                connection.phase = ConnectionPhase::Established;
+                Ok(connection.handle.clone())
+            }
         }
-        (connection.phase == ConnectionPhase::Queued || worker_id < self.worker_id).then(|| {
-            std::mem::replace(&mut connection.handle, ConnectionHandle::new(worker_id)).closed.cancel();
-            connection.phase = ConnectionPhase::Established;
-            connection.handle.clone()
-        })
     }
 
     /// Must precede the first attempt to dial. Until then, a socket from the peer always wins.
@@ -383,9 +402,35 @@ impl Endpoint {
         for handle in silent_handles {
             self.close_connection(&handle, &error!(ConnectionFailure, "the peer does not respond"));
         }
+        while self.try_close_unused_connection(IDLE_TICK_COUNT) {}
     }
 
-    fn add_connection(&mut self, worker_id: WorkerId, phase: ConnectionPhase) -> ConnectionHandle {
+    /// Closes the connection that has been unused for longest, if that is at least `min_tick_count`.
+    fn try_close_unused_connection(&mut self, min_tick_count: u32) -> bool {
+        let unused = self
+            .connections
+            .values()
+            .filter(|connection| connection.idle_tick_count >= min_tick_count && connection.is_unused());
+        let Some(connection) = unused.max_by_key(|connection| connection.idle_tick_count) else {
+            return false;
+        };
+        self.close_connection(
+            &connection.handle.clone(),
+            &error!(ConnectionFailure, "the connection was idle"),
+        );
+        true
+    }
+
+    fn try_add_connection(
+        &mut self,
+        worker_id: WorkerId,
+        phase: ConnectionPhase,
+    ) -> Option<ConnectionHandle> {
+        if self.connections.len() >= self.max_connection_count
+            && !self.try_close_unused_connection(TIMEOUT_TICK_COUNT)
+        {
+            return None;
+        }
         let handle = ConnectionHandle::new(worker_id);
         let connection = Connection {
             handle: handle.clone(),
@@ -408,7 +453,7 @@ impl Endpoint {
         };
         self.connections.insert(worker_id, Box::new(connection));
         self.resize_budgets();
-        handle
+        Some(handle)
     }
 
     /// Divides what the sockets themselves leave between the two directions.

@@ -76,7 +76,7 @@ impl Channel {
 
 pub(super) struct OutboxState {
     class: QueryClass,
-    status: Arc<Status>,
+    pub(super) status: Arc<Status>,
     pub(super) channels: Vec<Channel>,
     /// The index of this worker's own channel. Its inbox takes segments straight from the queue.
     local_destination: Option<usize>,
@@ -178,7 +178,9 @@ impl Endpoint {
             let message = Message::Announce { channel_id, backlog_bytes: channel.get_backlog_bytes() };
             let (peer, class) = (channel.peer.clone(), outbox.class);
             if !self.connections.contains_key(&peer.worker_id) {
-                let handle = self.add_connection(peer.worker_id, ConnectionPhase::Queued);
+                let Some(handle) = self.try_add_connection(peer.worker_id, ConnectionPhase::Queued) else {
+                    return self.refuse_channel(channel_id);
+                };
                 self.effects.dials.push((peer.clone(), handle));
             }
             let connection = get_open_connection(&mut self.connections, peer.worker_id);
@@ -186,6 +188,16 @@ impl Endpoint {
             // The announcement must not overtake the channel's previous frame, so it joins the same queue.
             connection.send(class, message.into(), &mut self.effects);
         }
+    }
+
+    fn refuse_channel(&mut self, channel_id: ChannelId) {
+        let outbox = self.outboxes.get_mut(&channel_id.exchange_id).expect("the outbox is open");
+        let error = error!(
+            OutOfMemory,
+            "a worker's --memory-cap allows connections to only {} other workers", self.max_connection_count
+        );
+        outbox.status.set_failure(error, None);
+        outbox.channels[channel_id.destination as usize].close();
     }
 
     /// Removes all queued segments of an outbox so that they can be spilled, each with its destination.

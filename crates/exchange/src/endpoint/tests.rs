@@ -33,7 +33,7 @@ fn create_frame(channel_id: ChannelId, byte_count: u32) -> FrameHeader {
 
 impl Fixture {
     fn new() -> Self {
-        let mut endpoint = Endpoint::new(OWN_ID, 8 << 20);
+        let mut endpoint = Endpoint::new(OWN_ID, 8 << 20, 2);
         let memory =
             MemoryPool::new(1 << 30).create_account(0, Priority { class: QueryClass::Long, deadline: 0 });
         let handle = endpoint.accept_connection(WorkerId(1)).unwrap();
@@ -153,6 +153,34 @@ fn announcement_on_a_stale_connection_is_repeated_once() {
 }
 
 #[test]
+fn unused_connection_is_closed() {
+    let mut fixture = Fixture::new();
+    (1..IDLE_TICK_COUNT).for_each(|_| fixture.endpoint.handle_tick());
+    assert!(!fixture.handle.closed.is_cancelled());
+    fixture.endpoint.handle_tick();
+    assert!(fixture.handle.closed.is_cancelled());
+}
+
+#[test]
+fn connection_past_the_limit_replaces_an_unused_one_or_is_refused() {
+    let mut fixture = Fixture::new();
+    let unused_handle = fixture.endpoint.accept_connection(WorkerId(2)).unwrap();
+    (0..TIMEOUT_TICK_COUNT).for_each(|_| fixture.endpoint.handle_tick());
+    for (producer, worker_id) in [(0, 1), (1, 3), (2, 4)] {
+        fixture.open_outbox(producer, WorkerId(worker_id), QueryClass::Long, 1);
+    }
+    assert!(unused_handle.closed.is_cancelled() && !fixture.handle.closed.is_cancelled());
+    let results = fixture
+        .endpoint
+        .outboxes
+        .values()
+        .map(|outbox| outbox.status.check_failure().map_err(|error| error.kind));
+    assert_eq!(Vec::from_iter(results), [Ok(()), Ok(()), Err(ErrorKind::OutOfMemory)]);
+    assert_eq!(fixture.endpoint.accept_connection(WorkerId(6)).err(), Some(HandshakeResponse::TooManyPeers));
+    fixture.endpoint.check_invariants();
+}
+
+#[test]
 fn socket_of_the_smaller_id_wins_when_both_workers_dial() {
     for (peer_id, is_dialing, is_accepted) in
         [(WorkerId(4), true, true), (WorkerId(6), true, false), (WorkerId(6), false, true)]
@@ -164,10 +192,7 @@ fn socket_of_the_smaller_id_wins_when_both_workers_dial() {
             fixture.endpoint.begin_dial(&dial_handle).unwrap();
         }
         let accepted_handle = fixture.endpoint.accept_connection(peer_id);
-        assert_eq!(
-            (accepted_handle.is_some(), dial_handle.closed.is_cancelled()),
-            (is_accepted, is_accepted)
-        );
+        assert_eq!((accepted_handle.is_ok(), dial_handle.closed.is_cancelled()), (is_accepted, is_accepted));
         fixture.handle = accepted_handle.unwrap_or(dial_handle);
         assert!(matches!(fixture.drain_output()[..], [Message::Announce { .. }]));
     }

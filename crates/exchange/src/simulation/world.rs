@@ -98,7 +98,7 @@ impl World {
         let (sender, dials) = mpsc::channel();
         let dial = Box::new(move |peer, handle| drop(sender.send((peer, handle))));
         self.workers.borrow_mut().push(Rc::new(Worker {
-            hub: Arc::new(Hub::new(peer.worker_id, socket_bytes, true, dial)),
+            hub: Arc::new(Hub::new(peer.worker_id, socket_bytes, usize::MAX, true, dial)),
             peer,
             pool: MemoryPool::new(pool_bytes),
             crashed: CancellationToken::new(),
@@ -183,7 +183,7 @@ impl World {
                 (self.create_connection(), oneshot::channel());
             let (acceptor, dialer_id) = (peer.clone(), dialer.peer.worker_id);
             self.spawn(Some(&peer), async move {
-                if let Some(handle) = acceptor.hub.update(|endpoint| endpoint.accept_connection(dialer_id)) {
+                if let Ok(handle) = acceptor.hub.update(|endpoint| endpoint.accept_connection(dialer_id)) {
                     let _ = verdict_sender.send(());
                     run_connection(acceptor, handle, async { Ok(far_end) }).await;
                 }

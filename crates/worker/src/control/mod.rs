@@ -27,7 +27,7 @@ pub fn run_worker(config: WorkerConfig) -> Result<()> {
     let convert_error = |source: std::io::Error| error!(Io, "cannot start the worker: {source}");
     let thread_count = config.get_thread_count();
     let budget = CapBudget::compute(config.memory_cap.as_u64() as usize, thread_count)?
-        .add_unreserved_bytes(config.link.get_tls_heap_bytes());
+        .add_connection_bytes(config.link.get_tls_connection_bytes());
     BoundedHeap.set_limit(budget.heap_limit_bytes);
     if let Some(tolerance) = config.audit_memory {
         budget.enable_audit(tolerance.as_u64() as usize);

@@ -64,6 +64,7 @@ impl Worker {
         let address = SocketAddr::new(config.listen, config.exchange_port);
         let transport = Transport::bind(TransportConfig {
             socket_bytes: budget.socket_bytes,
+            max_connection_count: budget.max_peer_count,
             may_borrow: !config.minimum_credit,
             ..TransportConfig::new(worker_id, address, link.clone())
         })?;
