@@ -8,8 +8,8 @@ use plimsoll_protocol::{Error, Result, bail, error};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::endpoint::ConnectionHandle;
-use crate::segment::{Piece, Segment};
-use crate::transport::Hub;
+use crate::segment::{Segment, SegmentSlice};
+use crate::shared_endpoint::SharedEndpoint;
 use crate::wire::{Decoder, Encoder, MAX_ENVELOPE_BYTES, Message, Outgoing};
 
 /// Watches the kernel's buffer of one socket.
@@ -21,7 +21,7 @@ pub(crate) trait DeliveryMonitor {
 /// Serves the socket that `connect` returns, until it fails or the endpoint closes or replaces it.
 /// The reader waits for nothing but the socket.
 pub(crate) async fn run_connection<Stream: AsyncRead + AsyncWrite>(
-    hub: &Hub,
+    endpoint: &SharedEndpoint,
     handle: &ConnectionHandle,
     connect: impl Future<Output = Result<(Stream, impl DeliveryMonitor)>>,
 ) {
@@ -30,8 +30,8 @@ pub(crate) async fn run_connection<Stream: AsyncRead + AsyncWrite>(
         let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
             biased;
-            result = read_messages(hub, handle, reader) => result,
-            result = write_messages(hub, handle, writer, monitor) => result,
+            result = read_messages(endpoint, handle, reader) => result,
+            result = write_messages(endpoint, handle, writer, monitor) => result,
         }
     };
     let Err(error) = tokio::select! {
@@ -40,7 +40,7 @@ pub(crate) async fn run_connection<Stream: AsyncRead + AsyncWrite>(
         result = serve => result,
     };
     tracing::debug!(%error, worker_id = handle.worker_id.0, "exchange connection ended");
-    hub.update(|endpoint| endpoint.close_connection(handle, &error));
+    endpoint.update_state(|endpoint| endpoint.close_connection(handle, &error));
 }
 
 pub(crate) fn convert_error(source: io::Error) -> Error {
@@ -55,7 +55,7 @@ fn check_read(result: io::Result<usize>) -> Result<usize> {
 }
 
 async fn read_messages(
-    hub: &Hub,
+    endpoint: &SharedEndpoint,
     handle: &ConnectionHandle,
     mut reader: impl AsyncRead + Unpin,
 ) -> Result<Infallible> {
@@ -66,8 +66,8 @@ async fn read_messages(
     loop {
         length += check_read(reader.read(&mut buffer[length..]).await)?;
         let mut input = &buffer[..length];
-        while let Some(message) = decoder.decode(&mut input)? {
-            let lease = hub.update(|endpoint| endpoint.handle_message(handle, message))?;
+        while let Some(message) = decoder.decode_message(&mut input)? {
+            let lease = endpoint.update_state(|endpoint| endpoint.handle_message(handle, message))?;
             let (Message::Frame(header), Some(lease)) = (message, lease) else { continue };
             let byte_count = header.byte_count as usize;
             let mut bytes = Vec::with_capacity(byte_count);
@@ -76,9 +76,9 @@ async fn read_messages(
                 check_read(reader.read_buf(&mut (&mut bytes).limit(missing_bytes)).await)?;
             }
             decoder.verify_payload(&bytes)?;
-            let Piece { row_count, fragment, .. } = Piece::parse(&bytes, header.fragment)?;
+            let SegmentSlice { row_count, fragment, .. } = SegmentSlice::parse(&bytes, header.fragment)?;
             let segment = Segment { bytes, row_count, fragment, lease };
-            hub.update(|endpoint| endpoint.finish_frame(handle, &header, segment))?;
+            endpoint.update_state(|endpoint| endpoint.finish_frame(handle, &header, segment))?;
         }
         let unread_bytes = input.len();
         buffer.copy_within(length - unread_bytes..length, 0);
@@ -87,7 +87,7 @@ async fn read_messages(
 }
 
 async fn write_messages(
-    hub: &Hub,
+    endpoint: &SharedEndpoint,
     handle: &ConnectionHandle,
     mut writer: impl AsyncWrite + Unpin,
     monitor: impl DeliveryMonitor,
@@ -95,7 +95,7 @@ async fn write_messages(
     let (mut encoder, mut has_undelivered_frames) = (Encoder::default(), false);
     loop {
         let has_output = handle.has_output.notified();
-        let output = hub.update(|endpoint| endpoint.take_output(handle))?;
+        let output = endpoint.update_state(|endpoint| endpoint.take_output(handle))?;
         if !output.is_empty() {
             has_undelivered_frames |= output.iter().any(|outgoing| !outgoing.segments.is_empty());
             write_output(&mut writer, &mut encoder, output).await.map_err(convert_error)?;
@@ -107,7 +107,7 @@ async fn write_messages(
             result = monitor.wait_for_delivery(), if has_undelivered_frames => {
                 result.map_err(convert_error)?;
                 has_undelivered_frames = false;
-                hub.update(|endpoint| endpoint.confirm_delivery(handle))?;
+                endpoint.update_state(|endpoint| endpoint.confirm_delivery(handle))?;
             }
         }
     }
@@ -123,7 +123,7 @@ async fn write_output(
     let envelopes: Vec<Vec<u8>> = (runs.clone())
         .map(|run| {
             let mut bytes = Vec::with_capacity(64 * run.len());
-            run.iter().for_each(|outgoing| encoder.encode(outgoing, &mut bytes));
+            run.iter().for_each(|outgoing| encoder.encode_message(outgoing, &mut bytes));
             bytes
         })
         .collect();

@@ -8,24 +8,24 @@ use plimsoll_protocol::execution::WorkerId;
 use plimsoll_protocol::{Result, bail};
 use plimsoll_spill::SpillSpace;
 
-use crate::allowance::Allowance;
-use crate::segment::{FRAGMENT_BYTES, Fragment, Payload, Piece, Segment};
+use crate::reservation::ExchangeReservation;
+use crate::segment::{FRAGMENT_BYTES, Fragment, Payload, Segment, SegmentSlice};
 
 pub(crate) struct Assembler {
     /// It is separate from the inbox's credit, which incomplete pages must not hold.
-    pub(crate) allowance: Arc<Allowance>,
+    pub(crate) reservation: Arc<ExchangeReservation>,
     space: SpillSpace,
     /// The fragments of each incomplete page by index, keyed by sender and page id.
     pages: HashMap<(WorkerId, u64), BTreeMap<usize, Payload>>,
 }
 
 impl Assembler {
-    pub(crate) fn new(allowance: Arc<Allowance>, space: SpillSpace) -> Self {
-        Self { allowance, space, pages: HashMap::new() }
+    pub(crate) fn new(reservation: Arc<ExchangeReservation>, space: SpillSpace) -> Self {
+        Self { reservation, space, pages: HashMap::new() }
     }
 
     /// Stores a fragment or, if it is the last one missing, returns its page in the caller's scratch memory.
-    pub(crate) fn add(
+    pub(crate) fn add_fragment(
         &mut self,
         sender: WorkerId,
         fragment: Fragment,
@@ -38,10 +38,10 @@ impl Assembler {
         }
         let fragment_count = fragment.encoded_bytes.div_ceil(FRAGMENT_BYTES);
         if stored.len() + 1 < fragment_count {
-            let piece = Piece { bytes, row_count: 0, fragment: Some(fragment) };
-            let payload = match Segment::try_create(&self.allowance, piece, bytes.len(), 1) {
+            let slice = SegmentSlice { bytes, row_count: 0, fragment: Some(fragment) };
+            let payload = match Segment::try_create(&self.reservation, slice, bytes.len(), 1) {
                 Some(segment) => Payload::Resident(Arc::new(segment)),
-                None => Payload::spill(&self.space, bytes)?,
+                None => Payload::spill_bytes(&self.space, bytes)?,
             };
             stored.insert(fragment.index, payload);
             return Ok(None);
@@ -65,10 +65,10 @@ impl Assembler {
     }
 
     /// Moves every stored fragment to disk.
-    pub(crate) fn spill(&mut self) -> Result<()> {
+    pub(crate) fn spill_fragments(&mut self) -> Result<()> {
         for payload in self.pages.values_mut().flat_map(BTreeMap::values_mut) {
             if let Payload::Resident(segment) = payload {
-                *payload = Payload::spill(&self.space, &segment.bytes)?;
+                *payload = Payload::spill_bytes(&self.space, &segment.bytes)?;
             }
         }
         Ok(())

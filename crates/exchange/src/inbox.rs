@@ -6,24 +6,18 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use plimsoll_memory::{QueryMemory, Revocable};
 use plimsoll_protocol::Result;
+use plimsoll_protocol::exchange::{SENDER_STATE_BYTES, get_guaranteed_bytes};
 use plimsoll_protocol::execution::WorkerId;
 use plimsoll_spill::SpillSpace;
 
 use crate::ExchangeId;
-use crate::allowance::Allowance;
 use crate::endpoint::{Endpoint, InboxPoll, Status};
 use crate::fragments::Assembler;
-use crate::segment::{MAX_SEGMENT_BYTES, Payload, Segment};
-use crate::transport::Hub;
+use crate::reservation::ExchangeReservation;
+use crate::segment::{Payload, Segment};
+use crate::shared_endpoint::SharedEndpoint;
 
-/// Returns the reservation that an inbox takes when it opens, and with which it can always finish.
-pub fn get_inbox_minimum_bytes(sender_count: usize) -> usize {
-    get_guaranteed_bytes() + sender_count * Endpoint::REQUEST_STATE_BYTES
-}
-
-fn get_guaranteed_bytes() -> usize {
-    Segment::compute_cost(MAX_SEGMENT_BYTES, 1).max(128 << 10)
-}
+const _: () = assert!(Endpoint::REQUEST_STATE_BYTES <= SENDER_STATE_BYTES);
 
 /// Dropping it closes the exchange on this worker, and senders discard their pages for it.
 pub struct Inbox {
@@ -32,8 +26,8 @@ pub struct Inbox {
 
 struct InboxCore {
     exchange_id: ExchangeId,
-    hub: Arc<Hub>,
-    allowance: Arc<Allowance>,
+    endpoint: Arc<SharedEndpoint>,
+    reservation: Arc<ExchangeReservation>,
     status: Arc<Status>,
     space: SpillSpace,
     assembler: Mutex<Assembler>,
@@ -41,22 +35,36 @@ struct InboxCore {
 
 impl Inbox {
     pub(crate) fn open(
-        hub: Arc<Hub>,
+        endpoint: Arc<SharedEndpoint>,
         exchange_id: ExchangeId,
         sender_count: usize,
         memory: &QueryMemory,
         space: &SpillSpace,
     ) -> Result<Self> {
-        let bookkeeping_bytes = sender_count * Endpoint::REQUEST_STATE_BYTES;
-        let allowance =
-            Allowance::reserve(memory, get_guaranteed_bytes(), bookkeeping_bytes, hub.may_borrow)?;
-        let assembler =
-            Mutex::new(Assembler::new(Allowance::reserve(memory, 0, 0, hub.may_borrow)?, space.clone()));
+        let bookkeeping_bytes = sender_count * SENDER_STATE_BYTES;
+        let reservation = ExchangeReservation::reserve_minimum(
+            memory,
+            get_guaranteed_bytes(1),
+            bookkeeping_bytes,
+            endpoint.may_borrow,
+        )?;
+        let assembler = Mutex::new(Assembler::new(
+            ExchangeReservation::reserve_minimum(memory, 0, 0, endpoint.may_borrow)?,
+            space.clone(),
+        ));
         let status = Arc::new(Status { failure: Default::default(), changed: Arc::default() });
         let class = memory.get_priority().class;
-        hub.update(|endpoint| endpoint.add_inbox(exchange_id, class, status.clone(), allowance.clone()))?;
-        let state =
-            Arc::new(InboxCore { exchange_id, hub, allowance, status, space: space.clone(), assembler });
+        endpoint.update_state(|endpoint| {
+            endpoint.add_inbox(exchange_id, class, status.clone(), reservation.clone())
+        })?;
+        let state = Arc::new(InboxCore {
+            exchange_id,
+            endpoint,
+            reservation,
+            status,
+            space: space.clone(),
+            assembler,
+        });
         memory.register_holder(Arc::downgrade(&state) as Weak<dyn Revocable>);
         Ok(Self { state })
     }
@@ -68,7 +76,7 @@ impl Inbox {
         let state = &self.state;
         loop {
             let changed = state.status.changed.notified();
-            match state.hub.update(|endpoint| endpoint.poll_inbox(state.exchange_id))? {
+            match state.endpoint.update_state(|endpoint| endpoint.poll_inbox(state.exchange_id))? {
                 InboxPoll::Ready(row_bytes) => return Ok(Some(row_bytes)),
                 InboxPoll::Ended => return Ok(None),
                 InboxPoll::Pending => changed.await,
@@ -82,9 +90,9 @@ impl Inbox {
         let state = &self.state;
         state.status.check_failure()?;
         let create_frame =
-            |content| Frame { content, hub: state.hub.clone(), exchange_id: state.exchange_id };
+            |content| Frame { content, endpoint: state.endpoint.clone(), exchange_id: state.exchange_id };
         while let Some(ready) =
-            state.hub.update(|endpoint| endpoint.take_frame(state.exchange_id, max_row_bytes))
+            state.endpoint.update_state(|endpoint| endpoint.take_frame(state.exchange_id, max_row_bytes))
         {
             let content = match ready.payload {
                 Payload::Resident(segment) => Content::Resident(segment),
@@ -92,7 +100,7 @@ impl Inbox {
             };
             let frame = create_frame(content);
             let Some(fragment) = ready.fragment else { return Ok(Some(frame)) };
-            let page = state.assembler.lock().add(ready.sender, fragment, &frame);
+            let page = state.assembler.lock().add_fragment(ready.sender, fragment, &frame);
             if let Some(page) = state.record_failure(page)? {
                 return Ok(Some(create_frame(Content::Assembled(page))));
             }
@@ -102,7 +110,9 @@ impl Inbox {
 
     /// Declares that every sender has finished, having sent `expected_row_count` rows to this inbox in all.
     pub fn complete(&self, expected_row_count: u64) {
-        self.state.hub.update(|endpoint| endpoint.complete_inbox(self.state.exchange_id, expected_row_count));
+        self.state
+            .endpoint
+            .update_state(|endpoint| endpoint.complete_inbox(self.state.exchange_id, expected_row_count));
     }
 
     /// Returns the worker whose failure failed this inbox.
@@ -113,7 +123,7 @@ impl Inbox {
 
 impl Drop for Inbox {
     fn drop(&mut self) {
-        self.state.hub.update(|endpoint| endpoint.remove_inbox(self.state.exchange_id));
+        self.state.endpoint.update_state(|endpoint| endpoint.remove_inbox(self.state.exchange_id));
     }
 }
 
@@ -122,16 +132,17 @@ impl InboxCore {
         result.inspect_err(|error| self.status.set_failure(error.clone(), None))
     }
 
-    fn spill(&self) -> Result<()> {
-        self.assembler.try_lock().map_or(Ok(()), |mut assembler| assembler.spill())?;
-        while self.allowance.get_borrowed_bytes() > 0
-            && let Some(segment) = self.hub.update(|endpoint| endpoint.find_resident_frame(self.exchange_id))
+    fn spill_frames(&self) -> Result<()> {
+        self.assembler.try_lock().map_or(Ok(()), |mut assembler| assembler.spill_fragments())?;
+        while self.reservation.get_borrowed_bytes() > 0
+            && let Some(segment) =
+                self.endpoint.update_state(|endpoint| endpoint.find_resident_frame(self.exchange_id))
         {
             let copy = Payload::spill(&self.space, &segment.bytes)?;
-            self.hub.update(|endpoint| endpoint.replace_frame(self.exchange_id, &segment, copy));
+            self.endpoint.update_state(|endpoint| endpoint.replace_frame(self.exchange_id, &segment, copy));
         }
         // The consumer may have dropped a frame while this thread still held its memory.
-        self.hub.update(|endpoint| endpoint.grant_credit(self.exchange_id));
+        self.endpoint.update_state(|endpoint| endpoint.grant_credit(self.exchange_id));
         Ok(())
     }
 }
@@ -139,13 +150,13 @@ impl InboxCore {
 impl Revocable for InboxCore {
     fn get_revocable_bytes(&self) -> usize {
         let fragment_bytes =
-            self.assembler.try_lock().map_or(0, |assembler| assembler.allowance.get_leased_bytes());
-        self.allowance.get_borrowed_bytes() + fragment_bytes
+            self.assembler.try_lock().map_or(0, |assembler| assembler.reservation.get_leased_bytes());
+        self.reservation.get_borrowed_bytes() + fragment_bytes
     }
 
     fn revoke(&self, _bytes: usize) {
         // The failure is recorded in the status, where the consumer finds it.
-        let _ = self.record_failure(self.spill());
+        let _ = self.record_failure(self.spill_frames());
     }
 }
 
@@ -158,7 +169,7 @@ enum Content {
 /// One or more whole pages. Dropping the frame returns its credit.
 pub struct Frame {
     content: Content,
-    hub: Arc<Hub>,
+    endpoint: Arc<SharedEndpoint>,
     exchange_id: ExchangeId,
 }
 
@@ -177,6 +188,6 @@ impl Deref for Frame {
 impl Drop for Frame {
     fn drop(&mut self) {
         self.content = Content::Assembled(Vec::new());
-        self.hub.update(|endpoint| endpoint.grant_credit(self.exchange_id));
+        self.endpoint.update_state(|endpoint| endpoint.grant_credit(self.exchange_id));
     }
 }

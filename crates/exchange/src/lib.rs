@@ -23,14 +23,16 @@
 //! which returns when a granted frame arrives; and for the sender's socket budget, which returns when a reader
 //! acknowledges. The last depends on no query, so these waits form no cycle. A silent peer is disconnected.
 
-mod allowance;
 mod connection;
 mod endpoint;
 mod fragments;
 mod inbox;
+mod network;
 mod outbox;
 mod overflow;
+mod reservation;
 mod segment;
+mod shared_endpoint;
 #[cfg(test)]
 mod simulation;
 mod staging;
@@ -38,12 +40,11 @@ mod transport;
 mod wire;
 
 pub use endpoint::TransportMetrics;
-pub use inbox::{Frame, Inbox, get_inbox_minimum_bytes};
-pub use outbox::{Outbox, get_outbox_minimum_bytes};
+pub use inbox::{Frame, Inbox};
+pub use outbox::Outbox;
 use plimsoll_protocol::execution::AttemptId;
 use plimsoll_protocol::plan::StageId;
 use serde::{Deserialize, Serialize};
-pub use staging::{compute_frame_bytes, estimate_staged_bytes};
 pub use transport::{Transport, TransportConfig};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]

@@ -15,6 +15,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use plimsoll_memory::{QueryMemory, Revocable};
 use plimsoll_page::{EncodedPages, Pages};
+use plimsoll_protocol::exchange::{DESTINATION_STATE_BYTES, MAX_FRAME_BYTES, get_guaranteed_bytes};
 use plimsoll_protocol::execution::{Peer, WorkerId};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_spill::SpillSpace;
@@ -22,12 +23,12 @@ use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::ExchangeId;
-use crate::allowance::Allowance;
-use crate::endpoint::{Endpoint, MAX_FRAME_BYTES, StagedPages, Status};
+use crate::endpoint::{Endpoint, StagedPages, Status};
 use crate::overflow::Overflow;
-use crate::segment::{MAX_SEGMENT_BYTES, Piece, Segment};
+use crate::reservation::ExchangeReservation;
+use crate::segment::{Segment, SegmentSlice};
+use crate::shared_endpoint::SharedEndpoint;
 use crate::staging::{Recipients, Sealed, Staging, rotate_indexes};
-use crate::transport::Hub;
 use crate::wire::ChannelId;
 
 /// The sealed bytes above which an outbox is congested. It halves along with the frame size.
@@ -36,16 +37,7 @@ const MAX_BACKLOG_HALVING_COUNT: u32 = 5;
 /// Staged pages are first sealed once no frame has filled up for this long, plus `LINGER_PER_DESTINATION`.
 const LINGER: Duration = Duration::from_millis(50);
 const LINGER_PER_DESTINATION: Duration = Duration::from_millis(2);
-const DESTINATION_STATE_BYTES: usize = Endpoint::CHANNEL_STATE_BYTES + Staging::SLOT_BYTES;
-
-/// Returns the reservation that an outbox takes when it opens, and with which it can always finish.
-pub fn get_outbox_minimum_bytes(destination_count: usize) -> usize {
-    get_guaranteed_bytes(destination_count) + destination_count * DESTINATION_STATE_BYTES
-}
-
-fn get_guaranteed_bytes(destination_count: usize) -> usize {
-    Segment::compute_cost(MAX_SEGMENT_BYTES, destination_count).max(128 << 10)
-}
+const _: () = assert!(Endpoint::CHANNEL_STATE_BYTES + Staging::SLOT_BYTES <= DESTINATION_STATE_BYTES);
 
 /// Dropping it discards whatever has not been shipped.
 pub struct Outbox {
@@ -55,8 +47,8 @@ pub struct Outbox {
 
 pub(crate) struct OutboxCore {
     exchange_id: ExchangeId,
-    hub: Arc<Hub>,
-    allowance: Arc<Allowance>,
+    endpoint: Arc<SharedEndpoint>,
+    reservation: Arc<ExchangeReservation>,
     pub(crate) status: Arc<Status>,
     staging: Mutex<Staging>,
     /// Copies of the staging's figures that need no lock.
@@ -76,32 +68,33 @@ pub(crate) struct OutboxCore {
 
 impl Outbox {
     pub(crate) fn open(
-        hub: Arc<Hub>,
+        endpoint: Arc<SharedEndpoint>,
         exchange_id: ExchangeId,
         destinations: &[Peer],
         memory: &QueryMemory,
         space: &SpillSpace,
     ) -> Result<Self> {
         let count = destinations.len();
-        let allowance = Allowance::reserve(
+        let reservation = ExchangeReservation::reserve_minimum(
             memory,
             get_guaranteed_bytes(count),
             count * DESTINATION_STATE_BYTES,
-            hub.may_borrow,
+            endpoint.may_borrow,
         )?;
-        let status = Arc::new(Status { failure: Default::default(), changed: allowance.changed.clone() });
+        let status = Arc::new(Status { failure: Default::default(), changed: reservation.changed.clone() });
         let class = memory.get_priority().class;
-        hub.update(|endpoint| endpoint.add_outbox(exchange_id, destinations, class, status.clone()))?;
+        endpoint
+            .update_state(|endpoint| endpoint.add_outbox(exchange_id, destinations, class, status.clone()))?;
         let state = Arc::new(OutboxCore {
             exchange_id,
             staging: Mutex::new(Staging::new(
-                allowance.clone(),
+                reservation.clone(),
                 count,
                 memory.get_pool_capacity_bytes(),
-                hub.worker_id.0 as usize,
+                endpoint.worker_id.0 as usize,
             )),
-            hub,
-            allowance,
+            endpoint,
+            reservation,
             status,
             staged_bytes: AtomicUsize::new(0),
             overflow: Overflow::new(space.clone()),
@@ -115,7 +108,7 @@ impl Outbox {
             partial_frames_enabled: Notify::new(),
         });
         let staged_pages = Arc::downgrade(&state);
-        state.hub.update(|endpoint| endpoint.enable_reciprocation(exchange_id, staged_pages));
+        state.endpoint.update_state(|endpoint| endpoint.enable_piggybacking(exchange_id, staged_pages));
         memory.register_holder(Arc::downgrade(&state) as Weak<dyn Revocable>);
         Ok(Self { state, background_task: None })
     }
@@ -179,7 +172,7 @@ impl Outbox {
 
 impl Drop for Outbox {
     fn drop(&mut self) {
-        self.state.hub.update(|endpoint| endpoint.remove_outbox(self.state.exchange_id));
+        self.state.endpoint.update_state(|endpoint| endpoint.remove_outbox(self.state.exchange_id));
         self.state.seal_all();
     }
 }
@@ -187,7 +180,7 @@ impl Drop for Outbox {
 impl OutboxCore {
     /// Returns the memory of the segments that are sealed and not yet shipped.
     fn get_backlog_bytes(&self) -> usize {
-        self.allowance.get_leased_bytes().saturating_sub(self.staged_bytes.load(SeqCst))
+        self.reservation.get_leased_bytes().saturating_sub(self.staged_bytes.load(SeqCst))
     }
 
     fn get_backlog_limit_bytes(&self) -> usize {
@@ -195,7 +188,7 @@ impl OutboxCore {
     }
 
     fn is_drained(&self) -> bool {
-        self.overflow.is_empty_while(|| self.allowance.get_leased_bytes() == 0)
+        self.overflow.is_empty_while(|| self.reservation.get_leased_bytes() == 0)
     }
 
     async fn wait_until(&self, condition: impl Fn() -> bool) -> Result<()> {
@@ -218,9 +211,9 @@ impl OutboxCore {
             partitions.into_iter().try_for_each(|(recipients, pages)| {
                 staging.count_rows(&recipients, pages.row_count);
                 let create_page_id = || self.next_page_id.fetch_add(1, SeqCst);
-                Piece::split_pages(pages, create_page_id, |piece| {
-                    if !refused.is_empty() || !staging.try_add(&recipients, piece, sealed) {
-                        refused.push((recipients.clone(), piece));
+                SegmentSlice::split_pages(pages, create_page_id, |slice| {
+                    if !refused.is_empty() || !staging.try_add(&recipients, slice, sealed) {
+                        refused.push((recipients.clone(), slice));
                     }
                 })
             })
@@ -229,17 +222,17 @@ impl OutboxCore {
             return Ok(());
         }
         // Other holders spill only for an outbox that its receivers keep up with.
-        let refused_bytes = refused.iter().map(|(_, piece)| piece.bytes.len()).sum::<usize>();
+        let refused_bytes = refused.iter().map(|(_, slice)| slice.bytes.len()).sum::<usize>();
         let has_room = self.get_backlog_bytes() + refused_bytes <= MAX_BACKLOG_BYTES
             && self.overflow.is_empty()
-            && self.allowance.revoke_others(refused_bytes.max(MAX_FRAME_BYTES));
+            && self.reservation.revoke_others(refused_bytes.max(MAX_FRAME_BYTES));
         self.update_staging(|staging, sealed| {
-            refused.retain(|(recipients, piece)| !(has_room && staging.try_add(recipients, *piece, sealed)));
+            refused.retain(|(recipients, slice)| !(has_room && staging.try_add(recipients, *slice, sealed)));
             if !refused.is_empty() {
                 staging.yield_memory(sealed);
             }
         });
-        self.spill(refused.iter().map(|(recipients, piece)| (recipients, *piece)))
+        self.spill_records(refused.iter().map(|(recipients, slice)| (recipients, *slice)))
     }
 
     /// Runs `update` under the staging lock, and queues what it seals.
@@ -260,12 +253,12 @@ impl OutboxCore {
         }
         if !sealed.is_empty() {
             self.has_sealed_recently.store(true, SeqCst);
-            self.hub.update(|endpoint| self.enqueue(endpoint, sealed));
+            self.endpoint.update_state(|endpoint| self.enqueue_segments(endpoint, sealed));
         }
         result
     }
 
-    fn enqueue(&self, endpoint: &mut Endpoint, sealed: Sealed) {
+    fn enqueue_segments(&self, endpoint: &mut Endpoint, sealed: Sealed) {
         for (recipients, segments) in sealed {
             let enqueue = |destination| {
                 let channel_id = ChannelId { exchange_id: self.exchange_id, destination };
@@ -273,7 +266,7 @@ impl OutboxCore {
             };
             match recipients {
                 Recipients::One(destination) => [destination].into_iter().for_each(enqueue),
-                Recipients::All => rotate_indexes(self.destination_count, self.hub.worker_id.0 as usize)
+                Recipients::All => rotate_indexes(self.destination_count, self.endpoint.worker_id.0 as usize)
                     .map(|index| index as u32)
                     .for_each(enqueue),
                 Recipients::Some(destinations) => destinations.into_iter().for_each(enqueue),
@@ -286,13 +279,16 @@ impl OutboxCore {
     }
 
     /// Pages that were taken out of the queues are lost if the write fails, so that fails the outbox.
-    fn spill<'a>(&self, records: impl Iterator<Item = (&'a Recipients, Piece<'a>)>) -> Result<()> {
-        let result = self.overflow.append(records);
+    fn spill_records<'a>(
+        &self,
+        records: impl Iterator<Item = (&'a Recipients, SegmentSlice<'a>)>,
+    ) -> Result<()> {
+        let result = self.overflow.append_records(records);
         self.has_spilled.notify_one();
         result.inspect_err(|error| self.status.set_failure(error.clone(), None))
     }
 
-    /// Waits until [`Self::reload`] has something to read, and room for it.
+    /// Waits until [`Self::reload_extent`] has something to read, and room for it.
     pub(crate) async fn wait_for_reload(&self) -> Result<()> {
         while self.overflow.is_empty() {
             self.has_spilled.notified().await;
@@ -305,9 +301,9 @@ impl OutboxCore {
     }
 
     /// Moves the oldest extent back to the queues, as far as memory allows. It blocks on the disk.
-    pub(crate) fn reload(&self) {
-        let result = self.overflow.reload(|recipients, piece| {
-            self.update_staging(|staging, sealed| staging.try_add(recipients, piece, sealed))
+    pub(crate) fn reload_extent(&self) {
+        let result = self.overflow.reload_extent(|recipients, slice| {
+            self.update_staging(|staging, sealed| staging.try_add(recipients, slice, sealed))
         });
         match result {
             Ok(is_complete) => self.was_reload_refused.store(!is_complete, SeqCst),
@@ -348,7 +344,7 @@ impl StagedPages for OutboxCore {
 
 impl Revocable for OutboxCore {
     fn get_revocable_bytes(&self) -> usize {
-        self.allowance.get_borrowed_bytes()
+        self.reservation.get_borrowed_bytes()
     }
 
     /// Spills the whole backlog.
@@ -359,7 +355,9 @@ impl Revocable for OutboxCore {
         // A broadcast segment is in several queues, and is written once.
         let mut indexes = HashMap::new();
         let mut queued: Vec<(Vec<u32>, Arc<Segment>)> = Vec::new();
-        for (destination, queue) in self.hub.update(|endpoint| endpoint.retract_segments(self.exchange_id)) {
+        for (destination, queue) in
+            self.endpoint.update_state(|endpoint| endpoint.retract_segments(self.exchange_id))
+        {
             for segment in queue {
                 let index = *indexes.entry(Arc::as_ptr(&segment)).or_insert_with(|| {
                     queued.push((Vec::new(), segment));
@@ -373,9 +371,9 @@ impl Revocable for OutboxCore {
             _ => (Recipients::Some(destinations), vec![segment]),
         }));
         let records = sealed.iter().flat_map(|(recipients, segments)| {
-            segments.iter().map(move |segment| (recipients, segment.get_piece()))
+            segments.iter().map(move |segment| (recipients, segment.get_slice()))
         });
         // The failure is recorded in the status, where the producer finds it.
-        let _ = self.spill(records);
+        let _ = self.spill_records(records);
     }
 }

@@ -1,12 +1,12 @@
-//! The part of an outbox's backlog that is on disk: a queue of extents, each a run of addressed pieces.
+//! The part of an outbox's backlog that is on disk: a queue of extents, each a run of addressed slices.
 //!
-//! One extent holds pieces for many destinations, so disk accesses stay large however finely a batch is cut.
+//! One extent holds slices for many destinations, so disk accesses stay large however finely a batch is cut.
 
 use parking_lot::Mutex;
 use plimsoll_protocol::{Result, error};
 use plimsoll_spill::{Extent, ExtentQueue, SpillSpace};
 
-use crate::segment::Piece;
+use crate::segment::SegmentSlice;
 use crate::staging::Recipients;
 
 /// An extent ends with the first record that reaches this size.
@@ -38,19 +38,19 @@ impl Overflow {
     }
 
     /// Writes the records to disk, on the calling thread.
-    pub(crate) fn append<'a>(
+    pub(crate) fn append_records<'a>(
         &self,
-        records: impl Iterator<Item = (&'a Recipients, Piece<'a>)>,
+        records: impl Iterator<Item = (&'a Recipients, SegmentSlice<'a>)>,
     ) -> Result<()> {
         let mut records = records.peekable();
         while records.peek().is_some() {
             let (mut headers, mut byte_count) = (Vec::new(), 0);
-            while let Some((recipients, piece)) = records.next_if(|_| byte_count < EXTENT_BYTES) {
+            while let Some((recipients, slice)) = records.next_if(|_| byte_count < EXTENT_BYTES) {
                 let header =
-                    postcard::to_stdvec(&(recipients, piece.row_count, piece.fragment, piece.bytes.len()))
+                    postcard::to_stdvec(&(recipients, slice.row_count, slice.fragment, slice.bytes.len()))
                         .expect("a record header is serializable");
-                byte_count += header.len() + piece.bytes.len();
-                headers.push((header, piece.bytes));
+                byte_count += header.len() + slice.bytes.len();
+                headers.push((header, slice.bytes));
             }
             let parts: Vec<&[u8]> = headers.iter().flat_map(|(header, bytes)| [header, *bytes]).collect();
             let extent = Extent::write(&self.space, &parts)?;
@@ -62,7 +62,10 @@ impl Overflow {
 
     /// Reads the oldest extent, and passes its records to `try_add` until that refuses one. Returns whether the
     /// whole extent was accepted. It leaves the queue only then. Calls must not overlap.
-    pub(crate) fn reload(&self, mut try_add: impl FnMut(&Recipients, Piece) -> bool) -> Result<bool> {
+    pub(crate) fn reload_extent(
+        &self,
+        mut try_add: impl FnMut(&Recipients, SegmentSlice) -> bool,
+    ) -> Result<bool> {
         if self.is_empty() {
             return Ok(true);
         }
@@ -76,7 +79,7 @@ impl Overflow {
                     error!(SpillFailure, "malformed record in an exchange's spill file: {source}")
                 })?;
             let (bytes, rest) = rest.split_at(length);
-            if !try_add(&recipients, Piece { bytes, row_count, fragment }) {
+            if !try_add(&recipients, SegmentSlice { bytes, row_count, fragment }) {
                 break;
             }
             unread = rest;

@@ -5,21 +5,18 @@ use std::sync::Arc;
 use plimsoll_memory::get_allocation_bytes;
 use plimsoll_page::format::{MAX_PAGE_BYTES, PageHeader};
 use plimsoll_page::{MAX_BATCH_ROWS, Pages};
+use plimsoll_protocol::exchange::{MAX_SEGMENT_BYTES, compute_segment_overhead};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_spill::{Extent, SpillSpace};
 use serde::{Deserialize, Serialize};
 
-use crate::allowance::{Allowance, Lease};
+use crate::reservation::{ExchangeReservation, MemoryLease};
 
-/// The largest segment that a sender builds. It leaves room for the headers of a full, incompressible page.
-pub(crate) const MAX_SEGMENT_BYTES: usize = 80 << 10;
 /// The size of every fragment of a page but the last.
 pub(crate) const FRAGMENT_BYTES: usize = 64 << 10;
 const MAX_FRAGMENTED_PAGE_BYTES: usize = 256 << 20;
-/// The heap bytes of a shared [`Segment`] itself and of its entry in a queue.
-const SEGMENT_OVERHEAD_BYTES: usize = 224;
 
-/// Describes one piece of a page that is too large for a segment, or that decodes to an oversize row.
+/// Describes one part of a page that is too large for a segment, or that decodes to an oversize row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Fragment {
     /// Unique within the outbox.
@@ -39,7 +36,7 @@ impl Fragment {
         }
     }
 
-    fn validate(&self, byte_count: usize) -> Result<()> {
+    fn validate_size(&self, byte_count: usize) -> Result<()> {
         let remaining_bytes = self.encoded_bytes.saturating_sub(self.index.saturating_mul(FRAGMENT_BYTES));
         if self.encoded_bytes.max(self.decoded_bytes) > MAX_FRAGMENTED_PAGE_BYTES
             || self.row_count > MAX_BATCH_ROWS
@@ -54,18 +51,18 @@ impl Fragment {
 
 /// The content of a segment: whole ordinary pages, or one fragment.
 #[derive(Clone, Copy)]
-pub(crate) struct Piece<'a> {
+pub(crate) struct SegmentSlice<'a> {
     pub(crate) bytes: &'a [u8],
     /// A fragmented page counts its rows in its first fragment.
     pub(crate) row_count: usize,
     pub(crate) fragment: Option<Fragment>,
 }
 
-impl<'a> Piece<'a> {
+impl<'a> SegmentSlice<'a> {
     /// Validates bytes from a peer.
     pub(crate) fn parse(bytes: &'a [u8], fragment: Option<Fragment>) -> Result<Self> {
         if let Some(fragment) = fragment {
-            fragment.validate(bytes.len())?;
+            fragment.validate_size(bytes.len())?;
             return Ok(Self::from_fragment(bytes, fragment));
         }
         let (mut rest, mut row_count) = (bytes, 0);
@@ -97,7 +94,7 @@ impl<'a> Piece<'a> {
             let page_id = create_page_id();
             for (index, bytes) in page.chunks(FRAGMENT_BYTES).enumerate() {
                 let fragment = Fragment { page_id, index, encoded_bytes, decoded_bytes, row_count };
-                fragment.validate(bytes.len())?;
+                fragment.validate_size(bytes.len())?;
                 emit(Self::from_fragment(bytes, fragment));
             }
         }
@@ -114,48 +111,47 @@ fn needs_fragments(header: &PageHeader) -> bool {
     header.encoded_bytes > MAX_SEGMENT_BYTES || header.decoded_bytes > MAX_PAGE_BYTES
 }
 
-/// A [`Piece`] in leased memory.
+/// A [`SegmentSlice`] in leased memory.
 pub(crate) struct Segment {
     pub(crate) bytes: Vec<u8>,
     pub(crate) row_count: usize,
     pub(crate) fragment: Option<Fragment>,
-    pub(crate) lease: Lease,
+    pub(crate) lease: MemoryLease,
 }
 
 impl Segment {
     /// Returns the bytes to lease for a segment of `capacity` bytes that `reference_count` queues hold.
     pub(crate) fn compute_cost(capacity: usize, reference_count: usize) -> usize {
-        // A queue's capacity is up to twice its length.
-        get_allocation_bytes(capacity) + SEGMENT_OVERHEAD_BYTES + 2 * size_of::<Arc<Self>>() * reference_count
+        get_allocation_bytes(capacity) + compute_segment_overhead(reference_count)
     }
 
-    /// Copies `piece` into a new segment, unless the memory is refused.
+    /// Copies `slice` into a new segment, unless the memory is refused.
     pub(crate) fn try_create(
-        allowance: &Arc<Allowance>,
-        piece: Piece,
+        reservation: &Arc<ExchangeReservation>,
+        slice: SegmentSlice,
         capacity: usize,
         reference_count: usize,
     ) -> Option<Self> {
-        let lease = allowance.try_lease(Self::compute_cost(capacity, reference_count))?;
+        let lease = reservation.try_lease(Self::compute_cost(capacity, reference_count))?;
         let mut bytes = Vec::with_capacity(capacity);
-        bytes.extend_from_slice(piece.bytes);
-        Some(Self { bytes, row_count: piece.row_count, fragment: piece.fragment, lease })
+        bytes.extend_from_slice(slice.bytes);
+        Some(Self { bytes, row_count: slice.row_count, fragment: slice.fragment, lease })
     }
 
-    /// Appends `piece` if it fits in the spare capacity, and neither of the two is a fragment.
-    pub(crate) fn try_append(&mut self, piece: Piece) -> bool {
+    /// Appends `slice` if it fits in the spare capacity, and neither of the two is a fragment.
+    pub(crate) fn try_append(&mut self, slice: SegmentSlice) -> bool {
         let fits = self.fragment.is_none()
-            && piece.fragment.is_none()
-            && self.bytes.len() + piece.bytes.len() <= self.bytes.capacity();
+            && slice.fragment.is_none()
+            && self.bytes.len() + slice.bytes.len() <= self.bytes.capacity();
         if fits {
-            self.bytes.extend_from_slice(piece.bytes);
-            self.row_count += piece.row_count;
+            self.bytes.extend_from_slice(slice.bytes);
+            self.row_count += slice.row_count;
         }
         fits
     }
 
-    pub(crate) fn get_piece(&self) -> Piece<'_> {
-        Piece { bytes: &self.bytes, row_count: self.row_count, fragment: self.fragment }
+    pub(crate) fn get_slice(&self) -> SegmentSlice<'_> {
+        SegmentSlice { bytes: &self.bytes, row_count: self.row_count, fragment: self.fragment }
     }
 }
 
@@ -167,7 +163,7 @@ pub(crate) enum Payload {
 }
 
 impl Payload {
-    pub(crate) fn spill(space: &SpillSpace, bytes: &[u8]) -> Result<Self> {
+    pub(crate) fn spill_bytes(space: &SpillSpace, bytes: &[u8]) -> Result<Self> {
         Ok(Self::Spilled(Arc::new(Extent::write(space, &[bytes])?)))
     }
 }

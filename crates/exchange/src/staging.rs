@@ -5,33 +5,19 @@
 
 use std::sync::Arc;
 
+use plimsoll_protocol::exchange::{MAX_FRAME_BYTES, compute_frame_bytes};
 use serde::{Deserialize, Serialize};
 
-use crate::allowance::Allowance;
-use crate::endpoint::MAX_FRAME_BYTES;
-use crate::segment::{Piece, Segment};
+use crate::reservation::ExchangeReservation;
+use crate::segment::{Segment, SegmentSlice};
 
-/// One full frame for each destination takes this fraction of the pool, within `MIN_FRAME_BYTES..=MAX_FRAME_BYTES`.
-/// On average a destination has half a frame staged.
-const POOL_DIVISOR: usize = 3;
 /// This fraction of a frame is worth sending along with a grant.
 const EARLY_FRAME_DIVISOR: usize = 3;
-const MIN_FRAME_BYTES: usize = 24 << 10;
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// Halving stops before frames fall below this size.
 const MIN_HALVED_FRAME_BYTES: usize = 768;
 /// The frames for each destination after which one halving is undone.
 const RECOVERY_FRAME_COUNT: usize = 4;
-
-/// Returns the size of a full frame while memory is not refused.
-pub fn compute_frame_bytes(destination_count: usize, pool_bytes: usize) -> usize {
-    (pool_bytes / POOL_DIVISOR / destination_count.max(1)).clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES)
-}
-
-/// Returns the memory that a busy outbox borrows for frames that are not yet full.
-pub fn estimate_staged_bytes(destination_count: usize, pool_bytes: usize) -> usize {
-    destination_count * compute_frame_bytes(destination_count, pool_bytes) / 2
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Recipients {
@@ -62,7 +48,7 @@ struct Slot {
 }
 
 pub(crate) struct Staging {
-    allowance: Arc<Allowance>,
+    reservation: Arc<ExchangeReservation>,
     /// One for each destination, and a last one for broadcasts.
     slots: Vec<Slot>,
     seed: usize,
@@ -78,7 +64,7 @@ impl Staging {
 
     /// `seed` should differ between the senders of an exchange.
     pub(crate) fn new(
-        allowance: Arc<Allowance>,
+        reservation: Arc<ExchangeReservation>,
         destination_count: usize,
         pool_bytes: usize,
         seed: usize,
@@ -86,7 +72,7 @@ impl Staging {
         let full_frame_bytes = compute_frame_bytes(destination_count, pool_bytes);
         let slots = (0..=destination_count).map(|_| Slot::default()).collect();
         let mut staging = Self {
-            allowance,
+            reservation,
             slots,
             seed,
             full_frame_bytes,
@@ -118,16 +104,21 @@ impl Staging {
         slots.iter().map(|slot| slot.row_count + broadcast.row_count).collect()
     }
 
-    /// Copies `piece`, and adds what that completes to `sealed`. Returns false if the memory is refused.
+    /// Copies `slice`, and adds what that completes to `sealed`. Returns false if the memory is refused.
     #[must_use]
     #[inline]
-    pub(crate) fn try_add(&mut self, recipients: &Recipients, piece: Piece, sealed: &mut Sealed) -> bool {
-        let (length, destination_count) = (piece.bytes.len(), self.slots.len() - 1);
+    pub(crate) fn try_add(
+        &mut self,
+        recipients: &Recipients,
+        slice: SegmentSlice,
+        sealed: &mut Sealed,
+    ) -> bool {
+        let (length, destination_count) = (slice.bytes.len(), self.slots.len() - 1);
         let (index, reference_count) = match recipients {
             Recipients::One(destination) => (*destination as usize, 1),
             Recipients::All => (destination_count, destination_count),
             Recipients::Some(destinations) => {
-                let segment = Segment::try_create(&self.allowance, piece, length, destinations.len());
+                let segment = Segment::try_create(&self.reservation, slice, length, destinations.len());
                 return segment
                     .map(|segment| sealed.push((recipients.clone(), vec![Arc::new(segment)])))
                     .is_some();
@@ -137,8 +128,8 @@ impl Staging {
             self.seal_full_slot(index, sealed);
         }
         let is_added =
-            self.slots[index].open_segment.as_mut().is_some_and(|segment| segment.try_append(piece))
-                || self.try_open_segment(index, piece, reference_count);
+            self.slots[index].open_segment.as_mut().is_some_and(|segment| segment.try_append(slice))
+                || self.try_open_segment(index, slice, reference_count);
         self.slots[index].byte_count += if is_added { length as u32 } else { 0 };
         is_added
     }
@@ -177,15 +168,15 @@ impl Staging {
         }
     }
 
-    fn try_open_segment(&mut self, index: usize, piece: Piece, reference_count: usize) -> bool {
-        // Buffers grow with the slot, and are large enough for several pieces like this one.
+    fn try_open_segment(&mut self, index: usize, slice: SegmentSlice, reference_count: usize) -> bool {
+        // Buffers grow with the slot, and are large enough for several slices like this one.
         let max_bytes = (self.get_frame_bytes() / 4).next_power_of_two().min(MAX_BUFFER_BYTES);
-        let (slot, length) = (&mut self.slots[index], piece.bytes.len());
+        let (slot, length) = (&mut self.slots[index], slice.bytes.len());
         let preferred_bytes =
             (8 * length).max(2 * slot.byte_count as usize).next_power_of_two().min(max_bytes);
         let capacity =
-            if piece.fragment.is_none() && length <= preferred_bytes / 2 { preferred_bytes } else { length };
-        let create = |capacity| Segment::try_create(&self.allowance, piece, capacity, reference_count);
+            if slice.fragment.is_none() && length <= preferred_bytes / 2 { preferred_bytes } else { length };
+        let create = |capacity| Segment::try_create(&self.reservation, slice, capacity, reference_count);
         let Some(segment) = create(capacity).or_else(|| create(length)) else { return false };
         self.leased_bytes += segment.lease.get_bytes();
         slot.full_segments.extend(slot.open_segment.replace(segment).map(Arc::new));

@@ -94,7 +94,7 @@ pub(crate) struct Encoder {
 
 impl Encoder {
     /// Appends the envelope up to its payload.
-    pub(crate) fn encode(&mut self, outgoing: &Outgoing, output: &mut Vec<u8>) {
+    pub(crate) fn encode_message(&mut self, outgoing: &Outgoing, output: &mut Vec<u8>) {
         let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
         outgoing.segments.iter().for_each(|segment| digest.update(&segment.bytes));
         let mut buffer = [0; MAX_ENVELOPE_BYTES - PREFIX_BYTES];
@@ -116,7 +116,7 @@ pub(crate) struct Decoder {
 
 impl Decoder {
     /// Decodes one message and advances `input` past it, or returns `None` if `input` is incomplete.
-    pub(crate) fn decode(&mut self, input: &mut &[u8]) -> Result<Option<Message>> {
+    pub(crate) fn decode_message(&mut self, input: &mut &[u8]) -> Result<Option<Message>> {
         let Some((&[length, ref checksum @ ..], rest)) = input.split_first_chunk::<PREFIX_BYTES>() else {
             return Ok(None);
         };

@@ -5,7 +5,7 @@
 //!
 //! - **Memory.** Whatever outlives a `step` or `push` call is reserved, and is revocable. Whatever does not
 //!   is scratch, which the worker provides: [`SOURCE_SCRATCH_BYTES`], [`OPERATOR_SCRATCH_BYTES`], and
-//!   [`OVERSIZE_ROW_COPIES`] times the largest row.
+//!   [`plimsoll_page::OVERSIZE_ROW_COPIES`] times the largest row.
 //! - **Progress.** An operator finishes correctly even if every reservation is refused. It then works within
 //!   scratch and spills all that it keeps.
 //! - **Waiting.** An operator waits only for the disk, and for locks whose holders do the same. It calls
@@ -19,8 +19,6 @@ use plimsoll_protocol::Result;
 pub const SOURCE_SCRATCH_BYTES: usize = 3 << 20;
 /// The further scratch of one task for each operator that keeps or multiplies rows.
 pub const OPERATOR_SCRATCH_BYTES: usize = 1 << 20;
-/// How many copies of a row larger than a batch a task may hold at once.
-pub const OVERSIZE_ROW_COPIES: usize = 6;
 
 /// The remainder of a pipeline, as one lane sees it.
 pub trait Output {

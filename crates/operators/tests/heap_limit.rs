@@ -13,12 +13,12 @@ use harness::{Harness, Mode};
 use plimsoll_memory::BoundedHeap;
 use plimsoll_operators::Context;
 use plimsoll_operators::pipeline::{
-    OPERATOR_SCRATCH_BYTES, OVERSIZE_ROW_COPIES, Operator, Output, SOURCE_SCRATCH_BYTES, Source, Step,
+    OPERATOR_SCRATCH_BYTES, Operator, Output, SOURCE_SCRATCH_BYTES, Source, Step,
 };
 use plimsoll_operators::sort::Sort;
 use plimsoll_operators::window::Window;
 use plimsoll_page::format::MAX_PAGE_BYTES;
-use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, mix};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, OVERSIZE_ROW_COPIES, mix};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::{Aggregate, AggregateFunction, SortKey};
 use plimsoll_protocol::window::{Frame, FrameBound, WindowFunction, WindowSpec};

@@ -14,7 +14,9 @@ mod partitioning;
 mod simd;
 mod strings;
 
-pub use batch::{ARRAY_OVERHEAD_BYTES, Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
+pub use batch::{
+    ARRAY_OVERHEAD_BYTES, Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, OVERSIZE_ROW_COPIES, get_decoded_width,
+};
 pub use column::{
     Column, Integer, MAX_INLINE_LENGTH, STRING_COPY_BYTES, Strings, StringsBuilder, ValueRange, Values,
     extend_from_words,

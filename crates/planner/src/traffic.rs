@@ -2,7 +2,7 @@
 //!
 //! journal/wide-exchanges.md has the measurements behind the constants.
 
-use plimsoll_exchange::compute_frame_bytes;
+use plimsoll_protocol::exchange::compute_frame_bytes;
 use plimsoll_protocol::routing::Hop;
 
 use crate::cost::Size;

@@ -4,6 +4,7 @@
 
 pub mod control;
 pub mod error;
+pub mod exchange;
 pub mod execution;
 pub mod expr;
 pub mod plan;

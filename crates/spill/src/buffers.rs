@@ -47,7 +47,7 @@ impl DiskBuffers {
     }
 
     /// Calls `before_wait` if no buffer is free. The caller must not already hold one.
-    pub(crate) fn acquire(self: &Arc<Self>, before_wait: fn()) -> DiskBuffer {
+    pub(crate) fn acquire_buffer(self: &Arc<Self>, before_wait: fn()) -> DiskBuffer {
         let bytes = self.queue.try_lock().and_then(|_turn| self.free.lock().pop()).unwrap_or_else(|| {
             before_wait();
             let (turn, mut free) = (self.queue.lock(), self.free.lock());

@@ -186,7 +186,7 @@ impl SpillSpace {
     }
 
     /// Allocates `length` bytes at the end of the open file.
-    pub(crate) fn allocate(&self, length: u64) -> Result<FileRange> {
+    pub(crate) fn allocate_range(&self, length: u64) -> Result<FileRange> {
         let (query, directory) = (&self.query, &self.query.directory);
         let config = &directory.config;
         if config.query_quota_bytes == 0 {
@@ -264,11 +264,11 @@ impl SpillFile {
 
     fn acquire_buffer(&self) -> DiskBuffer {
         let config = &self.query.directory.config;
-        config.buffers.acquire(config.before_io)
+        config.buffers.acquire_buffer(config.before_io)
     }
 
     /// Runs `access`, which reads or writes `length` bytes.
-    fn transfer(&self, length: usize, access: impl FnOnce(&File) -> io::Result<()>) -> Result<()> {
+    fn transfer_bytes(&self, length: usize, access: impl FnOnce(&File) -> io::Result<()>) -> Result<()> {
         let directory = &self.query.directory;
         directory.access_disk(|| access(self.descriptor.as_ref().expect("a live file is open")))?;
         directory.transfer_count.fetch_add(1, Relaxed);
@@ -323,7 +323,7 @@ impl FileRange {
         file.pending_offsets.lock().push(offset);
         buffer.transfer_in_background(move |bytes| {
             let write = |descriptor: &File| descriptor.write_all_at(&bytes[..padded_length], offset);
-            if let Err(error) = file.transfer(padded_length, write) {
+            if let Err(error) = file.transfer_bytes(padded_length, write) {
                 file.write_error.get_or_init(|| error);
             }
             file.pending_offsets.lock().retain(|&other| other != offset);
@@ -346,7 +346,7 @@ impl FileRange {
         let length = length.next_multiple_of(BLOCK_BYTES);
         (file.acquire_buffer(), move |buffer: &mut [u8]| {
             file.check_writes()?;
-            file.transfer(length, |descriptor| descriptor.read_exact_at(&mut buffer[..length], offset))
+            file.transfer_bytes(length, |descriptor| descriptor.read_exact_at(&mut buffer[..length], offset))
         })
     }
 

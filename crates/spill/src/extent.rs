@@ -27,7 +27,7 @@ impl Extent {
     /// If that fails, so do every read of the extent and the next write to the same file.
     pub fn write(space: &SpillSpace, parts: &[&[u8]]) -> Result<Self> {
         let length: usize = parts.iter().map(|part| part.len()).sum();
-        let range = space.allocate(length.next_multiple_of(BLOCK_BYTES) as u64)?;
+        let range = space.allocate_range(length.next_multiple_of(BLOCK_BYTES) as u64)?;
         let (mut parts, mut part) = (parts.iter(), &[][..]);
         let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
         for start in (0..length).step_by(MAX_TRANSFER_BYTES) {

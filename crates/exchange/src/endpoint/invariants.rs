@@ -89,7 +89,7 @@ impl Endpoint {
 
     fn check_inbox(&self, exchange_id: ExchangeId) {
         let inbox = &self.inboxes[&exchange_id];
-        let held_bytes = inbox.allowance.get_leased_bytes() + inbox.spilled_bytes;
+        let held_bytes = inbox.reservation.get_leased_bytes() + inbox.spilled_bytes;
         assert!(
             held_bytes < WINDOW_BYTES + Segment::compute_cost(MAX_FRAME_BYTES, 1),
             "an inbox exceeds its window"

@@ -15,6 +15,7 @@ mod tests;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock, Weak};
 
+use plimsoll_protocol::exchange::MAX_FRAME_BYTES;
 use plimsoll_protocol::execution::{Peer, QueryClass, WorkerId};
 use plimsoll_protocol::{Error, Result, bail, error};
 pub(crate) use receiving::InboxPoll;
@@ -24,10 +25,9 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::ExchangeId;
-use crate::allowance::Lease;
+use crate::reservation::MemoryLease;
 use crate::wire::{HandshakeResponse, Message, Outgoing};
 
-pub(crate) const MAX_FRAME_BYTES: usize = 512 << 10;
 /// The ticks that a peer may stay silent while it owes a reply.
 pub(crate) const TIMEOUT_TICK_COUNT: u32 = 10;
 const PING_TICK_COUNT: u32 = 3;
@@ -102,7 +102,7 @@ pub(crate) struct Effects {
     pub(crate) wakeups: Vec<Arc<Notify>>,
     pub(crate) dials: Vec<(Peer, ConnectionHandle)>,
     /// The arguments of calls to [`StagedPages::seal_early`].
-    pub(crate) reciprocations: Vec<(Weak<dyn StagedPages>, u32)>,
+    pub(crate) piggybacked_announcements: Vec<(Weak<dyn StagedPages>, u32)>,
 }
 
 /// One value for short queries and one for long queries.
@@ -188,13 +188,13 @@ struct Connection {
 }
 
 impl Connection {
-    fn send(&mut self, class: QueryClass, outgoing: Outgoing, effects: &mut Effects) {
+    fn send_message(&mut self, class: QueryClass, outgoing: Outgoing, effects: &mut Effects) {
         self.wake_writer(effects);
         self.output.get(class).push_back(outgoing);
     }
 
     fn send_control(&mut self, message: Message, effects: &mut Effects) {
-        self.send(QueryClass::Short, message.into(), effects);
+        self.send_message(QueryClass::Short, message.into(), effects);
     }
 
     fn request_acknowledgement(&mut self, effects: &mut Effects) {
@@ -347,7 +347,7 @@ impl Endpoint {
         &mut self,
         handle: &ConnectionHandle,
         message: Message,
-    ) -> Result<Option<Lease>> {
+    ) -> Result<Option<MemoryLease>> {
         let (connection, effects) = self.get_connection(handle)?;
         (connection.idle_tick_count, connection.silent_tick_count) = (0, 0);
         let queue_length = connection.output.get(QueryClass::Short).len() + connection.pending_request_count;

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use plimsoll_protocol::exchange::MAX_SEGMENT_BYTES;
 use plimsoll_protocol::execution::{QueryClass, WorkerId};
 use plimsoll_protocol::{Error, Result, bail, error};
 
@@ -11,8 +12,8 @@ use super::{
     get_open_connection,
 };
 use crate::ExchangeId;
-use crate::allowance::{Allowance, Lease};
-use crate::segment::{Fragment, MAX_SEGMENT_BYTES, Payload, Segment};
+use crate::reservation::{ExchangeReservation, MemoryLease};
+use crate::segment::{Fragment, Payload, Segment};
 use crate::wire::{ChannelId, FrameHeader, Message};
 
 /// An inbox grants no more credit while it holds this much, in memory or on disk.
@@ -30,7 +31,7 @@ pub(super) struct IssuedGrant {
     pub(super) channel_id: ChannelId,
     pub(super) byte_count: u32,
     /// `None` while the frame's payload is being read.
-    pub(super) lease: Option<Lease>,
+    pub(super) lease: Option<MemoryLease>,
 }
 
 pub(crate) struct ReadyFrame {
@@ -49,7 +50,7 @@ pub(crate) enum InboxPoll {
 pub(super) struct InboxState {
     class: QueryClass,
     pub(super) status: Arc<Status>,
-    pub(super) allowance: Arc<Allowance>,
+    pub(super) reservation: Arc<ExchangeReservation>,
     pub(super) requests: VecDeque<Request>,
     /// Whether the inbox is in [`Endpoint::blocked_inboxes`].
     pub(super) is_blocked: bool,
@@ -71,15 +72,15 @@ impl InboxState {
     }
 
     /// Reserves memory for the request's next frame. Returns the size to grant, with its lease.
-    fn try_reserve(&self, request: &Request) -> Option<(u32, Lease)> {
-        let held_bytes = self.allowance.get_leased_bytes() + self.spilled_bytes;
+    fn try_reserve(&self, request: &Request) -> Option<(u32, MemoryLease)> {
+        let held_bytes = self.reservation.get_leased_bytes() + self.spilled_bytes;
         if held_bytes >= WINDOW_BYTES {
             return None;
         }
         // Even the smaller size covers the sender's next segment, and fits in the guaranteed memory.
         [MAX_FRAME_BYTES, MAX_SEGMENT_BYTES].into_iter().find_map(|limit_bytes| {
             let byte_count = request.backlog_bytes.min(limit_bytes as u32);
-            Some((byte_count, self.allowance.try_lease(Segment::compute_cost(byte_count as usize, 1))?))
+            Some((byte_count, self.reservation.try_lease(Segment::compute_cost(byte_count as usize, 1))?))
         })
     }
 
@@ -111,7 +112,7 @@ impl Endpoint {
         exchange_id: ExchangeId,
         class: QueryClass,
         status: Arc<Status>,
-        allowance: Arc<Allowance>,
+        reservation: Arc<ExchangeReservation>,
     ) -> Result<()> {
         if self.inboxes.contains_key(&exchange_id) {
             bail!(Internal, "the inbox of {exchange_id:?} is already open");
@@ -119,7 +120,7 @@ impl Endpoint {
         let inbox = InboxState {
             class,
             status,
-            allowance,
+            reservation,
             requests: VecDeque::new(),
             is_blocked: false,
             active_channel_count: 0,
@@ -241,7 +242,7 @@ impl Endpoint {
                 self.grant_budget.used_bytes += compute_frame_cost(byte_count);
                 connection.send_control(Message::Grant { channel_id, byte_count }, &mut self.effects);
                 if let Some(outbox) = self.outboxes.get(&exchange_id) {
-                    outbox.reciprocate(request.worker_id, &mut self.effects);
+                    outbox.piggyback_announcement(request.worker_id, &mut self.effects);
                 }
             } else {
                 connection.deferred_requests.push((exchange_id, request));
@@ -265,7 +266,7 @@ impl Endpoint {
     }
 
     /// Checks that a frame was granted, and returns the memory for its payload.
-    pub(super) fn begin_frame(&mut self, worker_id: WorkerId, header: &FrameHeader) -> Result<Lease> {
+    pub(super) fn begin_frame(&mut self, worker_id: WorkerId, header: &FrameHeader) -> Result<MemoryLease> {
         let grants = &mut get_open_connection(&mut self.connections, worker_id).issued_grants;
         let mut lease = (grants.iter_mut().find(|grant| grant.channel_id == header.channel_id))
             .filter(|grant| header.byte_count <= grant.byte_count)

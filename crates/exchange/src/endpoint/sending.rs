@@ -80,7 +80,7 @@ pub(super) struct OutboxState {
     pub(super) channels: Vec<Channel>,
     /// The index of this worker's own channel. Its inbox takes segments straight from the queue.
     local_destination: Option<usize>,
-    /// `Some` if the outbox [reciprocates](Self::reciprocate).
+    /// See [`Self::piggyback_announcement`].
     staged_pages: Option<Weak<dyn StagedPages>>,
 }
 
@@ -91,11 +91,11 @@ impl OutboxState {
 
     /// Accompanies a grant to `worker_id` with an announcement for the opposite direction. The two share a packet,
     /// and the peer's grant then shares one with its frame.
-    pub(super) fn reciprocate(&self, worker_id: WorkerId, effects: &mut Effects) {
+    pub(super) fn piggyback_announcement(&self, worker_id: WorkerId, effects: &mut Effects) {
         if let Some(staged_pages) = &self.staged_pages
             && let Some(index) = self.channels.iter().position(|channel| channel.peer.worker_id == worker_id)
         {
-            effects.reciprocations.push((staged_pages.clone(), index as u32));
+            effects.piggybacked_announcements.push((staged_pages.clone(), index as u32));
         }
     }
 }
@@ -140,7 +140,7 @@ impl Endpoint {
         Ok(())
     }
 
-    pub(crate) fn enable_reciprocation(
+    pub(crate) fn enable_piggybacking(
         &mut self,
         exchange_id: ExchangeId,
         staged_pages: Weak<dyn StagedPages>,
@@ -186,7 +186,7 @@ impl Endpoint {
             let connection = get_open_connection(&mut self.connections, peer.worker_id);
             connection.open_announcement_count += 1;
             // The announcement must not overtake the channel's previous frame, so it joins the same queue.
-            connection.send(class, message.into(), &mut self.effects);
+            connection.send_message(class, message.into(), &mut self.effects);
         }
     }
 
@@ -350,6 +350,10 @@ impl Endpoint {
                 || self.send_budget.is_half_used(),
         };
         connection.awaits_acknowledgement |= header.requests_acknowledgement;
-        connection.send(class, Outgoing { message: Message::Frame(header), segments }, &mut self.effects);
+        connection.send_message(
+            class,
+            Outgoing { message: Message::Frame(header), segments },
+            &mut self.effects,
+        );
     }
 }

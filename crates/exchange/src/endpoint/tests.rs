@@ -9,8 +9,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::allowance::Allowance;
-use crate::segment::{Fragment, Piece, Segment};
+use crate::reservation::ExchangeReservation;
+use crate::segment::{Fragment, Segment, SegmentSlice};
 use crate::wire::{ChannelId, Decoder, Encoder, FrameHeader};
 
 const OWN_ID: WorkerId = WorkerId(5);
@@ -19,7 +19,7 @@ const SEGMENT_BYTES: usize = 64 << 10;
 struct Fixture {
     endpoint: Endpoint,
     handle: ConnectionHandle,
-    allowance: Arc<Allowance>,
+    reservation: Arc<ExchangeReservation>,
 }
 
 fn create_channel_id(producer: u32) -> ChannelId {
@@ -37,7 +37,11 @@ impl Fixture {
         let memory =
             MemoryPool::new(1 << 30).create_account(0, Priority { class: QueryClass::Long, deadline: 0 });
         let handle = endpoint.accept_connection(WorkerId(1)).unwrap();
-        Self { endpoint, handle, allowance: Allowance::reserve(&memory, 0, 0, true).unwrap() }
+        Self {
+            endpoint,
+            handle,
+            reservation: ExchangeReservation::reserve_minimum(&memory, 0, 0, true).unwrap(),
+        }
     }
 
     /// Opens an exchange towards `worker_id`, and queues `segment_count` segments.
@@ -45,23 +49,23 @@ impl Fixture {
         let peer = Peer { worker_id, exchange_address: ([127, 0, 0, 1], 0).into() };
         let status = Arc::new(Status { failure: Failure::new(), changed: Arc::default() });
         self.endpoint.add_outbox(create_channel_id(producer).exchange_id, &[peer], class, status).unwrap();
-        self.enqueue(producer, segment_count);
+        self.enqueue_segments(producer, segment_count);
     }
 
     fn open_inbox(&mut self, producer: u32) {
         let status = Arc::new(Status { failure: Failure::new(), changed: Arc::default() });
         let exchange_id = create_channel_id(producer).exchange_id;
-        self.endpoint.add_inbox(exchange_id, QueryClass::Long, status, self.allowance.clone()).unwrap();
+        self.endpoint.add_inbox(exchange_id, QueryClass::Long, status, self.reservation.clone()).unwrap();
     }
 
-    fn enqueue(&mut self, producer: u32, segment_count: usize) {
-        let piece = Piece { bytes: &[0; SEGMENT_BYTES], row_count: 1, fragment: None };
+    fn enqueue_segments(&mut self, producer: u32, segment_count: usize) {
+        let slice = SegmentSlice { bytes: &[0; SEGMENT_BYTES], row_count: 1, fragment: None };
         let create_segment =
-            |_| Arc::new(Segment::try_create(&self.allowance, piece, SEGMENT_BYTES, 1).unwrap());
+            |_| Arc::new(Segment::try_create(&self.reservation, slice, SEGMENT_BYTES, 1).unwrap());
         self.endpoint.enqueue_segments(create_channel_id(producer), (0..segment_count).map(create_segment));
     }
 
-    fn receive(&mut self, message: Message) -> Result<()> {
+    fn receive_message(&mut self, message: Message) -> Result<()> {
         let lease = self.endpoint.handle_message(&self.handle, message)?;
         let (Message::Frame(header), Some(lease)) = (message, lease) else { return Ok(()) };
         let segment =
@@ -69,9 +73,12 @@ impl Fixture {
         self.endpoint.finish_frame(&self.handle, &header, segment)
     }
 
-    fn grant(&mut self, producer: u32) {
-        self.receive(Message::Grant { channel_id: create_channel_id(producer), byte_count: u32::MAX })
-            .unwrap();
+    fn grant_credit(&mut self, producer: u32) {
+        self.receive_message(Message::Grant {
+            channel_id: create_channel_id(producer),
+            byte_count: u32::MAX,
+        })
+        .unwrap();
     }
 
     fn drain_output(&mut self) -> Vec<Message> {
@@ -86,7 +93,7 @@ fn short_query_overtakes_long_ones_that_exhaust_the_budget() {
     (0..10).for_each(|producer| fixture.open_outbox(producer, WorkerId(1), QueryClass::Long, 4));
     fixture.open_outbox(10, WorkerId(1), QueryClass::Short, 1);
     fixture.drain_output();
-    (0..=10).for_each(|producer| fixture.grant(producer));
+    (0..=10).for_each(|producer| fixture.grant_credit(producer));
     let producers = fixture.drain_output().into_iter().map(|message| match message {
         Message::Frame(header) => header.channel_id.exchange_id.producer,
         other => panic!("unexpected {other:?}"),
@@ -100,8 +107,8 @@ fn delivered_frames_request_no_acknowledgement_and_are_released_once() {
         let mut fixture = Fixture::new();
         fixture.open_outbox(0, WorkerId(1), QueryClass::Long, 0);
         let mut send_frame = || {
-            fixture.enqueue(0, 1);
-            fixture.grant(0);
+            fixture.enqueue_segments(0, 1);
+            fixture.grant_credit(0);
             let Some(Message::Frame(header)) = fixture.drain_output().pop() else {
                 panic!("expected a frame")
             };
@@ -112,9 +119,9 @@ fn delivered_frames_request_no_acknowledgement_and_are_released_once() {
         };
         assert_eq!((0..10).filter(|_| send_frame()).count(), if is_delivered { 0 } else { 3 });
         let cost_bytes = 10 * compute_frame_cost(SEGMENT_BYTES as u32);
-        fixture.receive(Message::Acknowledge { cost_bytes }).unwrap();
+        fixture.receive_message(Message::Acknowledge { cost_bytes }).unwrap();
         assert_eq!(fixture.endpoint.send_budget.used_bytes, 0);
-        assert!(fixture.receive(Message::Acknowledge { cost_bytes: 1 }).is_err());
+        assert!(fixture.receive_message(Message::Acknowledge { cost_bytes: 1 }).is_err());
     }
 }
 
@@ -123,8 +130,8 @@ fn announcement_follows_the_channels_previous_frame() {
     let mut fixture = Fixture::new();
     fixture.open_outbox(0, WorkerId(1), QueryClass::Long, 1);
     fixture.drain_output();
-    fixture.grant(0);
-    fixture.enqueue(0, 1);
+    fixture.grant_credit(0);
+    fixture.enqueue_segments(0, 1);
     assert!(matches!(fixture.drain_output()[..], [Message::Frame(_), Message::Announce { .. }]));
 }
 
@@ -210,9 +217,13 @@ fn message_out_of_turn_is_a_protocol_violation() {
     ] {
         let mut fixture = Fixture::new();
         fixture.open_inbox(0);
-        fixture.receive(Message::Announce { channel_id: granted_id, backlog_bytes: 100 }).unwrap();
+        fixture.receive_message(Message::Announce { channel_id: granted_id, backlog_bytes: 100 }).unwrap();
         assert_eq!(fixture.drain_output(), [Message::Grant { channel_id: granted_id, byte_count: 100 }]);
-        assert_eq!(fixture.receive(message).unwrap_err().kind, ErrorKind::ProtocolViolation, "{message:?}");
+        assert_eq!(
+            fixture.receive_message(message).unwrap_err().kind,
+            ErrorKind::ProtocolViolation,
+            "{message:?}"
+        );
     }
 }
 
@@ -220,7 +231,7 @@ fn message_out_of_turn_is_a_protocol_violation() {
 fn peer_that_floods_announcements_is_disconnected() {
     let mut fixture = Fixture::new();
     let message = Message::Announce { channel_id: create_channel_id(0), backlog_bytes: 1 };
-    assert!((0..2 * MAX_QUEUE_LENGTH).any(|_| fixture.receive(message).is_err()));
+    assert!((0..2 * MAX_QUEUE_LENGTH).any(|_| fixture.receive_message(message).is_err()));
 }
 
 fn generate_message(random: &mut StdRng) -> Message {
@@ -254,15 +265,15 @@ fn random_messages_leak_nothing() {
             fixture.open_outbox(producer, WorkerId(1), QueryClass::Long, 1);
             fixture.open_inbox(producer);
         }
-        while fixture.receive(generate_message(&mut random)).is_ok() {}
-        let Fixture { mut endpoint, handle, allowance } = fixture;
+        while fixture.receive_message(generate_message(&mut random)).is_ok() {}
+        let Fixture { mut endpoint, handle, reservation } = fixture;
         endpoint.close_connection(&handle, &error!(ProtocolViolation, "seed {seed}"));
         for exchange_id in [0, 1].map(|producer| create_channel_id(producer).exchange_id) {
             endpoint.remove_outbox(exchange_id);
             endpoint.remove_inbox(exchange_id);
         }
         endpoint.check_invariants();
-        assert_eq!(allowance.get_leased_bytes(), 0, "seed {seed}");
+        assert_eq!(reservation.get_leased_bytes(), 0, "seed {seed}");
     }
 }
 
@@ -275,7 +286,7 @@ fn decoder_returns_only_a_prefix_of_the_messages_whatever_the_damage() {
         messages
             .iter()
             .zip(&mut envelopes)
-            .for_each(|(&message, bytes)| encoder.encode(&message.into(), bytes));
+            .for_each(|(&message, bytes)| encoder.encode_message(&message.into(), bytes));
         let index = random.random_range(0..3);
         let offset = random.random_range(0..envelopes[index].len());
         let intact_count = match seed % 6 {
@@ -293,7 +304,8 @@ fn decoder_returns_only_a_prefix_of_the_messages_whatever_the_damage() {
         };
         let (bytes, mut decoder) = (envelopes.concat(), Decoder::default());
         let mut input = &bytes[..];
-        let decoded: Vec<_> = std::iter::from_fn(|| decoder.decode(&mut input).ok().flatten()).collect();
+        let decoded: Vec<_> =
+            std::iter::from_fn(|| decoder.decode_message(&mut input).ok().flatten()).collect();
         assert_eq!(decoded, messages[..intact_count], "seed {seed}");
     }
 }

@@ -123,7 +123,7 @@ impl Drop for Simulation {
     }
 }
 
-fn simulate(seed: u64, directory: &Arc<SpillDirectory>, defect: Option<Defect>) -> Outcome {
+fn run_simulation(seed: u64, directory: &Arc<SpillDirectory>, defect: Option<Defect>) -> Outcome {
     let world = World::new(seed);
     let (worker_count, query_count) = (world.draw(1..=5), world.draw(1..=4));
     let spare_bytes = world.choose(&[0, 0, 200 << 10, 8 << 20]).unwrap();
@@ -158,7 +158,7 @@ fn simulate(seed: u64, directory: &Arc<SpillDirectory>, defect: Option<Defect>) 
         "deadlock: a query hangs"
     );
     let is_released = |worker: &Rc<world::Worker>| {
-        worker.pool.get_reserved_bytes() == 0 && worker.hub.update(|endpoint| endpoint.is_idle())
+        worker.pool.get_reserved_bytes() == 0 && worker.endpoint.update_state(|endpoint| endpoint.is_idle())
     };
     let are_all_released = || world.workers.borrow().iter().all(is_released);
     assert!(
@@ -186,7 +186,7 @@ fn simulate_seeds(
     let directory = std::panic::AssertUnwindSafe(directory.unwrap());
     seeds.map(move |seed| {
         let directory = &directory;
-        catch_unwind(move || simulate(seed, directory, defect)).map_err(|panic| {
+        catch_unwind(move || run_simulation(seed, directory, defect)).map_err(|panic| {
             let message =
                 panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
             format!("seed {seed}: {}", message.unwrap_or_default())

@@ -12,6 +12,7 @@ use arrow::array::{ArrayRef, AsArray, BinaryViewArray, Int64Array};
 use arrow::datatypes::{DataType, Int64Type};
 use futures::future::{join_all, select_all, try_join_all};
 use plimsoll_page::{Batch, Partitioning, decode_batches, encode_batch, encode_partitions, mix};
+use plimsoll_protocol::exchange::{get_inbox_minimum_bytes, get_outbox_minimum_bytes};
 use plimsoll_protocol::execution::{AttemptId, Priority, QueryClass, QueryId};
 use plimsoll_protocol::routing::{Hop, Route};
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
@@ -22,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 use super::Defect;
 use super::world::{Worker, World, yield_now};
 use crate::wire::ChannelId;
-use crate::{ExchangeId, Inbox, Outbox, get_inbox_minimum_bytes, get_outbox_minimum_bytes};
+use crate::{ExchangeId, Inbox, Outbox};
 
 const TYPES: [DataType; 2] = [DataType::Int64, DataType::BinaryView];
 pub(super) const MAX_EXCHANGE_COUNT: usize = 3;
@@ -163,11 +164,12 @@ impl Query {
         let open_partition = |stage: usize, index: usize| {
             let (worker, memory) = (workers[index].clone(), &accounts[index]);
             let open_inbox =
-                |stage| Inbox::open(worker.hub.clone(), create_id(stage), width, memory, space).unwrap();
+                |stage| Inbox::open(worker.endpoint.clone(), create_id(stage), width, memory, space).unwrap();
             let routes = self.get_hop(stage).list_routes(index, width);
             let receivers = Vec::from_iter(routes.iter().map(|route| peers[route.receiver].clone()));
-            let open_outbox =
-                || Outbox::open(worker.hub.clone(), create_id(stage), &receivers, memory, space).unwrap();
+            let open_outbox = || {
+                Outbox::open(worker.endpoint.clone(), create_id(stage), &receivers, memory, space).unwrap()
+            };
             let inbox = RefCell::new(stage.checked_sub(1).map(open_inbox).map(Rc::new));
             let outbox = (stage < self.exchange_count).then(open_outbox);
             Rc::new(Partition {
@@ -212,7 +214,7 @@ impl Partition {
         let reload = async {
             while outbox.state.wait_for_reload().await.is_ok() {
                 yield_now().await;
-                outbox.state.reload();
+                outbox.state.reload_extent();
             }
             std::future::pending().await
         };
@@ -297,7 +299,7 @@ impl Partition {
     }
 
     fn requeue_segments_twice(&self) {
-        self.worker.hub.update(|endpoint| {
+        self.worker.endpoint.update_state(|endpoint| {
             for (destination, queue) in endpoint.retract_segments(self.output_id) {
                 let duplicate = queue.front().filter(|segment| segment.fragment.is_none()).cloned();
                 let channel_id = ChannelId { exchange_id: self.output_id, destination };

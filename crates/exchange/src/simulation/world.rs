@@ -21,11 +21,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::connection::DeliveryMonitor;
 use crate::endpoint::{ConnectionHandle, Endpoint, TIMEOUT_TICK_COUNT};
-use crate::transport::Hub;
+use crate::shared_endpoint::SharedEndpoint;
 
 pub(super) struct Worker {
     pub(super) peer: Peer,
-    pub(super) hub: Arc<Hub>,
+    pub(super) endpoint: Arc<SharedEndpoint>,
     pub(super) pool: Arc<MemoryPool>,
     pub(super) crashed: CancellationToken,
     /// The tick before which none of its tasks run.
@@ -98,7 +98,7 @@ impl World {
         let (sender, dials) = mpsc::channel();
         let dial = Box::new(move |peer, handle| drop(sender.send((peer, handle))));
         self.workers.borrow_mut().push(Rc::new(Worker {
-            hub: Arc::new(Hub::new(peer.worker_id, socket_bytes, usize::MAX, true, dial)),
+            endpoint: Arc::new(SharedEndpoint::new(peer.worker_id, socket_bytes, usize::MAX, true, dial)),
             peer,
             pool: MemoryPool::new(pool_bytes),
             crashed: CancellationToken::new(),
@@ -138,7 +138,7 @@ impl World {
             drop(task);
         }
         for worker in self.workers.borrow().iter() {
-            worker.hub.update(|endpoint| endpoint.check_invariants());
+            worker.endpoint.update_state(|endpoint| endpoint.check_invariants());
             for (peer, handle) in worker.dials.try_iter() {
                 let dial = self.clone().dial(worker.clone(), peer.worker_id, handle.clone());
                 self.spawn(Some(worker), run_connection(worker.clone(), handle, dial));
@@ -152,7 +152,7 @@ impl World {
         for worker in
             self.workers.borrow().iter().filter(|worker| worker.resume_tick.get() <= self.tick.get())
         {
-            worker.hub.update(Endpoint::handle_tick);
+            worker.endpoint.update_state(Endpoint::handle_tick);
         }
         self.ticked.notify_waiters();
     }
@@ -175,24 +175,26 @@ impl World {
         handle: ConnectionHandle,
     ) -> Result<DuplexStream> {
         let deadline = self.tick.get() + TIMEOUT_TICK_COUNT;
-        dialer.hub.update(|endpoint| endpoint.begin_dial(&handle))?;
+        dialer.endpoint.update_state(|endpoint| endpoint.begin_dial(&handle))?;
         loop {
             let peer = self.workers.borrow().iter().find(|worker| worker.peer.worker_id == peer_id).cloned();
             let peer = peer.ok_or_else(|| error!(ConnectionFailure, "connection refused"))?;
-            let ((near_end, far_end), (verdict_sender, verdict)) =
+            let ((near_end, far_end), (response_sender, response)) =
                 (self.create_connection(), oneshot::channel());
             let (acceptor, dialer_id) = (peer.clone(), dialer.peer.worker_id);
             self.spawn(Some(&peer), async move {
-                if let Ok(handle) = acceptor.hub.update(|endpoint| endpoint.accept_connection(dialer_id)) {
-                    let _ = verdict_sender.send(());
+                if let Ok(handle) =
+                    acceptor.endpoint.update_state(|endpoint| endpoint.accept_connection(dialer_id))
+                {
+                    let _ = response_sender.send(());
                     run_connection(acceptor, handle, async { Ok(far_end) }).await;
                 }
             });
             tokio::select! {
                 biased;
                 () = self.wait_for_tick(deadline) => bail!(ConnectionFailure, "connection timed out"),
-                verdict = verdict => if verdict.is_ok() {
-                    dialer.hub.update(|endpoint| endpoint.establish_connection(&handle))?;
+                response = response => if response.is_ok() {
+                    dialer.endpoint.update_state(|endpoint| endpoint.establish_connection(&handle))?;
                     return Ok(near_end);
                 },
             }
@@ -241,7 +243,7 @@ async fn run_connection(
     connect: impl Future<Output = Result<DuplexStream>>,
 ) {
     let connect = async { Ok((connect.await?, Kernel { confirms_delivery: worker.confirms_delivery })) };
-    crate::connection::run_connection(&worker.hub, &handle, connect).await
+    crate::connection::run_connection(&worker.endpoint, &handle, connect).await
 }
 
 /// Confirms delivery at any time, even of bytes that a fault then loses, or never.

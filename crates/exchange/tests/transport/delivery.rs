@@ -1,8 +1,8 @@
 //! Every row arrives exactly once, whatever the memory, the row size and the distribution.
 
 use futures::future::join_all;
-use plimsoll_exchange::{get_inbox_minimum_bytes, get_outbox_minimum_bytes};
 use plimsoll_protocol::ErrorKind;
+use plimsoll_protocol::exchange::{get_inbox_minimum_bytes, get_outbox_minimum_bytes};
 
 use crate::cluster::*;
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use arrow::array::Int64Array;
 use arrow::datatypes::DataType;
 use futures::future::join_all;
-use plimsoll_exchange::{get_inbox_minimum_bytes, get_outbox_minimum_bytes};
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, decode_batches, encode_batch};
 use plimsoll_protocol::ErrorKind;
+use plimsoll_protocol::exchange::{get_inbox_minimum_bytes, get_outbox_minimum_bytes};
 use plimsoll_protocol::execution::{Priority, QueryClass};
 
 use crate::cluster::*;

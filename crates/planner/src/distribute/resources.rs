@@ -1,6 +1,6 @@
 //! The reservation with which a plan can finish on each worker, and the memory of its exchanges.
 
-use plimsoll_exchange::{estimate_staged_bytes, get_inbox_minimum_bytes, get_outbox_minimum_bytes};
+use plimsoll_protocol::exchange::{estimate_staged_bytes, get_inbox_minimum_bytes, get_outbox_minimum_bytes};
 use plimsoll_protocol::plan::{Node, NodeKind, Output, Stage};
 
 use crate::ClusterShape;

@@ -50,8 +50,6 @@ use self::values::Values;
 use crate::TableStorage;
 use crate::conjunct::Conjunct;
 
-/// How many copies of a row larger than a batch the scan's consumers may hold in its scratch.
-const OVERSIZE_ROW_COPIES: usize = 6;
 /// The most row groups whose requests to an object store run at once.
 const MAX_OPEN_ROW_GROUPS: usize = 16;
 /// The window, history and compressed input of a streamed page.

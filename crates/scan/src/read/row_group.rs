@@ -7,10 +7,11 @@
 use arrow::array::{ArrayRef, NullArray, UInt32Array};
 use arrow::compute::take;
 use plimsoll_expr::{MAX_ROW_BYTES, build_array};
-use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, OVERSIZE_ROW_COPIES, get_decoded_width};
 use plimsoll_protocol::scan::{ColumnSource, RowGroup, ScanColumn};
 use plimsoll_protocol::{Error, Result, bail};
 
+use super::Scanner;
 use super::column::{ColumnReader, DictionaryFilter};
 use super::convert::{UUID_ROW_BYTES, is_uuid};
 use super::mask::Mask;
@@ -18,7 +19,6 @@ use super::page::ChunkContext;
 use super::scratch::Charge;
 use super::selection::Selection;
 use super::values::Values;
-use super::{OVERSIZE_ROW_COPIES, Scanner};
 use crate::conjunct::Conjunct;
 use crate::table::{Domain, Pruner};
 

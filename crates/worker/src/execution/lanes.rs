@@ -13,10 +13,8 @@ use futures::future::{BoxFuture, try_join_all};
 use plimsoll_exchange::Inbox;
 use plimsoll_memory::Usage;
 use plimsoll_operators::Context;
-use plimsoll_operators::pipeline::{
-    OPERATOR_SCRATCH_BYTES, OVERSIZE_ROW_COPIES, Output, SOURCE_SCRATCH_BYTES, Source, Step,
-};
-use plimsoll_page::decode_batches;
+use plimsoll_operators::pipeline::{OPERATOR_SCRATCH_BYTES, Output, SOURCE_SCRATCH_BYTES, Source, Step};
+use plimsoll_page::{OVERSIZE_ROW_COPIES, decode_batches};
 use plimsoll_protocol::execution::StageEvent;
 use plimsoll_protocol::plan::{ScanId, StageId};
 use plimsoll_protocol::{ErrorKind, Result, error};
@@ -223,7 +221,7 @@ impl Lanes {
             return result;
         }
         // The spooled rows may have passed a LIMIT, so `self.stopped` must not stop them. They are already counted.
-        let spool_context = Context::new(memory, Usage::State, spill_space, *lane_count);
+        let spool_context = Context::new("ReadSpool", memory, Usage::State, spill_space, *lane_count);
         let remainder_lanes = Self::new(&self.attempt, self.stage, &spool_context, &remainder);
         remainder_lanes.run_source_lane(lane, &(spool as _)).await.and(result)
     }

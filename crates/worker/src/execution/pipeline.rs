@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 use arrow::datatypes::DataType;
 use plimsoll_exchange::Outbox;
 use plimsoll_operators::Context;
-use plimsoll_operators::pipeline::{OPERATOR_SCRATCH_BYTES, OVERSIZE_ROW_COPIES, Operator, Output};
+use plimsoll_operators::pipeline::{OPERATOR_SCRATCH_BYTES, Operator, Output};
 use plimsoll_operators::spool::Spool;
 use plimsoll_page::format::MAX_PAGE_BYTES;
-use plimsoll_page::{Batch, MAX_BATCH_ROWS};
+use plimsoll_page::{Batch, MAX_BATCH_ROWS, OVERSIZE_ROW_COPIES};
 use plimsoll_protocol::{Error, ErrorKind, Result, error};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -32,15 +32,15 @@ pub fn ignore_closed_output(result: Result<()>) -> Result<()> {
 }
 
 #[derive(Clone)]
-pub struct Link {
+pub struct PipelineNode {
     pub operator: Arc<dyn Operator>,
     pub context: Arc<Context>,
     /// Smaller batches are combined before they reach the operator.
     pub min_batch_rows: usize,
 }
 
-impl Link {
-    /// Links an operator whose cost for each batch is worth amortizing.
+impl PipelineNode {
+    /// Wraps an operator whose cost for each batch is worth amortizing.
     pub fn new(operator: Arc<dyn Operator>, context: &Arc<Context>) -> Self {
         Self { operator, context: context.clone(), min_batch_rows: MAX_BATCH_ROWS / 2 }
     }
@@ -53,21 +53,21 @@ impl Link {
 /// The operators that follow a source.
 #[derive(Clone)]
 pub struct Pipeline {
-    links: Vec<Link>,
-    /// The output types of each link but the last.
+    nodes: Vec<PipelineNode>,
+    /// The output types of each node but the last.
     output_types: Vec<Arc<[DataType]>>,
     /// The exchange that the last operator fills.
     pub outbox: Option<Arc<Outbox>>,
 }
 
 impl Pipeline {
-    pub fn new(sink: Link, outbox: Option<Arc<Outbox>>) -> Self {
-        Self { links: vec![sink], output_types: Vec::new(), outbox }
+    pub fn new(sink: PipelineNode, outbox: Option<Arc<Outbox>>) -> Self {
+        Self { nodes: vec![sink], output_types: Vec::new(), outbox }
     }
 
-    pub fn prepend(&self, link: Link, output_types: &[DataType]) -> Self {
+    pub fn prepend(&self, node: PipelineNode, output_types: &[DataType]) -> Self {
         Self {
-            links: [&[link], &self.links[..]].concat(),
+            nodes: [&[node], &self.nodes[..]].concat(),
             output_types: [&[output_types.into()], &self.output_types[..]].concat(),
             outbox: self.outbox.clone(),
         }
@@ -75,7 +75,7 @@ impl Pipeline {
 
     /// Returns the operators' scratch for source rows of up to `source_row_bytes`.
     pub fn get_scratch_bytes(&self, source_row_bytes: usize) -> usize {
-        compute_scratch_bytes(&self.links, source_row_bytes)
+        compute_scratch_bytes(&self.nodes, source_row_bytes)
     }
 
     /// Cuts the pipeline if its scratch exceeds `limit_bytes`, unless a cut would not shorten it. Returns the longest
@@ -85,23 +85,23 @@ impl Pipeline {
         source_row_bytes: usize,
         limit_bytes: usize,
     ) -> Option<(Self, Arc<Spool>, Self)> {
-        let max_count = self.links.len().saturating_sub(2);
+        let max_count = self.nodes.len().saturating_sub(2);
         if max_count == 0 || self.get_scratch_bytes(source_row_bytes) <= limit_bytes {
             return None;
         }
         let is_within_limit = |&count: &usize| {
-            compute_scratch_bytes(&self.links[..count], source_row_bytes) + OPERATOR_SCRATCH_BYTES
+            compute_scratch_bytes(&self.nodes[..count], source_row_bytes) + OPERATOR_SCRATCH_BYTES
                 <= limit_bytes
         };
         let count = (2..=max_count).take_while(is_within_limit).last().unwrap_or(1);
-        let (mut prefix, context) = (self.clone(), &self.links[count - 1].context);
+        let (mut prefix, context) = (self.clone(), &self.nodes[count - 1].context);
         let remainder = Self {
-            links: prefix.links.split_off(count),
+            nodes: prefix.nodes.split_off(count),
             output_types: prefix.output_types.split_off(count),
             outbox: prefix.outbox.take(),
         };
         let spool = Spool::new(context, self.output_types[count - 1].to_vec());
-        prefix.links.push(Link::new(spool.clone(), context));
+        prefix.nodes.push(PipelineNode::new(spool.clone(), context));
         Some((prefix, spool, remainder))
     }
 
@@ -116,7 +116,7 @@ impl Pipeline {
         source: &Context,
         produce: impl FnOnce(&mut dyn Output) -> Result<T>,
     ) -> Result<T> {
-        let mut coalescers: Vec<_> = self.links.iter().map(|_| Coalescer::default()).collect();
+        let mut coalescers: Vec<_> = self.nodes.iter().map(|_| Coalescer::default()).collect();
         let mut state = TaskState {
             lane,
             outbox: self.outbox.as_deref(),
@@ -125,7 +125,7 @@ impl Pipeline {
         };
         let mut output = ChainOutput {
             producer: source,
-            links: &self.links,
+            nodes: &self.nodes,
             coalescers: &mut coalescers,
             is_source: true,
             state: &mut state,
@@ -133,14 +133,14 @@ impl Pipeline {
         let mut result = source.owner.run(|| produce(&mut output));
         output.state.charge_cpu_time(source);
         // Rows that have passed a LIMIT must still arrive after it closes.
-        for (index, link) in self.links.iter().enumerate() {
+        for (index, node) in self.nodes.iter().enumerate() {
             if result.as_ref().is_err_and(|error| error.kind != ErrorKind::OutputClosed) {
                 break;
             }
             if let Some(batch) = coalescers[index].flush()? {
                 let pushed = push_batch(
-                    link,
-                    &self.links[index + 1..],
+                    node,
+                    &self.nodes[index + 1..],
                     &mut coalescers[index + 1..],
                     &mut state,
                     batch,
@@ -152,12 +152,12 @@ impl Pipeline {
     }
 }
 
-fn compute_scratch_bytes(links: &[Link], source_row_bytes: usize) -> usize {
+fn compute_scratch_bytes(nodes: &[PipelineNode], source_row_bytes: usize) -> usize {
     let row_bytes =
-        source_row_bytes + links.iter().map(|link| link.operator.get_max_row_bytes()).sum::<usize>();
+        source_row_bytes + nodes.iter().map(|node| node.operator.get_max_row_bytes()).sum::<usize>();
     let oversize_bytes = OVERSIZE_ROW_COPIES * row_bytes.saturating_sub(MAX_PAGE_BYTES);
-    let operator_bytes = links.iter().map(|link| {
-        if link.min_batch_rows > 0 { OPERATOR_SCRATCH_BYTES } else { OPERATOR_SCRATCH_BYTES / 2 }
+    let operator_bytes = nodes.iter().map(|node| {
+        if node.min_batch_rows > 0 { OPERATOR_SCRATCH_BYTES } else { OPERATOR_SCRATCH_BYTES / 2 }
     });
     oversize_bytes + operator_bytes.sum::<usize>()
 }
@@ -211,25 +211,25 @@ impl TaskState<'_> {
 
 struct ChainOutput<'a, 'task> {
     producer: &'a Context,
-    links: &'a [Link],
+    nodes: &'a [PipelineNode],
     coalescers: &'a mut [Coalescer],
     is_source: bool,
     state: &'a mut TaskState<'task>,
 }
 
 fn push_batch(
-    link: &Link,
-    links: &[Link],
+    node: &PipelineNode,
+    nodes: &[PipelineNode],
     coalescers: &mut [Coalescer],
     state: &mut TaskState,
     batch: Batch,
 ) -> Result<()> {
-    if links.is_empty() {
-        state.wait_for_credit(&link.context)?;
+    if nodes.is_empty() {
+        state.wait_for_credit(&node.context)?;
     }
-    let mut output = ChainOutput { producer: &link.context, links, coalescers, is_source: false, state };
-    let result = link.context.owner.run(|| link.operator.push(batch, &mut output));
-    state.charge_cpu_time(&link.context);
+    let mut output = ChainOutput { producer: &node.context, nodes, coalescers, is_source: false, state };
+    let result = node.context.owner.run(|| node.operator.push(batch, &mut output));
+    state.charge_cpu_time(&node.context);
     result
 }
 
@@ -241,13 +241,13 @@ impl Output for ChainOutput<'_, '_> {
         if batch.row_count == 0 {
             return Ok(());
         }
-        let (link, links) = self.links.split_first().expect("a sink emits nothing");
-        let (coalescer, coalescers) = self.coalescers.split_first_mut().expect("each link has a coalescer");
-        let batches = coalescer.push(batch, link.min_batch_rows)?;
+        let (node, nodes) = self.nodes.split_first().expect("a sink emits nothing");
+        let (coalescer, coalescers) = self.coalescers.split_first_mut().expect("each node has a coalescer");
+        let batches = coalescer.push(batch, node.min_batch_rows)?;
         batches
             .into_iter()
             .flatten()
-            .try_for_each(|batch| push_batch(link, links, coalescers, self.state, batch))
+            .try_for_each(|batch| push_batch(node, nodes, coalescers, self.state, batch))
     }
 
     fn yield_cpu(&mut self) -> Result<()> {

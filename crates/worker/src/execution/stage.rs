@@ -25,7 +25,7 @@ use plimsoll_store::ResultWriter;
 
 use super::AttemptState;
 use super::lanes::Lanes;
-use super::pipeline::{Link, Pipeline, ignore_closed_output};
+use super::pipeline::{Pipeline, PipelineNode, ignore_closed_output};
 use super::sinks::{ExchangeSink, ResultSink, Routing, Sampling};
 use crate::scheduler::{TaskKind, TaskSpec};
 
@@ -152,7 +152,7 @@ impl<'a> StageRunner<'a> {
         let outbox =
             state.outbox.lock().clone().ok_or_else(|| error!(Internal, "stage {} has no outbox", self.id))?;
         let create_pipeline = |routing, outbox: &Arc<Outbox>| {
-            let mut sink = Link::new(
+            let mut sink = PipelineNode::new(
                 Arc::new(ExchangeSink {
                     outbox: outbox.clone(),
                     routing,
@@ -217,8 +217,8 @@ impl<'a> StageRunner<'a> {
             .div_ceil(self.stage.width as usize)
             .clamp(SAMPLES_PER_DESTINATION, 1024);
         let sampler = Arc::new(KeySampler::new(keys, sample_count));
-        let pipeline = Pipeline::new(Link::new(spool.clone(), context), None)
-            .prepend(Link::new(Arc::new(Sampling(sampler.clone())), context), &root.node.types);
+        let pipeline = Pipeline::new(PipelineNode::new(spool.clone(), context), None)
+            .prepend(PipelineNode::new(Arc::new(Sampling(sampler.clone())), context), &root.node.types);
         self.run_node(root, &pipeline).await?;
         let (row_count, sampled_keys) = sampler.finish();
         (self.attempt.report)(StageEvent::Sampled { stage: self.id, row_count, keys: sampled_keys });
@@ -270,15 +270,16 @@ impl<'a> StageRunner<'a> {
         sink: Arc<dyn Operator>,
         context: &Arc<Context>,
     ) -> Result<()> {
-        self.run_node(run, &Pipeline::new(Link::new(sink, context), None)).await
+        self.run_node(run, &Pipeline::new(PipelineNode::new(sink, context), None)).await
     }
 
     /// Pushes all rows of a node through `output`.
     fn run_node<'b>(&'b self, run: &'b NodeRun<'a>, output: &'b Pipeline) -> BoxFuture<'b, Result<()>> {
         let future = async move {
             let (context, types) = (&run.context, &run.node.types);
-            let run_input =
-                |link| async move { self.run_node(&run.inputs[0], &output.prepend(link, types)).await };
+            let run_input = |operator| async move {
+                self.run_node(&run.inputs[0], &output.prepend(operator, types)).await
+            };
             let run_source = |source: Arc<dyn Source>| self.create_lanes(context, output).run_source(source);
             match &run.node.kind {
                 NodeKind::Scan(scan) => self.create_lanes(context, output).run_scan(*scan).await,
@@ -295,22 +296,25 @@ impl<'a> StageRunner<'a> {
                     }
                 }
                 NodeKind::Filter { input, predicate } => {
-                    run_input(Link::new_streaming(Filter::new(predicate, &input.types)?, context)).await
+                    run_input(PipelineNode::new_streaming(Filter::new(predicate, &input.types)?, context))
+                        .await
                 }
                 NodeKind::Project { input, expressions } => {
-                    run_input(Link::new_streaming(
+                    run_input(PipelineNode::new_streaming(
                         Project::new(std::slice::from_ref(expressions), &input.types)?,
                         context,
                     ))
                     .await
                 }
                 NodeKind::Expand { input, projections } => {
-                    run_input(Link::new_streaming(Project::new(projections, &input.types)?, context)).await
+                    run_input(PipelineNode::new_streaming(Project::new(projections, &input.types)?, context))
+                        .await
                 }
                 NodeKind::Limit { offset, count, .. } => {
                     if *count != Some(0) {
                         ignore_closed_output(
-                            run_input(Link::new_streaming(Limit::new(*offset, *count), context)).await,
+                            run_input(PipelineNode::new_streaming(Limit::new(*offset, *count), context))
+                                .await,
                         )?;
                     }
                     self.close_inputs(run);
@@ -325,7 +329,7 @@ impl<'a> StageRunner<'a> {
                 NodeKind::Join { spec, .. } => self.run_join(run, spec, output).await,
                 NodeKind::Aggregate { input, spec } if spec.is_partial => {
                     let aggregate = PartialAggregate::new(context, spec, &input.types);
-                    run_input(Link::new(aggregate.clone(), context)).await?;
+                    run_input(PipelineNode::new(aggregate.clone(), context)).await?;
                     run_source(aggregate).await
                 }
                 NodeKind::Aggregate { input, spec } => {
@@ -372,7 +376,7 @@ impl<'a> StageRunner<'a> {
             &build.node.types,
             self.estimate_partition_rows(build.node),
         )?;
-        let build_pipeline = Pipeline::new(Link::new(join.clone(), context), None);
+        let build_pipeline = Pipeline::new(PipelineNode::new(join.clone(), context), None);
         self.run_node(build, &build_pipeline).await?;
         if join.is_output_empty() {
             self.close_inputs(probe);
@@ -380,8 +384,8 @@ impl<'a> StageRunner<'a> {
         }
         let table_phase = TablePhase::new(join);
         self.create_lanes(context, &build_pipeline).run_source(table_phase.clone()).await?;
-        let link = Link::new(table_phase.probe_phase.clone(), context);
-        self.run_node(probe, &output.prepend(link, &run.node.types)).await?;
+        let operator = PipelineNode::new(table_phase.probe_phase.clone(), context);
+        self.run_node(probe, &output.prepend(operator, &run.node.types)).await?;
         for source in list_final_sources(table_phase.probe_phase.clone()) {
             self.create_lanes(context, output).run_source(source).await?;
         }

@@ -176,7 +176,7 @@ impl Scheduler {
                 is_boosted,
                 action: Action::Start(job),
             });
-            self.dispatch(state);
+            self.dispatch_tasks(state);
         }
         receiver.await.expect("every task reports its result")
     }
@@ -184,16 +184,16 @@ impl Scheduler {
     /// Makes the client's tasks fail at their next yield, and runs them ahead of all others until they do.
     pub fn cancel(self: &Arc<Self>, client: &Client) {
         client.is_cancelled.store(true, Relaxed);
-        self.dispatch(self.state.lock());
+        self.dispatch_tasks(self.state.lock());
     }
 
-    fn dispatch(self: &Arc<Self>, mut state: MutexGuard<State>) {
+    fn dispatch_tasks(self: &Arc<Self>, mut state: MutexGuard<State>) {
         while let Some((waiter, scratch)) = state.queue.pop(Instant::now()) {
-            self.launch(&mut state, waiter, scratch);
+            self.launch_task(&mut state, waiter, scratch);
         }
     }
 
-    fn launch(self: &Arc<Self>, state: &mut State, waiter: Waiter<Action>, scratch: Option<Scratch>) {
+    fn launch_task(self: &Arc<Self>, state: &mut State, waiter: Waiter<Action>, scratch: Option<Scratch>) {
         match waiter.action {
             Action::Resume(signal) => signal.send(()).expect("a suspended task waits for its signal"),
             Action::Start(job) => {
@@ -253,7 +253,7 @@ fn spawn_thread() -> mpsc::Sender<Launch> {
         for launch in launches {
             run_task(launch, |scheduler, mut state| {
                 state.idle_threads.push(own_sender.clone());
-                scheduler.dispatch(state);
+                scheduler.dispatch_tasks(state);
             });
         }
     };
@@ -340,11 +340,11 @@ impl Task {
                 Some((job, Task::new(&self.scheduler, spec, sequence, true), scratch))
             }
             (waiter, scratch) => {
-                self.scheduler.launch(&mut state, waiter, scratch);
+                self.scheduler.launch_task(&mut state, waiter, scratch);
                 None
             }
         };
-        self.scheduler.dispatch(state);
+        self.scheduler.dispatch_tasks(state);
         nested
     }
 
@@ -358,7 +358,7 @@ impl Task {
         if self.slice_start.get().is_some() {
             let mut state = self.scheduler.state.lock();
             self.end_slice(&mut state);
-            self.scheduler.dispatch(state);
+            self.scheduler.dispatch_tasks(state);
         }
     }
 

@@ -9,7 +9,7 @@ use plimsoll_memory::{QueryMemory, Reservation, Usage};
 use plimsoll_protocol::{Result, bail};
 use tokio::sync::Notify;
 
-pub(crate) struct Allowance {
+pub(crate) struct ExchangeReservation {
     guaranteed_bytes: usize,
     may_borrow: bool,
     /// Holds the larger of `guaranteed_bytes` and `leased_bytes`.
@@ -20,9 +20,9 @@ pub(crate) struct Allowance {
     pub(crate) changed: Arc<Notify>,
 }
 
-impl Allowance {
+impl ExchangeReservation {
     /// Reserves `guaranteed_bytes` for leases, and `bookkeeping_bytes` for the owner's state per peer.
-    pub(crate) fn reserve(
+    pub(crate) fn reserve_minimum(
         memory: &QueryMemory,
         guaranteed_bytes: usize,
         bookkeeping_bytes: usize,
@@ -52,12 +52,12 @@ impl Allowance {
     }
 
     /// Grants or refuses at once, without I/O.
-    pub(crate) fn try_lease(self: &Arc<Self>, bytes: usize) -> Option<Lease> {
+    pub(crate) fn try_lease(self: &Arc<Self>, bytes: usize) -> Option<MemoryLease> {
         let mut reservation = self.reservation.lock();
         let missing_bytes = (self.get_leased_bytes() + bytes).saturating_sub(reservation.get_bytes());
         (missing_bytes == 0 || self.may_borrow && reservation.try_grow(missing_bytes)).then(|| {
             self.leased_bytes.fetch_add(bytes, SeqCst);
-            Lease { allowance: self.clone(), bytes }
+            MemoryLease { reservation: self.clone(), bytes }
         })
     }
 
@@ -68,13 +68,13 @@ impl Allowance {
     }
 }
 
-/// Bytes of an [`Allowance`], returned on drop.
-pub(crate) struct Lease {
-    allowance: Arc<Allowance>,
+/// Bytes of an [`ExchangeReservation`], returned on drop.
+pub(crate) struct MemoryLease {
+    reservation: Arc<ExchangeReservation>,
     bytes: usize,
 }
 
-impl Lease {
+impl MemoryLease {
     pub(crate) fn get_bytes(&self) -> usize {
         self.bytes
     }
@@ -82,16 +82,16 @@ impl Lease {
     pub(crate) fn shrink_to(&mut self, bytes: usize) {
         let Some(excess_bytes @ 1..) = self.bytes.checked_sub(bytes) else { return };
         self.bytes = bytes;
-        let allowance = &self.allowance;
-        let mut reservation = allowance.reservation.lock();
-        let leased_bytes = allowance.leased_bytes.fetch_sub(excess_bytes, SeqCst) - excess_bytes;
-        reservation.shrink_to(leased_bytes.max(allowance.guaranteed_bytes));
+        let reservation = &self.reservation;
+        let mut reservation = reservation.reservation.lock();
+        let leased_bytes = reservation.leased_bytes.fetch_sub(excess_bytes, SeqCst) - excess_bytes;
+        reservation.shrink_to(leased_bytes.max(reservation.guaranteed_bytes));
     }
 }
 
-impl Drop for Lease {
+impl Drop for MemoryLease {
     fn drop(&mut self) {
         self.shrink_to(0);
-        self.allowance.changed.notify_waiters();
+        self.reservation.changed.notify_waiters();
     }
 }

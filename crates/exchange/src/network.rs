@@ -1,0 +1,202 @@
+//! The tasks that drive the endpoint with sockets and a timer.
+//!
+//! A worker that dials sends its own id and the id that it expects, and the other answers with a
+//! [`HandshakeResponse`].
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use plimsoll_link::{Connection, Link, Listener, SendQueue};
+use plimsoll_protocol::exchange::MAX_FRAME_BYTES;
+use plimsoll_protocol::execution::{Peer, WorkerId};
+use plimsoll_protocol::{Result, bail, error};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::{MissedTickBehavior, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::TransportConfig;
+use crate::connection::{DeliveryMonitor, convert_error, run_connection};
+use crate::endpoint::{ConnectionHandle, Endpoint, TIMEOUT_TICK_COUNT};
+use crate::outbox::OutboxCore;
+use crate::shared_endpoint::SharedEndpoint;
+use crate::wire::HandshakeResponse;
+
+/// Bounds the memory of handshakes, and the burst when every worker dials every other.
+const MAX_CONCURRENT_DIALS: usize = 8;
+const REDIAL_DELAY: Duration = Duration::from_millis(500);
+/// Bounds the unreserved memory of reloading overflows: one extent for each.
+const MAX_CONCURRENT_RELOADS: usize = 2;
+/// The first and the longest interval at which a socket's send queue is polled. The kernel offers no notification.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(8);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Network {
+    pub(crate) endpoint: Arc<SharedEndpoint>,
+    link: Link,
+    peer_timeout: Duration,
+    dial_permits: Semaphore,
+    reload_permits: Arc<Semaphore>,
+    pub(crate) runtime: Handle,
+    stopped: CancellationToken,
+}
+
+impl Network {
+    pub(crate) fn start_listening(config: TransportConfig) -> Result<(Arc<Self>, SocketAddr)> {
+        let TransportConfig {
+            worker_id,
+            listen_address,
+            link,
+            socket_bytes,
+            max_connection_count,
+            peer_timeout,
+            may_borrow,
+        } = config;
+        let link =
+            link.with_socket_buffer_bytes(2 * MAX_FRAME_BYTES as u32).with_handshake_timeout(peer_timeout);
+        let listener = link.listen(listen_address)?;
+        let address = listener.get_address();
+        let network = Arc::new_cyclic(|network: &Weak<Network>| {
+            let network = network.clone();
+            let dial = Box::new(move |peer, handle| {
+                if let Some(network) = network.upgrade() {
+                    network.spawn_task(network.clone().run_dialed_connection(peer, handle));
+                }
+            });
+            Network {
+                endpoint: Arc::new(SharedEndpoint::new(
+                    worker_id,
+                    socket_bytes,
+                    max_connection_count,
+                    may_borrow,
+                    dial,
+                )),
+                link,
+                peer_timeout,
+                dial_permits: Semaphore::new(MAX_CONCURRENT_DIALS),
+                reload_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_RELOADS)),
+                runtime: Handle::current(),
+                stopped: CancellationToken::new(),
+            }
+        });
+        network.spawn_task(network.clone().accept_connections(listener));
+        network.spawn_task(network.clone().run_timer());
+        Ok((network, address))
+    }
+
+    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        // The box keeps the wrapper from holding a second copy of the task's state.
+        self.runtime.spawn(self.stopped.clone().run_until_cancelled_owned(Box::pin(task)));
+    }
+
+    async fn run_timer(self: Arc<Self>) {
+        let mut interval = tokio::time::interval(self.peer_timeout / TIMEOUT_TICK_COUNT);
+        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            interval.tick().await;
+            self.endpoint.update_state(Endpoint::handle_tick);
+        }
+    }
+
+    pub(crate) async fn run_outbox_task(self: Arc<Self>, outbox: Arc<OutboxCore>) {
+        let reload = async {
+            while outbox.wait_for_reload().await.is_ok() {
+                let (task_outbox, permit) =
+                    (outbox.clone(), self.reload_permits.clone().acquire_owned().await);
+                let task = tokio::task::spawn_blocking(move || {
+                    task_outbox.reload_extent();
+                    drop(permit);
+                });
+                if let Err(error) = task.await
+                    && error.is_panic()
+                {
+                    outbox
+                        .status
+                        .set_failure(error!(Internal, "reloading an exchange's backlog panicked"), None);
+                    return;
+                }
+            }
+        };
+        tokio::join!(reload, outbox.seal_lingering_pages());
+    }
+
+    async fn accept_connections(self: Arc<Self>, mut listener: Listener) {
+        loop {
+            let (stream, _) = listener.accept().await;
+            self.spawn_task(self.clone().run_accepted_connection(stream));
+        }
+    }
+
+    async fn run_accepted_connection(self: Arc<Self>, mut stream: Connection) {
+        let Ok(Ok(ids)) = timeout(self.peer_timeout, stream.read_u128()).await else { return };
+        let (dialer_id, expected_id) = (WorkerId((ids >> 64) as u64), WorkerId(ids as u64));
+        let decision = match expected_id == self.endpoint.worker_id && dialer_id != expected_id {
+            true => self.endpoint.update_state(|endpoint| endpoint.accept_connection(dialer_id)),
+            false => Err(HandshakeResponse::WrongWorker),
+        };
+        let response = decision.as_ref().err().copied().unwrap_or(HandshakeResponse::Accepted);
+        let result = write_and_flush(&mut stream, &[response as u8]).await;
+        if let Ok(handle) = decision {
+            run_connection(&self.endpoint, &handle, async { result.map(|()| attach_monitor(stream)) }).await;
+        }
+    }
+
+    async fn run_dialed_connection(self: Arc<Self>, peer: Peer, handle: ConnectionHandle) {
+        run_connection(&self.endpoint, &handle, Box::pin(self.dial_peer(&peer, &handle))).await;
+    }
+
+    /// Each step has its own timeout, because on an overloaded cluster the sum of the steps proves no fault.
+    async fn dial_peer(&self, peer: &Peer, handle: &ConnectionHandle) -> Result<(Connection, SendQueue)> {
+        let (address, peer_timeout) = (peer.exchange_address, self.peer_timeout);
+        let ids = u128::from(self.endpoint.worker_id.0) << 64 | u128::from(peer.worker_id.0);
+        // A peer that still holds a dead connection rejects the dial until its own timeout has passed.
+        for _ in 0..=2 * peer_timeout.as_millis() / REDIAL_DELAY.as_millis() {
+            let permit = self.dial_permits.acquire().await;
+            self.endpoint.update_state(|endpoint| endpoint.begin_dial(handle))?;
+            let mut stream = self.link.connect(address).await?;
+            write_and_flush(&mut stream, &ids.to_be_bytes()).await?;
+            let response = timeout(peer_timeout, stream.read_u8())
+                .await
+                .map_err(|_| error!(ConnectionFailure, "no answer from {address} within {peer_timeout:?}"))?
+                .map_err(convert_error)?;
+            if response == HandshakeResponse::Accepted as u8 {
+                self.endpoint.update_state(|endpoint| endpoint.establish_connection(handle))?;
+                return Ok(attach_monitor(stream));
+            }
+            if response == HandshakeResponse::TooManyPeers as u8 {
+                bail!(ConnectionFailure, "the --memory-cap of {address} allows no further connection");
+            }
+            if response != HandshakeResponse::Duplicate as u8 {
+                bail!(ConnectionFailure, "another process listens on {address}");
+            }
+            drop((permit, stream));
+            tokio::time::sleep(REDIAL_DELAY).await;
+        }
+        bail!(ConnectionFailure, "{address} rejects every connection as a duplicate, but makes none itself")
+    }
+}
+
+fn attach_monitor(stream: Connection) -> (Connection, SendQueue) {
+    let monitor = SendQueue::new(&stream);
+    (stream, monitor)
+}
+
+impl DeliveryMonitor for SendQueue {
+    async fn wait_for_delivery(&self) -> std::io::Result<()> {
+        let mut interval = MIN_POLL_INTERVAL;
+        loop {
+            tokio::time::sleep(interval).await;
+            if self.is_empty()? {
+                return Ok(());
+            }
+            interval = (2 * interval).min(MAX_POLL_INTERVAL);
+        }
+    }
+}
+
+async fn write_and_flush(stream: &mut Connection, bytes: &[u8]) -> Result<()> {
+    stream.write_all(bytes).await.map_err(convert_error)?;
+    stream.flush().await.map_err(convert_error)
+}

@@ -1,0 +1,48 @@
+//! The lock around the endpoint.
+
+use parking_lot::Mutex;
+use plimsoll_protocol::execution::{Peer, WorkerId};
+
+use crate::endpoint::{ConnectionHandle, Endpoint};
+
+type DialFunction = Box<dyn Fn(Peer, ConnectionHandle) + Send + Sync>;
+
+/// The endpoint behind its lock, shared by outboxes, inboxes and connections.
+pub(crate) struct SharedEndpoint {
+    pub(crate) worker_id: WorkerId,
+    pub(crate) may_borrow: bool,
+    endpoint: Mutex<Endpoint>,
+    dial: DialFunction,
+}
+
+impl SharedEndpoint {
+    pub(crate) fn new(
+        worker_id: WorkerId,
+        socket_bytes: usize,
+        max_connection_count: usize,
+        may_borrow: bool,
+        dial: DialFunction,
+    ) -> Self {
+        Self {
+            worker_id,
+            may_borrow,
+            endpoint: Mutex::new(Endpoint::new(worker_id, socket_bytes, max_connection_count)),
+            dial,
+        }
+    }
+
+    /// Runs `update` under the lock, and then performs its effects.
+    pub(crate) fn update_state<T>(&self, update: impl FnOnce(&mut Endpoint) -> T) -> T {
+        let mut endpoint = self.endpoint.lock();
+        let result = update(&mut endpoint);
+        let effects = endpoint.take_effects();
+        drop(endpoint);
+        // They precede the wake-ups, so that a writer finds the grant and the announcement together.
+        for (staged_pages, destination) in effects.piggybacked_announcements {
+            staged_pages.upgrade().inspect(|staged_pages| staged_pages.seal_early(destination));
+        }
+        effects.wakeups.iter().for_each(|wakeup| wakeup.notify_waiters());
+        effects.dials.into_iter().for_each(|(peer, handle)| (self.dial)(peer, handle));
+        result
+    }
+}
