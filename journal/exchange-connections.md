@@ -36,6 +36,12 @@ measured one by one:
 That unfinished run was probably short of CPU. A repeat at a load average of 100 to 200 needed 635 CPU seconds, got 2.6 cores,
 and was exact after 245 s, with one retry after a handshake timed out.
 
+## The limit on peers
+
+Connections were never closed, so a worker that had met more peers than its heap covers could abort. A closing handshake
+was not needed: after 10 s without a message the peer already treats a closure as stale, and repeats its announcement. Closing
+every connection that early would cost a quiet cluster its handshakes in each query, so that happens only at the limit.
+
 ## What still misses
 
 1,000 workers on a share of about 6 cores ran `route_day` exactly, but only at the fourth attempt and in 164 s. Two peers

@@ -138,7 +138,7 @@ impl InboxCore {
             && let Some(segment) =
                 self.endpoint.update_state(|endpoint| endpoint.find_resident_frame(self.exchange_id))
         {
-            let copy = Payload::spill(&self.space, &segment.bytes)?;
+            let copy = Payload::spill_bytes(&self.space, &segment.bytes)?;
             self.endpoint.update_state(|endpoint| endpoint.replace_frame(self.exchange_id, &segment, copy));
         }
         // The consumer may have dropped a frame while this thread still held its memory.

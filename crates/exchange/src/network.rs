@@ -40,7 +40,7 @@ pub(crate) struct Network {
     dial_permits: Semaphore,
     reload_permits: Arc<Semaphore>,
     pub(crate) runtime: Handle,
-    stopped: CancellationToken,
+    pub(crate) stopped: CancellationToken,
 }
 
 impl Network {

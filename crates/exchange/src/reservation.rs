@@ -57,7 +57,7 @@ impl ExchangeReservation {
         let missing_bytes = (self.get_leased_bytes() + bytes).saturating_sub(reservation.get_bytes());
         (missing_bytes == 0 || self.may_borrow && reservation.try_grow(missing_bytes)).then(|| {
             self.leased_bytes.fetch_add(bytes, SeqCst);
-            MemoryLease { reservation: self.clone(), bytes }
+            MemoryLease { owner: self.clone(), bytes }
         })
     }
 
@@ -70,7 +70,7 @@ impl ExchangeReservation {
 
 /// Bytes of an [`ExchangeReservation`], returned on drop.
 pub(crate) struct MemoryLease {
-    reservation: Arc<ExchangeReservation>,
+    owner: Arc<ExchangeReservation>,
     bytes: usize,
 }
 
@@ -82,16 +82,16 @@ impl MemoryLease {
     pub(crate) fn shrink_to(&mut self, bytes: usize) {
         let Some(excess_bytes @ 1..) = self.bytes.checked_sub(bytes) else { return };
         self.bytes = bytes;
-        let reservation = &self.reservation;
-        let mut reservation = reservation.reservation.lock();
-        let leased_bytes = reservation.leased_bytes.fetch_sub(excess_bytes, SeqCst) - excess_bytes;
-        reservation.shrink_to(leased_bytes.max(reservation.guaranteed_bytes));
+        let owner = &self.owner;
+        let mut reservation = owner.reservation.lock();
+        let leased_bytes = owner.leased_bytes.fetch_sub(excess_bytes, SeqCst) - excess_bytes;
+        reservation.shrink_to(leased_bytes.max(owner.guaranteed_bytes));
     }
 }
 
 impl Drop for MemoryLease {
     fn drop(&mut self) {
         self.shrink_to(0);
-        self.reservation.changed.notify_waiters();
+        self.owner.changed.notify_waiters();
     }
 }

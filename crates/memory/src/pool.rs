@@ -214,7 +214,9 @@ impl MemoryPool {
         if IS_REVOKING.replace(true) {
             return;
         }
-        for (id, holder, owner) in holders.iter().filter_map(|(id, (holder, owner))| Some((id, holder.upgrade()?, owner))) {
+        for (id, holder, owner) in
+            holders.iter().filter_map(|(id, (holder, owner))| Some((id, holder.upgrade()?, owner)))
+        {
             let shortfall_bytes = get_shortfall_bytes();
             let outcome = catch_unwind(AssertUnwindSafe(|| {
                 if shortfall_bytes > 0 && holder.get_revocable_bytes() > exempt_bytes {

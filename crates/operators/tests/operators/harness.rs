@@ -11,7 +11,7 @@ use plimsoll_operators::pipeline::{Operator, Output, Source, Step};
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::{NodeMetrics, Priority, QueryClass};
-use plimsoll_spill::{DiskBuffers, SpillConfig, SpillDirectory};
+use plimsoll_spill::{DiskBuffers, Extent, SpillConfig, SpillDirectory};
 
 const LANE_COUNT: usize = 3;
 const LARGE_POOL_BYTES: usize = 1 << 30;
@@ -38,6 +38,8 @@ pub struct Harness {
     directory: Arc<SpillDirectory>,
     pub urgent_query: Option<QueryMemory>,
     yield_count: AtomicUsize,
+    /// With an odd seed, another query holds so many extents that the operator must spill its index.
+    _other_extents: Vec<Extent>,
     _files: tempfile::TempDir,
 }
 
@@ -80,12 +82,21 @@ impl Output for Collector<'_> {
 impl Harness {
     /// `tight_pool_bytes` is the pool of [`Mode::SmallPool`].
     pub fn new(mode: Mode, tight_pool_bytes: usize, seed: u64) -> Self {
+        Self::with_max_extent_count(mode, tight_pool_bytes, seed, 1 << 20)
+    }
+
+    pub fn with_max_extent_count(
+        mode: Mode,
+        tight_pool_bytes: usize,
+        seed: u64,
+        max_extent_count: usize,
+    ) -> Self {
         let files = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let directory = SpillDirectory::open(SpillConfig {
             path: files.path().into(),
             worker_quota_bytes: 1 << 33,
             query_quota_bytes: 1 << 33,
-            max_extent_count: 1 << 20,
+            max_extent_count: max_extent_count as u64,
             buffers: DiskBuffers::new(2).unwrap(),
             before_io: || {},
         })
@@ -107,7 +118,20 @@ impl Harness {
             Arc::get_mut(&mut context).unwrap().table_scratch_bytes = 8 << 10;
         }
         let urgent_query = (mode == Mode::Revoked).then(|| create_account(0));
-        Self { context, mode, pool, directory, urgent_query, yield_count: 0.into(), _files: files }
+        let _other_extents = match seed % 2 {
+            0 => Vec::new(),
+            _ => vec![Extent::write(&directory.create_space(), &[]).unwrap(); max_extent_count / 3],
+        };
+        Self {
+            context,
+            mode,
+            pool,
+            directory,
+            urgent_query,
+            _other_extents,
+            yield_count: 0.into(),
+            _files: files,
+        }
     }
 
     /// Pushes the batches on all lanes, and returns what the operator emits.

@@ -1,0 +1,52 @@
+# Keeping one query from stalling the others
+
+## Problem
+
+All of these were reproduced on one worker of 200 MB, the last at 105 MB.
+
+| Query | Result | Cause |
+|---|---|---|
+| 70 joins | 53200 after 30 s; a short query waited 29 s | One task needed 112 MB of scratch, and minimums queued behind it |
+| A Parquet page just under the pool's size | The same | The check ignored the query's own minimum |
+| Four `lag` and `lead` calls, one value of 4 MB | 53200, 126 MB | The estimate put the longest value in every result of one row |
+| `DISTINCT` over 300 million rows | 53200 at 1.8 GB of a 2.8 GB quota | 96 bytes of memory for each extent, under a limit that all queries shared |
+
+The rejected options below were rejected by reasoning, and were not built.
+
+## Long pipelines
+
+A stage boundary in the plan would store the whole intermediate result: a streaming query would then need a spill quota,
+and a `LIMIT` would no longer end its scan. The planner also does not know the size of a join's build rows. So the cut is
+made for each task. It runs a prefix into a spool, and the same lane runs the remainder before it reads on. At most one
+task's output is stored, and its longest row is measured again instead of summed over the joins.
+
+Cutting to the static scratch would avoid the pool altogether, but that is 7 MiB on one thread, so ordinary star joins would
+encode their rows again. The limit is a quarter of the pool over all lanes, and at least 8 MiB.
+
+## Large requests
+
+Scratch was an account with a minimum, in the FIFO queue of minimums. Putting short queries first would not help, since a
+small gzip file makes the large query short too. Refusing whatever does not fit beside the present minimums would fail a
+query for its neighbours' sake. Now minimums never queue behind anything, and a request has no effect until it fits.
+The timeout stays, because two queries can each wait on one worker for the other's minimum. It no longer runs while older
+requests are being served.
+
+## Windows
+
+A static bound of the 8 MiB row limit would cost every window over long text 48 MB. A step instead measures a long row
+before it builds it, and repeats one block's evaluation if it needs more scratch. That also removed the hashing of each row
+for the estimate of `string_agg`.
+
+## The extent index
+
+Charging the index to the pool makes memory that cannot be revoked, just when the pool is full. Larger extents need larger
+write buffers, and only move the limit. So the index spills, as trees of fan-out 8 that cost a 4 KiB write for every 7
+extents. Operators do that only above a quarter of the budget, so that smaller queries do the same I/O as before.
+The limit remains as a guard on the cap. The count now follows the number of spilling partitions, and a query with under
+1/64 of the limit is never refused.
+
+## Spill directories in memory
+
+tmpfs accepts `O_DIRECT`. Counting its bytes against the cap would make spilling pointless, so the worker refuses it. An
+overlay hides its upper layer's type. `mincore` would show that a page cannot be evicted, but so would any kernel that
+only emulates the call; a mapped probe that raises `Pss_Shmem` has no such false positive.
