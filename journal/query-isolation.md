@@ -45,6 +45,9 @@ extents. Operators do that only above a quarter of the budget, so that smaller q
 The limit remains as a guard on the cap. The count now follows the number of spilling partitions, and a query with under
 1/64 of the limit is never refused.
 
+The first version named a child's file by its position in the parent's list of files, which a reloaded node shares with
+its own parent. The tests passed because they fitted in one file; the query above failed with a checksum mismatch.
+
 ## Spill directories in memory
 
 tmpfs accepts `O_DIRECT`. Counting its bytes against the cap would make spilling pointless, so the worker refuses it. An

@@ -13,8 +13,13 @@ use crate::{Extent, SpillSpace};
 
 const FAN_OUT: usize = 8;
 
-/// A child on disk: the index of its file in the parent's `files`, its offset, length, checksum and values.
+/// A child on disk: its file's id, its offset, length, checksum and values.
 type ChildRecord = (usize, u64, u32, u32, Vec<usize>);
+
+/// The id is unique while the file is open.
+fn get_file_id(file: &Arc<SpillFile>) -> usize {
+    Arc::as_ptr(file).addr()
+}
 
 #[derive(Clone)]
 struct Node<const N: usize> {
@@ -23,7 +28,7 @@ struct Node<const N: usize> {
     values: [usize; N],
     /// 0 for a leaf, whose extent is the caller's.
     height: u8,
-    /// Keeps the files of all descendants open.
+    /// Keeps at least the files of all descendants open, in order of their ids.
     files: Arc<[Arc<SpillFile>]>,
 }
 
@@ -31,12 +36,11 @@ impl<const N: usize> Node<N> {
     fn write_parent(space: &SpillSpace, children: &[&Self]) -> Result<Self> {
         let mut files: Vec<_> = children.iter().map(|child| child.extent.range.file.clone()).collect();
         files.extend(children.iter().flat_map(|child| child.files.iter().cloned()));
-        files.sort_unstable_by_key(Arc::as_ptr);
-        files.dedup_by_key(|file| Arc::as_ptr(file));
+        files.sort_unstable_by_key(get_file_id);
+        files.dedup_by_key(|file| get_file_id(file));
         let build_record = |child: &&Self| -> ChildRecord {
             let Extent { range, length, checksum } = &child.extent;
-            let file_index = files.partition_point(|file| Arc::as_ptr(file) < Arc::as_ptr(&range.file));
-            (file_index, range.offset, *length, *checksum, child.values.to_vec())
+            (get_file_id(&range.file), range.offset, *length, *checksum, child.values.to_vec())
         };
         let bytes = postcard::to_stdvec(&Vec::from_iter(children.iter().map(build_record)))
             .expect("records are serializable");
@@ -52,12 +56,11 @@ impl<const N: usize> Node<N> {
     fn read_children(&self) -> Result<Vec<Self>> {
         let records: Vec<ChildRecord> = postcard::from_bytes(&self.extent.read()?)
             .map_err(|source| error!(SpillFailure, "malformed index in a spill file: {source}"))?;
-        let build_child = |(file_index, offset, length, checksum, values): ChildRecord| Self {
-            extent: Extent {
-                range: FileRange::new(self.files[file_index].clone(), offset),
-                length,
-                checksum,
-            },
+        let get_file = |id| {
+            self.files[self.files.binary_search_by_key(&id, get_file_id).expect("the file is open")].clone()
+        };
+        let build_child = |(file_id, offset, length, checksum, values): ChildRecord| Self {
+            extent: Extent { range: FileRange::new(get_file(file_id), offset), length, checksum },
             values: std::array::from_fn(|index| values[index]),
             height: self.height - 1,
             files: self.files.clone(),

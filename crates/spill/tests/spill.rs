@@ -176,7 +176,8 @@ fn page_store_keeps_order_and_accounting_under_random_refusals_and_spills() {
 #[test]
 fn page_store_holds_more_chunks_than_the_index_has_extents() {
     const CHUNK_COUNT: usize = 1200;
-    let fixture = Fixture::new(|config| config.max_extent_count = 40);
+    // The small quota spreads the chunks over many files.
+    let fixture = Fixture::new(|config| (config.max_extent_count, config.query_quota_bytes) = (40, 8 << 20));
     let memory = MemoryPool::new(0).create_account(0, Priority { class: QueryClass::Long, deadline: 0 });
     let (mut store, reservation) = (PageStore::with_chunk_bytes(1), memory.create_reservation(Usage::State));
     for number in 0..CHUNK_COUNT {
