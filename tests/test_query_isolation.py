@@ -78,6 +78,13 @@ def test_limit_in_a_long_pipeline_keeps_its_rows(cluster, template):
     assert cluster.fetch_rows(sql) == [(12345, 69, 69)]
 
 
+def test_long_pipeline_keeps_the_order_of_a_sort(cluster):
+    sql = "SELECT id, s FROM words ORDER BY id"
+    for index in range(20):
+        sql = f"SELECT * FROM ({sql} OFFSET 1) t WHERE s <> '{index}'"
+    assert [row[0] for row in cluster.fetch_rows(sql)] == list(range(20, 260000))
+
+
 def test_page_that_can_never_fit_is_refused_without_a_wait(tmp_path):
     def write_page(name, byte_count):
         row_count = byte_count // 8

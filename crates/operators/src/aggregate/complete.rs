@@ -37,7 +37,7 @@ const TARGET_PARTITION_GROUPS: u64 = 25_000;
 /// Larger tables are bypassed if they have under `MIN_REDUCTION` rows a group.
 const MAX_CACHED_BYTES: usize = 8 << 20;
 const MIN_REDUCTION: usize = 2;
-const MAX_RISKED_BYTES: usize = 256 << 20;
+const MAX_SPECULATIVE_BYTES: usize = 256 << 20;
 /// Enough for one block of rows of any width.
 const MIN_TABLE_BYTES: usize = plimsoll_page::MAX_BATCH_BYTES;
 
@@ -134,7 +134,7 @@ impl CompleteAggregate {
                 let max_page_bytes = match self.grouping.has_string_key() {
                     _ if input_bytes < free_bytes / 3 * 2 => free_bytes,
                     // Lookups of strings cost most, so they get some memory in case the estimate is too high.
-                    true => (free_bytes / 3).min(MAX_RISKED_BYTES),
+                    true => (free_bytes / 3).min(MAX_SPECULATIVE_BYTES),
                     false => 0,
                 };
                 let is_collapsing = row_count >= MIN_REDUCTION * table.get_group_count() * self.tables.len();

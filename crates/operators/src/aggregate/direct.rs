@@ -9,7 +9,7 @@ use plimsoll_protocol::Result;
 
 use super::table::GroupTable;
 
-const AMPLE_BYTES: usize = 8 << 20;
+const MAX_SMALL_TABLE_BYTES: usize = 8 << 20;
 /// The most slots for each row so far, and in a table that is larger than ample, for each group.
 const MAX_SPARSITY: usize = 8;
 /// The consecutive failures that end the use of a direct table.
@@ -51,7 +51,7 @@ impl DirectPolicy {
         let (slot_count, bytes) =
             table.measure_direct_slots(&self.ranges).unwrap_or((usize::MAX, usize::MAX));
         let (old_slot_count, group_count) = (table.get_direct_slot_count(), table.get_group_count());
-        let is_small = bytes <= AMPLE_BYTES.min(max_bytes);
+        let is_small = bytes <= MAX_SMALL_TABLE_BYTES.min(max_bytes);
         let used_row_count = self.row_count - std::mem::replace(&mut self.start_row_count, self.row_count);
         if let Some(old_slot_count) = old_slot_count.filter(|_| !is_small) {
             let was_effective = used_row_count >= old_slot_count.max(4 * group_count);

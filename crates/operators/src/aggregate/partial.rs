@@ -28,7 +28,7 @@ const INITIAL_SLOT_BYTES: usize = 4 << 20;
 /// Below this many rows a group, a full table is not worth its lookups.
 const MIN_REDUCTION: f64 = 2.0;
 /// Above this many rows a group, a larger table would save little.
-const AMPLE_REDUCTION: f64 = 12.0;
+const SUFFICIENT_REDUCTION: f64 = 12.0;
 const INITIAL_BYPASS_ROWS: usize = 1 << 21;
 const MAX_BYPASS_ROWS: usize = 1 << 25;
 
@@ -108,7 +108,7 @@ impl PartialAggregate {
         let doubled_bytes = 2 * lane.table.get_slot_bytes();
         let can_double = doubled_bytes > lane.table.limits.max_slot_bytes * 3 / 2
             && doubled_bytes <= self.get_max_slot_bytes();
-        if can_double && (MIN_REDUCTION..AMPLE_REDUCTION).contains(&reduction) {
+        if can_double && (MIN_REDUCTION..SUFFICIENT_REDUCTION).contains(&reduction) {
             lane.table.limits.max_slot_bytes = doubled_bytes;
             return Ok(());
         }
