@@ -52,6 +52,11 @@ def test_parquet_keeps_types(run_sql, tmp_path):
     assert list(row.values()) == [1, 'a,"b"', "", None, True, amount, date(2026, 1, 2), moment]
 
 
+def test_parquet_keeps_binary_values(run_sql, tmp_path):
+    run_sql("-f", "parquet", "-o", tmp_path / "result.parquet", r"SELECT '\x00ff'::bytea a, NULL::bytea b")
+    assert pq.read_table(tmp_path / "result.parquet").to_pylist() == [{"a": b"\x00\xff", "b": None}]
+
+
 def test_parquet_holds_a_result_of_many_batches(run_sql, freight, tmp_path):
     run_sql("-f", "parquet", "-o", tmp_path / "result.parquet", "SELECT * FROM parcels ORDER BY parcel_id")
     expected = pq.read_table(freight / "parcels").sort_by("parcel_id")

@@ -9,19 +9,9 @@ import struct
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
+from harness.wire import STARTUP, SYNC, build_message, build_parse, list_sqlstates
 
-
-def build_message(tag, body=b""):
-    return tag + struct.pack("!I", len(body) + 4) + body
-
-
-STARTUP = build_message(b"", struct.pack("!I", 3 << 16) + b"user\0analyst\0\0")
-SYNC = build_message(b"S")
 BIND = build_message(b"B", b"\0\0" + bytes(6))
-
-
-def build_parse(sql):
-    return build_message(b"P", b"\0" + sql + b"\0\0\0")
 
 
 def build_execute(row_limit=0):
@@ -38,7 +28,7 @@ def exchange_messages(cluster, request):
             body = stream.read(struct.unpack("!I", header[1:])[0] - 4)
             tags += chr(header[0]).strip("RKSN")
             if header[:1] == b"E":
-                sqlstates += [field[1:].decode() for field in body.split(b"\0") if field[:1] == b"C"]
+                sqlstates += list_sqlstates(body)
     return tags.removeprefix("Z"), sqlstates
 
 

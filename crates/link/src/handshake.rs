@@ -36,7 +36,7 @@ impl Security {
         let Some(path) = &config.cluster_secret_file else { return Ok(Self::None) };
         let secret = ClusterSecret::read_file(path)?;
         if config.allow_plaintext {
-            return Ok(Self::Challenge(Box::new(secret.derive_challenge_key())));
+            return Ok(Self::Challenge(Box::new(secret.derive_key("plimsoll challenge key"))));
         }
         let (connector, acceptor) =
             secret.configure_tls().map_err(|source| error!(Internal, "cannot configure TLS: {source}"))?;

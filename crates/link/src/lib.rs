@@ -20,6 +20,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use aws_lc_rs::hmac;
 use plimsoll_protocol::{Result, bail, error};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -54,6 +55,15 @@ pub struct LinkConfig {
 }
 
 impl LinkConfig {
+    /// Returns the key with which coordinators sign clients' tokens. Without a cluster secret it is empty.
+    pub fn derive_token_key(&self) -> Result<hmac::Key> {
+        let secret = self.cluster_secret_file.as_deref().map(secret::ClusterSecret::read_file).transpose()?;
+        Ok(secret.map_or_else(
+            || hmac::Key::new(hmac::HMAC_SHA256, &[]),
+            |secret| secret.derive_key("plimsoll token key"),
+        ))
+    }
+
     /// Returns the heap that TLS adds to a connection: 8 KiB, and a share of the records in flight.
     pub fn get_tls_connection_bytes(&self) -> usize {
         if self.cluster_secret_file.is_some() && !self.allow_plaintext { 12 << 10 } else { 0 }

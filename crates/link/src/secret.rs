@@ -49,8 +49,8 @@ impl ClusterSecret {
         Ok(Self(hmac::Key::new(hmac::HMAC_SHA256, secret)))
     }
 
-    pub(crate) fn derive_challenge_key(&self) -> hmac::Key {
-        hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&self.0, b"plimsoll challenge key").as_ref())
+    pub(crate) fn derive_key(&self, label: &str) -> hmac::Key {
+        hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&self.0, label.as_bytes()).as_ref())
     }
 
     pub(crate) fn configure_tls(&self) -> Result<(TlsConnector, TlsAcceptor), Box<dyn Error>> {

@@ -254,6 +254,7 @@ fn get_infix_operator(function: &Function) -> Option<&'static str> {
 }
 
 fn format_expr(expr: &Expr, names: &[String]) -> String {
+    plimsoll_budget::check_budget();
     let (function, arguments, data_type) = match expr {
         Expr::Column(position) => return names[*position].clone(),
         Expr::Literal(Scalar::Null, _) => return "NULL".into(),

@@ -75,6 +75,7 @@ pub fn split_conjuncts(expr: Expr) -> Vec<Expr> {
 }
 
 pub fn get_call(expr: &Expr) -> Option<(&Function, &[Expr])> {
+    plimsoll_budget::check_budget();
     match expr {
         Expr::Call { function, arguments, .. } => Some((function, arguments)),
         _ => None,
@@ -134,6 +135,7 @@ pub fn negate_function(function: &Function) -> Option<Function> {
 }
 
 pub fn collect_columns<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> ColumnSet {
+    plimsoll_budget::check_budget();
     let mut columns = ColumnSet::new();
     for expr in exprs {
         expr.visit_columns(&mut |column| _ = columns.insert(column));

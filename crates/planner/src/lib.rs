@@ -21,7 +21,7 @@ mod sql;
 mod table;
 mod traffic;
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::execution::{SessionState, SessionStateBuilder};
@@ -29,6 +29,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
 pub use error::convert_error;
 pub use explain::format_plan;
+use plimsoll_budget::{PLANNING_STACK_BYTES, PlanningBudget};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::plan::QueryPlan;
@@ -36,18 +37,7 @@ use plimsoll_scan::Table;
 pub use scalar::list_arguments;
 pub use sql::{MAX_SQL_BYTES, build_number, convert_to_flow, create_logical_plan, normalize_name, parse_sql};
 pub use table::ParquetTable;
-use tokio::runtime::{Builder, Handle, Runtime};
-
-/// Address space for recursion over the largest plan that the limits admit. Only touched pages take memory.
-const PLANNING_STACK_BYTES: usize = 256 << 20;
-
-/// Only its blocking threads are used. They keep their stacks between plans, which spares page faults and TLB
-/// shootdowns, and there are only as many as plan at once (journal/short-queries.md).
-static PLANNING_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
-    let mut builder = Builder::new_current_thread();
-    builder.thread_name("planning").thread_stack_size(PLANNING_STACK_BYTES);
-    builder.build().expect("a runtime without drivers opens no resource")
-});
+use tokio::runtime::Handle;
 
 #[derive(Clone, Debug)]
 pub struct PlannedQuery {
@@ -87,8 +77,14 @@ pub fn set_forced_routing(state: &mut SessionState, value: &str) {
 }
 
 /// Returns the [`PlannedQuery::schema`] that [`plan_query`] would return.
-pub fn get_result_schema(state: &SessionState, plan: &LogicalPlan) -> Result<SchemaRef> {
-    stacker::grow(PLANNING_STACK_BYTES, || convert_schema(&analyze::analyze_plan(state, plan.clone())?))
+pub async fn get_result_schema(state: &Arc<SessionState>, plan: &Arc<LogicalPlan>) -> Result<SchemaRef> {
+    let plan = plan.clone();
+    run_planning_task(state, move |state, _| compute_result_schema(state, &plan)).await
+}
+
+/// Like [`get_result_schema`], for a caller that is already in [`run_planning_task`].
+pub fn compute_result_schema(state: &SessionState, plan: &LogicalPlan) -> Result<SchemaRef> {
+    convert_schema(&analyze::analyze_plan(state, plan.clone())?)
 }
 
 fn convert_schema(plan: &LogicalPlan) -> Result<SchemaRef> {
@@ -104,28 +100,33 @@ fn convert_schema(plan: &LogicalPlan) -> Result<SchemaRef> {
 /// Plans `plan`, which comes from [`create_logical_plan`] and has no placeholders left.
 pub async fn plan_query(
     state: &Arc<SessionState>,
-    plan: LogicalPlan,
+    plan: Arc<LogicalPlan>,
     shape: &ClusterShape,
 ) -> Result<PlannedQuery> {
     let forced_distribution = state.config().get_extension().as_deref().copied();
     let forced_routing = state.config().get_extension().as_deref().copied();
     let cost_model = cost::CostModel { shape: *shape, forced_distribution, forced_routing };
-    run_planning_task(state, move |state, runtime| {
-        let plan = analyze::analyze_plan(state, plan)?;
+    let planning = run_planning_task(state, move |state, runtime| {
+        let plan = analyze::analyze_plan(state, Arc::unwrap_or_clone(plan))?;
         let mut query = bind::bind_query(state, runtime, &plan)?;
         let estimator = optimize::optimize_query(&mut query, &cost_model, runtime)?;
         let (stages, tables) = distribute::distribute_query(query, estimator, &cost_model)?;
         Ok(PlannedQuery { plan: stages, tables, schema: convert_schema(&plan)? })
-    })
-    .await
+    });
+    planning.await.inspect(|_| get_planning_budget(state).release_unused_bytes())
 }
 
-/// Runs `task` on a large stack, and off the threads that serve connections and heartbeats.
-async fn run_planning_task<T: Send + 'static>(
+/// Returns the budget that the caller has set as an extension of the state's configuration.
+pub fn get_planning_budget(state: &SessionState) -> Arc<PlanningBudget> {
+    state.config().get_extension().expect("the state of a statement has a PlanningBudget")
+}
+
+/// Runs `task` within the statement's budget, on a large stack, and off the threads that serve connections.
+/// Dropping the future cancels it.
+pub async fn run_planning_task<T: Send + 'static>(
     state: &Arc<SessionState>,
     task: impl FnOnce(&SessionState, &Handle) -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let (state, runtime) = (state.clone(), Handle::current());
-    let task = PLANNING_THREADS.spawn_blocking(move || task(&state, &runtime));
-    task.await.map_err(|source| plimsoll_protocol::error!(Internal, "planning failed: {source}"))?
+    get_planning_budget(&state).run_task(move || task(&state, &runtime)).await
 }

@@ -46,6 +46,7 @@ pub struct ColumnTypes(Vec<DataType>);
 
 impl ColumnTypes {
     pub fn add_column(&mut self, data_type: DataType) -> ColumnId {
+        plimsoll_budget::check_budget();
         self.0.push(data_type);
         self.0.len() - 1
     }
@@ -241,6 +242,7 @@ fn list_firsts<T>(pairs: &[(ColumnId, T)]) -> Vec<ColumnId> {
 impl Operator {
     /// Returns the columns that this operator creates.
     pub fn list_definitions(&self) -> Vec<ColumnId> {
+        plimsoll_budget::check_budget();
         match self {
             Self::Scan(scan) => list_firsts(&scan.columns),
             Self::Values { columns, .. } | Self::Window { outputs: columns, .. } => columns.clone(),
@@ -255,6 +257,7 @@ impl Operator {
     }
 
     pub fn list_exprs(&self) -> Vec<&Expr> {
+        plimsoll_budget::check_budget();
         match self {
             Self::Scan(Scan { predicates: exprs, .. })
             | Self::Filter(exprs)

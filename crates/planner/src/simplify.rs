@@ -40,6 +40,7 @@ fn simplify_call(
     data_type: DataType,
     types: &[DataType],
 ) -> Expr {
+    plimsoll_budget::check_budget();
     use Function::{Add, Cast, Divide, Multiply, Negate, Not, Remainder, Subtract};
     let mirrored = mirror_comparison(&function);
     let is_strict = matches!(function, Add | Subtract | Multiply | Divide | Remainder | Negate | Cast | Not);
@@ -68,6 +69,7 @@ fn simplify_call(
 }
 
 fn fold_call(call: Expr) -> Expr {
+    plimsoll_budget::check_budget();
     match is_deterministic(&call).then(|| evaluate_constant(&call)) {
         Some(Ok(Scalar::Text(text))) if text.len() > MAX_FOLDED_BYTES => call,
         Some(Ok(Scalar::Binary(bytes))) if bytes.len() > MAX_FOLDED_BYTES => call,

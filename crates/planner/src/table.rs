@@ -35,6 +35,7 @@ impl ParquetTable {
 #[async_trait]
 impl TableProvider for ParquetTable {
     fn schema(&self) -> SchemaRef {
+        plimsoll_budget::check_budget();
         self.0.get_schema().clone()
     }
 

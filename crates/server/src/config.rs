@@ -40,7 +40,7 @@ pub struct CoordinatorConfig {
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     pub min_workers: usize,
 
-    /// Limit on concurrent PostgreSQL sessions
+    /// Limit on concurrent PostgreSQL sessions, and separately on Flight SQL connections and requests
     #[arg(long, value_name = "COUNT", default_value_t = 2000)]
     pub max_connections: u16,
 

@@ -1,10 +1,12 @@
 //! A coordinator process: its configuration, and the protocols that clients speak to it.
 
 mod config;
+mod connection_limits;
 mod credentials;
 mod flight;
 mod http;
 mod postgres;
+mod response_memory;
 mod tls;
 
 use std::net::SocketAddr;
@@ -23,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use crate::config::{CoordinatorConfig, Endpoint};
+use crate::connection_limits::ConnectionLimits;
 use crate::http::HttpServer;
 use crate::postgres::PostgresServer;
 
@@ -33,6 +36,7 @@ const LISTEN_BACKLOG: u32 = 4096;
 /// A coordinator whose ports are bound. Workers can register, and clients wait for [`Self::serve`].
 pub struct Coordinator {
     config: CoordinatorConfig,
+    limits: ConnectionLimits,
     service: Arc<Service>,
     postgres: Arc<PostgresServer>,
     sql_listener: TcpListener,
@@ -46,6 +50,7 @@ pub struct Coordinator {
 impl Coordinator {
     pub async fn bind(config: CoordinatorConfig) -> Result<Self> {
         config.check_security()?;
+        let limits = ConnectionLimits::raise_and_divide(config.max_connections.into())?;
         let tls_config = tls::load_config(&config)?;
         let (sql_listener, sql_address) = bind_listener(config.get_address(Endpoint::Sql), "--port")?;
         let (http_listener, http_address) = bind_listener(config.get_address(Endpoint::Http), "--http-port")?;
@@ -63,10 +68,15 @@ impl Coordinator {
         let http_tls = tls_config.clone().map(|config| tls::build_acceptor(config, "http/1.1"));
         let scheme = if http_tls.is_some() { "https" } else { "http" };
         tracing::info!(url = format!("{scheme}://{http_address}/"), "serving the web page");
-        let _http_task = AbortOnDropHandle::new(tokio::spawn(http.clone().serve(http_listener, http_tls)));
-        let postgres = Arc::new(PostgresServer::new(service.clone(), &config, tls_config));
+        let _http_task = AbortOnDropHandle::new(tokio::spawn(http.clone().serve(
+            http_listener,
+            http_tls,
+            limits.http_connection_count,
+        )));
+        let postgres = Arc::new(PostgresServer::new(service.clone(), &config, limits, tls_config));
         Ok(Self {
             config,
+            limits,
             service,
             postgres,
             sql_listener,
@@ -89,8 +99,13 @@ impl Coordinator {
     /// Serves clients until `shutdown` completes, and then gives running statements time to finish.
     pub async fn serve(self, shutdown: impl Future<Output = ()>) -> Result<()> {
         let draining = CancellationToken::new();
-        let flight =
-            flight::build_server(self.service.clone(), &self.config, self.flight_listener, draining.clone())?;
+        let flight = flight::build_server(
+            self.service.clone(),
+            &self.config,
+            self.limits,
+            self.flight_listener,
+            draining.clone(),
+        )?;
         let mut flight = std::pin::pin!(flight);
         let accept_clients = async {
             wait_for_workers(self.service.get_cluster(), self.config.min_workers).await;

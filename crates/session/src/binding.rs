@@ -13,14 +13,17 @@ use datafusion::sql::sqlparser::ast::{
     FunctionArguments, Ident, SelectItem, SetExpr, TableFactor, TimezoneInfo, Value, ValueWithSpan, VisitMut,
     VisitorMut,
 };
+use plimsoll_budget::{PlanningBudget, check_budget};
 use plimsoll_pgformat::{Parameter, Type};
 use plimsoll_planner::{convert_error, convert_to_flow};
+use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, Result, bail, error};
 
-use crate::command::{Query, Statement};
+use crate::command::Statement;
 use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA};
-use crate::saved_result::bind_result_call;
-use crate::{SERVER_VERSION, Session, pg_catalog};
+use crate::parser::parse_tree;
+use crate::saved_result::{bind_result_call, find_whole_result};
+use crate::{SERVER_VERSION, Session, Settings, pg_catalog};
 
 const MAX_DECIMAL_PRECISION: usize = 38;
 /// Bounds how far repeated references to large parameters expand a query.
@@ -34,52 +37,73 @@ pub struct BoundQuery {
     pub references: Vec<TableReference>,
     /// The numbers of the array parameters that were kept. Each stands in the statement for one element.
     pub untyped_array_numbers: Vec<usize>,
+    /// The query whose saved result this one returns unchanged.
+    pub whole_result_id: Option<QueryId>,
 }
 
 impl Statement {
     /// Returns the highest `n` among the statement's `$n`.
     pub fn count_parameters(&self) -> usize {
-        let mut parameter_count = 0;
-        _ = self.command.get_query().map(|query| {
-            ast::visit_expressions(&*query.tree, |expr| {
-                parameter_count = get_parameter_number(expr).unwrap_or(0).max(parameter_count);
-                ControlFlow::<()>::Continue(())
-            })
-        });
-        parameter_count
+        self.command.get_query().map_or(0, |query| query.parameter_count)
     }
 }
 
+pub fn count_parameters(tree: &ast::Query) -> usize {
+    let mut parameter_count = 0;
+    _ = ast::visit_expressions(tree, |expr| {
+        parameter_count = get_parameter_number(expr).unwrap_or(0).max(parameter_count);
+        ControlFlow::<()>::Continue(())
+    });
+    parameter_count
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum BindingMode {
+    Query,
+    /// A parameter of unknown type stays a placeholder, so that its type can be inferred.
+    TypeInference,
+    /// The names in a view do not depend on the session's `search_path`.
+    View,
+}
+
+/// A copy of what binding needs from a session, for a planning thread.
+struct BindingContext {
+    mode: BindingMode,
+    parameters: Vec<Parameter>,
+    user_name: String,
+    settings: Settings,
+    backend_pid: i32,
+}
+
 impl Session {
-    /// With `keeps_untyped`, a parameter of unknown type stays a placeholder, so that its type can be inferred.
-    pub(crate) fn bind_query(
+    pub(crate) async fn bind_sql(
         &self,
-        query: &Query,
+        budget: &PlanningBudget,
+        sql: &str,
         parameters: &[Parameter],
-        keeps_untyped: bool,
+        mode: BindingMode,
     ) -> Result<BoundQuery> {
-        let mut tree = (*query.tree).clone();
-        if self.get_settings().get_current_schema() == INFORMATION_SCHEMA {
+        let text_bytes =
+            sql.len() + parameters.iter().flat_map(|value| &value.text).map(String::len).sum::<usize>();
+        let context = BindingContext {
+            mode,
+            parameters: parameters.to_vec(),
+            user_name: self.identity.user_name.clone(),
+            settings: self.get_settings().clone(),
+            backend_pid: self.backend_pid,
+        };
+        let sql = sql.to_owned();
+        budget.run_parsing_task(text_bytes, move || context.bind_tree(parse_tree(&sql)?)).await
+    }
+}
+
+impl BindingContext {
+    fn bind_tree(&self, mut tree: Box<ast::Query>) -> Result<BoundQuery> {
+        if self.mode != BindingMode::View && self.settings.get_current_schema() == INFORMATION_SCHEMA {
             pg_catalog::qualify_information_schema(&mut tree)?;
         }
-        self.bind_tree(tree, parameters, keeps_untyped)
-    }
-
-    /// The names in a view do not depend on the session's `search_path`.
-    pub(crate) fn bind_view(&self, query: &Query) -> Result<BoundQuery> {
-        self.bind_tree((*query.tree).clone(), &[], false)
-    }
-
-    fn bind_tree(
-        &self,
-        mut tree: ast::Query,
-        parameters: &[Parameter],
-        keeps_untyped: bool,
-    ) -> Result<BoundQuery> {
         let mut binder = Binder {
-            session: self,
-            parameters,
-            keeps_untyped,
+            context: self,
             untyped_array_numbers: Vec::new(),
             bound_bytes: 0,
             has_relations: false,
@@ -89,9 +113,18 @@ impl Session {
         if binder.reads_catalog || !binder.has_relations {
             pg_catalog::rewrite_query(&mut tree)?;
         }
-        let statement = PlannerStatement::Statement(Box::new(ast::Statement::Query(Box::new(tree))));
+        let statement = PlannerStatement::Statement(Box::new(ast::Statement::Query(tree)));
         let (references, _) = resolve_table_references(&statement, true).map_err(convert_error)?;
-        Ok(BoundQuery { statement, references, untyped_array_numbers: binder.untyped_array_numbers })
+        Ok(BoundQuery {
+            whole_result_id: find_whole_result(&statement, &references),
+            statement,
+            references,
+            untyped_array_numbers: binder.untyped_array_numbers,
+        })
+    }
+
+    fn is_placeholder_kept(&self, parameter: &Parameter) -> bool {
+        self.mode == BindingMode::TypeInference && parameter.value_type == Type::UNKNOWN
     }
 
     /// Returns the value of `expr` if it calls a function whose value depends only on the session.
@@ -105,18 +138,16 @@ impl Session {
         };
         let name = name.map(|name| name.value.to_ascii_lowercase()).unwrap_or_default();
         let value = match (name.as_str(), arguments) {
-            ("current_user" | "session_user" | "current_role", _) | ("user", Some(_)) => {
-                &self.identity.user_name
-            }
+            ("current_user" | "session_user" | "current_role", _) | ("user", Some(_)) => &self.user_name,
             ("current_catalog", _) | ("current_database", Some(_)) => CATALOG_NAME,
-            ("current_schema", _) => self.get_settings().get_current_schema(),
+            ("current_schema", _) => self.settings.get_current_schema(),
             ("pg_backend_pid", Some(_)) => {
                 return Ok(Some((name, Value::Number(self.backend_pid.to_string(), false))));
             }
             ("version", Some(_)) => &format!("PostgreSQL {SERVER_VERSION}"),
             ("current_setting", Some(FunctionArguments::List(list))) => match get_string_argument(&list.args)
             {
-                Some(setting) => self.get_settings().get_entry(setting)?.1,
+                Some(setting) => self.settings.get_entry(setting)?.1,
                 None => bail!(Unsupported, "current_setting takes one string literal"),
             },
             _ => return Ok(None),
@@ -144,9 +175,7 @@ fn get_string_literal(expr: &Expr) -> Option<&str> {
 }
 
 struct Binder<'a> {
-    session: &'a Session,
-    parameters: &'a [Parameter],
-    keeps_untyped: bool,
+    context: &'a BindingContext,
     untyped_array_numbers: Vec<usize>,
     bound_bytes: usize,
     has_relations: bool,
@@ -170,6 +199,7 @@ impl VisitorMut for Binder<'_> {
 
     /// An array parameter is bound before its placeholder is reached, and everything else afterwards.
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        check_budget();
         convert_to_flow(self.bind_array_comparison(expr))
     }
 
@@ -184,7 +214,7 @@ impl<'a> Binder<'a> {
         let SetExpr::Select(select) = body else { return Ok(()) };
         for item in &mut select.projection {
             if let SelectItem::UnnamedExpr(expr) = item
-                && let Ok(Some((name, _))) = self.session.evaluate_function(expr)
+                && let Ok(Some((name, _))) = self.context.evaluate_function(expr)
             {
                 *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
             }
@@ -194,10 +224,10 @@ impl<'a> Binder<'a> {
 
     fn bind_expr(&mut self, expr: &mut Expr) -> Result<()> {
         if let Some(parameter) = self.find_parameter(expr)? {
-            if !(self.keeps_untyped && parameter.value_type == Type::UNKNOWN) {
+            if !self.context.is_placeholder_kept(parameter) {
                 *expr = self.build_literal(parameter)?;
             }
-        } else if let Some((_, value)) = self.session.evaluate_function(expr)? {
+        } else if let Some((_, value)) = self.context.evaluate_function(expr)? {
             *expr = Expr::value(value);
         }
         Ok(())
@@ -215,7 +245,7 @@ impl<'a> Binder<'a> {
         }
         let Some(parameter) = self.find_parameter(right)? else { return Ok(()) };
         *expr = match parameter.list_elements()? {
-            None if self.keeps_untyped && parameter.value_type == Type::UNKNOWN => {
+            None if self.context.is_placeholder_kept(parameter) => {
                 self.untyped_array_numbers.extend(get_parameter_number(right));
                 Expr::BinaryOp { left: left.clone(), op: BinaryOperator::Eq, right: right.clone() }
             }
@@ -232,7 +262,7 @@ impl<'a> Binder<'a> {
 
     fn find_parameter(&self, expr: &Expr) -> Result<Option<&'a Parameter>> {
         let Some(number) = get_parameter_number(expr) else { return Ok(None) };
-        let parameter = number.checked_sub(1).and_then(|index| self.parameters.get(index));
+        let parameter = number.checked_sub(1).and_then(|index| self.context.parameters.get(index));
         parameter.map(Some).ok_or_else(|| error!(UndefinedParameter, "there is no parameter ${number}"))
     }
 

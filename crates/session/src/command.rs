@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast;
 use plimsoll_pgformat::RowFormat;
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_store::Role;
@@ -64,10 +63,11 @@ pub enum Command {
     },
 }
 
+/// Has no syntax tree, which would be hundreds of times as large as its text.
 #[derive(Clone, Debug)]
 pub struct Query {
     pub(crate) sql: Arc<str>,
-    pub(crate) tree: Arc<ast::Query>,
+    pub(crate) parameter_count: usize,
 }
 
 #[derive(Clone, Debug)]

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::common::TableReference;
-use plimsoll_planner::get_result_schema;
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::{Catalog, Change, Definition, Relation, Role};
 
+use crate::binding::BindingMode;
 use crate::command::{Command, DropRelations, NewRelation, Query};
 use crate::export::check_parquet_types;
 use crate::namespace::USER_SCHEMA;
@@ -95,7 +95,8 @@ impl Execution<'_> {
     async fn create_view(&self, target: &NewRelation, query: &Query) -> Result<String> {
         if self.check_new_name(target, true).await? {
             self.run_cancellable(self.resolver.plan_view(&query.sql, &target.column_names, 1)).await?;
-            let references = self.session.bind_view(query)?.references.into_iter();
+            let binding = self.resolver.bind_sql(&query.sql, &[], BindingMode::View);
+            let references = self.run_cancellable(binding).await?.references.into_iter();
             let namespace = self.resolver.get_namespace().await?;
             let dependencies = references
                 .filter(|reference| matches!(reference.schema(), None | Some(USER_SCHEMA)))
@@ -117,12 +118,13 @@ impl Execution<'_> {
         if !self.check_new_name(target, false).await? {
             return Ok("CREATE TABLE AS".into());
         }
-        let (service, state) = (&self.session.service, &self.resolver.state);
+        let service = &self.session.service;
         let plan = self.plan_logically(query).await?;
-        check_parquet_types(&*get_result_schema(state, &plan)?)?;
+        let schema = self.describe_plan(&plan).await?;
+        check_parquet_types(&schema)?;
         let spec = ResultSpec {
             target: ResultTarget::Table,
-            column_names: get_column_names(state, &plan, &target.column_names)?,
+            column_names: get_column_names(&schema, &target.column_names)?,
             quota_bytes: service.config.table_quota.as_u64(),
         };
         let begin = Change::SetPending { query_id: self.handle.get_id().to_string(), is_pending: true };

@@ -6,14 +6,13 @@ use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use plimsoll_pgformat::{RowEncoder, RowFormat};
-use plimsoll_planner::get_result_schema;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_store::FileUpload;
 
-use crate::RowStream;
 use crate::command::Query;
 use crate::query::Execution;
 use crate::resolver::get_column_names;
+use crate::{RowStream, Service};
 
 const ROW_GROUP_BYTES: usize = 32 << 20;
 
@@ -43,19 +42,26 @@ impl Execution<'_> {
         self.run_cancellable(FileUpload::check_absent(&service.storage, &url)).await?;
         let plan = self.plan_logically(query).await?;
         if format.is_none() {
-            get_column_names(&self.resolver.state, &plan, &[])?;
-            check_parquet_types(&*get_result_schema(&self.resolver.state, &plan)?)?;
+            let schema = self.describe_plan(&plan).await?;
+            get_column_names(&schema, &[])?;
+            check_parquet_types(&schema)?;
         }
         let rows = self.fetch_rows(&plan).await?;
         let time_zone = self.session.get_settings().get_time_zone();
+        let _reservation = self.run_cancellable(service.memory.reserve_file_writer()).await?;
         // A link may have appeared while the query ran.
         let url = service.locations.resolve_writable(location).await?;
         let mut upload = FileUpload::start(&service.storage, &url).await?;
         let writing = async {
             match format.cloned() {
                 Some(format) => {
-                    write_encoded(&mut upload, rows, RowEncoder { format, message_type: None, time_zone })
-                        .await
+                    write_encoded(
+                        service,
+                        &mut upload,
+                        rows,
+                        RowEncoder { format, message_type: None, time_zone },
+                    )
+                    .await
                 }
                 None => write_parquet(&mut upload, rows).await,
             }
@@ -66,14 +72,18 @@ impl Execution<'_> {
 }
 
 /// Returns the row count.
-async fn write_encoded(upload: &mut FileUpload, mut rows: RowStream, encoder: RowEncoder) -> Result<u64> {
+async fn write_encoded(
+    service: &Service,
+    upload: &mut FileUpload,
+    mut rows: RowStream,
+    encoder: RowEncoder,
+) -> Result<u64> {
     upload.write(encoder.encode_header(&rows.schema)).await?;
-    let (mut chunks, mut row_count) = (rows.encode_rows(None, encoder.clone()), 0);
-    while let Some(chunk) = chunks.try_next().await? {
-        row_count += chunk.row_count;
-        upload.write(chunk.bytes).await?;
+    let mut delivery = service.encode_rows(&mut rows, None, encoder.clone());
+    while let Some(bytes) = delivery.read_bytes(usize::MAX).await? {
+        upload.write(bytes).await?;
     }
-    upload.write(encoder.encode_trailer()).await.map(|()| row_count)
+    upload.write(encoder.encode_trailer()).await.map(|()| delivery.row_count)
 }
 
 /// Returns the row count.

@@ -50,6 +50,8 @@ impl Identity {
 
 pub(crate) struct Credentials {
     bootstrap_user: User,
+    /// Has a fixed salt, so that it is the same on every coordinator. It never leaves the process.
+    bootstrap_password_hash: Vec<u8>,
     /// Derives a stable salt for each unknown name, so that a login does not reveal which users exist.
     mock_salt_key: hmac::Key,
 }
@@ -59,8 +61,14 @@ impl Credentials {
         let password = std::fs::read_to_string(password_file).map_err(|source| {
             error!(Io, "cannot read --admin-password-file {}: {source}", password_file.display())
         })?;
+        let password = password.trim_end_matches(['\r', '\n']);
         Ok(Self {
-            bootstrap_user: build_user(password.trim_end_matches(['\r', '\n']), Role::Administrator)?,
+            bootstrap_user: build_user(password, Role::Administrator)?,
+            bootstrap_password_hash: gen_salted_password(
+                password,
+                BOOTSTRAP_USER.as_bytes(),
+                SCRAM_ITERATION_COUNT,
+            ),
             mock_salt_key: hmac::Key::new(hmac::HMAC_SHA256, &rand::random::<[u8; 32]>()),
         })
     }
@@ -120,6 +128,20 @@ impl Service {
         })
     }
 
+    /// Returns a user's identity, and a secret that changes with the password and that all coordinators share.
+    pub(crate) fn find_password_hash(&self, user_name: &str) -> Option<(Identity, Vec<u8>)> {
+        let Some(credentials) = &self.credentials else {
+            return Some((self.find_trusted_identity(user_name)?, Vec::new()));
+        };
+        let user = self.find_user(user_name)?;
+        let hash = if user_name == BOOTSTRAP_USER {
+            &credentials.bootstrap_password_hash
+        } else {
+            &user.salted_password
+        };
+        Some((Identity::new(user_name, &user), hash.clone()))
+    }
+
     fn find_user(&self, user_name: &str) -> Option<User> {
         match user_name {
             BOOTSTRAP_USER => self.credentials.as_ref().map(|credentials| credentials.bootstrap_user.clone()),
@@ -128,7 +150,7 @@ impl Service {
     }
 
     /// During a store outage, the users last seen can still log in and read `system.*`.
-    async fn refresh_catalog_briefly(&self) {
+    pub(crate) async fn refresh_catalog_briefly(&self) {
         _ = tokio::time::timeout(std::time::Duration::from_secs(1), self.store.read_catalog()).await;
     }
 }

@@ -5,12 +5,14 @@
 mod binding;
 mod command;
 mod definition;
+mod delivery;
 mod export;
 mod identity;
 mod interrupt;
 mod local;
 mod locations;
 mod maintenance;
+mod memory;
 mod namespace;
 mod parameter_types;
 mod parser;
@@ -23,12 +25,14 @@ mod saved_result;
 mod service;
 mod settings;
 mod system_tables;
+mod tokens;
 mod transaction;
 
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use parking_lot::Mutex;
+use plimsoll_budget::Account;
 use plimsoll_pgformat::{Parameter, RowFormat};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail};
@@ -36,12 +40,12 @@ use plimsoll_store::CatalogTransaction;
 use tokio::sync::mpsc;
 
 pub use self::command::{Command, ConnectionCommand, Statement};
+pub use self::delivery::Delivery;
 pub use self::identity::{Identity, SCRAM_ITERATION_COUNT};
 pub use self::interrupt::{Interrupt, run_with_observer};
 pub use self::namespace::{CATALOG_NAME, USER_SCHEMA};
-pub use self::parser::parse_statements;
 pub use self::relations::RelationInfo;
-pub use self::rows::{EncodedRows, RowStream, encode_batches};
+pub use self::rows::RowStream;
 pub use self::service::{Service, ServiceConfig};
 pub use self::settings::{SERVER_VERSION, Settings};
 use self::transaction::{ScopedSettings, Transaction};
@@ -72,6 +76,8 @@ pub enum Response {
 pub struct Session {
     service: Arc<Service>,
     identity: Identity,
+    /// Pays for what the client can hold indefinitely.
+    pub account: Account,
     /// What `pg_backend_pid()` returns.
     pub backend_pid: i32,
     /// Whether a query that ran on the cluster returns no rows, because the client will use `query_result`.
@@ -95,6 +101,7 @@ impl Session {
     ) -> (Self, mpsc::UnboundedReceiver<Notice>) {
         let (notices, receiver) = mpsc::unbounded_channel();
         let mut session = Self {
+            account: service.create_account(),
             service,
             identity,
             backend_pid: 0,

@@ -25,6 +25,7 @@ use crate::RowStream;
 
 const POOL_BYTES: usize = 128 << 20;
 const SCRATCH_BYTES: usize = 96 << 20;
+pub const LOCAL_EXECUTOR_BYTES: usize = POOL_BYTES + SCRATCH_BYTES;
 const MAX_RUNNING_COUNT: usize = 4;
 const MAX_RESULT_BYTES: u64 = 8 << 20;
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -34,7 +35,6 @@ pub const LOCAL_SHAPE: ClusterShape =
 pub struct LocalExecutor {
     executor: Executor,
     pool: Arc<MemoryPool>,
-    store: Store,
     permits: Semaphore,
 }
 
@@ -56,9 +56,9 @@ impl LocalExecutor {
             spill_directory,
             transport: None,
             storage,
-            store: store.clone(),
+            store,
         });
-        Ok(Self { executor, pool, store, permits: Semaphore::new(MAX_RUNNING_COUNT) })
+        Ok(Self { executor, pool, permits: Semaphore::new(MAX_RUNNING_COUNT) })
     }
 
     /// Returns `None` if the query needs the cluster.
@@ -84,7 +84,7 @@ impl LocalExecutor {
         };
         let manifest =
             Manifest { attempt_id, user_name: String::new(), target: ResultTarget::Memory, schema, parts };
-        RowStream::read_result(&self.store, Arc::new(manifest)).await.map(Some)
+        RowStream::from_inline_result(&manifest).map(Some)
     }
 
     /// With no exchanges, the stages run one after another.

@@ -1,6 +1,6 @@
 //! The types of parameters that a client leaves to the server. Drivers encode each value for the type reported.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use datafusion::common::DFSchema;
@@ -8,9 +8,12 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast};
+use plimsoll_budget::check_budget;
 use plimsoll_pgformat::{Parameter, Type, get_postgres_type};
-use plimsoll_protocol::Result;
+use plimsoll_planner::run_planning_task;
+use plimsoll_protocol::{ErrorKind, Result};
 
+use crate::binding::BindingMode;
 use crate::resolver::{Purpose, Resolver};
 use crate::{Session, Statement};
 
@@ -29,13 +32,16 @@ impl Session {
         let Some(query) = statement.command.get_query().filter(|_| types.contains(&Type::UNKNOWN)) else {
             return Ok(());
         };
-        let query = self.bind_query(query, &Parameter::build_nulls(types), true);
-        let array_numbers =
-            query.as_ref().map(|query| query.untyped_array_numbers.clone()).unwrap_or_default();
-        let resolver = Resolver::new(self, Purpose::Describe)?;
-        // A query that cannot be planned with placeholders may well be with values.
-        let plan = async { resolver.plan_query(query?).await }.await;
-        let mut inferred = plan.as_ref().map(infer_types).unwrap_or_default();
+        let (resolver, nulls) = (Resolver::new(self, Purpose::Describe)?, Parameter::build_nulls(types));
+        let query = resolver.bind_sql(&query.sql, &nulls, BindingMode::TypeInference).await;
+        let array_numbers: HashSet<_> =
+            query.iter().flat_map(|query| query.untyped_array_numbers.clone()).collect();
+        let mut inferred = match async { resolver.plan_query(query?).await }.await {
+            Ok(plan) => run_planning_task(&resolver.state, move |_, _| Ok(infer_types(&plan))).await?,
+            Err(error) if error.kind == ErrorKind::OutOfMemory => return Err(error),
+            // A query that cannot be planned with placeholders may well be with values.
+            Err(_) => HashMap::new(),
+        };
         for (value_type, number) in
             types.iter_mut().zip(1..).filter(|(value_type, _)| **value_type == Type::UNKNOWN)
         {
@@ -56,6 +62,7 @@ fn infer_types(plan: &LogicalPlan) -> HashMap<String, DataType> {
         let schema = merge_schema(&node.inputs());
         node.apply_expressions(|root| {
             root.apply(|expr| {
+                check_budget();
                 if let (LogicalPlan::Limit(_), Expr::Placeholder(placeholder)) = (node, expr) {
                     types.insert(placeholder.id.clone(), DataType::Int64);
                 }

@@ -9,17 +9,20 @@ use datafusion::logical_expr::LogicalPlan;
 use futures::StreamExt;
 use plimsoll_coordinator::{ExecutablePlan, QueryHandle, QueryOutcome};
 use plimsoll_pgformat::Parameter;
-use plimsoll_planner::{PlannedQuery, format_plan, get_result_schema, plan_query};
+use plimsoll_planner::{PlannedQuery, format_plan, get_result_schema, plan_query, run_planning_task};
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::{Result, bail};
 
+use crate::binding::{BindingMode, BoundQuery};
 use crate::command::{Command, Query, Statement};
 use crate::interrupt::run_with_observer;
 use crate::local::LOCAL_SHAPE;
 use crate::namespace::SYSTEM_SCHEMA;
 use crate::resolver::{Purpose, Resolver};
-use crate::saved_result::find_whole_result;
 use crate::{Interrupt, Notice, Response, RowStream, Session, pg_catalog};
+
+/// The fraction of the sessions' pool that results which are not saved must leave free.
+const LOCAL_RESULT_HEADROOM: f64 = 0.5;
 
 pub fn build_plan_rows(text: &str) -> Result<RowStream> {
     RowStream::from_text_columns(vec![("QUERY PLAN", text.lines().collect())])
@@ -33,14 +36,21 @@ pub struct Execution<'a> {
     parameters: &'a [Parameter],
 }
 
+enum Route {
+    /// The coordinator has answered the query.
+    Local(RowStream),
+    /// Holds the statement's query if it is already bound.
+    Cluster(Option<Box<BoundQuery>>),
+}
+
 impl Session {
     pub(crate) async fn describe_query(&self, query: &Query, parameters: &[Parameter]) -> Result<SchemaRef> {
-        let query = self.bind_query(query, parameters, false)?;
-        if let Some(query_id) = find_whole_result(&query) {
+        let resolver = Resolver::new(self, Purpose::Describe)?;
+        let query = resolver.bind_sql(&query.sql, parameters, BindingMode::Query).await?;
+        if let Some(query_id) = query.whole_result_id {
             return Ok(self.read_manifest(query_id).await?.schema.clone());
         }
-        let resolver = Resolver::new(self, Purpose::Describe)?;
-        get_result_schema(&resolver.state, &resolver.plan_query(query).await?)
+        get_result_schema(&resolver.state, &resolver.plan_query(query).await?).await
     }
 
     pub(crate) async fn execute_data_statement(
@@ -49,46 +59,55 @@ impl Session {
         parameters: &[Parameter],
         interrupt: &Interrupt,
     ) -> Result<Response> {
-        let local_outcome = match &statement.command {
+        let mut resolver = Resolver::new(self, Purpose::Run(None))?;
+        let route = match &statement.command {
             Command::Query(query) | Command::CopyToClient { query, .. } => {
-                interrupt.run(self.answer_locally(query, parameters)).await
+                interrupt.run(self.route_query(&resolver, query, parameters)).await
             }
-            _ => Ok(None),
+            _ => Ok(Route::Cluster(None)),
         };
-        if let Ok(Some(rows)) = local_outcome {
+        if let Ok(Route::Local(rows)) = route {
             return Ok(build_response(&statement.command, rows));
         }
         let handle = self.service.cluster.register_query(&self.identity.user_name, &statement.sql);
         let response = async {
-            local_outcome?;
+            let bound = if let Route::Cluster(bound) = route? { bound } else { None };
             self.send_notice(Notice::QueryStarted(handle.get_id()));
-            let resolver = Resolver::new(self, Purpose::Run(Some(handle.get_id())))?;
+            resolver.purpose = Purpose::Run(Some(handle.get_id()));
             let execution = Execution { session: self, handle: &handle, resolver, parameters };
             let forward_interrupt = async { handle.cancel(interrupt.wait_for_reason().await) };
-            run_with_observer(execution.run_command(&statement.command), forward_interrupt).await
+            run_with_observer(execution.run_command(&statement.command, bound), forward_interrupt).await
         }
         .await;
         self.service.record_query(handle.finish(response.as_ref().map(drop)));
         response
     }
 
-    /// Returns `None` if the query needs the cluster. A query that succeeds here has no id and is not saved.
-    async fn answer_locally(&self, query: &Query, parameters: &[Parameter]) -> Result<Option<RowStream>> {
-        let query = self.bind_query(query, parameters, false)?;
-        if let Some(query_id) = find_whole_result(&query) {
-            return RowStream::read_result(&self.service.store, self.read_manifest(query_id).await?)
-                .await
-                .map(Some);
+    /// A query that the coordinator answers has no id and is not saved.
+    async fn route_query(
+        &self,
+        resolver: &Resolver<'_>,
+        query: &Query,
+        parameters: &[Parameter],
+    ) -> Result<Route> {
+        let query = resolver.bind_sql(&query.sql, parameters, BindingMode::Query).await?;
+        if let Some(query_id) = query.whole_result_id {
+            let rows = RowStream::read_result(&self.service, self.read_manifest(query_id).await?).await?;
+            return rows.charge_account(&self.account).map(Route::Local);
         }
         let is_local = |reference: &TableReference| {
             reference.schema() == Some(SYSTEM_SCHEMA) || pg_catalog::find_view_sql(reference).is_some()
         };
         if !query.references.iter().all(is_local) {
-            return Ok(None);
+            return Ok(Route::Cluster(Some(Box::new(query))));
         }
-        let resolver = Resolver::new(self, Purpose::Run(None))?;
         let planned = plan_query(&resolver.state, resolver.plan_query(query).await?, &LOCAL_SHAPE).await?;
-        self.service.local_executor.run_query(planned).await
+        let rows = self.service.local_executor.run_query(planned).await?;
+        // Rows for which the session has no memory are computed again on the cluster, which saves them.
+        let rows = rows.and_then(|rows| rows.charge_account(&self.account).ok());
+        Ok(rows
+            .filter(|_| self.account.check_headroom(LOCAL_RESULT_HEADROOM).is_ok())
+            .map_or(Route::Cluster(None), Route::Local))
     }
 }
 
@@ -112,22 +131,24 @@ fn build_response(command: &Command, rows: RowStream) -> Response {
 }
 
 impl Execution<'_> {
-    async fn run_command(&self, command: &Command) -> Result<Response> {
+    async fn run_command(&self, command: &Command, bound: Option<Box<BoundQuery>>) -> Result<Response> {
         match command {
-            Command::Query(query) if self.session.omits_saved_rows => {
-                let outcome =
-                    self.run_plan(&self.plan_logically(query).await?, self.build_client_spec()).await?;
-                Ok(build_response(
-                    command,
-                    RowStream::from_batches(outcome.manifest.schema.clone(), Vec::new()),
-                ))
-            }
             Command::Query(query) | Command::CopyToClient { query, .. } => {
-                Ok(build_response(command, self.fetch_rows(&self.plan_logically(query).await?).await?))
+                let plan = match bound {
+                    Some(bound) => self.run_cancellable(self.resolver.plan_query(*bound)).await?,
+                    None => self.plan_logically(query).await?,
+                };
+                let rows = if self.session.omits_saved_rows {
+                    let manifest = self.run_plan(&plan, self.build_client_spec()).await?.manifest;
+                    RowStream::from_batches(manifest.schema.clone(), Vec::new())
+                } else {
+                    self.fetch_rows(&plan).await?
+                };
+                Ok(build_response(command, rows.charge_account(&self.session.account)?))
             }
             Command::Explain { query, is_analyzed } => {
                 let rows = build_plan_rows(&self.explain_query(query, *is_analyzed).await?)?;
-                Ok(Response::Rows { rows, tag: Some("EXPLAIN") })
+                Ok(Response::Rows { rows: rows.charge_account(&self.session.account)?, tag: Some("EXPLAIN") })
             }
             _ => self.run_writing_command(command).await.map(Response::Done),
         }
@@ -142,17 +163,21 @@ impl Execution<'_> {
         }
     }
 
-    pub async fn plan_logically(&self, query: &Query) -> Result<LogicalPlan> {
-        let query = self.session.bind_query(query, self.parameters, false)?;
-        self.run_cancellable(self.resolver.plan_query(query)).await
+    pub async fn plan_logically(&self, query: &Query) -> Result<Arc<LogicalPlan>> {
+        let binding = self.resolver.bind_sql(&query.sql, self.parameters, BindingMode::Query);
+        self.run_cancellable(async { self.resolver.plan_query(binding.await?).await }).await
     }
 
-    pub async fn fetch_rows(&self, plan: &LogicalPlan) -> Result<RowStream> {
+    pub async fn describe_plan(&self, plan: &Arc<LogicalPlan>) -> Result<SchemaRef> {
+        self.run_cancellable(get_result_schema(&self.resolver.state, plan)).await
+    }
+
+    pub async fn fetch_rows(&self, plan: &Arc<LogicalPlan>) -> Result<RowStream> {
         let manifest = self.run_plan(plan, self.build_client_spec()).await?.manifest;
-        RowStream::read_result(&self.session.service.store, manifest).await
+        self.run_cancellable(RowStream::read_result(&self.session.service, manifest)).await
     }
 
-    pub async fn run_plan(&self, plan: &LogicalPlan, spec: ResultSpec) -> Result<QueryOutcome> {
+    pub async fn run_plan(&self, plan: &Arc<LogicalPlan>, spec: ResultSpec) -> Result<QueryOutcome> {
         let state = &self.resolver.state;
         let replan =
             |shape| async move { plan_query(state, plan.clone(), &shape).await.map(build_executable_plan) };
@@ -167,9 +192,12 @@ impl Execution<'_> {
     async fn explain_query(&self, query: &Query, is_analyzed: bool) -> Result<String> {
         let (plan, cluster) = (self.plan_logically(query).await?, &self.session.service.cluster);
         if !is_analyzed {
-            let planning =
-                async { plan_query(&self.resolver.state, plan, &cluster.get_shape().await?).await };
-            return Ok(format_plan(&self.run_cancellable(planning).await?.plan, None));
+            let planning = async {
+                let planned = plan_query(&self.resolver.state, plan, &cluster.get_shape().await?).await?;
+                run_planning_task(&self.resolver.state, move |_, _| Ok(format_plan(&planned.plan, None)))
+                    .await
+            };
+            return self.run_cancellable(planning).await;
         }
         let outcome = self.run_plan(&plan, self.build_client_spec()).await?;
         let Some(info) = cluster.find_query(self.handle.get_id()) else {

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::datatypes::SchemaRef;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use plimsoll_planner::get_result_schema;
-use plimsoll_protocol::Result;
+use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_store::{Definition, Relation};
 
 use crate::namespace::CATALOG_NAME;
@@ -57,11 +57,14 @@ impl Session {
         let (infos, resolver): (Vec<_>, _) = (infos.collect(), &resolver);
         let add_schema = |mut info: RelationInfo| async move {
             if with_schemas {
-                info.schema = resolver.describe_relation(&info.name).await.ok();
+                info.schema = match resolver.describe_relation(&info.name).await {
+                    Err(error) if error.kind == ErrorKind::OutOfMemory => return Err(error),
+                    schema => schema.ok(),
+                };
             }
-            info
+            Ok(info)
         };
-        Ok(stream::iter(infos).map(add_schema).buffered(OPEN_CONCURRENCY).collect().await)
+        stream::iter(infos).map(add_schema).buffered(OPEN_CONCURRENCY).try_collect().await
     }
 
     /// Returns the relations of `information_schema`, with their schemas.
@@ -72,7 +75,7 @@ impl Session {
                 pg_catalog::list_information_schema().zip(FIRST_BUILTIN_ID..).collect::<Vec<_>>()
             {
                 let schema =
-                    Some(get_result_schema(&resolver.state, &resolver.plan_view(sql, &[], 1).await?)?);
+                    Some(get_result_schema(&resolver.state, &resolver.plan_view(sql, &[], 1).await?).await?);
                 let definition =
                     Definition::View { sql: sql.into(), column_names: vec![], dependencies: vec![] };
                 let relation = Relation { owner: CATALOG_NAME.into(), definition };

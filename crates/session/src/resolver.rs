@@ -1,8 +1,9 @@
 //! Opens the relations that one query names, each once, so that all its attempts read the same files.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, SchemaRef};
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::catalog::{
     CatalogProvider, CatalogProviderList, MemoryCatalogProvider, MemoryCatalogProviderList,
     MemorySchemaProvider, TableProvider,
@@ -13,9 +14,11 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
+use plimsoll_budget::PlanningBudget;
+use plimsoll_pgformat::Parameter;
 use plimsoll_planner::{
-    ParquetTable, convert_error, create_logical_plan, get_result_schema, set_forced_distribution,
-    set_forced_routing,
+    ParquetTable, compute_result_schema, convert_error, create_logical_plan, get_planning_budget,
+    get_result_schema, run_planning_task, set_forced_distribution, set_forced_routing,
 };
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
@@ -23,9 +26,8 @@ use plimsoll_scan::Table;
 use plimsoll_store::Definition;
 use tokio::sync::OnceCell;
 
-use crate::binding::BoundQuery;
+use crate::binding::{BindingMode, BoundQuery};
 use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA, Namespace, SYSTEM_SCHEMA, USER_SCHEMA};
-use crate::parser::parse_query;
 use crate::saved_result::RESULT_SCHEMA;
 use crate::{Session, pg_catalog, system_tables};
 
@@ -41,7 +43,7 @@ pub enum Purpose {
 
 pub struct Resolver<'a> {
     session: &'a Session,
-    purpose: Purpose,
+    pub purpose: Purpose,
     pub state: Arc<SessionState>,
     namespace: OnceCell<Namespace>,
     schemas: Arc<MemoryCatalogProvider>,
@@ -60,6 +62,7 @@ impl<'a> Resolver<'a> {
             Some(session.get_settings().get_time_zone_name().into());
         set_forced_distribution(&mut state, session.get_settings().get_entry("force_distribution")?.1);
         set_forced_routing(&mut state, session.get_settings().get_entry("force_routing")?.1);
+        state.config_mut().set_extension(Arc::new(PlanningBudget::new(&session.service.memory.statements)));
         state.mark_start_execution();
         Ok(Self { session, purpose, state: Arc::new(state), namespace: OnceCell::new(), schemas })
     }
@@ -68,7 +71,16 @@ impl<'a> Resolver<'a> {
         self.namespace.get_or_try_init(|| self.session.read_namespace()).await
     }
 
-    pub async fn plan_query(&self, query: BoundQuery) -> Result<LogicalPlan> {
+    pub async fn bind_sql(
+        &self,
+        sql: &str,
+        parameters: &[Parameter],
+        mode: BindingMode,
+    ) -> Result<BoundQuery> {
+        self.session.bind_sql(&get_planning_budget(&self.state), sql, parameters, mode).await
+    }
+
+    pub async fn plan_query(&self, query: BoundQuery) -> Result<Arc<LogicalPlan>> {
         let plan = self.plan_at_depth(query, 0).await;
         self.namespace.get().into_iter().for_each(Namespace::release_unread_tables);
         plan
@@ -76,24 +88,34 @@ impl<'a> Resolver<'a> {
 
     pub async fn describe_relation(&self, name: &str) -> Result<SchemaRef> {
         let provider = self.open_relation(name, 0).await?;
-        provider
-            .get_logical_plan()
-            .map_or_else(|| Ok(provider.schema()), |plan| get_result_schema(&self.state, &plan))
+        if provider.get_logical_plan().is_none() {
+            return Ok(provider.schema());
+        }
+        run_planning_task(&self.state, move |state, _| {
+            compute_result_schema(state, &provider.get_logical_plan().expect("it is a view"))
+        })
+        .await
     }
 
-    pub async fn plan_view(&self, sql: &str, column_names: &[String], depth: usize) -> Result<LogicalPlan> {
+    pub async fn plan_view(
+        &self,
+        sql: &str,
+        column_names: &[String],
+        depth: usize,
+    ) -> Result<Arc<LogicalPlan>> {
         if depth > MAX_VIEW_DEPTH {
             bail!(StatementTooComplex, "views are nested more than {MAX_VIEW_DEPTH} deep");
         }
-        let query = self.session.bind_view(&parse_query(sql)?)?;
-        let plan = self.plan_at_depth(query, depth).await?;
-        let names = get_column_names(&self.state, &plan, column_names)?;
-        let columns = plan.schema().columns().into_iter().zip(names);
-        let renamed = columns.map(|(column, name)| Expr::Column(column).alias(name));
-        LogicalPlanBuilder::from(plan)
-            .project(renamed)
-            .and_then(LogicalPlanBuilder::build)
-            .map_err(convert_error)
+        let plan = self.plan_at_depth(self.bind_sql(sql, &[], BindingMode::View).await?, depth).await?;
+        let column_names = column_names.to_vec();
+        run_planning_task(&self.state, move |state, _| {
+            let names = get_column_names(&*compute_result_schema(state, &plan)?, &column_names)?;
+            let columns = plan.schema().columns().into_iter().zip(names);
+            let renamed = columns.map(|(column, name)| Expr::Column(column).alias(name));
+            let builder = LogicalPlanBuilder::from(plan).project(renamed);
+            builder.and_then(LogicalPlanBuilder::build).map(Arc::new).map_err(convert_error)
+        })
+        .await
     }
 
     async fn open_relation(&self, name: &str, depth: usize) -> Result<Arc<dyn TableProvider>> {
@@ -140,10 +162,11 @@ impl<'a> Resolver<'a> {
         column_names: &[String],
         depth: usize,
     ) -> Result<Arc<dyn TableProvider>> {
-        Ok(Arc::new(ViewTable::new(self.plan_view(sql, column_names, depth + 1).await?, None)))
+        let plan = self.plan_view(sql, column_names, depth + 1).await?;
+        Ok(Arc::new(ViewTable::new(Arc::unwrap_or_clone(plan), None)))
     }
 
-    fn plan_at_depth(&self, query: BoundQuery, depth: usize) -> BoxFuture<'_, Result<LogicalPlan>> {
+    fn plan_at_depth(&self, query: BoundQuery, depth: usize) -> BoxFuture<'_, Result<Arc<LogicalPlan>>> {
         async move {
             try_join_all(query.references.iter().map(|reference| self.register_relation(reference, depth)))
                 .await?;
@@ -189,27 +212,23 @@ impl<'a> Resolver<'a> {
     }
 
     async fn build_field(&self, name: &str, sql_type: &str) -> Result<Field> {
-        let query = parse_query(&format!("SELECT CAST(NULL AS {sql_type})"))?;
-        let plan =
-            create_logical_plan(&self.state, self.session.bind_query(&query, &[], false)?.statement).await?;
-        Ok(get_result_schema(&self.state, &plan)?.field(0).clone().with_name(name))
+        let query =
+            self.bind_sql(&format!("SELECT CAST(NULL AS {sql_type})"), &[], BindingMode::View).await?;
+        let plan = create_logical_plan(&self.state, query.statement).await?;
+        Ok(get_result_schema(&self.state, &plan).await?.field(0).clone().with_name(name))
     }
 }
 
 /// Returns the column names of a new relation: `overrides`, and then those of the query's remaining columns.
-pub fn get_column_names(
-    state: &SessionState,
-    plan: &LogicalPlan,
-    overrides: &[String],
-) -> Result<Vec<String>> {
-    let schema = get_result_schema(state, plan)?;
+pub fn get_column_names(schema: &Schema, overrides: &[String]) -> Result<Vec<String>> {
     if overrides.len() > schema.fields().len() {
         bail!(Syntax, "{} column names were given for {} columns", overrides.len(), schema.fields().len());
     }
     let remaining = schema.fields().iter().skip(overrides.len()).map(|field| field.name());
     let names: Vec<_> = overrides.iter().chain(remaining).cloned().collect();
-    match names.iter().enumerate().find(|(index, name)| names[..*index].contains(name)) {
-        Some((_, name)) => bail!(DuplicateColumn, "column \"{name}\" specified more than once"),
+    let mut distinct_names = HashSet::new();
+    match names.iter().find(|&name| !distinct_names.insert(name)) {
+        Some(name) => bail!(DuplicateColumn, "column \"{name}\" specified more than once"),
         None => Ok(names),
     }
 }

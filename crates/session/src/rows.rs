@@ -1,45 +1,99 @@
-//! The rows of a result on their way to a client or a file.
+//! The rows of a result, and a position among them. Those of a saved result take no memory while nobody reads them.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use plimsoll_pgformat::RowEncoder;
-use plimsoll_protocol::{Result, error};
-use plimsoll_store::{Manifest, Store};
+use plimsoll_budget::{Account, Charge};
+use plimsoll_protocol::Result;
+use plimsoll_store::{Manifest, ResultReader, decode_inline_result};
 
-const ENCODER_CONCURRENCY: usize = 4;
-/// A batch with fewer values is encoded sooner than another thread would wake.
-const MIN_OFFLOADED_VALUE_COUNT: usize = 4096;
+use crate::Service;
 
-/// After an error it must be dropped, because rows may have been skipped.
+/// A larger saved result is evictable.
+const MAX_RESIDENT_RESULT_BYTES: u64 = 16 << 10;
+
 pub struct RowStream {
     pub schema: SchemaRef,
-    batches: BoxStream<'static, Result<RecordBatch>>,
-    /// The remainder of a batch that a row limit cut.
-    remainder: Option<RecordBatch>,
+    pub(crate) source: RowSource,
+    /// The indexes of the rows that have not been taken.
+    remaining_rows: Range<u64>,
+    /// What cannot be evicted, other than the schema.
+    resident_bytes: usize,
+    pub(crate) charge: Option<Arc<Charge>>,
 }
 
-pub struct EncodedRows {
-    pub row_count: u64,
-    pub bytes: Vec<u8>,
+#[derive(Clone)]
+pub(crate) enum RowSource {
+    Memory(Arc<[RecordBatch]>),
+    Saved(Arc<ResultReader>),
+}
+
+impl RowSource {
+    /// Returns a prefix of `rows` as slices of batches, and the value that keeps their memory reserved.
+    pub async fn read_rows(&self, rows: Range<u64>) -> Result<(Vec<RecordBatch>, impl Send + Sync + use<>)> {
+        let (mut first_row, batches, part) = match self {
+            Self::Memory(batches) => (0, batches.clone(), None),
+            Self::Saved(reader) => {
+                let part = reader.read_part(rows.start).await?;
+                (part.first_row, part.decode_batches()?, Some(part))
+            }
+        };
+        let slices = batches.iter().filter_map(|batch| {
+            let batch_rows = first_row..first_row + batch.num_rows() as u64;
+            first_row = batch_rows.end;
+            let (start, end) = (rows.start.max(batch_rows.start), rows.end.min(batch_rows.end));
+            (start < end).then(|| batch.slice((start - batch_rows.start) as usize, (end - start) as usize))
+        });
+        Ok((slices.collect(), part))
+    }
+
+    /// Starts to load the part that has the row at `row_index`, if there is one.
+    pub fn prefetch_row(&self, row_index: u64) {
+        if let Self::Saved(reader) = self {
+            reader.prefetch_part(row_index);
+        }
+    }
+}
+
+fn count_rows(batches: &[RecordBatch]) -> u64 {
+    batches.iter().map(|batch| batch.num_rows() as u64).sum()
 }
 
 impl RowStream {
-    pub fn new(schema: SchemaRef, batches: BoxStream<'static, Result<RecordBatch>>) -> Self {
-        let batches = batches.try_filter(|batch| std::future::ready(batch.num_rows() > 0));
-        Self { schema, batches: batches.fuse().boxed(), remainder: None }
+    /// Verifies every part before it returns.
+    pub(crate) async fn read_result(service: &Service, manifest: Arc<Manifest>) -> Result<Self> {
+        let is_inline = manifest.parts.iter().all(|part| part.inline_content.is_some());
+        if is_inline && manifest.get_byte_count() <= MAX_RESIDENT_RESULT_BYTES {
+            return Self::from_inline_result(&manifest);
+        }
+        let reader = service.store.open_result(&manifest, &service.memory.result_parts).await?;
+        Ok(Self {
+            schema: manifest.schema.clone(),
+            remaining_rows: 0..manifest.get_row_count(),
+            resident_bytes: reader.get_resident_bytes(),
+            source: RowSource::Saved(reader),
+            charge: None,
+        })
     }
 
-    /// Verifies every part before it returns.
-    pub(crate) async fn read_result(store: &Store, manifest: Arc<Manifest>) -> Result<Self> {
-        Ok(Self::new(manifest.schema.clone(), store.read_result(manifest).await?))
+    pub(crate) fn from_inline_result(manifest: &Manifest) -> Result<Self> {
+        let rows = Self::from_batches(manifest.schema.clone(), decode_inline_result(manifest)?);
+        // All columns of a part share one buffer.
+        Ok(Self { resident_bytes: manifest.get_byte_count() as usize, ..rows })
     }
 
     pub fn from_batches(schema: SchemaRef, batches: Vec<RecordBatch>) -> Self {
-        Self::new(schema, stream::iter(batches).map(Ok).boxed())
+        Self {
+            schema,
+            remaining_rows: 0..count_rows(&batches),
+            resident_bytes: batches.iter().map(RecordBatch::get_array_memory_size).sum(),
+            source: RowSource::Memory(batches.into()),
+            charge: None,
+        }
     }
 
     pub fn from_text_columns(columns: Vec<(&str, Vec<&str>)>) -> Result<Self> {
@@ -49,60 +103,35 @@ impl RowStream {
         Ok(Self::from_batches(batch.schema(), vec![batch]))
     }
 
-    pub fn into_batches(self) -> BoxStream<'static, Result<RecordBatch>> {
-        stream::iter(self.remainder).map(Ok).chain(self.batches).boxed()
+    /// Charges `account` for as long as these rows, or a delivery of them, exist.
+    pub(crate) fn charge_account(self, account: &Account) -> Result<Self> {
+        let charge = account.charge_bytes(self.resident_bytes + self.schema.fields().size())?;
+        Ok(Self { charge: Some(Arc::new(charge)), ..self })
     }
 
-    /// Returns the next `row_limit` rows, or all that remain.
-    pub fn take_rows(&mut self, row_limit: Option<u64>) -> BoxStream<'_, Result<RecordBatch>> {
-        let take_batch = async |(rows, limit): (&mut Self, u64)| -> Result<Option<RecordBatch>> {
-            let next = match rows.remainder.take() {
-                None => rows.batches.try_next().await?,
-                remainder => remainder,
-            };
-            Ok(next.map(|batch| {
-                let row_count = limit.min(batch.num_rows() as u64) as usize;
-                let excess = batch.num_rows() - row_count;
-                rows.remainder = (excess > 0).then(|| batch.slice(row_count, excess));
-                batch.slice(0, row_count)
-            }))
-        };
-        stream::try_unfold((self, row_limit.unwrap_or(u64::MAX)), move |(rows, limit)| async move {
-            let batch = if limit > 0 { take_batch((rows, limit)).await? } else { None };
-            Ok(batch
-                .map(|batch| (limit - batch.num_rows() as u64, batch))
-                .map(|(rest, batch)| (batch, (rows, rest))))
-        })
-        .boxed()
+    /// Moves past the next `row_limit` rows, or all that remain, and returns their indexes.
+    pub fn take_rows(&mut self, row_limit: Option<u64>) -> Range<u64> {
+        let Range { start, end } = self.remaining_rows;
+        self.remaining_rows.start = end.min(start.saturating_add(row_limit.unwrap_or(u64::MAX)));
+        start..self.remaining_rows.start
     }
 
-    /// Like [`Self::take_rows`], in one of PostgreSQL's formats.
-    pub fn encode_rows(
-        &mut self,
-        row_limit: Option<u64>,
-        encoder: RowEncoder,
-    ) -> BoxStream<'_, Result<EncodedRows>> {
-        encode_batches(self.take_rows(row_limit), move |batch| {
-            Ok(EncodedRows { row_count: batch.num_rows() as u64, bytes: encoder.encode_batch(batch)? })
-        })
-    }
-}
-
-/// Applies `encode` to several batches at once on other threads, and keeps their order.
-pub fn encode_batches<'a, Encoded: Send + 'static>(
-    batches: BoxStream<'a, Result<RecordBatch>>,
-    encode: impl Fn(&RecordBatch) -> Result<Encoded> + Send + Sync + 'static,
-) -> BoxStream<'a, Result<Encoded>> {
-    let encode = Arc::new(encode);
-    let encode_batch = move |batch: RecordBatch| {
-        let encode = encode.clone();
-        async move {
-            if batch.num_rows() * batch.num_columns() < MIN_OFFLOADED_VALUE_COUNT {
-                return encode(&batch);
+    /// The stream holds a part between batches, so its consumer must not wait for a client.
+    pub(crate) fn into_batches(self) -> BoxStream<'static, Result<RecordBatch>> {
+        let read_part = async |mut rows: Self| {
+            if rows.remaining_rows.is_empty() {
+                return Result::<_>::Ok(None);
             }
-            let encoding = tokio::task::spawn_blocking(move || encode(&batch));
-            encoding.await.map_err(|_| error!(Internal, "cannot encode a row"))?
-        }
-    };
-    batches.map_ok(encode_batch).try_buffered(ENCODER_CONCURRENCY).boxed()
+            let (batches, part) = rows.source.read_rows(rows.remaining_rows.clone()).await?;
+            rows.take_rows(Some(count_rows(&batches)));
+            rows.source.prefetch_row(rows.remaining_rows.start);
+            let schema = rows.schema.clone();
+            let apply_schema = move |batch: RecordBatch| {
+                let _part = &part;
+                Ok(RecordBatch::try_new(schema.clone(), batch.into_parts().1)?)
+            };
+            Ok(Some((stream::iter(batches).map(apply_schema), rows)))
+        };
+        stream::try_unfold(self, read_part).try_flatten().boxed()
+    }
 }

@@ -5,18 +5,19 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::catalog::{MemTable, TableProvider};
+use datafusion::common::TableReference;
+use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{Ident, TableAlias, TableFactor};
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use plimsoll_planner::{ParquetTable, convert_error};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_scan::Table;
 use plimsoll_store::{FileUpload, Manifest, Outcome};
 
-use crate::binding::{BoundQuery, get_string_argument};
+use crate::binding::get_string_argument;
 use crate::export::{check_parquet_types, write_parquet};
 use crate::{RowStream, Session};
 
@@ -47,11 +48,11 @@ pub fn bind_result_call(factor: &mut TableFactor) -> Result<()> {
     Ok(())
 }
 
-/// Returns the query id if `query` is `SELECT *` of a result.
-pub fn find_whole_result(query: &BoundQuery) -> Option<QueryId> {
-    let name = query.references.iter().find(|reference| reference.schema() == Some(RESULT_SCHEMA))?.table();
+/// Returns the query id if `statement` is `SELECT *` of a result.
+pub fn find_whole_result(statement: &Statement, references: &[TableReference]) -> Option<QueryId> {
+    let name = references.iter().find(|reference| reference.schema() == Some(RESULT_SCHEMA))?.table();
     let whole_sql = format!("SELECT * FROM {RESULT_SCHEMA}.\"{name}\" AS {FUNCTION_NAME}");
-    name.parse().ok().filter(|_| query.statement.to_string() == whole_sql)
+    name.parse().ok().filter(|_| statement.to_string() == whole_sql)
 }
 
 impl Session {
@@ -80,18 +81,16 @@ impl Session {
         let Some(reader) = reader else { return Ok(Arc::new(build_memory_table(Vec::new())?)) };
         let is_small = manifest.get_byte_count() <= MAX_MEMORY_TABLE_BYTES
             && manifest.get_row_count() * schema.fields().len() as u64 <= MAX_MEMORY_TABLE_VALUES;
-        let batch_schema = schema.clone();
-        let rename_columns = move |batch: Result<RecordBatch>| {
-            Ok(RecordBatch::try_new(batch_schema.clone(), batch?.into_parts().1)?)
-        };
-        let batches = service.store.read_result(manifest).await?.map(rename_columns).boxed();
+        let mut rows = RowStream::read_result(service, manifest).await?;
+        rows.schema = schema.clone();
         if is_small {
-            return Ok(Arc::new(build_memory_table(batches.try_collect().await?)?));
+            return Ok(Arc::new(build_memory_table(rows.into_batches().try_collect().await?)?));
         }
         check_parquet_types(&schema)?;
+        let _reservation = service.memory.reserve_file_writer().await?;
         let url = service.store.create_temporary_url(reader);
         let mut upload = FileUpload::start(&service.storage, &url).await?;
-        let outcome = write_parquet(&mut upload, RowStream::new(schema, batches)).await;
+        let outcome = write_parquet(&mut upload, rows).await;
         upload.finish(outcome).await?;
         Ok(Arc::new(ParquetTable::new(Table::open(&service.storage, &url).await?)))
     }

@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use datafusion::execution::SessionState;
 use datafusion::prelude::SessionConfig;
 use parking_lot::Mutex;
+use plimsoll_budget::Account;
 use plimsoll_coordinator::{Cluster, QueryInfo};
 use plimsoll_planner::create_session_state;
 use plimsoll_protocol::execution::QueryId;
@@ -20,6 +21,7 @@ use crate::identity::Credentials;
 use crate::local::LocalExecutor;
 use crate::locations::Locations;
 use crate::maintenance::WrittenActivity;
+use crate::memory::MemoryPools;
 use crate::namespace::{CATALOG_NAME, USER_SCHEMA};
 use crate::{Identity, RelationInfo};
 
@@ -39,6 +41,10 @@ pub struct ServiceConfig {
     /// Directories or S3 URLs that COPY TO may write; relative names go to the first [default: STORE/exports]
     #[arg(long, value_name = "LOCATION", value_delimiter = ',')]
     pub export_location: Vec<String>,
+
+    /// Memory for planning, delivering results, sessions and the queries that run on the coordinator
+    #[arg(long, value_name = "SIZE", default_value = "1GiB")]
+    pub memory_budget: ByteSize,
 
     /// Limit on the size of one query's saved result
     #[arg(long, value_name = "SIZE", default_value = "16GiB")]
@@ -81,6 +87,7 @@ pub struct Service {
     pub(crate) store: Store,
     pub(crate) storage: TableStorage,
     pub(crate) locations: Locations,
+    pub(crate) memory: MemoryPools,
     /// `None` if every client is trusted.
     pub(crate) credentials: Option<Credentials>,
     /// Has no tables. Each query adds its own to a clone.
@@ -106,6 +113,7 @@ impl Service {
         let planner_config = SessionConfig::new().with_default_catalog_and_schema(CATALOG_NAME, USER_SCHEMA);
         let service = Arc::new(Self {
             locations: Locations::new(&config, &store).await?,
+            memory: MemoryPools::new(config.memory_budget)?,
             credentials: config.admin_password_file.as_deref().map(Credentials::load).transpose()?,
             planner_state: create_session_state(planner_config),
             local_executor: LocalExecutor::new(storage.clone(), store.clone())?,
@@ -122,6 +130,11 @@ impl Service {
         service.list_data_tables().await?;
         service.start_maintenance().await?;
         Ok(service)
+    }
+
+    /// Returns a new account for the memory of one session or request.
+    pub fn create_account(&self) -> Account {
+        Account::new(&self.memory.sessions)
     }
 
     pub fn get_cluster(&self) -> &Cluster {

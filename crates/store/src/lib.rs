@@ -34,6 +34,7 @@ pub use history::{HistoryPage, QueryRecord};
 pub use layout::EXPORT_PREFIX;
 pub use manifest::{Manifest, Outcome};
 pub use objects::Store;
+pub use reader::{LoadedPart, ResultReader, decode_inline_result};
 pub use transaction::CatalogTransaction;
 pub use upload::FileUpload;
 pub use writer::ResultWriter;

@@ -28,8 +28,6 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 pub(crate) const READ_CONCURRENCY: usize = 128;
 /// The most keys that S3 deletes in one request.
 const DELETION_BATCH_LENGTH: usize = 1000;
-/// The bytes of verified parts that one process keeps between verification and delivery.
-const PART_CACHE_BYTES: usize = 256 << 20;
 const MAX_PART_READ_COUNT: usize = 16;
 
 #[derive(Clone)]
@@ -41,7 +39,6 @@ pub struct Store {
     pub(crate) directory: Option<PathBuf>,
     /// One permit, because a worker's memory budget allows for one upload buffer.
     pub(crate) upload_permit: Arc<Semaphore>,
-    pub(crate) part_cache_bytes: Arc<Semaphore>,
     pub(crate) part_read_permits: Arc<Semaphore>,
     pub(crate) catalog: Arc<Mutex<Arc<Catalog>>>,
     /// Set while the store lacks a catalog version that it once had.
@@ -71,7 +68,6 @@ impl Store {
             objects: Arc::new(PrefixStore::new(objects, prefix)),
             url: url.into(),
             upload_permit: Arc::new(Semaphore::new(1)),
-            part_cache_bytes: Arc::new(Semaphore::new(PART_CACHE_BYTES)),
             part_read_permits: Arc::new(Semaphore::new(MAX_PART_READ_COUNT)),
             catalog: Arc::default(),
             catalog_error: Arc::default(),

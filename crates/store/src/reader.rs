@@ -1,6 +1,6 @@
 //! Reads a published result in bounded memory. Nothing is returned until every part has been verified.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::buffer::Buffer;
@@ -8,62 +8,157 @@ use arrow::datatypes::SchemaRef;
 use arrow::ipc::reader::StreamDecoder;
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
-use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use plimsoll_budget::{Cached, Pool};
 use plimsoll_protocol::result::{ResultPart, ResultTarget};
 use plimsoll_protocol::{Result, bail, error};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::Mutex;
 
 use crate::catalog::Definition;
 use crate::part_file::{get_attempt_prefix, get_part_key, get_part_name};
-use crate::{Manifest, Store};
+use crate::{Manifest, Outcome, Store};
 
 const VERIFY_CONCURRENCY: usize = 8;
-const LOAD_CONCURRENCY: usize = 2;
 const VERIFY_RANGE_BYTES: u64 = 8 << 20;
 
-/// The content of a verified part, if the process has room to keep it until it is delivered.
-type CachedPart = Option<(Bytes, OwnedSemaphorePermit)>;
+/// Random access to the parts of a verified result. A part that was evicted is read and verified again.
+pub struct ResultReader {
+    store: Store,
+    pool: Pool,
+    /// Has no inline content, so that all rows are evictable.
+    manifest: Manifest,
+    parts: Vec<PartEntry>,
+}
+
+struct PartEntry {
+    /// The index of the first row that is in a later part.
+    end_row: u64,
+    is_inline: bool,
+    /// Locked while the part loads.
+    cached: Mutex<Option<Cached<LoadedPart>>>,
+}
+
+pub struct LoadedPart {
+    /// The index of its first row in the result.
+    pub first_row: u64,
+    row_count: u64,
+    content: Bytes,
+    schema: SchemaRef,
+    batches: OnceLock<Result<Arc<[RecordBatch]>>>,
+}
+
+impl LoadedPart {
+    /// The batches share the part's memory, so they should not outlive it.
+    pub fn decode_batches(&self) -> Result<Arc<[RecordBatch]>> {
+        self.batches
+            .get_or_init(|| decode_part(self.content.clone(), &self.schema, self.row_count).map(Arc::from))
+            .clone()
+    }
+}
+
+impl ResultReader {
+    /// Returns the memory that cannot be evicted.
+    pub fn get_resident_bytes(&self) -> usize {
+        size_of_val(&self.parts[..]) + size_of_val(&self.manifest.parts[..])
+    }
+
+    /// Returns the part that has the row at `row_index`. It cannot be evicted while the `Arc` exists.
+    pub async fn read_part(&self, row_index: u64) -> Result<Arc<LoadedPart>> {
+        let index = self.find_part(row_index);
+        let mut cached = self.parts[index].cached.lock().await;
+        loop {
+            if let Some(part) = cached.as_ref().and_then(Cached::pin_value) {
+                return Ok(part);
+            }
+            *cached = Some(match self.parts[index].is_inline {
+                true => self.load_part(&*self.reload_manifest().await?, index).await?,
+                false => self.load_part(&self.manifest, index).await?,
+            });
+        }
+    }
+
+    /// Starts a [`Self::read_part`] in the background, unless the part was loaded before or memory is scarce.
+    pub fn prefetch_part(self: &Arc<Self>, row_index: u64) {
+        let is_decoded =
+            |cached: &Cached<LoadedPart>| cached.pin_value().is_some_and(|part| part.batches.get().is_some());
+        if let Some(entry) = self.parts.get(self.find_part(row_index))
+            && entry.cached.try_lock().is_ok_and(|cached| !cached.as_ref().is_some_and(is_decoded))
+            && !self.pool.is_contended()
+        {
+            let reader = self.clone();
+            // The read that needs the part reports any error.
+            tokio::spawn(async move { reader.read_part(row_index).await?.decode_batches().map(drop) });
+        }
+    }
+
+    fn find_part(&self, row_index: u64) -> usize {
+        self.parts.partition_point(|entry| entry.end_row <= row_index)
+    }
+
+    async fn reload_manifest(&self) -> Result<Arc<Manifest>> {
+        let query_id = self.manifest.attempt_id.query_id;
+        match self.store.read_outcome(query_id).await? {
+            Some(Outcome::Published(manifest)) => Ok(manifest),
+            _ => bail!(UndefinedObject, "the result of query {query_id} has expired"),
+        }
+    }
+
+    async fn load_part(&self, manifest: &Manifest, index: usize) -> Result<Cached<LoadedPart>> {
+        let ResultPart { row_count, byte_count, .. } = manifest.parts[index];
+        let reservation = self.pool.reserve(byte_count as usize).await?;
+        Ok(reservation.cache_value(LoadedPart {
+            first_row: self.parts[index].end_row - row_count,
+            row_count,
+            content: self.store.read_part(manifest, index).await?,
+            schema: manifest.schema.clone(),
+            batches: OnceLock::new(),
+        }))
+    }
+
+    async fn verify_part(&self, manifest: &Manifest, index: usize, is_cached: bool) -> Result<()> {
+        let part = self.load_part(manifest, index).await?;
+        if self.parts[index].is_inline || (is_cached && !self.pool.is_contended()) {
+            *self.parts[index].cached.lock().await = Some(part);
+        }
+        Ok(())
+    }
+}
+
+/// Verifies and returns the rows of a result whose parts are all inline.
+pub fn decode_inline_result(manifest: &Manifest) -> Result<Vec<RecordBatch>> {
+    let mut batches = Vec::new();
+    for part in &manifest.parts {
+        // The copy does not keep alive the larger buffer in which the part arrived.
+        let content = Bytes::copy_from_slice(part.inline_content.as_deref().unwrap_or_default());
+        let key = get_part_key(manifest.target, manifest.attempt_id, part.partition, part.sequence);
+        check_part(part, &key, content.len() as u64, crc_fast::crc64_nvme(&content))?;
+        batches.extend(decode_part(content, &manifest.schema, part.row_count)?);
+    }
+    Ok(batches)
+}
 
 impl Store {
-    /// Verifies every part of a result for a client, and then returns the rows in order.
-    pub async fn read_result(
-        &self,
-        manifest: Arc<Manifest>,
-    ) -> Result<BoxStream<'static, Result<RecordBatch>>> {
+    /// Verifies every part of a result for a client. `pool` pays for the parts that are in memory.
+    pub async fn open_result(&self, manifest: &Manifest, pool: &Pool) -> Result<Arc<ResultReader>> {
         if manifest.target == ResultTarget::Table {
             bail!(InvalidArgument, "query {} created a table, and has no rows", manifest.attempt_id.query_id);
         }
-        // A result that does not fit as a whole is read twice, and leaves the cache to those that do.
-        let byte_count = u32::try_from(manifest.get_byte_count()).unwrap_or(u32::MAX);
-        let mut permit = self.part_cache_bytes.clone().try_acquire_many_owned(byte_count).ok();
-        let verifications = stream::iter(0..manifest.parts.len()).map(|index| {
-            let part_permit =
-                permit.as_mut().and_then(|permit| permit.split(manifest.parts[index].byte_count as usize));
-            self.read_part(&manifest, index).map_ok(|content| part_permit.map(|permit| (content, permit)))
-        });
-        let cached_parts: Vec<_> = verifications.buffered(VERIFY_CONCURRENCY).try_collect().await?;
-        let store = self.clone();
-        let parts = stream::iter(cached_parts).enumerate().map(move |(index, cached_part)| {
-            let is_inline = manifest.parts[index].inline_content.is_some();
-            let loading = store.clone().load_part(manifest.clone(), index, cached_part);
-            // A task of its own lets the next part load while the caller handles this one.
-            async move {
-                match is_inline {
-                    true => loading.await,
-                    false => tokio::spawn(loading)
-                        .await
-                        .map_err(|_| error!(Internal, "cannot decode a result part"))?,
-                }
-            }
-        });
-        Ok(parts
-            .buffered(LOAD_CONCURRENCY)
-            .map_ok(|batches| stream::iter(batches).map(Ok))
-            .try_flatten()
-            .boxed())
+        let (mut stripped, mut end_row) = (manifest.clone(), 0);
+        let build_entry = |part: &mut ResultPart| {
+            end_row += part.row_count;
+            PartEntry { end_row, is_inline: part.inline_content.take().is_some(), cached: Mutex::default() }
+        };
+        let parts = stripped.parts.iter_mut().map(build_entry).collect();
+        let reader =
+            Arc::new(ResultReader { store: self.clone(), pool: pool.clone(), manifest: stripped, parts });
+        // A result that does not fit as a whole is read twice, and leaves the pool to those that do.
+        let is_cached = manifest.get_byte_count() <= pool.get_max_bytes() as u64;
+        let verifications =
+            stream::iter(0..manifest.parts.len()).map(|index| reader.verify_part(manifest, index, is_cached));
+        verifications.buffered(VERIFY_CONCURRENCY).try_collect::<()>().await?;
+        Ok(reader)
     }
 
     /// Verifies every file of a new table, and returns its definition.
@@ -79,19 +174,6 @@ impl Store {
             directory: get_attempt_prefix(manifest.target, manifest.attempt_id),
             file_sizes: Some(file_sizes.collect()),
         })
-    }
-
-    async fn load_part(
-        self,
-        manifest: Arc<Manifest>,
-        index: usize,
-        cached_part: CachedPart,
-    ) -> Result<Vec<RecordBatch>> {
-        let content = match cached_part {
-            Some((content, _permit)) => content,
-            None => self.read_part(&manifest, index).await?,
-        };
-        decode_part(content, &manifest.schema)
     }
 
     async fn read_part(&self, manifest: &Manifest, index: usize) -> Result<Bytes> {
@@ -131,7 +213,7 @@ fn check_part(part: &ResultPart, key: &str, byte_count: u64, checksum: u64) -> R
 }
 
 /// The batches share the memory of `content`.
-fn decode_part(content: Bytes, schema: &SchemaRef) -> Result<Vec<RecordBatch>> {
+fn decode_part(content: Bytes, schema: &SchemaRef, expected_row_count: u64) -> Result<Vec<RecordBatch>> {
     let (mut decoder, mut buffer) = (StreamDecoder::new(), Buffer::from(content));
     let mut batches = Vec::new();
     while let Some(batch) = decoder.decode(&mut buffer)? {
@@ -140,5 +222,11 @@ fn decode_part(content: Bytes, schema: &SchemaRef) -> Result<Vec<RecordBatch>> {
         batches.push(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?);
     }
     decoder.finish()?;
+    if batches.iter().map(|batch| batch.num_rows() as u64).sum::<u64>() != expected_row_count {
+        bail!(
+            DataCorrupted,
+            "a result part does not have the {expected_row_count} rows that its manifest lists"
+        );
+    }
     Ok(batches)
 }

@@ -59,6 +59,7 @@ impl Binder<'_> {
         let mut batches = execute_stream(physical_plan, self.state.task_ctx()).map_err(convert_error)?;
         let mut rows = Vec::new();
         while let Some(batch) = self.runtime.block_on(batches.next()) {
+            plimsoll_budget::check_budget();
             let batch = batch.map_err(convert_error)?;
             if (rows.len() + batch.num_rows()) * columns.len().max(1) > MAX_INLINED_VALUES {
                 bail!(

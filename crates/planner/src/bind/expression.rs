@@ -72,6 +72,7 @@ impl Binder<'_> {
         scope: &Scope,
         inputs: &mut [&mut Relation],
     ) -> Result<Option<Expr>> {
+        plimsoll_budget::check_budget();
         let (name, column) = match expr {
             logical::Expr::Column(name) => (name, scope.find_column(name)),
             logical::Expr::OuterReferenceColumn(_, name) => {

@@ -96,6 +96,7 @@ struct Binder<'a> {
 
 impl Binder<'_> {
     fn bind_plan(&mut self, plan: &LogicalPlan) -> Result<Bound> {
+        plimsoll_budget::check_budget();
         match plan {
             LogicalPlan::TableScan(scan) => self.bind_scan(plan, scan),
             LogicalPlan::EmptyRelation(empty) => {

@@ -89,6 +89,7 @@ struct Distributor<'a> {
 impl Distributor<'_> {
     /// Returns a fragment that emits those columns of `relation` that are in `required`.
     fn lower_relation(&mut self, relation: &Relation, required: &ColumnSet) -> Fragment {
+        plimsoll_budget::check_budget();
         let row_count = relation.row_count;
         let input_columns = relation.operator.collect_input_columns(required);
         let mut inputs: Vec<_> =

@@ -205,7 +205,8 @@ impl Estimator {
 
     fn estimate_scan(&mut self, scan: &mut Scan, types: &[DataType]) -> Result<f64> {
         let all_columns: ColumnSet = scan.columns.iter().map(|(column, _)| *column).collect();
-        let estimate = self.runtime.block_on(scan.table.estimate(&scan.build_spec(&all_columns)))?;
+        let estimate =
+            plimsoll_budget::wait_for_io(&self.runtime, scan.table.estimate(&scan.build_spec(&all_columns)))?;
         let row_count = (estimate.row_count as f64).max(1.0);
         for (&(column, _), statistics) in scan.columns.iter().zip(&estimate.columns) {
             self.columns

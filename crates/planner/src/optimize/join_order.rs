@@ -258,6 +258,7 @@ impl<'a> Search<'a> {
     }
 
     fn join_trees(&self, left: &Rc<Tree>, right: &Rc<Tree>, allows_cross_join: bool) -> Option<Tree> {
+        plimsoll_budget::check_budget();
         let step = self.plan_step(left, right)?;
         if step.kind == JoinKind::Inner && step.conditions.is_empty() && !allows_cross_join {
             return None;

@@ -86,6 +86,7 @@ impl Dialect for SqlDialect {
     }
 
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        plimsoll_budget::check_budget();
         let Some(remaining_count) = self.remaining_operand_count.get().checked_sub(1) else {
             return Some(Err(ParserError::RecursionLimitExceeded));
         };
@@ -132,6 +133,7 @@ impl Dialect for SqlDialect {
         left: &Expr,
         precedence: u8,
     ) -> Option<Result<Expr, ParserError>> {
+        plimsoll_budget::check_budget();
         let clone_left = || Box::new(left.clone());
         if is_next_isnull(parser) {
             parser.advance_token();

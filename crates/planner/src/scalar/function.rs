@@ -73,6 +73,7 @@ impl SqlFunction {
     }
 
     pub fn bind(&self, mut arguments: Vec<Expr>, input_types: &[DataType]) -> Result<Expr> {
+        plimsoll_budget::check_budget();
         let binder = Binder { input_types, time_zone: &self.time_zone };
         match (self.name.as_str(), arguments.as_slice()) {
             ("now", []) => Ok(Expr::Literal(Scalar::Null, plimsoll_expr::build_timestamptz_type())),
@@ -118,6 +119,7 @@ impl SqlFunction {
 
 impl ScalarUDFImpl for SqlFunction {
     fn name(&self) -> &str {
+        plimsoll_budget::check_budget();
         &self.name
     }
 

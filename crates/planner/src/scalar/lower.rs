@@ -1,5 +1,7 @@
 //! DataFusion's expressions as the engine's.
 
+use std::collections::HashMap;
+
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -19,12 +21,14 @@ const MAX_EXPRESSION_NODES: usize = 1 << 18;
 const COMPARISONS: &[&str] = &["=", "<>", "<", "<=", ">", ">=", "between", "in"];
 
 /// Binds `expr`, which has no subquery, aggregate or window function, to the columns of `schema`.
+/// These have distinct names and no qualifiers.
 pub fn lower_expr(expr: &LogicalExpr, schema: &DFSchema) -> Result<Expr> {
     let expr = expr.clone().transform_down(|expr| Ok(Transformed::yes(convert_operator(expr))));
     let input_types = schema.fields().iter().map(|field| field.data_type());
     let input_types: Vec<_> =
         input_types.map(|data_type| get_engine_type(data_type).unwrap_or(data_type.clone())).collect();
-    Lowering { schema, input_types: &input_types }.lower(&expr.data().map_err(convert_error)?)
+    let column_indexes = schema.fields().iter().map(|field| field.name().as_str()).zip(0..).collect();
+    Lowering { column_indexes, input_types: &input_types }.lower(&expr.data().map_err(convert_error)?)
 }
 
 fn convert_literal(value: &ScalarValue) -> Result<Expr> {
@@ -51,7 +55,7 @@ pub fn convert_argument(value: &ScalarValue) -> Result<Expr> {
 }
 
 struct Lowering<'a> {
-    schema: &'a DFSchema,
+    column_indexes: HashMap<&'a str, usize>,
     input_types: &'a [DataType],
 }
 
@@ -59,9 +63,7 @@ impl Lowering<'_> {
     fn lower(&self, expr: &LogicalExpr) -> Result<Expr> {
         match expr {
             LogicalExpr::Alias(alias) => self.lower(&alias.expr),
-            LogicalExpr::Column(column) => {
-                Ok(Expr::Column(self.schema.index_of_column(column).map_err(convert_error)?))
-            }
+            LogicalExpr::Column(column) => Ok(Expr::Column(self.column_indexes[column.name()])),
             LogicalExpr::Literal(value, _) => convert_literal(value),
             LogicalExpr::Not(operand) => self.lower_logic("not", &[operand]),
             LogicalExpr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {

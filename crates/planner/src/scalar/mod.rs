@@ -7,6 +7,7 @@
 //! 2. [`resolve_types`] converts the remaining operators, and applies the session's time zone and clock.
 //! 3. [`lower_expr`] binds the calls to the engine's expressions.
 
+mod coercion;
 mod dialect;
 mod function;
 mod literals;

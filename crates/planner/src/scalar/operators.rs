@@ -19,12 +19,16 @@ impl ExprPlanner for OperatorPlanner {
         expr: RawBinaryExpr,
         _schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
-        use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq};
+        use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
         // DataFusion infers a parameter's type from the other operand of its own comparisons.
         let has_parameter =
             [&expr.left, &expr.right].iter().any(|operand| matches!(operand, Expr::Placeholder(_)));
         Ok(match expr.op {
             And => PlannerResult::Original(expr),
+            Or => PlannerResult::Planned(build_call(
+                "or",
+                [expr.left, expr.right].into_iter().flat_map(split_disjuncts).collect(),
+            )),
             BinaryOperator::PGCustomBinaryOperator(name) => PlannerResult::Planned(build_call(
                 name.last().map_or("", String::as_str),
                 vec![expr.left, expr.right],
@@ -38,12 +42,21 @@ impl ExprPlanner for OperatorPlanner {
     }
 }
 
+/// DataFusion formats a call's whole subtree at each level of nesting, so a chain of OR becomes one call.
+fn split_disjuncts(expr: Expr) -> Vec<Expr> {
+    match expr {
+        Expr::ScalarFunction(call) if call.name() == "or" => call.args,
+        other => vec![other],
+    }
+}
+
 pub(super) fn build_cast(expr: Expr, target: &DataType) -> Expr {
     build_call("cast", vec![expr, lit(target.to_string())])
 }
 
 /// Converts the root of `expr`. AND and NOT stay, since predicates are taken apart at them.
 pub(super) fn convert_operator(expr: Expr) -> Expr {
+    plimsoll_budget::check_budget();
     let negate_if = |is_negated: bool, expr: Expr| if is_negated { Expr::Not(Box::new(expr)) } else { expr };
     match expr {
         Expr::BinaryExpr(BinaryExpr { left, op: operator, right }) if operator != Operator::And => {

@@ -17,8 +17,6 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     Distinct, Expr, ExprSchemable, LogicalPlan, Projection, ScalarUDF, Subquery, Union, lit,
 };
-use datafusion::optimizer::AnalyzerRule;
-use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
 use plimsoll_expr::{Binder, get_common_type, get_engine_type, get_type_name};
 use plimsoll_protocol::error;
 use plimsoll_protocol::expr::Expr as EngineExpr;
@@ -39,7 +37,7 @@ pub fn resolve_types(state: &SessionState, plan: LogicalPlan) -> Result<LogicalP
         time_zone: get_time_zone(options),
         now: build_timestamp_literal(start_time.timestamp_micros()),
     };
-    TypeCoercion::new().analyze(resolver.resolve_plan(plan, &[])?, options)
+    super::coercion::coerce_plan(resolver.resolve_plan(plan, &[])?)
 }
 
 /// A session's offset is east of UTC, and its `CET` is the zone and not the abbreviation.
@@ -101,6 +99,7 @@ impl Resolver {
     }
 
     fn resolve_expressions(&self, node: LogicalPlan, outer_schemas: &[&DFSchema]) -> Result<LogicalPlan> {
+        plimsoll_budget::check_budget();
         let (names, schema) = (NamePreserver::new(&node), merge_schema(&node.inputs()));
         let subquery_schemas = [outer_schemas, &[&schema]].concat();
         let node = node
@@ -149,6 +148,7 @@ impl Resolver {
     }
 
     fn unify(&self, candidates: &[Candidate], construct: &str) -> Result<DataType> {
+        plimsoll_budget::check_budget();
         let input_types: Vec<_> = candidates.iter().map(|(data_type, _)| data_type.clone()).collect();
         let convert = |(index, (_, literal)): (usize, &Candidate)| match literal {
             Some(text @ ScalarValue::Utf8(_)) => convert_argument(text),

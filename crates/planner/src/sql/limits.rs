@@ -19,6 +19,7 @@ const MAX_SET_OPERATION_DEPTH: usize = 500;
 const MAX_RELATION_COUNT: usize = 1000;
 const MAX_EXPANDED_RELATION_COUNT: usize = 2000;
 const MAX_COLUMN_COUNT: usize = 1664;
+const MAX_CUBE_LENGTH: usize = 12;
 const MAX_ARRAY_DIMENSIONS: usize = 6;
 
 pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
@@ -121,6 +122,13 @@ impl VisitorMut for Checker {
         if let Expr::BinaryOp { op: operator @ (BinaryOperator::And | BinaryOperator::Or), .. } = expr {
             let operator = operator.clone();
             *expr = balance_chain(take_expr(expr), &operator);
+        }
+        if let Expr::Cube(elements) = expr {
+            check_limit(
+                elements.len(),
+                MAX_CUBE_LENGTH,
+                "for at most 4096 grouping sets, the length of a CUBE",
+            )?;
         }
         self.expression_depth += 1;
         check_limit(self.expression_depth, MAX_EXPRESSION_DEPTH, "the depth of an expression")

@@ -63,7 +63,10 @@ fn expand_table_command(tokens: &mut Vec<TokenWithSpan>) {
 }
 
 /// Resolves the names in `statement` by PostgreSQL's rules.
-pub async fn create_logical_plan(state: &Arc<SessionState>, mut statement: Statement) -> Result<LogicalPlan> {
+pub async fn create_logical_plan(
+    state: &Arc<SessionState>,
+    mut statement: Statement,
+) -> Result<Arc<LogicalPlan>> {
     run_planning_task(state, move |state, runtime| {
         let mut name_usage = Default::default();
         if let Statement::Statement(statement) = &mut statement {
@@ -72,7 +75,7 @@ pub async fn create_logical_plan(state: &Arc<SessionState>, mut statement: State
         }
         let plan = runtime.block_on(state.statement_to_plan(statement)).map_err(convert_error)?;
         crate::table::report_name_usage(&plan, &name_usage).map_err(convert_error)?;
-        Ok(plan)
+        Ok(Arc::new(plan))
     })
     .await
 }

@@ -7,6 +7,7 @@ use plimsoll_protocol::{Result, bail};
 use super::syntax::build_number;
 
 fn get_item_expr(item: &SelectItem) -> Option<&Expr> {
+    plimsoll_budget::check_budget();
     match item {
         SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
         _ => None,

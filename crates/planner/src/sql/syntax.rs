@@ -11,6 +11,7 @@ use crate::error::convert_parser_error;
 
 /// Returns the name that `identifier` stands for.
 pub fn normalize_name(identifier: &Ident) -> String {
+    plimsoll_budget::check_budget();
     if identifier.quote_style.is_some() {
         identifier.value.clone()
     } else {
@@ -47,6 +48,7 @@ pub fn build_binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
 }
 
 pub fn convert_to_flow(result: Result<()>) -> ControlFlow<Error> {
+    plimsoll_budget::check_budget();
     result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
 }
 

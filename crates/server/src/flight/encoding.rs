@@ -9,10 +9,19 @@ use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator};
 use arrow_flight::utils::flight_data_to_batches;
 use arrow_flight::{FlightData, IpcMessage, SchemaAsIpc};
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::stream::{self, BoxStream};
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_session::{RowStream, encode_batches};
+use plimsoll_session::{Delivery, RowStream, Service};
+use prost::Message;
+
+/// The compression flag and the length that precede a gRPC message.
+pub const FRAME_HEADER_BYTES: usize = 5;
+
+/// A result as gRPC frames, each with one `FlightData`.
+pub struct EncodedRows {
+    pub schema_frame: Vec<u8>,
+    /// Each of its chunks is one frame.
+    pub delivery: Delivery,
+}
 
 /// Replaces the view types, which many Arrow libraries cannot read yet.
 pub fn convert_schema(schema: &Schema) -> SchemaRef {
@@ -28,12 +37,21 @@ pub fn encode_schema(schema: &Schema) -> Result<Bytes> {
     Ok(IpcMessage::try_from(SchemaAsIpc::new(&convert_schema(schema), &Default::default()))?.0)
 }
 
-/// Returns the schema's message, and then one for each batch.
-pub fn encode_rows(rows: RowStream) -> BoxStream<'static, Result<FlightData>> {
+pub fn encode_rows(service: &Service, mut rows: RowStream) -> EncodedRows {
     let schema = convert_schema(&rows.schema);
-    let header = FlightData::from(SchemaAsIpc::new(&schema, &Default::default()));
-    let batches = encode_batches(rows.into_batches(), move |batch| encode_batch(batch, &schema));
-    stream::iter([Ok(header)]).chain(batches).boxed()
+    EncodedRows {
+        schema_frame: encode_frame(SchemaAsIpc::new(&schema, &Default::default()).into()),
+        delivery: service
+            .encode_batches(&mut rows, None, move |batch| encode_batch(batch, &schema).map(encode_frame)),
+    }
+}
+
+fn encode_frame(message: FlightData) -> Vec<u8> {
+    let mut frame = Vec::with_capacity(FRAME_HEADER_BYTES + message.encoded_len());
+    frame.push(0);
+    frame.extend((message.encoded_len() as u32).to_be_bytes());
+    message.encode(&mut frame).expect("a Vec grows as needed");
+    frame
 }
 
 fn encode_batch(batch: &RecordBatch, schema: &SchemaRef) -> Result<FlightData> {

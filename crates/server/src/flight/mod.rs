@@ -2,39 +2,47 @@
 //!
 //! `GetFlightInfo` runs a statement and returns a ticket. The ticket of a query that ran on the cluster is a
 //! statement that reads its saved result, so it can be redeemed again, and on any coordinator. Other tickets
-//! hold their rows. Prepared statements and tickets are self-contained: the server keeps only logins.
+//! hold their rows. Prepared statements, tickets and tokens are self-contained: the server keeps no state.
 
 mod authentication;
 mod encoding;
 mod metadata;
 mod service;
 mod statements;
+mod transport;
 
 use std::sync::Arc;
 
 use arrow_flight::flight_service_server::FlightServiceServer;
+use aws_lc_rs::hmac;
+use axum::middleware;
 use plimsoll_protocol::{Error, ErrorKind, Result, error};
 use plimsoll_session::Service;
 use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
-use tonic::transport::server::TcpIncoming;
+use tonic::service::Routes;
 use tonic::transport::{Identity, Server, ServerTlsConfig};
 use tonic::{Code, Status};
 
-use self::authentication::Logins;
 use crate::CoordinatorConfig;
+use crate::connection_limits::ConnectionLimits;
 
+/// gRPC clients refuse headers of more than 8 KiB, and percent-encoding can triple a message.
+const MAX_ERROR_BYTES: usize = 2 << 10;
 const KEEPALIVE_INTERVAL: std::time::Duration = std::time::Duration::from_secs(15);
 
 struct FlightServer {
     service: Arc<Service>,
-    logins: Logins,
+    token_key: hmac::Key,
+    request_permits: Arc<Semaphore>,
 }
 
 /// Returns the future that serves clients until `draining` fires and their requests have ended.
 pub fn build_server(
     service: Arc<Service>,
     config: &CoordinatorConfig,
+    limits: ConnectionLimits,
     listener: TcpListener,
     draining: CancellationToken,
 ) -> Result<impl Future<Output = Result<()>> + use<>> {
@@ -45,9 +53,13 @@ pub fn build_server(
         builder =
             builder.tls_config(ServerTlsConfig::new().identity(identity)).map_err(build_server_error)?;
     }
-    let router =
-        builder.add_service(FlightServiceServer::new(FlightServer { service, logins: Logins::default() }));
-    let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
+    let request_permits = Arc::new(Semaphore::new(config.max_connections.into()));
+    let server =
+        Arc::new(FlightServer { service, token_key: config.link.derive_token_key()?, request_permits });
+    let methods = Routes::new(FlightServiceServer::from_arc(server.clone())).into_axum_router();
+    let router = builder
+        .add_routes(methods.layer(middleware::from_fn_with_state(server, transport::handle_request)).into());
+    let incoming = transport::accept_connections(listener, limits.flight_connection_count);
     Ok(async {
         router
             .serve_with_incoming_shutdown(incoming, draining.cancelled_owned())
@@ -76,5 +88,6 @@ fn convert_error(error: Error) -> Status {
         (_, "XX") => Code::Internal,
         _ => Code::InvalidArgument,
     };
-    Status::new(code, format!("{sqlstate}: {error}"))
+    let message = &error.message[..error.message.floor_char_boundary(MAX_ERROR_BYTES)];
+    Status::new(code, format!("{sqlstate}: {message}"))
 }

@@ -12,14 +12,15 @@ use arrow_flight::{
 };
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use plimsoll_session::{RowStream, Session};
 use prost::Message;
-use tonic::{Request, Response, Status, Streaming};
+use tonic::{Code, Request, Response, Status, Streaming};
 
-use super::encoding::{decode_parameters, encode_schema};
+use super::encoding::{decode_parameters, encode_rows, encode_schema};
 use super::metadata::build_metadata;
 use super::statements::{Handle, build_inline_info};
+use super::transport::RowBody;
 use super::{FlightServer, convert_error};
 
 /// A row of parameters needs a descriptor, a schema and a batch.
@@ -69,12 +70,12 @@ async fn prepare_statement(session: &Session, action_body: &[u8]) -> Result<Any>
         message.unpack().map_err(build_request_error)?;
     let handle = Handle::from_sql(request.ok_or_else(|| build_request_error(&message.type_url))?.query);
     // The null type stands for any type: the client chooses each parameter's.
-    let parameter_count = handle.parse_statement()?.count_parameters();
+    let parameter_count = handle.parse_statement(session).await?.count_parameters();
     let parameter_fields: Vec<_> =
         (1..=parameter_count).map(|number| Field::new(format!("${number}"), DataType::Null, true)).collect();
     let schema = match handle.describe(session).await {
         // The statement may be valid only with the parameter types that the client will send.
-        Err(_) if parameter_count > 0 => None,
+        Err(error) if parameter_count > 0 && error.kind != ErrorKind::Cancelled => None,
         schema => schema?,
     };
     let result = ActionCreatePreparedStatementResult {
@@ -97,7 +98,10 @@ impl FlightService for FlightServer {
 
     async fn handshake(&self, request: Request<Streaming<HandshakeRequest>>) -> Reply<Self::HandshakeStream> {
         let headers = request.into_parts().0;
-        let token = self.authenticate(&headers).await.and_then(|identity| self.logins.issue_token(identity));
+        let token = self
+            .authenticate(&headers)
+            .await
+            .and_then(|identity| self.service.issue_token(&self.token_key, &identity));
         let token = token.map_err(convert_error)?;
         let header = format!("Bearer {token}").parse().map_err(|_| Status::internal("invalid token"))?;
         let mut response =
@@ -111,10 +115,15 @@ impl FlightService for FlightServer {
             let session = self.open_session(request.metadata()).await?;
             let command = decode_command(&request.get_ref().cmd)?;
             let info = match find_statement(&command)? {
-                Some(handle) => handle.build_flight_info(session).await?,
+                Some(handle) => handle.build_flight_info(&self.service, session).await?,
                 None => {
                     let batch = build_metadata(&session.0, command).await?;
-                    build_inline_info(RowStream::from_batches(batch.schema(), vec![batch]), None).await?
+                    build_inline_info(
+                        &self.service,
+                        RowStream::from_batches(batch.schema(), vec![batch]),
+                        None,
+                    )
+                    .await?
                 }
             };
             Ok(info.with_descriptor(request.into_inner()))
@@ -136,15 +145,21 @@ impl FlightService for FlightServer {
     }
 
     async fn do_get(&self, request: Request<Ticket>) -> Reply<Self::DoGetStream> {
-        build_reply(async {
+        let reply = async {
             let session = self.open_session(request.metadata()).await?;
             let Command::TicketStatementQuery(ticket) = decode_command(&request.get_ref().ticket)? else {
                 return Err(build_request_error("the ticket is not a TicketStatementQuery"));
             };
-            let messages = Handle::parse(&ticket.statement_handle)?.redeem_ticket(session).await?;
-            Ok(messages.map_err(convert_error).boxed())
-        })
-        .await
+            let handle = Handle::parse(&ticket.statement_handle)?;
+            if handle.sql.is_empty() {
+                return Ok(Response::new(build_stream(handle.messages)));
+            }
+            let rows = encode_rows(&self.service, handle.fetch_rows(session).await?);
+            let mut response = Response::new(build_stream([]));
+            response.extensions_mut().insert(RowBody::new(rows));
+            Ok(response)
+        };
+        reply.await.map_err(convert_error)
     }
 
     /// Binds parameters, and then returns the new handle of a query or runs an update.
@@ -153,7 +168,10 @@ impl FlightService for FlightServer {
         build_reply(async {
             let session = self.open_session(&headers).await?;
             let messages = messages.take(MAX_PUT_MESSAGE_COUNT + 1).try_collect();
-            let messages: Vec<FlightData> = messages.await.map_err(build_request_error)?;
+            let messages: Vec<FlightData> = messages.await.map_err(|status: Status| match status.code() {
+                Code::ResourceExhausted => error!(OutOfMemory, "{}", status.message()),
+                _ => build_request_error(status),
+            })?;
             let descriptor = messages.first().and_then(|message| message.flight_descriptor.as_ref());
             let descriptor = descriptor.ok_or_else(|| build_request_error("DoPut needs a descriptor"))?;
             let command = decode_command(&descriptor.cmd)?;

@@ -6,19 +6,17 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
 use arrow_flight::sql::{ProstMessageExt, TicketStatementQuery};
 use arrow_flight::{FlightData, FlightEndpoint, FlightInfo, Ticket};
-use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
 use plimsoll_pgformat::{Parameter, Type};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_session::{
-    Command, Interrupt, Notice, Response, RowStream, Session, Statement, parse_statements, run_with_observer,
+    Command, Interrupt, Notice, Response, RowStream, Service, Session, Statement, run_with_observer,
 };
 use prost::Message;
 use tokio_util::sync::CancellationToken;
 
 use super::authentication::RequestSession;
-use super::encoding::{convert_schema, encode_rows};
+use super::encoding::{EncodedRows, FRAME_HEADER_BYTES, convert_schema, encode_rows};
 
 /// gRPC's default limit on a message is 4 MiB.
 const MAX_TICKET_BYTES: usize = 3 << 20;
@@ -44,6 +42,10 @@ pub struct HandleParameter {
     text: Option<String>,
 }
 
+fn create_interrupt(session: &Session) -> Interrupt {
+    Interrupt::new(session.get_settings().get_statement_timeout())
+}
+
 impl Handle {
     pub fn from_sql(sql: String) -> Self {
         Self { sql, ..Self::default() }
@@ -54,8 +56,10 @@ impl Handle {
             .map_err(|_| error!(InvalidArgument, "invalid ticket or prepared statement handle"))
     }
 
-    pub fn parse_statement(&self) -> Result<Statement> {
-        let statements = <[_; 1]>::try_from(parse_statements(&self.sql)?);
+    /// The charge for the request also pays for the statement.
+    pub async fn parse_statement(&self, session: &Session) -> Result<Statement> {
+        let (statements, _) = create_interrupt(session).run(session.parse_statements(&self.sql)).await?;
+        let statements = <[_; 1]>::try_from(statements);
         let [statement] = statements.map_err(|_| error!(Syntax, "Flight SQL takes exactly one statement"))?;
         if matches!(
             statement.command,
@@ -91,13 +95,14 @@ impl Handle {
 
     /// Returns the columns of the statement's rows. Until they are bound, parameters have their inferred types.
     pub async fn describe(&self, session: &Session) -> Result<Option<SchemaRef>> {
-        let (statement, mut parameters) = (self.parse_statement()?, self.list_parameters());
+        let (statement, mut parameters) = (self.parse_statement(session).await?, self.list_parameters());
+        let interrupt = create_interrupt(session);
         if parameters.is_empty() {
             let mut types = vec![Type::UNKNOWN; statement.count_parameters()];
-            session.infer_parameter_types(&statement, &mut types).await?;
+            interrupt.run(session.infer_parameter_types(&statement, &mut types)).await?;
             parameters = Parameter::build_nulls(&types);
         }
-        session.describe(&statement, &parameters).await
+        interrupt.run(session.describe(&statement, &parameters)).await
     }
 
     /// Returns the row count in the command tag, or -1.
@@ -111,11 +116,11 @@ impl Handle {
         &self,
         (mut session, mut notices): RequestSession,
     ) -> Result<(Response, Option<QueryId>)> {
-        let (statement, parameters) = (self.parse_statement()?, self.list_parameters());
+        let (statement, parameters) = (self.parse_statement(&session).await?, self.list_parameters());
         let abandoned = CancellationToken::new();
         let _guard = abandoned.clone().drop_guard();
         let execution = tokio::spawn(async move {
-            let interrupt = Interrupt::new(session.get_settings().get_statement_timeout());
+            let interrupt = create_interrupt(&session);
             let observe_client = async {
                 abandoned.cancelled().await;
                 interrupt.trigger(error!(
@@ -136,7 +141,11 @@ impl Handle {
         Ok((response, query_id))
     }
 
-    pub async fn build_flight_info(&self, mut session: RequestSession) -> Result<FlightInfo> {
+    pub async fn build_flight_info(
+        &self,
+        service: &Service,
+        mut session: RequestSession,
+    ) -> Result<FlightInfo> {
         session.0.omits_saved_rows = true;
         let (response, query_id) = self.execute(session).await?;
         let info = match (response, query_id) {
@@ -144,39 +153,46 @@ impl Handle {
                 &rows.schema,
                 &Self::from_sql(format!("SELECT * FROM query_result('{query_id}')")),
             ),
-            (Response::Rows { rows, .. }, _) => build_inline_info(rows, Some(self)).await,
+            (Response::Rows { rows, .. }, _) => build_inline_info(service, rows, Some(self)).await,
             _ => {
-                build_inline_info(RowStream::from_batches(Arc::new(Schema::empty()), Vec::new()), None).await
+                build_inline_info(
+                    service,
+                    RowStream::from_batches(Arc::new(Schema::empty()), Vec::new()),
+                    None,
+                )
+                .await
             }
         };
         Ok(info?.with_app_metadata(query_id.map(|query_id| query_id.to_string()).unwrap_or_default()))
     }
 
-    pub async fn redeem_ticket(
-        self,
-        session: RequestSession,
-    ) -> Result<BoxStream<'static, Result<FlightData>>> {
-        if self.sql.is_empty() {
-            return Ok(futures::stream::iter(self.messages).map(Ok).boxed());
-        }
+    pub async fn fetch_rows(&self, session: RequestSession) -> Result<RowStream> {
         match self.execute(session).await?.0 {
-            Response::Rows { rows, .. } => Ok(encode_rows(rows)),
+            Response::Rows { rows, .. } => Ok(rows),
             _ => bail!(InvalidArgument, "the ticket's statement returns no rows"),
         }
     }
 }
 
 /// If the rows are too large for a ticket, it holds `statement`, which then runs again.
-pub async fn build_inline_info(rows: RowStream, statement: Option<&Handle>) -> Result<FlightInfo> {
+pub async fn build_inline_info(
+    service: &Service,
+    rows: RowStream,
+    statement: Option<&Handle>,
+) -> Result<FlightInfo> {
     let (schema, mut ticket) = (rows.schema.clone(), Handle::default());
-    let mut messages = encode_rows(rows);
-    while let Some(message) = messages.try_next().await? {
-        ticket.messages.push(message);
+    let EncodedRows { schema_frame, mut delivery } = encode_rows(service, rows);
+    let mut next_frame = Some(schema_frame);
+    while let Some(frame) = next_frame {
+        ticket
+            .messages
+            .push(FlightData::decode(&frame[FRAME_HEADER_BYTES..]).expect("the frame was just encoded"));
         if ticket.encoded_len() > MAX_TICKET_BYTES {
             let too_large =
                 || error!(LimitExceeded, "the metadata exceeds {MAX_TICKET_BYTES} bytes; use a filter");
             return build_ticket_info(&schema, statement.ok_or_else(too_large)?);
         }
+        next_frame = delivery.read_bytes(usize::MAX).await?;
     }
     build_ticket_info(&schema, &ticket)
 }

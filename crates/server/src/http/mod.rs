@@ -31,8 +31,8 @@ use tokio_rustls::TlsAcceptor;
 use self::memory_history::{MemoryHistory, SAMPLE_INTERVAL};
 use self::metrics::QueryMetrics;
 use crate::count_active_workers;
+use crate::response_memory::charge_response;
 
-const MAX_CONNECTION_COUNT: usize = 512;
 const MAX_HEADER_BYTES: usize = 16 << 10;
 /// Limits the TLS handshake, and the wait for each request's headers.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
@@ -70,7 +70,12 @@ impl HttpServer {
     }
 
     /// Never completes. Dropping the future closes all connections.
-    pub async fn serve(self: Arc<Self>, mut listener: TcpListener, tls: Option<TlsAcceptor>) {
+    pub async fn serve(
+        self: Arc<Self>,
+        mut listener: TcpListener,
+        tls: Option<TlsAcceptor>,
+        max_connection_count: usize,
+    ) {
         let router = self.build_router();
         let mut connections = JoinSet::new();
         let mut samples = tokio::time::interval(SAMPLE_INTERVAL);
@@ -81,7 +86,7 @@ impl HttpServer {
                     self.memory_history.lock().record_samples(&workers);
                 }
                 Some(_) = connections.join_next() => {}
-                (stream, _) = Listener::accept(&mut listener), if connections.len() < MAX_CONNECTION_COUNT => {
+                (stream, _) = Listener::accept(&mut listener), if connections.len() < max_connection_count => {
                     let (router, tls) = (router.clone(), tls.clone());
                     connections.spawn(async move {
                         let Some(tls) = tls else { return serve_connection(stream, router).await };
@@ -105,6 +110,7 @@ impl HttpServer {
             .route("/api/queries/{query_id}", get(queries::describe_query))
             .route("/api/queries/{query_id}/cancel", post(queries::cancel_query))
             .layer(middleware::from_fn_with_state(self.service.clone(), access::check_access))
+            .layer(middleware::map_response_with_state(self.service.clone(), limit_response))
             .route("/healthz", get("ok\n"))
             .route("/readyz", get(check_readiness))
             .with_state(self.clone())
@@ -118,6 +124,11 @@ async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Unpin, router: R
     if let Ok(Err(error)) = timeout(MAX_CONNECTION_AGE, connection).await {
         tracing::debug!(%error, "HTTP connection ended");
     }
+}
+
+async fn limit_response(State(service): State<Arc<Service>>, response: Response) -> Response {
+    let charged = charge_response(&service.create_account(), response).await;
+    charged.unwrap_or_else(|error| (StatusCode::SERVICE_UNAVAILABLE, error.message).into_response())
 }
 
 async fn check_readiness(State(server): State<Arc<HttpServer>>) -> Response {

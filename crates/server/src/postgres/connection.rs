@@ -8,18 +8,19 @@ use futures::FutureExt;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{self, EmptyQueryResponse, ReadyForQuery};
 use pgwire::messages::startup::ParameterStatus;
+use plimsoll_budget::Charge;
 use plimsoll_pgformat::Parameter;
 use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use plimsoll_session::{
     Identity, Interrupt, Notice, Response, Session, Settings, Statement, TransactionScope, TransactionStatus,
-    parse_statements, run_with_observer,
+    run_with_observer,
 };
 use tokio::sync::mpsc;
 
 use super::delivery::Description;
 use super::extended::PreparedStatement;
 use super::portals::{Portal, PortalState};
-use super::wire::{Reader, Writer};
+use super::wire::{Reader, RefusedMessage, Writer};
 use super::{Registration, build_shutdown_error};
 
 pub(super) struct Connection {
@@ -47,6 +48,23 @@ enum Phase {
 fn is_fatal(error: &Error) -> bool {
     use ErrorKind::*;
     matches!(error.kind, Shutdown | InvalidAuthorization)
+}
+
+fn build_disconnection_error() -> Error {
+    error!(Cancelled, "canceling statement because the client disconnected")
+}
+
+/// Drops `work` on an interrupt, or if the client disconnects.
+pub async fn run_while_connected<T>(
+    reader: &mut Reader,
+    interrupt: Interrupt,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    tokio::select! {
+        biased;
+        result = interrupt.run(work) => result,
+        () = reader.wait_for_disconnection() => Err(build_disconnection_error()),
+    }
 }
 
 impl Connection {
@@ -86,7 +104,14 @@ impl Connection {
             let request = tokio::select! {
                 biased;
                 () = self.registration.server.draining.cancelled(), if is_idle => return Err(build_shutdown_error()),
-                request = self.reader.read_message() => request?,
+                request = self.reader.read_request() => request?,
+            };
+            let request = match request {
+                Ok(request) => request,
+                Err(refused) => {
+                    self.report_refusal(refused).await?;
+                    continue;
+                }
             };
             match request {
                 Request::Terminate(_) => return Ok(()),
@@ -121,20 +146,35 @@ impl Connection {
         match outcome
             .unwrap_or_else(|_| Err(error!(Internal, "internal error; the coordinator's log has details")))
         {
-            Err(error) if !is_fatal(&error) => {
-                self.phase = Phase::Failed;
-                self.session.fail_transaction();
-                self.writer.queue_error("ERROR", &error)?;
-                self.writer.flush().await
-            }
+            Err(error) if !is_fatal(&error) => self.report_error(&error).await,
             // A client may send any number of requests before a `Sync`.
             outcome => outcome.and(self.writer.flush_if_full().await),
         }
     }
 
+    async fn report_error(&mut self, error: &Error) -> Result<()> {
+        self.phase = Phase::Failed;
+        self.session.fail_transaction();
+        self.writer.queue_error("ERROR", error)?;
+        self.writer.flush().await
+    }
+
+    async fn report_refusal(&mut self, refused: RefusedMessage) -> Result<()> {
+        if self.phase == Phase::Failed {
+            return Ok(());
+        }
+        self.report_error(&refused.error).await?;
+        if refused.is_simple_query { self.send_ready().await } else { Ok(()) }
+    }
+
+    pub async fn parse_statements(&mut self, sql: &str) -> Result<(Vec<Statement>, Charge)> {
+        let interrupt = self.start_statement();
+        run_while_connected(&mut self.reader, interrupt, self.session.parse_statements(sql)).await
+    }
+
     async fn run_simple_query(&mut self, sql: &str) -> Result<()> {
         self.statements.remove("");
-        let statements = parse_statements(sql)?;
+        let (statements, _charge) = self.parse_statements(sql).await?;
         if statements.is_empty() {
             self.writer.queue_message(EmptyQueryResponse::new())?;
         }

@@ -1,7 +1,6 @@
 //! Rows and their descriptions as protocol messages. A delivery that is cut short never sends its tag.
 
 use arrow::datatypes::Schema;
-use futures::TryStreamExt;
 use pgwire::messages::copy::{CopyDone, CopyOutResponse};
 use pgwire::messages::data::{FieldDescription, NoData, RowDescription};
 use pgwire::messages::response::CommandComplete;
@@ -9,7 +8,7 @@ use plimsoll_pgformat::{
     RowEncoder, RowFormat, ValueFormat, get_postgres_type, get_type_modifier, get_type_size,
 };
 use plimsoll_protocol::{Result, bail};
-use plimsoll_session::{Interrupt, RowStream};
+use plimsoll_session::{Delivery, Interrupt, RowStream};
 
 use super::connection::Connection;
 
@@ -44,10 +43,9 @@ pub fn expand_formats(codes: &[i16], value_count: usize) -> Result<Vec<ValueForm
 }
 
 /// Appends the body of the message `second` to that of the message `first`.
-fn join_messages(first: &mut Vec<u8>, second: &[u8]) {
-    first.extend_from_slice(&second[5..]);
-    let length = first.len() as u32 - 1;
-    first[1..5].copy_from_slice(&length.to_be_bytes());
+fn join_messages(first: &[u8], second: &[u8]) -> Vec<u8> {
+    let length = (first.len() + second.len() - 6) as u32;
+    [&first[..1], &length.to_be_bytes(), &first[5..], &second[5..]].concat()
 }
 
 impl Connection {
@@ -94,7 +92,12 @@ impl Connection {
         interrupt: &Interrupt,
     ) -> Result<u64> {
         let format = RowFormat::Fields(expand_formats(codes, rows.schema.fields().len())?);
-        self.send_encoded(rows, row_limit, self.build_encoder(format, DATA_ROW), interrupt).await
+        let delivery = self.registration.server.service.encode_rows(
+            rows,
+            row_limit,
+            self.build_encoder(format, DATA_ROW),
+        );
+        self.send_delivery(delivery, interrupt).await
     }
 
     pub async fn send_copy(
@@ -110,18 +113,24 @@ impl Connection {
             vec![code.into(); column_count],
         ))?;
         let encoder = self.build_encoder(format, COPY_DATA);
-        let mut header = encoder.encode_header(&rows.schema);
+        let (mut header, service) =
+            (encoder.encode_header(&rows.schema), self.registration.server.service.clone());
         let mut row_count = 0;
         if encoder.format == RowFormat::BinaryCopy {
             // Clients expect the binary header in one message with the first row, or else with the trailer.
-            let first_row = interrupt.run(rows.encode_rows(Some(1), encoder.clone()).try_next()).await?;
-            row_count = first_row.as_ref().map_or(0, |row| row.row_count);
-            join_messages(&mut header, &first_row.map_or_else(|| encoder.encode_trailer(), |row| row.bytes));
+            let (prefix, row_encoder) = (header.clone(), encoder.clone());
+            let first_row = service.encode_batches(&mut rows, Some(1), move |batch| {
+                Ok(join_messages(&prefix, &row_encoder.encode_batch(batch)?))
+            });
+            row_count = self.send_delivery(first_row, interrupt).await?;
+            header =
+                if row_count == 0 { join_messages(&header, &encoder.encode_trailer()) } else { Vec::new() };
         }
-        self.writer.write_encoded(&header).await?;
-        row_count += self.send_encoded(&mut rows, None, encoder.clone(), interrupt).await?;
+        self.writer.queue_encoded(&header);
+        row_count +=
+            self.send_delivery(service.encode_rows(&mut rows, None, encoder.clone()), interrupt).await?;
         if row_count > 0 {
-            self.writer.write_encoded(&encoder.encode_trailer()).await?;
+            self.writer.queue_encoded(&encoder.encode_trailer());
         }
         self.writer.queue_message(CopyDone::new()).map(|()| row_count)
     }
@@ -134,18 +143,28 @@ impl Connection {
         }
     }
 
-    async fn send_encoded(
-        &mut self,
-        rows: &mut RowStream,
-        row_limit: Option<u64>,
-        encoder: RowEncoder,
-        interrupt: &Interrupt,
-    ) -> Result<u64> {
-        let (mut chunks, mut row_count) = (rows.encode_rows(row_limit, encoder), 0);
-        while let Some(chunk) = interrupt.run(chunks.try_next()).await? {
-            self.writer.write_encoded(&chunk.bytes).await?;
-            row_count += chunk.row_count;
+    /// Returns the count of rows sent.
+    async fn send_delivery(&mut self, mut delivery: Delivery, interrupt: &Interrupt) -> Result<u64> {
+        loop {
+            let next = match delivery.is_at_row_boundary() {
+                true => interrupt.run(delivery.peek_bytes()).await,
+                false => delivery.peek_bytes().await,
+            };
+            if let Err(error) = &next
+                && !delivery.is_at_row_boundary()
+            {
+                // The client would read an error message as the rest of the row.
+                tracing::warn!(%error, "closing a connection whose delivery failed within a row");
+                self.writer.close(Ok(())).await;
+            }
+            let Some(bytes) = next? else { return Ok(delivery.row_count) };
+            let written_bytes = self.writer.write_available(&bytes)?;
+            drop(bytes);
+            delivery.consume_bytes(written_bytes);
+            match delivery.is_at_row_boundary() {
+                true => self.writer.flush_if_full().await?,
+                false => self.writer.flush().await?,
+            }
         }
-        Ok(row_count)
     }
 }

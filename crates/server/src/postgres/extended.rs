@@ -1,4 +1,4 @@
-//! The extended query protocol. A prepared statement keeps its syntax tree, and is planned for each execution.
+//! The extended query protocol. A prepared statement keeps only its text, and is planned for each execution.
 
 use std::sync::Arc;
 
@@ -8,13 +8,14 @@ use pgwire::messages::extendedquery::{
     Bind, BindComplete, CloseComplete, Parse, ParseComplete, TARGET_TYPE_BYTE_PORTAL,
     TARGET_TYPE_BYTE_STATEMENT,
 };
+use plimsoll_budget::Charge;
 use plimsoll_pgformat::{Parameter, Type, ValueFormat};
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_session::{Statement, parse_statements};
+use plimsoll_session::Statement;
 
-use super::connection::Connection;
+use super::connection::{Connection, run_while_connected};
 use super::delivery::{Description, expand_formats};
-use super::portals::{Portal, PortalState, list_column_types};
+use super::portals::{PortalState, list_column_types};
 
 const MAX_PREPARED_BYTES: usize = 8 << 20;
 /// Counted for each prepared statement, so that their number is limited too.
@@ -27,12 +28,16 @@ pub(super) struct PreparedStatement {
     parameter_types: Vec<Type>,
     described_types: Option<Vec<Type>>,
     byte_count: usize,
+    /// For `statement`, which portals share.
+    charge: Arc<Charge>,
+    /// For `described_types`.
+    description_charge: Option<Arc<Charge>>,
 }
 
 impl Connection {
     pub async fn handle_extended_request(&mut self, request: Request) -> Result<()> {
         match request {
-            Request::Parse(parse) => self.prepare_statement(parse),
+            Request::Parse(parse) => self.prepare_statement(parse).await,
             Request::Bind(bind) => self.bind_portal(bind).await,
             Request::Describe(describe) => {
                 let name = describe.name.unwrap_or_default();
@@ -75,14 +80,14 @@ impl Connection {
         self.execute_portal(&execute.name.unwrap_or_default(), row_limit, description).await
     }
 
-    fn prepare_statement(&mut self, parse: Parse) -> Result<()> {
+    async fn prepare_statement(&mut self, parse: Parse) -> Result<()> {
         let name = parse.name.unwrap_or_default();
         if name.is_empty() {
             self.statements.remove("");
         } else if self.statements.contains_key(&name) {
             bail!(DuplicateStatement, "prepared statement \"{name}\" already exists");
         }
-        let mut statements = parse_statements(&parse.query)?;
+        let (mut statements, mut charge) = self.parse_statements(&parse.query).await?;
         if statements.len() > 1 {
             bail!(Syntax, "cannot insert multiple commands into a prepared statement");
         }
@@ -101,18 +106,27 @@ impl Connection {
                 "the session's prepared statements exceed {MAX_PREPARED_BYTES} bytes; deallocate some"
             );
         }
+        charge.add_bytes(byte_count - parse.query.len())?;
+        self.check_headroom(&name)?;
         self.statements.insert(
             name,
-            PreparedStatement { statement, parameter_types, described_types: None, byte_count },
+            PreparedStatement {
+                statement,
+                parameter_types,
+                described_types: None,
+                byte_count,
+                charge: Arc::new(charge),
+                description_charge: None,
+            },
         );
         self.writer.queue_message(ParseComplete::new())
     }
 
     async fn infer_parameter_types(&mut self, prepared: &mut PreparedStatement) -> Result<()> {
         let Some(statement) = &prepared.statement else { return Ok(()) };
-        self.start_statement()
-            .run(self.session.infer_parameter_types(statement, &mut prepared.parameter_types))
-            .await
+        let interrupt = self.start_statement();
+        let inference = self.session.infer_parameter_types(statement, &mut prepared.parameter_types);
+        run_while_connected(&mut self.reader, interrupt, inference).await
     }
 
     async fn describe_prepared_statement(&mut self, name: String) -> Result<()> {
@@ -121,6 +135,9 @@ impl Connection {
         let types = &prepared.parameter_types;
         let nulls = Parameter::build_nulls(types);
         let schema = self.describe_statement(prepared.statement.as_deref(), &nulls).await?;
+        let type_bytes = schema.as_ref().map_or(0, |schema| schema.fields().len() * size_of::<Type>());
+        prepared.description_charge = Some(Arc::new(self.session.account.charge_bytes(type_bytes)?));
+        self.check_headroom(&name)?;
         self.writer.queue_message(ParameterDescription::new(types.iter().map(Type::oid).collect()))?;
         self.queue_description(Description::Always, schema.as_deref(), &[])?;
         prepared.described_types = schema.as_ref().map(list_column_types);
@@ -153,11 +170,10 @@ impl Connection {
         let parameters = values.into_iter().zip(prepared.parameter_types);
         let parameters = parameters
             .map(|((format, content), value_type)| Parameter::decode(value_type, format, content.as_deref()));
-        let state = PortalState::Bound {
-            statement: prepared.statement,
-            parameters: parameters.collect::<Result<_>>()?,
-        };
-        let mut portal = Portal::new(state, bind.result_column_format_codes);
+        let parameters = parameters.collect::<Result<Vec<_>>>()?;
+        let state = PortalState::Bound { statement: prepared.statement, parameters };
+        let mut portal = self.create_portal(&name, state, bind.result_column_format_codes)?;
+        portal.charges.push(prepared.charge);
         portal.described_types = prepared.described_types;
         self.portals.insert(name, portal);
         self.writer.queue_message(BindComplete::new())

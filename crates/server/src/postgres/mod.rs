@@ -14,16 +14,19 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
-use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_protocol::{Error, Result, error};
 use plimsoll_session::{Interrupt, Service};
 use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::CoordinatorConfig;
+use crate::connection_limits::ConnectionLimits;
 
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a shutdown waits to tell a client that its statement or its login has failed.
@@ -41,7 +44,7 @@ pub struct PostgresServer {
     service: Arc<Service>,
     tls_acceptor: Option<TlsAcceptor>,
     is_tls_required: bool,
-    max_connections: usize,
+    limits: ConnectionLimits,
     /// By the process id that the client was told, which is random.
     backends: Mutex<HashMap<i32, Backend>>,
     draining: CancellationToken,
@@ -78,12 +81,17 @@ fn build_shutdown_error() -> Error {
 }
 
 impl PostgresServer {
-    pub fn new(service: Arc<Service>, config: &CoordinatorConfig, tls_config: Option<ServerConfig>) -> Self {
+    pub fn new(
+        service: Arc<Service>,
+        config: &CoordinatorConfig,
+        limits: ConnectionLimits,
+        tls_config: Option<ServerConfig>,
+    ) -> Self {
         Self {
             service,
             tls_acceptor: tls_config.map(|tls_config| crate::tls::build_acceptor(tls_config, "postgresql")),
             is_tls_required: config.is_tls_required(),
-            max_connections: config.max_connections.into(),
+            limits,
             backends: Mutex::default(),
             draining: CancellationToken::new(),
             tasks: TaskTracker::new(),
@@ -91,9 +99,13 @@ impl PostgresServer {
     }
 
     pub async fn accept_clients(self: &Arc<Self>, listener: &TcpListener) {
+        let permits = Arc::new(Semaphore::new(self.limits.session_count + self.limits.login_count));
         loop {
+            let permit = permits.clone().acquire_owned().await;
             match listener.accept().await {
-                Ok((socket, _)) => _ = self.tasks.spawn(startup::serve_client(self.clone(), socket)),
+                Ok((socket, _)) => {
+                    self.tasks.spawn(startup::serve_client(self.clone(), socket).map(|_| drop(permit)));
+                }
                 Err(source) => {
                     tracing::warn!("cannot accept a client: {source}");
                     tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
@@ -117,8 +129,8 @@ impl PostgresServer {
 
     fn register_session(self: &Arc<Self>, user_name: &str) -> Result<Registration> {
         let mut backends = self.backends.lock();
-        if backends.len() >= self.max_connections {
-            bail!(TooManyConnections, "too many clients: --max-connections is {}", self.max_connections);
+        if backends.len() >= self.limits.session_count {
+            return Err(self.limits.build_session_error());
         }
         let (mut backend_pid, secret) = (0, rand::random());
         while backend_pid == 0 || backends.contains_key(&backend_pid) {

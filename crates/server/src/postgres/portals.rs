@@ -4,19 +4,21 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
 use arrow::datatypes::SchemaRef;
-use futures::TryStreamExt;
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::EmptyQueryResponse;
+use plimsoll_budget::Charge;
 use plimsoll_pgformat::{Parameter, Type, get_postgres_type};
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_session::{
     Command, ConnectionCommand, Interrupt, Response, RowStream, Statement, TransactionStatus,
 };
 
-use super::connection::Connection;
+use super::connection::{Connection, run_while_connected};
 use super::delivery::Description;
 
 const MAX_PORTAL_COUNT: usize = 64;
+/// The fraction of the sessions' pool that named statements and portals leave free, for running statements.
+const NAMED_OBJECT_HEADROOM: f64 = 0.125;
 
 pub(super) struct Portal {
     state: PortalState,
@@ -25,6 +27,7 @@ pub(super) struct Portal {
     pub described_types: Option<Vec<Type>>,
     /// Whether it outlives its transaction.
     is_held: bool,
+    pub charges: Vec<Arc<Charge>>,
 }
 
 pub(super) enum PortalState {
@@ -41,7 +44,7 @@ pub(super) enum PortalState {
 
 impl Portal {
     pub fn new(state: PortalState, format_codes: Vec<i16>) -> Self {
-        Self { state, format_codes, described_types: None, is_held: false }
+        Self { state, format_codes, described_types: None, is_held: false, charges: Vec::new() }
     }
 }
 
@@ -69,6 +72,22 @@ impl Connection {
         Ok(())
     }
 
+    /// Fails if the coordinator lacks the memory to keep a statement or portal with this name.
+    pub fn check_headroom(&self, name: &str) -> Result<()> {
+        if name.is_empty() { Ok(()) } else { self.session.account.check_headroom(NAMED_OBJECT_HEADROOM) }
+    }
+
+    /// Returns a portal for which the session is charged.
+    pub fn create_portal(&self, name: &str, state: PortalState, format_codes: Vec<i16>) -> Result<Portal> {
+        let parameters =
+            if let PortalState::Bound { parameters, .. } = &state { &parameters[..] } else { &[] };
+        let text_bytes: usize =
+            parameters.iter().flat_map(|parameter| &parameter.text).map(String::capacity).sum();
+        let byte_count = name.len() + size_of_val(&format_codes[..]) + size_of_val(parameters) + text_bytes;
+        let charges = vec![Arc::new(self.session.account.charge_bytes(byte_count)?)];
+        self.check_headroom(name).map(|()| Portal { charges, ..Portal::new(state, format_codes) })
+    }
+
     pub fn close_expired_portals(&mut self) {
         if self.session.get_transaction_status() == TransactionStatus::Idle {
             self.portals.retain(|_, portal| portal.is_held);
@@ -92,7 +111,11 @@ impl Connection {
             Command::CancelBackend { function_name, .. } => {
                 Ok(Some(build_boolean_row(function_name, false)?.schema))
             }
-            _ => self.start_statement().run(self.session.describe(statement, parameters)).await,
+            _ => {
+                let interrupt = self.start_statement();
+                run_while_connected(&mut self.reader, interrupt, self.session.describe(statement, parameters))
+                    .await
+            }
         }
     }
 
@@ -199,7 +222,8 @@ impl Connection {
                 else {
                     bail!(Internal, "the cursor's statement returned no rows");
                 };
-                let portal = Portal::new(PortalState::Open { rows, tag }, vec![i16::from(*is_binary)]);
+                let portal =
+                    self.create_portal(name, PortalState::Open { rows, tag }, vec![i16::from(*is_binary)])?;
                 self.portals.insert(name.clone(), Portal { is_held: *is_held, ..portal });
                 "DECLARE CURSOR"
             }
@@ -235,9 +259,8 @@ impl Connection {
         let codes = if description == Description::RowsOnly { &cursor.format_codes } else { requested_codes };
         self.queue_description(description, (!is_move).then_some(&rows.schema), codes)?;
         let tag = if is_move {
-            let skipping =
-                rows.take_rows(row_limit).try_fold(0, async |sum, batch| Ok(sum + batch.num_rows()));
-            format!("MOVE {}", interrupt.run(skipping).await?)
+            let skipped_rows = rows.take_rows(row_limit);
+            format!("MOVE {}", skipped_rows.end - skipped_rows.start)
         } else {
             format!("FETCH {}", self.send_rows(rows, row_limit, codes, interrupt).await?)
         };

@@ -48,7 +48,7 @@ pub async fn serve_client(server: Arc<PostgresServer>, socket: TcpStream) -> Opt
         () = drain_deadline => return None,
     };
     let (is_secure, parts) = (framed.is_secure(), framed.into_parts());
-    let (mut reader, mut writer) = split_socket(parts.io, parts.read_buf);
+    let (mut reader, mut writer) = split_socket(parts.io, parts.read_buf, &server.service.create_account());
     let mut handshake = Handshake { server: &server, reader: &mut reader, writer: &mut writer };
     match timeout_at(deadline, handshake.log_in(is_secure)).await.ok()? {
         Ok(Some((registration, identity, settings))) => {

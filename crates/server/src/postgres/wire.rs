@@ -2,11 +2,13 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
+use futures::FutureExt;
 use pgwire::error::ErrorInfo;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage, ProtocolVersion};
 use pgwire::tokio::server::MaybeTls;
+use plimsoll_budget::{Account, Charge};
 use plimsoll_protocol::{Error, Result, bail, error};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 
@@ -14,14 +16,22 @@ const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// The limit until the client has authenticated.
 const MAX_STARTUP_MESSAGE_BYTES: usize = 10_000;
 const READ_BYTES: usize = 8 << 10;
-const WRITE_BYTES: usize = 64 << 10;
+const WRITE_BYTES: usize = 16 << 10;
 
-pub fn split_socket(socket: MaybeTls, received: BytesMut) -> (Reader, Writer) {
+pub fn split_socket(socket: MaybeTls, received: BytesMut, account: &Account) -> (Reader, Writer) {
     let (input, output) = tokio::io::split(socket);
     let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
     context.awaiting_frontend_ssl = false;
-    let reader = Reader { input, buffer: received, context, limit_bytes: MAX_STARTUP_MESSAGE_BYTES };
-    (reader, Writer { output, buffer: BytesMut::new() })
+    let reader = Reader {
+        input,
+        buffer: received,
+        context,
+        limit_bytes: MAX_STARTUP_MESSAGE_BYTES,
+        skipped_bytes: 0,
+        message_charge: account.create_charge(),
+        pipeline_charge: account.create_charge(),
+    };
+    (reader, Writer { output, buffer: BytesMut::new(), charge: account.create_charge() })
 }
 
 fn build_connection_error(cause: impl std::fmt::Display) -> Error {
@@ -33,11 +43,55 @@ pub struct Reader {
     buffer: BytesMut,
     context: DecodeContext,
     limit_bytes: usize,
+    /// What remains to be discarded of a refused message.
+    skipped_bytes: usize,
+    /// For the message that is arriving or being handled.
+    message_charge: Charge,
+    /// For later messages, which arrived while a statement ran.
+    pipeline_charge: Charge,
+}
+
+/// A message that was discarded for lack of memory.
+pub struct RefusedMessage {
+    pub is_simple_query: bool,
+    pub error: Error,
 }
 
 impl Reader {
     pub fn set_authenticated(&mut self) {
         self.limit_bytes = MAX_MESSAGE_BYTES;
+    }
+
+    /// Like [`Self::read_message`], and charges for the message until the next call.
+    pub async fn read_request(&mut self) -> Result<Result<PgWireFrontendMessage, RefusedMessage>> {
+        self.message_charge.resize(0)?;
+        let frame_bytes = loop {
+            let skipped_bytes = self.skipped_bytes.min(self.buffer.len());
+            self.buffer.advance(skipped_bytes);
+            self.skipped_bytes -= skipped_bytes;
+            if let Some(frame_bytes) = self.parse_frame_size()? {
+                break frame_bytes;
+            }
+            self.shrink_buffer();
+            self.pipeline_charge.resize(0)?;
+            self.fill_buffer().await?;
+        };
+        if let Err(error) = self.message_charge.resize(frame_bytes) {
+            self.skipped_bytes = frame_bytes;
+            return Ok(Err(RefusedMessage { is_simple_query: self.buffer[0] == b'Q', error }));
+        }
+        if frame_bytes > self.buffer.len() {
+            self.buffer.reserve(frame_bytes - self.buffer.len() + READ_BYTES);
+        }
+        let message = self.read_message().await?;
+        if frame_bytes > self.buffer.len().max(READ_BYTES) {
+            self.shrink_buffer();
+        }
+        Ok(Ok(message))
+    }
+
+    fn shrink_buffer(&mut self) {
+        self.buffer = BytesMut::from(&self.buffer[..]);
     }
 
     /// Cancel-safe. After an error the connection must be closed.
@@ -62,7 +116,9 @@ impl Reader {
 
     /// Buffers what the client sends meanwhile, up to one message limit.
     pub async fn wait_for_disconnection(&mut self) {
-        while self.buffer.len() < self.limit_bytes {
+        while self.buffer.len() < self.limit_bytes
+            && self.pipeline_charge.resize(self.buffer.capacity()).is_ok()
+        {
             if self.fill_buffer().await.is_err() {
                 return;
             }
@@ -80,6 +136,11 @@ impl Reader {
 
     /// Returns the size of the next message, once all of it has arrived.
     fn find_frame(&self) -> Result<Option<usize>> {
+        Ok(self.parse_frame_size()?.filter(|&frame_bytes| frame_bytes <= self.buffer.len()))
+    }
+
+    /// Returns the size of the next message, once its header has arrived.
+    fn parse_frame_size(&self) -> Result<Option<usize>> {
         // The start-up message has no type byte, and holds at least a protocol version.
         let (offset, min_length) = if self.context.awaiting_frontend_startup { (0, 8) } else { (1, 4) };
         let Some(header) = self.buffer.get(offset..).and_then(|rest| rest.first_chunk()) else {
@@ -93,7 +154,7 @@ impl Reader {
                 self.limit_bytes
             );
         }
-        Ok(Some(offset + length).filter(|&frame_bytes| frame_bytes <= self.buffer.len()))
+        Ok(Some(offset + length))
     }
 }
 
@@ -114,15 +175,21 @@ fn decode_frame(mut frame: BytesMut, context: &DecodeContext) -> Result<PgWireFr
 pub struct Writer {
     output: WriteHalf<MaybeTls>,
     buffer: BytesMut,
+    charge: Charge,
 }
 
 impl Writer {
     pub fn queue_message(&mut self, message: impl Message) -> Result<()> {
         let start = self.buffer.len();
-        message.encode(&mut self.buffer).map_err(|source| {
-            self.buffer.truncate(start);
-            error!(LimitExceeded, "cannot send a message: {source}")
-        })
+        let encoding = message.encode(&mut self.buffer);
+        let outcome =
+            match encoding.map_err(|source| error!(LimitExceeded, "cannot send a message: {source}")) {
+                Ok(()) if self.buffer.len() - start > 2 * WRITE_BYTES => {
+                    self.charge.resize(self.buffer.capacity())
+                }
+                outcome => outcome,
+            };
+        outcome.inspect_err(|_| self.buffer = BytesMut::from(&self.buffer[..start]))
     }
 
     pub fn queue_error(&mut self, severity: &str, error: &Error) -> Result<()> {
@@ -137,14 +204,22 @@ impl Writer {
         self.queue_message(NoticeResponse::from(build_report(severity, sqlstate, message)))
     }
 
-    /// Queues whole messages, or writes them without a copy if they are large.
-    pub async fn write_encoded(&mut self, messages: &[u8]) -> Result<()> {
-        if self.buffer.len() + messages.len() <= WRITE_BYTES {
-            self.buffer.extend_from_slice(messages);
-            return Ok(());
+    pub fn queue_encoded(&mut self, messages: &[u8]) {
+        self.buffer.extend_from_slice(messages);
+    }
+
+    /// Writes or queues a prefix of `bytes` without waiting, and returns its length. Call [`Self::flush`] before
+    /// passing the rest.
+    pub fn write_available(&mut self, bytes: &[u8]) -> Result<usize> {
+        if self.buffer.is_empty()
+            && bytes.len() > WRITE_BYTES
+            && let Some(outcome) = self.output.write(bytes).now_or_never()
+        {
+            return outcome.map_err(build_connection_error);
         }
-        self.flush().await?;
-        self.output.write_all(messages).await.map_err(build_connection_error)
+        let queued = &bytes[..bytes.len().min(WRITE_BYTES)];
+        self.queue_encoded(queued);
+        Ok(queued.len())
     }
 
     pub async fn flush_if_full(&mut self) -> Result<()> {
@@ -154,6 +229,8 @@ impl Writer {
     /// Cancel-safe.
     pub async fn flush(&mut self) -> Result<()> {
         self.output.write_all_buf(&mut self.buffer).await.map_err(build_connection_error)?;
+        self.buffer = BytesMut::new();
+        self.charge.resize(0)?;
         self.output.flush().await.map_err(build_connection_error)
     }
 

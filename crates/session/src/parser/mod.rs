@@ -9,15 +9,32 @@ use std::sync::Arc;
 
 use datafusion::sql::parser::Statement as PlannerStatement;
 use datafusion::sql::sqlparser::ast;
+use plimsoll_budget::{Charge, PlanningBudget, check_budget};
 use plimsoll_planner::parse_sql;
 use plimsoll_protocol::{Result, bail};
 
 use self::tokens::Tokens;
+use crate::Session;
+use crate::binding::count_parameters;
 use crate::command::{Command, Query, Statement};
 
-/// Parses all statements in `sql`, so that a syntax error in one prevents all from running.
-pub fn parse_statements(sql: &str) -> Result<Vec<Statement>> {
+impl Session {
+    /// Parses all statements in `sql`, so that a syntax error in one prevents all from running.
+    /// The charge pays for them. Dropping the future cancels it.
+    pub async fn parse_statements(&self, sql: &str) -> Result<(Vec<Statement>, Charge)> {
+        let (mut charge, budget) =
+            (self.account.charge_bytes(sql.len())?, PlanningBudget::new(&self.service.memory.statements));
+        let text = Arc::<str>::from(sql);
+        // The task must not free `text`, which would be subtracted from the size of the statements.
+        let task_text = text.clone();
+        let statements = budget.run_parsing_task(text.len(), move || parse_statements(&task_text)).await?;
+        charge.resize(budget.get_heap_bytes()).map(|()| (statements, charge))
+    }
+}
+
+fn parse_statements(sql: &str) -> Result<Vec<Statement>> {
     let parse_statement = |mut tokens: Tokens| {
+        check_budget();
         let command = parse_command(&mut tokens)?;
         tokens.expect_end()?;
         Ok(Statement { sql: tokens.get_sql().into(), command })
@@ -25,19 +42,23 @@ pub fn parse_statements(sql: &str) -> Result<Vec<Statement>> {
     tokens::split_statements(sql)?.into_iter().map(parse_statement).collect()
 }
 
-pub(crate) fn parse_query(sql: &str) -> Result<Query> {
+pub(crate) fn parse_tree(sql: &str) -> Result<Box<ast::Query>> {
+    if let Ok([PlannerStatement::Statement(statement)]) = <[_; 1]>::try_from(parse_sql(sql)?)
+        && let ast::Statement::Query(tree) = *statement
+    {
+        return Ok(tree);
+    }
+    let words: Vec<_> = sql.split_whitespace().take(2).collect();
+    bail!(Unsupported, "the statement \"{} ...\" is not supported", words.join(" "))
+}
+
+fn parse_query(sql: &str) -> Result<Query> {
     if let Some((_, rest)) =
         sql.split_once(char::is_whitespace).filter(|(word, _)| word.eq_ignore_ascii_case("table"))
     {
         return parse_query(&format!("SELECT * FROM {rest}"));
     }
-    if let Ok([PlannerStatement::Statement(statement)]) = <[_; 1]>::try_from(parse_sql(sql)?)
-        && let ast::Statement::Query(tree) = *statement
-    {
-        return Ok(Query { sql: sql.into(), tree: Arc::from(tree) });
-    }
-    let words: Vec<_> = sql.split_whitespace().take(2).collect();
-    bail!(Unsupported, "the statement \"{} ...\" is not supported", words.join(" "))
+    Ok(Query { sql: sql.into(), parameter_count: count_parameters(&*parse_tree(sql)?) })
 }
 
 fn parse_command(tokens: &mut Tokens) -> Result<Command> {

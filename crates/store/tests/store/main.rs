@@ -13,7 +13,8 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, Int64Array, RecordBatch, StringViewArray};
 use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
-use futures::TryStreamExt;
+
+use plimsoll_budget::Pool;
 use plimsoll_memory::{MemoryPool, QueryMemory};
 use plimsoll_page::Batch;
 use plimsoll_protocol::Result;
@@ -105,7 +106,12 @@ fn list_ids(batches: &[RecordBatch]) -> Vec<i64> {
 }
 
 async fn read_ids(store: &Store, manifest: Arc<Manifest>) -> Result<Vec<i64>> {
-    Ok(list_ids(&store.read_result(manifest).await?.try_collect::<Vec<_>>().await?))
+    let reader = store.open_result(&manifest, &Pool::new("result parts", 64 << 20)).await?;
+    let mut ids = Vec::new();
+    while (ids.len() as u64) < manifest.get_row_count() {
+        ids.extend(list_ids(&reader.read_part(ids.len() as u64).await?.decode_batches()?));
+    }
+    Ok(ids)
 }
 
 /// Returns the entries of `directory` in name order.

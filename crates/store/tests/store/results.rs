@@ -39,7 +39,15 @@ async fn a_damaged_last_part_prevents_every_row() {
     flipped[content.len() / 2] ^= 1;
     for damaged in [Some(&flipped[..]), Some(&content[..content.len() - 8]), None] {
         damaged.map_or_else(|| std::fs::remove_file(&path), |bytes| std::fs::write(&path, bytes)).unwrap();
-        assert_eq!(store.read_result(manifest.clone()).await.err().unwrap().kind, ErrorKind::DataCorrupted);
+        assert_eq!(
+            store
+                .open_result(&manifest, &plimsoll_budget::Pool::new("result parts", 64 << 20))
+                .await
+                .err()
+                .unwrap()
+                .kind,
+            ErrorKind::DataCorrupted
+        );
     }
 }
 

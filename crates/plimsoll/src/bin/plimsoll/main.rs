@@ -9,8 +9,12 @@ mod sql;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use plimsoll::logging::LogConfig;
 use plimsoll::options::parse_options;
+use plimsoll_budget::CountingAllocator;
 use plimsoll_server::{Coordinator, CoordinatorConfig};
 use tokio::signal::unix::{SignalKind, signal};
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator;
 
 #[derive(Parser)]
 #[command(name = "plimsoll", version, about)]

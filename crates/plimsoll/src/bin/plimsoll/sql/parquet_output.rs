@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use arrow::array::{ArrayBuilder, ArrayRef, RecordBatch, StringBuilder};
+use arrow::array::{ArrayBuilder, ArrayRef, BinaryArray, RecordBatch, StringArray, StringBuilder};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, Schema, SchemaRef, TimeUnit};
 use parquet::arrow::ArrowWriter;
@@ -37,12 +37,19 @@ fn get_arrow_type(column: &Column) -> DataType {
         Type::NUMERIC if (1..=DECIMAL128_MAX_PRECISION.into()).contains(&precision) => {
             DataType::Decimal128(precision as u8, scale)
         }
+        Type::BYTEA => DataType::Binary,
         Type::DATE => DataType::Date32,
         Type::TIME => DataType::Time64(TimeUnit::Microsecond),
         Type::TIMESTAMP => DataType::Timestamp(TimeUnit::Microsecond, None),
         Type::TIMESTAMPTZ => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
         _ => DataType::Utf8,
     }
+}
+
+fn decode_bytea(texts: &StringArray) -> Result<ArrayRef> {
+    let values =
+        texts.iter().map(|text| text.map(|text| hex::decode(text.trim_start_matches("\\x"))).transpose());
+    Ok(Arc::new(values.collect::<Result<BinaryArray, _>>()?))
 }
 
 impl<'a> ParquetWriter<'a> {
@@ -53,7 +60,11 @@ impl<'a> ParquetWriter<'a> {
     fn write_batch(&mut self) -> Result<()> {
         let options = CastOptions { safe: false, ..CastOptions::default() };
         let arrays = self.builders.iter_mut().zip(self.schema.fields()).map(|(builder, field)| {
-            cast_with_options(&builder.finish(), field.data_type(), &options)
+            let texts = builder.finish();
+            if field.data_type() == &DataType::Binary {
+                return decode_bytea(&texts);
+            }
+            cast_with_options(&texts, field.data_type(), &options)
                 .with_context(|| format!("cannot write column \"{}\" as Parquet", field.name()))
         });
         let arrays = arrays.collect::<Result<Vec<ArrayRef>>>()?;

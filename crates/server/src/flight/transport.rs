@@ -1,0 +1,161 @@
+//! What surrounds the gRPC methods: the limits on connections and requests, and the body of a `DoGet`.
+
+use std::convert::Infallible;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::HeaderMap;
+use axum::middleware::Next;
+use axum::response::Response;
+use axum::serve::Listener;
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use http_body_util::StreamBody;
+use hyper::body::Frame;
+use parking_lot::Mutex;
+use plimsoll_protocol::{Result, error};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tonic::Status;
+use tonic::transport::server::Connected;
+
+use super::encoding::EncodedRows;
+use super::{FlightServer, convert_error};
+use crate::response_memory::charge_response;
+
+/// A request is held as its gRPC message, its command, its handle and twice in its parsed statement.
+const REQUEST_COPY_COUNT: usize = 5;
+/// HTTP/2 holds about two pieces of a stream that its client does not read.
+const PIECE_BYTES: usize = 64 << 10;
+
+/// An extension of a response, which replaces its body. tonic would hold whole messages for a slow client.
+#[derive(Clone)]
+pub struct RowBody(Arc<Mutex<Option<EncodedRows>>>);
+
+impl RowBody {
+    pub fn new(rows: EncodedRows) -> Self {
+        Self(Arc::new(Mutex::new(Some(rows))))
+    }
+}
+
+pub async fn handle_request(
+    State(server): State<Arc<FlightServer>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    run_within_limits(&server, request, next).await.unwrap_or_else(|error| convert_error(error).into_http())
+}
+
+async fn run_within_limits(server: &FlightServer, request: Request, next: Next) -> Result<Response> {
+    let permit = server.request_permits.clone().try_acquire_owned().map_err(|_| {
+        error!(TooManyConnections, "the concurrent Flight SQL requests exceed --max-connections")
+    })?;
+    let (account, headers) = (server.service.create_account(), request.headers().clone());
+    let charge = Arc::new(Mutex::new(account.create_charge()));
+    let body_charge = charge.clone();
+    let charge_data = move |data: Result<Bytes, axum::Error>| {
+        let data = data.map_err(|source| Status::from_error(source.into_inner()))?;
+        body_charge.lock().add_bytes(REQUEST_COPY_COUNT * data.len()).map(|()| data).map_err(convert_error)
+    };
+    let mut response =
+        next.run(request.map(|body| Body::from_stream(body.into_data_stream().map(charge_data)))).await;
+    drop(charge);
+    if !response.headers().contains_key(Status::GRPC_STATUS) {
+        server.renew_token(&headers, response.headers_mut()).await;
+    }
+    match response.extensions_mut().remove::<RowBody>().and_then(|body| body.0.lock().take()) {
+        Some(rows) => Ok(response.map(|_| build_row_body(rows, permit))),
+        None => charge_response(&account, response).await,
+    }
+}
+
+fn build_row_body(EncodedRows { schema_frame, delivery }: EncodedRows, permit: OwnedSemaphorePermit) -> Body {
+    let frames = stream::unfold(Some((delivery, permit)), async |state| {
+        let (mut delivery, permit) = state?;
+        let status = match delivery.read_bytes(PIECE_BYTES).await {
+            Ok(Some(piece)) => return Some((Frame::data(Bytes::from(piece)), Some((delivery, permit)))),
+            Ok(None) => Status::ok(""),
+            Err(error) => convert_error(error),
+        };
+        let mut trailers = HeaderMap::new();
+        // A client treats trailers without a status as a failure.
+        _ = status.add_header(&mut trailers);
+        Some((Frame::trailers(trailers), None))
+    });
+    let frames = stream::iter([Frame::data(schema_frame.into())]).chain(frames);
+    Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>)))
+}
+
+/// Closes each connection past `max_count` at once.
+pub fn accept_connections(
+    listener: TcpListener,
+    max_count: usize,
+) -> impl Stream<Item = io::Result<Connection>> {
+    stream::unfold(
+        (listener, Arc::new(Semaphore::new(max_count))),
+        move |(mut listener, permits)| async move {
+            loop {
+                let (socket, _) = Listener::accept(&mut listener).await;
+                match permits.clone().try_acquire_owned() {
+                    Ok(_permit) => {
+                        _ = socket.set_nodelay(true);
+                        return Some((Ok(Connection { socket, _permit }), (listener, permits)));
+                    }
+                    Err(_) => tracing::warn!("refused a Flight SQL connection: {max_count} are open"),
+                }
+            }
+        },
+    )
+}
+
+pub struct Connection {
+    socket: TcpStream,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Connected for Connection {
+    type ConnectInfo = ();
+
+    fn connect_info(&self) {}
+}
+
+impl AsyncRead for Connection {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Connection {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}
