@@ -1,0 +1,139 @@
+"""Clients that hold much cannot take the coordinator past its default budget, or keep others from running."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+
+import pytest
+from pyarrow import flight
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.process import read_peak_rss_bytes
+from harness.session import fetch_with_id
+from harness.wire import SYNC, RawSession, build_flight_descriptor, build_message, build_parse
+
+BUDGET_BYTES = 1 << 30
+LONG_ROW_BYTES, LONG_ROW_COUNT = 4_000_000, 8
+LONG_ROWS_SQL = (
+    f"SELECT repeat(md5(value::text), {LONG_ROW_BYTES // 32}) AS line FROM numbers "
+    f"WHERE value < {LONG_ROW_COUNT}"
+)
+
+
+@pytest.fixture
+def cluster(data, tmp_path):
+    with Cluster(ClusterConfig(data=data), tmp_path) as cluster:
+        yield cluster
+    shutil.rmtree(tmp_path / "store")
+
+
+@pytest.fixture
+def resources(cluster):
+    with ExitStack() as stack:
+        yield stack
+
+
+def open_sessions(cluster, resources, count):
+    return [resources.enter_context(closing(RawSession(cluster.port))) for _ in range(count)]
+
+
+def check_budget_and_other_sessions(cluster):
+    with cluster.connect() as connection:
+        assert connection.execute("SELECT 1", prepare=True).fetchall() == [(1,)]
+        rows = connection.execute("SELECT value FROM numbers ORDER BY 1").fetchall()
+        assert rows == [(value,) for value in range(300_000)]
+    assert read_peak_rss_bytes(cluster.coordinators[0].pid) < BUDGET_BYTES
+
+
+def test_idle_cursors_resume_at_their_position(cluster, connection, resources):
+    query_id, expected = fetch_with_id(connection, "SELECT value, lpad(value::text, 60) FROM numbers")
+    connections = [resources.enter_context(cluster.connect()) for _ in range(2)]
+    cursors = [(session, index) for session in connections for index in range(60)]
+    for session, index in cursors:
+        session.execute(f"DECLARE c{index} CURSOR WITH HOLD FOR SELECT * FROM query_result('{query_id}')")
+        assert session.execute(f"FETCH 1 FROM c{index}").fetchall() == expected[:1]
+    check_budget_and_other_sessions(cluster)
+    for session, index in cursors:
+        skipped_count = 1 + index * 4_000
+        assert session.execute(f"MOVE {skipped_count} FROM c{index}").rowcount == skipped_count
+        rows = session.execute(f"FETCH 5000 FROM c{index}").fetchall()
+        assert rows == expected[1 + skipped_count : 5001 + skipped_count]
+
+
+def test_cursors_over_results_of_the_coordinator(cluster, resources):
+    for session in [resources.enter_context(cluster.connect()) for _ in range(3)]:
+        for index in range(60):
+            sql = "SELECT repeat(n::text, 1000000) FROM (VALUES (1), (2), (3), (4), (5), (6), (7)) t(n)"
+            session.execute(f"DECLARE c{index} CURSOR WITH HOLD FOR {sql}")
+        assert session.execute("FETCH 1 FROM c59").fetchall() == [("1" * 1_000_000,)]
+    check_budget_and_other_sessions(cluster)
+
+
+def test_clients_that_stop_reading_within_a_row(cluster, connection, resources):
+    query_id, expected = fetch_with_id(connection, LONG_ROWS_SQL)
+    sessions = open_sessions(cluster, resources, 80)
+    for session in sessions:
+        session.socket.sendall(build_message(b"Q", f"SELECT * FROM query_result('{query_id}')\0".encode()))
+    for session in sessions:
+        assert next(session.read_replies())[0] == b"T"
+    check_budget_and_other_sessions(cluster)
+    for session in sessions[::10]:
+        *rows, tag, _ = (body for _, body in session.read_replies())
+        assert ([(row[6:].decode(),) for row in rows], tag) == (expected, b"SELECT %d\0" % LONG_ROW_COUNT)
+
+
+def test_flight_clients_that_stop_reading(cluster, resources):
+    def connect():
+        # Otherwise gRPC shares one connection, and enlarges its window until it holds the whole result.
+        options = [("grpc.use_local_subchannel_pool", 1), ("grpc.http2.bdp_probe", 0)]
+        url = f"grpc://127.0.0.1:{cluster.coordinators[0].flight_port}"
+        return resources.enter_context(flight.connect(url, generic_options=options))
+
+    client = connect()
+    ticket = client.get_flight_info(build_flight_descriptor(LONG_ROWS_SQL)).endpoints[0].ticket
+    readers = [connect().do_get(ticket) for _ in range(80)]
+    for reader in readers:
+        resources.callback(reader.cancel)
+    expected = client.do_get(ticket).read_all()
+    assert [len(line.as_py()) for line in expected["line"].unique()] == [LONG_ROW_BYTES] * LONG_ROW_COUNT
+    check_budget_and_other_sessions(cluster)
+    assert all(reader.read_all() == expected for reader in readers[::10])
+
+
+def test_incomplete_messages_are_refused_and_their_sessions_continue(cluster, resources):
+    bind = build_message(b"B", b"\0\0\0\0\0\1" + (4_000_000).to_bytes(4) + b"x" * 4_000_000 + b"\0\0")
+    sessions = open_sessions(cluster, resources, 300)
+    for session in sessions:
+        session.socket.sendall(build_parse(b"SELECT $1") + bind[:-1])
+    check_budget_and_other_sessions(cluster)
+    assert {tuple(session.exchange_messages(bind[-1:] + SYNC)) for session in sessions} == {(), ("53200",)}
+    assert all(session.exchange_messages(bind + SYNC) == [] for session in sessions[::30])
+
+
+def test_portals_are_refused_until_others_are_closed(cluster, resources):
+    parameter = b"\0\0\0\0\0\1" + (4_000_000).to_bytes(4) + b"x" * 4_000_000 + b"\0\0"
+    sessions = open_sessions(cluster, resources, 5)
+    binds = b"".join(build_message(b"B", b"p%d" % index + parameter) for index in range(60))
+    for session in sessions:
+        session.exchange_messages(build_message(b"Q", b"BEGIN\0"))
+        assert session.exchange_messages(build_parse(b"SELECT $1") + binds + SYNC) == ["53200"]
+    check_budget_and_other_sessions(cluster)
+    for session in sessions:
+        assert session.exchange_messages(build_message(b"Q", b"ROLLBACK\0")) == []
+    request = build_parse(b"SELECT $1") + build_message(b"B", b"p" + parameter) + SYNC
+    assert sessions[0].exchange_messages(request) == []
+
+
+def test_prepared_statements_hold_only_their_text(cluster, resources):
+    sql = b"SELECT 1 IN (%s)" % b",".join([b"1"] * 50_000)
+    [session] = open_sessions(cluster, resources, 1)
+    for index in range(75):
+        assert session.exchange_messages(build_parse(sql, b"s%d" % index) + SYNC) == []
+    check_budget_and_other_sessions(cluster)
+
+
+def test_concurrent_large_statements_wait_for_memory(cluster):
+    sql = f"SELECT count(*) FROM numbers WHERE value IN ({','.join(map(str, range(60_000)))})"
+    with ThreadPoolExecutor(24) as executor:
+        assert list(executor.map(cluster.fetch_value, [sql] * 24)) == [60_000] * 24
+    check_budget_and_other_sessions(cluster)
