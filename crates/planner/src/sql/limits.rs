@@ -26,6 +26,7 @@ pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     let tokens = Tokenizer::new(&SqlDialect::new(sql), sql).tokenize_with_location();
     let tokens = tokens.map_err(|source| error!(Syntax, "syntax error: {source}"))?;
     super::clauses::check_tokens(&tokens)?;
+    check_arithmetic_chains(&tokens)?;
     // The parser nests a type once for each `[]`, without counting.
     let mut dimension_count = 0;
     for token in &tokens {
@@ -39,6 +40,26 @@ pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
         }
     }
     Ok(tokens)
+}
+
+/// Refuses arithmetic that must be too deep, before its tree takes hundreds of megabytes.
+/// With two levels of precedence, the square of the depth bounds the number of operands.
+fn check_arithmetic_chains(tokens: &[TokenWithSpan]) -> Result<()> {
+    let mut operand_count = 0;
+    for token in tokens {
+        match &token.token {
+            Token::Number(..) => operand_count += 1,
+            Token::Plus | Token::Minus | Token::Mul | Token::Div | Token::Mod | Token::Whitespace(_) => {}
+            _ => operand_count = 0,
+        }
+        if operand_count > MAX_EXPRESSION_DEPTH.pow(2) {
+            bail!(
+                StatementTooComplex,
+                "the depth of an expression exceeds the limit of {MAX_EXPRESSION_DEPTH}"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Also balances chains of AND and of OR, so that they can have any length.
