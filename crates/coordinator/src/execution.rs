@@ -8,16 +8,15 @@ use futures::future::BoxFuture;
 use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use plimsoll_protocol::control::ClusterShape;
-use plimsoll_protocol::execution::{AttemptId, NodeMetrics, QueryId};
+use plimsoll_protocol::execution::{ExecutionId, NodeMetrics, QueryId};
 use plimsoll_protocol::plan::{QueryPlan, ScanId};
-use plimsoll_protocol::result::ResultSpec;
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::{Result, error};
 use plimsoll_store::Manifest;
 use tokio::sync::mpsc;
 
 use crate::cluster::Shared;
-use crate::scheduler::{Completion, Directive, SPLIT_BATCH_LENGTH, SPREAD_DURATION};
+use crate::scheduler::{Completion, Directive, SPLIT_BATCH_LENGTH, SPREAD_DURATION, Submission};
 use crate::{Cluster, QueryHandle};
 
 /// What the coordinator needs from the planner, which it does not depend on.
@@ -41,8 +40,8 @@ type SplitBatches = BoxStream<'static, Vec<Result<Split>>>;
 /// The outcome of an operation that a directive started.
 enum Progress {
     Planned(Result<ExecutablePlan>),
-    Listed(AttemptId, ScanId, Vec<Result<Split>>, SplitBatches),
-    SpreadTimerExpired(AttemptId, ScanId),
+    Listed(ExecutionId, ScanId, Vec<Result<Split>>, SplitBatches),
+    SpreadTimerExpired(ExecutionId, ScanId),
 }
 
 /// Dropping it ends the query in the scheduler, and makes sure that no unpublished result can appear later.
@@ -50,7 +49,7 @@ struct Execution<'a> {
     shared: &'a Arc<Shared>,
     query_id: QueryId,
     planned: Option<ExecutablePlan>,
-    listings: HashMap<(AttemptId, ScanId), SplitBatches>,
+    listings: HashMap<(ExecutionId, ScanId), SplitBatches>,
     is_published: bool,
 }
 
@@ -62,7 +61,7 @@ impl Cluster {
         &self,
         handle: &QueryHandle,
         replan: impl Fn(ClusterShape) -> Planning,
-        result: ResultSpec,
+        submission: Submission,
     ) -> Result<QueryOutcome> {
         let query_id = handle.get_id();
         let (sender, directives) = mpsc::unbounded_channel();
@@ -70,7 +69,7 @@ impl Cluster {
             Some(error) => Err(error.clone()),
             None => {
                 state.directives.insert(query_id, sender);
-                state.scheduler.submit_query(query_id, handle.user_name.clone(), result.clone(), now);
+                state.scheduler.submit_query(query_id, submission.clone(), now);
                 Ok(())
             }
         })?;
@@ -82,7 +81,10 @@ impl Cluster {
         let planned = execution.planned.as_ref().expect("a completed query has a plan");
         let (plan, schema) = (planned.plan.clone(), planned.schema.clone());
         execution.set_plan_text(Some(&node_metrics));
-        let manifest = shared.store.publish(attempt_id, &handle.user_name, &result, schema, parts).await?;
+        let manifest = shared
+            .store
+            .publish(attempt_id, &submission.user_name, &submission.result, schema, parts)
+            .await?;
         execution.is_published = true;
         Ok(QueryOutcome { manifest, plan, node_metrics })
     }
@@ -101,9 +103,9 @@ impl Execution<'_> {
                 Some(progress) = operations.next() => self.report_progress(progress)?,
                 Some(directive) = directives.recv() => operations.push(match directive {
                     Directive::Plan(shape) => replan(shape).map(Progress::Planned).boxed(),
-                    Directive::ListSplits(attempt_id, scan) => self.list_splits(attempt_id, scan),
-                    Directive::StartSpreadTimer(attempt_id, scan) => tokio::time::sleep(SPREAD_DURATION)
-                        .map(move |()| Progress::SpreadTimerExpired(attempt_id, scan))
+                    Directive::ListSplits(execution_id, scan) => self.list_splits(execution_id, scan),
+                    Directive::StartSpreadTimer(execution_id, scan) => tokio::time::sleep(SPREAD_DURATION)
+                        .map(move |()| Progress::SpreadTimerExpired(execution_id, scan))
                         .boxed(),
                     Directive::End(outcome, _) => return outcome,
                 }),
@@ -111,15 +113,15 @@ impl Execution<'_> {
         }
     }
 
-    fn list_splits(&mut self, attempt_id: AttemptId, scan: ScanId) -> BoxFuture<'static, Progress> {
+    fn list_splits(&mut self, execution_id: ExecutionId, scan: ScanId) -> BoxFuture<'static, Progress> {
         let planned = self.planned.as_ref().expect("a running query has a plan");
-        let mut batches = self.listings.remove(&(attempt_id, scan)).unwrap_or_else(|| {
+        let mut batches = self.listings.remove(&(execution_id, scan)).unwrap_or_else(|| {
             let splits = (planned.list_splits)(scan);
             splits.ready_chunks(SPLIT_BATCH_LENGTH).boxed()
         });
         Box::pin(async move {
             let batch = batches.next().await.unwrap_or_default();
-            Progress::Listed(attempt_id, scan, batch, batches)
+            Progress::Listed(execution_id, scan, batch, batches)
         })
     }
 
@@ -130,14 +132,14 @@ impl Execution<'_> {
                 self.shared.update_state(|state, now| state.scheduler.submit_plan(self.query_id, plan, now));
                 self.set_plan_text(None);
             }
-            Progress::Listed(attempt_id, scan, batch, batches) => {
-                self.listings.insert((attempt_id, scan), batches);
+            Progress::Listed(execution_id, scan, batch, batches) => {
+                self.listings.insert((execution_id, scan), batches);
                 let splits = batch.into_iter().collect();
                 self.shared
-                    .update_state(|state, now| state.scheduler.add_splits(attempt_id, scan, splits, now));
+                    .update_state(|state, now| state.scheduler.add_splits(execution_id, scan, splits, now));
             }
-            Progress::SpreadTimerExpired(attempt_id, scan) => {
-                self.shared.update_state(|state, now| state.scheduler.end_spreading(attempt_id, scan, now));
+            Progress::SpreadTimerExpired(execution_id, scan) => {
+                self.shared.update_state(|state, now| state.scheduler.end_spreading(execution_id, scan, now));
             }
         }
         Ok(())

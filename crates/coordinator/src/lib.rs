@@ -8,4 +8,4 @@ pub mod scheduler;
 pub use cluster::{Cluster, ClusterConfig};
 pub use execution::{ExecutablePlan, QueryOutcome};
 pub use registry::{MAX_ENDED_COUNT, QueryHandle, QueryInfo, QueryState};
-pub use scheduler::{QueryStatistics, QueueLimits, WorkerInfo, WorkerState};
+pub use scheduler::{QueryStatistics, QueueLimits, Submission, WorkerInfo, WorkerState};

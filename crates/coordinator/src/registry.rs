@@ -125,7 +125,7 @@ impl Cluster {
             };
             state.registry.live.insert(query_id, (info, cancellation.clone()));
         });
-        QueryHandle { cluster: self.clone(), query_id, user_name: user_name.into(), cancellation }
+        QueryHandle { cluster: self.clone(), query_id, cancellation }
     }
 
     /// Calls `observe` for each statement that ends. It runs under the cluster's lock, so it must not block.
@@ -166,7 +166,6 @@ impl Cluster {
 pub struct QueryHandle {
     cluster: Cluster,
     query_id: QueryId,
-    pub(crate) user_name: String,
     pub(crate) cancellation: Arc<SetOnce<Error>>,
 }
 

@@ -20,7 +20,7 @@ use plimsoll_page::{
     Batch, EncodedPages, MAX_BATCH_ROWS, Partitioning, decode_batches, encode_partitions, get_destination,
     hash_rows, mix,
 };
-use plimsoll_protocol::execution::{AttemptId, Peer, Priority, QueryClass, QueryId, WorkerId};
+use plimsoll_protocol::execution::{ExecutionId, Peer, Priority, QueryClass, WorkerId};
 use plimsoll_spill::{DiskBuffers, SpillConfig, SpillDirectory};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
@@ -69,11 +69,10 @@ impl Worker {
         sender_count: usize,
         stage: u32,
     ) -> (Outbox, Inbox) {
-        let attempt_id = AttemptId { query_id: QueryId(index as u128), attempt: 0 };
-        let memory =
-            self.pool.create_account(0, Priority { class: QueryClass::Long, deadline: index as u64 });
+        let execution_id = ExecutionId(index as u64);
+        let memory = self.pool.create_account(Priority { class: QueryClass::Long, deadline: index as u64 });
         let space = self.directory.create_space();
-        let [output_id, input_id] = [stage, 1 - stage].map(|producer| ExchangeId { attempt_id, producer });
+        let [output_id, input_id] = [stage, 1 - stage].map(|producer| ExchangeId { execution_id, producer });
         (
             self.transport.open_outbox(output_id, destinations, &memory, &space).unwrap(),
             self.transport.open_inbox(input_id, sender_count, &memory, &space).unwrap(),

@@ -42,13 +42,13 @@ mod wire;
 pub use endpoint::TransportMetrics;
 pub use inbox::{Frame, Inbox};
 pub use outbox::Outbox;
-use plimsoll_protocol::execution::AttemptId;
+use plimsoll_protocol::execution::ExecutionId;
 use plimsoll_protocol::plan::StageId;
 use serde::{Deserialize, Serialize};
 pub use transport::{Transport, TransportConfig};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ExchangeId {
-    pub attempt_id: AttemptId,
+    pub execution_id: ExecutionId,
     pub producer: StageId,
 }

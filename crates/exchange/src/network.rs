@@ -14,7 +14,7 @@ use plimsoll_protocol::{Result, bail, error};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use tokio::time::{MissedTickBehavior, timeout};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::TransportConfig;
@@ -24,6 +24,10 @@ use crate::outbox::OutboxCore;
 use crate::shared_endpoint::SharedEndpoint;
 use crate::wire::HandshakeResponse;
 
+/// A worker with few peers gives up on one after this long. Each further peer adds to the timeout, because some
+/// healthy connection out of very many is always late.
+const MIN_PEER_TIMEOUT: Duration = Duration::from_millis(2400);
+const TIMEOUT_PER_PEER: Duration = Duration::from_millis(40);
 /// Bounds the memory of handshakes, and the burst when every worker dials every other.
 const MAX_CONCURRENT_DIALS: usize = 8;
 const REDIAL_DELAY: Duration = Duration::from_millis(500);
@@ -91,11 +95,14 @@ impl Network {
         self.runtime.spawn(self.stopped.clone().run_until_cancelled_owned(Box::pin(task)));
     }
 
+    fn compute_peer_timeout(&self) -> Duration {
+        let peer_count = self.endpoint.update_state(|endpoint| endpoint.get_metrics().connection_count);
+        self.peer_timeout.min(MIN_PEER_TIMEOUT + TIMEOUT_PER_PEER * peer_count as u32)
+    }
+
     async fn run_timer(self: Arc<Self>) {
-        let mut interval = tokio::time::interval(self.peer_timeout / TIMEOUT_TICK_COUNT);
-        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            interval.tick().await;
+            tokio::time::sleep(self.compute_peer_timeout() / TIMEOUT_TICK_COUNT).await;
             self.endpoint.update_state(Endpoint::handle_tick);
         }
     }
@@ -149,17 +156,20 @@ impl Network {
 
     /// Each step has its own timeout, because on an overloaded cluster the sum of the steps proves no fault.
     async fn dial_peer(&self, peer: &Peer, handle: &ConnectionHandle) -> Result<(Connection, SendQueue)> {
-        let (address, peer_timeout) = (peer.exchange_address, self.peer_timeout);
+        let (address, peer_timeout) = (peer.exchange_address, self.compute_peer_timeout());
         let ids = u128::from(self.endpoint.worker_id.0) << 64 | u128::from(peer.worker_id.0);
+        let build_timeout_error =
+            |_| error!(ConnectionFailure, "no answer from {address} within {peer_timeout:?}");
         // A peer that still holds a dead connection rejects the dial until its own timeout has passed.
-        for _ in 0..=2 * peer_timeout.as_millis() / REDIAL_DELAY.as_millis() {
+        for _ in 0..=2 * self.peer_timeout.as_millis() / REDIAL_DELAY.as_millis() {
             let permit = self.dial_permits.acquire().await;
             self.endpoint.update_state(|endpoint| endpoint.begin_dial(handle))?;
-            let mut stream = self.link.connect(address).await?;
+            let mut stream =
+                timeout(peer_timeout, self.link.connect(address)).await.map_err(build_timeout_error)??;
             write_and_flush(&mut stream, &ids.to_be_bytes()).await?;
             let response = timeout(peer_timeout, stream.read_u8())
                 .await
-                .map_err(|_| error!(ConnectionFailure, "no answer from {address} within {peer_timeout:?}"))?
+                .map_err(build_timeout_error)?
                 .map_err(convert_error)?;
             if response == HandshakeResponse::Accepted as u8 {
                 self.endpoint.update_state(|endpoint| endpoint.establish_connection(handle))?;

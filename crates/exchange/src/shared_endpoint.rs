@@ -1,5 +1,7 @@
 //! The lock around the endpoint.
 
+use std::time::Instant;
+
 use parking_lot::Mutex;
 use plimsoll_protocol::execution::{Peer, WorkerId};
 
@@ -13,6 +15,7 @@ pub(crate) struct SharedEndpoint {
     pub(crate) may_borrow: bool,
     endpoint: Mutex<Endpoint>,
     dial: DialFunction,
+    start_time: Instant,
 }
 
 impl SharedEndpoint {
@@ -28,12 +31,14 @@ impl SharedEndpoint {
             may_borrow,
             endpoint: Mutex::new(Endpoint::new(worker_id, socket_bytes, max_connection_count)),
             dial,
+            start_time: Instant::now(),
         }
     }
 
     /// Runs `update` under the lock, and then performs its effects.
     pub(crate) fn update_state<T>(&self, update: impl FnOnce(&mut Endpoint) -> T) -> T {
         let mut endpoint = self.endpoint.lock();
+        endpoint.now = self.start_time.elapsed();
         let result = update(&mut endpoint);
         let effects = endpoint.take_effects();
         drop(endpoint);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use plimsoll_link::Link;
 use plimsoll_memory::QueryMemory;
 use plimsoll_protocol::Result;
-use plimsoll_protocol::execution::{Peer, WorkerId};
+use plimsoll_protocol::execution::{ExecutionId, Peer, QueryClass, WorkerId};
 use plimsoll_spill::SpillSpace;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -21,7 +21,7 @@ pub struct TransportConfig {
     /// The limit on the kernel memory of exchange sockets and the frames in their buffers.
     pub socket_bytes: usize,
     pub max_connection_count: usize,
-    /// How long a peer may take to accept a connection, or stay silent while it owes a reply.
+    /// The longest that a peer may take to accept a connection, or stay silent while it owes a reply.
     pub peer_timeout: Duration,
     /// Tests turn it off to confine every outbox and inbox to its minimum reservation.
     pub may_borrow: bool,
@@ -60,6 +60,11 @@ impl Transport {
 
     pub fn get_metrics(&self) -> TransportMetrics {
         self.network.endpoint.update_state(|endpoint| endpoint.get_metrics())
+    }
+
+    /// Applies to the execution's open outboxes and inboxes.
+    pub fn set_class(&self, execution_id: ExecutionId, class: QueryClass) {
+        self.network.endpoint.update_state(|endpoint| endpoint.set_class(execution_id, class));
     }
 
     /// Must be called before any sender of the exchange pushes. It reserves `get_inbox_minimum_bytes`,

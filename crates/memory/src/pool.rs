@@ -33,11 +33,6 @@ const HEADROOM_DIVISOR: usize = 16;
 /// Memory counts as spare while more than `1 / SPARE_DIVISOR` of the pool is uncontested.
 const SPARE_DIVISOR: usize = 6;
 
-/// Queries start out of turn while all minimums together take at most `1 / EARLY_START_DIVISOR` of the pool.
-const EARLY_START_DIVISOR: usize = 16;
-
-const MAX_OVERHEAD_BYTES: usize = 256 << 20;
-
 thread_local! {
     static IS_REVOKING: Cell<bool> = const { Cell::new(false) };
 }
@@ -55,8 +50,6 @@ type Holder = (Weak<dyn Revocable>, Owner);
 
 struct Account {
     minimum_bytes: usize,
-    expected_bytes: usize,
-    is_reading: bool,
     used_bytes: usize,
     peak_bytes: usize,
     priority: Priority,
@@ -93,14 +86,6 @@ struct Ledger {
 impl Ledger {
     fn get_account(&mut self, id: u64) -> &mut Account {
         self.accounts.get_mut(&id).expect("an account outlives its handles")
-    }
-
-    /// Returns the long queries that are more urgent than the query of account `id`.
-    fn list_accounts_ahead(&self, id: u64) -> impl Iterator<Item = &Account> {
-        let priority = self.accounts[&id].priority;
-        self.accounts
-            .values()
-            .filter(move |other| other.priority.class == QueryClass::Long && other.priority < priority)
     }
 
     fn get_awaited_bytes(&self, capacity_bytes: usize) -> usize {
@@ -149,28 +134,19 @@ impl MemoryPool {
     }
 
     /// Waits until `minimum_bytes` are free and opens an account that holds them.
-    ///
-    /// `expected_bytes` is the query's estimated peak: see [`QueryMemory::get_uncontested_bytes`].
-    pub async fn open_account(
-        self: &Arc<Self>,
-        minimum_bytes: usize,
-        expected_bytes: usize,
-        priority: Priority,
-    ) -> QueryMemory {
-        let memory = self.create_account(expected_bytes, priority);
+    pub async fn open_account(self: &Arc<Self>, minimum_bytes: usize, priority: Priority) -> QueryMemory {
+        let memory = self.create_account(priority);
         memory.raise_minimum(minimum_bytes).await;
         memory
     }
 
     /// Opens an account with no minimum, which needs no wait.
-    pub fn create_account(self: &Arc<Self>, expected_bytes: usize, priority: Priority) -> QueryMemory {
+    pub fn create_account(self: &Arc<Self>, priority: Priority) -> QueryMemory {
         let mut ledger = self.ledger.lock();
         ledger.next_id += 1;
         let id = ledger.next_id;
         let account = Account {
             minimum_bytes: 0,
-            expected_bytes,
-            is_reading: true,
             used_bytes: 0,
             peak_bytes: 0,
             priority,
@@ -255,14 +231,6 @@ impl MemoryPool {
         let ledger = self.ledger.lock();
         (ledger.committed_bytes + ledger.get_awaited_bytes(self.capacity_bytes))
             .saturating_sub(self.capacity_bytes)
-    }
-
-    fn estimate_growth_bytes(&self, account: &Account) -> usize {
-        // Plans estimate operator state, but not scratch, exchange buffers or partial aggregation.
-        let overhead_bytes = (self.capacity_bytes / SPARE_DIVISOR).min(MAX_OVERHEAD_BYTES);
-        let peak_bytes =
-            (account.expected_bytes.min(self.capacity_bytes) + overhead_bytes).max(account.peak_bytes);
-        if account.is_reading { peak_bytes.saturating_sub(account.used_bytes) } else { 0 }
     }
 
     fn get_limit_bytes(&self, usage: Usage, class: QueryClass) -> usize {
@@ -360,54 +328,17 @@ impl QueryMemory {
         self.handle.pool.capacity_bytes
     }
 
-    /// Declares that the query has read all its input on this worker, so that it is not expected to grow.
-    pub fn finish_reading(&self) {
-        self.update_account(|account| account.is_reading = false);
+    pub fn get_used_bytes(&self) -> usize {
+        self.update_account(|account| account.used_bytes)
     }
 
-    /// Returns the free bytes that no more urgent long query is still expected to need.
+    /// Returns the bytes that operator state can take without a revocation.
     pub fn get_uncontested_bytes(&self) -> usize {
-        let (pool, ledger) = (&self.handle.pool, self.handle.pool.ledger.lock());
-        let contested_bytes: usize = ledger
-            .list_accounts_ahead(self.handle.id)
-            .map(|account| pool.estimate_growth_bytes(account))
-            .sum();
-        pool.get_limit_bytes(Usage::State, QueryClass::Long)
-            .saturating_sub(ledger.committed_bytes + contested_bytes)
+        let pool = &self.handle.pool;
+        pool.get_limit_bytes(Usage::State, QueryClass::Long).saturating_sub(pool.get_reserved_bytes())
     }
 
-    /// Whether the query should read more input now. The most urgent long query always may. Another may if it
-    /// is expected to fit beside those ahead, or is next once they have stopped reading. Otherwise whatever it
-    /// built would only be spilled.
-    pub fn may_read_input(&self) -> bool {
-        let (is_next, growth_bytes) = {
-            let (pool, ledger) = (&self.handle.pool, self.handle.pool.ledger.lock());
-            let list_ahead = || ledger.list_accounts_ahead(self.handle.id);
-            if list_ahead().next().is_none() {
-                return true;
-            }
-            (
-                !list_ahead().any(|account| account.is_reading),
-                pool.estimate_growth_bytes(&ledger.accounts[&self.handle.id]),
-            )
-        };
-        (is_next && self.has_spare_memory()) || self.get_uncontested_bytes() > growth_bytes
-    }
-
-    /// Whether an admitted query should start now, and raise its minimum by `bytes`. One that neither may read input
-    /// nor is next to do so would only wait, and many such minimums would displace the running query's state.
-    pub fn should_start(&self, bytes: usize) -> bool {
-        let (pool, ledger) = (&self.handle.pool, self.handle.pool.ledger.lock());
-        let minimum_bytes: usize = ledger.accounts.values().map(|account| account.minimum_bytes).sum();
-        let reader_count =
-            ledger.list_accounts_ahead(self.handle.id).filter(|other| other.is_reading).count();
-        drop(ledger);
-        minimum_bytes + bytes <= pool.capacity_bytes / EARLY_START_DIVISOR
-            || reader_count <= 1
-            || self.may_read_input()
-    }
-
-    /// Whether a good share of the pool is free, and is not expected to be needed by a more urgent query.
+    /// Whether a good share of the pool is free.
     pub fn has_spare_memory(&self) -> bool {
         self.get_uncontested_bytes() > self.get_pool_capacity_bytes() / SPARE_DIVISOR
     }

@@ -24,7 +24,7 @@ fn poll_once<T>(future: Pin<&mut impl Future<Output = T>>) -> Option<T> {
 }
 
 fn open_account(pool: &Arc<MemoryPool>, minimum_bytes: usize, deadline: u64) -> QueryMemory {
-    poll_once(pin!(pool.open_account(minimum_bytes, 0, create_priority(deadline)))).unwrap()
+    poll_once(pin!(pool.open_account(minimum_bytes, create_priority(deadline)))).unwrap()
 }
 
 /// Releases exactly what it is asked for.
@@ -97,19 +97,6 @@ fn a_minimum_passes_one_that_waits_for_revocation() {
     pool.revoke_for_waiters();
     poll_once(large).unwrap();
     assert_eq!(holder.get_revocable_bytes(), 750);
-}
-
-#[test]
-fn only_the_first_two_readers_start_once_minimums_are_large() {
-    let pool = MemoryPool::new(CAPACITY_BYTES);
-    let accounts =
-        [0, 1, 2, 3].map(|deadline| pool.create_account(CAPACITY_BYTES, create_priority(deadline)));
-    let list_starts = |bytes| accounts.each_ref().map(|memory| memory.should_start(bytes));
-    assert_eq!(list_starts(100), [true; 4]);
-    poll_once(pin!(accounts[0].raise_minimum(100))).unwrap();
-    assert_eq!(list_starts(100), [true, true, false, false]);
-    accounts[0].finish_reading();
-    assert_eq!(list_starts(100), [true, true, true, false]);
 }
 
 #[test]

@@ -9,7 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
-use plimsoll_page::{Partitioning, get_destination};
+use plimsoll_page::{Partitioning, assign_partitions};
+use plimsoll_protocol::partition_map::PartitionMap;
 
 const HOT_ROW_COUNT: usize = 2048;
 const SLOT_COUNT: usize = 256;
@@ -18,7 +19,7 @@ const OVERLOAD_FACTOR: usize = 2;
 const NOISE_ROW_COUNT: usize = 24;
 
 pub struct HotKeyRouter {
-    destination_count: usize,
+    map: PartitionMap,
     /// Hot hashes, each in the slot that its low bits select. An empty slot holds a hash of another slot.
     slots: [AtomicU64; SLOT_COUNT],
     has_hot_keys: AtomicBool,
@@ -26,9 +27,9 @@ pub struct HotKeyRouter {
 }
 
 impl HotKeyRouter {
-    pub fn new(destination_count: usize) -> Self {
+    pub fn new(map: PartitionMap) -> Self {
         Self {
-            destination_count,
+            map,
             slots: std::array::from_fn(|slot| AtomicU64::new(slot as u64 + 1)),
             has_hot_keys: false.into(),
             candidate_row_counts: Mutex::default(),
@@ -37,9 +38,8 @@ impl HotKeyRouter {
 
     /// Groups the rows by destination, except for those of hot keys, which it returns separately.
     pub fn partition_rows(&self, hashes: &[u64]) -> (Partitioning, Vec<u32>) {
-        let destination_count = self.destination_count as u32;
-        let mut destinations: Vec<_> =
-            hashes.iter().map(|&hash| get_destination(hash, destination_count)).collect();
+        let destination_count = self.map.get_partition_count();
+        let mut destinations = assign_partitions(hashes, &self.map);
         let mut hot_rows = Vec::new();
         if self.has_hot_keys.load(Relaxed) {
             hot_rows.extend(
@@ -48,11 +48,11 @@ impl HotKeyRouter {
                     .filter(|&(_, &hash)| self.get_slot(hash).load(Relaxed) == hash)
                     .map(|(row, _)| row),
             );
-            hot_rows.iter().for_each(|&row| destinations[row as usize] = destination_count);
+            hot_rows.iter().for_each(|&row| destinations[row as usize] = destination_count as u32);
         }
-        let partitioning = Partitioning::new(&destinations, self.destination_count);
-        let overload_row_count = OVERLOAD_FACTOR * hashes.len() / self.destination_count + NOISE_ROW_COUNT;
-        for rows in (0..self.destination_count)
+        let partitioning = Partitioning::new(&destinations, destination_count);
+        let overload_row_count = OVERLOAD_FACTOR * hashes.len() / destination_count + NOISE_ROW_COUNT;
+        for rows in (0..destination_count)
             .map(|destination| partitioning.get_range(destination))
             .filter(|rows| rows.len() > overload_row_count)
         {
@@ -94,7 +94,7 @@ mod tests {
 
     #[test]
     fn keeps_back_only_a_key_that_turns_hot_late() {
-        let (router, hot_hash) = (HotKeyRouter::new(400), mix(7));
+        let (router, hot_hash) = (HotKeyRouter::new(PartitionMap::new(&[1; 400])), mix(7));
         let mut sent_hot_row_count = 0;
         for batch in 0..200u64 {
             let get_hash = |row: u64| {

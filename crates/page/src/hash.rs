@@ -5,6 +5,7 @@
 //! down. [`get_destination`] remixes it, so the choice of worker is independent of those bits.
 
 use arrow::array::ArrayRef;
+use plimsoll_protocol::partition_map::PartitionMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Column, Integer, Values, match_values, vectorize};
@@ -91,4 +92,12 @@ fn combine_words(hashes: &mut Vec<u64>, words: impl Iterator<Item = u64>) {
             *hash = combine(*hash, word);
         }
     }
+}
+
+/// Returns the partition of each hash.
+pub fn assign_partitions(hashes: &[u64], map: &PartitionMap) -> Vec<u32> {
+    let (mut partitions, bucket_count) = (Vec::with_capacity(hashes.len()), map.get_bucket_count());
+    vectorize!(partitions.extend(hashes.iter().map(move |&hash| get_destination(hash, bucket_count))));
+    map.map_buckets(&mut partitions);
+    partitions
 }

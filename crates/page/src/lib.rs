@@ -23,7 +23,7 @@ pub use column::{
 };
 pub use decode::{decode_batch, decode_batches};
 pub use encode::{EncodedPages, Pages, encode_batch, encode_partitions};
-pub use hash::{get_destination, hash_rows, mix, unmix};
+pub use hash::{assign_partitions, get_destination, hash_rows, mix, unmix};
 #[doc(hidden)]
 pub use multiversion::multiversion;
 pub use partitioning::Partitioning;

@@ -1,14 +1,15 @@
 //! The messages on the connection that each worker keeps open to each coordinator.
 //!
 //! The connection is the lease. Each side closes it after [`LEASE_TICK_COUNT`] of its own ticks without a
-//! message, and both then drop every attempt that was requested on it. Counting ticks instead of reading a
+//! message, and both then drop every execution that was requested on it. Counting ticks instead of reading a
 //! clock means that a process that was paused does not blame its peers for the pause.
 //!
 //! ```text
 //! coordinator                       worker
-//!   Request     ──────────────────▶  queues the request by ticket
-//!               ◀──────────────────  Granted    tentative: the capacity is set aside
-//!               ◀──────────────────  Recalled   only if an older ticket needs that capacity
+//!   Heartbeat   ◀─────────────────▶  Heartbeat  answers at once
+//!   Request     ──────────────────▶  queues the request for a slot by its deadline
+//!               ◀──────────────────  Granted    tentative: the slot is set aside
+//!               ◀──────────────────  Recalled   only if an earlier deadline needs its memory
 //!   Yield       ──────────────────▶             queues it again, unless Start was already sent
 //!   Start       ──────────────────▶             once every worker has granted
 //!   Command     ◀─────────────────▶  Event
@@ -21,44 +22,37 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::execution::{
-    AttemptId, AttemptMetrics, Peer, Priority, QueryClass, QueryId, StageCommand, StageEvent,
-};
+use crate::execution::{AttemptId, ExecutionId, ExecutionMetrics, Peer, Priority, StageCommand, StageEvent};
+use crate::partition_map::Weight;
 use crate::result::ResultSpec;
+use crate::speed::Speeds;
 
-/// Each side sends one heartbeat a tick.
-pub const TICK_INTERVAL: Duration = Duration::from_secs(1);
-pub const LEASE_TICK_COUNT: u32 = 10;
+pub const TICK_INTERVAL: Duration = Duration::from_millis(500);
+pub const LEASE_TICK_COUNT: u32 = 20;
 
 /// Numbers the control connections of one process. A reconnection has a new number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct ConnectionId(pub u64);
 
-/// A query's rank for admission, equal on every worker. The smallest ticket is served first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Ticket {
-    /// The time since the Unix epoch at which the query left its coordinator's queue.
-    pub issued_at: Duration,
-    pub query_id: QueryId,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AdmissionRequest {
-    pub attempt_id: AttemptId,
-    pub ticket: Ticket,
-    pub class: QueryClass,
+pub struct SlotRequest {
+    pub execution_id: ExecutionId,
+    pub priority: Priority,
     /// The plan's minimum reservation, plus the memory that the plan itself takes.
     pub minimum_bytes: u64,
+    /// The peak memory if nothing spills.
+    pub estimated_memory_bytes: u64,
 }
 
-/// What all workers of an attempt need in order to run it. Each finds its own partition in `peers`.
+/// What all workers of an execution need in order to run it. Each finds its own partition in `peers`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AttemptStart {
+pub struct ExecutionStart {
+    pub execution_id: ExecutionId,
     pub attempt_id: AttemptId,
     /// The encoded [`crate::plan::QueryPlan`], which the worker decodes once it has reserved the memory.
     pub plan: Bytes,
-    pub estimated_memory_bytes: u64,
     pub peers: Arc<[Peer]>,
+    pub weights: Vec<Weight>,
     pub priority: Priority,
     pub result: ResultSpec,
 }
@@ -77,9 +71,10 @@ pub struct Registration {
     pub thread_count: u32,
     pub memory_cap_bytes: u64,
     pub pool_bytes: u64,
-    /// The largest [`AdmissionRequest::minimum_bytes`] that the worker can grant.
+    /// The largest [`SlotRequest::minimum_bytes`] that the worker can grant.
     pub admission_bytes: u64,
     pub has_input_cache: bool,
+    pub cluster_time: Duration,
     pub status: WorkerStatus,
 }
 
@@ -89,43 +84,43 @@ pub struct WorkerStatus {
     pub peak_rss_bytes: u64,
     pub reserved_bytes: u64,
     pub spill_bytes: u64,
-    /// The worker exits when its attempts have ended.
+    /// The worker exits when its executions have ended.
     pub is_draining: bool,
-    pub is_disk_stalled: bool,
-    pub spill_disk: DiskCounters,
-}
-
-/// Totals since the worker started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DiskCounters {
-    /// The time in which at least one access was in progress.
-    pub busy_duration: Duration,
-    /// The sum over all accesses of the time in which the thread waited for a CPU, and not for the disk.
-    pub run_queue_delay: Duration,
-    /// The reads and writes that have completed, and their bytes.
-    pub access_count: u64,
-    pub byte_count: u64,
-    /// The accesses that took longer than `LONG_ACCESS_DURATION`.
-    pub long_access_count: u64,
+    pub is_storage_stalled: bool,
+    /// See [`CoordinatorMessage::SetOccupying`].
+    pub is_occupied: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CoordinatorMessage {
-    Heartbeat,
-    Request(AdmissionRequest),
-    Yield(AttemptId),
-    Start(AttemptStart),
-    Command(AttemptId, StageCommand),
-    Release(AttemptId),
+    Heartbeat {
+        tick: u64,
+        cluster_time: Duration,
+    },
+    Request(SlotRequest),
+    Yield(ExecutionId),
+    Start(ExecutionStart),
+    Command(ExecutionId, StageCommand),
+    /// Whether the execution keeps this worker busy while it leaves most others idle.
+    SetOccupying(ExecutionId, bool),
+    Release(ExecutionId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum WorkerMessage {
-    Heartbeat(WorkerStatus),
-    Granted(AttemptId),
-    Recalled(AttemptId),
-    Event(AttemptId, StageEvent),
-    Metrics(AttemptId, AttemptMetrics),
+    /// Repeats the `tick` of the coordinator's heartbeat.
+    Heartbeat {
+        tick: u64,
+        cluster_time: Duration,
+        status: WorkerStatus,
+    },
+    /// Sent between heartbeats if a flag of the status changes.
+    Status(WorkerStatus),
+    Speeds(Speeds),
+    Granted(ExecutionId),
+    Recalled(ExecutionId),
+    Event(ExecutionId, StageEvent),
+    Metrics(ExecutionId, ExecutionMetrics),
 }
 
 /// The workers that a query may use.

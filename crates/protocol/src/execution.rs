@@ -1,4 +1,4 @@
-//! The messages that drive one attempt of a query on one worker.
+//! The messages that drive one execution on one worker.
 
 use std::sync::Arc;
 
@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+use crate::partition_map::Weight;
 use crate::plan::{QueryPlan, ScanId, StageId};
 use crate::result::{ResultPart, ResultSpec};
 use crate::scan::Split;
@@ -13,6 +14,11 @@ use crate::scan::Split;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct QueryId(pub u128);
 
+/// Names one run of a plan on the workers, with its memory account and its exchanges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ExecutionId(pub u64);
+
+/// Names the result parts that one execution writes for one query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AttemptId {
     pub query_id: QueryId,
@@ -29,26 +35,36 @@ pub struct Peer {
     pub exchange_address: std::net::SocketAddr,
 }
 
-/// A query's rank for CPU and memory, equal on every worker. The smallest value is served first.
+/// An execution's rank for slots, CPU and memory, equal on every worker. The smallest value is served first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Priority {
     pub class: QueryClass,
-    /// The admission time plus a multiple of the query's cost, in microseconds since the Unix epoch.
+    /// In microseconds of [cluster time](crate::clock).
     pub deadline: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum QueryClass {
+    /// Takes tens of milliseconds on an idle cluster.
     Short,
+    /// Takes up to about a second, and comes from a session that is mostly idle.
+    Medium,
     Long,
 }
 
+impl QueryClass {
+    pub const ALL: [Self; 3] = [Self::Short, Self::Medium, Self::Long];
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AttemptSpec {
+pub struct ExecutionSpec {
+    pub execution_id: ExecutionId,
     pub attempt_id: AttemptId,
     pub plan: Arc<QueryPlan>,
     /// The query's workers, by partition.
     pub peers: Arc<[Peer]>,
+    /// The share of hashed rows, by partition.
+    pub weights: Vec<Weight>,
     /// This worker's index in `peers`.
     pub partition: u32,
     pub priority: Priority,
@@ -77,6 +93,8 @@ pub enum StageCommand {
         boundaries: Vec<Bytes>,
     },
     SetPriority(Priority),
+    /// Every split is assigned, so the execution is not expected to need more memory.
+    FinishReading,
 }
 
 /// From a worker to the coordinator.
@@ -152,10 +170,22 @@ impl NodeMetrics {
     }
 }
 
-/// One attempt's figures on one worker so far.
+/// One execution's figures on one worker so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AttemptMetrics {
+pub struct ExecutionMetrics {
     pub cpu_microseconds: u64,
+    pub memory_bytes: u64,
+    /// Whether [`StageCommand::FinishReading`] has arrived.
+    pub has_read_input: bool,
     pub peak_memory_bytes: u64,
     pub spilled_bytes: u64,
+}
+
+/// The `priority` setting of a user or a session.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum UserPriority {
+    Low,
+    #[default]
+    Normal,
+    High,
 }

@@ -2,15 +2,18 @@
 //!
 //! This crate does no I/O.
 
+pub mod clock;
 pub mod control;
 pub mod error;
 pub mod exchange;
 pub mod execution;
 pub mod expr;
+pub mod partition_map;
 pub mod plan;
 pub mod result;
 pub mod routing;
 pub mod scan;
+pub mod speed;
 pub mod window;
 
 pub use error::{Error, ErrorKind, Result};

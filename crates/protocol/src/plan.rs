@@ -27,7 +27,7 @@ pub struct QueryPlan {
     pub scans: Vec<ScanSpec>,
     /// The reservation on each worker with which the query can finish.
     pub minimum_reservation_bytes: u64,
-    /// The peak operator state on one worker if nothing spills. It affects only scheduling.
+    /// The peak memory on one worker if nothing spills. It affects only scheduling.
     pub estimated_memory_bytes: u64,
     /// The CPU time summed over all workers. It affects only scheduling.
     pub estimated_cpu_ms: u64,

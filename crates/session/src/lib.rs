@@ -78,6 +78,7 @@ pub struct Session {
     identity: Identity,
     /// Pays for what the client can hold indefinitely.
     pub account: Account,
+    id: u64,
     /// What `pg_backend_pid()` returns.
     pub backend_pid: i32,
     /// Whether a query that ran on the cluster returns no rows, because the client will use `query_result`.
@@ -104,6 +105,7 @@ impl Session {
             account: service.create_account(),
             service,
             identity,
+            id: rand::random(),
             backend_pid: 0,
             omits_saved_rows: false,
             default_settings: settings,

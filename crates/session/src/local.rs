@@ -10,7 +10,7 @@ use plimsoll_memory::MemoryPool;
 use plimsoll_planner::PlannedQuery;
 use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::execution::{
-    AttemptId, AttemptSpec, Priority, QueryClass, QueryId, StageCommand, StageEvent,
+    AttemptId, ExecutionId, ExecutionSpec, Priority, QueryClass, QueryId, StageCommand, StageEvent,
 };
 use plimsoll_protocol::plan::{Output, QueryPlan};
 use plimsoll_protocol::result::{ResultPart, ResultSpec, ResultTarget};
@@ -90,14 +90,16 @@ impl LocalExecutor {
     /// With no exchanges, the stages run one after another.
     async fn run_stages(&self, attempt_id: AttemptId, plan: QueryPlan) -> Result<Vec<ResultPart>> {
         let priority = Priority { class: QueryClass::Short, deadline: 0 };
-        let memory = self.pool.open_account(plan.minimum_reservation_bytes as usize, 0, priority).await;
+        let memory = self.pool.open_account(plan.minimum_reservation_bytes as usize, priority).await;
         let result = ResultSpec {
             target: ResultTarget::Memory,
             column_names: Vec::new(),
             quota_bytes: MAX_RESULT_BYTES,
         };
         let stage_count = plan.stages.len() as u32;
-        let spec = AttemptSpec {
+        let spec = ExecutionSpec {
+            execution_id: ExecutionId(0),
+            weights: Vec::new(),
             attempt_id,
             plan: Arc::new(plan),
             peers: Arc::new([]),

@@ -7,7 +7,7 @@ use arrow::datatypes::SchemaRef;
 use datafusion::common::TableReference;
 use datafusion::logical_expr::LogicalPlan;
 use futures::StreamExt;
-use plimsoll_coordinator::{ExecutablePlan, QueryHandle, QueryOutcome};
+use plimsoll_coordinator::{ExecutablePlan, QueryHandle, QueryOutcome, Submission};
 use plimsoll_pgformat::Parameter;
 use plimsoll_planner::{PlannedQuery, format_plan, get_result_schema, plan_query, run_planning_task};
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
@@ -181,7 +181,13 @@ impl Execution<'_> {
         let state = &self.resolver.state;
         let replan =
             |shape| async move { plan_query(state, plan.clone(), &shape).await.map(build_executable_plan) };
-        self.session.service.cluster.run_query(self.handle, replan, spec).await
+        let submission = Submission {
+            user_name: self.session.identity.user_name.clone(),
+            session_id: self.session.id,
+            user_priority: Default::default(),
+            result: spec,
+        };
+        self.session.service.cluster.run_query(self.handle, replan, submission).await
     }
 
     fn build_client_spec(&self) -> ResultSpec {

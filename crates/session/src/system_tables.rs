@@ -71,6 +71,7 @@ fn list_worker_columns(workers: &[WorkerInfo]) -> Columns {
         ("spill_bytes", build_integers(workers, |worker| worker.spill_bytes)),
         ("rss_bytes", build_integers(workers, |worker| worker.rss_bytes)),
         ("thread_count", build_integers(workers, |worker| worker.thread_count.into())),
+        ("weight", Arc::new(Float64Array::from_iter_values(workers.iter().map(|worker| worker.weight)))),
     ]
 }
 

@@ -10,7 +10,6 @@ use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use plimsoll_protocol::control::DiskCounters;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_storage::access::AccessTracker;
 
@@ -24,6 +23,18 @@ const FILES_PER_QUOTA: u64 = 128;
 const INDEX_SPILL_DIVISOR: u64 = 4;
 /// A query may keep this fraction of [`SpillConfig::max_extent_count`] in memory, whatever the others keep.
 const INDEX_GUARANTEE_DIVISOR: u64 = 64;
+
+/// Totals since the worker started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskCounters {
+    /// The time in which at least one access was in progress.
+    pub busy_duration: Duration,
+    /// The sum over all accesses of the time in which the thread waited for a CPU, and not for the disk.
+    pub run_queue_delay: Duration,
+    /// The reads and writes that have completed, and their bytes.
+    pub access_count: u64,
+    pub byte_count: u64,
+}
 
 pub struct SpillConfig {
     pub path: PathBuf,
@@ -108,7 +119,6 @@ impl SpillDirectory {
             run_queue_delay,
             access_count: self.transfer_count.load(Relaxed),
             byte_count: self.transferred_bytes.load(Relaxed),
-            long_access_count: self.accesses.get_long_access_count(),
         }
     }
 

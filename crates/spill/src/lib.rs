@@ -13,7 +13,7 @@ mod read_ahead;
 mod run_queue;
 
 pub use buffers::DiskBuffers;
-pub use directory::{SpillConfig, SpillDirectory, SpillSpace};
+pub use directory::{DiskCounters, SpillConfig, SpillDirectory, SpillSpace};
 pub use extent::Extent;
 pub use extent_queue::ExtentQueue;
 pub use file_system::find_memory_file_system;

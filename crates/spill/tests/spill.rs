@@ -140,7 +140,7 @@ fn page_store_keeps_order_and_accounting_under_random_refusals_and_spills() {
     for seed in 0..30 {
         let mut random = StdRng::seed_from_u64(seed);
         let pool = MemoryPool::new(1 << random.random_range(10..22));
-        let memory = pool.create_account(0, Priority { class: QueryClass::Long, deadline: 0 });
+        let memory = pool.create_account(Priority { class: QueryClass::Long, deadline: 0 });
         memory.set_random_refusals(0.05, seed);
         let reservation = memory.create_reservation(Usage::State);
         let (mut store, mut expected) =
@@ -178,7 +178,7 @@ fn page_store_holds_more_chunks_than_the_index_has_extents() {
     const CHUNK_COUNT: usize = 1200;
     // The small quota spreads the chunks over many files.
     let fixture = Fixture::new(|config| (config.max_extent_count, config.query_quota_bytes) = (40, 8 << 20));
-    let memory = MemoryPool::new(0).create_account(0, Priority { class: QueryClass::Long, deadline: 0 });
+    let memory = MemoryPool::new(0).create_account(Priority { class: QueryClass::Long, deadline: 0 });
     let (mut store, reservation) = (PageStore::with_chunk_bytes(1), memory.create_reservation(Usage::State));
     for number in 0..CHUNK_COUNT {
         store
@@ -267,7 +267,7 @@ fn read_ahead_keeps_order_within_its_memory_and_releases_it_when_abandoned() {
     let fixture = Fixture::new(|_| {});
     for (pool_bytes, read_count) in [(0, 20), (40, 20), (1 << 20, 20), (1 << 20, 5)] {
         let pool = MemoryPool::new(pool_bytes);
-        let memory = pool.create_account(0, Priority { class: QueryClass::Long, deadline: 0 });
+        let memory = pool.create_account(Priority { class: QueryClass::Long, deadline: 0 });
         let mut store = write_chunks(&fixture, &memory, 20);
         let mut row_counts = Vec::new();
         for (chunk, ()) in
@@ -292,7 +292,7 @@ fn read_ahead_keeps_order_within_its_memory_and_releases_it_when_abandoned() {
 #[test]
 fn read_ahead_detects_damage() {
     let (fixture, pool) = (Fixture::new(|_| {}), MemoryPool::new(1 << 20));
-    let memory = pool.create_account(0, Priority { class: QueryClass::Long, deadline: 0 });
+    let memory = pool.create_account(Priority { class: QueryClass::Long, deadline: 0 });
     let chunk = write_chunks(&fixture, &memory, 1).pop_chunk().unwrap().unwrap();
     chunk.read(|_| Ok(())).unwrap();
     fixture.open_only_file().write_all_at(&[2], 4).unwrap();

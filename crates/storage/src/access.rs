@@ -3,9 +3,6 @@
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-/// A healthy disk, even a busy one, seldom takes this long.
-pub const LONG_ACCESS_DURATION: Duration = Duration::from_millis(100);
-
 #[derive(Default)]
 pub struct AccessTracker(Mutex<State>);
 
@@ -17,7 +14,6 @@ struct State {
     busy_since: Option<Instant>,
     /// The total length of the earlier periods in which `start_times` was not empty.
     past_busy_duration: Duration,
-    long_access_count: u64,
 }
 
 /// Dropping it ends the access.
@@ -47,10 +43,6 @@ impl AccessTracker {
         state.past_busy_duration + state.busy_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
-    pub fn get_long_access_count(&self) -> u64 {
-        self.lock_state().long_access_count
-    }
-
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -60,7 +52,6 @@ impl Drop for Access<'_> {
     fn drop(&mut self) {
         let state = &mut *self.tracker.lock_state();
         let end_time = Instant::now();
-        state.long_access_count += u64::from(end_time - self.start_time > LONG_ACCESS_DURATION);
         if let Ok(index) = state.start_times.binary_search(&self.start_time) {
             state.start_times.remove(index);
         }
@@ -76,14 +67,13 @@ mod tests {
 
     #[test]
     fn overlapping_accesses_count_once_and_idle_time_does_not_count() {
-        const DURATION: Duration = LONG_ACCESS_DURATION.checked_mul(2).unwrap();
+        const DURATION: Duration = Duration::from_millis(200);
         let (tracker, start_time) = (AccessTracker::default(), Instant::now());
         let (oldest, newest) = (tracker.start_access(), tracker.start_access());
         std::thread::sleep(DURATION);
         drop(newest);
         assert!(tracker.get_stall_duration() >= DURATION && tracker.get_busy_duration() >= DURATION);
         drop(oldest);
-        assert_eq!(tracker.get_long_access_count(), 2);
         let busy_duration = tracker.get_busy_duration();
         assert!(busy_duration <= start_time.elapsed());
         std::thread::sleep(DURATION);

@@ -3,7 +3,7 @@
 //!
 //! Each pair of worker and split has a pseudo-random *affinity*. A split waits for the worker with the highest
 //! that has no more than its share. Coordinators thus agree without talking, and a lost worker moves few splits.
-//! A stolen split stays with its thief in later queries, so the placement adapts to the workers' speeds.
+//! A stolen split stays with its new worker in later queries, so the placement adapts to the workers' speeds.
 
 use std::collections::{HashMap, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -22,10 +22,10 @@ const MAX_EXCESS_SPLIT_COUNT: usize = 2;
 const MAX_SPLIT_WAIT: Duration = Duration::from_secs(2);
 
 /// At this many, which take about 30 MB, all stolen splits return to their first workers.
-const MAX_THIEF_COUNT: usize = 1 << 20;
+const MAX_REASSIGNMENT_COUNT: usize = 1 << 20;
 
 /// The worker that last stole each split, by the split's hash. All scans of a coordinator share it.
-pub type Thieves = Arc<Mutex<HashMap<u64, WorkerId>>>;
+pub type SplitReassignments = Arc<Mutex<HashMap<u64, WorkerId>>>;
 
 struct PartitionQueue {
     worker_id: WorkerId,
@@ -52,7 +52,7 @@ pub struct UnassignedSplits {
     /// By partition. It is empty if the workers have no caches.
     queues: Vec<PartitionQueue>,
     shared_queue: VecDeque<Split>,
-    thieves: Thieves,
+    reassignments: SplitReassignments,
     length: usize,
     pushed_count: usize,
     /// The file of the last remote split, and that split's index among the file's.
@@ -61,14 +61,14 @@ pub struct UnassignedSplits {
 
 impl UnassignedSplits {
     /// `caching_workers` is by partition, or empty.
-    pub fn new(caching_workers: &[WorkerId], thieves: Thieves) -> Self {
+    pub fn new(caching_workers: &[WorkerId], reassignments: SplitReassignments) -> Self {
         let create_queue = |&worker_id| PartitionQueue {
             worker_id,
             splits: VecDeque::new(),
             pushed_count: 0,
             last_progress_time: Duration::ZERO,
         };
-        Self { queues: caching_workers.iter().map(create_queue).collect(), thieves, ..Self::default() }
+        Self { queues: caching_workers.iter().map(create_queue).collect(), reassignments, ..Self::default() }
     }
 
     pub fn get_length(&self) -> usize {
@@ -92,9 +92,10 @@ impl UnassignedSplits {
         // A stolen split also counts for its owner, so that it moves no other split.
         owner.pushed_count += 1;
         self.pushed_count += 1;
-        let thief_id = self.thieves.lock().get(&hash).copied();
-        let thief_index = thief_id.and_then(|id| self.queues.iter().position(|queue| queue.worker_id == id));
-        let queue = &mut self.queues[thief_index.unwrap_or(owner_index)];
+        let new_owner_id = self.reassignments.lock().get(&hash).copied();
+        let new_owner_index =
+            new_owner_id.and_then(|id| self.queues.iter().position(|queue| queue.worker_id == id));
+        let queue = &mut self.queues[new_owner_index.unwrap_or(owner_index)];
         if queue.splits.is_empty() {
             queue.last_progress_time = now;
         }
@@ -112,21 +113,21 @@ impl UnassignedSplits {
 
     /// Takes a split of a partition that lags, or of any if `is_urgent`. Affinity decides among them, so that a
     /// worker tends to take back its own splits, and coordinators tend to choose alike.
-    pub fn steal(&mut self, partition: usize, is_urgent: bool, now: Duration) -> Option<Split> {
-        let thief = self.queues.get(partition)?;
+    pub fn steal_split(&mut self, partition: usize, is_urgent: bool, now: Duration) -> Option<Split> {
+        let new_owner = self.queues.get(partition)?;
         let victims = self.queues.iter().zip(0..).filter(|(queue, _)| is_urgent || queue.is_lagging(now));
         let candidates = victims.flat_map(|(queue, victim)| {
             let hashes = queue.splits.iter().map(|(hash, _)| *hash).zip(0..);
-            hashes.map(move |(hash, index)| (thief.compute_affinity(hash), victim, index))
+            hashes.map(move |(hash, index)| (new_owner.compute_affinity(hash), victim, index))
         });
-        let (thief_id, (_, victim, index)) = (thief.worker_id, candidates.max()?);
+        let (new_owner_id, (_, victim, index)) = (new_owner.worker_id, candidates.max()?);
         let (hash, split) = self.queues[victim].splits.remove(index)?;
         self.length -= 1;
-        let mut thieves = self.thieves.lock();
-        if thieves.len() == MAX_THIEF_COUNT {
-            thieves.clear();
+        let mut reassignments = self.reassignments.lock();
+        if reassignments.len() == MAX_REASSIGNMENT_COUNT {
+            reassignments.clear();
         }
-        thieves.insert(hash, thief_id);
+        reassignments.insert(hash, new_owner_id);
         Some(split)
     }
 }

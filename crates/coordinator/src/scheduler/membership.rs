@@ -1,4 +1,4 @@
-//! The registered workers, their leases, and the choice of workers for an attempt.
+//! The registered workers, their leases, and the choice of workers for an execution.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -6,14 +6,21 @@ use std::time::Duration;
 
 use plimsoll_protocol::control::{ClusterShape, ConnectionId, LEASE_TICK_COUNT, Registration, WorkerStatus};
 use plimsoll_protocol::execution::{Peer, WorkerId};
+use plimsoll_protocol::partition_map::{FULL_WEIGHT, Weight};
+use plimsoll_protocol::speed::Speeds;
 use serde::Serialize;
 
-use super::disk_speed::{DiskMonitor, compute_median_speed};
+use super::speed::{Rates, SpeedMonitor, compute_median_rates};
 
-/// A worker that has been silent for this many ticks gets no new attempts, although its lease still holds.
-const UNRESPONSIVE_TICK_COUNT: u32 = 4;
-/// How long a reported fault keeps a worker out of new attempts.
-const FAULT_RETENTION: Duration = Duration::from_secs(30);
+/// A worker is *unresponsive* once a heartbeat has been unanswered for this many ticks. Its lease still holds.
+const UNRESPONSIVE_TICK_COUNT: u64 = 4;
+/// How long a fault or a slow resource first keeps a worker out of new executions.
+const FAULT_EXCLUSION: Duration = Duration::from_secs(8);
+const SLOW_EXCLUSION: Duration = Duration::from_secs(30);
+/// If it recurs within `RECURRENCE_WINDOW` of the exclusion's end, the next lasts this many times as long.
+const EXCLUSION_FACTOR: u32 = 4;
+const RECURRENCE_WINDOW: Duration = Duration::from_secs(120);
+const MAX_EXCLUSION: Duration = Duration::from_secs(960);
 /// How long a lost worker stays listed.
 const LOST_RETENTION: Duration = Duration::from_secs(600);
 
@@ -42,6 +49,8 @@ pub struct WorkerInfo {
     pub address: SocketAddr,
     pub pid: u32,
     pub state: WorkerState,
+    /// The share of work in new executions: 1 at full speed, and 0 while the worker is left out.
+    pub weight: f64,
     pub thread_count: u32,
     pub memory_cap_bytes: u64,
     pub rss_bytes: u64,
@@ -53,27 +62,36 @@ pub struct WorkerInfo {
 struct Member {
     registration: Registration,
     silent_tick_count: u32,
-    disk: DiskMonitor,
+    /// The earliest tick whose heartbeat may be unanswered.
+    unanswered_tick: Option<u64>,
+    is_unresponsive: bool,
+    speed: SpeedMonitor,
 }
 
 struct Fault {
     reported_at: Duration,
-    expiry: Duration,
+    duration: Duration,
+    is_active: bool,
 }
 
 impl Member {
-    fn is_healthy(&self) -> bool {
-        let status = &self.registration.status;
-        !status.is_draining && !status.is_disk_stalled && self.silent_tick_count < UNRESPONSIVE_TICK_COUNT
+    fn is_answer_overdue(&self, tick: u64) -> bool {
+        self.unanswered_tick.is_some_and(|unanswered| tick >= unanswered + UNRESPONSIVE_TICK_COUNT)
     }
 
-    fn build_info(&self) -> WorkerInfo {
+    fn is_healthy(&self) -> bool {
+        let status = &self.registration.status;
+        !status.is_draining && !status.is_storage_stalled && !self.is_unresponsive
+    }
+
+    fn build_info(&self, is_used: bool) -> WorkerInfo {
         let Registration { peer, pid, thread_count, memory_cap_bytes, status, .. } = &self.registration;
         WorkerInfo {
             worker_id: peer.worker_id,
             address: peer.exchange_address,
             pid: *pid,
             state: if status.is_draining { WorkerState::Draining } else { WorkerState::Active },
+            weight: if is_used { f64::from(self.speed.weight) / f64::from(FULL_WEIGHT) } else { 0.0 },
             thread_count: *thread_count,
             memory_cap_bytes: *memory_cap_bytes,
             rss_bytes: status.rss_bytes,
@@ -90,10 +108,13 @@ pub struct Membership {
     connections: BTreeMap<WorkerId, ConnectionId>,
     /// Each lost worker, with the time at which it leaves the list.
     lost: BTreeMap<WorkerId, (WorkerInfo, Duration)>,
-    /// Each (reporter, peer) pair that could not talk. A disk fault pairs a worker with itself.
+    /// Each (reporter, peer) pair that could not talk. Any other fault pairs a worker with itself.
     faults: BTreeMap<(ConnectionId, ConnectionId), Fault>,
     /// As of the last tick.
-    median_disk_speed: f64,
+    median_rates: Rates,
+    tick: u64,
+    /// The tick of the last heartbeat.
+    heartbeat_tick: u64,
     rotation: usize,
 }
 
@@ -109,18 +130,27 @@ impl Membership {
     pub fn add_worker(&mut self, connection: ConnectionId, registration: Registration) {
         self.lost.remove(&registration.peer.worker_id);
         self.connections.insert(registration.peer.worker_id, connection);
-        self.members
-            .insert(connection, Member { registration, silent_tick_count: 0, disk: DiskMonitor::default() });
+        self.members.insert(
+            connection,
+            Member {
+                registration,
+                silent_tick_count: 0,
+                unanswered_tick: None,
+                is_unresponsive: false,
+                speed: SpeedMonitor::default(),
+            },
+        );
     }
 
-    pub fn remove_worker(&mut self, connection: ConnectionId, now: Duration) -> Option<Peer> {
+    /// Returns the worker, and whether it was healthy until now.
+    pub fn remove_worker(&mut self, connection: ConnectionId, now: Duration) -> Option<(Peer, bool)> {
         let member = self.members.remove(&connection)?;
         let state = WorkerState::Lost;
         let info =
-            WorkerInfo { state, rss_bytes: 0, reserved_bytes: 0, spill_bytes: 0, ..member.build_info() };
+            WorkerInfo { state, rss_bytes: 0, reserved_bytes: 0, spill_bytes: 0, ..member.build_info(false) };
         self.connections.remove(&info.worker_id);
         self.lost.insert(info.worker_id, (info, now + LOST_RETENTION));
-        Some(member.registration.peer)
+        Some((member.registration.peer.clone(), member.is_healthy()))
     }
 
     /// Returns false if the connection has already been closed.
@@ -128,39 +158,90 @@ impl Membership {
         self.members.get_mut(&connection).map(|member| member.silent_tick_count = 0).is_some()
     }
 
-    /// Returns whether the worker's spill disk has become slow, which is recorded as a fault.
-    pub fn record_heartbeat(
+    /// Applies a worker's answer to the heartbeat of `tick`, or else a change of its status. Returns whether the
+    /// usable workers may have changed.
+    pub fn record_status(
         &mut self,
         connection: ConnectionId,
+        tick: Option<u64>,
         status: WorkerStatus,
-        now: Duration,
     ) -> bool {
-        let Some(member) = self.members.get_mut(&connection) else { return false };
-        let previous = std::mem::replace(&mut member.registration.status, status).spill_disk;
-        let exclusion =
-            member.disk.record_heartbeat(previous, status.spill_disk, self.median_disk_speed, now);
-        let Some(duration) = exclusion else { return false };
-        tracing::warn!(address = %member.registration.peer.exchange_address, ?duration, "avoiding a slow spill disk");
-        self.faults.insert((connection, connection), Fault { reported_at: now, expiry: now + duration });
-        true
+        let member = self.members.get_mut(&connection).expect("a message comes from a member");
+        let previous = (member.is_healthy(), member.registration.status.is_occupied);
+        member.registration.status = status;
+        if let Some(tick) = tick {
+            member.unanswered_tick = (tick < self.heartbeat_tick).then_some(tick + 1);
+            member.is_unresponsive &= member.is_answer_overdue(self.tick);
+        }
+        previous != (member.is_healthy(), status.is_occupied)
     }
 
-    pub fn is_healthy(&self, connection: ConnectionId) -> bool {
-        self.members.get(&connection).is_some_and(Member::is_healthy)
+    /// If the worker has become an outlier, records that as a fault and returns the name of its slow resource.
+    pub fn record_speeds(
+        &mut self,
+        connection: ConnectionId,
+        speeds: Speeds,
+        now: Duration,
+    ) -> Option<&'static str> {
+        let resource =
+            self.members.get_mut(&connection)?.speed.record_speeds(speeds, self.median_rates, now)?;
+        self.exclude_pair((connection, connection), SLOW_EXCLUSION, now);
+        Some(resource)
     }
 
     pub fn record_fault(&mut self, reporter: ConnectionId, peer: ConnectionId, now: Duration) {
-        self.faults.insert((reporter, peer), Fault { reported_at: now, expiry: now + FAULT_RETENTION });
+        self.exclude_pair((reporter, peer), FAULT_EXCLUSION, now);
     }
 
-    /// Ages every lease by one tick, and returns the connections whose lease has expired.
-    pub fn advance_tick(&mut self, now: Duration) -> Vec<ConnectionId> {
-        self.faults.retain(|_, fault| now < fault.expiry);
-        self.median_disk_speed = compute_median_speed(self.members.values().map(|member| &member.disk));
+    fn exclude_pair(&mut self, pair: (ConnectionId, ConnectionId), min_duration: Duration, now: Duration) {
+        let earlier_faults = [pair, (pair.1, pair.0)].into_iter().filter_map(|pair| self.faults.get(&pair));
+        let duration = earlier_faults
+            .map(|fault| fault.duration * if fault.is_active { 1 } else { EXCLUSION_FACTOR })
+            .fold(min_duration, Duration::max)
+            .min(MAX_EXCLUSION);
+        self.faults.insert(pair, Fault { reported_at: now, duration, is_active: true });
+    }
+
+    /// Returns the connections whose lease has expired, and those that have become unresponsive.
+    pub fn advance_tick(&mut self, now: Duration) -> (Vec<ConnectionId>, Vec<ConnectionId>) {
+        self.tick += 1;
+        self.faults.retain(|_, fault| {
+            fault.is_active = now < fault.reported_at + fault.duration;
+            now < fault.reported_at + fault.duration + RECURRENCE_WINDOW
+        });
+        self.median_rates = compute_median_rates(self.members.values().map(|member| &member.speed), now);
         self.lost.retain(|_, (_, expiry)| now < *expiry);
-        self.members.values_mut().for_each(|member| member.silent_tick_count += 1);
-        let expired = self.members.iter().filter(|(_, member)| member.silent_tick_count > LEASE_TICK_COUNT);
-        expired.map(|(connection, _)| *connection).collect()
+        let (mut expired, mut unresponsive) = (Vec::new(), Vec::new());
+        for (&connection, member) in &mut self.members {
+            member.silent_tick_count += 1;
+            if member.silent_tick_count > LEASE_TICK_COUNT {
+                expired.push(connection);
+            } else if member.is_answer_overdue(self.tick)
+                && !std::mem::replace(&mut member.is_unresponsive, true)
+            {
+                unresponsive.push(connection);
+            }
+        }
+        (expired, unresponsive)
+    }
+
+    /// Records that every worker is sent a heartbeat, and returns its tick. Unless `is_urgent`, it does so only
+    /// on every second tick.
+    pub fn begin_heartbeat(&mut self, is_urgent: bool) -> Option<u64> {
+        (is_urgent || self.tick > self.heartbeat_tick + 1).then(|| {
+            self.members.values_mut().for_each(|member| _ = member.unanswered_tick.get_or_insert(self.tick));
+            self.heartbeat_tick = self.tick;
+            self.tick
+        })
+    }
+
+    /// If most workers seem unresponsive, the fault is probably the coordinator's own.
+    pub fn is_mostly_unresponsive(&self) -> bool {
+        self.members.values().filter(|member| member.is_unresponsive).count() * 2 > self.members.len()
+    }
+
+    pub fn get_weight(&self, connection: ConnectionId) -> Weight {
+        self.members[&connection].speed.weight
     }
 
     pub fn list_connections(&self) -> Vec<ConnectionId> {
@@ -169,21 +250,34 @@ impl Membership {
 
     pub fn list_workers(&self) -> Vec<WorkerInfo> {
         let lost = self.lost.values().map(|(info, _)| info.clone());
-        self.members.values().map(Member::build_info).chain(lost).collect()
+        let reliable = self.list_reliable();
+        let build_info = |(connection, member): (_, &Member)| {
+            member.build_info(reliable.binary_search(connection).is_ok())
+        };
+        self.members.iter().map(build_info).chain(lost).collect()
+    }
+
+    /// Returns the workers for new executions, in ascending order. Occupied ones are left out unless they are most.
+    pub fn list_usable(&self) -> Vec<ConnectionId> {
+        let reliable = self.list_reliable();
+        let is_free = |connection: &ConnectionId| !self.members[connection].registration.status.is_occupied;
+        let free = Vec::from_iter(reliable.iter().copied().filter(is_free));
+        if free.len() * 2 >= reliable.len() { free } else { reliable }
     }
 
     /// Returns the healthy workers, less enough of them that no reported fault lies within the rest.
     ///
     /// At least half stay, because a fault that so many workers share is not theirs. The newest fault therefore
     /// goes first. Of its two workers, the one in more reports is left out, and on a tie the one that was reported.
-    pub fn list_usable(&self) -> Vec<ConnectionId> {
+    fn list_reliable(&self) -> Vec<ConnectionId> {
         let healthy = self.members.iter().filter(|(_, member)| member.is_healthy());
         let mut usable: Vec<_> = healthy.map(|(connection, _)| *connection).collect();
         for _ in 0..usable.len() / 2 {
             let mut scores = BTreeMap::<ConnectionId, (u32, u32)>::new();
             let is_usable = |connection| usable.binary_search(connection).is_ok();
-            let faults =
-                self.faults.iter().filter(|((reporter, peer), _)| is_usable(reporter) && is_usable(peer));
+            let faults = self.faults.iter().filter(|((reporter, peer), fault)| {
+                fault.is_active && is_usable(reporter) && is_usable(peer)
+            });
             let Some(((reporter, peer), _)) = faults.clone().max_by_key(|(_, fault)| fault.reported_at)
             else {
                 break;
@@ -214,9 +308,13 @@ impl Membership {
     }
 
     /// Takes the next `width` workers of `usable` in rotation, so that narrow stages spread over the cluster.
+    /// Slow workers come last, so that only the widest stages use them.
     pub fn choose_workers(&mut self, usable: &[ConnectionId], width: usize) -> Vec<ConnectionId> {
         let first_index = self.rotation % usable.len();
         self.rotation = first_index + if width == usable.len() { 1 } else { width };
-        usable.iter().cycle().skip(first_index).take(width).copied().collect()
+        let mut workers = [&usable[first_index..], &usable[..first_index]].concat();
+        workers.sort_by_cached_key(|connection| FULL_WEIGHT - self.get_weight(*connection));
+        workers.truncate(width);
+        workers
     }
 }

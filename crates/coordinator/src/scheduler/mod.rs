@@ -6,42 +6,45 @@
 //! ```text
 //! AwaitingWorkers ─▶ Planning ─▶ Queued ─▶ Requesting ─▶ Running ─▶ end
 //!        ▲                                     │            │
-//!        └──────── a worker is lost or fails ──┴────────────┘
+//!        └───── the usable workers change ─────┴── restart ─┘
 //! ```
 //!
-//! A query that goes back keeps its ticket and priority, skips the queue, and is planned again only if it no
-//! longer fits on the usable workers. Invariants:
+//! Only a running query holds anything on the workers. A query that goes back keeps its priority, skips the queue,
+//! and is planned again if the number of usable workers requires it. Invariants:
 //!
-//! - Only the latest attempt's messages count, and only from the connections on which it was requested.
+//! - Only the latest execution's messages count, and only from the connections on which it was requested.
 //! - Every request is followed by a release, or by the loss of its connection.
 //! - Each query gets exactly one [`Directive::End`].
 
 mod admission;
 mod affinity;
-mod attempt;
-mod disk_speed;
+mod execution;
 mod membership;
 mod priority;
 mod query;
 mod queue;
+mod restart;
+mod speed;
 mod splits;
 mod stages;
+mod straggler;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub(crate) use admission::{WORKER_WAIT_TIMEOUT, build_no_worker_error};
 use membership::Membership;
 pub use membership::{WorkerInfo, WorkerState};
+use plimsoll_protocol::clock::ClusterClock;
 use plimsoll_protocol::control::{
-    ClusterShape, ConnectionId, CoordinatorMessage, Registration, WorkerMessage,
+    ClusterShape, ConnectionId, CoordinatorMessage, Registration, TICK_INTERVAL, WorkerMessage, WorkerStatus,
 };
-use plimsoll_protocol::execution::{AttemptId, QueryId};
+use plimsoll_protocol::execution::{ExecutionId, QueryId};
 use plimsoll_protocol::plan::ScanId;
-use plimsoll_protocol::result::ResultSpec;
-use plimsoll_protocol::{Result, error};
+use plimsoll_protocol::{Error, Result, error};
+use priority::{CostCalibration, SessionDebts};
 use query::Query;
-pub use query::{Completion, QueryStatistics};
+pub use query::{Completion, QueryStatistics, Submission};
 use queue::FairQueue;
 pub use queue::QueueLimits;
 pub use splits::{SPLIT_BATCH_LENGTH, SPREAD_DURATION};
@@ -58,10 +61,10 @@ pub enum Effect {
 pub enum Directive {
     /// Plan the query, and call [`Scheduler::submit_plan`].
     Plan(ClusterShape),
-    /// List the scan's next splits, and call [`Scheduler::add_splits`]. Each attempt lists from the start.
-    ListSplits(AttemptId, ScanId),
+    /// List the scan's next splits, and call [`Scheduler::add_splits`]. Each execution lists from the start.
+    ListSplits(ExecutionId, ScanId),
     /// Call [`Scheduler::end_spreading`] after [`SPREAD_DURATION`].
-    StartSpreadTimer(AttemptId, ScanId),
+    StartSpreadTimer(ExecutionId, ScanId),
     /// The scheduler has released and forgotten the query.
     End(Result<Completion>, QueryStatistics),
 }
@@ -73,9 +76,14 @@ pub struct Scheduler {
     /// How long no worker has been usable, counted in ticks.
     workerless_duration: Duration,
     /// The error of each pair of workers that has failed to talk since the last tick. By the tick, a crash has
-    /// also closed the worker's connection, and so counts as a failure of all its queries.
-    new_cuts: BTreeMap<[ConnectionId; 2], String>,
-    thieves: affinity::Thieves,
+    /// also closed the worker's connection, and so has been charged to all its queries.
+    new_link_failures: BTreeMap<[ConnectionId; 2], Error>,
+    split_reassignments: affinity::SplitReassignments,
+    /// The query of each execution that has not been released.
+    query_ids: BTreeMap<ExecutionId, QueryId>,
+    clock: ClusterClock,
+    calibration: CostCalibration,
+    session_debts: SessionDebts,
     effects: Vec<Effect>,
 }
 
@@ -87,8 +95,12 @@ impl Scheduler {
             queue,
             queries: BTreeMap::new(),
             workerless_duration: Duration::ZERO,
-            new_cuts: BTreeMap::new(),
-            thieves: Default::default(),
+            new_link_failures: BTreeMap::new(),
+            split_reassignments: Default::default(),
+            query_ids: BTreeMap::new(),
+            clock: ClusterClock::default(),
+            calibration: CostCalibration::default(),
+            session_debts: SessionDebts::default(),
             effects: Vec::new(),
         }
     }
@@ -111,13 +123,13 @@ impl Scheduler {
         Some(QueryStatistics { wait_reason: self.describe_wait(query), ..query.build_statistics(now) })
     }
 
-    pub fn submit_query(&mut self, query_id: QueryId, user_name: String, result: ResultSpec, now: Duration) {
-        self.queries.insert(query_id, Query::new(user_name, result, now));
+    pub fn submit_query(&mut self, query_id: QueryId, submission: Submission, now: Duration) {
+        self.queries.insert(query_id, Query::new(submission, now));
         self.place_query(query_id, now);
     }
 
     /// Ends a query with `error`, unless it has already ended.
-    pub fn abort_query(&mut self, query_id: QueryId, error: plimsoll_protocol::Error, now: Duration) {
+    pub fn abort_query(&mut self, query_id: QueryId, error: Error, now: Duration) {
         self.end_query(query_id, Err(error), now);
         self.dispatch_queued(now);
     }
@@ -127,19 +139,21 @@ impl Scheduler {
             self.remove_worker(previous, "it reconnected", now);
         }
         tracing::info!(address = %registration.peer.exchange_address, registration.pid, "worker registered");
+        self.clock.observe_time(registration.cluster_time, now);
         self.membership.add_worker(connection, registration);
         self.revisit_waiting(now);
     }
 
-    /// Closes the connection, and retries the attempts that used it.
+    /// Closes the connection, and restarts the queries that used it.
     pub fn remove_worker(&mut self, connection: ConnectionId, reason: &str, now: Duration) {
-        let Some(peer) = self.membership.remove_worker(connection, now) else { return };
+        let Some((peer, was_healthy)) = self.membership.remove_worker(connection, now) else { return };
         let error = error!(ConnectionFailure, "worker {} was lost: {reason}", peer.exchange_address);
         tracing::info!("{error}");
         self.effects.push(Effect::Close(connection));
-        for query_id in self.find_queries(|query| query.is_running() && query.uses_worker(connection)) {
-            self.fail_attempt(query_id, error.clone(), now);
+        if was_healthy {
+            self.charge_crash(connection, &error, now);
         }
+        self.restart_queries(&[connection], &error, now);
         self.revisit_waiting(now);
     }
 
@@ -148,66 +162,108 @@ impl Scheduler {
             return;
         }
         match message {
-            WorkerMessage::Heartbeat(status) => {
-                if self.membership.record_heartbeat(connection, status, now) {
-                    let address = self.membership.get_peer(connection).exchange_address;
-                    self.move_queries(
-                        [connection; 2],
-                        &format!("the spill disk of worker {address} is slow"),
-                        now,
-                    );
-                }
-                if !self.membership.is_healthy(connection) {
-                    self.revisit_waiting(now);
+            WorkerMessage::Heartbeat { tick, cluster_time, status } => {
+                self.clock.observe_time(cluster_time, now);
+                self.handle_status(connection, Some(tick), status, now);
+            }
+            WorkerMessage::Status(status) => self.handle_status(connection, None, status, now),
+            WorkerMessage::Speeds(speeds) => {
+                if let Some(resource) = self.membership.record_speeds(connection, speeds, now) {
+                    self.avoid_worker(connection, &format!("has a slow {resource}"), now);
                 }
             }
-            WorkerMessage::Granted(attempt_id) => self.set_granted(attempt_id, connection, true, now),
-            WorkerMessage::Recalled(attempt_id) => self.set_granted(attempt_id, connection, false, now),
-            WorkerMessage::Event(attempt_id, event) => self.handle_event(attempt_id, connection, event, now),
-            WorkerMessage::Metrics(attempt_id, metrics) => {
-                self.handle_metrics(attempt_id, connection, metrics, now);
-            }
+            WorkerMessage::Granted(id) => self.set_granted(id, connection, true, now),
+            WorkerMessage::Recalled(id) => self.set_granted(id, connection, false, now),
+            WorkerMessage::Event(id, event) => self.handle_event(id, connection, event, now),
+            WorkerMessage::Metrics(id, metrics) => self.handle_metrics(id, connection, metrics, now),
         }
     }
 
     pub fn handle_tick(&mut self, now: Duration) {
-        for connection in self.membership.advance_tick(now) {
+        let (expired, unresponsive) = self.membership.advance_tick(now);
+        for connection in expired {
             self.remove_worker(connection, "its lease expired", now);
         }
-        for (workers, reason) in std::mem::take(&mut self.new_cuts) {
-            self.move_queries(workers, &reason, now);
+        if !unresponsive.is_empty() && !self.membership.is_mostly_unresponsive() {
+            for connection in unresponsive {
+                self.membership.record_fault(connection, connection, now);
+                self.avoid_worker(connection, "does not respond", now);
+            }
         }
-        self.effects.push(Effect::Send(self.membership.list_connections(), CoordinatorMessage::Heartbeat));
-        self.tick_attempts(now);
+        for (workers, error) in std::mem::take(&mut self.new_link_failures) {
+            self.restart_queries(&workers, &error, now);
+        }
+        if let Some(tick) = self.membership.begin_heartbeat(!self.queries.is_empty()) {
+            let heartbeat =
+                CoordinatorMessage::Heartbeat { tick, cluster_time: self.clock.convert_time(now) };
+            self.effects.push(Effect::Send(self.membership.list_connections(), heartbeat));
+        }
+        let busy_sessions =
+            BTreeSet::from_iter(self.queries.values().map(|query| query.submission.session_id));
+        self.session_debts.repay_debts(TICK_INTERVAL, |session_id| !busy_sessions.contains(&session_id));
+        self.tick_executions(now);
+        self.detect_stragglers();
         self.expire_unplaceable(now);
         self.revisit_waiting(now);
     }
 
-    /// Returns the query of `attempt_id` and the partition that `connection` has, unless that attempt is over.
-    fn find_partition(
+    fn handle_status(
         &mut self,
-        attempt_id: AttemptId,
         connection: ConnectionId,
-    ) -> Option<(&mut Query, u32)> {
-        let query = self.queries.get_mut(&attempt_id.query_id)?;
-        let placement = query.get_live_placement().filter(|placement| placement.attempt_id == attempt_id)?;
-        let partition = *placement.partitions.get(&connection)?;
-        Some((query, partition))
+        tick: Option<u64>,
+        status: WorkerStatus,
+        now: Duration,
+    ) {
+        if self.membership.record_status(connection, tick, status) {
+            self.revisit_waiting(now);
+        }
     }
 
-    /// Returns the matching queries, oldest ticket first.
+    /// Moves queries away from a worker for which a fault has just been recorded.
+    fn avoid_worker(&mut self, connection: ConnectionId, symptom: &str, now: Duration) {
+        let error = error!(
+            ConnectionFailure,
+            "worker {} {symptom}",
+            self.membership.get_peer(connection).exchange_address
+        );
+        tracing::warn!("{error}");
+        self.restart_queries(&[connection], &error, now);
+        self.revisit_waiting(now);
+    }
+
+    /// Returns the query of an execution that is requesting or running.
+    fn find_live_query(&mut self, execution_id: ExecutionId) -> Option<(QueryId, &mut Query)> {
+        let query_id = *self.query_ids.get(&execution_id)?;
+        let query = self.queries.get_mut(&query_id).expect("a query releases its execution when it ends");
+        query.get_live_placement().is_some().then_some((query_id, query))
+    }
+
+    /// Like [`Self::find_live_query`], and also returns the partition that `connection` has.
+    fn find_partition(
+        &mut self,
+        execution_id: ExecutionId,
+        connection: ConnectionId,
+    ) -> Option<(QueryId, &mut Query, u32)> {
+        let (query_id, query) = self.find_live_query(execution_id)?;
+        let partition = *query.placement.as_ref()?.partitions.get(&connection)?;
+        Some((query_id, query, partition))
+    }
+
+    /// Returns the matching queries, most urgent first.
     fn find_queries(&self, predicate: impl Fn(&Query) -> bool) -> Vec<QueryId> {
         let mut matches: Vec<_> = self.queries.iter().filter(|(_, query)| predicate(query)).collect();
-        matches.sort_by_key(|(_, query)| (query.ticket.is_none(), query.ticket, query.submitted_at));
+        matches.sort_by_key(|(_, query)| {
+            (query.get_priority().is_none(), query.get_priority(), query.submitted_at)
+        });
         matches.into_iter().map(|(query_id, _)| *query_id).collect()
     }
 
     /// The caller then calls [`Self::dispatch_queued`].
     fn end_query(&mut self, query_id: QueryId, outcome: Result<Completion>, now: Duration) {
         let Some(mut query) = self.queries.remove(&query_id) else { return };
-        self.effects.extend(query.placement.take().map(attempt::build_release));
-        if query.urgency.is_some() {
-            self.queue.remove(&query.user_name, query_id);
+        self.release_slots(query.placement.take());
+        if query.priority_state.is_some() {
+            self.queue.remove(&query.submission.user_name, query_id);
         }
         self.effects.push(Effect::Direct(query_id, Directive::End(outcome, query.build_statistics(now))));
     }

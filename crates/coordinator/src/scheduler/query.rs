@@ -5,14 +5,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use plimsoll_protocol::Error;
-use plimsoll_protocol::control::{ConnectionId, Ticket};
-use plimsoll_protocol::execution::{AttemptId, AttemptMetrics, NodeMetrics, QueryClass};
+use plimsoll_protocol::control::ConnectionId;
+use plimsoll_protocol::execution::{
+    AttemptId, ExecutionId, ExecutionMetrics, NodeMetrics, Priority, UserPriority,
+};
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::result::{ResultPart, ResultSpec};
 
-use super::priority::Urgency;
+use super::priority::PriorityState;
+use super::restart::RestartState;
 use super::stages::StageDriver;
+use super::straggler::StragglerMonitor;
+
+/// What a session asks the scheduler to run.
+#[derive(Clone)]
+pub struct Submission {
+    pub user_name: String,
+    pub session_id: u64,
+    pub user_priority: UserPriority,
+    pub result: ResultSpec,
+}
 
 /// A query's figures over all its attempts.
 #[derive(Clone, Debug, Default, serde::Serialize)]
@@ -48,96 +60,101 @@ pub(super) struct Plan {
     pub encoded: Bytes,
     /// The width of the widest stage.
     pub width: usize,
+    /// The number of workers that it was planned for.
+    pub worker_count: usize,
 }
 
-/// The workers that have been asked to run one attempt.
+impl Plan {
+    /// Whether the plan fits on `worker_count` workers, and a new one would not use more of them.
+    pub fn suits_workers(&self, worker_count: usize) -> bool {
+        self.width == worker_count || self.width < worker_count.min(self.worker_count)
+    }
+}
+
+/// The workers that have been asked for the slots of one execution.
 pub(super) struct Placement {
-    pub attempt_id: AttemptId,
+    pub execution_id: ExecutionId,
     /// By partition.
     pub connections: Vec<ConnectionId>,
     pub partitions: BTreeMap<ConnectionId, u32>,
 }
 
-pub(super) enum Phase {
-    AwaitingWorkers,
-    Planning,
-    Queued,
-    Requesting { is_granted: Vec<bool>, granted_count: usize },
-    Running { driver: StageDriver, metrics: Vec<AttemptMetrics> },
+pub(super) struct Execution {
+    pub driver: StageDriver,
+    /// By partition.
+    pub metrics: Vec<ExecutionMetrics>,
+    pub cpu_time: Duration,
+    /// When it started, or was last known to use a CPU.
+    pub last_active_time: Duration,
+    pub stragglers: StragglerMonitor,
 }
 
-pub(super) struct Retry {
-    pub cause: Error,
-    pub failed_at: Duration,
-    /// The next attempt starts no earlier than this.
-    pub start_time: Duration,
-    pub failed_width: usize,
+pub(super) enum Phase {
+    AwaitingWorkers,
+    Planning { worker_count: usize },
+    Queued,
+    AwaitingRetry,
+    Requesting { is_granted: Vec<bool>, granted_count: usize },
+    Running(Box<Execution>),
 }
 
 pub(super) struct Query {
-    pub user_name: String,
-    pub result: ResultSpec,
+    pub submission: Submission,
     pub submitted_at: Duration,
     pub phase: Phase,
     pub plan: Option<Plan>,
     /// Set when the query enters the queue.
-    pub urgency: Option<Urgency>,
-    /// Set when the query leaves the queue.
-    pub ticket: Option<Ticket>,
-    /// The latest placement. A failed one is kept until the next is requested, so that no younger query
-    /// takes its capacity in between.
+    pub priority_state: Option<PriorityState>,
+    /// The latest placement. A failed one is kept until the next is requested, so that no later query takes its
+    /// slots in between.
     pub placement: Option<Placement>,
     pub placement_count: u32,
-    pub retry: Option<Retry>,
-    /// The attempts that failed, and how many of them lost a worker or a connection.
-    pub failure_count: u32,
-    pub loss_count: u32,
-    pub cpu_microseconds: u64,
+    pub restart: RestartState,
     pub statistics: QueryStatistics,
 }
 
 impl Query {
-    pub fn new(user_name: String, result: ResultSpec, now: Duration) -> Self {
+    pub fn new(submission: Submission, now: Duration) -> Self {
         Self {
-            user_name,
-            result,
+            submission,
             submitted_at: now,
             phase: Phase::AwaitingWorkers,
             plan: None,
-            urgency: None,
-            ticket: None,
+            priority_state: None,
             placement: None,
             placement_count: 0,
-            retry: None,
-            failure_count: 0,
-            loss_count: 0,
-            cpu_microseconds: 0,
+            restart: RestartState::default(),
             statistics: QueryStatistics::default(),
         }
     }
 
-    pub fn get_class(&self) -> Option<QueryClass> {
-        self.urgency.as_ref().map(|urgency| urgency.priority.class)
+    /// Returns `None` until the query has left the queue.
+    pub fn get_priority(&self) -> Option<Priority> {
+        self.priority_state.as_ref()?.get_priority()
     }
 
     /// Returns the placement that is requesting or running.
     pub fn get_live_placement(&self) -> Option<&Placement> {
-        let is_live = matches!(self.phase, Phase::Requesting { .. } | Phase::Running { .. });
+        let is_live = matches!(self.phase, Phase::Requesting { .. } | Phase::Running(_));
         self.placement.as_ref().filter(|_| is_live)
     }
 
     pub fn is_running(&self) -> bool {
-        matches!(self.phase, Phase::Running { .. })
+        matches!(self.phase, Phase::Running(_))
     }
 
-    pub fn uses_worker(&self, connection: ConnectionId) -> bool {
-        self.get_live_placement().is_some_and(|placement| placement.partitions.contains_key(&connection))
+    pub fn is_running_on(&self, connection: ConnectionId) -> bool {
+        self.is_running()
+            && self.placement.as_ref().is_some_and(|placement| placement.partitions.contains_key(&connection))
     }
 
-    pub fn record_metrics(&mut self, partition: u32, current: AttemptMetrics) {
-        let Phase::Running { metrics, .. } = &mut self.phase else { return };
-        let previous = std::mem::replace(&mut metrics[partition as usize], current);
-        self.cpu_microseconds += current.cpu_microseconds.saturating_sub(previous.cpu_microseconds);
+    pub fn record_metrics(&mut self, partition: u32, current: ExecutionMetrics, now: Duration) {
+        let Phase::Running(execution) = &mut self.phase else { return };
+        let previous = std::mem::replace(&mut execution.metrics[partition as usize], current);
+        if current.cpu_microseconds > previous.cpu_microseconds {
+            execution.cpu_time += Duration::from_micros(current.cpu_microseconds - previous.cpu_microseconds);
+            execution.last_active_time = now;
+        }
         self.statistics.cpu_ms +=
             (current.cpu_microseconds / 1000).saturating_sub(previous.cpu_microseconds / 1000);
         self.statistics.spilled_bytes += current.spilled_bytes.saturating_sub(previous.spilled_bytes);
@@ -149,8 +166,8 @@ impl Query {
         if statistics.attempt_count == 0 {
             statistics.queued_ms = (now - self.submitted_at).as_millis() as u64;
         }
-        if let Phase::Running { driver, .. } = &self.phase {
-            statistics.progress = driver.get_progress();
+        if let Phase::Running(execution) = &self.phase {
+            statistics.progress = execution.driver.get_progress();
         }
         statistics
     }

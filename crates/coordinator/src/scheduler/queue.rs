@@ -1,7 +1,8 @@
-//! The coordinator's queue of queries that have no ticket yet.
+//! The coordinator's queue of queries that have not asked for a slot yet.
 //!
-//! The next query belongs to the user with the fewest queries past the queue, and among those users it is the
-//! oldest. No user starves: a user's count only falls while that user is not served.
+//! Users take turns within each class. A query's age counts from its submission, or from its user's last turn if
+//! that is later, and the next query is the one whose age most exceeds its *delay*. So every wait is bounded, and
+//! a burst delays only its own user.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
@@ -23,17 +24,37 @@ pub struct QueueLimits {
     pub max_running_queries_per_user: NonZeroUsize,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Entry {
+    /// The submission time plus `delay`.
+    rank: Duration,
+    delay: Duration,
+    query_id: QueryId,
+}
+
+#[derive(Default)]
+struct ClassQueue {
+    entries: BTreeSet<Entry>,
+    last_turn_time: Duration,
+}
+
+impl ClassQueue {
+    /// Returns the first entry, and the time from which its age counts.
+    fn get_first(&self) -> Option<(Entry, Duration)> {
+        self.entries.first().map(|entry| (*entry, self.last_turn_time.max(entry.rank - entry.delay)))
+    }
+}
+
 #[derive(Default)]
 struct User {
-    waiting: BTreeSet<(QueryClass, Duration, QueryId)>,
+    queues: [ClassQueue; QueryClass::ALL.len()],
     /// The queries that have left the queue and have not ended.
     running_count: usize,
 }
 
 impl User {
-    fn find_oldest(&self, class: QueryClass) -> Option<(QueryClass, Duration, QueryId)> {
-        let entry = self.waiting.range((class, Duration::ZERO, QueryId(0))..).next();
-        entry.copied().filter(|entry| entry.0 == class)
+    fn count_waiting(&self) -> usize {
+        self.queues.iter().map(|queue| queue.entries.len()).sum()
     }
 }
 
@@ -48,7 +69,7 @@ impl FairQueue {
     }
 
     pub fn get_length(&self) -> usize {
-        self.users.values().map(|user| user.waiting.len()).sum()
+        self.users.values().map(User::count_waiting).sum()
     }
 
     /// Returns the limit on running queries if `user_name` has reached it.
@@ -57,42 +78,58 @@ impl FairQueue {
         self.users.get(user_name).filter(|user| user.running_count >= limit).map(|_| limit)
     }
 
-    pub fn push(&mut self, user_name: &str, class: QueryClass, now: Duration, id: QueryId) -> Result<()> {
+    pub fn push(
+        &mut self,
+        user_name: &str,
+        class: QueryClass,
+        submitted_at: Duration,
+        delay: Duration,
+        query_id: QueryId,
+    ) -> Result<()> {
         let limit = self.limits.max_queued_queries.get();
         if self.get_length() >= limit {
             bail!(InsufficientResources, "the admission queue is full (max-queued-queries = {limit})");
         }
         let limit = self.limits.max_queued_queries_per_user.get();
         let user = self.users.entry(user_name.to_owned()).or_default();
-        if user.waiting.len() >= limit {
+        if user.count_waiting() >= limit {
             bail!(
                 InsufficientResources,
                 "the admission queue of user \"{user_name}\" is full (max-queued-queries-per-user = {limit})"
             );
         }
-        user.waiting.insert((class, now, id));
+        user.queues[class as usize].entries.insert(Entry { rank: submitted_at + delay, delay, query_id });
         Ok(())
     }
 
-    /// Takes the next query of `class`, which counts as running until [`Self::remove`].
-    pub fn pop(&mut self, class: QueryClass) -> Option<QueryId> {
+    /// Takes the next query of `class` if `is_due` accepts its deadline, and returns it with the time from which its
+    /// age counts. It counts as running until [`Self::remove`].
+    pub fn pop(
+        &mut self,
+        class: QueryClass,
+        now: Duration,
+        is_due: impl FnOnce(Duration) -> bool,
+    ) -> Option<(QueryId, Duration)> {
         let limit = self.limits.max_running_queries_per_user.get();
         let users = self.users.values_mut().filter(|user| user.running_count < limit);
-        let candidates = users.filter_map(|user| Some((user.find_oldest(class)?, user)));
-        let (entry, user) = candidates.min_by_key(|(entry, user)| (user.running_count, *entry))?;
-        user.waiting.remove(&entry);
-        user.running_count += 1;
-        Some(entry.2)
+        let candidates = users.filter_map(|user| Some((user.queues[class as usize].get_first()?, user)));
+        let ((entry, origin), user) = candidates.min_by_key(|((entry, origin), _)| *origin + entry.delay)?;
+        is_due(origin + entry.delay).then(|| {
+            let queue = &mut user.queues[class as usize];
+            queue.entries.pop_first();
+            queue.last_turn_time = now;
+            user.running_count += 1;
+            (entry.query_id, origin)
+        })
     }
 
     /// Forgets a query that was pushed, whether or not it has been popped.
     pub fn remove(&mut self, user_name: &str, id: QueryId) {
         let user = self.users.get_mut(user_name).expect("a pushed query has a user");
-        match user.waiting.iter().find(|entry| entry.2 == id).copied() {
-            Some(entry) => _ = user.waiting.remove(&entry),
-            None => user.running_count -= 1,
-        }
-        if user.running_count == 0 && user.waiting.is_empty() {
+        let waiting_count = user.count_waiting();
+        user.queues.iter_mut().for_each(|queue| queue.entries.retain(|entry| entry.query_id != id));
+        user.running_count -= usize::from(user.count_waiting() == waiting_count);
+        if user.running_count == 0 && user.count_waiting() == 0 {
             self.users.remove(user_name);
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use plimsoll_protocol::execution::WorkerId;
 use plimsoll_protocol::scan::Split;
 
-use super::affinity::{Thieves, UnassignedSplits};
+use super::affinity::{SplitReassignments, UnassignedSplits};
 
 pub const SPREAD_DURATION: Duration = Duration::from_millis(10);
 /// Splits are listed this many at a time, and only while fewer than this many are unassigned...
@@ -38,9 +38,12 @@ pub struct SplitQueue {
 
 impl SplitQueue {
     /// `caching_workers` is by partition, or empty if the workers have no input caches.
-    pub fn new(width: usize, caching_workers: &[WorkerId], thieves: Thieves) -> Self {
+    pub fn new(width: usize, caching_workers: &[WorkerId], reassignments: SplitReassignments) -> Self {
         Self {
-            unassigned: UnassignedSplits::new(&caching_workers[..width.min(caching_workers.len())], thieves),
+            unassigned: UnassignedSplits::new(
+                &caching_workers[..width.min(caching_workers.len())],
+                reassignments,
+            ),
             listed_count: 0,
             listing: Listing::Idle,
             assigned_counts: vec![0; width],
@@ -95,7 +98,7 @@ impl SplitQueue {
             }
             let split = unassigned
                 .pop(index, now)
-                .or_else(|| may_steal.then(|| unassigned.steal(index, is_urgent, now))?);
+                .or_else(|| may_steal.then(|| unassigned.steal_split(index, is_urgent, now))?);
             let Some(split) = split else {
                 may_steal = false;
                 return true;
@@ -104,9 +107,13 @@ impl SplitQueue {
             answer(partition, Some(split));
             false
         });
-        if self.unassigned.get_length() == 0 && self.listing == Listing::Complete {
+        if self.is_exhausted() {
             self.requests.drain(..).for_each(|partition| answer(partition, None));
         }
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.unassigned.get_length() == 0 && self.listing == Listing::Complete
     }
 
     /// Returns the fraction of the splits listed so far that are assigned.
@@ -132,7 +139,7 @@ mod tests {
     }
 
     fn create_queue(width: usize, split_count: usize) -> SplitQueue {
-        let mut queue = SplitQueue::new(width, &[], Thieves::default());
+        let mut queue = SplitQueue::new(width, &[], SplitReassignments::default());
         queue.add_splits(vec![Split::default(); split_count], Duration::ZERO);
         queue.add_splits(Vec::new(), Duration::ZERO);
         queue
@@ -153,13 +160,17 @@ mod tests {
         assert_eq!(request_splits(&mut queue, &[]), [(0, true)]);
     }
 
-    fn create_remote_queue(worker_ids: &[WorkerId], split_count: u64, thieves: &Thieves) -> SplitQueue {
+    fn create_remote_queue(
+        worker_ids: &[WorkerId],
+        split_count: u64,
+        reassignments: &SplitReassignments,
+    ) -> SplitQueue {
         let create_split = |index: u64| {
             let (version, columns, conjuncts) = Default::default();
             let url = format!("s3://bucket/{}", index / 4).into();
             Split { row_groups: vec![RowGroup { url, version, rows: 0..index, columns, conjuncts }] }
         };
-        let mut queue = SplitQueue::new(worker_ids.len(), worker_ids, thieves.clone());
+        let mut queue = SplitQueue::new(worker_ids.len(), worker_ids, reassignments.clone());
         queue.add_splits((0..split_count).map(create_split).collect(), Duration::ZERO);
         queue.add_splits(Vec::new(), Duration::ZERO);
         queue.end_spreading();
@@ -169,7 +180,7 @@ mod tests {
     /// Returns the worker that gets each of 400 splits.
     fn assign_remote_splits(worker_ids: &[WorkerId]) -> HashMap<u64, WorkerId> {
         let (mut queue, mut workers) =
-            (create_remote_queue(worker_ids, 400, &Thieves::default()), HashMap::new());
+            (create_remote_queue(worker_ids, 400, &SplitReassignments::default()), HashMap::new());
         (0..worker_ids.len() as u32)
             .cycle()
             .take(1000)
@@ -193,7 +204,7 @@ mod tests {
 
     #[test]
     fn remote_splits_are_stolen_only_from_a_partition_that_lags() {
-        let mut queue = create_remote_queue(&[WorkerId(1), WorkerId(2)], 20, &Thieves::default());
+        let mut queue = create_remote_queue(&[WorkerId(1), WorkerId(2)], 20, &SplitReassignments::default());
         let own_count = request_splits(&mut queue, &[0; 21]).len();
         assert!((8..=12).contains(&own_count));
         // The other partition has not asked. After 1 s it keeps one split, and after 2 s none.
@@ -204,15 +215,15 @@ mod tests {
     }
 
     #[test]
-    fn a_stolen_split_stays_with_its_thief_while_that_takes_part() {
-        let (worker_ids, thieves) = ([1, 2, 3].map(WorkerId), Thieves::default());
+    fn a_stolen_split_stays_with_its_new_worker_while_that_takes_part() {
+        let (worker_ids, reassignments) = ([1, 2, 3].map(WorkerId), SplitReassignments::default());
         let count_own_splits = |worker_ids, partition| {
             let answers =
-                request_splits(&mut create_remote_queue(worker_ids, 30, &thieves), &[partition; 30]);
+                request_splits(&mut create_remote_queue(worker_ids, 30, &reassignments), &[partition; 30]);
             answers.len()
         };
         let own_count = count_own_splits(&worker_ids[..], 0);
-        let mut queue = create_remote_queue(&worker_ids, 30, &thieves);
+        let mut queue = create_remote_queue(&worker_ids, 30, &reassignments);
         request_splits(&mut queue, &vec![0; own_count + 5]);
         queue.answer_requests(Duration::from_secs(2), |_, _| ());
         assert_eq!(count_own_splits(&worker_ids, 0), own_count + 5);
@@ -221,7 +232,7 @@ mod tests {
 
     #[test]
     fn listing_pauses_while_a_batch_is_unassigned() {
-        let mut queue = SplitQueue::new(1, &[], Thieves::default());
+        let mut queue = SplitQueue::new(1, &[], SplitReassignments::default());
         assert!(queue.begin_listing() && !queue.begin_listing());
         assert_eq!(request_splits(&mut queue, &[0]), []);
         queue.add_splits(vec![Split::default(); SPLIT_BATCH_LENGTH], Duration::ZERO);

@@ -1,11 +1,11 @@
-//! Drives the stages of one attempt, from the events of its partitions.
+//! Drives the stages of one execution, from the events of its partitions.
 //!
 //! - Spool stages run one at a time in index order, and then the last stage.
 //! - An exchange stage starts when every partition of its consumer has opened or closed the exchange, and at
 //!   least one still has it open. If all close it first, it never starts, and so neither do its producers.
 //! - When all partitions of an exchange stage have finished, each consumer that is still open learns how many
 //!   rows it must have received.
-//! - The attempt is complete when the last stage, and every other stage that started, has finished.
+//! - The execution is complete when the last stage, and every other stage that started, has finished.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,11 +13,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use plimsoll_protocol::execution::{NodeMetrics, StageCommand, StageEvent, WorkerId};
+use plimsoll_protocol::partition_map::Weight;
 use plimsoll_protocol::plan::{Node, NodeKind, Output, QueryPlan, ScanId, StageId};
 use plimsoll_protocol::result::ResultPart;
 use plimsoll_protocol::scan::Split;
 
-use super::affinity::Thieves;
+use super::affinity::SplitReassignments;
 use super::splits::SplitQueue;
 
 /// The part of a scanning stage's progress that the assignment of its splits accounts for.
@@ -51,7 +52,7 @@ struct StageState {
     sampled_count: u32,
     producers: Vec<StageId>,
     scans: Vec<ScanId>,
-    /// The estimated rows of all nodes, which is the stage's weight in the attempt's progress.
+    /// The estimated rows of all nodes, which is the stage's weight in the execution's progress.
     weight: f64,
     metrics: Vec<NodeMetrics>,
 }
@@ -71,6 +72,9 @@ pub struct StageDriver {
     plan: Arc<QueryPlan>,
     stages: Vec<StageState>,
     scans: Vec<SplitQueue>,
+    /// By partition.
+    weights: Vec<Weight>,
+    is_reading: bool,
     parts: Vec<ResultPart>,
     actions: Vec<StageAction>,
     now: Duration,
@@ -78,7 +82,12 @@ pub struct StageDriver {
 
 impl StageDriver {
     /// `caching_workers` is by partition, or empty if the workers have no input caches.
-    pub fn start(plan: Arc<QueryPlan>, caching_workers: &[WorkerId], thieves: &Thieves) -> Self {
+    pub fn start(
+        plan: Arc<QueryPlan>,
+        weights: Vec<Weight>,
+        caching_workers: &[WorkerId],
+        reassignments: &SplitReassignments,
+    ) -> Self {
         let mut stages = Vec::new();
         let mut scan_widths = vec![1; plan.scans.len()];
         for stage in &plan.stages {
@@ -98,10 +107,18 @@ impl StageDriver {
         }
         let scans = scan_widths
             .into_iter()
-            .map(|width| SplitQueue::new(width, caching_workers, thieves.clone()))
+            .map(|width| SplitQueue::new(width, caching_workers, reassignments.clone()))
             .collect();
-        let mut driver =
-            Self { plan, stages, scans, parts: Vec::new(), actions: Vec::new(), now: Duration::ZERO };
+        let mut driver = Self {
+            plan,
+            stages,
+            scans,
+            weights,
+            is_reading: true,
+            parts: Vec::new(),
+            actions: Vec::new(),
+            now: Duration::ZERO,
+        };
         driver.start_next_root();
         driver
     }
@@ -147,7 +164,7 @@ impl StageDriver {
         done_weights.sum::<f64>() / self.stages.iter().map(|stage| stage.weight).sum::<f64>()
     }
 
-    /// Handles any event but [`StageEvent::Failed`], which ends the attempt instead.
+    /// Handles any event but [`StageEvent::Failed`], which ends the execution instead.
     pub fn handle_event(&mut self, partition: u32, event: StageEvent) {
         match event {
             StageEvent::SplitRequested(scan) => {
@@ -187,6 +204,9 @@ impl StageDriver {
         });
         if queue.begin_listing() {
             self.actions.push(StageAction::ListSplits(scan));
+        }
+        if self.scans.iter().all(SplitQueue::is_exhausted) && std::mem::take(&mut self.is_reading) {
+            self.actions.push(StageAction::Send(0..self.weights.len() as u32, StageCommand::FinishReading));
         }
     }
 
@@ -234,7 +254,8 @@ impl StageDriver {
         state.samples.extend(keys.into_iter().map(|key| (key, weight)));
         state.sampled_count += 1;
         if state.sampled_count == self.plan.stages[stage as usize].width {
-            let boundaries = compute_boundaries(std::mem::take(&mut state.samples), state.inputs.len());
+            let boundaries =
+                compute_boundaries(std::mem::take(&mut state.samples), &self.weights[..state.inputs.len()]);
             self.send_to_stage(stage, StageCommand::SetBoundaries { stage, boundaries });
         }
     }
@@ -269,15 +290,18 @@ impl StageDriver {
     }
 }
 
-/// Returns the `range_count - 1` keys that divide weighted samples into ranges of equal weight.
-fn compute_boundaries(mut samples: Vec<(Bytes, f64)>, range_count: usize) -> Vec<Bytes> {
+/// Returns the keys that divide the sampled rows into one range for each of `weights`, in proportion to it.
+fn compute_boundaries(mut samples: Vec<(Bytes, f64)>, weights: &[Weight]) -> Vec<Bytes> {
     samples.sort_unstable_by(|left, right| left.0.cmp(&right.0));
-    let range_weight = samples.iter().map(|(_, weight)| weight).sum::<f64>() / range_count as f64;
-    let mut boundaries = Vec::new();
-    let mut cumulative_weight = 0.0;
-    for (key, weight) in &samples {
-        cumulative_weight += weight;
-        while cumulative_weight > range_weight * (boundaries.len() + 1) as f64 {
+    let (range_count, total_weight) = (weights.len(), weights.iter().copied().map(f64::from).sum::<f64>());
+    let rows_per_weight = samples.iter().map(|(_, row_count)| row_count).sum::<f64>() / total_weight;
+    let (mut boundaries, mut range_row_count) = (Vec::new(), 0.0);
+    for (key, row_count) in &samples {
+        range_row_count += row_count;
+        while let Some(&weight) = weights.get(boundaries.len())
+            && range_row_count > rows_per_weight * f64::from(weight)
+        {
+            range_row_count -= rows_per_weight * f64::from(weight);
             boundaries.push(key.clone());
         }
     }
@@ -292,8 +316,9 @@ mod tests {
     #[test]
     fn boundaries_divide_the_rows_and_not_the_samples() {
         let samples = (0..100).rev().map(|key| (Bytes::from(vec![key]), if key < 50 { 3.0 } else { 1.0 }));
-        assert_eq!(compute_boundaries(samples.collect(), 4), [&[16][..], &[33], &[50]]);
-        assert_eq!(compute_boundaries(vec![("a".into(), 5.0)], 3), ["a", "a"]);
-        assert_eq!(compute_boundaries(Vec::new(), 3), ["", ""]);
+        assert_eq!(compute_boundaries(samples.clone().collect(), &[16; 4]), [&[16][..], &[33], &[50]]);
+        assert_eq!(compute_boundaries(samples.collect(), &[12, 4]), [&[50][..]]);
+        assert_eq!(compute_boundaries(vec![("a".into(), 5.0)], &[1; 3]), ["a", "a"]);
+        assert_eq!(compute_boundaries(Vec::new(), &[1; 3]), ["", ""]);
     }
 }

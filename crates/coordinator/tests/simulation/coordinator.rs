@@ -7,9 +7,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use plimsoll_coordinator::scheduler::{Completion, Directive, Effect, Scheduler};
-use plimsoll_coordinator::{QueryStatistics, QueueLimits};
+use plimsoll_coordinator::{QueryStatistics, QueueLimits, Submission};
 use plimsoll_protocol::control::{CoordinatorMessage, TICK_INTERVAL};
-use plimsoll_protocol::execution::{AttemptId, Priority, QueryId};
+use plimsoll_protocol::execution::{ExecutionId, Priority, QueryId, UserPriority};
 use plimsoll_protocol::plan::ScanId;
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::scan::Split;
@@ -24,9 +24,9 @@ use crate::store::{Outcome, Store};
 #[derive(Debug)]
 pub struct QueryRecord {
     pub statement: Statement,
-    /// The time and the workers of each attempt that started.
+    /// The time and the workers of each execution that started.
     pub starts: Vec<(Duration, Vec<usize>)>,
-    /// The priority with which each attempt started.
+    /// The priority with which each execution started.
     pub priorities: Vec<Priority>,
     /// When the scheduler ended the query, or its coordinator crashed.
     pub ended_at: Option<Duration>,
@@ -48,7 +48,7 @@ pub struct Coordinator {
     /// The queries without a response.
     pub live: BTreeSet<QueryId>,
     directives: VecDeque<(QueryId, Directive)>,
-    listings: BTreeMap<(AttemptId, ScanId), VecDeque<Split>>,
+    listings: BTreeMap<(ExecutionId, ScanId), VecDeque<Split>>,
     /// The manifest or tombstone that each query is proposing.
     commits: BTreeMap<QueryId, LocalBoxFuture<'static, Result<Outcome>>>,
     next_tick_time: Duration,
@@ -69,6 +69,11 @@ impl Coordinator {
         }
     }
 
+    /// The clock of each coordinator is an hour ahead of the previous one's.
+    pub fn read_clock(&self, now: Duration) -> Duration {
+        now + Duration::from_secs(3600) * self.index as u32
+    }
+
     pub fn crash(self, environment: &mut Environment, records: &mut Records) {
         for id in std::mem::take(&mut environment.accepted[self.index]) {
             environment.get_connection(id).downstream.push_back(None);
@@ -83,18 +88,22 @@ impl Coordinator {
     pub fn submit_query(&mut self, query_id: QueryId, user_name: &str, now: Duration) {
         self.live.insert(query_id);
         let result = ResultSpec { target: ResultTarget::Client, column_names: Vec::new(), quota_bytes: 0 };
-        self.scheduler.submit_query(query_id, user_name.into(), result, now);
+        // Each user has one session, and the name says what priority an administrator has set.
+        let session_id = user_name.bytes().fold(0, |id, byte| id << 8 | u64::from(byte));
+        let user_priority = if user_name == "high" { UserPriority::High } else { UserPriority::Normal };
+        let submission = Submission { user_name: user_name.into(), session_id, user_priority, result };
+        self.scheduler.submit_query(query_id, submission, self.read_clock(now));
     }
 
     /// Acts as a client that disconnects, which also abandons a publication in progress.
     pub fn abandon_query(&mut self, query_id: QueryId, now: Duration, records: &mut Records) {
         let error = error!(Cancelled, "abandoned");
-        self.scheduler.abort_query(query_id, error.clone(), now);
+        self.scheduler.abort_query(query_id, error.clone(), self.read_clock(now));
         self.respond(query_id, Err(error), records);
     }
 
     pub fn advance(&mut self, environment: &mut Environment, records: &mut Records) {
-        let now = environment.now;
+        let now = self.read_clock(environment.now);
         if now >= self.next_tick_time {
             self.next_tick_time = now + TICK_INTERVAL;
             self.scheduler.handle_tick(now);
@@ -163,22 +172,22 @@ impl Coordinator {
         environment: &mut Environment,
         records: &Records,
     ) {
-        let (statement, now) = (records[&query_id].statement, environment.now);
+        let (statement, now) = (records[&query_id].statement, self.read_clock(environment.now));
         match directive {
             Directive::Plan(shape) => {
                 self.scheduler.submit_plan(query_id, Arc::new(statement.build_plan(shape.worker_count)), now);
             }
-            Directive::ListSplits(attempt_id, scan) => {
+            Directive::ListSplits(execution_id, scan) => {
                 let splits = self
                     .listings
-                    .entry((attempt_id, scan))
+                    .entry((execution_id, scan))
                     .or_insert_with(|| statement.list_splits(scan).into());
                 let batch =
                     splits.drain(..environment.random.random_range(1..10).min(splits.len())).collect();
-                self.scheduler.add_splits(attempt_id, scan, Ok(batch), now);
+                self.scheduler.add_splits(execution_id, scan, Ok(batch), now);
             }
-            Directive::StartSpreadTimer(attempt_id, scan) => {
-                self.scheduler.end_spreading(attempt_id, scan, now)
+            Directive::StartSpreadTimer(execution_id, scan) => {
+                self.scheduler.end_spreading(execution_id, scan, now)
             }
             Directive::End(..) => unreachable!("an end is handled at once"),
         }

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, Registration, WorkerMessage};
-use plimsoll_protocol::execution::{StageCommand, WorkerId};
+use plimsoll_protocol::execution::{QueryId, StageCommand, WorkerId};
 use rand::Rng;
 use rand::rngs::StdRng;
 
 use crate::executor::Exchanges;
+use crate::plans::Statement;
 
 /// Processes are identified by their index, which a restart keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,7 +23,11 @@ pub enum Fault {
     PauseCoordinator(usize),
     DrainWorker(usize),
     StallDisk(usize),
-    SlowDisk(usize),
+    /// `resource` is an index of `Speeds`.
+    SlowResource {
+        worker: usize,
+        resource: usize,
+    },
     FillDisk(usize),
     CutPeers(usize, usize),
     /// Holds up what a worker sends to a coordinator.
@@ -71,6 +76,7 @@ pub struct Environment {
     /// The connections that each coordinator's process has accepted and not closed.
     pub accepted: Vec<Vec<ConnectionId>>,
     pub exchanges: Exchanges,
+    pub statements: BTreeMap<QueryId, Statement>,
     pub worker_indexes: BTreeMap<WorkerId, usize>,
 }
 

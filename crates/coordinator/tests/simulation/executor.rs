@@ -1,10 +1,10 @@
-//! A model of one attempt on one worker. It panics on any command that breaks the stage protocol.
+//! A model of one execution on one worker. It panics on any command that breaks the stage protocol.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use plimsoll_link::decode_message;
-use plimsoll_protocol::control::{AttemptStart, ConnectionId};
-use plimsoll_protocol::execution::{AttemptId, StageCommand, StageEvent, WorkerId};
+use plimsoll_protocol::control::{ConnectionId, ExecutionStart};
+use plimsoll_protocol::execution::{ExecutionId, ExecutionMetrics, StageCommand, StageEvent, WorkerId};
 use plimsoll_protocol::plan::{Distribution, Node, NodeKind, Output, QueryPlan, ScanId, StageId};
 use plimsoll_protocol::result::ResultPart;
 use rand::Rng;
@@ -15,9 +15,9 @@ use crate::plans::Rows;
 /// The data plane of the whole cluster.
 #[derive(Default)]
 pub struct Exchanges {
-    /// By attempt, producer and destination partition.
-    rows: BTreeMap<(AttemptId, StageId, u32), Rows>,
-    reached: BTreeSet<(AttemptId, StageId, u32)>,
+    /// By execution, producer and destination partition.
+    rows: BTreeMap<(ExecutionId, StageId, u32), Rows>,
+    reached: BTreeSet<(ExecutionId, StageId, u32)>,
 }
 
 #[derive(Clone, Copy)]
@@ -42,12 +42,13 @@ struct Partition {
     limit_depth: u32,
 }
 
-pub struct Attempt {
+pub struct Execution {
     pub connection: ConnectionId,
-    pub start: AttemptStart,
+    pub start: ExecutionStart,
     pub minimum_bytes: u64,
+    pub metrics: ExecutionMetrics,
     plan: QueryPlan,
-    partition: u32,
+    pub partition: u32,
     running: BTreeMap<StageId, Partition>,
     started: BTreeSet<StageId>,
     closed: BTreeSet<StageId>,
@@ -57,10 +58,10 @@ pub struct Attempt {
     spools: BTreeMap<StageId, Rows>,
 }
 
-impl Attempt {
+impl Execution {
     pub fn new(
         connection: ConnectionId,
-        start: AttemptStart,
+        start: ExecutionStart,
         minimum_bytes: u64,
         worker_id: WorkerId,
     ) -> Self {
@@ -70,6 +71,7 @@ impl Attempt {
             connection,
             start,
             minimum_bytes,
+            metrics: ExecutionMetrics::default(),
             running: BTreeMap::new(),
             started: BTreeSet::new(),
             closed: BTreeSet::new(),
@@ -95,7 +97,7 @@ impl Attempt {
                     self.started.insert(id) && self.partition < stage.width,
                     "invalid start of stage {id}"
                 );
-                let is_reached = |index| exchanges.reached.contains(&(self.start.attempt_id, id, index));
+                let is_reached = |index| exchanges.reached.contains(&(self.start.execution_id, id, index));
                 assert!(
                     (0..self.get_destination_count(id)).all(is_reached),
                     "stage {id} precedes a consumer"
@@ -126,6 +128,7 @@ impl Attempt {
                 assert!(boundaries.is_sorted() && self.bounded.insert(stage));
             }
             StageCommand::SetPriority(_) => {}
+            StageCommand::FinishReading => self.metrics.has_read_input = true,
         }
     }
 
@@ -152,7 +155,7 @@ impl Attempt {
         exchanges: &mut Exchanges,
         random: &mut StdRng,
     ) -> Option<StageEvent> {
-        let get_key = |producer| (self.start.attempt_id, producer, self.partition);
+        let get_key = |producer| (self.start.execution_id, producer, self.partition);
         let (mut rows, mut event) = (Rows::default(), None);
         match step {
             Step::RequestSplit(scan) => event = Some(StageEvent::SplitRequested(scan)),
@@ -204,10 +207,10 @@ impl Attempt {
         exchanges: &mut Exchanges,
         random: &mut StdRng,
     ) -> StageEvent {
-        let (attempt_id, partition) = (self.start.attempt_id, self.partition);
+        let (execution_id, partition) = (self.start.execution_id, self.partition);
         for (stage, producer) in self.plan.stages.iter().zip(0..) {
             if matches!(stage.output, Output::Exchange { consumer, .. } if consumer == id) {
-                exchanges.reached.insert((attempt_id, producer, partition));
+                exchanges.reached.insert((execution_id, producer, partition));
             }
         }
         let mut sent_row_counts = vec![0; self.get_destination_count(id) as usize];
@@ -216,7 +219,7 @@ impl Attempt {
             Output::Exchange { .. } => {
                 let destination = random.random_range(0..sent_row_counts.len());
                 sent_row_counts[destination] = rows.count;
-                let received = exchanges.rows.entry((attempt_id, id, destination as u32)).or_default();
+                let received = exchanges.rows.entry((execution_id, id, destination as u32)).or_default();
                 *received = received.add(rows);
             }
             Output::Spool => _ = self.spools.insert(id, rows),

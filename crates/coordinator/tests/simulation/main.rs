@@ -9,6 +9,7 @@ mod environment;
 mod executor;
 mod plans;
 mod scenarios;
+mod scheduling;
 mod store;
 mod worker;
 mod world;
@@ -30,7 +31,9 @@ fn draw_statement(random: &mut StdRng) -> Statement {
     Statement {
         seed: random.random(),
         minimum_bytes: [1 << 20, 5 << 20, 20 << 20, 50 << 20][random.random_range(0..4)],
-        estimated_cpu_ms: [1, 10_000][random.random_range(0..2)],
+        estimated_cpu_ms: [1, 1000, 100_000][random.random_range(0..3)],
+        estimated_memory_bytes: [0, 0, 30 << 20, 1 << 30][random.random_range(0..4)],
+        straggling_duration: Duration::from_secs(if random.random_ratio(1, 30) { 6 } else { 0 }),
         width: random.random_range(1..10),
     }
 }
@@ -46,7 +49,7 @@ fn draw_fault(random: &mut StdRng, (coordinator_count, worker_count): (usize, us
         Fault::PauseCoordinator(coordinator),
         Fault::DrainWorker(worker),
         Fault::StallDisk(worker),
-        Fault::SlowDisk(worker),
+        Fault::SlowResource { worker, resource: random.random_range(0..3) },
         Fault::FillDisk(worker),
         Fault::CutPeers(worker.min(peer), worker.max(peer)),
         Fault::CutUpstream { worker, coordinator },
@@ -120,7 +123,7 @@ fn planted_bugs_are_caught() {
     for (bug, expected_message) in [
         (PlantedBug::IgnoreRecalls, "queries hang"),
         (PlantedBug::DeliverSplitsTwice, "a wrong result is published"),
-        (PlantedBug::OmitReleases, "an attempt is not released"),
+        (PlantedBug::OmitReleases, "an execution is not released"),
         (PlantedBug::IgnoreCreateCondition, "the store's outcome changed"),
     ] {
         let failure = (0..100).find_map(|seed| run_seed(seed, Some(bug)).err());

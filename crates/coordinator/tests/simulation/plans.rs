@@ -4,6 +4,7 @@
 //! wrapping sum of its rows, so a lost or doubled split changes it. A `Limit` node discards all its input.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
 
 use plimsoll_protocol::plan::{Distribution, Node, NodeKind, Output, QueryPlan, ScanId, Stage, StageId};
 use plimsoll_protocol::routing::Hop;
@@ -37,6 +38,9 @@ pub struct Statement {
     pub seed: u64,
     pub minimum_bytes: u64,
     pub estimated_cpu_ms: u64,
+    pub estimated_memory_bytes: u64,
+    /// How long partition 0 computes before it does anything else.
+    pub straggling_duration: Duration,
     /// The width of the last stage, if the cluster has that many workers.
     pub width: u32,
 }
@@ -56,7 +60,7 @@ impl Statement {
             stages: Vec::new(),
             scans: Vec::new(),
             minimum_reservation_bytes: self.minimum_bytes,
-            estimated_memory_bytes: 0,
+            estimated_memory_bytes: self.estimated_memory_bytes,
             estimated_cpu_ms: self.estimated_cpu_ms,
         };
         let max_width = self.width.min(worker_count);

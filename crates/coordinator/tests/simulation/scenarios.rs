@@ -10,16 +10,27 @@ use crate::environment::Fault;
 use crate::plans::Statement;
 use crate::world::{World, parse_limits};
 
-const HOUR: Duration = Duration::from_secs(3600);
+pub const HOUR: Duration = Duration::from_secs(3600);
 /// A long query on every worker, with the minimum of a join and an aggregation.
-const WIDE: Statement =
-    Statement { seed: 1, minimum_bytes: 3 << 19, estimated_cpu_ms: 100_000, width: u32::MAX };
+pub const WIDE: Statement = Statement {
+    seed: 1,
+    minimum_bytes: 3 << 19,
+    estimated_cpu_ms: 100_000,
+    estimated_memory_bytes: 0,
+    straggling_duration: Duration::ZERO,
+    width: u32::MAX,
+};
 
-fn start_world(coordinator_count: usize, worker_count: usize) -> World {
+pub fn start_world(coordinator_count: usize, worker_count: usize) -> World {
     World::start(0, (coordinator_count, worker_count), parse_limits(&[]), None)
 }
 
-fn submit_queries(world: &mut World, count: usize, user_name: &str, statement: Statement) -> Vec<QueryId> {
+pub fn submit_queries(
+    world: &mut World,
+    count: usize,
+    user_name: &str,
+    statement: Statement,
+) -> Vec<QueryId> {
     let coordinator_count = world.coordinators.len();
     (0..count)
         .map(|index| world.submit_query(index % coordinator_count, user_name, statement).unwrap())
@@ -27,14 +38,14 @@ fn submit_queries(world: &mut World, count: usize, user_name: &str, statement: S
 }
 
 /// Submits queries and runs until they have started. A stalled disk keeps them from finishing meanwhile.
-fn start_queries(world: &mut World, count: usize, statement: Statement) -> Vec<QueryId> {
+pub fn start_queries(world: &mut World, count: usize, statement: Statement) -> Vec<QueryId> {
     world.inject_fault(Fault::StallDisk(0), Duration::from_secs(2));
     let query_ids = submit_queries(world, count, "ann", statement);
     world.run_for(Duration::from_secs(2));
     query_ids
 }
 
-fn check_all_succeeded(world: &World) {
+pub fn check_all_succeeded(world: &World) {
     assert_eq!(
         world.records.values().find(|record| record.response != Some(Ok(()))).map(|it| &it.response),
         None
@@ -52,12 +63,12 @@ fn a_full_cluster_retries_every_query_soon_after_one_fault() {
     for (fault, timeout_seconds) in [
         (Fault::CrashWorker(1), 2),
         (Fault::FillDisk(1), 2),
-        (Fault::PowerOffWorker(1), 15),
-        (Fault::PauseWorker(1), 15),
+        (Fault::PowerOffWorker(1), 4),
+        (Fault::PauseWorker(1), 4),
         (Fault::StallDisk(1), 15),
-        (Fault::CutPeers(1, 2), 15),
-        (Fault::CutUpstream { worker: 1, coordinator: 0 }, 15),
-        (Fault::CutDownstream { worker: 1, coordinator: 0 }, 15),
+        (Fault::CutPeers(1, 2), 5),
+        (Fault::CutUpstream { worker: 1, coordinator: 0 }, 4),
+        (Fault::CutDownstream { worker: 1, coordinator: 0 }, 4),
     ] {
         let mut world = start_world(1, 4);
         let mut running = start_queries(&mut world, 60, WIDE);
@@ -108,9 +119,9 @@ fn a_worker_that_reaches_no_peer_is_the_one_left_out() {
 }
 
 #[test]
-fn a_pause_shorter_than_the_lease_and_a_drain_cause_no_retry() {
+fn a_brief_pause_a_paused_coordinator_and_a_drain_cause_no_retry() {
     for (fault, seconds) in
-        [(Fault::PauseWorker(1), 8), (Fault::PauseCoordinator(0), 8), (Fault::DrainWorker(1), 3600)]
+        [(Fault::PauseWorker(1), 1), (Fault::PauseCoordinator(0), 8), (Fault::DrainWorker(1), 3600)]
     {
         let mut world = start_world(1, 3);
         start_queries(&mut world, 60, WIDE);
@@ -180,7 +191,7 @@ fn a_slow_disk_is_avoided_unless_all_are_as_slow() {
         let mut world = start_world(1, 4);
         let query_ids = start_queries(&mut world, 31, WIDE);
         let deadline = world.environment.now + Duration::from_secs(8);
-        slow_workers.for_each(|worker| world.inject_fault(Fault::SlowDisk(worker), HOUR));
+        slow_workers.for_each(|worker| world.inject_fault(Fault::SlowResource { worker, resource: 1 }, HOUR));
         world.run_for(Duration::from_secs(8));
         assert!(
             query_ids.iter().any(|query_id| world.records[query_id].starts.len() == expected_widths.len())

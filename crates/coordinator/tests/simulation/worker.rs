@@ -3,23 +3,22 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use plimsoll_protocol::control::{
-    ConnectionId, DiskCounters, Registration, TICK_INTERVAL, WorkerMessage, WorkerStatus,
-};
+use plimsoll_protocol::control::{ConnectionId, Registration, TICK_INTERVAL, WorkerMessage, WorkerStatus};
 use plimsoll_protocol::error;
-use plimsoll_protocol::execution::{AttemptId, Peer, StageEvent, WorkerId};
+use plimsoll_protocol::execution::{ExecutionId, Peer, StageEvent, WorkerId};
+use plimsoll_protocol::speed::Speed;
 use plimsoll_worker::control::state::{ControlState, Effect};
 use rand::Rng;
 
 use crate::environment::{Environment, Fault, Upstream};
-use crate::executor::Attempt;
+use crate::executor::Execution;
 use crate::world::STEP_DURATION;
 
 pub const POOL_BYTES: u64 = 112 << 20;
 /// How long the transport and the stall detector take to notice a fault.
-const DETECTION_DURATION: Duration = Duration::from_secs(10);
-const DISK_BYTES_PER_STEP: u64 = 4 << 20;
-const SLOW_DISK_FACTOR: u32 = 200;
+const CUT_DETECTION_DURATION: Duration = Duration::from_millis(2700);
+const STALL_DETECTION_DURATION: Duration = Duration::from_secs(10);
+const SLOWDOWN_FACTOR: u32 = 200;
 
 pub struct Worker {
     index: usize,
@@ -27,10 +26,10 @@ pub struct Worker {
     state: ControlState,
     /// By coordinator.
     connections: Vec<Option<ConnectionId>>,
-    pub attempts: BTreeMap<AttemptId, Attempt>,
+    pub executions: BTreeMap<ExecutionId, Execution>,
     next_tick_time: Duration,
-    spill_disk: DiskCounters,
-    /// Few attempts run at a time, so they notice a cut one after another.
+    next_sample_time: Duration,
+    /// Few executions run at a time, so they notice a cut one after another.
     next_cut_report_time: Duration,
 }
 
@@ -43,15 +42,15 @@ impl Worker {
             worker_id,
             state: ControlState::new(POOL_BYTES),
             connections: vec![None; environment.accepted.len()],
-            attempts: BTreeMap::new(),
+            executions: BTreeMap::new(),
             next_tick_time: environment.now,
-            spill_disk: DiskCounters::default(),
+            next_sample_time: Duration::ZERO,
             next_cut_report_time: Duration::ZERO,
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.state.is_idle() && self.attempts.is_empty()
+        self.state.is_idle() && self.executions.is_empty()
     }
 
     pub fn close_connections(&self, environment: &mut Environment) {
@@ -65,6 +64,9 @@ impl Worker {
         if environment.now >= self.next_tick_time {
             self.next_tick_time = environment.now + TICK_INTERVAL;
             self.state.handle_tick(self.measure_status(environment));
+            self.executions
+                .iter()
+                .for_each(|(id, execution)| self.state.handle_metrics(*id, execution.metrics));
             self.apply_effects(environment);
         }
         for coordinator in 0..self.connections.len() {
@@ -75,22 +77,22 @@ impl Worker {
                 && let Some(message) = environment.receive_downstream(id)
             {
                 match message {
-                    Some(message) => self.state.handle_message(id, message),
+                    Some(message) => self.state.handle_message(id, message, environment.now),
                     None => self.state.remove_connection(id),
                 }
                 self.apply_effects(environment);
             }
         }
-        self.advance_attempts(environment);
-        let running_bytes: u64 = self.attempts.values().map(|attempt| attempt.minimum_bytes).sum();
+        self.advance_executions(environment);
+        let running_bytes: u64 = self.executions.values().map(|execution| execution.minimum_bytes).sum();
         assert!(running_bytes <= POOL_BYTES / 16 * 9, "the minimums on a worker total {running_bytes} bytes");
     }
 
     fn measure_status(&self, environment: &Environment) -> WorkerStatus {
         WorkerStatus {
             is_draining: environment.has_fault(Fault::DrainWorker(self.index)),
-            is_disk_stalled: environment.has_lasted(Fault::StallDisk(self.index), DETECTION_DURATION),
-            spill_disk: self.spill_disk,
+            is_storage_stalled: environment
+                .has_lasted(Fault::StallDisk(self.index), STALL_DETECTION_DURATION),
             ..WorkerStatus::default()
         }
     }
@@ -103,11 +105,12 @@ impl Worker {
                 exchange_address: ([127, 0, 0, 1], self.index as u16).into(),
             },
             pid: 0,
+            cluster_time: self.state.clock.convert_time(environment.now),
             thread_count: 2,
             memory_cap_bytes: 2 * POOL_BYTES,
             pool_bytes: POOL_BYTES,
             admission_bytes: self.state.get_admission_bytes(),
-            // Attempts without this one worker place their splits by affinity.
+            // Executions without this one worker place their splits by affinity.
             has_input_cache: self.index != 2,
             status: self.measure_status(environment),
         };
@@ -126,28 +129,43 @@ impl Worker {
                     self.connections[connection.coordinator] = None;
                 }
                 Effect::Start { connection, start, minimum_bytes } => {
-                    let attempt = Attempt::new(connection, start, minimum_bytes, self.worker_id);
-                    assert!(self.attempts.insert(attempt.start.attempt_id, attempt).is_none());
+                    let execution = Execution::new(connection, start, minimum_bytes, self.worker_id);
+                    assert!(self.executions.insert(execution.start.execution_id, execution).is_none());
                 }
-                Effect::Command(attempt_id, command) => {
-                    let attempt = self.attempts.get_mut(&attempt_id).expect("a command follows a start");
-                    attempt.handle_command(command, &environment.exchanges, &mut environment.random);
+                Effect::Command(execution_id, command) => {
+                    let execution =
+                        self.executions.get_mut(&execution_id).expect("a command follows a start");
+                    execution.handle_command(command, &environment.exchanges, &mut environment.random);
                 }
-                Effect::Drop(attempt_id) => _ = self.attempts.remove(&attempt_id),
+                Effect::Drop(execution_id) => _ = self.executions.remove(&execution_id),
             }
         }
     }
 
-    fn advance_attempts(&mut self, environment: &mut Environment) {
-        if self.attempts.is_empty() {
+    fn advance_executions(&mut self, environment: &mut Environment) {
+        if self.executions.is_empty() {
             return;
         }
-        self.spill_disk.busy_duration += STEP_DURATION;
         if environment.has_fault(Fault::StallDisk(self.index)) {
             return;
         }
-        let slowdown = if environment.has_fault(Fault::SlowDisk(self.index)) { SLOW_DISK_FACTOR } else { 1 };
-        self.spill_disk.byte_count += DISK_BYTES_PER_STEP / u64::from(slowdown);
+        let slowdowns = [0, 1, 2].map(|resource| {
+            if environment.has_fault(Fault::SlowResource { worker: self.index, resource }) {
+                SLOWDOWN_FACTOR
+            } else {
+                1
+            }
+        });
+        if environment.now >= self.next_sample_time {
+            self.next_sample_time = environment.now + Duration::from_secs(1);
+            let speeds =
+                slowdowns.map(|slowdown| Some(Speed { rate: 1.0 / f64::from(slowdown), is_saturated: true }));
+            self.connections
+                .iter()
+                .flatten()
+                .for_each(|id| environment.send_upstream(*id, WorkerMessage::Speeds(speeds)));
+        }
+        let slowdown = slowdowns.into_iter().max().unwrap();
         if !environment.random.random_ratio(1, slowdown) {
             return;
         }
@@ -158,9 +176,17 @@ impl Worker {
             _ => None,
         };
         let cuts: Vec<_> = environment.faults.keys().filter_map(find_cut).collect();
-        for (attempt_id, attempt) in &mut self.attempts {
+        for (execution_id, execution) in &mut self.executions {
+            let statement = environment.statements[&execution.start.attempt_id.query_id];
+            execution.metrics.memory_bytes = statement.estimated_memory_bytes.min(POOL_BYTES);
+            if execution.partition == 0
+                && u128::from(execution.metrics.cpu_microseconds) < statement.straggling_duration.as_micros()
+            {
+                execution.metrics.cpu_microseconds += STEP_DURATION.as_micros() as u64;
+                continue;
+            }
             let cut = cuts.iter().find_map(|&(cut, peer_index)| {
-                let mut peer_ids = attempt.start.peers.iter().map(|peer| peer.worker_id);
+                let mut peer_ids = execution.start.peers.iter().map(|peer| peer.worker_id);
                 Some((cut, peer_ids.find(|peer_id| environment.worker_indexes[peer_id] == peer_index)?))
             });
             let events = if !environment.random.random_bool(0.5) {
@@ -168,10 +194,10 @@ impl Worker {
             } else if let Some((cut, peer)) = cut {
                 let failure =
                     StageEvent::Failed { error: error!(ConnectionFailure, "no reply"), peer: Some(peer) };
-                let is_noticed = environment.has_lasted(cut, DETECTION_DURATION)
+                let is_noticed = environment.has_lasted(cut, CUT_DETECTION_DURATION)
                     && environment.now >= self.next_cut_report_time;
                 if is_noticed {
-                    self.next_cut_report_time = environment.now + DETECTION_DURATION;
+                    self.next_cut_report_time = environment.now + CUT_DETECTION_DURATION;
                 }
                 Vec::from_iter(is_noticed.then_some(failure))
             } else if environment.has_fault(Fault::FillDisk(self.index)) {
@@ -179,10 +205,10 @@ impl Worker {
             } else if environment.has_fault(Fault::StoreOutage) && environment.random.random_bool(0.02) {
                 vec![StageEvent::Failed { error: error!(Io, "the store is down"), peer: None }]
             } else {
-                attempt.advance(&mut environment.exchanges, &mut environment.random)
+                execution.advance(&mut environment.exchanges, &mut environment.random)
             };
             for event in events {
-                environment.send_upstream(attempt.connection, WorkerMessage::Event(*attempt_id, event));
+                environment.send_upstream(execution.connection, WorkerMessage::Event(*execution_id, event));
             }
         }
     }

@@ -16,7 +16,7 @@ use crate::worker::Worker;
 
 pub const STEP_DURATION: Duration = Duration::from_millis(10);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a query may stay on a failed worker. With the scheduler's 40 s for the retry, that makes 60 s.
+/// How long a query may stay on a failed worker.
 const DETECTION_TIMEOUT: Duration = Duration::from_secs(20);
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -53,6 +53,7 @@ impl World {
             connections: Vec::new(),
             accepted: vec![Vec::new(); coordinator_count],
             exchanges: Default::default(),
+            statements: [].into(),
             worker_indexes: [].into(),
         };
         let mut world = Self {
@@ -87,6 +88,7 @@ impl World {
         statement: Statement,
     ) -> Option<QueryId> {
         let (query_id, now) = (QueryId(self.environment.random.random()), self.environment.now);
+        self.environment.statements.insert(query_id, statement);
         let (coordinator, records) = self.find_coordinator(coordinator)?;
         coordinator.submit_query(query_id, user_name, now);
         let record = QueryRecord {
@@ -161,10 +163,12 @@ impl World {
     }
 
     fn check_release(&self) {
-        for attempt_id in self.workers.iter().flatten().flat_map(|worker| worker.attempts.keys()) {
-            let Some(ended_at) = self.records[&attempt_id.query_id].ended_at else { continue };
+        for execution in self.workers.iter().flatten().flat_map(|worker| worker.executions.values()) {
+            let Some(ended_at) = self.records[&execution.start.attempt_id.query_id].ended_at else {
+                continue;
+            };
             let deadline = ended_at.max(self.last_pause_time) + RELEASE_TIMEOUT;
-            assert!(self.environment.now < deadline, "an attempt is not released");
+            assert!(self.environment.now < deadline, "an execution is not released");
         }
     }
 
@@ -187,7 +191,8 @@ impl World {
                     continue;
                 }
                 for query_id in &coordinator.live {
-                    let statistics = coordinator.scheduler.get_statistics(*query_id, now);
+                    let statistics =
+                        coordinator.scheduler.get_statistics(*query_id, coordinator.read_clock(now));
                     let is_running = statistics.is_some_and(|statistics| statistics.wait_reason.is_none());
                     let uses_worker =
                         self.records[query_id].starts.last().is_some_and(|start| start.1.contains(&worker));

@@ -14,9 +14,10 @@ mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use plimsoll_protocol::exchange::MAX_FRAME_BYTES;
-use plimsoll_protocol::execution::{Peer, QueryClass, WorkerId};
+use plimsoll_protocol::execution::{ExecutionId, Peer, QueryClass, WorkerId};
 use plimsoll_protocol::{Error, Result, bail, error};
 pub(crate) use receiving::InboxPoll;
 use receiving::{InboxState, IssuedGrant, Request};
@@ -43,12 +44,17 @@ const SOCKET_OVERHEAD_BYTES: usize = 4 << 10;
 /// Bounds the queues that a faulty peer can fill. A correct peer has one entry for each exchange.
 const MAX_QUEUE_LENGTH: usize = 1 << 14;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct TransportMetrics {
     pub connection_count: usize,
     pub sent_frame_count: u64,
     pub sent_payload_bytes: u64,
     pub sent_message_count: u64,
+    /// Sums over the large frames received: of their bytes, of the times from grant to arrival, and of their
+    /// bytes multiplied by their bytes per second.
+    pub timed_bytes: u64,
+    pub transfer_duration: Duration,
+    pub weighted_rate_sum: f64,
 }
 
 /// Why an outbox or inbox failed, and which peer is the cause.
@@ -105,7 +111,7 @@ pub(crate) struct Effects {
     pub(crate) piggybacked_announcements: Vec<(Weak<dyn StagedPages>, u32)>,
 }
 
-/// One value for short queries and one for long queries.
+/// One value for short queries and one for all others.
 #[derive(Default)]
 struct ByClass<T>([T; 2]);
 
@@ -113,7 +119,7 @@ impl<T> ByClass<T> {
     const CLASSES: [QueryClass; 2] = [QueryClass::Short, QueryClass::Long];
 
     fn get(&mut self, class: QueryClass) -> &mut T {
-        &mut self.0[class as usize]
+        &mut self.0[usize::from(class != QueryClass::Short)]
     }
 }
 
@@ -128,7 +134,7 @@ impl Budget {
     fn has_room(&self, class: QueryClass) -> bool {
         match class {
             QueryClass::Short => self.used_bytes < self.limit_bytes,
-            QueryClass::Long => self.used_bytes < self.limit_bytes / 4 * 3,
+            QueryClass::Medium | QueryClass::Long => self.used_bytes < self.limit_bytes / 4 * 3,
         }
     }
 
@@ -243,6 +249,8 @@ pub(crate) struct Endpoint {
     blocked_grants: ByClass<VecDeque<ReceivedGrant>>,
     blocked_inboxes: ByClass<VecDeque<ExchangeId>>,
     metrics: TransportMetrics,
+    /// The driver sets it before each call. Only the metrics depend on it.
+    pub(crate) now: Duration,
     effects: Effects,
 }
 
@@ -262,6 +270,7 @@ impl Endpoint {
             blocked_grants: ByClass::default(),
             blocked_inboxes: ByClass::default(),
             metrics: TransportMetrics::default(),
+            now: Duration::ZERO,
             effects: Effects::default(),
         }
     }
@@ -272,6 +281,14 @@ impl Endpoint {
 
     pub(crate) fn get_metrics(&self) -> TransportMetrics {
         TransportMetrics { connection_count: self.connections.len(), ..self.metrics }
+    }
+
+    pub(crate) fn set_class(&mut self, execution_id: ExecutionId, class: QueryClass) {
+        let outboxes = self.outboxes.iter_mut().map(|(id, outbox)| (id, &mut outbox.class));
+        let classes = outboxes.chain(self.inboxes.iter_mut().map(|(id, inbox)| (id, &mut inbox.class)));
+        classes
+            .filter(|(id, _)| id.execution_id == execution_id)
+            .for_each(|(_, own_class)| *own_class = class);
     }
 
     /// Decides on a socket that `worker_id` has dialed. If two workers dial each other, the socket of the

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use plimsoll_protocol::exchange::MAX_SEGMENT_BYTES;
 use plimsoll_protocol::execution::{QueryClass, WorkerId};
@@ -27,7 +28,11 @@ pub(super) struct Request {
     backlog_bytes: u32,
 }
 
+/// The time that a smaller frame takes says little about the link.
+const MIN_TIMED_FRAME_BYTES: u32 = 16 << 10;
+
 pub(super) struct IssuedGrant {
+    issued_at: Duration,
     pub(super) channel_id: ChannelId,
     pub(super) byte_count: u32,
     /// `None` while the frame's payload is being read.
@@ -48,7 +53,7 @@ pub(crate) enum InboxPoll {
 }
 
 pub(super) struct InboxState {
-    class: QueryClass,
+    pub(super) class: QueryClass,
     pub(super) status: Arc<Status>,
     pub(super) reservation: Arc<ExchangeReservation>,
     pub(super) requests: VecDeque<Request>,
@@ -237,7 +242,12 @@ impl Endpoint {
                 let Some((byte_count, lease)) = inbox.try_reserve(&request) else { return };
                 let channel_id = ChannelId { exchange_id, destination: request.destination };
                 connection.pending_request_count -= 1;
-                connection.issued_grants.push(IssuedGrant { channel_id, byte_count, lease: Some(lease) });
+                connection.issued_grants.push(IssuedGrant {
+                    issued_at: self.now,
+                    channel_id,
+                    byte_count,
+                    lease: Some(lease),
+                });
                 connection.grant_budget.used_bytes += compute_frame_cost(byte_count);
                 self.grant_budget.used_bytes += compute_frame_cost(byte_count);
                 connection.send_control(Message::Grant { channel_id, byte_count }, &mut self.effects);
@@ -297,6 +307,13 @@ impl Endpoint {
         let deferred_requests = std::mem::take(&mut connection.deferred_requests);
         connection.grant_budget.used_bytes -= compute_frame_cost(grant.byte_count);
         self.grant_budget.used_bytes -= compute_frame_cost(grant.byte_count);
+
+        let duration = self.now - grant.issued_at;
+        if header.byte_count >= MIN_TIMED_FRAME_BYTES && !duration.is_zero() {
+            self.metrics.timed_bytes += u64::from(header.byte_count);
+            self.metrics.transfer_duration += duration;
+            self.metrics.weighted_rate_sum += f64::from(header.byte_count).powi(2) / duration.as_secs_f64();
+        }
 
         let segment = Some(segment).filter(|segment| !segment.bytes.is_empty());
         if let Some(inbox) = self.inboxes.get_mut(&exchange_id) {

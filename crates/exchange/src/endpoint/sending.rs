@@ -75,7 +75,7 @@ impl Channel {
 }
 
 pub(super) struct OutboxState {
-    class: QueryClass,
+    pub(super) class: QueryClass,
     pub(super) status: Arc<Status>,
     pub(super) channels: Vec<Channel>,
     /// The index of this worker's own channel. Its inbox takes segments straight from the queue.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use plimsoll_memory::MemoryPool;
 use plimsoll_protocol::ErrorKind;
-use plimsoll_protocol::execution::{AttemptId, Peer, Priority, QueryClass, QueryId, WorkerId};
+use plimsoll_protocol::execution::{ExecutionId, Peer, Priority, QueryClass, WorkerId};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -23,8 +23,8 @@ struct Fixture {
 }
 
 fn create_channel_id(producer: u32) -> ChannelId {
-    let attempt_id = AttemptId { query_id: QueryId(u128::MAX), attempt: 0 };
-    ChannelId { exchange_id: ExchangeId { attempt_id, producer }, destination: 0 }
+    let execution_id = ExecutionId(u64::MAX);
+    ChannelId { exchange_id: ExchangeId { execution_id, producer }, destination: 0 }
 }
 
 fn create_frame(channel_id: ChannelId, byte_count: u32) -> FrameHeader {
@@ -35,7 +35,7 @@ impl Fixture {
     fn new() -> Self {
         let mut endpoint = Endpoint::new(OWN_ID, 8 << 20, 2);
         let memory =
-            MemoryPool::new(1 << 30).create_account(0, Priority { class: QueryClass::Long, deadline: 0 });
+            MemoryPool::new(1 << 30).create_account(Priority { class: QueryClass::Long, deadline: 0 });
         let handle = endpoint.accept_connection(WorkerId(1)).unwrap();
         Self {
             endpoint,

@@ -70,10 +70,7 @@ impl Simulation {
     fn demand_spare_memory(&self) {
         let (worker, spare_bytes) = (self.choose_worker(), self.spare_bytes);
         self.world.spawn(Some(&worker.clone()), async move {
-            worker
-                .pool
-                .open_account(spare_bytes, 0, Priority { class: QueryClass::Short, deadline: 0 })
-                .await;
+            worker.pool.open_account(spare_bytes, Priority { class: QueryClass::Short, deadline: 0 }).await;
         });
     }
 

@@ -13,7 +13,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use futures::future::{join_all, select_all, try_join_all};
 use plimsoll_page::{Batch, Partitioning, decode_batches, encode_batch, encode_partitions, mix};
 use plimsoll_protocol::exchange::{get_inbox_minimum_bytes, get_outbox_minimum_bytes};
-use plimsoll_protocol::execution::{AttemptId, Priority, QueryClass, QueryId};
+use plimsoll_protocol::execution::{ExecutionId, Priority, QueryClass};
 use plimsoll_protocol::routing::{Hop, Route};
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use plimsoll_spill::SpillSpace;
@@ -157,10 +157,9 @@ impl Query {
         let minimum_bytes = compute_minimum_bytes(self.exchange_count, width);
         let priority = Priority { class: self.class, deadline: self.index as u64 };
         let accounts =
-            join_all(workers.iter().map(|worker| worker.pool.open_account(minimum_bytes, 0, priority))).await;
-        let attempt_id =
-            AttemptId { query_id: QueryId(self.index as u128), attempt: self.attempt_count.get() };
-        let create_id = |stage: usize| ExchangeId { attempt_id, producer: stage as u32 };
+            join_all(workers.iter().map(|worker| worker.pool.open_account(minimum_bytes, priority))).await;
+        let execution_id = ExecutionId((self.index as u64) << 32 | u64::from(self.attempt_count.get()));
+        let create_id = |stage: usize| ExchangeId { execution_id, producer: stage as u32 };
         let open_partition = |stage: usize, index: usize| {
             let (worker, memory) = (workers[index].clone(), &accounts[index]);
             let open_inbox =

@@ -10,7 +10,7 @@ use plimsoll_link::{Link, LinkConfig};
 use plimsoll_memory::{MemoryPool, QueryMemory};
 use plimsoll_page::{Batch, EncodedPages, Partitioning, decode_batches, encode_partitions};
 use plimsoll_protocol::Result;
-use plimsoll_protocol::execution::{AttemptId, Peer, Priority, QueryClass, QueryId, WorkerId};
+use plimsoll_protocol::execution::{ExecutionId, Peer, Priority, QueryClass, WorkerId};
 use plimsoll_spill::{DiskBuffers, SpillConfig, SpillDirectory, SpillSpace};
 use tempfile::TempDir;
 
@@ -66,7 +66,7 @@ impl Worker {
         Self {
             peer: Peer { worker_id, exchange_address: transport.get_address() },
             transport,
-            memory: pool.create_account(0, Priority { class: QueryClass::Long, deadline: 1 }),
+            memory: pool.create_account(Priority { class: QueryClass::Long, deadline: 1 }),
             pool,
             space: directory.create_space(),
             directory,
@@ -98,7 +98,7 @@ pub fn start_workers(worker_count: usize, options: &WorkerOptions) -> (Vec<Worke
 }
 
 pub fn create_exchange_id(producer: u32) -> ExchangeId {
-    ExchangeId { attempt_id: AttemptId { query_id: QueryId(1), attempt: 0 }, producer }
+    ExchangeId { execution_id: ExecutionId(1), producer }
 }
 
 fn create_value(key: i64, value_bytes: usize) -> Vec<u8> {

@@ -73,7 +73,7 @@ async fn revocation_moves_borrowed_backlog_and_frames_to_disk() {
                 tokio::task::yield_now().await;
             }
         };
-        let admit = worker.pool.open_account(options.pool_bytes - kept_bytes, 0, priority);
+        let admit = worker.pool.open_account(options.pool_bytes - kept_bytes, priority);
         run_with_timeout(async {
             tokio::select! { _ = admit => {}, () = revoke => {} }
         })

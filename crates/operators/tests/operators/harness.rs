@@ -106,8 +106,7 @@ impl Harness {
             Mode::AllRefused => 0,
             _ => LARGE_POOL_BYTES,
         });
-        let create_account =
-            |deadline| pool.create_account(0, Priority { class: QueryClass::Long, deadline });
+        let create_account = |deadline| pool.create_account(Priority { class: QueryClass::Long, deadline });
         let memory = create_account(1);
         if mode == Mode::RandomRefusals {
             memory.set_random_refusals(0.25, seed);

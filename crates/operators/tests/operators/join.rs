@@ -230,8 +230,6 @@ fn joins_cold_partitions_in_rounds() {
                 .chain(&mut case.build)
                 .for_each(|row| row[1] = Scalar::Integer(random.random::<i64>().into()));
             let harness = Harness::new(mode, 400 << 10, seed);
-            // No round starts while a more urgent query is expected to need the pool.
-            harness.urgent_query.iter().for_each(|urgent_query| urgent_query.finish_reading());
             let (_, round_count) = case.check_rounds(join_type, harness, seed);
             total_round_count.fetch_add(round_count, Relaxed);
         });

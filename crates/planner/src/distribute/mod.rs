@@ -55,7 +55,11 @@ pub fn distribute_query(
     distributor.route_exchanges();
     let plan = QueryPlan {
         minimum_reservation_bytes: resources::compute_minimum_reservation(&distributor.stages),
-        estimated_memory_bytes: distributor.state_bytes as u64,
+        estimated_memory_bytes: resources::estimate_memory_bytes(
+            distributor.state_bytes,
+            distributor.total_cost,
+            &cost_model.shape,
+        ),
         estimated_cpu_ms: (distributor.total_cost / 1e6).ceil() as u64,
         stages: distributor.stages,
         scans: distributor.scans,

@@ -8,7 +8,11 @@ use crate::ClusterShape;
 /// What lets an operator spill in extents of a useful size. It also finishes with nothing, but slowly.
 const OPERATOR_BYTES: u64 = 128 << 10;
 
-/// What a worker assumes for the buffers of any exchange.
+const COST_PER_OVERHEAD_BYTE: f64 = 32.0;
+const OVERHEAD_DIVISOR: u64 = 5;
+const MAX_OVERHEAD_BYTES: u64 = 256 << 20;
+
+/// What that overhead includes for the buffers of any exchange.
 const ASSUMED_OUTBOX_BYTES: f64 = (2 << 20) as f64;
 
 /// Returns what an outbox needs beyond that for full frames. Counting it keeps many wide queries from reading
@@ -16,6 +20,14 @@ const ASSUMED_OUTBOX_BYTES: f64 = (2 << 20) as f64;
 pub fn estimate_outbox_bytes(sent_bytes: f64, destination_count: usize, shape: &ClusterShape) -> f64 {
     let staged_bytes = estimate_staged_bytes(destination_count, shape.pool_bytes as usize);
     (sent_bytes.min(staged_bytes as f64) - ASSUMED_OUTBOX_BYTES).max(0.0)
+}
+
+/// Adds scratch, exchange buffers and partial aggregation to the state of a plan's operators on one worker. They
+/// grow with the plan's cost, up to a share of the pool.
+pub fn estimate_memory_bytes(state_bytes: f64, total_cost: f64, shape: &ClusterShape) -> u64 {
+    let overhead_bytes = (total_cost / f64::from(shape.worker_count) / COST_PER_OVERHEAD_BYTE) as u64;
+    (state_bytes as u64)
+        .saturating_add(overhead_bytes.min(shape.pool_bytes / OVERHEAD_DIVISOR).min(MAX_OVERHEAD_BYTES))
 }
 
 /// A worker opens all exchanges of a query at once, but only a chain of operators holds state at once.

@@ -47,7 +47,7 @@ fn build_schema() -> SchemaRef {
 }
 
 fn create_memory(pool_bytes: usize) -> QueryMemory {
-    MemoryPool::new(pool_bytes).create_account(0, Priority { class: QueryClass::Long, deadline: 0 })
+    MemoryPool::new(pool_bytes).create_account(Priority { class: QueryClass::Long, deadline: 0 })
 }
 
 fn build_batch(ids: std::ops::Range<i64>) -> Batch {

@@ -57,8 +57,9 @@ async fn serve_coordinator(worker: &Arc<Worker>, channel: Channel) -> Error {
     let (sender, frames) = mpsc::unbounded_channel();
     let closed = CancellationToken::new();
     let connection = worker.add_connection(sender, closed.clone().drop_guard());
-    let exchange =
-        channel.run(frames, |message| worker.update_state(|state| state.handle_message(connection, message)));
+    let exchange = channel.run(frames, |message| {
+        worker.update_state(|state| state.handle_message(connection, message, worker.start_time.elapsed()))
+    });
     let error = closed.run_until_cancelled(exchange).await;
     worker.update_state(|state| state.remove_connection(connection));
     error.unwrap_or_else(|| error!(ConnectionFailure, "the lease expired"))

@@ -1,22 +1,24 @@
 //! The worker's start-up, and its side of the control protocol.
 
-mod admission;
-mod attempt;
 mod config;
 mod connection;
+mod execution_task;
+mod slots;
+mod speed_meter;
 pub mod state;
 mod worker;
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 pub use config::WorkerConfig;
 use plimsoll_memory::{BoundedHeap, CapBudget};
 use plimsoll_protocol::control::TICK_INTERVAL;
 use plimsoll_protocol::{Result, error};
 use rustix::process::{Resource, getrlimit, setrlimit};
+use speed_meter::SpeedMeter;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::{Instant, MissedTickBehavior};
+use tokio::time::MissedTickBehavior;
 use worker::Worker;
 
 /// The runtime has one networking thread for this many compute threads.
@@ -61,18 +63,15 @@ pub fn run_worker(config: WorkerConfig) -> Result<()> {
     outcome
 }
 
-/// All workers tick at the same phase of the wall clock, so that a coordinator reads their heartbeats in one
-/// wake-up. Only the coordinator's CPU use depends on that.
 async fn run_ticks(worker: Arc<Worker>) {
-    let phase = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() % TICK_INTERVAL.as_nanos();
-    let first_tick = Instant::now() + TICK_INTERVAL - Duration::from_nanos_u128(phase);
-    let mut ticks = tokio::time::interval_at(first_tick, TICK_INTERVAL);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let (mut ticks, mut meter) = (tokio::time::interval(TICK_INTERVAL), SpeedMeter::default());
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         ticks.tick().await;
         let status = worker.measure_status();
         worker.update_state(|state| state.handle_tick(status));
         worker.report_metrics();
+        worker.report_speeds(&mut meter);
     }
 }
 
@@ -81,7 +80,7 @@ async fn drain(worker: &Arc<Worker>) {
     tracing::info!(?timeout, "draining");
     worker.draining.cancel();
     let status = worker.measure_status();
-    worker.update_state(|state| state.report_status(status));
+    worker.update_state(|state| state.set_status(status));
     if tokio::time::timeout(timeout, worker.drained.cancelled()).await.is_err() {
         tracing::warn!("--drain-timeout has passed; the remaining queries will be retried on other workers");
     }

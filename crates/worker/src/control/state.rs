@@ -1,16 +1,21 @@
-//! The worker's side of the control protocol: leases, admission and the lifetime of attempts. It does no I/O.
+//! The worker's side of the control protocol: leases, slots and the lifetime of executions. It does no I/O.
 //!
-//! Invariant: every attempt belongs to a connection whose lease holds, so a lost coordinator leaves nothing.
+//! Invariant: every execution belongs to a connection whose lease holds, so a lost coordinator leaves nothing.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use plimsoll_protocol::clock::ClusterClock;
 use plimsoll_protocol::control::{
-    AttemptStart, ConnectionId, CoordinatorMessage, LEASE_TICK_COUNT, WorkerMessage, WorkerStatus,
+    ConnectionId, CoordinatorMessage, ExecutionStart, LEASE_TICK_COUNT, WorkerMessage, WorkerStatus,
 };
 use plimsoll_protocol::error;
-use plimsoll_protocol::execution::{AttemptId, StageCommand, StageEvent};
+use plimsoll_protocol::execution::{ExecutionId, ExecutionMetrics, StageCommand, StageEvent};
 
-use super::admission::Admission;
+use super::slots::Slots;
+
+/// After this many silent ticks, a coordinator's executions no longer keep others from starting.
+const SILENT_TICK_COUNT: u32 = 6;
 
 #[derive(Debug)]
 pub enum Effect {
@@ -18,16 +23,18 @@ pub enum Effect {
     Close(ConnectionId),
     Start {
         connection: ConnectionId,
-        start: AttemptStart,
+        start: ExecutionStart,
         minimum_bytes: u64,
     },
-    Command(AttemptId, StageCommand),
-    /// Drop the attempt, if it has started.
-    Drop(AttemptId),
+    Command(ExecutionId, StageCommand),
+    /// Drop the execution, if it has started.
+    Drop(ExecutionId),
 }
 
 pub struct ControlState {
-    admission: Admission,
+    pub clock: ClusterClock,
+    slots: Slots,
+    status: WorkerStatus,
     /// The ticks since each connection's last message.
     silent_tick_counts: BTreeMap<ConnectionId, u32>,
     effects: Vec<Effect>,
@@ -36,7 +43,9 @@ pub struct ControlState {
 impl ControlState {
     pub fn new(pool_bytes: u64) -> Self {
         Self {
-            admission: Admission::new(pool_bytes),
+            clock: ClusterClock::default(),
+            slots: Slots::new(pool_bytes),
+            status: WorkerStatus::default(),
             silent_tick_counts: BTreeMap::new(),
             effects: Vec::new(),
         }
@@ -47,44 +56,69 @@ impl ControlState {
     }
 
     pub fn get_admission_bytes(&self) -> u64 {
-        self.admission.get_limit_bytes()
+        self.slots.get_limit_bytes()
     }
 
-    /// Returns whether no attempt is requested or running.
+    /// Returns whether no execution is requested or running.
     pub fn is_idle(&self) -> bool {
-        self.admission.is_empty()
+        self.slots.list_slots().next().is_none()
     }
 
     pub fn add_connection(&mut self, connection: ConnectionId) {
         self.silent_tick_counts.insert(connection, 0);
     }
 
-    /// Closes the connection, and drops its attempts.
+    /// Closes the connection, and drops its executions.
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         if self.silent_tick_counts.remove(&connection).is_some() {
             self.effects.push(Effect::Close(connection));
-            self.admission.list_attempts(connection).into_iter().for_each(|id| self.drop_attempt(id));
-            self.decide_admission();
+            let slots = self.slots.list_slots().filter(|slot| slot.connection == connection);
+            for execution_id in Vec::from_iter(slots.map(|slot| slot.request.execution_id)) {
+                self.drop_execution(execution_id);
+            }
+            self.update_slots();
         }
     }
 
-    pub fn handle_message(&mut self, connection: ConnectionId, message: CoordinatorMessage) {
+    /// `now` is the time on any monotonic clock.
+    pub fn handle_message(&mut self, connection: ConnectionId, message: CoordinatorMessage, now: Duration) {
         let Some(silent_tick_count) = self.silent_tick_counts.get_mut(&connection) else { return };
         *silent_tick_count = 0;
         match message {
-            CoordinatorMessage::Heartbeat => return,
+            CoordinatorMessage::Heartbeat { tick, cluster_time } => {
+                self.clock.observe_time(cluster_time, now);
+                let (cluster_time, status) = (self.clock.convert_time(now), self.status);
+                let heartbeat = WorkerMessage::Heartbeat { tick, cluster_time, status };
+                return self.effects.push(Effect::Send(connection, heartbeat));
+            }
+            CoordinatorMessage::Command(id, command @ StageCommand::SetPriority(priority)) => {
+                self.slots.update_slot(id, |slot| slot.priority = priority);
+                self.effects.push(Effect::Command(id, command));
+            }
             CoordinatorMessage::Command(id, command) => {
                 return self.effects.push(Effect::Command(id, command));
             }
-            CoordinatorMessage::Request(request) => self.admission.add_request(connection, request),
-            CoordinatorMessage::Yield(attempt_id) => self.admission.yield_grant(attempt_id),
-            CoordinatorMessage::Release(attempt_id) => self.drop_attempt(attempt_id),
-            CoordinatorMessage::Start(start) => match self.admission.start_attempt(start.attempt_id) {
+            CoordinatorMessage::SetOccupying(id, value) => {
+                self.slots.update_slot(id, |slot| slot.is_occupying = value)
+            }
+            CoordinatorMessage::Request(request) => self.slots.add_request(connection, request),
+            CoordinatorMessage::Yield(id) => self.slots.yield_grant(id),
+            CoordinatorMessage::Release(id) => self.drop_execution(id),
+            CoordinatorMessage::Start(start) => match self.slots.start_execution(start.execution_id) {
                 Some(minimum_bytes) => self.effects.push(Effect::Start { connection, start, minimum_bytes }),
                 None => self.remove_connection(connection),
             },
         }
-        self.decide_admission();
+        self.update_slots();
+    }
+
+    /// Updates the execution's claim, and passes the metrics on to its coordinator.
+    pub fn handle_metrics(&mut self, execution_id: ExecutionId, metrics: ExecutionMetrics) {
+        self.slots.update_slot(execution_id, |slot| {
+            (slot.used_bytes, slot.is_reading) = (metrics.memory_bytes, !metrics.has_read_input);
+            self.effects.push(Effect::Send(slot.connection, WorkerMessage::Metrics(execution_id, metrics)));
+        });
+        self.update_slots();
     }
 
     pub fn handle_tick(&mut self, status: WorkerStatus) {
@@ -94,34 +128,41 @@ impl ControlState {
                 self.remove_connection(connection);
             }
         }
-        self.report_status(status);
+        self.set_status(status);
+        // Any execution may be waiting for the storage, or for memory that a stalled write holds.
+        for slot in self.slots.list_slots().filter(|slot| status.is_storage_stalled && slot.is_running()) {
+            let error =
+                error!(SpillFailure, "a worker's spill disk, store or table storage does not respond");
+            let event =
+                WorkerMessage::Event(slot.request.execution_id, StageEvent::Failed { error, peer: None });
+            self.effects.push(Effect::Send(slot.connection, event));
+        }
+        self.update_slots();
     }
 
-    /// Sends a heartbeat. If a disk is stalled, every attempt is reported as failed: any of them may
-    /// be waiting for the disk, or for memory that a stalled write holds.
-    pub fn report_status(&mut self, status: WorkerStatus) {
-        for &connection in self.silent_tick_counts.keys() {
-            self.effects.push(Effect::Send(connection, WorkerMessage::Heartbeat(status)));
-            if status.is_disk_stalled {
-                for attempt_id in self.admission.list_attempts(connection) {
-                    let error = error!(
-                        SpillFailure,
-                        "a worker's spill disk, store or table storage does not respond"
-                    );
-                    let event = StageEvent::Failed { error, peer: None };
-                    self.effects.push(Effect::Send(connection, WorkerMessage::Event(attempt_id, event)));
-                }
-            }
+    /// Sets the status that heartbeats carry, and reports it at once if a flag has changed.
+    pub fn set_status(&mut self, mut status: WorkerStatus) {
+        status.is_occupied = self.slots.list_slots().any(|slot| slot.is_occupying);
+        let get_flags =
+            |status: WorkerStatus| (status.is_draining, status.is_storage_stalled, status.is_occupied);
+        if get_flags(std::mem::replace(&mut self.status, status)) != get_flags(status) {
+            let connections = self.silent_tick_counts.keys();
+            self.effects.extend(
+                connections.map(|&connection| Effect::Send(connection, WorkerMessage::Status(status))),
+            );
         }
     }
 
-    fn drop_attempt(&mut self, attempt_id: AttemptId) {
-        self.admission.remove_attempt(attempt_id);
-        self.effects.push(Effect::Drop(attempt_id));
+    fn drop_execution(&mut self, execution_id: ExecutionId) {
+        self.slots.remove_slot(execution_id);
+        self.effects.push(Effect::Drop(execution_id));
     }
 
-    fn decide_admission(&mut self) {
-        let messages = self.admission.decide().into_iter();
-        self.effects.extend(messages.map(|(connection, message)| Effect::Send(connection, message)));
+    fn update_slots(&mut self) {
+        self.set_status(self.status);
+        let messages =
+            self.slots.decide_grants(|connection| self.silent_tick_counts[&connection] > SILENT_TICK_COUNT);
+        self.effects
+            .extend(messages.into_iter().map(|(connection, message)| Effect::Send(connection, message)));
     }
 }

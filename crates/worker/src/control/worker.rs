@@ -1,17 +1,17 @@
-//! The worker's resources, and the connection of its [`ControlState`] to sockets and attempts.
+//! The worker's resources, and the connection of its [`ControlState`] to sockets and executions.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use plimsoll_exchange::{Transport, TransportConfig};
 use plimsoll_link::{Link, encode_message};
 use plimsoll_memory::{CapBudget, DISK_BUFFER_BYTES, MemoryPool};
-use plimsoll_protocol::control::{ConnectionId, Registration, WorkerStatus};
-use plimsoll_protocol::execution::{AttemptId, Peer, WorkerId};
+use plimsoll_protocol::control::{ConnectionId, Registration, WorkerMessage, WorkerStatus};
+use plimsoll_protocol::execution::{ExecutionId, Peer, WorkerId};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_scan::{CACHE_INDEX_BYTES_PER_BLOCK, InputCache, TableStorage};
 use plimsoll_spill::{DiskBuffers, SpillDirectory};
@@ -21,7 +21,8 @@ use tokio::sync::{OnceCell, mpsc};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::WorkerConfig;
-use super::attempt::AttemptTask;
+use super::execution_task::ExecutionTask;
+use super::speed_meter::SpeedMeter;
 use super::state::{ControlState, Effect};
 use crate::execution::{Executor, ExecutorConfig};
 
@@ -35,17 +36,18 @@ struct Control {
     /// Removing an entry closes its connection.
     connections: HashMap<ConnectionId, (mpsc::UnboundedSender<Bytes>, DropGuard)>,
     connection_count: u64,
-    attempts: HashMap<AttemptId, AttemptTask>,
+    executions: HashMap<ExecutionId, ExecutionTask>,
 }
 
 pub struct Worker {
     pub config: WorkerConfig,
     pub peer: Peer,
     pub link: Link,
+    pub start_time: Instant,
     pub pool: Arc<MemoryPool>,
     /// Cancelled by SIGTERM.
     pub draining: CancellationToken,
-    /// Cancelled once a draining worker has no attempts.
+    /// Cancelled once a draining worker has no executions.
     pub drained: CancellationToken,
     budget: CapBudget,
     spill_directory: Arc<SpillDirectory>,
@@ -73,11 +75,12 @@ impl Worker {
             state: ControlState::new(budget.pool_bytes as u64),
             connections: HashMap::new(),
             connection_count: 0,
-            attempts: HashMap::new(),
+            executions: HashMap::new(),
         };
         Ok(Arc::new(Self {
             peer: Peer { worker_id, exchange_address: config.advertise.unwrap_or(transport.get_address()) },
             link,
+            start_time: Instant::now(),
             pool: MemoryPool::new(budget.pool_bytes),
             draining: CancellationToken::new(),
             drained: CancellationToken::new(),
@@ -138,15 +141,18 @@ impl Worker {
     }
 
     pub fn build_registration(&self) -> Registration {
+        let status = self.measure_status();
+        let state = &self.control.lock().state;
         Registration {
             peer: self.peer.clone(),
             pid: std::process::id(),
             thread_count: self.config.get_thread_count() as u32,
             memory_cap_bytes: self.budget.cap_bytes as u64,
             pool_bytes: self.budget.pool_bytes as u64,
-            admission_bytes: self.control.lock().state.get_admission_bytes(),
+            admission_bytes: state.get_admission_bytes(),
+            cluster_time: state.clock.convert_time(self.start_time.elapsed()),
             has_input_cache: self.config.input_cache_size.as_u64() > 0,
-            status: self.measure_status(),
+            status,
         }
     }
 
@@ -162,10 +168,24 @@ impl Worker {
             reserved_bytes: self.pool.get_reserved_bytes() as u64,
             spill_bytes: self.spill_directory.get_used_bytes(),
             is_draining: self.draining.is_cancelled(),
-            is_disk_stalled: self.spill_directory.get_stall_duration() > DISK_STALL_TIMEOUT
+            is_storage_stalled: self.spill_directory.get_stall_duration() > DISK_STALL_TIMEOUT
                 || self.cache_directory.get_stall_duration() > DISK_STALL_TIMEOUT
                 || self.executor.get().is_some_and(|(_, executor)| executor.is_storage_stalled()),
-            spill_disk: self.spill_directory.get_counters(),
+            is_occupied: false,
+        }
+    }
+
+    pub fn report_speeds(&self, meter: &mut SpeedMeter) {
+        let Some((_, executor)) = self.executor.get() else { return };
+        let speeds = meter.measure_speeds(
+            self.config.get_thread_count() as u32,
+            executor.get_cpu_counters(),
+            self.spill_directory.get_counters(),
+            self.transport.get_metrics(),
+        );
+        if speeds.iter().any(Option::is_some) {
+            let frame = encode_message(&WorkerMessage::Speeds(speeds));
+            self.control.lock().connections.values().for_each(|(frames, _)| _ = frames.send(frame.clone()));
         }
     }
 
@@ -180,12 +200,12 @@ impl Worker {
     }
 
     pub fn report_metrics(&self) {
-        self.control.lock().attempts.values().for_each(AttemptTask::report_metrics);
+        self.control.lock().executions.values().for_each(ExecutionTask::report_metrics);
     }
 
     /// Runs `update`, and applies its effects.
     pub fn update_state(self: &Arc<Self>, update: impl FnOnce(&mut ControlState)) {
-        let Control { state, connections, attempts, .. } = &mut *self.control.lock();
+        let Control { state, connections, executions, .. } = &mut *self.control.lock();
         update(state);
         for effect in state.take_effects() {
             match effect {
@@ -195,18 +215,18 @@ impl Worker {
                 }
                 Effect::Close(connection) => _ = connections.remove(&connection),
                 Effect::Start { connection, start, minimum_bytes } => {
-                    let (attempt_id, frames) = (start.attempt_id, connections[&connection].0.clone());
-                    attempts.insert(
-                        attempt_id,
-                        AttemptTask::spawn(self.clone(), start, minimum_bytes as usize, frames),
+                    let (execution_id, frames) = (start.execution_id, connections[&connection].0.clone());
+                    executions.insert(
+                        execution_id,
+                        ExecutionTask::spawn(self.clone(), start, minimum_bytes as usize, frames),
                     );
                 }
-                Effect::Command(attempt_id, command) => {
-                    if let Some(attempt) = attempts.get(&attempt_id) {
-                        attempt.send_command(command);
+                Effect::Command(execution_id, command) => {
+                    if let Some(execution) = executions.get(&execution_id) {
+                        execution.send_command(command);
                     }
                 }
-                Effect::Drop(attempt_id) => _ = attempts.remove(&attempt_id),
+                Effect::Drop(execution_id) => _ = executions.remove(&execution_id),
             }
         }
         if state.is_idle() && self.draining.is_cancelled() {

@@ -32,15 +32,6 @@ const PIPELINE_SCRATCH_DIVISOR: usize = 4;
 const PIPELINE_SCRATCH_BYTES: RangeInclusive<usize> = 8 << 20..=32 << 20;
 /// A task that could go on ends after this much CPU time, so that its scratch can go to a more urgent one.
 const TASK_DURATION: Duration = Duration::from_millis(10);
-/// How often a lane that is held back checks whether it may go on.
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// A query on many workers waits long for its turn, so it checks less often.
-const POLL_INTERVAL_PER_WORKER: Duration = Duration::from_micros(200);
-
-/// Returns how often a query on `worker_count` workers checks whether its turn has come.
-pub fn compute_poll_interval(worker_count: usize) -> Duration {
-    POLL_INTERVAL.max(POLL_INTERVAL_PER_WORKER * worker_count as u32)
-}
 
 /// One run of a pipeline.
 #[derive(Clone)]
@@ -133,11 +124,7 @@ impl Lanes {
         let attempt = &self.attempt;
         let scanner =
             Arc::new(Scanner::new(&attempt.spec.plan.scans[scan as usize], attempt.config.storage.clone())?);
-        let result = self
-            .run_lanes(attempt.config.thread_count, |lane| self.run_scan_lane(lane, scan, &scanner))
-            .await;
-        attempt.finish_scan();
-        result
+        self.run_lanes(attempt.config.thread_count, |lane| self.run_scan_lane(lane, scan, &scanner)).await
     }
 
     async fn run_scan_lane(
@@ -147,11 +134,7 @@ impl Lanes {
         scanner: &Arc<Scanner>,
     ) -> Result<()> {
         let attempt = &self.attempt;
-        let poll_interval = compute_poll_interval(attempt.spec.peers.len());
         loop {
-            while !attempt.client.memory.may_read_input() {
-                self.wait_unless_stopped(tokio::time::sleep(poll_interval)).await?;
-            }
             self.wait_for_credit().await?;
             (attempt.report)(StageEvent::SplitRequested(scan));
             let assignment = self.wait_unless_stopped(attempt.splits[scan as usize].1.recv()).await?;

@@ -13,7 +13,7 @@ mod stage;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -24,8 +24,8 @@ use plimsoll_memory::audit::Owner;
 use plimsoll_memory::{MemoryPool, QueryMemory};
 use plimsoll_operators::pipeline::OPERATOR_SCRATCH_BYTES;
 use plimsoll_operators::spool::Spool;
-use plimsoll_protocol::execution::{AttemptMetrics, AttemptSpec, StageCommand, StageEvent};
-use plimsoll_protocol::plan::{Node, NodeKind, Output, StageId};
+use plimsoll_protocol::execution::{ExecutionMetrics, ExecutionSpec, StageCommand, StageEvent};
+use plimsoll_protocol::plan::{Output, StageId};
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::{Error, Result};
 use plimsoll_scan::TableStorage;
@@ -35,9 +35,8 @@ use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-pub(crate) use self::lanes::compute_poll_interval;
 use self::stage::StageRunner;
-use crate::scheduler::{Client, Scheduler};
+use crate::scheduler::{Client, CpuCounters, Scheduler};
 
 /// How often a revocation is repeated while what it needs is locked or in use.
 const REVOCATION_INTERVAL: Duration = Duration::from_millis(2);
@@ -71,6 +70,10 @@ impl Executor {
         }
     }
 
+    pub fn get_cpu_counters(&self) -> CpuCounters {
+        self.scheduler.get_cpu_counters()
+    }
+
     pub fn is_storage_stalled(&self) -> bool {
         self.config.storage.is_stalled()
     }
@@ -78,7 +81,7 @@ impl Executor {
     /// `memory` must hold the plan's minimum reservation, unused.
     pub fn start_attempt(
         &self,
-        spec: AttemptSpec,
+        spec: ExecutionSpec,
         memory: QueryMemory,
         report: impl Fn(StageEvent) + Send + Sync + 'static,
     ) -> Attempt {
@@ -90,14 +93,6 @@ impl Executor {
             report: Box::new(report),
             stages: spec.plan.stages.iter().map(|_| StageState::default()).collect(),
             splits: spec.plan.scans.iter().map(|_| async_channel::unbounded()).collect(),
-            pending_scan_count: spec
-                .plan
-                .stages
-                .iter()
-                .filter(|stage| spec.partition < stage.width)
-                .map(|stage| count_scans(&stage.root))
-                .sum::<usize>()
-                .into(),
             spools: Mutex::default(),
             spec,
         });
@@ -106,13 +101,8 @@ impl Executor {
         {
             state.report_failure(error);
         }
-        Attempt { state, runners: Mutex::default() }
+        Attempt { state, runners: Mutex::default(), has_read_input: false.into() }
     }
-}
-
-fn count_scans(node: &Node) -> usize {
-    usize::from(matches!(node.kind, NodeKind::Scan(_)))
-        + node.get_inputs().into_iter().map(count_scans).sum::<usize>()
 }
 
 async fn serve_revocations(pool: Arc<MemoryPool>) {
@@ -130,6 +120,7 @@ async fn serve_revocations(pool: Arc<MemoryPool>) {
 pub struct Attempt {
     state: Arc<AttemptState>,
     runners: Mutex<Vec<AbortOnDropHandle<()>>>,
+    has_read_input: AtomicBool,
 }
 
 impl Attempt {
@@ -153,13 +144,21 @@ impl Attempt {
             StageCommand::SetBoundaries { stage, boundaries } => {
                 drop(state.get_stage(stage).boundaries.set(boundaries))
             }
-            StageCommand::SetPriority(priority) => state.client.set_priority(priority),
+            StageCommand::SetPriority(priority) => {
+                state.client.set_priority(priority);
+                if let Some(transport) = &state.config.transport {
+                    transport.set_class(state.spec.execution_id, priority.class);
+                }
+            }
+            StageCommand::FinishReading => self.has_read_input.store(true, Relaxed),
         }
     }
 
-    pub fn get_metrics(&self) -> AttemptMetrics {
-        AttemptMetrics {
+    pub fn get_metrics(&self) -> ExecutionMetrics {
+        ExecutionMetrics {
             cpu_microseconds: self.state.client.get_cpu_time().as_micros() as u64,
+            memory_bytes: self.state.client.memory.get_used_bytes() as u64,
+            has_read_input: self.has_read_input.load(Relaxed),
             peak_memory_bytes: self.state.client.memory.get_peak_bytes() as u64,
             spilled_bytes: self.state.spill_space.get_query_written_bytes(),
         }
@@ -189,14 +188,12 @@ type SplitChannel = (async_channel::Sender<Option<Split>>, async_channel::Receiv
 struct AttemptState {
     config: Arc<ExecutorConfig>,
     scheduler: Arc<Scheduler>,
-    spec: AttemptSpec,
+    spec: ExecutionSpec,
     client: Arc<Client>,
     spill_space: SpillSpace,
     report: Box<dyn Fn(StageEvent) + Send + Sync>,
     stages: Vec<StageState>,
     splits: Vec<SplitChannel>,
-    /// The scans of this worker's stages that have not finished.
-    pending_scan_count: AtomicUsize,
     spools: Mutex<HashMap<StageId, Arc<Spool>>>,
 }
 
@@ -212,7 +209,7 @@ impl AttemptState {
         let feeds_limit = early_rows::find_stages_feeding_limits(&spec.plan);
         for ((stage, state), producer) in spec.plan.stages.iter().zip(&self.stages).zip(0..) {
             let Output::Exchange { consumer, hop, .. } = stage.output else { continue };
-            let id = ExchangeId { attempt_id: spec.attempt_id, producer };
+            let id = ExchangeId { execution_id: spec.execution_id, producer };
             let consumer_width = spec.plan.stages[consumer as usize].width;
             if spec.partition < consumer_width {
                 *state.inbox.lock() = Some(Arc::new(transport.open_inbox(
@@ -233,12 +230,6 @@ impl AttemptState {
             }
         }
         Ok(())
-    }
-
-    fn finish_scan(&self) {
-        if self.pending_scan_count.fetch_sub(1, Relaxed) == 1 {
-            self.client.memory.finish_reading();
-        }
     }
 
     fn report_failure(&self, error: Error) {

@@ -9,13 +9,14 @@ use plimsoll_operators::hot_keys::HotKeyRouter;
 use plimsoll_operators::pipeline::{Operator, Output};
 use plimsoll_operators::sort::{KeySampler, RangePartitioner};
 use plimsoll_operators::spool::Spool;
-use plimsoll_page::{Batch, Partitioning, encode_batch, encode_partitions, get_destination, hash_rows};
+use plimsoll_page::{Batch, Partitioning, assign_partitions, encode_batch, encode_partitions, hash_rows};
 use plimsoll_protocol::Result;
+use plimsoll_protocol::partition_map::PartitionMap;
 use plimsoll_protocol::routing::Route;
 use plimsoll_store::ResultWriter;
 
 pub enum Routing {
-    Hash(Vec<usize>),
+    Hash(Vec<usize>, PartitionMap),
     HashExceptHotKeys(Vec<usize>, Box<HotKeyRouter>, Arc<Spool>),
     Broadcast,
     Range(RangePartitioner),
@@ -43,10 +44,8 @@ impl Operator for ExchangeSink {
                     .outbox
                     .send(next.fetch_add(1, Relaxed) % destination_count, encode_batch(&batch).get_all());
             }
-            Routing::Hash(keys) => {
-                Partitioning::from_hashes(&hash_keys(keys), destination_count, move |hash| {
-                    get_destination(hash, destination_count as u32)
-                })
+            Routing::Hash(keys, map) => {
+                Partitioning::new(&assign_partitions(&hash_keys(keys), map), destination_count)
             }
             Routing::HashExceptHotKeys(keys, router, spool) => {
                 let (partitioning, hot_rows) = router.partition_rows(&hash_keys(keys));

@@ -17,6 +17,7 @@ use plimsoll_operators::spool::Spool;
 use plimsoll_operators::streaming::{Filter, Limit, Project, Values};
 use plimsoll_operators::window::Window;
 use plimsoll_protocol::execution::StageEvent;
+use plimsoll_protocol::partition_map::PartitionMap;
 use plimsoll_protocol::plan::{Distribution, JoinSpec, Node, NodeKind, Output, SortKey, Stage, StageId};
 use plimsoll_protocol::result::ResultPart;
 use plimsoll_protocol::routing::Route;
@@ -164,6 +165,7 @@ impl<'a> StageRunner<'a> {
             sink.min_batch_rows = sink.min_batch_rows.max(MIN_ROWS_PER_DESTINATION * routes.len());
             Pipeline::new(sink, Some(outbox.clone()))
         };
+        let map = PartitionMap::new(&self.attempt.spec.weights[..destination_count]);
         let result = match distribution {
             Distribution::Range(keys) => {
                 self.send_ranges(root, context, keys, destination_count, |routing| {
@@ -175,16 +177,12 @@ impl<'a> StageRunner<'a> {
                 self.run_node(root, &create_pipeline(Routing::Broadcast, &outbox)).await
             }
             Distribution::Hash(keys) if destination_count > 1 => {
-                self.run_node(root, &create_pipeline(Routing::Hash(keys.clone()), &outbox)).await
+                self.run_node(root, &create_pipeline(Routing::Hash(keys.clone(), map), &outbox)).await
             }
             Distribution::HashExceptHotKeys(keys) => {
                 let spool = Spool::new(context, root.node.types.clone());
                 self.attempt.spools.lock().insert(self.id, spool.clone());
-                let routing = Routing::HashExceptHotKeys(
-                    keys.clone(),
-                    HotKeyRouter::new(destination_count).into(),
-                    spool,
-                );
+                let routing = Routing::HashExceptHotKeys(keys.clone(), HotKeyRouter::new(map).into(), spool);
                 self.run_node(root, &create_pipeline(routing, &outbox)).await
             }
             Distribution::Hash(_) | Distribution::Any => {

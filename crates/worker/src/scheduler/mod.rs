@@ -11,6 +11,7 @@
 //! Scratch comes from a static budget that operators cannot borrow, or else from free pool memory. A task
 //! that needs more than the static budget can ever give queues for the pool, which revokes to make room.
 
+mod cpu_time;
 mod queue;
 mod shares;
 
@@ -30,6 +31,7 @@ use plimsoll_protocol::plan::StageId;
 use plimsoll_protocol::{Result, bail, error};
 use tokio::sync::oneshot;
 
+pub use self::cpu_time::{CpuCounters, read_thread_cpu_time};
 use self::queue::{DRAIN_SCRATCH_BYTES, Queue, Scratch, Waiter};
 
 /// The time that a task runs before it considers yielding, which amortizes the switch and the cold caches.
@@ -119,6 +121,7 @@ struct State {
     queue: Queue<Action>,
     /// The most recently used thread is last.
     idle_threads: Vec<mpsc::Sender<Launch>>,
+    cpu_counters: CpuCounters,
 }
 
 pub struct Scheduler {
@@ -134,6 +137,7 @@ impl Scheduler {
             state: Mutex::new(State {
                 queue: Queue::new(thread_count, scratch_bytes),
                 idle_threads: Vec::new(),
+                cpu_counters: CpuCounters::default(),
             }),
             pool,
             max_static_scratch_bytes: scratch_bytes.saturating_sub(DRAIN_SCRATCH_BYTES),
@@ -179,6 +183,10 @@ impl Scheduler {
             self.dispatch_tasks(state);
         }
         receiver.await.expect("every task reports its result")
+    }
+
+    pub fn get_cpu_counters(&self) -> CpuCounters {
+        self.state.lock().cpu_counters
     }
 
     /// Makes the client's tasks fail at their next yield, and runs them ahead of all others until they do.
@@ -236,6 +244,7 @@ fn run_task<T>(
 ) -> T {
     let task = Rc::new(task);
     let outer_task = CURRENT_TASK.replace(Some(task.clone()));
+    task.slice_start_cpu_time.set(read_thread_cpu_time());
     let notify = job(&task);
     CURRENT_TASK.set(outer_task);
     let mut state = task.scheduler.state.lock();
@@ -273,6 +282,8 @@ pub struct Task {
     is_nested: bool,
     /// `None` while the task has no CPU.
     slice_start: Cell<Option<Instant>>,
+    /// The thread's CPU time when it began to run the current slice.
+    slice_start_cpu_time: Cell<Duration>,
     completed_time: Cell<Duration>,
 }
 
@@ -285,6 +296,7 @@ impl Task {
             sequence,
             is_nested,
             slice_start,
+            slice_start_cpu_time: Cell::default(),
             completed_time: Cell::default(),
         }
     }
@@ -316,6 +328,7 @@ impl Task {
             }
             resumed.recv().expect("the scheduler resumes every suspended task");
             self.slice_start.set(Some(Instant::now()));
+            self.slice_start_cpu_time.set(read_thread_cpu_time());
         }
         self.check_cancellation()
     }
@@ -365,7 +378,10 @@ impl Task {
     fn end_slice(&self, state: &mut State) {
         if let Some(elapsed) = self.slice_start.take().map(|start| start.elapsed()) {
             self.completed_time.set(self.completed_time.get() + elapsed);
-            self.spec.client.cpu_nanoseconds.fetch_add(elapsed.as_nanos() as u64, Relaxed);
+            let cpu_time = read_thread_cpu_time() - self.slice_start_cpu_time.get();
+            self.spec.client.cpu_nanoseconds.fetch_add(cpu_time.as_nanos() as u64, Relaxed);
+            state.cpu_counters.held_time += elapsed;
+            state.cpu_counters.cpu_time += cpu_time;
             state.queue.release_cpu(self.spec.client.get_priority().class, elapsed);
         }
     }

@@ -36,7 +36,7 @@ pub struct Queue<T> {
     free_scratch_bytes: usize,
     live_task_count: usize,
     /// By [`QueryClass`].
-    live_scan_counts: [usize; 2],
+    live_scan_counts: [usize; QueryClass::ALL.len()],
     shares: Shares,
     waiters: Vec<Waiter<T>>,
     is_starved: bool,
@@ -49,8 +49,8 @@ impl<T> Queue<T> {
             free_cpu_count: thread_count,
             free_scratch_bytes: scratch_bytes,
             live_task_count: 0,
-            live_scan_counts: [0; 2],
-            shares: Shares::new(),
+            live_scan_counts: Default::default(),
+            shares: Shares::new(thread_count),
             waiters: Vec::new(),
             is_starved: false,
         }
@@ -71,11 +71,8 @@ impl<T> Queue<T> {
 
     pub fn release_cpu(&mut self, class: QueryClass, elapsed: Duration) {
         self.free_cpu_count += 1;
-        // CPU time that no long query waits for is free.
-        let is_long = |waiter: &Waiter<T>| waiter.spec.client.get_priority().class == QueryClass::Long;
-        if class == QueryClass::Long || self.waiters.iter().any(is_long) {
-            self.shares.charge_time(class, elapsed);
-        }
+        let waiting_classes = self.waiters.iter().map(|waiter| waiter.spec.client.get_priority().class);
+        self.shares.charge_time(class, waiting_classes.max(), elapsed);
     }
 
     pub fn finish_task(&mut self, spec: &TaskSpec, scratch: Scratch) {
@@ -94,14 +91,9 @@ impl<T> Queue<T> {
         }
         self.waiters.sort_by_cached_key(|waiter| {
             let (client, priority) = (&waiter.spec.client, waiter.spec.client.get_priority());
-            let class_rank = match priority.class {
-                QueryClass::Short if self.shares.is_short_preferred(now - client.start_time) => 0,
-                QueryClass::Long => 1,
-                QueryClass::Short => 2,
-            };
             (
                 !client.is_cancelled(),
-                class_rank,
+                self.shares.rank_class(priority.class, now - client.start_time),
                 !waiter.is_boosted,
                 priority.deadline,
                 Reverse(waiter.spec.stage),
@@ -176,7 +168,7 @@ mod tests {
         scratch_bytes: usize,
     ) {
         let priority = Priority { class, deadline };
-        let client = Client::new(MemoryPool::new(0).create_account(0, priority), priority);
+        let client = Client::new(MemoryPool::new(0).create_account(priority), priority);
         let spec = Arc::new(TaskSpec { client, kind, stage: 0, scratch_bytes });
         queue.push(Waiter {
             spec,
@@ -228,10 +220,19 @@ mod tests {
     }
 
     #[test]
+    fn gives_medium_queries_saved_time_and_then_half() {
+        let (mut queue, now) = (Queue::new(1, 64 * MIB), Instant::now());
+        submit(&mut queue, "short", QueryClass::Medium, 1, TaskKind::Produce, MIB);
+        submit(&mut queue, "long", QueryClass::Long, 0, TaskKind::Produce, MIB);
+        assert_eq!(count_short_slices(&mut queue, now, 3000), 3000);
+        assert_eq!(count_short_slices(&mut queue, now, 1000), 500);
+    }
+
+    #[test]
     fn takes_from_the_pool_only_what_the_static_scratch_lacks() {
         let (mut queue, pool) = (Queue::<()>::new(3, 10 * MIB), MemoryPool::new(64 * MIB));
         let priority = Priority { class: QueryClass::Long, deadline: 0 };
-        let client = Client::new(pool.create_account(0, priority), priority);
+        let client = Client::new(pool.create_account(priority), priority);
         let started = [(LONG_SCAN, 0), (LONG_SCAN, 4), (TaskKind::Drain, 5)].map(|(kind, expected_mib)| {
             let spec = TaskSpec { client: client.clone(), kind, stage: 0, scratch_bytes: 5 * MIB };
             let scratch = queue.try_start(&spec).unwrap();

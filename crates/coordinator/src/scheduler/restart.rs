@@ -1,0 +1,156 @@
+//! What becomes of a query whose execution cannot finish.
+//!
+//! A *restart* places the query again, with its priority. It is *charged* only if the query may be the cause: if
+//! its storage or a spill disk fails, or a healthy worker crashes while the query is computing. A pause, a cut, a
+//! drain or a slow worker is never charged. After any of these functions, the caller calls
+//! [`Scheduler::revisit_waiting`].
+
+use std::time::Duration;
+
+use plimsoll_protocol::control::ConnectionId;
+use plimsoll_protocol::execution::{QueryId, WorkerId};
+use plimsoll_protocol::{Error, ErrorKind};
+
+use super::Scheduler;
+use super::query::{Phase, Query};
+
+/// Bounds the harm that a query does if it is what makes workers fail.
+const MAX_CHARGE_COUNT: u32 = 4;
+/// Ends a query that takes longer than the time between faults.
+const MAX_ATTEMPT_COUNT: u32 = 16;
+/// How long a last attempt waits to run without the last attempts of other queries. It then starts regardless.
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// The delay before the first retry after a storage error. It doubles with each charge.
+const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A crash is charged to the queries that were computing on the worker this recently.
+const CRASH_WINDOW: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct RestartState {
+    /// From a restart until the next execution starts.
+    pub pending: Option<Restart>,
+    charge_count: u32,
+    crash_count: u32,
+    /// The worker that a peer could not reach, and when the query last computed. Peers may notice a crash first.
+    unreachable: Option<(ConnectionId, Duration)>,
+}
+
+pub(super) struct Restart {
+    pub cause: Error,
+    pub failed_at: Duration,
+    pub failed_width: usize,
+}
+
+impl Query {
+    /// Returns whether a worker has crashed in each attempt but the last. The query then either kills workers, or
+    /// has shared them with one that does. Such queries run one at a time, so that only the former fails.
+    pub(super) fn needs_isolated_retry(&self) -> bool {
+        self.restart.crash_count == MAX_CHARGE_COUNT - 1
+    }
+}
+
+impl Scheduler {
+    /// Handles the failure that the worker `reporter` reports for a running query.
+    pub(super) fn handle_failure(
+        &mut self,
+        query_id: QueryId,
+        reporter: ConnectionId,
+        error: Error,
+        peer: Option<WorkerId>,
+        now: Duration,
+    ) {
+        let query = self.queries.get_mut(&query_id).expect("a running query exists");
+        if matches!(error.kind, ErrorKind::SpillFailure | ErrorKind::DiskFull) {
+            self.membership.record_fault(reporter, reporter, now);
+        } else if let Some(peer) = peer.and_then(|peer| self.membership.find_connection(peer))
+            && let Phase::Running(execution) = &query.phase
+        {
+            self.membership.record_fault(reporter, peer, now);
+            self.new_link_failures.insert([reporter, peer], error.clone());
+            query.restart.unreachable = Some((peer, execution.last_active_time));
+        }
+        self.fail_execution(query_id, error, now);
+    }
+
+    /// Restarts a running query, or ends it if another execution would fail in the same way.
+    pub(super) fn fail_execution(&mut self, query_id: QueryId, error: Error, now: Duration) {
+        match error.kind {
+            ErrorKind::ConnectionFailure => {}
+            ErrorKind::SpillFailure | ErrorKind::DiskFull | ErrorKind::Io => {
+                self.charge_query(query_id, &error, now)
+            }
+            _ => return self.end_query(query_id, Err(error), now),
+        }
+        self.restart_query(query_id, error, now);
+    }
+
+    /// Charges the crash of a worker to the queries that may have caused it.
+    pub(super) fn charge_crash(&mut self, worker: ConnectionId, error: &Error, now: Duration) {
+        let find_last_use = |query: &Query| match &query.phase {
+            Phase::Running(execution) if query.is_running_on(worker) => Some(execution.last_active_time),
+            _ => query.restart.unreachable.filter(|(peer, _)| *peer == worker).map(|(_, time)| time),
+        };
+        for query_id in
+            self.find_queries(|query| find_last_use(query).is_some_and(|time| now < time + CRASH_WINDOW))
+        {
+            self.charge_query(query_id, error, now);
+        }
+    }
+
+    fn charge_query(&mut self, query_id: QueryId, error: &Error, now: Duration) {
+        let restart = &mut self.queries.get_mut(&query_id).expect("a charged query exists").restart;
+        restart.charge_count += 1;
+        restart.crash_count += u32::from(error.kind == ErrorKind::ConnectionFailure);
+        if restart.charge_count == MAX_CHARGE_COUNT {
+            let message =
+                format!("{error}; the query has failed {MAX_CHARGE_COUNT} times and is not retried");
+            self.end_query(query_id, Err(Error::new(error.kind, message)), now);
+        }
+    }
+
+    /// Restarts the queries that run on all of `workers`, if one of those is now left out.
+    pub(super) fn restart_queries(&mut self, workers: &[ConnectionId], cause: &Error, now: Duration) {
+        let usable = self.membership.list_usable();
+        if workers.iter().any(|worker| usable.binary_search(worker).is_err()) {
+            for query_id in
+                self.find_queries(|query| workers.iter().all(|worker| query.is_running_on(*worker)))
+            {
+                self.restart_query(query_id, cause.clone(), now);
+            }
+        }
+    }
+
+    /// Does nothing if the query has ended.
+    fn restart_query(&mut self, query_id: QueryId, mut cause: Error, now: Duration) {
+        let Some(query) = self.queries.get_mut(&query_id) else { return };
+        let attempt_count = query.statistics.attempt_count;
+        if attempt_count == MAX_ATTEMPT_COUNT {
+            cause.message += &format!("; faults have interrupted the query {attempt_count} times");
+            return self.end_query(query_id, Err(cause), now);
+        }
+        tracing::warn!(%query_id, attempt_count, error = %cause, "retrying a query");
+        query.statistics.retry_reason = Some(cause.message.clone());
+        if let Some(state) = query.priority_state.as_mut().filter(|_| cause.kind == ErrorKind::Io) {
+            // During an outage, it would otherwise use all its attempts before any later query had a turn.
+            state.origin = Some(self.clock.convert_time(now));
+        }
+        let failed_width = query.plan.as_ref().map_or(0, |plan| plan.width);
+        query.restart.pending = Some(Restart { cause, failed_at: now, failed_width });
+        self.place_query(query_id, now);
+    }
+
+    pub(super) fn is_retry_delayed(&self, query_id: QueryId, now: Duration) -> bool {
+        let query = &self.queries[&query_id];
+        let Some(Restart { cause, failed_at, .. }) = &query.restart.pending else { return false };
+        let is_other_isolated = |(other_id, other): (&QueryId, &Query)| {
+            *other_id != query_id
+                && other.needs_isolated_retry()
+                && (other.is_running() || matches!(other.phase, Phase::Requesting { .. }))
+        };
+        cause.kind == ErrorKind::Io
+            && now < *failed_at + STORAGE_RETRY_DELAY * (1 << (query.restart.charge_count - 1))
+            || query.needs_isolated_retry()
+                && now < *failed_at + ISOLATION_TIMEOUT
+                && self.queries.iter().any(is_other_isolated)
+    }
+}

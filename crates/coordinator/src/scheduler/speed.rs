@@ -1,0 +1,111 @@
+//! A worker's weight, from its [`Speeds`] beside the median of all workers.
+//!
+//! Only a saturated resource lowers a weight, since no other delays a query. If all workers are slow, so is the median.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use plimsoll_protocol::partition_map::{FULL_WEIGHT, Weight};
+use plimsoll_protocol::speed::{RESOURCE_NAMES, Speeds};
+
+/// Smaller differences are noise, or are evened out by the splits that workers pull.
+const SLOW_RATIO: f64 = 0.6;
+const OUTLIER_RATIO: f64 = 0.3;
+/// A worker is slow if `SLOW_SAMPLE_COUNT` of its last `SAMPLE_COUNT` samples were. A pause affects only one.
+const SLOW_SAMPLE_COUNT: usize = 3;
+const SAMPLE_COUNT: usize = 5;
+/// How long a worker's last rate counts for the median.
+const RATE_RETENTION: Duration = Duration::from_secs(60);
+
+/// By resource. 0 stands for an unknown rate.
+pub type Rates = [f64; RESOURCE_NAMES.len()];
+
+pub struct SpeedMonitor {
+    pub weight: Weight,
+    /// By resource, the last rate and its time.
+    rates: [Option<(f64, Duration)>; RESOURCE_NAMES.len()],
+    /// For each sample, the lowest ratio of a saturated resource to its median, and that resource.
+    samples: VecDeque<(f64, &'static str)>,
+}
+
+impl Default for SpeedMonitor {
+    fn default() -> Self {
+        Self { weight: FULL_WEIGHT, rates: Default::default(), samples: VecDeque::new() }
+    }
+}
+
+impl SpeedMonitor {
+    /// Updates the weight. If the worker has become an outlier, returns the name of its slow resource.
+    pub fn record_speeds(&mut self, speeds: Speeds, medians: Rates, now: Duration) -> Option<&'static str> {
+        let (mut sample, mut lowest_ratio) = ((1.0, ""), 1.0f64);
+        for (index, speed) in speeds.into_iter().enumerate() {
+            let Some(speed) = speed else { continue };
+            self.rates[index] = Some((speed.rate, now));
+            let ratio = speed.rate / medians[index];
+            lowest_ratio = lowest_ratio.min(ratio);
+            if speed.is_saturated && ratio < sample.0 {
+                sample = (ratio, RESOURCE_NAMES[index]);
+            }
+        }
+        self.samples.push_front(sample);
+        self.samples.truncate(SAMPLE_COUNT);
+        let mut slow_samples =
+            Vec::from_iter(self.samples.iter().copied().filter(|(ratio, _)| *ratio < SLOW_RATIO));
+        slow_samples.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
+        let convert_ratio = |ratio: f64| ((ratio * f64::from(FULL_WEIGHT)) as Weight).max(1);
+        match slow_samples.get(SLOW_SAMPLE_COUNT - 1) {
+            Some(&(ratio, resource)) if ratio < OUTLIER_RATIO => {
+                self.samples.clear();
+                self.weight = 1;
+                return Some(resource);
+            }
+            Some(&(ratio, _)) => self.weight = convert_ratio(ratio),
+            None if lowest_ratio >= SLOW_RATIO => self.weight = (self.weight * 2).min(FULL_WEIGHT),
+            None => self.weight = self.weight.max(convert_ratio(lowest_ratio)),
+        }
+        None
+    }
+}
+
+/// Of two middle values it returns the higher, so that two workers are enough.
+pub fn compute_median_rates<'a>(
+    monitors: impl Iterator<Item = &'a SpeedMonitor> + Clone,
+    now: Duration,
+) -> Rates {
+    std::array::from_fn(|index| {
+        let samples = monitors.clone().filter_map(|monitor| monitor.rates[index]);
+        let mut rates =
+            Vec::from_iter(samples.filter(|(_, time)| now < *time + RATE_RETENTION).map(|(rate, _)| rate));
+        rates.sort_unstable_by(f64::total_cmp);
+        rates.get(rates.len() / 2).copied().unwrap_or(0.0)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use plimsoll_protocol::speed::Speed;
+
+    use super::*;
+
+    /// Returns the weight after each disk rate, or 0 for an outlier.
+    fn list_weights(rates: &[f64], is_saturated: bool) -> Vec<Weight> {
+        let mut monitor = SpeedMonitor::default();
+        let record = |&rate| {
+            let speeds = [None, Some(Speed { rate, is_saturated }), None];
+            monitor.record_speeds(speeds, [0.0, 1.0, 0.0], Duration::ZERO).map_or(monitor.weight, |_| 0)
+        };
+        rates.iter().map(record).collect()
+    }
+
+    #[test]
+    fn a_weight_follows_a_lasting_change() {
+        assert_eq!(list_weights(&[0.5, 0.5, 0.5, 1.0, 1.0, 1.0], true), [16, 16, 8, 8, 8, 16]);
+        assert_eq!(list_weights(&[0.1, 1.0, 0.1, 0.1, 1.0, 1.0], true), [16, 16, 16, 0, 2, 4]);
+    }
+
+    #[test]
+    fn pauses_noise_and_a_rarely_used_resource_change_nothing() {
+        assert_eq!(list_weights(&[0.01, 1.0, 0.7].repeat(3), true), [16; 9]);
+        assert_eq!(list_weights(&[0.1; 9], false), [16; 9]);
+    }
+}

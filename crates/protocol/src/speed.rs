@@ -1,0 +1,16 @@
+//! How fast a worker's resources are while it uses them. Rates of one resource are comparable between workers.
+
+use serde::{Deserialize, Serialize};
+
+pub const RESOURCE_NAMES: [&str; 3] = ["CPU", "spill disk", "network link"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Speed {
+    /// The work completed for each second of use.
+    pub rate: f64,
+    /// Whether the resource was in use for at least half of the time.
+    pub is_saturated: bool,
+}
+
+/// In the order of [`RESOURCE_NAMES`]. A resource that was hardly used since its last sample has `None`.
+pub type Speeds = [Option<Speed>; RESOURCE_NAMES.len()];

@@ -1,0 +1,109 @@
+//! The task that owns one execution. Aborting the task cancels the execution and closes its account.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use plimsoll_link::{decode_message, encode_message};
+use plimsoll_memory::Usage;
+use plimsoll_protocol::control::{ExecutionStart, WorkerMessage};
+use plimsoll_protocol::execution::{ExecutionSpec, StageCommand, StageEvent};
+use plimsoll_protocol::plan::QueryPlan;
+use plimsoll_protocol::{Result, bail};
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::worker::Worker;
+
+pub struct ExecutionTask {
+    /// `None` asks for the execution's metrics.
+    commands: mpsc::UnboundedSender<Option<StageCommand>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl ExecutionTask {
+    /// `frames` leads to the execution's coordinator.
+    pub fn spawn(
+        worker: Arc<Worker>,
+        start: ExecutionStart,
+        minimum_bytes: usize,
+        frames: mpsc::UnboundedSender<Bytes>,
+    ) -> Self {
+        let (sender, commands) = mpsc::unbounded_channel();
+        let task = tokio::spawn(async move {
+            let execution_id = start.execution_id;
+            // The connection may have closed, in which case this task is about to be aborted.
+            let send_event =
+                |event| _ = frames.send(encode_message(&WorkerMessage::Event(execution_id, event)));
+            if let Err(error) = run_execution(&worker, start, minimum_bytes, commands, send_event).await {
+                send_event(StageEvent::Failed { error, peer: None });
+            }
+        });
+        Self { commands: sender, _task: AbortOnDropHandle::new(task) }
+    }
+
+    pub fn send_command(&self, command: StageCommand) {
+        _ = self.commands.send(Some(command));
+    }
+
+    pub fn report_metrics(&self) {
+        _ = self.commands.send(None);
+    }
+}
+
+async fn run_execution(
+    worker: &Arc<Worker>,
+    start: ExecutionStart,
+    minimum_bytes: usize,
+    mut commands: mpsc::UnboundedReceiver<Option<StageCommand>>,
+    send_event: impl Fn(StageEvent),
+) -> Result<()> {
+    let ExecutionStart { execution_id, attempt_id, plan, peers, weights, priority, result } = start;
+    let Some(partition) = peers.iter().position(|peer| peer.worker_id == worker.peer.worker_id) else {
+        bail!(
+            ProtocolViolation,
+            "worker {} is not among the execution's workers",
+            worker.peer.exchange_address
+        );
+    };
+    let memory = worker.pool.open_account(minimum_bytes, priority).await;
+    let mut plan_reservation = memory.create_reservation(Usage::State);
+    assert!(
+        plan_reservation.try_grow_guaranteed(minimum_bytes),
+        "growth within the minimum is always granted"
+    );
+    let plan: Arc<QueryPlan> = Arc::new(memory.get_owner().run(|| decode_message(&{ plan }))?);
+    plan_reservation.shrink_to(minimum_bytes.saturating_sub(plan.minimum_reservation_bytes as usize));
+    if let Some(probability) = worker.config.refusal_probability {
+        memory.set_random_refusals(probability, rand::random());
+    }
+
+    let (event_sender, mut events) = mpsc::unbounded_channel();
+    let partition = partition as u32;
+    let spec = ExecutionSpec { execution_id, attempt_id, plan, peers, weights, partition, priority, result };
+    let execution =
+        worker.get_executor().start_attempt(spec, memory, move |event| _ = event_sender.send(event));
+    let report_metrics = || {
+        let metrics = execution.get_metrics();
+        worker.update_state(|state| state.handle_metrics(execution_id, metrics));
+    };
+    loop {
+        tokio::select! {
+            biased;
+            command = commands.recv() => match command {
+                Some(Some(command @ StageCommand::FinishReading)) => {
+                    execution.handle_command(command);
+                    report_metrics();
+                }
+                Some(Some(command)) => execution.handle_command(command),
+                Some(None) => report_metrics(),
+                None => return Ok(()),
+            },
+            Some(event) = events.recv() => {
+                if matches!(event, StageEvent::Finished { .. } | StageEvent::Failed { .. }) {
+                    report_metrics();
+                }
+                send_event(event);
+            }
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! The worker's decision on which executions may run now. It does no I/O.
+//!
+//! A request gets a *slot* if both hold:
+//!
+//! - Its minimum reservation fits beside those of all other slots. This keeps the cap.
+//! - Its expected memory fits beside the *claims* of the executions of its class that have earlier deadlines, or
+//!   there are none. This avoids spilling. Any others yield their memory to it, or it to them.
+//!
+//! A grant is tentative until its execution starts, and is recalled if an earlier deadline needs the room. Every
+//! worker orders requests alike, so the first in the cluster waits only for running executions, whichever
+//! coordinator sent it.
+
+use std::collections::BTreeMap;
+
+use plimsoll_protocol::control::{ConnectionId, SlotRequest, WorkerMessage};
+use plimsoll_protocol::execution::{ExecutionId, Priority, QueryClass};
+
+/// Minimums share this fraction of the pool, which leaves the rest for borrowing and scratch.
+const SHARED_DIVISOR: u64 = 2;
+/// Short queries have this fraction of the pool in addition.
+const SHORT_RESERVE_DIVISOR: u64 = 16;
+/// A minimum counts as at least this fraction of the shared capacity, which bounds the number of executions.
+const MAX_SHARED_SLOT_COUNT: u64 = 64;
+/// The fraction of the pool with which an execution can begin while earlier ones are finishing.
+const OVERLAP_DIVISOR: u64 = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum GrantState {
+    Waiting,
+    Granted,
+    Recalled,
+    Running,
+}
+
+pub struct Slot {
+    pub connection: ConnectionId,
+    pub request: SlotRequest,
+    /// A demotion changes this, but not the capacity from which the minimum was granted.
+    pub priority: Priority,
+    /// Whether the execution has unassigned splits, and so is expected to grow.
+    pub is_reading: bool,
+    pub is_occupying: bool,
+    pub used_bytes: u64,
+    state: GrantState,
+}
+
+impl Slot {
+    pub fn is_running(&self) -> bool {
+        self.state == GrantState::Running
+    }
+}
+
+/// The capacity that a set of minimums leaves free.
+#[derive(Clone, Copy)]
+struct Capacity {
+    shared_bytes: u64,
+    short_reserve_bytes: u64,
+    min_charge_bytes: u64,
+}
+
+impl Capacity {
+    /// Subtracts `request` if it fits, from the reserve first.
+    fn try_take(&mut self, request: &SlotRequest) -> bool {
+        let bytes = request.minimum_bytes.max(self.min_charge_bytes);
+        let reserve_bytes =
+            if request.priority.class == QueryClass::Short { bytes.min(self.short_reserve_bytes) } else { 0 };
+        let Some(shared_bytes) = self.shared_bytes.checked_sub(bytes - reserve_bytes) else { return false };
+        self.shared_bytes = shared_bytes;
+        self.short_reserve_bytes -= reserve_bytes;
+        true
+    }
+}
+
+/// The claims of a prefix of one class's executions.
+#[derive(Clone, Copy, Default)]
+struct Claims {
+    bytes: u64,
+    is_any_reading: bool,
+}
+
+pub struct Slots {
+    pool_bytes: u64,
+    capacity: Capacity,
+    /// An execution is requested on one connection only, because losing a connection ends its executions.
+    slots: BTreeMap<ExecutionId, Slot>,
+}
+
+impl Slots {
+    pub fn new(pool_bytes: u64) -> Self {
+        let shared_bytes = pool_bytes / SHARED_DIVISOR;
+        let capacity = Capacity {
+            shared_bytes,
+            short_reserve_bytes: pool_bytes / SHORT_RESERVE_DIVISOR,
+            min_charge_bytes: shared_bytes / MAX_SHARED_SLOT_COUNT,
+        };
+        Self { pool_bytes, capacity, slots: BTreeMap::new() }
+    }
+
+    /// Returns the largest minimum that can be granted.
+    pub fn get_limit_bytes(&self) -> u64 {
+        self.capacity.shared_bytes
+    }
+
+    pub fn list_slots(&self) -> impl Iterator<Item = &Slot> {
+        self.slots.values()
+    }
+
+    pub fn add_request(&mut self, connection: ConnectionId, request: SlotRequest) {
+        let state = GrantState::Waiting;
+        let slot = Slot {
+            connection,
+            request,
+            priority: request.priority,
+            is_reading: true,
+            is_occupying: false,
+            used_bytes: 0,
+            state,
+        };
+        self.slots.insert(request.execution_id, slot);
+    }
+
+    /// Does nothing if the execution has been removed.
+    pub fn update_slot(&mut self, execution_id: ExecutionId, update: impl FnOnce(&mut Slot)) {
+        self.slots.entry(execution_id).and_modify(update);
+    }
+
+    pub fn yield_grant(&mut self, execution_id: ExecutionId) {
+        self.update_slot(execution_id, |slot| slot.state = GrantState::Waiting);
+    }
+
+    /// Makes a grant final and returns its minimum, or returns `None` if the execution has no tentative grant.
+    pub fn start_execution(&mut self, execution_id: ExecutionId) -> Option<u64> {
+        let slot = self.slots.get_mut(&execution_id)?;
+        matches!(slot.state, GrantState::Granted | GrantState::Recalled).then(|| {
+            slot.state = GrantState::Running;
+            slot.request.minimum_bytes
+        })
+    }
+
+    pub fn remove_slot(&mut self, execution_id: ExecutionId) {
+        self.slots.remove(&execution_id);
+    }
+
+    /// Grants and recalls as the present requests require, and returns the messages that say so. The executions of
+    /// a coordinator that `is_silent` get no splits, so they claim nothing.
+    pub fn decide_grants(
+        &mut self,
+        is_silent: impl Fn(ConnectionId) -> bool,
+    ) -> Vec<(ConnectionId, WorkerMessage)> {
+        // `free` is what is really free. `planned` is what would be free if every recall had been answered.
+        let (mut free, mut planned) = (self.capacity, self.capacity);
+        for slot in self.slots.values().filter(|slot| slot.state != GrantState::Waiting) {
+            assert!(free.try_take(&slot.request), "the granted minimums exceed the capacity");
+            if slot.is_running() {
+                planned.try_take(&slot.request);
+            }
+        }
+        let mut slots = Vec::from_iter(self.slots.values_mut());
+        slots.sort_by_key(|slot| (slot.priority.deadline, slot.request.execution_id));
+
+        let (mut class_claims, mut messages) = ([Claims::default(); QueryClass::ALL.len()], Vec::new());
+        for slot in slots {
+            let SlotRequest { execution_id, estimated_memory_bytes, .. } = slot.request;
+            let expected_bytes = estimated_memory_bytes.min(self.pool_bytes);
+            let claims = &mut class_claims[slot.priority.class as usize];
+            // Executions that have read their input are about to free their memory.
+            let needed_bytes = if claims.is_any_reading {
+                expected_bytes
+            } else {
+                expected_bytes.min(self.pool_bytes / OVERLAP_DIVISOR)
+            };
+            let mut fits = claims.bytes + needed_bytes <= self.pool_bytes;
+            if !is_silent(slot.connection) {
+                claims.bytes += slot.used_bytes.max(if slot.is_reading { expected_bytes } else { 0 });
+                claims.is_any_reading |= slot.is_reading;
+            }
+            if slot.is_running() {
+                continue;
+            }
+            if fits && !planned.try_take(&slot.request) {
+                // No later request may take the shared capacity that this one is waiting for.
+                (fits, planned.shared_bytes) = (false, 0);
+            }
+            if !fits && slot.state == GrantState::Granted {
+                slot.state = GrantState::Recalled;
+                messages.push((slot.connection, WorkerMessage::Recalled(execution_id)));
+            } else if fits && slot.state == GrantState::Waiting && free.try_take(&slot.request) {
+                slot.state = GrantState::Granted;
+                messages.push((slot.connection, WorkerMessage::Granted(execution_id)));
+            }
+        }
+        messages
+    }
+}
