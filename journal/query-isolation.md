@@ -53,3 +53,18 @@ its own parent. The tests passed because they fitted in one file; the query abov
 tmpfs accepts `O_DIRECT`. Counting its bytes against the cap would make spilling pointless, so the worker refuses it. An
 overlay hides its upper layer's type. `mincore` would show that a page cannot be evicted, but so would any kernel that
 only emulates the call; a mapped probe that raises `Pss_Shmem` has no such false positive.
+
+## Results
+
+One run each, on a machine with a load average near 100. A short query ran in a loop beside each.
+
+| Query | Outcome | Time | Slowest short query |
+|---|---|---|---|
+| 70 joins | Rows | 1.0 s | 0.07 s |
+| The same, 8 at once | Rows | 9.0 s | 0.09 s |
+| The same, 3 at once at 105 MB | Rows | 6.4 s | 0.10 s |
+| A page of 116 MB | 53200 | 0.1 s | 0.02 s |
+| A page of 104 MB, 6 at once | Rows | 1.8 s | 0.05 s |
+| Four `lag` and `lead` calls, 3 at once | Rows | 2.6 s | 0.06 s |
+| Three `string_agg` results of 1.6 MB in each of 100 groups | Rows | 14.8 s | 0.08 s |
+| `DISTINCT` over 300 million rows | Rows | 143 s | 0.22 s |
