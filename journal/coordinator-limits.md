@@ -32,7 +32,8 @@ exchange a query is bound once instead of twice.
 We tried 43 statements of extreme shape with a timeout of 4 s, on a machine with a load average of 60. With the first checks,
 seven kept a core busy for 4 s more, all inside DataFusion, and three of those passed 1 GB: a `CUBE` of 26 keys beside
 another key, 1,000 wildcards over 1,500 columns, and `GROUP BY 1` repeated 2,000 times over a long expression. Type coercion
-therefore runs one node at a time, and a `CUBE` is limited before it is expanded.
+therefore runs one node at a time, and a `CUBE` is limited before it is expanded. That fixed only the `CUBE`: the
+other six are probably in DataFusion's name resolution, where `SELECT *` formats every pair of column names.
 
 Two superlinear costs were ours: each column reference in an expression was found by a linear search among all of them, and
 a chain of `OR` was a tree of binary calls, whose names DataFusion formats again at each level. They were not timed alone.
