@@ -86,7 +86,7 @@ down without flushing its journal right after the eighth of a series of PUTs (30
 A coordinator could rewrite the versions that it has in memory, but another may have reused their numbers, and the table
 files may be gone too. It could keep answering from memory, but that is stale as soon as another coordinator commits. So it
 fails queries until the object is back. It compares the newest version's nonce before each commit and in each pass of the collector,
-and lists the whole log once a minute. Queries pay nothing.
+and lists the log since [the checkpoint](store-age.md) once a minute. Queries pay nothing.
 
 ## Claims during a store outage
 

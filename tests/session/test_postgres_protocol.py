@@ -182,6 +182,7 @@ def test_failed_transaction_refuses_statements_until_rollback(connection):
         ("BEGIN ISOLATION LEVEL SERIALIZABLE", "0A000"),
         ("BEGIN READ ONLY; CREATE VIEW refused AS SELECT 1", "25006"),
         ("DECLARE c SCROLL CURSOR FOR SELECT 1", "0A000"),
+        ("DECLARE c CURSOR FOR SELECT 1; FETCH c; FETCH 0 c", "0A000"),
         ("SELECT $1", "42P02"),
         ("COPY numbers FROM STDIN", "0A000"),
         ("COPY numbers TO PROGRAM 'true'", "42601"),

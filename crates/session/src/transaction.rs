@@ -127,12 +127,10 @@ impl Session {
             self.service.refresh_identity(&self.identity)?;
             changes.plan_commit(catalog, is_single_statement)
         };
-        let (catalog, user_name) =
-            (self.service.store.update_catalog(plan_commit).await?, &self.identity.user_name);
-        Ok(catalog
-            .users
-            .get(user_name)
-            .map_or_else(|| self.identity.clone(), |user| Identity::new(user_name, user)))
+        let catalog = self.service.store.update_catalog(plan_commit).await?;
+        let user_name = &self.identity.user_name;
+        let user = catalog.users.get(user_name).filter(|_| self.service.credentials.is_some());
+        Ok(user.map_or_else(|| self.identity.clone(), |user| Identity::new(user_name, user)))
     }
 
     fn discard_changes(&self) {

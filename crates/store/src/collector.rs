@@ -81,36 +81,35 @@ impl Collector {
     /// Runs one pass. `live_query_ids` are this coordinator's. Returns the queries of coordinators that were lost.
     pub async fn collect(&mut self, live_query_ids: HashSet<String>) -> Result<Vec<QueryRecord>> {
         let elapsed = self.measure_writable_time().await;
-        let mut pass = Pass {
+        let pass = Pass {
             live_query_ids,
             claimed_query_ids: self.store.list_claimed_query_ids().into_iter().collect(),
             previous_ages: std::mem::take(&mut self.candidate_ages),
             elapsed,
         };
-        let is_expiry_due = Instant::now() >= self.next_expiry;
-        let collection = async {
-            self.verify_catalog(is_expiry_due).await?;
-            let lost_queries = self.collect_activity(&mut pass).await?;
-            self.collect_results(&pass).await?;
-            self.collect_tables(&pass).await.map(|()| lost_queries)
-        };
         // While the store is unavailable no coordinator can renew its claims, so the timeouts start again.
-        let lost_queries = collection.await.inspect_err(|_| self.restart_timeouts())?;
-        if is_expiry_due {
-            self.next_expiry = Instant::now() + MAX_EXPIRY_INTERVAL.min(self.retention.results / 4);
-            if let Err(error) = self.write_checkpoint().await {
-                tracing::warn!("cannot write the catalog's checkpoint: {error}");
-            }
-            if let Err(error) = self.expire_objects().await {
-                tracing::warn!("cannot delete expired objects: {error}");
-            }
-        }
-        Ok(lost_queries)
+        self.run_pass(pass).await.inspect_err(|_| self.candidate_ages.clear())
     }
 
-    fn restart_timeouts(&mut self) {
-        self.candidate_ages.clear();
-        self.expired.values_mut().for_each(|unclaimed_since| *unclaimed_since = Instant::now());
+    async fn run_pass(&mut self, mut pass: Pass) -> Result<Vec<QueryRecord>> {
+        let is_expiry_due = Instant::now() >= self.next_expiry;
+        let reading = async {
+            self.verify_catalog(is_expiry_due).await?;
+            self.collect_activity(&mut pass).await
+        };
+        let lost_queries = reading.await.inspect_err(|_| {
+            self.expired.values_mut().for_each(|unclaimed_since| *unclaimed_since = Instant::now());
+        })?;
+        // These two free space, so they precede the catalog's writes, which a full store refuses.
+        self.collect_results(&pass).await?;
+        if is_expiry_due && let Err(error) = self.expire_objects().await {
+            tracing::warn!("cannot delete expired objects: {error}");
+        }
+        self.collect_tables(&pass).await?;
+        if is_expiry_due && let Err(error) = self.write_checkpoint().await {
+            tracing::warn!("cannot write the catalog's checkpoint: {error}");
+        }
+        Ok(lost_queries)
     }
 
     /// Returns the time since the previous pass in which a coordinator could have renewed its claim. It cannot
@@ -183,6 +182,7 @@ impl Collector {
     }
 
     async fn expire_objects(&mut self) -> Result<()> {
+        self.next_expiry = Instant::now() + MAX_EXPIRY_INTERVAL.min(self.retention.results / 4);
         let now = self.store.measure_time().await?;
         // The manifest goes first, so that a result is never found with parts missing.
         let retained_ids = self.expire_query_objects(MANIFEST_PREFIX, now).await?;

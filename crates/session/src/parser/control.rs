@@ -174,6 +174,12 @@ fn parse_fetch(tokens: &mut Tokens, is_move: bool) -> Result<ConnectionCommand> 
             Err(_) => Some(1),
         },
     };
+    if row_count == Some(0) && !is_move {
+        bail!(
+            Unsupported,
+            "cursors move only forward, and FETCH 0, which repeats the current row, is not supported"
+        );
+    }
     tokens.take_any(&["from", "in"]);
     Ok(ConnectionCommand::Fetch { name: tokens.parse_identifier()?, row_count, is_move })
 }
