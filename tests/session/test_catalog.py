@@ -108,6 +108,17 @@ def test_views_and_their_dependencies(cluster, connection):
     assert cluster.fetch_rows("SELECT * FROM information_schema.views") == []
 
 
+def test_column_list_of_a_view_never_names_other_columns(connection):
+    with connection.transaction(force_rollback=True):
+        connection.execute("CREATE VIEW base AS SELECT 1 AS weight, 2 AS price")
+        connection.execute("CREATE VIEW named (grams, cents, other) AS SELECT *, weight FROM base")
+        connection.execute("CREATE OR REPLACE VIEW base AS SELECT 3 AS weight, 4 AS price")
+        assert connection.execute("SELECT cents FROM named").fetchall() == [(4,)]
+        connection.execute("CREATE OR REPLACE VIEW base AS SELECT 4 AS price, 3 AS weight")
+        with raises_sqlstate("42703", "renames the columns (weight, price, weight)"):
+            connection.execute("SELECT cents FROM named")
+
+
 def test_names_of_builtin_relations_do_not_hide_rows(connection):
     connection.execute(
         'CREATE VIEW generate_series AS SELECT 1 AS n; CREATE VIEW "PG_INDEX" AS SELECT 2 AS n'

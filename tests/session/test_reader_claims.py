@@ -1,7 +1,7 @@
 """Files stay while any coordinator reads them, and go afterwards."""
 
 from harness.process import wait_until
-from harness.session import ENDLESS_QUERY, raises_sqlstate, run_in_background, watch_query_ids
+from harness.session import ENDLESS_QUERY, fetch_with_id, raises_sqlstate, run_in_background
 
 
 def test_queued_query_keeps_only_the_tables_that_it_reads(start_cluster, store):
@@ -38,13 +38,13 @@ def test_cursor_outlives_the_retention_of_its_result(start_cluster, store):
     # The result exceeds the coordinator's cache, so its parts are read as the cursor advances.
     sql = "SELECT repeat(md5(value::text), 30) FROM numbers"
     with start_cluster("--result-retention=2s", coordinator_count=2) as cluster, cluster.connect() as session:
-        query_ids = watch_query_ids(session)
         session.execute(f"DECLARE slow CURSOR WITH HOLD FOR {sql}")
-        query_id = query_ids.get_nowait()
-        wait_until(lambda: f"manifests/{query_id}" not in store.list_keys("manifests"), "the result expires")
+        unread_id, _ = fetch_with_id(session, "SELECT max(value) FROM numbers")
         store.wait_for_collection(cluster)
         with raises_sqlstate("42704"):
-            cluster.execute(f"SELECT * FROM query_result('{query_id}')")
-        assert session.execute("MOVE ALL IN slow").rowcount == 300_000
+            cluster.execute(f"SELECT * FROM query_result('{unread_id}')")
+        assert store.list_keys("results")
+        session.execute("MOVE 299990 IN slow")
+        assert [len(text) for (text,) in session.execute("FETCH ALL IN slow")] == [960] * 10
         session.execute("CLOSE slow")
         wait_until(lambda: not store.list_keys("results"), "the parts are deleted", 30)

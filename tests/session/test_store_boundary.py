@@ -21,7 +21,15 @@ def test_location_that_contains_the_store_does_not_expose_it(store, tmp_path):
         coordinator_arguments=[f"--export-location={store.url}"],
     )
     with Cluster(config, tmp_path) as cluster:
-        for key in [NEXT_VERSION, "catalog", "checkpoint", "activity/x", "tables/x/y.parquet", "new.csv"]:
+        for key in [
+            NEXT_VERSION,
+            "catalog",
+            "checkpoint",
+            "activity/x",
+            "tables/x/y.parquet",
+            "new/x",
+            "exports",
+        ]:
             for location in [f"state/plimsoll/{key}", f"{config.store}/{key}"]:
                 with raises_sqlstate("42501", "--store"):
                     cluster.execute(f"COPY (SELECT 1) TO '{location}' (FORMAT csv)")

@@ -3,7 +3,6 @@
 `released_store/` is what the binaries of commit 7eb0671 left after running `released_store.sql`.
 """
 
-import json
 import os
 from pathlib import Path
 
@@ -63,10 +62,8 @@ def test_previous_and_new_coordinators_share_a_store(start_cluster, store):
             fetch_with_id(session, "TABLE from_old LIMIT 9000") for session in [old_session, new_session]
         ]
         store.wait_for_collection(old)
-        # The previous release keeps only the files of what an activity object has in `queries`.
-        wait_until(lambda: len(store.list_keys("activity")) == 1, "only the open block is active")
-        activity = json.loads(store.read_object(store.list_keys("activity")[0]).partition(b"\n")[2])
-        assert [query["sql"] for query in activity["queries"]] == ["CREATE TABLE from_new AS TABLE from_old"]
+        # The previous release keeps only the files of the queries whose records are in an activity object.
+        wait_until(lambda: store.is_claimed('"sql":"CREATE TABLE from_new'), "the open block is listed", 20)
         new_session.execute("CREATE USER ada PASSWORD 'ada-password'; COMMIT")
         store.wait_for_collection(new)
         for cluster in [old, new]:

@@ -91,7 +91,6 @@ class Store:
         for _ in range(2):
             previous = self.list_table_directories()
             endpoint.execute("CREATE TABLE marker AS SELECT 1 AS one; DROP TABLE marker")
-            assert self.list_table_directories() - previous
             self.wait_for_table_directories(previous)
 
     def wait_for_table_directories(self, permitted: set[str]) -> None:

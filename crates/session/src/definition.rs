@@ -94,7 +94,11 @@ impl Execution<'_> {
 
     async fn create_view(&self, target: &NewRelation, query: &Query) -> Result<String> {
         if self.check_new_name(target, true).await? {
-            self.run_cancellable(self.resolver.plan_view(&query.sql, &target.column_names, 1)).await?;
+            let plan =
+                self.run_cancellable(self.resolver.plan_view(&query.sql, &target.column_names, 1)).await?;
+            let renamed_count = if query.sql.contains('*') { target.column_names.len() } else { 0 };
+            let renamed_columns =
+                self.run_cancellable(self.resolver.list_renamed_columns(&plan, renamed_count)).await?;
             let binding = self.resolver.bind_sql(&query.sql, &[], BindingMode::View);
             let references = self.run_cancellable(binding).await?.references.into_iter();
             let namespace = self.resolver.get_namespace().await?;
@@ -107,7 +111,7 @@ impl Execution<'_> {
             let column_names = target.column_names.clone();
             self.add_relation(
                 target,
-                Definition::View { sql: query.sql.to_string(), column_names, dependencies },
+                Definition::View { sql: query.sql.to_string(), column_names, renamed_columns, dependencies },
             )
             .await?;
         }

@@ -27,6 +27,7 @@ mod settings;
 mod system_tables;
 mod tokens;
 mod transaction;
+mod view_columns;
 
 use std::sync::Arc;
 

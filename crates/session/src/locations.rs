@@ -52,16 +52,19 @@ impl Locations {
 
     pub async fn resolve_writable(&self, location: &str) -> Result<String> {
         let (url, target) = self.resolve_location(location, &self.writable, "--export-location").await?;
-        if matches!(self.store_boundary.find_overlap(&target), Overlap::Reserved | Overlap::Unreserved) {
+        if location.ends_with('/') || self.writable.contains(&url) {
+            bail!(InvalidArgument, "COPY writes one file, and location \"{location}\" is a directory");
+        }
+        // The parent is checked too, so that no file takes the name of the exports' directory.
+        if target.ancestors().take(2).any(|url| {
+            matches!(self.store_boundary.find_overlap(url), Overlap::Reserved | Overlap::Unreserved)
+        }) {
             bail!(
                 PermissionDenied,
                 "location \"{location}\" is in --store, where COPY writes only under {EXPORT_PREFIX}/"
             );
         }
-        if location.ends_with('/') || self.writable.contains(&url) {
-            bail!(InvalidArgument, "COPY writes one file, and location \"{location}\" is a directory");
-        }
-        // On MinIO, an object hides all keys that have its name as their prefix.
+        // On some S3 servers, an object hides the keys that have its name as their prefix.
         check_overlap(location, self.store_boundary.find_overlap(&target)).map(|()| url)
     }
 

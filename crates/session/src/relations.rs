@@ -76,8 +76,12 @@ impl Session {
             {
                 let schema =
                     Some(get_result_schema(&resolver.state, &resolver.plan_view(sql, &[], 1).await?).await?);
-                let definition =
-                    Definition::View { sql: sql.into(), column_names: vec![], dependencies: vec![] };
+                let definition = Definition::View {
+                    sql: sql.into(),
+                    column_names: vec![],
+                    renamed_columns: vec![],
+                    dependencies: vec![],
+                };
                 let relation = Relation { owner: CATALOG_NAME.into(), definition };
                 infos.push(RelationInfo { id, name: name.into(), relation, schema });
             }

@@ -152,7 +152,10 @@ impl<'a> Resolver<'a> {
                         .await?;
                 self.open_table(&service.locations.resolve_readable(location).await?, &fields).await
             }
-            Definition::View { sql, column_names, .. } => self.open_view(sql, column_names, depth).await,
+            Definition::View { sql, column_names, renamed_columns, .. } => {
+                let view = self.open_view(sql, column_names, depth).await?;
+                self.check_renamed_columns(name, &*view, renamed_columns).await.map(|()| view)
+            }
         }
     }
 

@@ -42,10 +42,7 @@ pub struct Relation {
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Definition {
     /// `columns` holds names and SQL types. If it is empty, the files decide.
-    External {
-        location: String,
-        columns: Vec<(String, String)>,
-    },
+    External { location: String, columns: Vec<(String, String)> },
     /// `directory` is relative to the store, so that a copy of the store is complete.
     Managed {
         directory: String,
@@ -55,6 +52,9 @@ pub enum Definition {
     View {
         sql: String,
         column_names: Vec<String>,
+        /// The columns that `column_names` renamed when the view was created, if `sql` may have a wildcard.
+        #[serde(default)]
+        renamed_columns: Vec<String>,
         dependencies: Vec<String>,
     },
 }

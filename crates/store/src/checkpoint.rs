@@ -2,6 +2,9 @@
 //!
 //! It is derived from the log, which stays complete. Any coordinator may therefore overwrite it with any
 //! version, and a store without one is whole.
+//!
+//! A build omits the fields of the log that it does not know. A release that adds a field to the catalog must therefore
+//! also change [`CHECKPOINT_KEY`], so that it never reads a checkpoint from an earlier release.
 
 use std::collections::HashSet;
 use std::sync::Arc;

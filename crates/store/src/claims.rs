@@ -15,7 +15,7 @@ pub(crate) trait Claim: Send + Sync {
     fn list_query_ids(&self, newest: &Catalog) -> Vec<String>;
 }
 
-/// Whoever reads a result holds its manifest.
+/// Whoever reads a result holds its manifest. If that holds every part, the store is no longer needed.
 impl Claim for Manifest {
     fn list_query_ids(&self, _: &Catalog) -> Vec<String> {
         let has_files = self.parts.iter().any(|part| part.inline_content.is_none());

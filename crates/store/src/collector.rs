@@ -102,7 +102,7 @@ impl Collector {
         })?;
         // These two free space, so they precede the catalog's writes, which a full store refuses.
         self.collect_results(&pass).await?;
-        if is_expiry_due && let Err(error) = self.expire_objects().await {
+        if is_expiry_due && let Err(error) = self.expire_objects(&pass).await {
             tracing::warn!("cannot delete expired objects: {error}");
         }
         self.collect_tables(&pass).await?;
@@ -181,27 +181,34 @@ impl Collector {
         self.store.write_checkpoint(query_ids, listed_version).await
     }
 
-    async fn expire_objects(&mut self) -> Result<()> {
+    async fn expire_objects(&mut self, pass: &Pass) -> Result<()> {
         self.next_expiry = Instant::now() + MAX_EXPIRY_INTERVAL.min(self.retention.results / 4);
         let now = self.store.measure_time().await?;
         // The manifest goes first, so that a result is never found with parts missing.
-        let retained_ids = self.expire_query_objects(MANIFEST_PREFIX, now).await?;
+        let retained_ids = self.expire_query_objects(pass, MANIFEST_PREFIX, now).await?;
         let expired = self.published.extract_if(|attempt_id| !retained_ids.contains(&attempt_id.query_id));
         self.expired.extend(expired.map(|attempt_id| (attempt_id, Instant::now())));
-        self.expire_query_objects(CANCELLATION_PREFIX, now).await?;
+        self.expire_query_objects(pass, CANCELLATION_PREFIX, now).await?;
         for prefix in [""].into_iter().chain(DOCUMENT_PREFIXES) {
             self.store.delete_staging_files(prefix, now, self.retention.orphan_timeout).await?;
         }
         self.store.expire_history(now, self.retention.history).await
     }
 
-    /// Applies the retention of results to the objects `prefix/QUERY`. Returns the queries of those that remain.
-    async fn expire_query_objects(&self, prefix: &str, now: SystemTime) -> Result<HashSet<QueryId>> {
+    /// Applies the retention of results to the unclaimed objects `prefix/QUERY`. Returns the remaining queries.
+    async fn expire_query_objects(
+        &self,
+        pass: &Pass,
+        prefix: &str,
+        now: SystemTime,
+    ) -> Result<HashSet<QueryId>> {
         let mut retained_ids = HashSet::new();
         let expired = self.store.stream_objects(prefix, None).try_filter(|object| {
-            let has_expired = is_expired(object.last_modified, now, self.retention.results);
+            let query_id = object.location.filename().unwrap_or_default();
+            let has_expired = is_expired(object.last_modified, now, self.retention.results)
+                && !pass.claimed_query_ids.contains(query_id);
             if !has_expired {
-                retained_ids.extend(object.location.filename().and_then(|name| name.parse::<QueryId>().ok()));
+                retained_ids.extend(query_id.parse::<QueryId>());
             }
             ready(has_expired)
         });

@@ -17,7 +17,7 @@ use crate::Store;
 use crate::document::Document;
 use crate::layout::MANIFEST_PREFIX;
 
-/// The parts stay, even after the result has expired, while an `Arc<Manifest>` from a [`Store`] exists.
+/// The result stays, even past its retention, while an `Arc<Manifest>` from a [`Store`] exists.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Manifest {
     pub attempt_id: AttemptId,

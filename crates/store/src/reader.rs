@@ -27,8 +27,8 @@ const VERIFY_RANGE_BYTES: u64 = 8 << 20;
 pub struct ResultReader {
     store: Store,
     pool: Pool,
-    /// Has no inline content, so that all rows are evictable.
-    manifest: Manifest,
+    /// Has no inline content, so that all rows are evictable. It is also the claim on the stored result.
+    manifest: Arc<Manifest>,
     parts: Vec<PartEntry>,
 }
 
@@ -151,8 +151,12 @@ impl Store {
             PartEntry { end_row, is_inline: part.inline_content.take().is_some(), cached: Mutex::default() }
         };
         let parts = stripped.parts.iter_mut().map(build_entry).collect();
-        let reader =
-            Arc::new(ResultReader { store: self.clone(), pool: pool.clone(), manifest: stripped, parts });
+        let reader = Arc::new(ResultReader {
+            store: self.clone(),
+            pool: pool.clone(),
+            manifest: self.register_claim(stripped),
+            parts,
+        });
         // A result that does not fit as a whole is read twice, and leaves the pool to those that do.
         let is_cached = manifest.get_byte_count() <= pool.get_max_bytes() as u64;
         let verifications =

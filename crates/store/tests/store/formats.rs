@@ -48,6 +48,7 @@ async fn format_1_is_readable() {
         Definition::View {
             sql: "TABLE managed".into(),
             column_names: vec!["n".into()],
+            renamed_columns: vec![],
             dependencies: vec!["managed".into()],
         },
     ];
