@@ -140,12 +140,29 @@ def test_object_that_moves_during_the_listing_is_read_once(bucket, bucket_cluste
     assert bucket_cluster.fetch_value("SELECT sum(v) FROM t") == 40 + len(remaining_names)
 
 
-def test_query_of_one_partition_lists_few_others(bucket, bucket_cluster):
+@pytest.mark.parametrize("sql", ["SELECT sum(v) FROM t WHERE day = 7", "SELECT abs(v) FROM t LIMIT 1"])
+def test_query_of_one_partition_lists_few_others(bucket, bucket_cluster, sql):
     bucket.objects = {f"tables/t/day={day}/a": ONE_ROW for day in range(300)}
     prefixes = set()
     bucket.permit_listing = lambda prefix: not prefixes.add(prefix)
-    assert bucket_cluster.fetch_value("SELECT sum(v) FROM t WHERE day = 7") == 1
+    assert bucket_cluster.fetch_value(sql) == 1
     assert len({prefix for prefix in prefixes if "day=" in prefix}) <= 9
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        ("SELECT sum(v) FROM (SELECT v FROM limited LIMIT 3 OFFSET 4) t", 3),
+        ("SELECT sum(v) FROM (SELECT v FROM limited LIMIT 9 OFFSET 38) t", 2),
+        ("SELECT day FROM limited WHERE day + v > 139 LIMIT 1", 139),
+        ("SELECT day FROM limited ORDER BY day DESC LIMIT 1", 139),
+        ("SELECT max(day) OVER () FROM limited LIMIT 1", 139),
+        ("SELECT max(b.day) FROM (SELECT v FROM limited LIMIT 1) a JOIN limited b USING (v)", 139),
+    ],
+)
+def test_limit_lists_every_partition_that_it_needs(cluster, data, sql, expected):
+    write_files(data / "limited", {f"day={day}/a": ONE_ROW for day in range(100, 140)})
+    assert cluster.fetch_value(sql) == expected
 
 
 def test_unusual_key_affects_only_the_queries_that_select_it(bucket, bucket_cluster):

@@ -13,10 +13,11 @@ use datafusion::logical_expr::{Expr, LogicalPlan, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::sql::sqlparser::ast::{self, JoinConstraint, JoinOperator, Visit, Visitor};
 use futures::future::try_join_all;
+use plimsoll_protocol::scan::ScanSpec;
 use plimsoll_scan::{NameUsage, Table};
 
 use crate::normalize_name;
-use crate::relation::{ColumnSet, Operator, Query};
+use crate::relation::{ColumnSet, Operator, Query, Relation};
 
 /// A logical plan that scans this provider keeps its file list, so every attempt reads the same files.
 #[derive(Debug)]
@@ -56,18 +57,40 @@ impl TableProvider for ParquetTable {
 
 /// Takes one snapshot of each table for all its scans in `query`, whose predicates have been pushed down.
 pub async fn freeze_tables(query: &Query) -> plimsoll_protocol::Result<()> {
-    let mut tables: Vec<(&Arc<Table>, Vec<_>)> = Vec::new();
-    for relation in query.shared.iter().chain([&query.root]) {
-        relation.visit(&mut |operator| {
-            let Operator::Scan(scan) = operator else { return };
-            let spec = scan.build_spec(&ColumnSet::new());
-            match tables.iter_mut().find(|(table, _)| Arc::ptr_eq(table, &scan.table)) {
-                Some((_, specs)) => specs.push(spec),
-                None => tables.push((&scan.table, vec![spec])),
+    let mut tables = Vec::new();
+    query.shared.iter().chain([&query.root]).for_each(|relation| collect_scans(relation, None, &mut tables));
+    try_join_all(tables.iter().map(|scans| scans.table.freeze(&scans.specs, scans.row_limit))).await.map(drop)
+}
+
+/// The arguments of [`Table::freeze`].
+struct TableScans<'a> {
+    table: &'a Arc<Table>,
+    specs: Vec<ScanSpec>,
+    row_limit: Option<u64>,
+}
+
+/// `row_limit` is set if any that many rows of `relation` suffice.
+fn collect_scans<'a>(relation: &'a Relation, row_limit: Option<u64>, tables: &mut Vec<TableScans<'a>>) {
+    let input_limit = match &relation.operator {
+        Operator::Scan(scan) => {
+            let (spec, row_limit) =
+                (scan.build_spec(&ColumnSet::new()), row_limit.filter(|_| scan.predicates.is_empty()));
+            match tables.iter_mut().find(|scans| Arc::ptr_eq(scans.table, &scan.table)) {
+                Some(scans) => {
+                    scans.specs.push(spec);
+                    scans.row_limit = scans.row_limit.zip(row_limit).map(|(left, right)| left.max(right));
+                }
+                None => tables.push(TableScans { table: &scan.table, specs: vec![spec], row_limit }),
             }
-        });
-    }
-    try_join_all(tables.iter().map(|(table, specs)| table.freeze(specs))).await.map(drop)
+            return;
+        }
+        Operator::Limit { order, offset, count: Some(count) } if order.is_empty() => {
+            offset.checked_add(*count)
+        }
+        Operator::Map(_) => row_limit,
+        _ => None,
+    };
+    relation.inputs.iter().for_each(|input| collect_scans(input, input_limit, tables));
 }
 
 pub fn collect_name_usage(statement: &ast::Statement) -> NameUsage {

@@ -124,19 +124,12 @@ pub(crate) fn preview_directory(path: &Path) -> Result<Option<Preview>> {
     Ok(names.map(|names| Preview { is_complete: names.len() < PREVIEW_NAME_COUNT, names }))
 }
 
-/// Resolves the symbolic links in the part of a file URL that exists.
+/// Resolves the symbolic links in `url`, if it is a file URL that exists.
 pub async fn follow_links(url: &str) -> Result<String> {
     if !is_local(url) {
         return Ok(url.into());
     }
-    let resolve_path = |path: &Path| {
-        let resolve_base = |base: &Path| {
-            let mut resolved = base.canonicalize().ok()?;
-            resolved.extend(path.strip_prefix(base).ok()?);
-            Some(resolved)
-        };
-        Ok(path.ancestors().find_map(resolve_base).unwrap_or_else(|| path.into()))
-    };
+    let resolve_path = |path: &Path| Ok(path.canonicalize().unwrap_or_else(|_| path.into()));
     Ok(format!("{FILE_SCHEME}{}", run_blocking(url, resolve_path).await?.display()))
 }
 

@@ -142,6 +142,11 @@ impl Directory {
         File::new(&self.url, &self.get_files()[index], self.partition.clone())
     }
 
+    /// Compares in scan order, which is depth-first.
+    pub fn compare_url(&self, url: &str) -> std::cmp::Ordering {
+        self.url.split('/').cmp(url.split('/'))
+    }
+
     /// Returns the subdirectories, if the directory was listed.
     pub fn get_known_directories(&self) -> &[Arc<Directory>] {
         self.listing.get().map_or(&[], |listing| &listing.directories)
@@ -224,7 +229,7 @@ impl Directory {
                 .cloned()
                 .collect();
         }
-        selected.sort_by(|left, right| left.url.split('/').cmp(right.url.split('/')));
+        selected.sort_by(|left, right| left.compare_url(&right.url));
         Ok(selected)
     }
 }

@@ -43,6 +43,7 @@ pub(crate) use self::prune::{Domain, Pruner, ValueSet};
 use self::sample::{SampleLimits, visit_sample};
 pub use self::schema::NameUsage;
 use self::selector::Selector;
+use self::snapshot::Snapshot;
 use self::splits::group_into_splits;
 pub use self::statistics::ColumnStatistics;
 use crate::TableStorage;
@@ -51,7 +52,7 @@ pub struct Table {
     storage: TableStorage,
     /// The tree that the sample was taken from.
     root: Arc<Directory>,
-    snapshot: OnceCell<Arc<Directory>>,
+    snapshot: OnceCell<Snapshot>,
     schema: SchemaRef,
     /// The columns whose types were declared, and not inferred.
     declared_names: Arc<[String]>,
@@ -98,8 +99,7 @@ impl Table {
                 differences.len()
             );
         }
-        let table = Self::open_directory(storage, root.clone(), &[]).await?;
-        Ok(Arc::new(Self { snapshot: root.into(), ..table }))
+        Self::open_directory(storage, root, &[]).await.map(Arc::new)
     }
 
     async fn open_directory(storage: &TableStorage, root: Arc<Directory>, columns: &[Field]) -> Result<Self> {
@@ -156,11 +156,12 @@ impl Table {
 
     /// Fixes the files of `scans`, which are all the statement's scans of the table, unless an earlier call has.
     /// The methods below accept these scans, also with stricter filters.
-    pub async fn freeze(&self, scans: &[ScanSpec]) -> Result<()> {
-        self.load_snapshot(scans).await.map(drop)
+    /// `row_limit` is set if they have no filter, and the statement uses only that many of their rows.
+    pub async fn freeze(&self, scans: &[ScanSpec], row_limit: Option<u64>) -> Result<()> {
+        self.load_snapshot(scans, row_limit).await.map(drop)
     }
 
-    async fn load_snapshot(&self, scans: &[ScanSpec]) -> Result<&Arc<Directory>> {
+    async fn load_snapshot(&self, scans: &[ScanSpec], row_limit: Option<u64>) -> Result<&Snapshot> {
         let create_snapshot = || async {
             let selectors: Vec<_> =
                 scans.iter().map(|spec| self.create_selector(spec)).collect::<Result<_>>()?;
@@ -169,10 +170,10 @@ impl Table {
                     Ok(is_selected || selector.select_directory(directory)?)
                 })
             };
-            let root = snapshot::take_snapshot(&self.storage, &self.root, &is_selected).await?;
-            self.check_declared_columns(&root, scans).await?;
-            self.check_natural_join(&root).await?;
-            Ok(root)
+            let snapshot = Snapshot::create(&self.storage, &self.root, &is_selected, row_limit).await?;
+            self.check_declared_columns(&snapshot.root, scans).await?;
+            self.check_natural_join(&snapshot.root).await?;
+            Ok(snapshot)
         };
         self.snapshot.get_or_try_init(create_snapshot).await
     }
@@ -254,11 +255,11 @@ impl Table {
     }
 
     async fn prepare_scan(&self, spec: &ScanSpec) -> Result<(Selector, FileList)> {
-        let (selector, root) =
-            (self.create_selector(spec)?, self.load_snapshot(std::slice::from_ref(spec)).await?);
-        let directories =
-            root.list_tree(&self.storage, &|directory| selector.select_directory(directory)).await?;
-        Ok((selector, FileList::new(directories)))
+        let selector = self.create_selector(spec)?;
+        let snapshot = self.load_snapshot(std::slice::from_ref(spec), None).await?;
+        let files =
+            snapshot.select_files(&self.storage, &|directory| selector.select_directory(directory)).await?;
+        Ok((selector, files))
     }
 
     fn create_selector(&self, spec: &ScanSpec) -> Result<Selector> {

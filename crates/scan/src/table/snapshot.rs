@@ -6,12 +6,93 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use futures::TryStreamExt;
 use plimsoll_protocol::{ErrorKind, Result, bail};
 
 use super::directory::{Directory, DirectoryFilter, Listing};
+use super::file::{FileList, load_footers};
 use crate::TableStorage;
 
 const MAX_PASS_COUNT: usize = 12;
+/// The search for a table's first rows lists one directory at a time, so it gives up early.
+const MAX_SEARCHED_DIRECTORY_COUNT: usize = 32;
+const MAX_SEARCHED_FILE_COUNT: usize = 32;
+
+pub struct Snapshot {
+    pub root: Arc<Directory>,
+    /// The URL of the last directory in scan order that the statement needs, if it needs only the first rows.
+    last_url: Option<String>,
+}
+
+impl Snapshot {
+    /// Covers the directories that pass `filter`, or only enough of them for the first `row_limit` rows.
+    pub async fn create(
+        storage: &TableStorage,
+        root: &Arc<Directory>,
+        filter: DirectoryFilter<'_>,
+        row_limit: Option<u64>,
+    ) -> Result<Self> {
+        if let Some(row_count) = row_limit.filter(|_| !root.get_known_directories().is_empty())
+            && let Some(last_url) = find_last_url(storage, root, row_count).await?
+        {
+            let root =
+                list_consistently(storage, root, &|directory| Ok(directory.compare_url(&last_url).is_le()))
+                    .await?;
+            if find_last_url(storage, &root, row_count).await?.as_ref() == Some(&last_url) {
+                return Ok(Self { root, last_url: Some(last_url) });
+            }
+        }
+        Ok(Self { root: list_consistently(storage, root, filter).await?, last_url: None })
+    }
+
+    /// `filter` passes no directory that the snapshot's filter rejected, so this makes no request.
+    pub async fn select_files(
+        &self,
+        storage: &TableStorage,
+        filter: DirectoryFilter<'_>,
+    ) -> Result<FileList> {
+        let is_selected = |directory: &Directory| {
+            Ok(self.last_url.as_ref().is_none_or(|url| directory.compare_url(url).is_le())
+                && filter(directory)?)
+        };
+        self.root.list_tree(storage, &is_selected).await.map(FileList::new)
+    }
+}
+
+/// Returns the URL of a directory by whose end a scan of the whole table has read `row_count` rows.
+async fn find_last_url(
+    storage: &TableStorage,
+    root: &Arc<Directory>,
+    mut row_count: u64,
+) -> Result<Option<String>> {
+    let search = async {
+        let mut pending = vec![root.clone()];
+        for _ in 0..MAX_SEARCHED_DIRECTORY_COUNT {
+            let Some(directory) = pending.pop() else { break };
+            pending.extend(directory.load_listing(storage).await?.directories.iter().rev().cloned());
+            let files = FileList::new(vec![directory.clone()]).iterate_files().take(MAX_SEARCHED_FILE_COUNT);
+            let mut footers = load_footers(storage, files);
+            while let Some((_, footer)) = footers.try_next().await? {
+                row_count = footer
+                    .row_groups
+                    .iter()
+                    .fold(row_count, |count, row_group| count.saturating_sub(row_group.row_count));
+                if row_count == 0 {
+                    return Ok(Some(directory.url.clone()));
+                }
+            }
+        }
+        Ok(None)
+    };
+    Ok(allow_source_change(search.await)?.flatten())
+}
+
+fn allow_source_change<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind == ErrorKind::SourceChanged => Ok(None),
+        other => other.map(Some),
+    }
+}
 
 /// How a pass differs from the one before it, in order of severity.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,16 +106,13 @@ enum Change {
 }
 
 /// Returns a tree in which the directories that pass `filter` are listed consistently. `root` may be partly listed.
-pub async fn take_snapshot(
+async fn list_consistently(
     storage: &TableStorage,
     root: &Arc<Directory>,
     filter: DirectoryFilter<'_>,
 ) -> Result<Arc<Directory>> {
-    let list_tree = async |root: &Arc<Directory>| match root.list_tree(storage, filter).await {
-        Err(error) if error.kind == ErrorKind::SourceChanged => Ok(None),
-        outcome => outcome.map(Some),
-    };
-    let (mut root, mut directories) = (root.clone(), list_tree(root).await?);
+    let (mut root, mut directories) =
+        (root.clone(), allow_source_change(root.list_tree(storage, filter).await)?);
     let mut changes = Vec::new();
     for pass_count in 2..=MAX_PASS_COUNT {
         match directories.as_deref() {
@@ -43,7 +121,7 @@ pub async fn take_snapshot(
             _ => {}
         }
         let next_root = root.clone_unlisted();
-        let next_directories = list_tree(&next_root).await?;
+        let next_directories = allow_source_change(next_root.list_tree(storage, filter).await)?;
         let passes = directories.as_ref().zip(next_directories.as_ref());
         changes.push(passes.map_or(Change::Removal, |(earlier, later)| compare_passes(earlier, later)));
         // A table that receives files continuously has no two equal passes. The middle one of three has every file

@@ -70,7 +70,7 @@ fn snapshot_includes_changes_since_the_sample_and_none_after_it() {
         ..all_days.clone()
     };
     std::fs::rename(root.join("day=102"), root.join("day=150")).unwrap();
-    fixture.runtime.block_on(table.freeze(&[select_day(103), all_days.clone()])).unwrap();
+    fixture.runtime.block_on(table.freeze(&[select_day(103), all_days.clone()], None)).unwrap();
     write_id(&fixture, "day=103/b", 1);
     assert_eq!(fixture.scan_table(&table, &all_days).unwrap().row_count, 40);
 
