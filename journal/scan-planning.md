@@ -9,6 +9,7 @@ A table may have 300,000 files, and a query on one partition must answer in 2 s 
 
 **Directories are listed on demand, once for each query.** The partition predicate is applied to a directory's name before
 it is listed. Memoizing each listing freezes the file list for retries without ever building all of it.
+That froze too late: see [table-snapshots.md](table-snapshots.md), which also replaces the sample for estimates.
 
 **The schema and the estimates come from a sample** once a table has over 32 directories a level or 256 files. The price is that a
 column found only in unsampled files is unknown. That is an error and never a wrong answer, because each file's types are
