@@ -67,3 +67,24 @@ The first branch-free loop was slower than `snap` on two of three inputs: it too
   the scan was about 11% of worker CPU, and this would save a fraction of that for a coupling with the planner.
 - Page indexes. The reference generator writes none, and pages in which no row matches are already skipped for every
   column outside the filter.
+
+## Wide row groups
+
+Every open column holds its dictionary. With pyarrow's defaults, 150 `bigint` columns of 100,000 distinct values needed 131 MB, so
+even `SELECT * ... LIMIT 1` failed at a cap of 200 MB.
+
+| Option | Outcome |
+|---|---|
+| Pack the dictionaries | Not built: it gains a small factor, and 1,500 such columns have 1.1 GB |
+| Decode a slab of rows in memory, a few columns at a time | Not built: a slab of 32 MB has 2,700 rows of 1,500 columns, so 300,000 rows would decode every dictionary 111 times |
+| Spill each group of columns for the whole row group | Not built: `LIMIT 1` would first spill gigabytes |
+| Spill groups for a window of rows, the first of which is short | Chosen: 8 windows for that file |
+
+Seconds at a cap of 200 MB, for one row group of 300,000 rows. Each is one run at a load average of about 100 on 32 cores, and the
+page cache was under pressure, so they show only the order of magnitude.
+
+| Columns | `SELECT * LIMIT 1` | `sum` of every column |
+|---|---|---|
+| 60, which do not spill | | 0.7, as before |
+| 150 | 0.5 | 3.0, with 98 MB spilled |
+| 1,500 | 6.8 | 51 |

@@ -58,6 +58,13 @@ def freight_cluster(freight, tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
+def empty_cluster(tmp_path_factory):
+    """One worker and no tables."""
+    with Cluster(ClusterConfig(worker_count=1), tmp_path_factory.mktemp("state")) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
 def minio(tmp_path_factory):
     require_program("minio")
     with Minio(tmp_path_factory.mktemp("minio")) as server:

@@ -24,6 +24,7 @@ mod values;
 
 pub use bind::{Binder, build_equality_key, list_function_names};
 pub use exact_sum::ExactSum;
+pub use functions::numeric_cast::relax_rounded_cast;
 pub use projection::{CompiledExpr, Projection, evaluate_constant};
 pub use properties::{is_deterministic, is_infallible, is_volatile_name};
 pub use ranking::{find_tile, interpolate_percentile};
@@ -32,7 +33,8 @@ pub use types::{
     build_timestamptz_type, get_common_type, get_engine_type, get_exact_digits, get_type_name,
     is_lossless_cast,
 };
-pub use values::calendar::MICROSECONDS_PER_DAY;
+pub use values::calendar::{CivilDate, MICROSECONDS_PER_DAY};
+pub use values::interval::generate_timestamps;
 pub use values::zone::Zone;
 
 /// The most decoded bytes in one row, and therefore in one value.

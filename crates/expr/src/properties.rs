@@ -59,7 +59,8 @@ fn is_infallible_call(
             let [Some(left), Some(right), Some(result)] = digits else { return false };
             let required =
                 if function == &Function::Multiply { left.0 + right.0 } else { left.0.max(right.0) + 1 };
-            matches!(data_type, DataType::Decimal128(..)) && required <= result.0
+            let may_underflow = function == &Function::Multiply && left.1 + right.1 > result.1;
+            matches!(data_type, DataType::Decimal128(..)) && required <= result.0 && !may_underflow
         }
         Function::Divide | Function::Remainder => {
             data_type.is_integer() && matches!(arguments[1], Expr::Literal(Scalar::Integer(1..), _))

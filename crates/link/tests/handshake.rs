@@ -102,6 +102,19 @@ async fn foreign_greeting_is_refused_by_name() {
 }
 
 #[tokio::test]
+async fn peer_with_other_time_zone_data_is_refused() {
+    let (link, server) = (create_link(None, false).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let answer = async {
+        let ((mut stream, _), mut greeting) = (server.accept().await.unwrap(), [0; 10]);
+        stream.read_exact(&mut greeting).await.unwrap();
+        stream.write_all(&[&greeting[..], b"2025b   "].concat()).await.unwrap();
+        stream
+    };
+    let error = tokio::join!(link.connect(server.local_addr().unwrap()), answer).0.unwrap_err();
+    assert!(error.message.contains("time zone data 2025b"), "{error}");
+}
+
+#[tokio::test]
 async fn silent_client_does_not_delay_others() {
     let link = create_link(SECRET, false).unwrap().with_handshake_timeout(Duration::from_secs(3600));
     let mut listener = listen(&link);

@@ -34,8 +34,11 @@ const AGGREGATES: &[(&str, &[usize])] = &[
 ];
 const WINDOW_FUNCTIONS: &[(&str, &[usize])] = &[
     ("dense_rank", &[0]),
+    ("first_value", &[1]),
     ("lag", &[1, 2, 3]),
+    ("last_value", &[1]),
     ("lead", &[1, 2, 3]),
+    ("nth_value", &[2]),
     ("ntile", &[1]),
     ("rank", &[0]),
     ("row_number", &[0]),
@@ -74,7 +77,9 @@ impl Declaration {
         Ok(match (self.name, get_exact_digits(&argument_type)) {
             ("row_number" | "rank" | "dense_rank" | "regr_count", _) => DataType::Int64,
             ("ntile", _) => DataType::Int32,
-            ("lag" | "lead" | "mode" | "percentile_disc", _) => argument_type,
+            ("lag" | "lead" | "first_value" | "last_value" | "nth_value" | "mode" | "percentile_disc", _) => {
+                argument_type
+            }
             ("every", _) if argument_type == DataType::Boolean => argument_type,
             ("string_agg", _) if argument_type.is_string() || argument_type.is_null() => DataType::Utf8View,
             ("sum", Some((digits, _))) if argument_type.is_integer() && digits <= 10 => DataType::Int64,

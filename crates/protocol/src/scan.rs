@@ -66,8 +66,17 @@ pub struct ColumnChunk {
     pub codec: Codec,
     pub byte_range: Range<u64>,
     pub sizes: ChunkSizes,
-    /// Whether the footer has bounds in a known order. Otherwise those in page headers are ignored too.
-    pub has_ordered_bounds: bool,
+    pub guarantees: ChunkGuarantees,
+}
+
+/// What the footer's statistics establish.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkGuarantees {
+    /// Whether the writer's bounds and null counts are correct. Otherwise those in page headers are ignored too.
+    pub has_correct_bounds: bool,
+    pub has_correct_null_counts: bool,
+    /// Whether no date or time is out of range or in another calendar, so that the scan need not check each.
+    pub has_ordinary_times: bool,
 }
 
 /// Estimates from the footer, which affect only speed.
@@ -88,6 +97,21 @@ pub struct ColumnFormat {
     /// The meaning of the stored values, which a scan converts to [`ScanColumn::data_type`].
     pub stored_type: DataType,
     pub is_nullable: bool,
+    pub calendar: Calendar,
+}
+
+/// How a writer counted the days of old dates and timestamps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Calendar {
+    /// The proleptic Gregorian calendar, which Parquet specifies.
+    #[default]
+    Gregorian,
+    /// The Julian calendar before 1582-10-15.
+    Hybrid,
+    /// The same in a zone other than UTC, whose offset before 1900 was that of the writer's Java version.
+    HybridInLocalZone,
+    /// Either the Gregorian or the hybrid calendar.
+    Unknown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,4 +150,5 @@ pub enum Codec {
     LegacyLz4,
     Lz4,
     Zstd,
+    Unknown,
 }

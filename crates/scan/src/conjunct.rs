@@ -6,7 +6,7 @@ use arrow::datatypes::DataType;
 use plimsoll_expr::{CompiledExpr, is_deterministic, is_infallible};
 use plimsoll_page::Batch;
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::{Expr, Function};
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::scan::ScanSpec;
 
 pub struct Conjunct {
@@ -55,6 +55,37 @@ impl Conjunct {
     pub fn evaluate(&self, arrays: Vec<ArrayRef>, row_count: usize) -> Result<BooleanBuffer> {
         Ok(self.compiled.evaluate_predicate(&Batch::new(arrays, row_count))?.into_parts().0)
     }
+}
+
+/// For each of the scan's columns, returns the integer literals that the filter compares it with, or `None` if the
+/// filter also depends on its values in another way.
+pub fn list_compared_literals(spec: &ScanSpec) -> Vec<Option<Vec<i128>>> {
+    use Function::*;
+    let mut literals = vec![Some(Vec::new()); spec.columns.len()];
+    let mut pending: Vec<&Expr> = spec.filter.iter().collect();
+    while let Some(expr) = pending.pop() {
+        let Expr::Call { function, arguments, .. } = expr else {
+            expr.visit_columns(&mut |index| literals[index] = None);
+            continue;
+        };
+        let is_comparison = matches!(
+            function,
+            Equal | NotEqual | Less | LessOrEqual | Greater | GreaterOrEqual | In | IsNull | IsNotNull
+        );
+        let mut variables = arguments.iter().filter(|argument| !matches!(argument, Expr::Literal(..)));
+        match (variables.next(), variables.next()) {
+            (Some(&Expr::Column(index)), None)
+                if is_comparison && let Some(values) = &mut literals[index] =>
+            {
+                values.extend(arguments.iter().filter_map(|argument| match argument {
+                    Expr::Literal(Scalar::Integer(value), _) => Some(*value),
+                    _ => None,
+                }))
+            }
+            _ => pending.extend(arguments),
+        }
+    }
+    literals
 }
 
 fn computes_values(expr: &Expr) -> bool {

@@ -4,12 +4,15 @@
 //! [`Scanner`] turns the resulting splits into batches, page by page.
 
 mod conjunct;
+mod metadata;
 mod read;
 mod table;
 mod table_storage;
+mod temporal;
 mod thrift;
 mod types;
 mod varint;
+mod writer;
 
 pub use read::{CACHE_INDEX_BYTES_PER_BLOCK, InputCache, ScanOutcome, Scanner, SplitProgress};
 pub use table::{ColumnStatistics, File, FileList, NameUsage, ScanEstimate, Table, list_tables};

@@ -1,4 +1,7 @@
 //! Walks a struct in Thrift's compact protocol, without allocating.
+//!
+//! A visitor matches on a value's path and type together, so it skips a field of an unexpected type, as Thrift's
+//! generated readers do.
 
 use crate::varint::{read_signed, read_unsigned};
 
@@ -11,23 +14,39 @@ const DOUBLE: u8 = 7;
 const BINARY: u8 = 8;
 const LIST: u8 = 9;
 const SET: u8 = 10;
+const MAP: u8 = 11;
 const STRUCT: u8 = 12;
-const MAX_DEPTH: usize = 16;
+const UUID: u8 = 13;
+const MAX_DEPTH: usize = 32;
 
-/// Consumes a struct. Calls `visit` with the path of field ids, the value and the bytes of each integer, boolean
-/// (0 or 1) and binary (its length) in it. Only a binary has bytes. Returns `None` if the struct is truncated or
-/// invalid, or if `visit` does.
-pub fn walk_struct(input: &mut &[u8], visit: impl FnMut(&[i16], i64, &[u8]) -> Option<()>) -> Option<()> {
+/// In a path, an element of a list, set or map. No field of Parquet has this id.
+pub const ELEMENT: i16 = i16::MIN;
+
+#[derive(Clone, Copy)]
+pub enum Value<'a> {
+    Boolean(bool),
+    Integer(i64),
+    Binary(&'a [u8]),
+    /// It is visited after its fields.
+    Struct,
+}
+
+/// Consumes a struct, and calls `visit` with each value in it and that value's path of field ids. Returns `None` if
+/// the struct is truncated or invalid, or if `visit` does.
+pub fn walk_struct<'a>(
+    input: &mut &'a [u8],
+    visit: impl FnMut(&[i16], Value<'a>) -> Option<()>,
+) -> Option<()> {
     Walker { input, visit, path: [0; MAX_DEPTH] }.walk_fields(0)
 }
 
 struct Walker<'a, 'b, Visit> {
-    input: &'a mut &'b [u8],
+    input: &'b mut &'a [u8],
     visit: Visit,
     path: [i16; MAX_DEPTH],
 }
 
-impl<Visit: FnMut(&[i16], i64, &[u8]) -> Option<()>> Walker<'_, '_, Visit> {
+impl<'a, Visit: FnMut(&[i16], Value<'a>) -> Option<()>> Walker<'a, '_, Visit> {
     fn walk_fields(&mut self, depth: usize) -> Option<()> {
         let mut field = 0i16;
         loop {
@@ -39,32 +58,42 @@ impl<Visit: FnMut(&[i16], i64, &[u8]) -> Option<()>> Walker<'_, '_, Visit> {
             };
             *self.path.get_mut(depth)? = field;
             match byte & 0x0f {
-                kind @ (TRUE | FALSE) => (self.visit)(&self.path[..=depth], i64::from(kind == TRUE), &[])?,
-                LIST | SET => self.walk_list(depth + 1)?,
+                kind @ (TRUE | FALSE) => (self.visit)(&self.path[..=depth], Value::Boolean(kind == TRUE))?,
                 kind => self.walk_value(kind, depth + 1)?,
             }
         }
     }
 
-    /// Parquet has no maps, and no lists of lists.
-    fn walk_list(&mut self, depth: usize) -> Option<()> {
-        let byte = *self.input.split_off_first()?;
-        let length = if byte >> 4 == 15 { read_unsigned(self.input)? } else { u64::from(byte >> 4) };
-        (0..length).try_for_each(|_| self.walk_value(byte & 0x0f, depth))
+    /// Each of the `length` elements is one value of each of `kinds`.
+    fn walk_elements(&mut self, length: u64, kinds: &[u8], depth: usize) -> Option<()> {
+        *self.path.get_mut(depth)? = ELEMENT;
+        (0..length).flat_map(|_| kinds).try_for_each(|&kind| self.walk_value(kind, depth + 1))
     }
 
     fn walk_value(&mut self, kind: u8, depth: usize) -> Option<()> {
         let value = match kind {
-            TRUE | FALSE | BYTE => i64::from(*self.input.split_off_first()?),
-            I16..=I64 => read_signed(self.input)?,
+            TRUE | FALSE => Value::Boolean(*self.input.split_off_first()? == TRUE),
+            BYTE => Value::Integer((*self.input.split_off_first()? as i8).into()),
+            I16..=I64 => Value::Integer(read_signed(self.input)?),
             DOUBLE => return self.input.split_off(..8).map(|_| ()),
+            UUID => return self.input.split_off(..16).map(|_| ()),
             BINARY => {
                 let length = read_unsigned(self.input)? as usize;
-                return (self.visit)(&self.path[..depth], length as i64, self.input.split_off(..length)?);
+                Value::Binary(self.input.split_off(..length)?)
             }
-            STRUCT => return self.walk_fields(depth),
+            LIST | SET => {
+                let byte = *self.input.split_off_first()?;
+                let length = if byte >> 4 == 15 { read_unsigned(self.input)? } else { u64::from(byte >> 4) };
+                return self.walk_elements(length, &[byte & 0x0f], depth);
+            }
+            MAP => {
+                let length = read_unsigned(self.input)?;
+                let byte = if length == 0 { 0 } else { *self.input.split_off_first()? };
+                return self.walk_elements(length, &[byte >> 4, byte & 0x0f], depth);
+            }
+            STRUCT => self.walk_fields(depth).map(|()| Value::Struct)?,
             _ => return None,
         };
-        (self.visit)(&self.path[..depth], value, &[])
+        (self.visit)(&self.path[..depth], value)
     }
 }

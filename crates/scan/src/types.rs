@@ -2,45 +2,138 @@
 
 use arrow::array::ArrayRef;
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalUnit, TimeUnit};
-use parquet::arrow::parquet_to_arrow_schema;
-use parquet::basic::{ConvertedType, LogicalType, Type};
-use parquet::schema::types::{self, ColumnDescriptor, SchemaDescriptor};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalUnit, TimeUnit, i256};
+use plimsoll_expr::get_type_name;
 pub use plimsoll_expr::{get_engine_type, get_exact_digits};
 use plimsoll_protocol::scan::{ColumnFormat, PhysicalType};
 use plimsoll_protocol::{Result, error};
 
-/// Describes a top-level column that is not repeated, or returns the name of its unsupported type.
-pub fn describe_column(column: &ColumnDescriptor) -> Result<ColumnFormat, String> {
-    let physical_type = match (column.physical_type(), column.type_length()) {
-        (Type::BOOLEAN, _) => PhysicalType::Boolean,
-        (Type::INT32, _) => PhysicalType::Int32,
-        (Type::INT64, _) => PhysicalType::Int64,
-        (Type::INT96, _) => PhysicalType::Int96,
-        (Type::FLOAT, _) => PhysicalType::Float,
-        (Type::DOUBLE, _) => PhysicalType::Double,
-        (Type::BYTE_ARRAY, _) => PhysicalType::ByteArray,
-        (Type::FIXED_LEN_BYTE_ARRAY, width @ 1..) => PhysicalType::FixedByteArray(width as u32),
-        (Type::FIXED_LEN_BYTE_ARRAY, width) => return Err(format!("FIXED_LEN_BYTE_ARRAY({width})")),
+use crate::metadata::SchemaElement;
+use crate::writer::Writer;
+
+/// Describes a top-level column, or returns the name of its unsupported type.
+pub fn describe_column(element: &SchemaElement, writer: &Writer) -> Result<ColumnFormat, String> {
+    const OPTIONAL: i64 = 1;
+    const REPEATED: i64 = 2;
+    let physical_type = match (element.physical_type, u32::try_from(element.type_length)) {
+        _ if element.child_count > 0 || element.repetition == REPEATED => {
+            return Err("list, map or struct".into());
+        }
+        (None, _) => return Err("empty struct".into()),
+        (Some(0), _) => PhysicalType::Boolean,
+        (Some(1), _) => PhysicalType::Int32,
+        (Some(2), _) => PhysicalType::Int64,
+        (Some(3), _) => PhysicalType::Int96,
+        (Some(4), _) => PhysicalType::Float,
+        (Some(5), _) => PhysicalType::Double,
+        (Some(6), _) => PhysicalType::ByteArray,
+        (Some(7), Ok(width @ 1..)) => PhysicalType::FixedByteArray(width),
+        (Some(id), _) => return Err(format!("physical type {id} of length {}", element.type_length)),
     };
-    let is_text = column.converted_type() == ConvertedType::ENUM
-        || column.logical_type_ref() == Some(&LogicalType::Uuid);
-    // Each column is converted alone, so that an invalid annotation affects no other column.
-    let root = types::Type::group_type_builder("").with_fields(vec![column.self_type_ptr()]).build();
-    let schema = root.and_then(|root| parquet_to_arrow_schema(&SchemaDescriptor::new(root.into()), None));
-    let schema = schema.map_err(|source| source.to_string())?;
-    let stored_type = match schema.field(0).data_type() {
-        _ if is_text => DataType::Utf8View,
-        // Nanoseconds would overflow before the year 9999.
-        _ if physical_type == PhysicalType::Int96 => DataType::Timestamp(TimeUnit::Microsecond, None),
-        DataType::Utf8 => DataType::Utf8View,
-        DataType::Binary | DataType::FixedSizeBinary(_) => DataType::BinaryView,
-        DataType::Interval(_) => DataType::Interval(IntervalUnit::MonthDayNano),
-        wide @ DataType::Decimal256(..) => return Err(wide.to_string()),
-        other => other.clone(),
-    };
-    get_engine_type(&stored_type).map_err(|_| stored_type.to_string())?;
-    Ok(ColumnFormat { physical_type, stored_type, is_nullable: column.max_def_level() > 0 })
+    let annotation = Annotation::parse(element);
+    let stored_type = (annotation.apply_to(physical_type))
+        .ok_or_else(|| format!("{annotation:?} stored as {physical_type:?}"))?;
+    let calendar = writer.get_calendar(physical_type, &stored_type);
+    Ok(ColumnFormat { physical_type, stored_type, is_nullable: element.repetition == OPTIONAL, calendar })
+}
+
+/// A column's logical type or, failing that, its converted type.
+#[derive(Clone, Copy, Debug)]
+enum Annotation {
+    Absent,
+    Unknown,
+    Null,
+    Text,
+    Uuid,
+    Decimal { precision: i64, scale: i64 },
+    Integer { bit_width: i64, is_signed: bool },
+    Float16,
+    Date,
+    Time(TimeUnit),
+    Timestamp { unit: TimeUnit, is_utc: bool },
+    Interval,
+}
+
+impl Annotation {
+    /// The numbers are those of `LogicalType` and `ConvertedType` in parquet.thrift.
+    fn parse(element: &SchemaElement) -> Self {
+        use TimeUnit::{Microsecond, Millisecond, Nanosecond};
+        let &SchemaElement { precision, scale, bit_width, is_signed, .. } = element;
+        let units = [(1, Millisecond), (2, Microsecond), (3, Nanosecond)];
+        let unit = units.into_iter().find(|(id, _)| *id == element.time_unit).map(|(_, unit)| unit);
+        match (element.logical_type, element.converted_type, unit) {
+            (Some(7), _, Some(unit)) => Self::Time(unit),
+            (Some(8), _, Some(unit)) => Self::Timestamp { unit, is_utc: element.is_adjusted_to_utc },
+            (Some(10), ..) => Self::Integer { bit_width, is_signed },
+            (Some(11), ..) => Self::Null,
+            (Some(14), ..) => Self::Uuid,
+            (Some(15), ..) => Self::Float16,
+            (Some(1 | 4 | 12), ..) | (_, Some(0 | 4 | 19), _) => Self::Text,
+            (Some(5), ..) | (_, Some(5), _) => Self::Decimal { precision, scale },
+            (Some(6), ..) | (_, Some(6), _) => Self::Date,
+            (_, Some(7), _) => Self::Time(Millisecond),
+            (_, Some(8), _) => Self::Time(Microsecond),
+            (_, Some(9), _) => Self::Timestamp { unit: Millisecond, is_utc: true },
+            (_, Some(10), _) => Self::Timestamp { unit: Microsecond, is_utc: true },
+            (_, Some(id @ 11..=18), _) => {
+                Self::Integer { bit_width: 8 << ((id - 11) % 4), is_signed: id >= 15 }
+            }
+            (_, Some(21), _) => Self::Interval,
+            (None, None, _) => Self::Absent,
+            _ => Self::Unknown,
+        }
+    }
+
+    /// Returns the meaning of the stored values, or `None` if the combination is invalid or unsupported.
+    fn apply_to(self, physical_type: PhysicalType) -> Option<DataType> {
+        use PhysicalType::*;
+        Some(match (self, physical_type) {
+            (Self::Null, _) => DataType::Null,
+            (Self::Absent, Boolean) => DataType::Boolean,
+            (Self::Absent, Int32) => DataType::Int32,
+            (Self::Absent, Int64) => DataType::Int64,
+            (Self::Absent, Float) => DataType::Float32,
+            (Self::Absent, Double) => DataType::Float64,
+            (Self::Absent | Self::Unknown, ByteArray | FixedByteArray(_)) => DataType::BinaryView,
+            // Nanoseconds would overflow before the year 9999.
+            (_, Int96) => DataType::Timestamp(TimeUnit::Microsecond, None),
+            (Self::Text, ByteArray) | (Self::Uuid, FixedByteArray(16)) => DataType::Utf8View,
+            (Self::Text, FixedByteArray(_)) => DataType::BinaryView,
+            (Self::Integer { bit_width, is_signed }, Int32) => match (bit_width, is_signed) {
+                (8, true) => DataType::Int8,
+                (8, false) => DataType::UInt8,
+                (16, true) => DataType::Int16,
+                (16, false) => DataType::UInt16,
+                (32, true) => DataType::Int32,
+                (32, false) => DataType::UInt32,
+                _ => return None,
+            },
+            (Self::Integer { is_signed: true, .. }, Int64) => DataType::Int64,
+            (Self::Integer { is_signed: false, .. }, Int64) => DataType::UInt64,
+            (Self::Decimal { precision, scale: scale @ 0..=38 }, _) if scale <= precision => {
+                match (precision, physical_type) {
+                    (1..=38, Int32 | Int64 | ByteArray | FixedByteArray(_)) => {
+                        DataType::Decimal128(precision as u8, scale as i8)
+                    }
+                    (39..=76, ByteArray | FixedByteArray(_)) => {
+                        DataType::Decimal256(precision as u8, scale as i8)
+                    }
+                    _ => return None,
+                }
+            }
+            (Self::Float16, FixedByteArray(2)) => DataType::Float16,
+            (Self::Date, Int32) => DataType::Date32,
+            (Self::Time(unit @ TimeUnit::Millisecond), Int32) => DataType::Time32(unit),
+            (Self::Time(unit @ (TimeUnit::Microsecond | TimeUnit::Nanosecond)), Int64) => {
+                DataType::Time64(unit)
+            }
+            (Self::Timestamp { unit, is_utc }, Int64) => {
+                DataType::Timestamp(unit, is_utc.then(|| "UTC".into()))
+            }
+            (Self::Interval, FixedByteArray(12)) => DataType::Interval(IntervalUnit::MonthDayNano),
+            _ => return None,
+        })
+    }
 }
 
 /// Returns the narrowest engine type that holds every value of two engine types.
@@ -75,17 +168,44 @@ pub fn is_convertible(format: &ColumnFormat, table_type: &DataType) -> bool {
         || format.physical_type == PhysicalType::Int96 && matches!(table_type, DataType::Timestamp(..))
 }
 
+/// Returns whether declaring `table_type` reads the stored values that their own engine type cannot hold.
+pub fn is_exact_declaration(format: &ColumnFormat, table_type: &DataType) -> bool {
+    use DataType::*;
+    matches!(
+        (&format.stored_type, table_type),
+        (Date32 | Time32(_) | Time64(_) | Timestamp(..) | Decimal256(..), Utf8View)
+            | (Time64(TimeUnit::Nanosecond) | Timestamp(TimeUnit::Nanosecond, _), Int64)
+    )
+}
+
+pub fn advise_declaration(type_name: &str) -> String {
+    format!("declare the column as {type_name} in CREATE EXTERNAL TABLE to read it")
+}
+
+/// Returns the SQL that declares an engine type.
+pub fn format_type(data_type: &DataType) -> String {
+    match data_type {
+        DataType::Decimal128(precision, scale) => format!("numeric({precision},{scale})"),
+        _ => get_type_name(data_type).into(),
+    }
+}
+
 /// Fails on a value that does not fit in `data_type`.
 pub fn convert_array(array: ArrayRef, data_type: &DataType) -> Result<ArrayRef> {
     if array.data_type() == data_type {
         return Ok(array);
     }
-    cast_with_options(&array, data_type, &CastOptions { safe: false, ..CastOptions::default() })
-        .map_err(|source| error!(InvalidData, "a value does not fit in type {data_type}: {source}"))
+    cast_with_options(&array, data_type, &CastOptions { safe: false, ..CastOptions::default() }).map_err(
+        |source| error!(InvalidData, "a value does not fit in type {} ({source})", format_type(data_type)),
+    )
 }
 
 /// Parses the big-endian two's complement of a decimal's unscaled value, if it fits.
-pub fn parse_decimal(bytes: &[u8]) -> Option<i128> {
-    let sign = if bytes.first().is_some_and(|&byte| byte >= 0x80) { -1 } else { 0 };
-    bytes.iter().try_fold(sign, |value: i128, &byte| Some(value.checked_mul(256)? | i128::from(byte)))
+pub fn parse_decimal(bytes: &[u8]) -> Option<i256> {
+    let sign = if bytes.first().is_some_and(|&byte| byte >= 0x80) { 0xff } else { 0 };
+    let mut padded = [sign; 32];
+    let (padding, digits) = bytes.split_at(bytes.len().saturating_sub(padded.len()));
+    padded[32 - digits.len()..].copy_from_slice(digits);
+    let fits = padding.iter().all(|&byte| byte == sign) && (padded[0] ^ sign) < 0x80;
+    fits.then(|| i256::from_be_bytes(padded))
 }

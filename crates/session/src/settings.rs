@@ -217,11 +217,11 @@ fn format_duration(duration: Duration) -> String {
 /// Accepts a name from the IANA database in any case, a number of hours east, or a POSIX offset (west).
 /// An offset becomes POSIX text with the ISO offset as its name, so that setting it again changes nothing.
 fn normalize_time_zone(value: &str) -> Option<String> {
-    if let Some(zone) = chrono_tz::TZ_VARIANTS.iter().find(|zone| zone.name().eq_ignore_ascii_case(value)) {
-        return Some(zone.name().into());
+    if let Some(name) = Zone::find_iana_name(value) {
+        return Some(name.into());
     }
     let minutes_east = match value.parse::<f64>() {
-        Ok(hours) if hours.is_finite() => (hours * 60.0) as i32,
+        Ok(hours) if (hours * 60.0).fract() == 0.0 => (hours * 60.0) as i32,
         _ => {
             let offset = value.strip_prefix("GMT").or(value.strip_prefix("UTC"));
             let offset = offset.unwrap_or_else(|| value.split_once('>').map_or(value, |(_, offset)| offset));

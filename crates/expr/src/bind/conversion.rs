@@ -5,17 +5,18 @@ use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::{Result, bail, error};
 
 use super::{Binder, build_named_call, build_text_literal};
+use crate::functions::numeric_cast::build_numeric_cast;
 use crate::kernels::cast;
 use crate::projection::evaluate_constant;
 use crate::types::{
     MAX_PRECISION, TIMESTAMP, build_decimal_type, build_timestamptz_type, get_common_type, get_engine_type,
     get_exact_digits, get_type_name, is_lossless_cast,
 };
-use crate::values::decimal::DecimalLiteral;
+use crate::values::decimal::{Decimal, DecimalLiteral, Rounding};
 use crate::values::zone::Zone;
 
-/// The scale of `numeric` with no precision, for a value whose own scale is not known when planning.
-const DEFAULT_SCALE: i8 = 16;
+/// The scale of `NULL::numeric`.
+const NULL_SCALE: i8 = 16;
 
 fn is_constant(expr: &Expr) -> bool {
     match expr {
@@ -69,14 +70,16 @@ impl Binder<'_> {
 
     /// Binds a cast to `numeric` with no precision, which keeps the value's own scale.
     pub fn cast_to_numeric(&self, expr: Expr) -> Result<Expr> {
-        let (digits, scale) = match &expr {
-            Expr::Literal(Scalar::Text(text), _) => {
+        let (digits, scale) = match (&expr, self.get_known_type(&expr)?) {
+            (Expr::Literal(Scalar::Text(text), _), _) => {
                 let literal = DecimalLiteral::parse(text)?;
                 let digits = literal.count_integer_digits().clamp(0, MAX_PRECISION.into());
-                (digits as i32, literal.get_scale().min(i64::from(MAX_PRECISION) - digits) as i8)
+                let scale = literal.get_scale().min(i64::from(MAX_PRECISION) - digits) as i8;
+                Decimal::parse_with_rounding(text, scale, Rounding::Refused)?;
+                (digits as i32, scale)
             }
-            _ => get_exact_digits(&self.get_known_type(&expr)?)
-                .unwrap_or((MAX_PRECISION.into(), DEFAULT_SCALE)),
+            (_, source @ (Float32 | Float64 | Utf8View)) => return Ok(build_numeric_cast(expr, &source)),
+            (_, source) => get_exact_digits(&source).unwrap_or((MAX_PRECISION.into(), NULL_SCALE)),
         };
         self.cast(expr, &build_decimal_type(digits, scale))
     }

@@ -13,6 +13,9 @@ use crate::values::datetime_input::{build_time_of_day, parse_timestamp};
 use crate::values::interval::Interval;
 use crate::values::zone::{Zone, parse_offset};
 
+/// The start of 2000. PostgreSQL counts from it, which affects how it rounds.
+const POSTGRES_EPOCH: i128 = 946_684_800_000_000;
+
 pub(super) const OVERLOADS: &[Overload] = &[
     define_integer("date_bin", &[Type::Interval, Timestamp, Timestamp], find_bin).with_result(Timestamp),
     define_integer("date_bin", &[Type::Interval, TimestampTz, TimestampTz], find_bin)
@@ -47,7 +50,10 @@ pub(super) const OVERLOADS: &[Overload] = &[
     }),
     define_integer("to_timestamp", &[Float], |row| match row.get_float(0) {
         seconds if seconds.is_nan() => bail!(DatetimeOverflow, "timestamp cannot be NaN"),
-        seconds => check_timestamp((seconds * 1e6).round_ties_even() as i128),
+        seconds => {
+            let offset = ((seconds - POSTGRES_EPOCH as f64 / 1e6) * 1e6).round_ties_even();
+            check_timestamp(POSTGRES_EPOCH.saturating_add(offset as i128))
+        }
     })
     .with_result(TimestampTz),
     define_integer("make_date", &[Integer; 3], |row| make_date(row, 0)).with_result(Date),
@@ -106,12 +112,11 @@ fn get_zone_offset(row: &Row) -> Result<Interval> {
     }
 }
 
-/// Rounds to a number of digits of a second. A tie rounds away from the start of 2000, PostgreSQL's epoch.
+/// Rounds to a number of digits of a second. A tie rounds away from [`POSTGRES_EPOCH`].
 fn round_timestamp(row: &Row) -> Result<i64> {
-    const EPOCH: i128 = 946_684_800_000_000;
     let step = 10i128.pow(6 - row.get_integer(1).clamp(0, 6) as u32);
-    let offset = i128::from(row.get_integer(0)) - EPOCH;
-    check_timestamp(EPOCH + (offset + offset.signum() * (step / 2)) / step * step)
+    let offset = i128::from(row.get_integer(0)) - POSTGRES_EPOCH;
+    check_timestamp(POSTGRES_EPOCH + (offset + offset.signum() * (step / 2)) / step * step)
 }
 
 fn make_date(row: &Row, first: usize) -> Result<i64> {

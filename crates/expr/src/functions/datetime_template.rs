@@ -263,6 +263,12 @@ impl Moment {
                     get_offset().abs() / 3600
                 ),
                 (Field::ZoneMinute, _) => write!(output, "{:02}", get_offset().abs() / 60 % 60),
+                // The width includes the sign of negative hours, which 12 does not show.
+                (Field::ClockHour, _)
+                    if self.time <= -MICROSECONDS_PER_HOUR && self.get_number(&keyword)? == 12 =>
+                {
+                    Keyword { width: 3, ..keyword }.write_number(12, output)
+                }
                 (_, []) => keyword.write_number(self.get_number(&keyword)?, output),
                 (_, names) => keyword.write_name(names[self.get_number(&keyword)? as usize], output),
             }?;

@@ -82,7 +82,7 @@ fn build_unit_error(call: &Call, unit: Unit) -> Error {
 /// Returns the digits after the point in the result of `extract`.
 pub(crate) fn get_field_scale(unit: Unit, source: &DataType) -> i8 {
     match unit {
-        Unit::Second | Unit::Epoch | Unit::Julian if source != &DataType::Date32 => 6,
+        Unit::Second | Unit::Epoch if source != &DataType::Date32 => 6,
         Unit::Millisecond => 3,
         _ => 0,
     }
@@ -169,7 +169,7 @@ fn extract_from_timestamps(call: &Call, unit: Unit) -> Result<ArrayRef> {
         Unit::Epoch => map_field(call, unit, |timestamp: i64| timestamp),
         _ if matches!(call.arguments[1].get_type(), DataType::Time64(_)) => Err(build_unit_error(call, unit)),
         Unit::Julian => {
-            map_field(call, unit, |timestamp: i64| timestamp.div_euclid(86_400) - MIN_DATE * 1_000_000)
+            Err(error!(Unsupported, "unit \"julian\" of a timestamp is supported only as a literal"))
         }
         _ => {
             let dates =

@@ -9,6 +9,7 @@ pub(crate) mod fields;
 pub(crate) mod like;
 mod math;
 mod number_template;
+pub(crate) mod numeric_cast;
 mod regex;
 mod string;
 
@@ -233,6 +234,7 @@ static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
         like::OVERLOADS,
         math::OVERLOADS,
         number_template::OVERLOADS,
+        numeric_cast::OVERLOADS,
         regex::OVERLOADS,
     ];
     for overload in groups.into_iter().flatten() {
@@ -244,7 +246,8 @@ static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
 /// Lists the functions that SQL may call.
 pub(crate) fn list_public_names() -> impl Iterator<Item = &'static str> {
     OVERLOADS.keys().copied().filter(|&name| {
-        !aggregate::OVERLOADS.iter().chain(buckets::OVERLOADS).any(|overload| overload.name == name)
+        let private = [aggregate::OVERLOADS, buckets::OVERLOADS, numeric_cast::OVERLOADS];
+        !private.into_iter().flatten().any(|overload| overload.name == name)
     })
 }
 

@@ -161,7 +161,12 @@ fn concatenate(row: &Row, output: &mut TextWriter) -> Result<()> {
 /// Uses only the mappings of one character to one character, as PostgreSQL does.
 pub(super) fn convert_character_case(character: char, is_upper: bool) -> char {
     match is_upper {
-        true if character.to_uppercase().len() > 1 => character,
+        true if character.to_uppercase().len() > 1 => match character {
+            // Of the letters whose full upper case is several, only these Greek ones have a single one too.
+            'ᾀ'..='ᾯ' => char::from_u32(u32::from(character) | 8).unwrap_or(character),
+            'ᾳ' | 'ῃ' | 'ῳ' => char::from_u32(u32::from(character) + 9).unwrap_or(character),
+            _ => character,
+        },
         true => character.to_uppercase().next().unwrap_or(character),
         false => character.to_lowercase().next().unwrap_or(character),
     }

@@ -17,7 +17,7 @@ use crate::types::{get_engine_type, get_scale, get_type_name};
 use crate::values::calendar::{
     MICROSECONDS_PER_DAY, check_timestamp, convert_timestamp_to_date, is_valid_date,
 };
-use crate::values::decimal::{Decimal, get_power_of_ten};
+use crate::values::decimal::{Decimal, format_significant_digits, get_power_of_ten};
 use crate::values::interval::Interval;
 use crate::values::zone::Zone;
 use crate::values::{datetime_input, interval_input, text};
@@ -169,10 +169,9 @@ where
 }
 
 fn cast_float_to_decimal<S: ArrowNativeType + Into<f64>>(call: &Call) -> Result<ArrayRef> {
-    let digit_count = if size_of::<S>() == 4 { f32::DIGITS } else { f64::DIGITS };
     let scale = get_scale(call.data_type);
     call.map_unary_exact(|value: S| {
-        Decimal::from_float(value.into(), digit_count, scale)?.fit_type(call.data_type)
+        Decimal::parse(&format_significant_digits(value), scale)?.fit_type(call.data_type)
     })
 }
 

@@ -99,7 +99,7 @@ pub(crate) fn get_iso_week(date: i32) -> (i32, i32) {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct CivilDate {
+pub struct CivilDate {
     pub year: i32,
     pub month: i32,
     pub day: i32,

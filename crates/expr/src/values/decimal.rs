@@ -5,10 +5,13 @@ use std::fmt;
 use arrow::datatypes::{DataType, i256};
 use plimsoll_protocol::{Error, Result, bail, error};
 
-use super::text::build_syntax_error;
+use super::text::{build_syntax_error, quote_input};
 use crate::format::write_decimal;
 use crate::kernels::arithmetic::build_division_error;
 use crate::types::MAX_PRECISION;
+
+/// A product or quotient that would be rounded to fewer digits is an error.
+const MIN_SIGNIFICANT_DIGITS: usize = 4;
 
 const POWERS_OF_TEN: [i128; 39] = {
     let mut powers = [1; 39];
@@ -94,6 +97,23 @@ fn divide_wide(dividend: i256, divisor: i128, exponent: i32) -> Option<u128> {
     dividend.checked_add(divisor >> 1u8)?.checked_div(divisor)?.to_i128().map(i128::unsigned_abs)
 }
 
+/// Returns whether `rounded`, the result of [`divide_scaled`] for the other arguments, is inexact and has too few digits.
+#[inline(always)]
+fn is_underflow(rounded: i128, dividend: i256, divisor: i128, exponent: i32) -> bool {
+    rounded.abs() < POWERS_OF_TEN[MIN_SIGNIFICANT_DIGITS - 1]
+        && shift_left(i256::from_i128(rounded) * i256::from_i128(divisor), -exponent)
+            != shift_left(dividend, exponent)
+}
+
+#[cold]
+fn build_underflow_error(operation: fmt::Arguments, scale: i8) -> Error {
+    error!(
+        NumericOverflow,
+        "numeric value out of range: {operation} has fewer than {MIN_SIGNIFICANT_DIGITS} significant digits in \
+         numeric({MAX_PRECISION},{scale}); use double precision"
+    )
+}
+
 impl Decimal {
     #[inline]
     pub fn new(unscaled: i128, scale: i8) -> Self {
@@ -151,7 +171,12 @@ impl Decimal {
     pub fn multiply(self, other: Self, scale: i8) -> Result<i128> {
         let product = multiply_wide(i256::from_i128(self.unscaled), other.unscaled);
         let exponent = i32::from(scale) - i32::from(self.scale) - i32::from(other.scale);
-        divide_scaled(product.ok_or_else(build_overflow_error)?, 1, exponent)
+        let product = product.ok_or_else(build_overflow_error)?;
+        let rounded = divide_scaled(product, 1, exponent)?;
+        if is_underflow(rounded, product, 1, exponent) {
+            return Err(build_underflow_error(format_args!("{self} * {other}"), scale));
+        }
+        Ok(rounded)
     }
 
     /// Rounds at the digit where PostgreSQL does, which leaves at least 16 significant digits, or at
@@ -165,6 +190,11 @@ impl Decimal {
         let rounding_scale = (16 - 4 * weight).max(self.scale.max(divisor.scale).into()).min(scale.into());
         let exponent = rounding_scale - i32::from(self.scale) + i32::from(divisor.scale);
         let quotient = divide_scaled(i256::from_i128(self.unscaled), divisor.unscaled, exponent);
+        if quotient.as_ref().is_ok_and(|&rounded| {
+            is_underflow(rounded, i256::from_i128(self.unscaled), divisor.unscaled, exponent)
+        }) {
+            return Err(build_underflow_error(format_args!("{self} / {divisor}"), scale));
+        }
         quotient.and_then(|quotient| Self::new(quotient, rounding_scale as i8).rescale(scale)).map_err(|_| {
             error!(
                 NumericOverflow,
@@ -232,27 +262,52 @@ impl Decimal {
         (self.unscaled.signum() * sticky) as f64 * 0.5f64.powi(shift as i32 + i32::from(self.scale))
     }
 
-    /// Converts the first `digit_count` significant digits of `value`.
-    pub fn from_float(value: f64, digit_count: u32, scale: i8) -> Result<Self> {
-        Self::parse(&format!("{value:.*e}", digit_count as usize - 1), scale)
-    }
-
     /// Parses `text` and rounds it to `scale`.
     pub fn parse(text: &str, scale: i8) -> Result<Self> {
+        Self::parse_with_rounding(text, scale, Rounding::Nearest)
+    }
+
+    pub fn parse_with_rounding(text: &str, scale: i8, rounding: Rounding) -> Result<Self> {
         let literal = DecimalLiteral::parse(text)?;
         let kept_count = literal.count_integer_digits() + i64::from(scale);
         let mut digits = literal.iterate_significant_digits().peekable();
-        let mut magnitude = 0;
-        if digits.peek().is_some() && kept_count >= 0 {
-            if kept_count > MAX_PRECISION.into() {
-                return Err(build_overflow_error());
-            }
-            magnitude =
-                (0..kept_count).fold(0, |value, _| 10 * value + i128::from(digits.next().unwrap_or(0)));
-            magnitude += i128::from(digits.next().unwrap_or(0) >= 5);
+        if digits.peek().is_none() {
+            return Ok(Self::new(0, scale));
+        }
+        let build_error = || {
+            error!(
+                NumericOverflow,
+                "numeric value out of range: {} does not fit numeric({MAX_PRECISION},{scale}); cast it to \
+                 numeric({MAX_PRECISION},s) with the scale s to round it to, or to double precision",
+                quote_input(text)
+            )
+        };
+        if kept_count > MAX_PRECISION.into() {
+            return Err(build_error());
+        }
+        let mut magnitude =
+            (0..kept_count).fold(0, |value, _| 10 * value + i128::from(digits.next().unwrap_or(0)));
+        match rounding {
+            Rounding::Nearest => magnitude += i128::from(kept_count >= 0 && digits.next().unwrap_or(0) >= 5),
+            Rounding::Refused if digits.any(|digit| digit != 0) => return Err(build_error()),
+            _ => {}
         }
         Ok(Self::new(if literal.is_negative { -magnitude } else { magnitude }, scale))
     }
+}
+
+/// What happens to the digits beyond a scale.
+#[derive(Clone, Copy)]
+pub(crate) enum Rounding {
+    Nearest,
+    TowardZero,
+    Refused,
+}
+
+/// Returns the digits of a float that a cast to `numeric` keeps.
+pub(crate) fn format_significant_digits<Float: Into<f64>>(value: Float) -> String {
+    let digit_count = if size_of::<Float>() == 4 { f32::DIGITS } else { f64::DIGITS };
+    format!("{:.*e}", digit_count as usize - 1, value.into())
 }
 
 impl fmt::Display for Decimal {

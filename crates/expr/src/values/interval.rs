@@ -133,3 +133,20 @@ impl Interval {
         Ok(Self::new(months, days, (end_time - start_time).rem_euclid(MICROSECONDS_PER_DAY)))
     }
 }
+
+/// Returns `start` and each further `step` from it, on the calendar of `zone`, that does not pass `end`.
+pub fn generate_timestamps(
+    [start, end]: [i64; 2],
+    step: IntervalMonthDayNano,
+    zone: Zone,
+) -> Result<impl Iterator<Item = i64>> {
+    let step = Interval::new(step.months, step.days, step.nanoseconds / 1000);
+    let direction = step.get_total_microseconds().cmp(&0);
+    if direction.is_eq() {
+        return Err(error!(InvalidArgument, "step size cannot equal zero"));
+    }
+    // A timestamp that is out of range is past `end`.
+    let timestamps =
+        std::iter::successors(Some(start), move |&timestamp| step.add_in_zone(timestamp, zone).ok());
+    Ok(timestamps.take_while(move |timestamp| timestamp.cmp(&end) != direction))
+}

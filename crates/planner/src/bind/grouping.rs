@@ -98,10 +98,7 @@ fn compose_grouping_call(
     for argument in arguments {
         let Some(position) = keys.iter().position(|key| *key == argument).filter(|_| arguments.len() < 32)
         else {
-            bail!(
-                Grouping,
-                "GROUPING takes at most 31 arguments, and {argument} must be a grouping expression"
-            );
+            bail!(Grouping, "GROUPING takes at most 31 arguments, and each must be a grouping expression");
         };
         masks.iter_mut().zip(sets).for_each(|(mask, set)| *mask = *mask << 1 | i64::from(!set[position]));
     }

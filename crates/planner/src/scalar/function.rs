@@ -17,7 +17,6 @@ use plimsoll_protocol::{Result, error};
 
 use super::lower::convert_argument;
 use super::resolve::{build_timestamp_literal, get_time_zone};
-use super::series::SeriesArgument;
 use super::wrap_error;
 
 /// Carries the offsets of a RANGE frame, in order, through DataFusion. It is never evaluated.
@@ -54,11 +53,7 @@ pub(super) struct SqlFunction {
 pub(super) fn list_functions() -> Vec<Arc<ScalarUDF>> {
     static FUNCTIONS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         let names = list_function_names().into_iter().chain(SYNTAX_NAMES.iter().copied());
-        names
-            .map(|name| SqlFunction::new(name).into())
-            .chain([SeriesArgument::default().into()])
-            .map(Arc::new)
-            .collect()
+        names.map(|name| SqlFunction::new(name).into()).map(Arc::new).collect()
     });
     FUNCTIONS.clone()
 }

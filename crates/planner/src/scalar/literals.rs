@@ -6,6 +6,7 @@ use datafusion::sql::sqlparser::ast::{
     DateTimeField, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
     Interval, SelectItem, SetExpr, UnaryOperator, Value, ValueWithSpan,
 };
+use plimsoll_protocol::{Result, bail};
 
 use super::sql_types::build_named_cast;
 use super::syntax::{
@@ -16,16 +17,26 @@ use crate::sql::build_number;
 /// The longest VALUES entry that is repeated to give its type to the quoted literals of its column.
 const MAX_MODEL_BYTES: usize = 200;
 const MAX_MODEL_COUNT: usize = 8;
+const MAX_FLOAT_DIGITS: usize = 17;
 
-/// A number that needs more than 38 digits is a float.
-pub(super) fn rewrite_number(digits: String) -> Expr {
+/// A number that needs more than 38 digits is a float, if a float has its significant digits.
+pub(super) fn rewrite_number(digits: String) -> Result<Expr> {
     let (mantissa, exponent) = digits.split_once(['e', 'E']).unwrap_or((&digits, "0"));
     let exponent = exponent.parse::<i32>().unwrap_or(i32::MAX);
     let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
     let count_digits = |digits: &str, shift: i64| (digits.len() as i64 + shift).max(0);
     let digit_count = count_digits(integer.trim_start_matches('0'), exponent.into())
         + count_digits(fraction, -i64::from(exponent));
-    if digit_count > 38 { build_named_cast(build_text(digits), "Float64") } else { build_number(digits) }
+    if digit_count <= 38 {
+        return Ok(build_number(digits));
+    }
+    if [integer, fraction].concat().trim_matches('0').len() > MAX_FLOAT_DIGITS {
+        bail!(
+            NumericOverflow,
+            "a number of {digit_count} digits exceeds the 38 of type numeric: quote it and cast it to double precision"
+        );
+    }
+    Ok(build_named_cast(build_text(digits), "Float64"))
 }
 
 /// A field after the literal is the unit of a bare number, and the precision of the value.

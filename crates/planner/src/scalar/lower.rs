@@ -8,7 +8,9 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{BinaryExpr, Expr as LogicalExpr, Operator};
-use plimsoll_expr::{Binder, evaluate_constant, get_engine_type, get_scalar, is_deterministic};
+use plimsoll_expr::{
+    Binder, evaluate_constant, get_engine_type, get_scalar, is_deterministic, relax_rounded_cast,
+};
 use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::{Result, bail};
 
@@ -117,7 +119,7 @@ impl Lowering<'_> {
                 "an expression expands to more than {MAX_EXPRESSION_NODES} operations"
             );
         }
-        Ok(template.replace_columns(&|index| lowered[index].clone()))
+        Ok(relax_rounded_cast(template.replace_columns(&|index| lowered[index].clone())))
     }
 }
 

@@ -36,6 +36,8 @@ pub use syntax::{build_call, list_arguments, rewrite_statement};
 pub fn configure(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     builder.config().get_or_insert_default().options_mut().sql_parser.parse_float_as_decimal = true;
     builder.expr_planners().get_or_insert_default().insert(0, Arc::new(operators::OperatorPlanner));
+    let series = series::create_series_function();
+    builder.table_functions().get_or_insert_default().insert(series.name().into(), series);
     builder.with_scalar_functions(function::list_functions())
 }
 

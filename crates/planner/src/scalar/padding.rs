@@ -5,12 +5,14 @@
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, CastKind, DataType as SqlType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments,
-    Value, ValueWithSpan,
+    SelectItem, Value, ValueWithSpan,
 };
 use plimsoll_protocol::{Result, bail};
 
 use super::sql_types::{build_named_cast, get_length};
-use super::syntax::{build_call, build_null, build_text, get_function_name, remove_parentheses};
+use super::syntax::{
+    build_call, build_null, build_text, get_function_name, list_arguments, remove_parentheses,
+};
 use crate::sql::build_number;
 
 /// The functions that convert their arguments to `text`, or count without the spaces.
@@ -149,4 +151,29 @@ pub(super) fn remove_padding(expr: &mut Expr) {
         }
         _ => {}
     }
+}
+
+/// Refuses the comparisons of a padded value that [`remove_padding`] has left.
+pub(super) fn check_padded_comparison(expr: &Expr) -> Result<()> {
+    let is_padded_item = |item: &SelectItem| matches!(item, SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } if is_padded(expr));
+    let has_padded_operand = match expr {
+        Expr::InList { expr: value, .. } => is_padded(value),
+        Expr::InSubquery { expr: value, subquery, .. } => {
+            is_padded(value)
+                || subquery
+                    .body
+                    .as_select()
+                    .is_some_and(|select| select.projection.iter().any(is_padded_item))
+        }
+        Expr::Function(function)
+            if get_function_name(&function.name).is_some_and(|name| name == "nullif") =>
+        {
+            list_arguments(function).iter().flatten().any(is_padded)
+        }
+        _ => false,
+    };
+    if has_padded_operand {
+        bail!(Unsupported, "type char(n) is not supported in this comparison: use text or varchar(n)");
+    }
+    Ok(())
 }

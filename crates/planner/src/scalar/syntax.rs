@@ -12,9 +12,9 @@ use plimsoll_protocol::{Error, Result, bail, error};
 use super::literals::{
     is_quoted, rewrite_interval, rewrite_number, type_aggregate_literals, type_output_literals,
 };
-use super::padding::remove_padding;
+use super::padding::{check_padded_comparison, remove_padding};
 use super::row_comparison::{rewrite_comparison, test_distinctness, test_fields};
-use super::series::wrap_series_arguments;
+use super::series::type_series_arguments;
 use super::sql_types::{build_cast, build_named_cast};
 use crate::sql::build_number;
 
@@ -34,7 +34,7 @@ impl VisitorMut for Rewriter {
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         remove_padding(expr);
-        ControlFlow::Continue(())
+        check_padded_comparison(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
@@ -47,7 +47,7 @@ impl VisitorMut for Rewriter {
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        wrap_series_arguments(factor);
+        type_series_arguments(factor);
         ControlFlow::Continue(())
     }
 
@@ -108,7 +108,7 @@ pub(super) fn negate_if(is_negated: bool, expr: Expr) -> Expr {
 /// The children of `expr` are already rewritten.
 fn rewrite_expr(expr: Expr) -> Result<Expr> {
     Ok(match expr {
-        Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. }) => rewrite_number(digits),
+        Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. }) => rewrite_number(digits)?,
         Expr::Value(ValueWithSpan { value: Value::NationalStringLiteral(text), .. })
             if text.ends_with(' ') =>
         {

@@ -70,6 +70,7 @@ impl<'a> Decompressor<'a> {
                 .or_else(|| lz4_flex::block::decompress_into(input, output).ok()),
             Codec::Lz4 => lz4_flex::block::decompress_into(input, output).ok(),
             Codec::Lzo => bail!(Unsupported, "the LZO codec is not supported"),
+            Codec::Unknown => bail!(Unsupported, "the codec is from a later version of Parquet"),
         };
         if length != Some(output.len()) {
             bail!(DataCorrupted, "a {codec:?} page does not decompress to its {} bytes", output.len());

@@ -3,11 +3,10 @@
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, new_null_array};
-use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
-use plimsoll_expr::get_scalar;
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use plimsoll_page::{MAX_BATCH_BYTES, MAX_BATCH_ROWS, vectorize};
 use plimsoll_protocol::Result;
-use plimsoll_protocol::scan::{ColumnChunk, ColumnFormat, PhysicalType, ScanColumn};
+use plimsoll_protocol::scan::{ColumnChunk, ColumnFormat, ScanColumn};
 
 use super::convert::build_array;
 use super::decoder::{ChunkDecoder, Segment, SegmentValues};
@@ -19,12 +18,16 @@ use super::selection::{Selection, is_sparse};
 use super::values::Values;
 use crate::conjunct::Conjunct;
 use crate::table::{Domain, ValueSet};
+use crate::temporal::convert_integer_bounds;
+use crate::types::get_engine_type;
+use crate::writer::Statistic;
 
 pub struct ColumnReader<'a, 'b> {
     pub column: &'b ScanColumn,
     pub decoder: ChunkDecoder<'a, 'b>,
-    format: &'b ColumnFormat,
-    has_ordered_bounds: bool,
+    chunk: &'b ColumnChunk,
+    /// It is given if the filter only compares the column with these values.
+    compared_literals: Option<&'b [i128]>,
     output: ColumnBuilder,
     /// These cover the strings that are copied out of pages, for the output and for a filter.
     output_charge: Charge<'a>,
@@ -45,12 +48,17 @@ enum MatchingEntries {
 }
 
 impl<'a, 'b> ColumnReader<'a, 'b> {
-    pub fn new(context: &'b ChunkContext<'a>, column: &'b ScanColumn, chunk: &'b ColumnChunk) -> Self {
+    pub fn new(
+        context: &'b ChunkContext<'a>,
+        column: &'b ScanColumn,
+        chunk: &'b ColumnChunk,
+        compared_literals: Option<&'b [i128]>,
+    ) -> Self {
         Self {
             column,
             decoder: ChunkDecoder::new(context, chunk),
-            format: &chunk.format,
-            has_ordered_bounds: chunk.has_ordered_bounds,
+            chunk,
+            compared_literals,
             output: ColumnBuilder::new(&chunk.format),
             output_charge: context.scratch.create_charge(),
             filter_charge: context.scratch.create_charge(),
@@ -76,30 +84,31 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
         let (segment, selection) = self.decoder.decode_selection(row_count, selection)?;
         self.output.reserve_data(&segment, expected_bytes, &mut self.output_charge)?;
         self.output.values.reserve(capacity);
-        self.output.append_rows(self.format, &segment, &selection)
+        self.output.append_rows(&self.chunk.format, &segment, &selection)
     }
 
-    pub fn take_output(&mut self) -> Result<ArrayRef> {
-        let output = std::mem::replace(&mut self.output, ColumnBuilder::new(self.format));
-        self.finish_array(output)
+    pub fn take_output(&mut self, is_for_filter: bool) -> Result<ArrayRef> {
+        let output = std::mem::replace(&mut self.output, ColumnBuilder::new(&self.chunk.format));
+        self.finish_array(output, is_for_filter)
     }
 
     /// Returns the selected rows of the segment.
     pub fn read_rows(&mut self, row_count: usize, selection: &Selection) -> Result<ArrayRef> {
         let (segment, selection) = self.decoder.decode_selection(row_count, selection)?;
-        let mut builder = ColumnBuilder::new(self.format);
+        let mut builder = ColumnBuilder::new(&self.chunk.format);
         builder.reserve_data(&segment, 0, &mut self.filter_charge)?;
         builder.values.reserve(selection.get_count());
-        builder.append_rows(self.format, &segment, &selection)?;
-        self.finish_array(builder)
+        builder.append_rows(&self.chunk.format, &segment, &selection)?;
+        self.finish_array(builder, true)
     }
 
-    fn finish_array(&self, builder: ColumnBuilder) -> Result<ArrayRef> {
+    fn finish_array(&self, builder: ColumnBuilder, is_for_filter: bool) -> Result<ArrayRef> {
         let dictionary_data =
             if builder.has_entries { self.decoder.get_dictionary_data() } else { Default::default() };
         let has_nulls = builder.validity.count_set() < builder.validity.get_length();
         let nulls = has_nulls.then(|| NullBuffer::new(builder.validity.into()));
-        build_array(builder.values, dictionary_data, nulls, self.format, &self.column.data_type)
+        let literals = self.compared_literals.filter(|_| is_for_filter);
+        build_array(builder.values, dictionary_data, nulls, self.chunk, &self.column.data_type, literals)
     }
 
     /// Evaluates a predicate on this column's dictionary, and adds the result's size to `charge`.
@@ -111,7 +120,14 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
         let mut matches = Mask::with_capacity(entry_count);
         for start in (0..entry_count).step_by(step_count) {
             let values = dictionary.values.copy_range(start..entry_count.min(start + step_count));
-            let entries = build_array(values, dictionary.data.clone(), None, self.format, data_type)?;
+            let entries = build_array(
+                values,
+                dictionary.data.clone(),
+                None,
+                self.chunk,
+                data_type,
+                self.compared_literals,
+            )?;
             matches.push_mask(&(&conjunct.evaluate(vec![entries.clone()], entries.len())?).into());
         }
         let matches = BooleanBuffer::from(matches);
@@ -166,24 +182,21 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
     /// Returns the values that a page may hold, by the statistics in its header. Only signed integers have
     /// bounds there that [`PageHeader`] can represent.
     pub fn get_page_domain(&self, header: &PageHeader) -> Domain {
-        let convert_bounds = || {
-            let bounds = [header.min_value?, header.max_value?];
-            let is_signed = matches!(self.format.physical_type, PhysicalType::Int32 | PhysicalType::Int64)
-                && !self.format.stored_type.is_unsigned_integer();
-            let values = match Values::new(self.format) {
-                _ if !self.has_ordered_bounds || !is_signed || !bounds.is_sorted() => return None,
-                Values::Narrow(_) => {
-                    Values::Narrow(vec![bounds[0].try_into().ok()?, bounds[1].try_into().ok()?])
-                }
-                Values::Wide(_) => Values::Wide(bounds.into()),
-                _ => Values::Decimals(bounds.map(i128::from).into()),
-            };
-            let array =
-                build_array(values, Buffer::default(), None, self.format, &self.column.data_type).ok()?;
-            Some(ValueSet::Between(get_scalar(&array, 0), get_scalar(&array, 1)))
+        let ColumnChunk { format, guarantees, .. } = self.chunk;
+        let is_usable =
+            guarantees.has_correct_bounds && Statistic::classify_bounds(format) == Statistic::SignedBounds;
+        let (Some(min), Some(max), Ok(stored_type)) =
+            (header.min_value, header.max_value, get_engine_type(&format.stored_type))
+        else {
+            return Domain::UNKNOWN;
         };
-        let may_be_null = self.format.is_nullable && header.null_count != Some(0);
-        convert_bounds().map_or(Domain::UNKNOWN, |values| Domain { may_be_null, values })
+        if !is_usable || min > max {
+            return Domain::UNKNOWN;
+        }
+        let (min, max) = convert_integer_bounds(format, min.into(), max.into());
+        let has_no_null = guarantees.has_correct_null_counts && header.null_count == Some(0);
+        Domain { may_be_null: format.is_nullable && !has_no_null, values: ValueSet::Between(min, max) }
+            .convert(&stored_type, &self.column.data_type)
     }
 }
 

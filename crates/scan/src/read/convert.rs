@@ -4,39 +4,69 @@ use std::fmt::Write;
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayData, ArrayRef, BinaryViewArray, BooleanArray, Decimal128Array, Float32Array, Int32Array,
-    IntervalMonthDayNanoArray, StringViewArray, make_array, new_null_array,
+    Array, ArrayData, ArrayRef, BinaryViewArray, BooleanArray, Float32Array, Int32Array,
+    IntervalMonthDayNanoArray, PrimitiveArray, StringViewArray, make_array, new_null_array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
-use arrow::datatypes::{ArrowPrimitiveType, DataType, Float16Type, IntervalMonthDayNano};
-use plimsoll_protocol::scan::{ColumnFormat, PhysicalType};
+use arrow::datatypes::{
+    ArrowPrimitiveType, DataType, Decimal128Type, Decimal256Type, Float16Type, IntervalMonthDayNano, i256,
+};
+use plimsoll_protocol::scan::{ColumnChunk, ColumnFormat, PhysicalType};
 use plimsoll_protocol::{Result, error};
 
+use super::temporal;
 use super::values::Values;
-use crate::types::{convert_array, parse_decimal};
+use crate::temporal::TemporalFormat;
+use crate::types::{advise_declaration, convert_array, format_type, get_engine_type, parse_decimal};
 
-/// A UUID's view, its 36 characters, and the spare capacity of their buffers.
-pub const UUID_ROW_BYTES: usize = 64;
-
-pub fn is_uuid(format: &ColumnFormat) -> bool {
+fn is_uuid(format: &ColumnFormat) -> bool {
     format.stored_type == DataType::Utf8View && format.physical_type != PhysicalType::ByteArray
 }
 
-/// `dictionary_data` is buffer 0 of the strings' views.
+/// If stored values are formatted as text, returns the size of a view, its characters and their spare capacity.
+pub fn get_formatted_bytes(format: &ColumnFormat, data_type: &DataType) -> Option<usize> {
+    match (&format.stored_type, data_type) {
+        _ if is_uuid(format) => Some(64),
+        (DataType::Decimal256(..), DataType::Utf8View) => Some(192),
+        (stored_type, DataType::Utf8View) if stored_type.is_temporal() => Some(96),
+        _ => None,
+    }
+}
+
+/// `dictionary_data` is buffer 0 of the strings' views. `compared_literals` is given if the array is used only in
+/// comparisons with them.
 pub fn build_array(
     values: Values,
     dictionary_data: Buffer,
     nulls: Option<NullBuffer>,
-    format: &ColumnFormat,
+    chunk: &ColumnChunk,
     data_type: &DataType,
+    compared_literals: Option<&[i128]>,
 ) -> Result<ArrayRef> {
-    let row_count = values.get_count();
-    let build_primitive = |buffer: Buffer, nulls| -> Result<ArrayRef> {
-        let data = ArrayData::builder(format.stored_type.clone()).len(row_count).add_buffer(buffer);
-        Ok(make_array(data.nulls(nulls).build()?))
+    let (row_count, format) = (values.get_count(), &chunk.format);
+    let build_typed = |data_type: DataType, buffer: Buffer, nulls| -> Result<ArrayRef> {
+        Ok(make_array(ArrayData::builder(data_type).len(row_count).add_buffer(buffer).nulls(nulls).build()?))
     };
+    let build_primitive = |buffer, nulls| build_typed(format.stored_type.clone(), buffer, nulls);
     let stored: ArrayRef = match (values, &format.stored_type) {
         (_, DataType::Null) => new_null_array(data_type, row_count),
+        (values, stored_type) if let Some(format) = TemporalFormat::new(format) => {
+            match (values, data_type) {
+                (Values::Wide(nanoseconds), DataType::Int64) => {
+                    build_typed(DataType::Int64, nanoseconds.into(), nulls)?
+                }
+                (values, DataType::Utf8View) => temporal::format_values(&values, nulls.as_ref(), format),
+                (values, _) => {
+                    // The literals of a date that is read as a timestamp have another unit.
+                    let literals =
+                        compared_literals.filter(|_| format.unit.is_some() || stored_type == data_type);
+                    let is_ordinary = chunk.guarantees.has_ordinary_times;
+                    let buffer =
+                        temporal::convert_values(values, nulls.as_ref(), format, is_ordinary, literals)?;
+                    build_typed(get_engine_type(stored_type)?, buffer, nulls)?
+                }
+            }
+        }
         (Values::Narrow(values), DataType::Boolean) => {
             Arc::new(BooleanArray::new(BooleanBuffer::collect_bool(row_count, |row| values[row] != 0), nulls))
         }
@@ -56,7 +86,15 @@ pub fn build_array(
             interpret_bytes(array, format)?
         }
     };
-    convert_array(stored, data_type)
+    convert_array(stored, data_type).map_err(|error| {
+        let type_name = match get_engine_type(&format.stored_type) {
+            Ok(engine_type) if !matches!(format.stored_type, DataType::Decimal256(..)) => {
+                format_type(&engine_type)
+            }
+            _ => "text".into(),
+        };
+        error!(InvalidData, "{error}: {}", advise_declaration(&type_name))
+    })
 }
 
 fn interpret_bytes(array: BinaryViewArray, format: &ColumnFormat) -> Result<ArrayRef> {
@@ -68,13 +106,8 @@ fn interpret_bytes(array: BinaryViewArray, format: &ColumnFormat) -> Result<Arra
         DataType::Utf8View => {
             Arc::new(array.iter().map(|bytes| bytes.map(format_uuid)).collect::<StringViewArray>())
         }
-        DataType::Decimal128(..) => {
-            let parse =
-                |bytes| parse_decimal(bytes).ok_or_else(|| error!(InvalidData, "a decimal exceeds 128 bits"));
-            let values: Result<Decimal128Array> =
-                array.iter().map(|bytes| bytes.map(parse).transpose()).collect();
-            Arc::new(values?.with_data_type(format.stored_type.clone()))
-        }
+        DataType::Decimal128(..) => parse_decimals::<Decimal128Type>(&array, format, i256::to_i128)?,
+        DataType::Decimal256(..) => parse_decimals::<Decimal256Type>(&array, format, Some)?,
         DataType::Float16 => {
             type Half = <Float16Type as ArrowPrimitiveType>::Native;
             let parse = |bytes: &[u8]| Some(Half::from_le_bytes(*bytes.first_chunk()?).to_f32());
@@ -94,6 +127,19 @@ fn interpret_bytes(array: BinaryViewArray, format: &ColumnFormat) -> Result<Arra
         }
         _ => Arc::new(array),
     })
+}
+
+fn parse_decimals<T: ArrowPrimitiveType>(
+    array: &BinaryViewArray,
+    format: &ColumnFormat,
+    narrow: impl Fn(i256) -> Option<T::Native>,
+) -> Result<ArrayRef> {
+    let parse = |bytes: Option<&[u8]>| parse_decimal(bytes.unwrap_or_default()).and_then(&narrow);
+    let values: Option<Vec<_>> = array.iter().map(parse).collect();
+    let values =
+        values.ok_or_else(|| error!(InvalidData, "a decimal exceeds the precision of its column"))?;
+    let decimals = PrimitiveArray::<T>::new(values.into(), array.nulls().cloned());
+    Ok(Arc::new(decimals.with_data_type(format.stored_type.clone())))
 }
 
 fn format_uuid(bytes: &[u8]) -> String {

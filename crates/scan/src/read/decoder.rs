@@ -158,6 +158,9 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
 
     fn decode_dictionary(&mut self) -> Result<Dictionary> {
         let Some(page) = self.dictionary_page else { bail!(DataCorrupted, "the dictionary page is missing") };
+        if page.header.encoding != encoding::PLAIN && !page.header.is_dictionary_encoded() {
+            bail!(Unsupported, "encoding {} is not supported for a dictionary", page.header.encoding);
+        }
         let (entry_count, page_bytes) = (page.header.value_count, page.header.uncompressed_bytes);
         let width = self.chunk.format.physical_type.get_width().unwrap_or(4);
         if entry_count * width > page_bytes {

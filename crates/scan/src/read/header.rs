@@ -1,5 +1,6 @@
 //! Parses page headers, which the parquet crate reveals only after it has allocated and decompressed the page.
 
+use crate::thrift::Value::{self, Binary, Boolean, Integer};
 use crate::thrift::walk_struct;
 
 /// The values of `PageType` in parquet.thrift.
@@ -48,7 +49,7 @@ impl PageHeader {
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let mut header = Self { level_encoding: encoding::RLE, ..Self::default() };
         let mut input = bytes;
-        walk_struct(&mut input, |path, value, binary| header.set_field(path, value, binary))?;
+        walk_struct(&mut input, |path, value| header.set_field(path, value))?;
         header.header_bytes = bytes.len() - input.len();
         let level_bytes = header.repetition_bytes + header.definition_bytes;
         (level_bytes <= header.compressed_bytes.min(header.uncompressed_bytes)).then_some(header)
@@ -58,26 +59,26 @@ impl PageHeader {
         matches!(self.encoding, encoding::PLAIN_DICTIONARY | encoding::RLE_DICTIONARY)
     }
 
-    fn set_field(&mut self, path: &[i16], value: i64, binary: &[u8]) -> Option<()> {
+    fn set_field(&mut self, path: &[i16], value: Value) -> Option<()> {
         // The fields of `PageHeader` in parquet.thrift that hold each page type's own header.
         const DATA: i16 = 5;
         const DICTIONARY: i16 = 7;
         const DATA_V2: i16 = 8;
-        let size = (0..=i32::MAX.into()).contains(&value).then_some(value as usize);
-        match path {
-            [1] => self.page_type = value as u32,
-            [2] => self.uncompressed_bytes = size?,
-            [3] => self.compressed_bytes = size?,
-            [4] => self.checksum = Some(value as u32),
-            [DATA | DICTIONARY | DATA_V2, 1] => self.value_count = size?,
-            [DATA | DICTIONARY, 2] | [DATA_V2, 4] => self.encoding = value as u32,
-            [DATA, 3] => self.level_encoding = value as u32,
-            [DATA_V2, 5] => self.definition_bytes = size?,
-            [DATA_V2, 6] => self.repetition_bytes = size?,
-            [DATA_V2, 7] => self.is_uncompressed = value == 0,
-            [DATA, 5, 3] | [DATA_V2, 8, 3] => self.null_count = size,
-            [DATA, 5, 5] | [DATA_V2, 8, 5] => self.max_value = parse_integer(binary),
-            [DATA, 5, 6] | [DATA_V2, 8, 6] => self.min_value = parse_integer(binary),
+        let get_size = |value: i64| (0..=i32::MAX.into()).contains(&value).then_some(value as usize);
+        match (path, value) {
+            ([1], Integer(value)) => self.page_type = value as u32,
+            ([2], Integer(value)) => self.uncompressed_bytes = get_size(value)?,
+            ([3], Integer(value)) => self.compressed_bytes = get_size(value)?,
+            ([4], Integer(value)) => self.checksum = Some(value as u32),
+            ([DATA | DICTIONARY | DATA_V2, 1], Integer(value)) => self.value_count = get_size(value)?,
+            ([DATA | DICTIONARY, 2] | [DATA_V2, 4], Integer(value)) => self.encoding = value as u32,
+            ([DATA, 3], Integer(value)) => self.level_encoding = value as u32,
+            ([DATA_V2, 5], Integer(value)) => self.definition_bytes = get_size(value)?,
+            ([DATA_V2, 6], Integer(value)) => self.repetition_bytes = get_size(value)?,
+            ([DATA_V2, 7], Boolean(is_compressed)) => self.is_uncompressed = !is_compressed,
+            ([DATA, 5, 3] | [DATA_V2, 8, 3], Integer(value)) => self.null_count = get_size(value),
+            ([DATA, 5, 5] | [DATA_V2, 8, 5], Binary(bytes)) => self.max_value = parse_integer(bytes),
+            ([DATA, 5, 6] | [DATA_V2, 8, 6], Binary(bytes)) => self.min_value = parse_integer(bytes),
             _ => {}
         }
         Some(())

@@ -1,11 +1,12 @@
 //! Reads splits on a worker, within a fixed amount of scratch.
 //!
 //! ```text
-//! row_group   filters segments and assembles batches
-//! column      evaluates predicates on dictionaries, and copies selected rows (values, convert)
-//! decoder     expands levels and indexes, and locates values (rle, transcode)
-//! page        walks page headers, and decompresses (header, codec, snappy)
-//! input       reads one version of a file (prefetch, cache)
+//! column_groups  spills a row group that is too wide, a few columns at a time
+//! row_group      filters segments and assembles batches
+//! column         evaluates predicates on dictionaries, and copies selected rows (values, convert, temporal)
+//! decoder        expands levels and indexes, and locates values (rle, transcode)
+//! page           walks page headers, and decompresses (header, codec, snappy)
+//! input          reads one version of a file (prefetch, cache)
 //! ```
 //!
 //! Every buffer is charged to a [`Scratch`] before it is allocated. A refused charge unwinds the whole scan, which
@@ -14,6 +15,7 @@
 mod cache;
 mod codec;
 mod column;
+mod column_groups;
 mod convert;
 mod decoder;
 mod fetcher;
@@ -27,28 +29,32 @@ mod row_group;
 mod scratch;
 mod selection;
 mod snappy;
+mod temporal;
 mod transcode;
 mod values;
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use plimsoll_page::{Batch, MAX_BATCH_BYTES};
+use plimsoll_protocol::Result;
 use plimsoll_protocol::scan::{Codec, ColumnChunk, RowGroup, ScanSpec, Split};
-use plimsoll_protocol::{ErrorKind, Result};
+use plimsoll_spill::SpillSpace;
 use plimsoll_storage::{is_local, name_file};
 
 pub use self::cache::{CACHE_INDEX_BYTES_PER_BLOCK, InputCache};
+use self::column_groups::WindowReader;
 pub(crate) use self::fetcher::{Fetcher, fetch_range};
 use self::input::Input;
 use self::page::{ChunkContext, MAX_WHOLE_PAGE_BYTES};
 use self::prefetch::compute_prefetch_bytes;
 use self::row_group::{RowGroupReader, compute_batch_scratch_bytes};
-use self::scratch::Scratch;
+use self::scratch::{Refusal, Scratch};
 use self::values::Values;
 use crate::TableStorage;
-use crate::conjunct::Conjunct;
+use crate::conjunct::{Conjunct, list_compared_literals};
 
 /// The most row groups whose requests to an object store run at once.
 const MAX_OPEN_ROW_GROUPS: usize = 16;
@@ -57,6 +63,7 @@ const STREAM_BYTES: usize = 360 << 10;
 /// The most that an estimate asks for. A scan that needs more finds that out from page headers.
 const MAX_ESTIMATED_PAGE_BYTES: usize = 3 << 20;
 const MAX_ESTIMATED_DECODING_BYTES: usize = 32 << 20;
+const MIN_WINDOW_SCRATCH_BYTES: usize = 12 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ScanOutcome {
@@ -70,6 +77,8 @@ pub enum ScanOutcome {
 pub struct SplitProgress {
     row_group_index: usize,
     row: u64,
+    /// Whether that row group's columns turned out not to fit together.
+    is_too_wide: bool,
 }
 
 pub struct Scanner {
@@ -77,7 +86,14 @@ pub struct Scanner {
     types: Vec<DataType>,
     conjuncts: Vec<Conjunct>,
     distinct_output: Vec<usize>,
+    /// By column, the result of [`list_compared_literals`].
+    compared_literals: Vec<Option<Vec<i128>>>,
+    /// Whether the output is only the input of the filter that `compared_literals` describes.
+    is_for_filter: bool,
     storage: TableStorage,
+    /// A row group whose columns need more than `max_scratch_bytes` together goes through `spill_space`.
+    spill_space: Option<SpillSpace>,
+    max_scratch_bytes: usize,
     /// The most by which an estimate has fallen short. The splits of a table tend to be alike.
     shortfall_bytes: AtomicUsize,
 }
@@ -93,28 +109,70 @@ impl Scanner {
             types: spec.columns.iter().map(|column| column.data_type.clone()).collect(),
             conjuncts,
             distinct_output,
+            compared_literals: list_compared_literals(spec),
+            is_for_filter: false,
             storage,
+            spill_space: None,
+            max_scratch_bytes: usize::MAX,
             shortfall_bytes: AtomicUsize::new(0),
         })
     }
 
+    /// Makes the scan spill a row group whose columns need more than `max_scratch_bytes` together.
+    pub fn with_spilling(self, space: SpillSpace, max_scratch_bytes: usize) -> Self {
+        Self { spill_space: Some(space), max_scratch_bytes, ..self }
+    }
+
+    /// Returns an unfiltered scan of `columns`.
+    fn project_columns(&self, columns: &[usize], is_for_filter: bool) -> Self {
+        let spec = ScanSpec {
+            table_name: self.spec.table_name.clone(),
+            columns: columns.iter().map(|&index| self.spec.columns[index].clone()).collect(),
+            filter: None,
+            output: (0..columns.len()).collect(),
+        };
+        Self {
+            compared_literals: columns.iter().map(|&index| self.compared_literals[index].clone()).collect(),
+            is_for_filter,
+            ..Self::new(&spec, self.storage.clone()).expect("there is no filter to compile")
+        }
+    }
+
     /// Returns the scratch with which [`Self::read_split`] will probably finish.
     pub fn estimate_scratch_bytes(&self, split: &Split) -> usize {
+        if split.row_groups.iter().any(|row_group| self.is_estimated_too_wide(row_group)) {
+            return self.get_window_scratch_bytes();
+        }
         self.estimate_from_metadata(split) + self.shortfall_bytes.load(Ordering::Relaxed)
     }
 
+    /// A scan that spills gains little from more scratch, so it leaves room for others.
+    fn get_window_scratch_bytes(&self) -> usize {
+        (self.max_scratch_bytes / 2).max(MIN_WINDOW_SCRATCH_BYTES)
+    }
+
+    fn is_estimated_too_wide(&self, row_group: &RowGroup) -> bool {
+        row_group.list_chunks().count() > 1
+            && self.estimate_row_group_bytes(row_group) > self.max_scratch_bytes
+    }
+
+    fn estimate_row_group_bytes(&self, row_group: &RowGroup) -> usize {
+        self.estimate_decoding_bytes(row_group) + self.get_prefetch_bytes(row_group)
+    }
+
+    fn estimate_decoding_bytes(&self, row_group: &RowGroup) -> usize {
+        let shared_bytes = row_group.list_chunks().map(estimate_shared_bytes).max().unwrap_or(0);
+        let column_bytes: usize = row_group.list_chunks().map(estimate_column_bytes).sum();
+        let string_bytes =
+            row_group.list_chunks().map(estimate_copied_bytes).sum::<usize>().min(2 * MAX_BATCH_BYTES);
+        compute_batch_scratch_bytes(self, row_group) + shared_bytes + column_bytes + string_bytes
+    }
+
     fn estimate_from_metadata(&self, split: &Split) -> usize {
-        let estimate_decoding = |row_group: &RowGroup| {
-            let shared_bytes = row_group.list_chunks().map(estimate_shared_bytes).max().unwrap_or(0);
-            let column_bytes: usize = row_group.list_chunks().map(estimate_column_bytes).sum();
-            let string_bytes =
-                row_group.list_chunks().map(estimate_copied_bytes).sum::<usize>().min(2 * MAX_BATCH_BYTES);
-            compute_batch_scratch_bytes(self, row_group) + shared_bytes + column_bytes + string_bytes
-        };
-        let decoding_bytes = split.row_groups.iter().map(estimate_decoding).max().unwrap_or(0);
+        let decoding_bytes = split.row_groups.iter().map(|row_group| self.estimate_decoding_bytes(row_group));
         let prefetch_bytes = split.row_groups.iter().map(|row_group| self.get_prefetch_bytes(row_group));
         let largest_bytes = prefetch_bytes.clone().max().unwrap_or(0);
-        decoding_bytes.min(MAX_ESTIMATED_DECODING_BYTES)
+        decoding_bytes.max().unwrap_or(0).min(MAX_ESTIMATED_DECODING_BYTES)
             + prefetch_bytes.sum::<usize>().min(self.storage.prefetch_bytes).max(largest_bytes)
     }
 
@@ -128,8 +186,15 @@ impl Scanner {
         emit: &mut dyn FnMut(Batch) -> Result<()>,
     ) -> Result<ScanOutcome> {
         let scratch = Scratch::new(scratch_bytes);
-        match (self.read_row_groups(split, progress, &scratch, emit), scratch.get_required_bytes()) {
-            (Err(error), Some(required_bytes)) if error.kind == ErrorKind::OutOfMemory => {
+        match self.read_row_groups(split, progress, &scratch, emit) {
+            Err(error) if let Some(Refusal { used_bytes, required_bytes }) = scratch.take_refusal(&error) => {
+                // Fewer columns would not help if one page or row needs most of the scratch.
+                let is_divisible = used_bytes > self.max_scratch_bytes / 2
+                    && split.row_groups[progress.row_group_index].list_chunks().count() > 1;
+                if required_bytes > self.max_scratch_bytes && is_divisible && !progress.is_too_wide {
+                    progress.is_too_wide = true;
+                    return Ok(ScanOutcome::NeedsScratch(self.get_window_scratch_bytes()));
+                }
                 // The margin is for the buffers that the scan has not reached yet.
                 let estimated_bytes = self.estimate_from_metadata(split);
                 let bytes = (required_bytes + scratch_bytes / 4).max(estimated_bytes);
@@ -137,7 +202,7 @@ impl Scanner {
                     .fetch_max((bytes - estimated_bytes).min(estimated_bytes), Ordering::Relaxed);
                 Ok(ScanOutcome::NeedsScratch(bytes))
             }
-            (result, _) => result.map(|()| ScanOutcome::Finished),
+            result => result,
         }
     }
 
@@ -147,40 +212,60 @@ impl Scanner {
         progress: &mut SplitProgress,
         scratch: &Scratch,
         emit: &mut dyn FnMut(Batch) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<ScanOutcome> {
         let mut inputs = VecDeque::new();
         while let unread @ [row_group, ..] = &split.row_groups[progress.row_group_index..] {
-            let open_count = self.count_open_row_groups(unread);
-            for next in &unread[inputs.len().min(open_count)..open_count] {
-                inputs.push_back(
-                    Input::open(&self.storage, next, scratch).map_err(|error| name_file(&next.url, error))?,
-                );
+            progress.is_too_wide |= self.is_estimated_too_wide(row_group);
+            if let Some(space) = self.spill_space.as_ref().filter(|_| progress.is_too_wide) {
+                inputs.clear();
+                WindowReader::new(self, space, row_group, scratch, row_group.rows.start.max(progress.row))
+                    .read_window(&mut progress.row, emit)?;
+                // Tasks that wait for the scratch get their turn between windows.
+                if progress.row < row_group.rows.end {
+                    return Ok(ScanOutcome::NeedsScratch(scratch.get_limit_bytes()));
+                }
+            } else {
+                let open_count = self.count_open_row_groups(unread);
+                for next in &unread[inputs.len().min(open_count)..open_count] {
+                    inputs.push_back(self.open_input(next, scratch)?);
+                }
+                let input = inputs.pop_front().expect("the first row group is open");
+                self.read_row_group(row_group, &input, scratch, None, &mut progress.row, emit)?;
             }
-            let input = inputs.pop_front().expect("the first row group is open");
-            let result =
-                self.read_row_group(row_group, &ChunkContext::new(&input, scratch), &mut progress.row, emit);
-            // A modified file invalidates the rows that were emitted, and explains any other error.
-            input.verify_version().map_err(|error| name_file(&row_group.url, error))?;
-            result?;
-            *progress = SplitProgress { row_group_index: progress.row_group_index + 1, row: 0 };
+            *progress = SplitProgress { row_group_index: progress.row_group_index + 1, ..Default::default() };
         }
-        Ok(())
+        Ok(ScanOutcome::Finished)
     }
 
-    fn read_row_group(
+    fn open_input<'a>(&'a self, row_group: &'a RowGroup, scratch: &'a Scratch) -> Result<Input<'a>> {
+        Input::open(&self.storage, row_group, scratch).map_err(|error| name_file(&row_group.url, error))
+    }
+
+    /// `matches` is the filter's result for [`RowGroup::rows`], if that is known.
+    fn read_row_group<'a>(
         &self,
         row_group: &RowGroup,
-        context: &ChunkContext,
+        input: &'a Input<'a>,
+        scratch: &'a Scratch,
+        matches: Option<&BooleanBuffer>,
         row: &mut u64,
         emit: &mut dyn FnMut(Batch) -> Result<()>,
     ) -> Result<()> {
-        let mut reader = RowGroupReader::new(self, context, row_group, row_group.rows.start.max(*row))?;
-        while reader.get_row() < row_group.rows.end {
-            let batches = reader.read_batches().map_err(|error| name_file(&row_group.url, error))?;
-            batches.into_iter().try_for_each(&mut *emit)?;
-            *row = reader.get_row();
-        }
-        Ok(())
+        let context = ChunkContext::new(input, scratch);
+        let mut read_rows = || {
+            let mut reader =
+                RowGroupReader::new(self, &context, row_group, matches, row_group.rows.start.max(*row))?;
+            while reader.get_row() < row_group.rows.end {
+                let batches = reader.read_batches().map_err(|error| name_file(&row_group.url, error))?;
+                batches.into_iter().try_for_each(&mut *emit)?;
+                *row = reader.get_row();
+            }
+            Ok(())
+        };
+        let result = read_rows();
+        // A modified file invalidates the rows that were emitted, and explains any other error.
+        input.verify_version().map_err(|error| name_file(&row_group.url, error))?;
+        result
     }
 
     fn get_prefetch_bytes(&self, row_group: &RowGroup) -> usize {

@@ -208,11 +208,12 @@ mod tests {
                     physical_type: PhysicalType::Int64,
                     stored_type: DataType::Int64,
                     is_nullable: false,
+                    calendar: Default::default(),
                 },
                 codec: Codec::Uncompressed,
                 byte_range: index * CHUNK_BYTES..(index + 1) * CHUNK_BYTES,
                 sizes: Default::default(),
-                has_ordered_bounds: false,
+                guarantees: Default::default(),
             })
         };
         RowGroup {

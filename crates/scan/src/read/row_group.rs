@@ -5,6 +5,7 @@
 //! The output columns then copy only the rows that passed, into a batch that spans segments.
 
 use arrow::array::{ArrayRef, NullArray, UInt32Array};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::take;
 use plimsoll_expr::{MAX_ROW_BYTES, build_array};
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, OVERSIZE_ROW_COPIES, get_decoded_width};
@@ -13,7 +14,7 @@ use plimsoll_protocol::{Error, Result, bail};
 
 use super::Scanner;
 use super::column::{ColumnReader, DictionaryFilter};
-use super::convert::{UUID_ROW_BYTES, is_uuid};
+use super::convert::get_formatted_bytes;
 use super::mask::Mask;
 use super::page::ChunkContext;
 use super::scratch::Charge;
@@ -27,7 +28,7 @@ const DECODER_ROW_BYTES: usize = 12;
 /// The masks and selections of a segment.
 const FILTER_BYTES: usize = 256 << 10;
 /// The intermediate columns of a predicate, and the strings that it computes.
-const INTERMEDIATE_BYTES: usize = 3 * MAX_BATCH_BYTES;
+pub const INTERMEDIATE_BYTES: usize = 3 * MAX_BATCH_BYTES;
 
 /// The rows after which a scan reports to its caller, however few of them match.
 const MAX_STEP_ROWS: u64 = 256 << 10;
@@ -55,15 +56,21 @@ pub struct RowGroupReader<'a, 'b> {
     page_domains: Vec<Domain>,
     fixed_row_bytes: usize,
     end_row: u64,
+    /// If the filter is already evaluated, its result for the rows up to `end_row`.
+    matches: Option<&'b BooleanBuffer>,
     /// The first row that is not yet filtered.
     row: u64,
     charge: Charge<'a>,
     oversize_charge: Charge<'a>,
 }
 
-fn get_fixed_row_bytes(columns: &[ScanColumn], row_group: &RowGroup) -> usize {
+pub fn get_fixed_row_bytes(columns: &[ScanColumn], row_group: &RowGroup) -> usize {
     let get_width = |(column, source): (&ScanColumn, &ColumnSource)| match source {
-        ColumnSource::Chunk(chunk) if is_uuid(&chunk.format) => UUID_ROW_BYTES,
+        ColumnSource::Chunk(chunk)
+            if let Some(bytes) = get_formatted_bytes(&chunk.format, &column.data_type) =>
+        {
+            bytes
+        }
         ColumnSource::Chunk(chunk) => {
             Values::new(&chunk.format).get_width().max(get_decoded_width(&column.data_type))
         }
@@ -72,7 +79,7 @@ fn get_fixed_row_bytes(columns: &[ScanColumn], row_group: &RowGroup) -> usize {
     columns.iter().zip(&row_group.columns).map(get_width).sum()
 }
 
-fn count_batch_rows(row_bytes: usize) -> usize {
+pub fn count_batch_rows(row_bytes: usize) -> usize {
     (MAX_BATCH_BYTES / row_bytes.max(1)).clamp(1, MAX_BATCH_ROWS)
 }
 
@@ -92,17 +99,19 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
         scanner: &'b Scanner,
         context: &'b ChunkContext<'a>,
         row_group: &'b RowGroup,
+        matches: Option<&'b BooleanBuffer>,
         row: u64,
     ) -> Result<Self> {
         let specs = &scanner.spec.columns;
         let mut charge = context.scratch.create_charge();
         charge.grow_to(compute_batch_scratch_bytes(scanner, row_group))?;
-        let open_column = |(column, source): (&'b ScanColumn, &'b ColumnSource)| match source {
+        let open_column = |(index, column): (usize, &'b ScanColumn)| match &row_group.columns[index] {
             ColumnSource::Constant(value) => {
                 build_array(std::slice::from_ref(value), &column.data_type).map(Column::Constant)
             }
             ColumnSource::Chunk(chunk) => {
-                Ok(Column::Stored(Box::new(ColumnReader::new(context, column, chunk))))
+                let literals = scanner.compared_literals[index].as_deref();
+                Ok(Column::Stored(Box::new(ColumnReader::new(context, column, chunk, literals))))
             }
         };
         let create_state = |&index: &usize| ConjunctState {
@@ -113,11 +122,12 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
         };
         let mut reader = Self {
             scanner,
-            columns: specs.iter().zip(&row_group.columns).map(open_column).collect::<Result<_>>()?,
+            columns: specs.iter().enumerate().map(open_column).collect::<Result<_>>()?,
             conjuncts: row_group.conjuncts.iter().map(create_state).collect(),
             page_domains: vec![Domain::UNKNOWN; specs.len()],
             fixed_row_bytes: get_fixed_row_bytes(specs, row_group),
             end_row: row_group.rows.end,
+            matches,
             row: 0,
             charge,
             oversize_charge: context.scratch.create_charge(),
@@ -199,29 +209,21 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
         for &index in &self.scanner.distinct_output {
             arrays[index] = Some(match &mut self.columns[index] {
                 Column::Constant(value) => repeat_value(value, row_count)?,
-                Column::Stored(reader) => access_column(reader, ColumnReader::take_output)?,
+                Column::Stored(reader) => {
+                    access_column(reader, |reader| reader.take_output(self.scanner.is_for_filter))?
+                }
             });
         }
         let columns = self.scanner.spec.output.iter().filter_map(|&index| arrays[index].clone()).collect();
         let batch = Batch::new(columns, row_count);
-        let batches = if row_count == 0 { vec![batch] } else { batch.split_to_limits() };
-        let single_rows = batches.iter().filter(|batch| batch.row_count == 1);
-        match single_rows.map(Batch::get_decoded_bytes).max() {
-            Some(bytes) if bytes > MAX_ROW_BYTES => {
-                bail!(
-                    LimitExceeded,
-                    "a row of {bytes} bytes exceeds the row size limit of {MAX_ROW_BYTES} bytes"
-                )
-            }
-            Some(bytes) if bytes > MAX_BATCH_BYTES => {
-                self.oversize_charge.grow_to(bytes * OVERSIZE_ROW_COPIES)?
-            }
-            _ => {}
-        }
-        Ok(batches)
+        split_output(batch, &mut self.oversize_charge)
     }
 
     fn filter_segment(&mut self, row_count: usize) -> Result<Selection> {
+        if let Some(matches) = self.matches {
+            let offset = matches.len() - (self.end_row - self.row) as usize;
+            return Ok(Selection::from_mask(&Mask::from(&matches.slice(offset, row_count))));
+        }
         if self.conjuncts.iter().all(|state| state.proven_value.is_some()) {
             return Ok(Selection::select_all(row_count));
         }
@@ -293,6 +295,20 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
             Column::Stored(reader) => access_column(reader, |reader| reader.read_rows(row_count, selection)),
         }
     }
+}
+
+/// Returns batches within the limits, or one empty batch. `oversize_charge` covers the copies of a larger row.
+pub fn split_output(batch: Batch, oversize_charge: &mut Charge) -> Result<Vec<Batch>> {
+    let batches = if batch.row_count == 0 { vec![batch] } else { batch.split_to_limits() };
+    let single_rows = batches.iter().filter(|batch| batch.row_count == 1);
+    match single_rows.map(Batch::get_decoded_bytes).max() {
+        Some(bytes) if bytes > MAX_ROW_BYTES => {
+            bail!(LimitExceeded, "a row of {bytes} bytes exceeds the row size limit of {MAX_ROW_BYTES} bytes")
+        }
+        Some(bytes) if bytes > MAX_BATCH_BYTES => oversize_charge.grow_to(bytes * OVERSIZE_ROW_COPIES)?,
+        _ => {}
+    }
+    Ok(batches)
 }
 
 /// Adds the column's name to an error.

@@ -2,17 +2,25 @@
 
 use std::cell::Cell;
 
-use plimsoll_protocol::{Result, bail};
+use plimsoll_protocol::{Error, ErrorKind, Result, bail};
 
 pub struct Scratch {
     limit_bytes: usize,
     used_bytes: Cell<usize>,
-    required_bytes: Cell<Option<usize>>,
+    refusal: Cell<Option<Refusal>>,
+}
+
+/// The state of a [`Scratch`] when it refused a charge.
+#[derive(Clone, Copy)]
+pub struct Refusal {
+    pub used_bytes: usize,
+    /// The limit that would have sufficed.
+    pub required_bytes: usize,
 }
 
 impl Scratch {
     pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, used_bytes: Cell::new(0), required_bytes: Cell::new(None) }
+        Self { limit_bytes, used_bytes: Cell::new(0), refusal: Cell::new(None) }
     }
 
     pub fn create_charge(&self) -> Charge<'_> {
@@ -23,9 +31,17 @@ impl Scratch {
         ScratchBuffer { bytes: Vec::new(), charge: self.create_charge() }
     }
 
-    /// Returns the limit that would have sufficed, if a charge was refused.
-    pub fn get_required_bytes(&self) -> Option<usize> {
-        self.required_bytes.get()
+    pub fn get_limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
+    pub fn get_free_bytes(&self) -> usize {
+        self.limit_bytes - self.used_bytes.get()
+    }
+
+    /// Returns the refusal that caused `error`, if any, and forgets it.
+    pub fn take_refusal(&self, error: &Error) -> Option<Refusal> {
+        self.refusal.take().filter(|_| error.kind == ErrorKind::OutOfMemory)
     }
 }
 
@@ -39,7 +55,8 @@ impl Charge<'_> {
     pub fn grow_to(&mut self, bytes: usize) -> Result<()> {
         let used_bytes = self.scratch.used_bytes.get() + bytes.saturating_sub(self.bytes);
         if used_bytes > self.scratch.limit_bytes {
-            self.scratch.required_bytes.set(Some(used_bytes));
+            let refusal = Refusal { used_bytes: self.scratch.used_bytes.get(), required_bytes: used_bytes };
+            self.scratch.refusal.set(Some(refusal));
             bail!(OutOfMemory, "the scan needs {used_bytes} bytes of scratch");
         }
         self.scratch.used_bytes.set(used_bytes);

@@ -12,6 +12,7 @@ use plimsoll_protocol::{Result, bail};
 use super::mask::Mask;
 use super::rle::{RleDecoder, are_below};
 use super::selection::Selection;
+use crate::types::advise_declaration;
 
 /// The longest string that an Arrow view holds inline.
 const MAX_INLINE_LENGTH: usize = 12;
@@ -21,14 +22,12 @@ const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 pub enum Values {
     /// Booleans, and the bits of INT32 and FLOAT.
     Narrow(Vec<i32>),
-    /// INT96 as microseconds, and the bits of INT64 and DOUBLE.
+    /// The bits of INT64 and DOUBLE.
     Wide(Vec<i64>),
+    /// Unscaled decimals, and INT96 in the form that [`split_int96`] takes.
     Decimals(Vec<i128>),
     /// Arrow views. Those that are not inline refer to the dictionary's data as buffer 0, or else to `data`.
-    Strings {
-        views: Vec<u128>,
-        data: Vec<u8>,
-    },
+    Strings { views: Vec<u128>, data: Vec<u8> },
 }
 
 /// Consecutive non-NULL values in the PLAIN encoding.
@@ -88,7 +87,8 @@ impl Values {
         match (format.physical_type, &format.stored_type) {
             (Int32 | Int64 | FixedByteArray(..=16), DataType::Decimal128(..)) => Self::Decimals(Vec::new()),
             (Boolean | Int32 | Float, _) => Self::Narrow(Vec::new()),
-            (Int64 | Int96 | Double, _) => Self::Wide(Vec::new()),
+            (Int96, _) => Self::Decimals(Vec::new()),
+            (Int64 | Double, _) => Self::Wide(Vec::new()),
             (ByteArray | FixedByteArray(_), _) => Self::Strings { views: Vec::new(), data: Vec::new() },
         }
     }
@@ -171,7 +171,7 @@ impl Values {
         let bytes = plain.bytes;
         match (self, format.physical_type) {
             (Self::Narrow(output), _) => append_fixed(output, bytes, selection, i32::from_le_bytes),
-            (Self::Wide(output), PhysicalType::Int96) => {
+            (Self::Decimals(output), PhysicalType::Int96) => {
                 append_fixed(output, bytes, selection, convert_int96)
             }
             (Self::Wide(output), _) => append_fixed(output, bytes, selection, i64::from_le_bytes),
@@ -219,11 +219,18 @@ fn append_fixed<T, const WIDTH: usize>(
 }
 
 /// An INT96 is the nanoseconds of a day, and then a Julian day. Spark relies on wrapping at the extremes.
-fn convert_int96(bytes: [u8; 12]) -> i64 {
+fn convert_int96(bytes: [u8; 12]) -> i128 {
     let [nanoseconds @ .., _, _, _, _] = bytes;
     let [_, _, _, _, _, _, _, _, day @ ..] = bytes;
     let days = i64::from(i32::from_le_bytes(day)) - JULIAN_DAY_OF_EPOCH;
-    days.wrapping_mul(MICROSECONDS_PER_DAY).wrapping_add(i64::from_le_bytes(nanoseconds) / 1000)
+    let nanoseconds = i64::from_le_bytes(nanoseconds);
+    let microseconds = days.wrapping_mul(MICROSECONDS_PER_DAY).wrapping_add(nanoseconds / 1000);
+    i128::from(nanoseconds % 1000) << 64 | i128::from(microseconds as u64)
+}
+
+/// Returns the microseconds since 1970 of an INT96, and its further nanoseconds.
+pub fn split_int96(value: i128) -> (i64, i64) {
+    (value as i64, (value >> 64) as i64)
 }
 
 /// Sign-extends a big-endian integer.
@@ -276,7 +283,7 @@ fn validate_text(plain: &PlainValues) -> Result<()> {
     };
     // Lengths below 128 are ASCII too, so one pass usually suffices.
     if !plain.bytes.is_ascii() && !plain.offsets.array_windows().all(is_valid) {
-        bail!(InvalidData, "a text value is not valid UTF-8");
+        bail!(InvalidData, "a text value is not valid UTF-8: {}", advise_declaration("bytea"));
     }
     Ok(())
 }

@@ -1,9 +1,7 @@
 //! Reads, checks and caches footers.
 
-use std::panic::catch_unwind;
 use std::sync::Arc;
 
-use parquet::file::metadata::{ParquetMetaDataOptions, ParquetMetaDataReader};
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::add_checksum;
@@ -12,7 +10,7 @@ use tokio::sync::Semaphore;
 use super::file::File;
 use super::summary::{ChunkSummary, FileColumn, Footer, RowGroupSummary, summarize_file};
 use crate::TableStorage;
-use crate::thrift::walk_struct;
+use crate::metadata::FileMetadata;
 
 pub const MAGIC: &[u8; 4] = b"PAR1";
 const ENCRYPTED_MAGIC: &[u8; 4] = b"PARE";
@@ -23,7 +21,6 @@ const TAIL_BYTES: u64 = 32 << 10;
 const MAX_FOOTER_BYTES: u64 = 64 << 20;
 const CACHE_BYTES: u64 = 256 << 20;
 const MAX_CONCURRENT_READS: usize = 256;
-const MAX_SCHEMA_DEPTH: usize = 100;
 
 /// The footers of recently used file versions, shared by all queries.
 pub struct FooterCache {
@@ -128,34 +125,7 @@ fn parse_trailer(tail: &[u8], file_bytes: u64) -> Result<(&[u8], u64)> {
 }
 
 fn parse_footer(bytes: &[u8], data_end: u64, version: Arc<str>) -> Result<Arc<Footer>> {
-    if check_structure(bytes).is_none() {
-        bail!(DataCorrupted, "the footer is invalid, or its schema has more than {MAX_SCHEMA_DEPTH} levels");
-    }
-    let parse = || {
-        let options = ParquetMetaDataOptions::new().with_encoding_stats_as_mask(false);
-        let metadata = ParquetMetaDataReader::decode_metadata_with_options(bytes, Some(&options))
-            .map_err(|source| error!(DataCorrupted, "the footer is invalid: {source}"))?;
-        summarize_file(&metadata, data_end, version).map(Arc::new)
-    };
-    catch_unwind(parse).unwrap_or_else(|_| Err(error!(DataCorrupted, "the footer is invalid")))
-}
-
-/// Checks what the parquet crate trusts: it allocates for the lengths that a footer claims, and recurses over
-/// the schema. A failure of either would abort the process.
-fn check_structure(mut bytes: &[u8]) -> Option<()> {
-    const SCHEMA_ELEMENT_NAME: &[i16] = &[2, 4];
-    const SCHEMA_ELEMENT_CHILD_COUNT: &[i16] = &[2, 5];
-    let max_child_count = bytes.len() as i64;
-    // For each group above the current element, the children that are yet to come.
-    let mut open_groups: Vec<i64> = Vec::new();
-    walk_struct(&mut bytes, |path, value, _| {
-        if path == SCHEMA_ELEMENT_NAME {
-            while open_groups.pop_if(|count| *count <= 0).is_some() {}
-            open_groups.last_mut().into_iter().for_each(|count| *count -= 1);
-        } else if path == SCHEMA_ELEMENT_CHILD_COUNT {
-            open_groups.push(value);
-            return (value <= max_child_count && open_groups.len() <= MAX_SCHEMA_DEPTH).then_some(());
-        }
-        Some(())
-    })
+    let metadata =
+        FileMetadata::parse(bytes).ok_or_else(|| error!(DataCorrupted, "the footer is invalid"))?;
+    summarize_file(&metadata, data_end, version).map(Arc::new)
 }

@@ -13,7 +13,7 @@ use plimsoll_protocol::{Result, bail, error};
 use super::directory::{Directory, Partition};
 use super::file::File;
 use super::summary::{FileColumn, Footer};
-use crate::types::{convert_array, get_engine_type, is_convertible, widen_types};
+use crate::types::{convert_array, get_engine_type, is_convertible, is_exact_declaration, widen_types};
 
 /// How older versions of DuckDB name the partition of NULL. In a column of text it is an ordinary value.
 const NULL_LITERAL: &str = "NULL";
@@ -167,7 +167,11 @@ pub fn get_partition_value(
 }
 
 /// Returns the chunk index and format of `column` in a file, or `None` if the file lacks it.
-pub fn find_column<'a>(footer: &'a Footer, column: &ScanColumn) -> Result<Option<&'a (usize, ColumnFormat)>> {
+pub fn find_column<'a>(
+    footer: &'a Footer,
+    column: &ScanColumn,
+    declared_names: &[String],
+) -> Result<Option<&'a (usize, ColumnFormat)>> {
     let ScanColumn { name, data_type } = column;
     let has_exact_name = footer.columns.iter().any(|stored| stored.name == *name);
     let mut matches = footer.columns.iter().filter(|stored| {
@@ -180,6 +184,11 @@ pub fn find_column<'a>(footer: &'a Footer, column: &ScanColumn) -> Result<Option
             bail!(Unsupported, "column \"{name}\" has an unsupported type: {type_name}")
         }
         (Some(Ok(storage)), _) if is_convertible(&storage.1, data_type) => Ok(Some(storage)),
+        (Some(Ok(storage)), _)
+            if is_exact_declaration(&storage.1, data_type) && declared_names.contains(name) =>
+        {
+            Ok(Some(storage))
+        }
         (Some(Ok((_, format))), _) => bail!(
             TypeMismatch,
             "column \"{name}\" has type {} in this file, but {data_type} in the table",

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::Scalar;
-use plimsoll_protocol::scan::{ColumnChunk, ColumnFormat, ColumnSource, RowGroup, ScanColumn, ScanSpec};
+use plimsoll_protocol::scan::{ColumnFormat, ColumnSource, RowGroup, ScanColumn, ScanSpec};
 use plimsoll_storage::name_file;
 
 use super::directory::Directory;
@@ -134,7 +134,7 @@ impl Selector {
         let place_column =
             |column| match get_partition_value(&file.url, &file.partition, column, &self.declared_names)? {
                 Some(value) => Ok(Placement::Constant(value)),
-                None => find_column(footer, column)
+                None => find_column(footer, column, &self.declared_names)
                     .map(|storage| storage.map_or(Placement::Constant(Scalar::Null), Placement::Stored))
                     .map_err(|error| name_file(&file.url, error)),
             };
@@ -176,13 +176,9 @@ impl Selector {
         let describe_column = |(index, column): (usize, &SelectedColumn)| match column {
             _ if !self.is_column_needed(row_group, index) => ColumnSource::Constant(Scalar::Null),
             SelectedColumn::Constant(value) => ColumnSource::Constant(value.clone()),
-            &SelectedColumn::Stored { format, chunk, .. } => ColumnSource::Chunk(ColumnChunk {
-                format: format.clone(),
-                codec: chunk.codec,
-                byte_range: chunk.byte_range.clone(),
-                sizes: chunk.sizes,
-                has_ordered_bounds: chunk.bounds.is_some(),
-            }),
+            &SelectedColumn::Stored { format, chunk, .. } => {
+                ColumnSource::Chunk(chunk.describe_chunk(format, &self.types[index]))
+            }
         };
         divide_row_group(RowGroup {
             url: file.url.clone(),

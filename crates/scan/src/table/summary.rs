@@ -1,17 +1,18 @@
 //! Reduces a file's metadata to what planning and scanning need.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, TimeUnit};
-use parquet::basic::{ColumnOrder, Compression, Encoding, PageType, Repetition, SortOrder};
-use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
-use parquet::file::statistics::Statistics;
+use arrow::datatypes::DataType;
 use plimsoll_protocol::expr::Scalar;
-use plimsoll_protocol::scan::{ChunkSizes, Codec, ColumnFormat, PhysicalType};
-use plimsoll_protocol::{Result, bail, error};
+use plimsoll_protocol::scan::{ChunkGuarantees, ChunkSizes, Codec, ColumnChunk, ColumnFormat, PhysicalType};
+use plimsoll_protocol::{Result, bail};
 
 use super::prune::compare_scalars;
+use crate::metadata::{ChunkMetadata, FileMetadata, SchemaElement, Statistics};
+use crate::temporal::{TemporalFormat, convert_integer_bounds};
 use crate::types::{describe_column, parse_decimal};
+use crate::writer::{Statistic, Writer};
 
 /// A longer minimum or maximum is not kept.
 const MAX_BOUND_BYTES: usize = 128;
@@ -53,77 +54,131 @@ pub struct ChunkSummary {
     pub mean_length: f32,
 }
 
-/// `data_end` is the offset of the footer.
-pub fn summarize_file(metadata: &ParquetMetaData, data_end: u64, version: Arc<str>) -> Result<Footer> {
-    let schema = metadata.file_metadata().schema_descr();
-    let mut columns = Vec::with_capacity(schema.root_schema().get_fields().len());
-    let mut leaves = Vec::new();
-    let mut leaf = 0;
-    for (index, field) in schema.root_schema().get_fields().iter().enumerate() {
-        while leaf < schema.num_columns() && schema.get_column_root_idx(leaf) < index {
-            leaf += 1;
-        }
-        let is_flat = field.is_primitive() && field.get_basic_info().repetition() != Repetition::REPEATED;
-        let format =
-            if is_flat { describe_column(&schema.column(leaf)) } else { Err("list, map or struct".into()) };
-        let storage = format.map(|format| {
-            leaves.push((leaf, format.clone()));
-            (leaves.len() - 1, format)
-        });
-        columns.push(FileColumn { name: field.name().to_owned(), storage });
-    }
-    let mut row_groups = Vec::with_capacity(metadata.num_row_groups());
-    for row_group in metadata.row_groups().iter().filter(|row_group| row_group.num_rows() != 0) {
-        let row_count = row_group.num_rows();
-        let mut chunks = Vec::with_capacity(leaves.len());
-        for (leaf, format) in &leaves {
-            let chunk = row_group.column(*leaf);
-            if chunk.file_path().is_some_and(|path| !path.is_empty()) {
-                bail!(Unsupported, "column chunks in other files are not supported");
+impl ChunkSummary {
+    /// Describes the chunk to a worker, which reads it as `table_type`.
+    pub fn describe_chunk(&self, format: &ColumnFormat, table_type: &DataType) -> ColumnChunk {
+        let has_ordinary_times = match (TemporalFormat::new(format), &self.bounds) {
+            (Some(format), Some((Scalar::Integer(min), Scalar::Integer(max)))) => {
+                [min, max].into_iter().all(|bound| format.get_ordinary_range().contains(bound))
             }
-            let column_order = metadata.file_metadata().column_order(*leaf);
-            let order = match metadata.file_metadata().created_by() {
-                // Arrow before version 4 misordered negative decimals.
-                Some(writer)
-                    if writer.starts_with("parquet-cpp version") && format.stored_type.is_decimal() =>
-                {
-                    Some(SortOrder::UNDEFINED)
-                }
-                _ => (column_order != ColumnOrder::UNKNOWN).then(|| column_order.sort_order()),
-            };
-            let summary =
-                summarize_chunk(chunk, format, order, data_end).filter(|_| chunk.num_values() == row_count);
-            chunks.push(summary.ok_or_else(|| {
-                error!(DataCorrupted, "the footer is inconsistent for column {}", chunk.column_path())
-            })?);
+            _ => false,
+        };
+        // Text that is read as bytes need not be UTF-8.
+        let is_binary =
+            *table_type == DataType::BinaryView && format.physical_type == PhysicalType::ByteArray;
+        let stored_type = if is_binary { table_type } else { &format.stored_type };
+        ColumnChunk {
+            format: ColumnFormat { stored_type: stored_type.clone(), ..*format },
+            codec: self.codec,
+            byte_range: self.byte_range.clone(),
+            sizes: self.sizes,
+            guarantees: ChunkGuarantees {
+                has_correct_bounds: self.bounds.is_some(),
+                has_correct_null_counts: self.null_count.is_some(),
+                has_ordinary_times,
+            },
         }
-        let row_count = row_count.try_into().map_err(|_| error!(DataCorrupted, "a row count is negative"))?;
-        row_groups.push(RowGroupSummary { row_count, chunks });
     }
-    Ok(Footer { version, columns, row_groups })
 }
 
-/// `order` is `None` if it is from a later version of Parquet, whose statistics a reader must ignore.
+/// `data_end` is the offset of the footer.
+pub fn summarize_file(metadata: &FileMetadata, data_end: u64, version: Arc<str>) -> Result<Footer> {
+    let Some((fields, leaf_count)) = list_fields(&metadata.schema) else {
+        bail!(DataCorrupted, "the footer's schema is not a tree")
+    };
+    let row_groups = metadata
+        .row_groups
+        .iter()
+        .filter_map(|row_group| Some((row_group.row_count.filter(|&count| count > 0)?, &row_group.chunks)));
+    if row_groups.clone().any(|(_, chunks)| chunks.len() != leaf_count) {
+        bail!(DataCorrupted, "a row group does not have the schema's {leaf_count} columns");
+    }
+    let writer = Writer::identify(metadata);
+    let (mut columns, mut leaves) = (Vec::with_capacity(fields.len()), Vec::new());
+    for (element, leaf) in fields {
+        let format = match row_groups.clone().find_map(|(_, chunks)| describe_unreadable_chunk(&chunks[leaf]))
+        {
+            Some(description) => Err(description.into()),
+            None => describe_column(element, &writer),
+        };
+        let storage = format.map(|format| {
+            leaves.push((leaf, format.clone(), element.name));
+            (leaves.len() - 1, format)
+        });
+        columns.push(FileColumn { name: element.name.to_owned(), storage });
+    }
+    let mut summaries = Vec::with_capacity(metadata.row_groups.len());
+    for (row_count, stored_chunks) in row_groups {
+        let mut chunks = Vec::with_capacity(leaves.len());
+        for (leaf, format, name) in &leaves {
+            let (chunk, order) = (&stored_chunks[*leaf], metadata.column_orders.get(*leaf).copied());
+            match summarize_chunk(chunk, format, &writer, order) {
+                Some(summary)
+                    if summary.byte_range.end <= data_end && chunk.value_count == Some(row_count) =>
+                {
+                    chunks.push(summary)
+                }
+                _ => bail!(DataCorrupted, "the footer is inconsistent for column \"{name}\""),
+            }
+        }
+        summaries.push(RowGroupSummary { row_count, chunks });
+    }
+    Ok(Footer { version, columns, row_groups: summaries })
+}
+
+/// A top-level column, and the index of its first leaf.
+type Field<'a> = (&'a SchemaElement<'a>, usize);
+
+/// Also returns the number of leaves.
+fn list_fields<'a>(schema: &'a [SchemaElement]) -> Option<(Vec<Field<'a>>, usize)> {
+    let (root, mut elements) = schema.split_first()?;
+    let (mut fields, mut leaf_count) = (Vec::new(), 0);
+    for _ in 0..root.child_count {
+        fields.push((elements.first()?, leaf_count));
+        let mut pending_count = 1u64;
+        while pending_count > 0 {
+            let element = elements.split_off_first()?;
+            pending_count = (pending_count - 1).checked_add(element.child_count.try_into().ok()?)?;
+            leaf_count += usize::from(element.child_count == 0 && element.physical_type.is_some());
+        }
+    }
+    elements.is_empty().then_some((fields, leaf_count))
+}
+
+fn describe_unreadable_chunk(chunk: &ChunkMetadata) -> Option<&'static str> {
+    (chunk.is_encrypted.then_some("encrypted values"))
+        .or(chunk.is_in_other_file.then_some("values in another file"))
+}
+
+/// `order` is the column's entry in [`FileMetadata::column_orders`].
 fn summarize_chunk(
-    chunk: &ColumnChunkMetaData,
+    chunk: &ChunkMetadata,
     format: &ColumnFormat,
-    order: Option<SortOrder>,
-    data_end: u64,
+    writer: &Writer,
+    order: Option<i16>,
 ) -> Option<ChunkSummary> {
-    let data_offset = u64::try_from(chunk.data_page_offset()).ok()?;
-    let dictionary_offset = chunk.dictionary_page_offset().filter(|&offset| offset > 0);
-    let start = dictionary_offset.map_or(data_offset, |offset| data_offset.min(offset as u64));
-    let end = start + u64::try_from(chunk.compressed_size()).ok()?;
-    let statistics = chunk.statistics();
+    let (data_offset, statistics) = (chunk.data_offset?, &chunk.statistics);
+    let start = chunk.dictionary_offset.map_or(data_offset, |offset| data_offset.min(offset));
+    let has_dictionary = chunk.has_dictionary_encoding || start < data_offset;
+    let is_correct = |statistic| writer.is_correct(statistic, format, has_dictionary);
+    let has_value = statistics
+        .bounds
+        .iter()
+        .chain(&statistics.deprecated_bounds)
+        .flatten()
+        .any(|bound| !bound.is_empty());
+    let is_plausible = |null_count: u64| Some(null_count + u64::from(has_value)) <= chunk.value_count;
     let mut summary = ChunkSummary {
-        codec: convert_codec(chunk.compression()),
-        byte_range: (end <= data_end).then_some(start..end)?,
-        null_count: if format.is_nullable {
-            statistics.and_then(Statistics::null_count_opt)
-        } else {
-            Some(0)
+        codec: convert_codec(chunk.codec?),
+        byte_range: start..start + chunk.compressed_bytes?,
+        null_count: match format.is_nullable {
+            true => {
+                statistics.null_count.filter(|&count| is_plausible(count) && is_correct(Statistic::NullCount))
+            }
+            false => Some(0),
         },
-        bounds: statistics.and_then(|statistics| convert_bounds(statistics, format, order?)),
+        bounds: convert_bounds(statistics, format, order)
+            .filter(|_| is_correct(Statistic::classify_bounds(format))),
         sizes: ChunkSizes::default(),
         distinct_count: None,
         mean_length: 0.0,
@@ -134,28 +189,21 @@ fn summarize_chunk(
 
 fn estimate_sizes(
     summary: &mut ChunkSummary,
-    chunk: &ColumnChunkMetaData,
+    chunk: &ChunkMetadata,
     format: &ColumnFormat,
     stored_dictionary_bytes: u64,
 ) {
     let saturate = |value: u64| value.min(u32::MAX.into()) as u32;
-    let (row_count, total_bytes) =
-        (chunk.num_values().max(1) as u64, chunk.uncompressed_size().max(0) as u64);
-    let value_count = row_count.saturating_sub(summary.null_count.unwrap_or(0)).max(1);
+    let (row_count, total_bytes) = (chunk.value_count.unwrap_or(1), chunk.uncompressed_bytes.unwrap_or(0));
+    let value_count = row_count.saturating_sub(chunk.statistics.null_count.unwrap_or(0)).max(1);
     // Bit-packed indexes hardly compress, so compression saved its bytes in the dictionary.
-    let saved_bytes = total_bytes.saturating_sub(chunk.compressed_size() as u64);
+    let saved_bytes = total_bytes.saturating_sub(chunk.compressed_bytes.unwrap_or(0));
     let dictionary_bytes = (stored_dictionary_bytes + saved_bytes.min(3 * stored_dictionary_bytes))
         .min(stored_dictionary_bytes.max(TYPICAL_DICTIONARY_LIMIT_BYTES));
     let data_bytes = total_bytes.saturating_sub(dictionary_bytes);
 
-    let pages = chunk
-        .page_encoding_stats()
-        .into_iter()
-        .flatten()
-        .filter(|pages| pages.page_type != PageType::DICTIONARY_PAGE);
-    let is_indexed = |encoding| matches!(encoding, Encoding::RLE_DICTIONARY | Encoding::PLAIN_DICTIONARY);
-    let has_only_indexes = dictionary_bytes > 0 && pages.clone().all(|pages| is_indexed(pages.encoding));
-    let page_count: u64 = pages.map(|pages| pages.count.max(0) as u64).sum();
+    let (has_only_indexes, page_count) =
+        (dictionary_bytes > 0 && !chunk.has_value_page, chunk.data_page_count);
     summary.sizes.page_count = saturate(page_count.max(1));
     summary.sizes.page_bytes = saturate((data_bytes / page_count.max(1) * 3 / 2).min(data_bytes));
 
@@ -163,8 +211,8 @@ fn estimate_sizes(
         Some((Scalar::Text(min), Scalar::Text(max))) => (min.len() + max.len()) as u64 / 2,
         _ => 16,
     };
-    let mean_length = match (format.physical_type, chunk.unencoded_byte_array_data_bytes()) {
-        (PhysicalType::ByteArray, Some(bytes)) => bytes.max(0) as f32 / value_count as f32,
+    let mean_length = match (format.physical_type, chunk.unencoded_bytes) {
+        (PhysicalType::ByteArray, Some(bytes)) => bytes as f32 / value_count as f32,
         (PhysicalType::ByteArray, None) if has_only_indexes => bound_length as f32,
         (PhysicalType::ByteArray, None) => (total_bytes as f32 / value_count as f32 - 4.0).max(1.0),
         (other, _) => other.get_width().unwrap_or(1) as f32,
@@ -174,71 +222,72 @@ fn estimate_sizes(
     let entry_count = (dictionary_bytes.saturating_sub(PAGE_HEADER_BYTES) as f32 / entry_bytes).ceil() as u64;
     summary.sizes.dictionary_bytes = saturate(dictionary_bytes);
     summary.sizes.entry_count = saturate(entry_count.min(value_count));
-    summary.distinct_count = (chunk.statistics().and_then(Statistics::distinct_count_opt).map(saturate))
+    summary.distinct_count = chunk
+        .statistics
+        .distinct_count
+        .map(saturate)
         .or(has_only_indexes.then_some(summary.sizes.entry_count));
     if matches!(format.stored_type, DataType::Utf8View | DataType::BinaryView) {
         summary.mean_length = mean_length;
     }
 }
 
-fn convert_codec(compression: Compression) -> Codec {
-    match compression {
-        Compression::UNCOMPRESSED => Codec::Uncompressed,
-        Compression::SNAPPY => Codec::Snappy,
-        Compression::GZIP(_) => Codec::Gzip,
-        Compression::LZO => Codec::Lzo,
-        Compression::BROTLI(_) => Codec::Brotli,
-        Compression::LZ4 => Codec::LegacyLz4,
-        Compression::LZ4_RAW => Codec::Lz4,
-        Compression::ZSTD(_) => Codec::Zstd,
-    }
+/// `id` is a value of `CompressionCodec` in parquet.thrift.
+fn convert_codec(id: i64) -> Codec {
+    use Codec::*;
+    *[Uncompressed, Snappy, Gzip, Lzo, Brotli, LegacyLz4, Zstd, Lz4].get(id as usize).unwrap_or(&Unknown)
 }
 
-/// Returns `None` unless the writer ordered the values as SQL does.
+/// Returns `None` unless the file states that the writer ordered the values as SQL does.
 fn convert_bounds(
     statistics: &Statistics,
     format: &ColumnFormat,
-    order: SortOrder,
+    order: Option<i16>,
 ) -> Option<(Scalar, Scalar)> {
-    let stored_type = &format.stored_type;
-    let is_bytes = matches!(format.physical_type, PhysicalType::ByteArray | PhysicalType::FixedByteArray(_));
-    // Old writers compared every type as signed integers or signed bytes.
-    let needs_declared_order = is_bytes || stored_type.is_unsigned_integer();
-    let expected_order = if stored_type.is_decimal() { SortOrder::SIGNED } else { SortOrder::UNSIGNED };
-    if needs_declared_order && (statistics.is_min_max_deprecated() || order != expected_order) {
-        return None;
-    }
-    let convert_bound = |bytes: &[u8]| {
-        let integer = match (format.physical_type, stored_type) {
-            (PhysicalType::Boolean, _) => return Some(Scalar::Boolean(*bytes.first()? != 0)),
-            (PhysicalType::Float, _) => {
-                return convert_float(f32::from_le_bytes(bytes.try_into().ok()?).into());
-            }
-            (PhysicalType::Double, _) => return convert_float(f64::from_le_bytes(bytes.try_into().ok()?)),
-            (PhysicalType::Int32, DataType::UInt32) => u32::from_le_bytes(bytes.try_into().ok()?).into(),
-            (PhysicalType::Int32, _) => i32::from_le_bytes(bytes.try_into().ok()?).into(),
-            (PhysicalType::Int64, DataType::UInt64) => u64::from_le_bytes(bytes.try_into().ok()?).into(),
-            (PhysicalType::Int64, _) => i64::from_le_bytes(bytes.try_into().ok()?).into(),
-            _ if bytes.len() > MAX_BOUND_BYTES => return None,
-            (_, DataType::Decimal128(..)) => parse_decimal(bytes)?,
-            (_, DataType::BinaryView) => return Some(Scalar::Binary(bytes.to_vec())),
-            (PhysicalType::ByteArray, DataType::Utf8View) => {
-                return Some(Scalar::Text(str::from_utf8(bytes).ok()?.into()));
-            }
-            _ => return None,
-        };
-        Some(Scalar::Integer(match stored_type {
-            DataType::Timestamp(unit, _) | DataType::Time32(unit) | DataType::Time64(unit) => match unit {
-                TimeUnit::Second => integer * 1_000_000,
-                TimeUnit::Millisecond => integer * 1000,
-                TimeUnit::Microsecond => integer,
-                TimeUnit::Nanosecond => integer / 1000,
-            },
-            _ => integer,
-        }))
+    const TYPE_DEFINED_ORDER: i16 = 1;
+    // Old writers declared no order, and compared every type as signed numbers or signed bytes.
+    let is_signed = format.physical_type == PhysicalType::Boolean
+        || matches!(Statistic::classify_bounds(format), Statistic::SignedBounds | Statistic::FloatBounds);
+    let [min, max] = match (order, statistics.bounds) {
+        (None | Some(TYPE_DEFINED_ORDER), [None, None]) if is_signed => statistics.deprecated_bounds,
+        (None, bounds) if is_signed => bounds,
+        (Some(TYPE_DEFINED_ORDER), bounds) => bounds,
+        _ => return None,
     };
-    let bounds = (convert_bound(statistics.min_bytes_opt()?)?, convert_bound(statistics.max_bytes_opt()?)?);
-    compare_scalars(&bounds.0, &bounds.1)?.is_le().then_some(bounds)
+    let mut max = Cow::from(max?);
+    if statistics.is_max_truncated && matches!(format.stored_type, DataType::Utf8View | DataType::BinaryView)
+    {
+        // The result exceeds every string that starts with `max`, whether or not the writer rounded that up.
+        let length = max.iter().rposition(|&byte| byte < 0x7f)?;
+        max = [&max[..length], &[max[length] + 1]].concat().into();
+    }
+    match (parse_bound(min?, format)?, parse_bound(&max, format)?) {
+        (min, max) if compare_scalars(&min, &max)?.is_gt() => None,
+        (Scalar::Integer(min), Scalar::Integer(max)) => Some(convert_integer_bounds(format, min, max)),
+        bounds => Some(bounds),
+    }
+}
+
+fn parse_bound(bytes: &[u8], format: &ColumnFormat) -> Option<Scalar> {
+    Some(Scalar::Integer(match (format.physical_type, &format.stored_type) {
+        (PhysicalType::Boolean, _) => return Some(Scalar::Boolean(*bytes.first()? != 0)),
+        (PhysicalType::Float, _) => return convert_float(f32::from_le_bytes(bytes.try_into().ok()?).into()),
+        (PhysicalType::Double, _) => return convert_float(f64::from_le_bytes(bytes.try_into().ok()?)),
+        (PhysicalType::Int32, DataType::UInt32) => u32::from_le_bytes(bytes.try_into().ok()?).into(),
+        (PhysicalType::Int32, _) => i32::from_le_bytes(bytes.try_into().ok()?).into(),
+        (PhysicalType::Int64, DataType::UInt64) => u64::from_le_bytes(bytes.try_into().ok()?).into(),
+        (PhysicalType::Int64, _) => i64::from_le_bytes(bytes.try_into().ok()?).into(),
+        _ if bytes.len() > MAX_BOUND_BYTES => return None,
+        (PhysicalType::FixedByteArray(width), DataType::Decimal128(..)) if bytes.len() != width as usize => {
+            return None;
+        }
+        (_, DataType::Decimal128(..)) => parse_decimal(bytes)?.to_i128()?,
+        (_, DataType::BinaryView) => return Some(Scalar::Binary(bytes.to_vec())),
+        (PhysicalType::ByteArray, DataType::Utf8View) => {
+            return Some(Scalar::Text(str::from_utf8(bytes).ok()?.into()));
+        }
+        _ => return None,
+    }))
 }
 
 fn convert_float(value: f64) -> Option<Scalar> {

@@ -69,7 +69,7 @@ fn random_filters_select_the_same_rows_as_plain_evaluation() {
             &encode_file(&rows, generate_properties(random, &rows, Compression::SNAPPY)),
         );
         let (table, rows) = (fixture.open_table().unwrap(), convert_to_engine_types(&rows));
-        for _ in 0..60 {
+        for filter_index in 0..60 {
             let filter = generate_predicate(random, &rows, 2);
             let output: Vec<_> =
                 (0..random.random_range(0..5)).map(|_| random.random_range(0..rows.columns.len())).collect();
@@ -79,6 +79,12 @@ fn random_filters_select_the_same_rows_as_plain_evaluation() {
             let context = format!("seed {seed}, filter {filter:?}");
             let spec = ScanSpec { filter: Some(filter), output, ..select_all(&table) };
             assert_batches_equal(&fixture.scan_table(&table, &spec).expect(&context), &expected, &context);
+            if filter_index % 10 == 0 {
+                let (scanner, splits) =
+                    (fixture.create_spilling_scanner(&spec), fixture.list_splits(&table, &spec));
+                let spilled = Fixture::collect_rows(&scanner, &spec, &splits.unwrap(), true);
+                assert_batches_equal(&spilled.expect(&context), &expected, &context);
+            }
         }
     }
 }

@@ -1,7 +1,7 @@
 //! A table in a temporary directory.
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, RecordBatch, new_empty_array};
 use arrow::datatypes::DataType;
@@ -13,6 +13,7 @@ use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::scan::{ScanColumn, ScanSpec, Split};
 use plimsoll_scan::{ScanOutcome, Scanner, SplitProgress, Table, TableStorage};
+use plimsoll_spill::{DiskBuffers, SpillConfig, SpillDirectory};
 
 pub struct Fixture {
     directory: tempfile::TempDir,
@@ -58,7 +59,32 @@ impl Fixture {
 
     /// Starts each split without scratch, so that every scan is interrupted and resumed.
     pub fn read_splits(&self, spec: &ScanSpec, splits: &[Split]) -> Result<Batch> {
-        let scanner = Scanner::new(spec, self.storage.clone())?;
+        Self::collect_rows(&Scanner::new(spec, self.storage.clone())?, spec, splits, false)
+    }
+
+    /// Returns a scanner that spills every row group of which it reads several columns.
+    pub fn create_spilling_scanner(&self, spec: &ScanSpec) -> Scanner {
+        static DIRECTORY: LazyLock<Arc<SpillDirectory>> = LazyLock::new(|| {
+            let config = SpillConfig {
+                path: env!("CARGO_TARGET_TMPDIR").into(),
+                worker_quota_bytes: 1 << 30,
+                query_quota_bytes: 1 << 30,
+                max_extent_count: u64::MAX,
+                buffers: DiskBuffers::new(4).unwrap(),
+                before_io: || (),
+            };
+            SpillDirectory::open(config).unwrap()
+        });
+        Scanner::new(spec, self.storage.clone()).unwrap().with_spilling(DIRECTORY.create_space(), 0)
+    }
+
+    /// A scan that `is_spilling` also returns between windows, and asks for the same scratch.
+    pub fn collect_rows(
+        scanner: &Scanner,
+        spec: &ScanSpec,
+        splits: &[Split],
+        is_spilling: bool,
+    ) -> Result<Batch> {
         let empty_columns = spec.output.iter().map(|&index| new_empty_array(&spec.columns[index].data_type));
         let mut batches = vec![Batch::new(empty_columns.collect(), 0)];
         let mut collect_batch = |batch: Batch| {
@@ -73,7 +99,7 @@ impl Fixture {
             while let ScanOutcome::NeedsScratch(bytes) =
                 scanner.read_split(split, &mut progress, scratch_bytes, &mut collect_batch)?
             {
-                assert!(bytes > scratch_bytes);
+                assert!(bytes > scratch_bytes || is_spilling);
                 if bytes > 64 << 20 {
                     plimsoll_protocol::bail!(OutOfMemory, "{} needs {bytes} bytes", split.row_groups[0].url);
                 }

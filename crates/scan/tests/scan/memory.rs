@@ -4,7 +4,7 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, StringArray};
+use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::DataType;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
@@ -47,7 +47,16 @@ static ALLOCATOR: CountingAllocator = CountingAllocator;
 
 /// Scans with scratch that grows in small steps, asserts that no call allocates more, and returns the largest.
 fn measure_scratch(fixture: &Fixture, spec: &ScanSpec, context: &str) -> usize {
-    let scanner = Scanner::new(spec, fixture.storage.clone()).unwrap();
+    measure_scanner(fixture, &Scanner::new(spec, fixture.storage.clone()).unwrap(), spec, 4096, context)
+}
+
+fn measure_scanner(
+    fixture: &Fixture,
+    scanner: &Scanner,
+    spec: &ScanSpec,
+    max_retained_bytes: isize,
+    context: &str,
+) -> usize {
     let mut scratch_bytes = 100_000;
     for split in fixture.list_splits(&fixture.open_table().unwrap(), spec).unwrap() {
         let mut progress = SplitProgress::default();
@@ -56,7 +65,7 @@ fn measure_scratch(fixture: &Fixture, spec: &ScanSpec, context: &str) -> usize {
             let outcome = scanner.read_split(&split, &mut progress, scratch_bytes, &mut |_| Ok(())).unwrap();
             let (retained_bytes, peak_bytes) = ALLOCATED.get();
             assert!(peak_bytes as usize <= scratch_bytes, "{peak_bytes} exceeds {scratch_bytes}: {context}");
-            assert!(retained_bytes < 4096, "{retained_bytes} bytes are retained: {context}");
+            assert!(retained_bytes < max_retained_bytes, "{retained_bytes} bytes are retained: {context}");
             if outcome == ScanOutcome::Finished {
                 break;
             }
@@ -122,4 +131,18 @@ fn page_of_30_mb_needs_little_scratch() {
             &codec.to_string(),
         );
     }
+}
+
+#[test]
+fn columns_of_40_mb_are_spilled_within_little_scratch() {
+    let codes: ArrayRef =
+        Arc::new(StringArray::from_iter_values((0..10_000).map(|row| format!("{row:030}"))));
+    let rows = RecordBatch::try_from_iter((0..80).map(|index| (format!("c{index}"), codes.clone()))).unwrap();
+    let fixture = Fixture::new();
+    fixture.write_bytes("file", &encode_file(&rows, WriterProperties::default()));
+    let spec = select_all(&fixture.open_table().unwrap());
+    // The disk's threads free the write requests that this thread allocates.
+    let scratch_bytes =
+        measure_scanner(&fixture, &fixture.create_spilling_scanner(&spec), &spec, 256 << 10, "");
+    assert!(scratch_bytes < 12 << 20, "the scan needs {scratch_bytes} bytes");
 }

@@ -78,6 +78,7 @@ fn build_column(integers: &[i64], data_type: &DataType) -> ArrayRef {
         DataType::Date32 | DataType::Timestamp(TimeUnit::Millisecond, _) => {
             map_integers(|value| value % 500_000)
         }
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => map_integers(|value| value % (1 << 52) * 1000),
         DataType::Float32 | DataType::Float64 => {
             Arc::new(Float64Array::from_iter_values(integers.iter().map(convert_float)))
         }

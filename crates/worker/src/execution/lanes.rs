@@ -122,9 +122,13 @@ impl Lanes {
 
     pub async fn run_scan(self: Arc<Self>, scan: ScanId) -> Result<()> {
         let attempt = &self.attempt;
+        let config = &attempt.config;
+        // Two scans that do not spill fit at once.
+        let max_scan_bytes = (config.pool.get_capacity_bytes() + config.scratch_bytes) * 2 / 5;
+        let scanner = Scanner::new(&attempt.spec.plan.scans[scan as usize], config.storage.clone())?;
         let scanner =
-            Arc::new(Scanner::new(&attempt.spec.plan.scans[scan as usize], attempt.config.storage.clone())?);
-        self.run_lanes(attempt.config.thread_count, |lane| self.run_scan_lane(lane, scan, &scanner)).await
+            Arc::new(scanner.with_spilling(self.source_context.spill_space.clone(), max_scan_bytes));
+        self.run_lanes(config.thread_count, |lane| self.run_scan_lane(lane, scan, &scanner)).await
     }
 
     async fn run_scan_lane(

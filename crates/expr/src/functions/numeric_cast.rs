@@ -1,0 +1,58 @@
+//! The cast of a float or text to `numeric` with no precision, which must not lose a digit. SQL cannot call these.
+
+use arrow::datatypes::DataType;
+use plimsoll_protocol::Result;
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
+
+use super::Type::{Boolean, Float, Text};
+use super::{Overload, define_decimal};
+use crate::row::Row;
+use crate::types::{MAX_PRECISION, get_exact_digits, get_scale};
+use crate::values::decimal::{Decimal, Rounding, format_significant_digits};
+
+/// The scale of a quotient. It holds all 15 digits of every float from 10^-6 to 10^18.
+const FLOAT_SCALE: i8 = 20;
+/// It leaves room for every 64-bit integer.
+const TEXT_SCALE: i8 = 18;
+
+/// The second argument is whether digits beyond the result's scale may be dropped.
+pub(super) const OVERLOADS: &[Overload] = &[
+    define_decimal("text_to_numeric", &[Text, Boolean], |row| parse_number(row, row.get_text(0))),
+    define_decimal("real_to_numeric", &[Float, Boolean], |row| {
+        parse_number(row, &format_significant_digits(row.get_float(0) as f32))
+    }),
+    define_decimal("double_to_numeric", &[Float, Boolean], |row| {
+        parse_number(row, &format_significant_digits(row.get_float(0)))
+    }),
+];
+
+fn parse_number(row: &Row, text: &str) -> Result<Decimal> {
+    let rounding = if row.get_boolean(1) { Rounding::TowardZero } else { Rounding::Refused };
+    Decimal::parse_with_rounding(text, get_scale(row.result_type), rounding)
+}
+
+/// `source` is the type of `expr`: a float or text.
+pub(crate) fn build_numeric_cast(expr: Expr, source: &DataType) -> Expr {
+    let (name, scale) = match source {
+        DataType::Float32 => ("real_to_numeric", FLOAT_SCALE),
+        DataType::Float64 => ("double_to_numeric", FLOAT_SCALE),
+        _ => ("text_to_numeric", TEXT_SCALE),
+    };
+    let arguments = vec![expr, Expr::Literal(Scalar::Boolean(false), DataType::Boolean)];
+    Expr::build_call(Function::Named(name.into()), arguments, DataType::Decimal128(MAX_PRECISION, scale))
+}
+
+/// If `expr` rounds such a cast, as `round(x::numeric, 2)` does, lets the cast drop the digits that cannot affect it.
+pub fn relax_rounded_cast(mut expr: Expr) -> Expr {
+    let Expr::Call { function, arguments, data_type } = &mut expr else { return expr };
+    let is_rounding = matches!(function, Function::Named(name) if name == "round" || name == "trunc");
+    if (is_rounding || *function == Function::Cast)
+        && let Some(Expr::Call { function: Function::Named(name), arguments, data_type: cast_type }) =
+            arguments.first_mut()
+        && OVERLOADS.iter().any(|overload| overload.name == name)
+        && get_exact_digits(data_type).is_some_and(|(_, scale)| scale < get_scale(cast_type))
+    {
+        arguments[1] = Expr::Literal(Scalar::Boolean(true), DataType::Boolean);
+    }
+    expr
+}
