@@ -13,6 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 
+from psycopg.rows import dict_row
+
 from harness.cluster import Cluster
 from harness.process import read_cpu_seconds, read_peak_rss_bytes, read_proc_field, read_written_bytes
 
@@ -96,7 +98,12 @@ class ClusterMonitor:
     def poll_workers(self) -> None:
         self.poll_processes()
         for coordinator in self.cluster.coordinators:
-            for pid, state in coordinator.fetch_rows("SELECT pid, state FROM system.workers"):
+            with coordinator.connect() as connection:
+                workers = connection.cursor(row_factory=dict_row).execute("SELECT * FROM system.workers").fetchall()
+            # A baseline build has no weights.
+            for pid, state, weight in [(row["pid"], row["state"], row.get("weight", 1)) for row in workers]:
+                if state == "active" and weight < 1:
+                    state = "reduced weight" if weight else "excluded"
                 if state != "active" and pid in self.names_by_pid:
                     self.inactive_states[self.names_by_pid[pid]].add(state)
 
