@@ -99,7 +99,8 @@ class ClusterMonitor:
         self.poll_processes()
         for coordinator in self.cluster.coordinators:
             with coordinator.connect() as connection:
-                workers = connection.cursor(row_factory=dict_row).execute("SELECT * FROM system.workers").fetchall()
+                cursor = connection.cursor(row_factory=dict_row)
+                workers = cursor.execute("SELECT * FROM system.workers").fetchall()
             # A baseline build has no weights.
             for pid, state, weight in [(row["pid"], row["state"], row.get("weight", 1)) for row in workers]:
                 if state == "active" and weight < 1:

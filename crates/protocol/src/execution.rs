@@ -95,6 +95,8 @@ pub enum StageCommand {
     SetPriority(Priority),
     /// Every split is assigned, so the execution is not expected to need more memory.
     FinishReading,
+    /// From the worker to itself: whether scans wait before they ask for their next splits.
+    SetSuspended(bool),
 }
 
 /// From a worker to the coordinator.

@@ -14,6 +14,7 @@ pub mod result;
 pub mod routing;
 pub mod scan;
 pub mod speed;
+mod validation;
 pub mod window;
 
 pub use error::{Error, ErrorKind, Result};

@@ -8,7 +8,7 @@ use plimsoll_protocol::execution::{ExecutionId, Peer, Priority, QueryClass, Quer
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::{Result, bail, error};
 
-use super::priority::PriorityState;
+use super::priority::{PriorityState, identify_clients};
 use super::query::{Phase, Placement, Plan, Query, Submission};
 use super::{Directive, Effect, Scheduler};
 
@@ -19,7 +19,6 @@ const MAX_REQUESTING_COUNT: usize = 4;
 pub(crate) const WORKER_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a retry waits for more workers if over half are gone, as they are briefly after a reconnection.
 const REJOIN_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_PLAN_BYTES: usize = 1 << 20;
 /// The memory reserved on a worker for each byte of an encoded plan.
 const PLAN_EXPANSION_FACTOR: usize = 32;
 
@@ -50,14 +49,8 @@ impl Scheduler {
         let shape = self.get_shape();
         let Some(query) = self.queries.get_mut(&query_id) else { return Ok(()) };
         let encoded = plimsoll_link::encode_message(&*plan);
-        if encoded.len() > MAX_PLAN_BYTES {
-            bail!(
-                StatementTooComplex,
-                "the query's plan takes {} bytes, over the limit of {MAX_PLAN_BYTES}",
-                encoded.len()
-            );
-        }
-        let estimated_cpu_ms = plan.estimated_cpu_ms;
+        let estimated_cpu_time = Duration::from_millis(plan.estimated_cpu_ms.min(u32::MAX.into()));
+        let client_ids = identify_clients(&query.submission, &plan);
         let width = plan.stages.iter().map(|stage| stage.width as usize).max().unwrap_or(1);
         let Phase::Planning { worker_count } = query.phase else {
             unreachable!("a plan answers a directive")
@@ -67,17 +60,12 @@ impl Scheduler {
             self.place_query(query_id, now);
             return Ok(());
         }
-        let Submission { ref user_name, session_id, user_priority, .. } = query.submission;
+        let Submission { ref user_name, user_priority, .. } = query.submission;
         let thread_count = shape.map_or(1, |shape| shape.worker_count * shape.thread_count);
-        let cpu_time = self.calibration.correct_estimate(estimated_cpu_ms, thread_count);
-        let state = PriorityState::new(
-            cpu_time,
-            thread_count,
-            user_priority,
-            self.session_debts.has_credit(session_id),
-        );
+        let is_interactive = client_ids.iter().all(|id| self.client_activity.is_interactive(*id));
+        let state = PriorityState::new(estimated_cpu_time, thread_count, user_priority, is_interactive);
         self.queue.push(user_name, state.class, query.submitted_at, state.get_delay(), query_id)?;
-        query.priority_state = Some(state);
+        (query.priority_state, query.client_ids) = (Some(state), Some(client_ids));
         query.phase = Phase::Queued;
         Ok(())
     }

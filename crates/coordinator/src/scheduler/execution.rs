@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use plimsoll_protocol::Result;
 use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, ExecutionStart};
-use plimsoll_protocol::execution::{
-    AttemptId, ExecutionId, ExecutionMetrics, QueryClass, QueryId, StageEvent,
-};
+use plimsoll_protocol::execution::{AttemptId, ExecutionId, ExecutionMetrics, QueryId, StageEvent};
 use plimsoll_protocol::plan::ScanId;
 use plimsoll_protocol::scan::Split;
 
@@ -141,7 +139,7 @@ impl Scheduler {
             let (parts, node_metrics) = driver.take_output();
             let attempt_id = AttemptId { query_id, attempt: query.placement_count };
             let was_isolated = query.needs_isolated_retry();
-            self.record_cost(query_id);
+
             self.end_query(query_id, Ok(Completion { attempt_id, parts, node_metrics }), now);
             return if was_isolated { self.revisit_waiting(now) } else { self.dispatch_queued(now) };
         }
@@ -158,21 +156,5 @@ impl Scheduler {
             }
         }));
         self.effects.extend(effects);
-    }
-
-    fn record_cost(&mut self, query_id: QueryId) {
-        let query = &self.queries[&query_id];
-        let (Phase::Running(execution), Some(plan), Some(state)) =
-            (&query.phase, &query.plan, &query.priority_state)
-        else {
-            return;
-        };
-        if state.class != QueryClass::Short {
-            self.calibration.record_cost(plan.decoded.estimated_cpu_ms, execution.cpu_time);
-        }
-        if state.class == QueryClass::Medium {
-            self.session_debts
-                .add_debt(query.submission.session_id, state.compute_duration(execution.cpu_time));
-        }
     }
 }

@@ -29,7 +29,7 @@ mod splits;
 mod stages;
 mod straggler;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(crate) use admission::{WORKER_WAIT_TIMEOUT, build_no_worker_error};
@@ -37,12 +37,12 @@ use membership::Membership;
 pub use membership::{WorkerInfo, WorkerState};
 use plimsoll_protocol::clock::ClusterClock;
 use plimsoll_protocol::control::{
-    ClusterShape, ConnectionId, CoordinatorMessage, Registration, TICK_INTERVAL, WorkerMessage, WorkerStatus,
+    ClusterShape, ConnectionId, CoordinatorMessage, Registration, WorkerMessage, WorkerStatus,
 };
 use plimsoll_protocol::execution::{ExecutionId, QueryId};
 use plimsoll_protocol::plan::ScanId;
 use plimsoll_protocol::{Error, Result, error};
-use priority::{CostCalibration, SessionDebts};
+use priority::ClientActivity;
 use query::Query;
 pub use query::{Completion, QueryStatistics, Submission};
 use queue::FairQueue;
@@ -82,8 +82,7 @@ pub struct Scheduler {
     /// The query of each execution that has not been released.
     query_ids: BTreeMap<ExecutionId, QueryId>,
     clock: ClusterClock,
-    calibration: CostCalibration,
-    session_debts: SessionDebts,
+    client_activity: ClientActivity,
     effects: Vec<Effect>,
 }
 
@@ -99,8 +98,7 @@ impl Scheduler {
             split_reassignments: Default::default(),
             query_ids: BTreeMap::new(),
             clock: ClusterClock::default(),
-            calibration: CostCalibration::default(),
-            session_debts: SessionDebts::default(),
+            client_activity: ClientActivity::default(),
             effects: Vec::new(),
         }
     }
@@ -198,9 +196,8 @@ impl Scheduler {
                 CoordinatorMessage::Heartbeat { tick, cluster_time: self.clock.convert_time(now) };
             self.effects.push(Effect::Send(self.membership.list_connections(), heartbeat));
         }
-        let busy_sessions =
-            BTreeSet::from_iter(self.queries.values().map(|query| query.submission.session_id));
-        self.session_debts.repay_debts(TICK_INTERVAL, |session_id| !busy_sessions.contains(&session_id));
+        self.client_activity
+            .advance_tick(self.queries.values().flat_map(|query| query.client_ids).flatten().collect());
         self.tick_executions(now);
         self.detect_stragglers();
         self.expire_unplaceable(now);

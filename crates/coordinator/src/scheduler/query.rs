@@ -103,8 +103,9 @@ pub(super) struct Query {
     pub submitted_at: Duration,
     pub phase: Phase,
     pub plan: Option<Plan>,
-    /// Set when the query enters the queue.
+    /// Both are set when the query enters the queue.
     pub priority_state: Option<PriorityState>,
+    pub client_ids: Option<[u64; 2]>,
     /// The latest placement. A failed one is kept until the next is requested, so that no later query takes its
     /// slots in between.
     pub placement: Option<Placement>,
@@ -121,6 +122,7 @@ impl Query {
             phase: Phase::AwaitingWorkers,
             plan: None,
             priority_state: None,
+            client_ids: None,
             placement: None,
             placement_count: 0,
             restart: RestartState::default(),

@@ -47,6 +47,7 @@ pub struct Execution {
     pub start: ExecutionStart,
     pub minimum_bytes: u64,
     pub metrics: ExecutionMetrics,
+    is_suspended: bool,
     plan: QueryPlan,
     pub partition: u32,
     running: BTreeMap<StageId, Partition>,
@@ -72,6 +73,7 @@ impl Execution {
             start,
             minimum_bytes,
             metrics: ExecutionMetrics::default(),
+            is_suspended: false,
             running: BTreeMap::new(),
             started: BTreeSet::new(),
             closed: BTreeSet::new(),
@@ -128,6 +130,7 @@ impl Execution {
                 assert!(boundaries.is_sorted() && self.bounded.insert(stage));
             }
             StageCommand::SetPriority(_) => {}
+            StageCommand::SetSuspended(value) => self.is_suspended = value,
             StageCommand::FinishReading => self.metrics.has_read_input = true,
         }
     }
@@ -158,6 +161,9 @@ impl Execution {
         let get_key = |producer| (self.start.execution_id, producer, self.partition);
         let (mut rows, mut event) = (Rows::default(), None);
         match step {
+            Step::RequestSplit(_) | Step::AwaitSplit(_) if self.is_suspended => {
+                partition.steps.push_front(step)
+            }
             Step::RequestSplit(scan) => event = Some(StageEvent::SplitRequested(scan)),
             Step::AwaitSplit(scan) => match self.splits.entry(scan).or_default().pop_front() {
                 Some(Some(split_rows)) => {

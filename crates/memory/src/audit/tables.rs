@@ -1,6 +1,7 @@
 //! The audit's state. It is mapped outside the heap, so that the heap behaves as it does without the audit.
 
-use std::sync::atomic::{AtomicIsize, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicIsize, AtomicU32};
 use std::sync::{Mutex, OnceLock, PoisonError};
 
 use crate::heap::{ARENA_BYTES, MIN_ALIGNMENT, PAGE_BYTES, reserve_addresses};

@@ -65,6 +65,7 @@ pub fn distribute_query(
         scans: distributor.scans,
     };
     limits::check_plan(&plan)?;
+    plan.validate()?;
     Ok((plan, distributor.tables))
 }
 

@@ -13,7 +13,6 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, Int64Array, RecordBatch, StringViewArray};
 use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
-
 use plimsoll_budget::Pool;
 use plimsoll_memory::{MemoryPool, QueryMemory};
 use plimsoll_page::Batch;

@@ -6,6 +6,9 @@
 //! - Its expected memory fits beside the *claims* of the executions of its class that have earlier deadlines, or
 //!   there are none. This avoids spilling. Any others yield their memory to it, or it to them.
 //!
+//! A running execution for which the second stops holding is *suspended*: it takes no further splits, since it
+//! would only spill their rows.
+//!
 //! A grant is tentative until its execution starts, and is recalled if an earlier deadline needs the room. Every
 //! worker orders requests alike, so the first in the cluster waits only for running executions, whichever
 //! coordinator sent it.
@@ -13,7 +16,9 @@
 use std::collections::BTreeMap;
 
 use plimsoll_protocol::control::{ConnectionId, SlotRequest, WorkerMessage};
-use plimsoll_protocol::execution::{ExecutionId, Priority, QueryClass};
+use plimsoll_protocol::execution::{ExecutionId, Priority, QueryClass, StageCommand};
+
+use super::state::Effect;
 
 /// Minimums share this fraction of the pool, which leaves the rest for borrowing and scratch.
 const SHARED_DIVISOR: u64 = 2;
@@ -41,6 +46,7 @@ pub struct Slot {
     pub is_reading: bool,
     pub is_occupying: bool,
     pub used_bytes: u64,
+    is_suspended: bool,
     state: GrantState,
 }
 
@@ -114,6 +120,7 @@ impl Slots {
             is_reading: true,
             is_occupying: false,
             used_bytes: 0,
+            is_suspended: false,
             state,
         };
         self.slots.insert(request.execution_id, slot);
@@ -141,12 +148,9 @@ impl Slots {
         self.slots.remove(&execution_id);
     }
 
-    /// Grants and recalls as the present requests require, and returns the messages that say so. The executions of
+    /// Grants, recalls and suspends as the present requests require. The executions of
     /// a coordinator that `is_silent` get no splits, so they claim nothing.
-    pub fn decide_grants(
-        &mut self,
-        is_silent: impl Fn(ConnectionId) -> bool,
-    ) -> Vec<(ConnectionId, WorkerMessage)> {
+    pub fn decide_grants(&mut self, is_silent: impl Fn(ConnectionId) -> bool) -> Vec<Effect> {
         // `free` is what is really free. `planned` is what would be free if every recall had been answered.
         let (mut free, mut planned) = (self.capacity, self.capacity);
         for slot in self.slots.values().filter(|slot| slot.state != GrantState::Waiting) {
@@ -158,7 +162,7 @@ impl Slots {
         let mut slots = Vec::from_iter(self.slots.values_mut());
         slots.sort_by_key(|slot| (slot.priority.deadline, slot.request.execution_id));
 
-        let (mut class_claims, mut messages) = ([Claims::default(); QueryClass::ALL.len()], Vec::new());
+        let (mut class_claims, mut effects) = ([Claims::default(); QueryClass::ALL.len()], Vec::new());
         for slot in slots {
             let SlotRequest { execution_id, estimated_memory_bytes, .. } = slot.request;
             let expected_bytes = estimated_memory_bytes.min(self.pool_bytes);
@@ -167,14 +171,17 @@ impl Slots {
             let needed_bytes = if claims.is_any_reading {
                 expected_bytes
             } else {
-                expected_bytes.min(self.pool_bytes / OVERLAP_DIVISOR)
+                expected_bytes.min(slot.used_bytes + self.pool_bytes / OVERLAP_DIVISOR)
             };
-            let mut fits = claims.bytes + needed_bytes <= self.pool_bytes;
+            let mut fits = !slot.is_reading || claims.bytes + needed_bytes <= self.pool_bytes;
             if !is_silent(slot.connection) {
                 claims.bytes += slot.used_bytes.max(if slot.is_reading { expected_bytes } else { 0 });
                 claims.is_any_reading |= slot.is_reading;
             }
             if slot.is_running() {
+                if std::mem::replace(&mut slot.is_suspended, !fits) == fits {
+                    effects.push(Effect::Command(execution_id, StageCommand::SetSuspended(!fits)));
+                }
                 continue;
             }
             if fits && !planned.try_take(&slot.request) {
@@ -183,12 +190,12 @@ impl Slots {
             }
             if !fits && slot.state == GrantState::Granted {
                 slot.state = GrantState::Recalled;
-                messages.push((slot.connection, WorkerMessage::Recalled(execution_id)));
+                effects.push(Effect::Send(slot.connection, WorkerMessage::Recalled(execution_id)));
             } else if fits && slot.state == GrantState::Waiting && free.try_take(&slot.request) {
                 slot.state = GrantState::Granted;
-                messages.push((slot.connection, WorkerMessage::Granted(execution_id)));
+                effects.push(Effect::Send(slot.connection, WorkerMessage::Granted(execution_id)));
             }
         }
-        messages
+        effects
     }
 }

@@ -160,9 +160,8 @@ impl ControlState {
 
     fn update_slots(&mut self) {
         self.set_status(self.status);
-        let messages =
-            self.slots.decide_grants(|connection| self.silent_tick_counts[&connection] > SILENT_TICK_COUNT);
-        self.effects
-            .extend(messages.into_iter().map(|(connection, message)| Effect::Send(connection, message)));
+        self.effects.extend(
+            self.slots.decide_grants(|connection| self.silent_tick_counts[&connection] > SILENT_TICK_COUNT),
+        );
     }
 }

@@ -139,6 +139,10 @@ impl Lanes {
     ) -> Result<()> {
         let attempt = &self.attempt;
         loop {
+            let mut suspension = attempt.is_suspended.subscribe();
+            while *suspension.borrow_and_update() {
+                self.wait_unless_stopped(suspension.changed()).await?.expect("the attempt holds the sender");
+            }
             self.wait_for_credit().await?;
             (attempt.report)(StageEvent::SplitRequested(scan));
             let assignment = self.wait_unless_stopped(attempt.splits[scan as usize].1.recv()).await?;

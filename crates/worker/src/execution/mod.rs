@@ -31,7 +31,7 @@ use plimsoll_protocol::{Error, Result};
 use plimsoll_scan::TableStorage;
 use plimsoll_spill::{SpillDirectory, SpillSpace};
 use plimsoll_store::Store;
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -93,6 +93,7 @@ impl Executor {
             report: Box::new(report),
             stages: spec.plan.stages.iter().map(|_| StageState::default()).collect(),
             splits: spec.plan.scans.iter().map(|_| async_channel::unbounded()).collect(),
+            is_suspended: watch::Sender::new(false),
             spools: Mutex::default(),
             spec,
         });
@@ -150,6 +151,7 @@ impl Attempt {
                     transport.set_class(state.spec.execution_id, priority.class);
                 }
             }
+            StageCommand::SetSuspended(value) => _ = state.is_suspended.send_replace(value),
             StageCommand::FinishReading => self.has_read_input.store(true, Relaxed),
         }
     }
@@ -194,6 +196,7 @@ struct AttemptState {
     report: Box<dyn Fn(StageEvent) + Send + Sync>,
     stages: Vec<StageState>,
     splits: Vec<SplitChannel>,
+    is_suspended: watch::Sender<bool>,
     spools: Mutex<HashMap<StageId, Arc<Spool>>>,
 }
 

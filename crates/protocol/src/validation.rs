@@ -1,0 +1,161 @@
+//! Checks the conventions of a plan that workers rely on without checking, and whose breach would be a wrong answer.
+
+use crate::plan::{Distribution, Node, NodeKind, Output, QueryPlan, RowOutput, Stage, StageId};
+use crate::routing::Hop;
+use crate::{Result, bail};
+
+fn require_condition(is_met: bool, stage: StageId, defect: &str) -> Result<()> {
+    if !is_met {
+        bail!(Internal, "invalid plan: stage {stage} {defect}");
+    }
+    Ok(())
+}
+
+/// Visits nodes in the order in which they run.
+struct Validator<'a> {
+    plan: &'a QueryPlan,
+    /// By stage.
+    is_complete: Vec<bool>,
+    /// By scan.
+    is_scanned: Vec<bool>,
+}
+
+impl QueryPlan {
+    pub fn validate(&self) -> Result<()> {
+        let mut validator = Validator {
+            plan: self,
+            is_complete: vec![false; self.stages.len()],
+            is_scanned: vec![false; self.scans.len()],
+        };
+        require_condition(!self.stages.is_empty(), 0, "is missing")?;
+        for (stage, id) in self.stages.iter().zip(0..) {
+            let is_last = id as usize + 1 == self.stages.len();
+            require_condition(
+                (stage.output == Output::Result) == is_last,
+                id,
+                "must write the result if and only if it is the last",
+            )?;
+            if !matches!(stage.output, Output::Exchange { .. }) {
+                validator.check_stage(id)?;
+            }
+        }
+        (validator.is_complete.iter().zip(0..))
+            .try_for_each(|(is_complete, id)| require_condition(*is_complete, id, "has no receiver"))
+    }
+}
+
+impl<'a> Validator<'a> {
+    fn get_stage(&self, id: StageId) -> &'a Stage {
+        &self.plan.stages[id as usize]
+    }
+
+    fn check_stage(&mut self, id: StageId) -> Result<()> {
+        let stage = self.get_stage(id);
+        require_condition(stage.width > 0, id, "has no partition")?;
+        self.check_node(&stage.root, id)?;
+        require_condition(
+            !std::mem::replace(&mut self.is_complete[id as usize], true),
+            id,
+            "has two receivers",
+        )
+    }
+
+    fn check_node(&mut self, node: &Node, id: StageId) -> Result<()> {
+        node.get_inputs().into_iter().try_for_each(|input| self.check_node(input, id))?;
+        let (stage, require) = (self.get_stage(id), |is_met, defect| require_condition(is_met, id, defect));
+        match &node.kind {
+            NodeKind::Scan(scan) => {
+                let is_first = self
+                    .is_scanned
+                    .get_mut(*scan as usize)
+                    .is_some_and(|flag| !std::mem::replace(flag, true));
+                require(is_first, "reads a scan that is missing or has another reader")
+            }
+            NodeKind::Receive(producer) => {
+                require(*producer < id, "precedes its producer")?;
+                let source = self.get_stage(*producer);
+                let Output::Exchange { consumer, hop, .. } = source.output else {
+                    return require(false, "receives from a stage without an exchange");
+                };
+                let is_relay = matches!(stage.output, Output::Exchange { hop: Hop::FromRelay, .. });
+                require(
+                    consumer == id && source.root.types == node.types,
+                    "differs from what its producer expects",
+                )?;
+                require(
+                    is_relay == (hop == Hop::ToRelay),
+                    "must be a relay if and only if it receives a first hop",
+                )?;
+                require(
+                    hop != Hop::FromRelay || source.width == stage.width,
+                    "differs in width from its relays",
+                )?;
+                self.check_stage(*producer)
+            }
+            NodeKind::ReadSpool(spool) => {
+                require(
+                    self.is_complete.get(*spool as usize) == Some(&true),
+                    "reads a spool before it is complete",
+                )?;
+                require(self.get_stage(*spool).width == stage.width, "differs in width from its spool")
+            }
+            NodeKind::Join { build, probe, spec } => {
+                let has_equal_types = spec
+                    .keys
+                    .iter()
+                    .all(|key| build.types[key.build_column] == probe.types[key.probe_column]);
+                require(has_equal_types, "joins keys of different types, which hash differently")?;
+                let is_broadcast = matches!(build.kind, NodeKind::Receive(producer)
+                    if matches!(self.get_stage(producer).output, Output::Exchange { distribution: Distribution::Broadcast, .. }));
+                require(
+                    !is_broadcast || stage.width == 1 || spec.build_rows == RowOutput::None,
+                    "emits the rows of a broadcast input",
+                )
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Validates a plan whose last stage, of `width`, is the union of `inputs` from a stage of width 2.
+    fn validate_union(inputs: &[NodeKind], width: u32) -> Result<()> {
+        let create_node = |kind| Node { kind, types: Vec::new(), estimated_row_count: 0 };
+        let output = Output::Exchange {
+            consumer: 1,
+            distribution: Distribution::HashExceptHotKeys(Vec::new()),
+            hop: Hop::Direct,
+        };
+        let union = create_node(NodeKind::Union(inputs.iter().cloned().map(create_node).collect()));
+        let stages = vec![
+            Stage { root: create_node(NodeKind::Values(Vec::new())), output, width: 2 },
+            Stage { root: union, output: Output::Result, width },
+        ];
+        QueryPlan {
+            stages,
+            scans: Vec::new(),
+            minimum_reservation_bytes: 0,
+            estimated_memory_bytes: 0,
+            estimated_cpu_ms: 0,
+        }
+        .validate()
+    }
+
+    #[test]
+    fn rejects_plans_that_would_lose_or_repeat_rows() {
+        use NodeKind::{ReadSpool, Receive, Scan};
+        validate_union(&[Receive(0), ReadSpool(0)], 2).unwrap();
+        for (inputs, width, expected_message) in [
+            (&[ReadSpool(0), Receive(0)][..], 2, "before it is complete"),
+            (&[Receive(0), ReadSpool(0)], 1, "differs in width"),
+            (&[Receive(0), Receive(0)], 2, "two receivers"),
+            (&[], 2, "no receiver"),
+            (&[Receive(0), Scan(0)], 2, "scan that is missing"),
+        ] {
+            assert!(validate_union(inputs, width).unwrap_err().message.contains(expected_message));
+        }
+    }
+}
