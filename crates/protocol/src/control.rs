@@ -1,7 +1,7 @@
 //! The messages on the connection that each worker keeps open to each coordinator.
 //!
 //! The connection is the lease. Each side closes it after [`LEASE_TICK_COUNT`] of its own ticks without a
-//! message, and both then drop every execution that was requested on it. Counting ticks instead of reading a
+//! heartbeat, and both then drop every execution that was requested on it. Counting ticks instead of reading a
 //! clock means that a process that was paused does not blame its peers for the pause.
 //!
 //! ```text

@@ -139,6 +139,9 @@ impl Scheduler {
             let (parts, node_metrics) = driver.take_output();
             let attempt_id = AttemptId { query_id, attempt: query.placement_count };
             let was_isolated = query.needs_isolated_retry();
+            if placement.connections.len() > 1 {
+                self.failure_streak = None;
+            }
 
             self.end_query(query_id, Ok(Completion { attempt_id, parts, node_metrics }), now);
             return if was_isolated { self.revisit_waiting(now) } else { self.dispatch_queued(now) };

@@ -61,7 +61,6 @@ pub struct WorkerInfo {
 
 struct Member {
     registration: Registration,
-    silent_tick_count: u32,
     /// The earliest tick whose heartbeat may be unanswered.
     unanswered_tick: Option<u64>,
     is_unresponsive: bool,
@@ -72,11 +71,13 @@ struct Fault {
     reported_at: Duration,
     duration: Duration,
     is_active: bool,
+    /// Whether queries can still finish on the worker.
+    is_slowness: bool,
 }
 
 impl Member {
-    fn is_answer_overdue(&self, tick: u64) -> bool {
-        self.unanswered_tick.is_some_and(|unanswered| tick >= unanswered + UNRESPONSIVE_TICK_COUNT)
+    fn count_unanswered_ticks(&self, tick: u64) -> u64 {
+        self.unanswered_tick.map_or(0, |unanswered| tick - unanswered)
     }
 
     fn is_healthy(&self) -> bool {
@@ -134,7 +135,6 @@ impl Membership {
             connection,
             Member {
                 registration,
-                silent_tick_count: 0,
                 unanswered_tick: None,
                 is_unresponsive: false,
                 speed: SpeedMonitor::default(),
@@ -153,9 +153,8 @@ impl Membership {
         Some((member.registration.peer.clone(), member.is_healthy()))
     }
 
-    /// Returns false if the connection has already been closed.
-    pub fn renew_lease(&mut self, connection: ConnectionId) -> bool {
-        self.members.get_mut(&connection).map(|member| member.silent_tick_count = 0).is_some()
+    pub fn has_member(&self, connection: ConnectionId) -> bool {
+        self.members.contains_key(&connection)
     }
 
     /// Applies a worker's answer to the heartbeat of `tick`, or else a change of its status. Returns whether the
@@ -171,7 +170,7 @@ impl Membership {
         member.registration.status = status;
         if let Some(tick) = tick {
             member.unanswered_tick = (tick < self.heartbeat_tick).then_some(tick + 1);
-            member.is_unresponsive &= member.is_answer_overdue(self.tick);
+            member.is_unresponsive &= member.count_unanswered_ticks(self.tick) >= UNRESPONSIVE_TICK_COUNT;
         }
         previous != (member.is_healthy(), status.is_occupied)
     }
@@ -199,10 +198,18 @@ impl Membership {
             .map(|fault| fault.duration * if fault.is_active { 1 } else { EXCLUSION_FACTOR })
             .fold(min_duration, Duration::max)
             .min(MAX_EXCLUSION);
-        self.faults.insert(pair, Fault { reported_at: now, duration, is_active: true });
+        self.faults.insert(
+            pair,
+            Fault {
+                reported_at: now,
+                duration,
+                is_active: true,
+                is_slowness: min_duration == SLOW_EXCLUSION,
+            },
+        );
     }
 
-    /// Returns the connections whose lease has expired, and those that have become unresponsive.
+    /// Returns the connections whose lease has expired, and those that are unresponsive.
     pub fn advance_tick(&mut self, now: Duration) -> (Vec<ConnectionId>, Vec<ConnectionId>) {
         self.tick += 1;
         self.faults.retain(|_, fault| {
@@ -213,12 +220,10 @@ impl Membership {
         self.lost.retain(|_, (_, expiry)| now < *expiry);
         let (mut expired, mut unresponsive) = (Vec::new(), Vec::new());
         for (&connection, member) in &mut self.members {
-            member.silent_tick_count += 1;
-            if member.silent_tick_count > LEASE_TICK_COUNT {
+            if member.count_unanswered_ticks(self.tick) >= LEASE_TICK_COUNT.into() {
                 expired.push(connection);
-            } else if member.is_answer_overdue(self.tick)
-                && !std::mem::replace(&mut member.is_unresponsive, true)
-            {
+            } else if member.count_unanswered_ticks(self.tick) >= UNRESPONSIVE_TICK_COUNT {
+                member.is_unresponsive = true;
                 unresponsive.push(connection);
             }
         }
@@ -268,7 +273,8 @@ impl Membership {
     /// Returns the healthy workers, less enough of them that no reported fault lies within the rest.
     ///
     /// At least half stay, because a fault that so many workers share is not theirs. The newest fault therefore
-    /// goes first. Of its two workers, the one in more reports is left out, and on a tie the one that was reported.
+    /// goes first, and slowness last. Of its two workers, the one in more reports is left out, and on a tie the one
+    /// that was reported.
     fn list_reliable(&self) -> Vec<ConnectionId> {
         let healthy = self.members.iter().filter(|(_, member)| member.is_healthy());
         let mut usable: Vec<_> = healthy.map(|(connection, _)| *connection).collect();
@@ -278,7 +284,8 @@ impl Membership {
             let faults = self.faults.iter().filter(|((reporter, peer), fault)| {
                 fault.is_active && is_usable(reporter) && is_usable(peer)
             });
-            let Some(((reporter, peer), _)) = faults.clone().max_by_key(|(_, fault)| fault.reported_at)
+            let Some(((reporter, peer), _)) =
+                faults.clone().max_by_key(|(_, fault)| (!fault.is_slowness, fault.reported_at))
             else {
                 break;
             };

@@ -30,6 +30,7 @@ mod stages;
 mod straggler;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 pub(crate) use admission::{WORKER_WAIT_TIMEOUT, build_no_worker_error};
@@ -81,6 +82,8 @@ pub struct Scheduler {
     split_reassignments: affinity::SplitReassignments,
     /// The query of each execution that has not been released.
     query_ids: BTreeMap<ExecutionId, QueryId>,
+    /// The first and the last restart since a query last completed on several workers.
+    failure_streak: Option<Range<Duration>>,
     clock: ClusterClock,
     client_activity: ClientActivity,
     effects: Vec<Effect>,
@@ -97,6 +100,7 @@ impl Scheduler {
             new_link_failures: BTreeMap::new(),
             split_reassignments: Default::default(),
             query_ids: BTreeMap::new(),
+            failure_streak: None,
             clock: ClusterClock::default(),
             client_activity: ClientActivity::default(),
             effects: Vec::new(),
@@ -156,7 +160,7 @@ impl Scheduler {
     }
 
     pub fn handle_message(&mut self, connection: ConnectionId, message: WorkerMessage, now: Duration) {
-        if !self.membership.renew_lease(connection) {
+        if !self.membership.has_member(connection) {
             return;
         }
         match message {
@@ -167,6 +171,7 @@ impl Scheduler {
             WorkerMessage::Status(status) => self.handle_status(connection, None, status, now),
             WorkerMessage::Speeds(speeds) => {
                 if let Some(resource) = self.membership.record_speeds(connection, speeds, now) {
+                    tracing::warn!(address = %self.membership.get_peer(connection).exchange_address, resource, "leaving out a slow worker");
                     self.avoid_worker(connection, &format!("has a slow {resource}"), now);
                 }
             }
@@ -196,8 +201,7 @@ impl Scheduler {
                 CoordinatorMessage::Heartbeat { tick, cluster_time: self.clock.convert_time(now) };
             self.effects.push(Effect::Send(self.membership.list_connections(), heartbeat));
         }
-        self.client_activity
-            .advance_tick(self.queries.values().flat_map(|query| query.client_ids).flatten().collect());
+        self.client_activity.advance_tick(self.queries.values().flat_map(Query::list_busy_clients).collect());
         self.tick_executions(now);
         self.detect_stragglers();
         self.expire_unplaceable(now);
@@ -223,7 +227,6 @@ impl Scheduler {
             "worker {} {symptom}",
             self.membership.get_peer(connection).exchange_address
         );
-        tracing::warn!("{error}");
         self.restart_queries(&[connection], &error, now);
         self.revisit_waiting(now);
     }

@@ -135,6 +135,12 @@ impl Query {
         self.priority_state.as_ref()?.get_priority()
     }
 
+    /// Time in the queue counts only for the session. Otherwise, once the queries of a popular dashboard had been
+    /// long, one of them would always be waiting.
+    pub fn list_busy_clients(&self) -> impl Iterator<Item = u64> {
+        self.client_ids.into_iter().flatten().take(1 + usize::from(self.is_running()))
+    }
+
     /// Returns the placement that is requesting or running.
     pub fn get_live_placement(&self) -> Option<&Placement> {
         let is_live = matches!(self.phase, Phase::Requesting { .. } | Phase::Running(_));

@@ -22,6 +22,10 @@ const MAX_ATTEMPT_COUNT: u32 = 16;
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// The delay before the first retry after a storage error. It doubles with each charge.
 const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Queries that need several workers fail once workers or connections have failed for the first of these
+/// durations, with no gap as long as the second, and no such query has completed meanwhile.
+const MAX_STREAK_DURATION: Duration = Duration::from_secs(40);
+const MAX_STREAK_GAP: Duration = Duration::from_secs(12);
 /// A crash is charged to the queries that were computing on the worker this recently.
 const CRASH_WINDOW: Duration = Duration::from_secs(2);
 
@@ -127,6 +131,22 @@ impl Scheduler {
         if attempt_count == MAX_ATTEMPT_COUNT {
             cause.message += &format!("; faults have interrupted the query {attempt_count} times");
             return self.end_query(query_id, Err(cause), now);
+        }
+        if cause.kind == ErrorKind::ConnectionFailure {
+            let streak = self.failure_streak.take().filter(|streak| now < streak.end + MAX_STREAK_GAP);
+            let start_time = streak.map_or(now, |streak| streak.start);
+            self.failure_streak = Some(start_time..now);
+            if now >= start_time + MAX_STREAK_DURATION {
+                cause.message +=
+                    &format!("; no query has completed in {MAX_STREAK_DURATION:?} of repeated faults");
+                let is_waiting = |query: &Query| {
+                    !query.is_running() && query.plan.as_ref().is_some_and(|plan| plan.width > 1)
+                };
+                for query_id in self.find_queries(is_waiting).into_iter().chain([query_id]) {
+                    self.end_query(query_id, Err(cause.clone()), now);
+                }
+                return;
+            }
         }
         tracing::warn!(%query_id, attempt_count, error = %cause, "retrying a query");
         query.statistics.retry_reason = Some(cause.message.clone());

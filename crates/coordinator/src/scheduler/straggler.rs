@@ -70,7 +70,8 @@ impl Scheduler {
                 true => most >= BUSY_CPU_MICROSECONDS && active.len() * 2 <= usable.len(),
                 // If new executions use an occupied worker after all, they would starve this one.
                 false => {
-                    active.iter().all(|worker| occupied.contains(worker))
+                    !active.is_empty()
+                        && active.iter().all(|worker| occupied.contains(worker))
                         && occupied.iter().all(|worker| usable.binary_search(worker).is_err())
                 }
             };

@@ -121,11 +121,11 @@ fn a_worker_that_reaches_no_peer_is_the_one_left_out() {
 #[test]
 fn a_brief_pause_a_paused_coordinator_and_a_drain_cause_no_retry() {
     for (fault, seconds) in
-        [(Fault::PauseWorker(1), 1), (Fault::PauseCoordinator(0), 8), (Fault::DrainWorker(1), 3600)]
+        [(Fault::PauseWorker(1), 1.8), (Fault::PauseCoordinator(0), 8.0), (Fault::DrainWorker(1), 3600.0)]
     {
         let mut world = start_world(1, 3);
         start_queries(&mut world, 60, WIDE);
-        world.inject_fault(fault, Duration::from_secs(seconds));
+        world.inject_fault(fault, Duration::from_secs_f64(seconds));
         world.check_final_state();
         check_all_succeeded(&world);
         assert!(world.records.values().all(|record| record.starts.len() == 1), "{fault:?}");

@@ -134,3 +134,33 @@ fn a_query_that_occupies_one_worker_leaves_the_others_to_all_coordinators() {
     check_all_succeeded(&world);
     assert!(world.records.values().all(|record| record.starts.len() == 1));
 }
+
+#[test]
+fn an_earlier_deadline_does_not_suspend_the_query_whose_minimum_it_waits_for() {
+    let (mut world, statement) = (start_world(1, 2), Statement { minimum_bytes: 40 << 20, ..LARGE });
+    start_queries(&mut world, 1, statement);
+    world.submit_query(0, "high", statement);
+    world.check_final_state();
+    check_all_succeeded(&world);
+}
+
+#[test]
+fn a_straggler_finishes_under_steady_load() {
+    let mut world = start_world(1, 4);
+    let straggler =
+        start_queries(&mut world, 1, Statement { straggling_duration: Duration::from_secs(20), ..LARGE })[0];
+    let others = submit_queries(&mut world, 400, "bob", LARGE);
+    world.run_for(Duration::from_secs(30));
+    assert!(count_started(&world, &others) < 400);
+    assert_eq!(world.records[&straggler].response, Some(Ok(())));
+}
+
+#[test]
+fn every_query_fails_within_a_minute_if_no_workers_can_talk() {
+    let mut world = start_world(1, 4);
+    start_queries(&mut world, 31, LARGE);
+    let pairs = (0..4).flat_map(|first| (first + 1..4).map(move |second| Fault::CutPeers(first, second)));
+    pairs.for_each(|fault| world.inject_fault(fault, HOUR));
+    world.run_for(Duration::from_secs(60));
+    assert!(world.records.values().all(|record| matches!(record.response, Some(Err(_)))));
+}

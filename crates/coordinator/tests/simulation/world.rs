@@ -16,8 +16,8 @@ use crate::worker::Worker;
 
 pub const STEP_DURATION: Duration = Duration::from_millis(10);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a query may stay on a failed worker.
-const DETECTION_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a query may stay on a failed worker. If most workers fail at once, it takes the lease.
+const DETECTION_TIMEOUT: Duration = Duration::from_secs(12);
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub fn parse_limits(arguments: &[&str]) -> QueueLimits {

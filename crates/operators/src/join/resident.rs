@@ -309,7 +309,7 @@ impl Operator for ProbePhase {
         self.try_write_evicted_tables()?;
         if let Some((partitioning, _)) = cold_rows {
             self.probe_pages.append_partitioned(&batch, &partitioning)?;
-            self.promote_partition(&is_cold, output)?;
+            self.promote_hot_partition(&is_cold, output)?;
         }
         plan.emit_rows(PROBE, &matched, output)
     }

@@ -7,7 +7,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use plimsoll_protocol::Result;
@@ -46,11 +45,8 @@ pub fn list_final_sources(first_phase: Arc<ProbePhase>) -> impl Iterator<Item = 
         let pairs = Pair::list_partitions(pages, join.radix, u64::MAX).collect();
         Arc::new(PairJoiner::new(join, pairs)) as Arc<dyn Source>
     });
-    let replay = first_phase
-        .promotion
-        .has_loaded
-        .load(Relaxed)
-        .then(|| Arc::new(Replay::new(first_phase.clone())) as _);
+    let replay =
+        first_phase.promotion.partition.get().map(|_| Arc::new(Replay::new(first_phase.clone())) as _);
     replay.into_iter().chain([first_phase as Arc<dyn Source>]).chain(rounds.flatten()).chain(pairs)
 }
 

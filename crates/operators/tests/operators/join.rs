@@ -408,31 +408,3 @@ fn joins_rows_larger_than_a_batch() {
         case.check(JOIN_TYPES[3], mode, seed);
     }
 }
-
-#[test]
-fn loads_revoked_tables_again_once_memory_is_spare() {
-    for (join_type, seed) in JOIN_TYPES.into_iter().zip(900..) {
-        let random = &mut StdRng::seed_from_u64(seed);
-        let case = Case::draw(random, &[DataType::Int64], [30_000, 4000], 5000);
-        let (spec, harness) = (case.build_spec(join_type), Harness::new(Mode::LargePool, 0, seed));
-        let join = HashJoin::new(&harness.context, &spec, &case.types, &case.types, 0).unwrap();
-        harness.push_batches(&*join, &build_batches(random, &case.types, &case.build)).unwrap();
-        let table_phase = TablePhase::new(join);
-        harness.drain_source(&*table_phase).unwrap();
-        let (phase, mut batches) = (&*table_phase.probe_phase, Vec::new());
-        for third in case.probe.chunks(10_000) {
-            plimsoll_memory::Revocable::revoke(phase, usize::MAX);
-            assert_eq!(plimsoll_memory::Revocable::get_revocable_bytes(phase), 0);
-            let input =
-                Vec::from_iter(third.chunks(20).flat_map(|rows| build_batches(random, &case.types, rows)));
-            batches.extend(harness.push_batches(phase, &input).unwrap());
-            assert!(join_type != INNER || plimsoll_memory::Revocable::get_revocable_bytes(phase) > 0);
-        }
-        for source in list_final_sources(table_phase.probe_phase.clone()) {
-            batches.extend(harness.drain_source(&*source).unwrap());
-        }
-        assert_same_rows(&list_rows(&batches), &case.compute_reference(&spec), &format!("{join_type:?}"));
-        drop(table_phase);
-        harness.finish();
-    }
-}

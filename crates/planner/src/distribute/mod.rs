@@ -199,7 +199,16 @@ impl Distributor<'_> {
         let columns = scan.columns.iter().map(|(column, _)| *column);
         let size =
             Size { row_count: scan.size.row_count, row_bytes: self.estimator.get_row_bytes(columns.clone()) };
-        self.total_cost += size.get_scan_cost();
+        // The other columns are decoded only for the rows that pass the filter.
+        let mut filter_columns = ColumnSet::new();
+        scan.filters
+            .iter()
+            .for_each(|filter| filter.visit_columns(&mut |column| _ = filter_columns.insert(column)));
+        let rejected = Size {
+            row_count: (size.row_count - row_count).max(0.0),
+            row_bytes: self.estimator.get_row_bytes(filter_columns),
+        };
+        self.total_cost += Size { row_count, ..size }.get_scan_cost() + rejected.get_scan_cost();
         let width = self.cost_model.choose_scan_width(scan.size.split_count);
         let kind = NodeKind::Scan(self.scans.len() as u32);
         self.scans.push(scan.build_spec(required));

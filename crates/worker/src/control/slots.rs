@@ -6,8 +6,8 @@
 //! - Its expected memory fits beside the *claims* of the executions of its class that have earlier deadlines, or
 //!   there are none. This avoids spilling. Any others yield their memory to it, or it to them.
 //!
-//! A running execution for which the second stops holding is *suspended*: it takes no further splits, since it
-//! would only spill their rows.
+//! A running execution that no longer fits beside earlier running ones is *suspended*: it takes no further splits,
+//! since it would only spill their rows.
 //!
 //! A grant is tentative until its execution starts, and is recalled if an earlier deadline needs the room. Every
 //! worker orders requests alike, so the first in the cluster waits only for running executions, whichever
@@ -162,21 +162,26 @@ impl Slots {
         let mut slots = Vec::from_iter(self.slots.values_mut());
         slots.sort_by_key(|slot| (slot.priority.deadline, slot.request.execution_id));
 
-        let (mut class_claims, mut effects) = ([Claims::default(); QueryClass::ALL.len()], Vec::new());
+        let (mut class_claims, mut effects) = ([[Claims::default(); 2]; QueryClass::ALL.len()], Vec::new());
         for slot in slots {
             let SlotRequest { execution_id, estimated_memory_bytes, .. } = slot.request;
             let expected_bytes = estimated_memory_bytes.min(self.pool_bytes);
-            let claims = &mut class_claims[slot.priority.class as usize];
+            let [all_claims, running_claims] = &mut class_claims[slot.priority.class as usize];
+            // A request suspends nothing, because it may be waiting for the minimum of a later execution.
+            let claims = if slot.is_running() { *running_claims } else { *all_claims };
             // Executions that have read their input are about to free their memory.
-            let needed_bytes = if claims.is_any_reading {
-                expected_bytes
-            } else {
-                expected_bytes.min(slot.used_bytes + self.pool_bytes / OVERLAP_DIVISOR)
+            let needed_bytes = match claims.is_any_reading {
+                true => expected_bytes,
+                false => expected_bytes.min(slot.used_bytes + self.pool_bytes / OVERLAP_DIVISOR),
             };
             let mut fits = !slot.is_reading || claims.bytes + needed_bytes <= self.pool_bytes;
             if !is_silent(slot.connection) {
-                claims.bytes += slot.used_bytes.max(if slot.is_reading { expected_bytes } else { 0 });
-                claims.is_any_reading |= slot.is_reading;
+                for claims in
+                    [Some(all_claims), slot.is_running().then_some(running_claims)].into_iter().flatten()
+                {
+                    claims.bytes += slot.used_bytes.max(if slot.is_reading { expected_bytes } else { 0 });
+                    claims.is_any_reading |= slot.is_reading;
+                }
             }
             if slot.is_running() {
                 if std::mem::replace(&mut slot.is_suspended, !fits) == fits {
