@@ -19,12 +19,12 @@ from harness.programs import require_program
 def test_promises_hold_under_each_kind_of_fault(tmp_path):
     require_program("nft")
     namespaces = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
-    options = ["--faults=14", "--scale=0.0001", "--refusal-probability=0.02", f"--work-dir={tmp_path}"]
+    options = ["--faults=16", "--scale=0.0001", "--refusal-probability=0.02", f"--work-dir={tmp_path}"]
     command = [*namespaces, sys.executable, "-m", "faults", *options]
     result = subprocess.run(command, cwd=REPOSITORY_ROOT, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
     summary = json.loads(result.stdout.splitlines()[-1])
-    assert summary["fault_count"] == 14
+    assert summary["fault_count"] == 16
     assert min(summary["answer_count"], summary["retried_count"], summary["spilled_count"]) > 0
 
 

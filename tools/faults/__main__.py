@@ -14,13 +14,13 @@ from faults.testbed import Testbed
 from harness.cluster import ClusterConfig
 from harness.process import run_plimsoll
 
-FAULTS_PER_RELEASE_CHECK = 14
+FAULTS_PER_RELEASE_CHECK = 16
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="scripts/check-faults", description=sys.modules["faults"].__doc__)
     add = parser.add_argument
-    add("--faults", type=int, default=210, help="every kind occurs once in each 14 (default: 210)")
+    add("--faults", type=int, default=208, help="every kind occurs once in each 16 (default: 208)")
     add(
         "--lasting",
         type=float,

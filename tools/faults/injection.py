@@ -15,6 +15,8 @@ from harness.process import Process, run_command
 
 Injection = Generator[Process | None, None, None]
 CORRUPTION_INTERVAL_BYTES = 4096
+# Longer than a worker's default `--drain-timeout`.
+EXIT_TIMEOUT_SECONDS = 120
 
 
 def kill_process(process: Process) -> Injection:
@@ -31,6 +33,25 @@ def pause_process(process: Process) -> Injection:
         yield process
     finally:
         process.resume()
+
+
+def drain_worker(worker: Process) -> Injection:
+    if status := worker.stop(EXIT_TIMEOUT_SECONDS):
+        raise RuntimeError(f"{worker.log_path.stem} exited with status {status} after SIGTERM")
+    try:
+        yield worker
+    finally:
+        worker.start()
+
+
+def slow_process(process: Process) -> Injection:
+    """Let `process` run for a fifth of the time."""
+
+    def pause_briefly() -> None:
+        for _ in pause_process(process):
+            time.sleep(0.2)
+
+    return repeat_action(pause_briefly, process)
 
 
 def cut_process(
@@ -103,6 +124,8 @@ class Injector:
         self.faults: dict[str, Callable[[], Injection]] = {
             "kill worker": lambda: kill_process(self.choose_worker()),
             "pause worker": lambda: pause_process(self.choose_worker()),
+            "drain worker": lambda: drain_worker(self.choose_worker()),
+            "slow worker": lambda: slow_process(self.choose_worker()),
             "cut worker off": partial(self.cut_worker, sent=True, received=True),
             "cut what a worker sends": partial(self.cut_worker, sent=True, received=False),
             "cut what a worker receives": partial(self.cut_worker, sent=False, received=True),

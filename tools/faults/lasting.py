@@ -8,13 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 
-from faults.injection import Injection, cut_process, kill_process, pause_process
+from faults.injection import Injection, cut_process, drain_worker, kill_process, pause_process
 from faults.network import PrivateNetwork
 from harness.cluster import Cluster
 from harness.process import Process, wait_until
-
-# Longer than a worker's default `--drain-timeout`.
-EXIT_TIMEOUT_SECONDS = 120
 
 
 @dataclass(frozen=True)
@@ -126,9 +123,7 @@ class FaultDriver:
             if self.has_load_ended.is_set():
                 return
             self.record_event("drain", worker)
-            if status := worker.stop(EXIT_TIMEOUT_SECONDS):
-                raise RuntimeError(f"{worker.log_path.stem} exited with status {status} after SIGTERM")
-            worker.start()
+            list(drain_worker(worker))
             self.wait_until_connected()
 
 

@@ -201,7 +201,7 @@ impl Distributor<'_> {
             Size { row_count: scan.size.row_count, row_bytes: self.estimator.get_row_bytes(columns.clone()) };
         // The other columns are decoded only for the rows that pass the filter.
         let mut filter_columns = ColumnSet::new();
-        scan.filters
+        scan.predicates
             .iter()
             .for_each(|filter| filter.visit_columns(&mut |column| _ = filter_columns.insert(column)));
         let rejected = Size {
