@@ -115,7 +115,6 @@ REFUSED_QUERIES = {
     "ungrouped column": ("SELECT id FROM a GROUP BY n", "42803", "GROUP BY"),
     "sum of text": ("SELECT sum(s) FROM a", "42883", "sum(text)"),
     "aggregate": ("SELECT approx_distinct(k) FROM a", "0A000", "approx_distinct"),
-    "outer aggregate": ("SELECT (SELECT sum(c.j) FROM b) FROM c", "0A000", "outer query"),
     "recursion": (
         "WITH RECURSIVE r AS (SELECT 1 AS x UNION SELECT x FROM r) SELECT * FROM r",
         "0A000",

@@ -1,6 +1,6 @@
 //! SQL to distributed stages.
 //!
-//! DataFusion parses, resolves names and coerces types. `bind` turns its logical plan into the algebra of
+//! `sql` parses a query and resolves its names. `bind` turns its DataFusion logical plan into the algebra of
 //! `relation`, with no subqueries left. `optimize` moves predicates and orders joins, and `distribute` cuts
 //! the result into stages.
 
@@ -13,6 +13,7 @@ mod estimate;
 mod explain;
 mod expression;
 mod function_types;
+mod guard;
 mod optimize;
 mod relation;
 mod scalar;
@@ -88,12 +89,9 @@ pub fn compute_result_schema(state: &SessionState, plan: &LogicalPlan) -> Result
 }
 
 fn convert_schema(plan: &LogicalPlan) -> Result<SchemaRef> {
-    let fields = plan.schema().fields();
-    let names = sql::restore_output_names(fields.iter().map(|field| field.name()));
-    let fields = fields
-        .iter()
-        .zip(names)
-        .map(|(field, name)| Ok(Field::new(name, scalar::get_engine_type(field.data_type())?, true)));
+    let fields = plan.schema().fields().iter();
+    let fields =
+        fields.map(|field| Ok(Field::new(field.name(), scalar::get_engine_type(field.data_type())?, true)));
     Ok(Arc::new(Schema::new(fields.collect::<Result<Vec<_>>>()?)))
 }
 

@@ -117,6 +117,15 @@ impl ColumnTypes {
         copy.visit_mut(&mut |relation| relation.operator.rename_columns(&renames));
         (copy, renames)
     }
+
+    /// Replaces `reader`, which reads the shared relation `body`, by a copy of it.
+    pub fn inline_reader(&mut self, reader: &mut Relation, body: &Relation) {
+        let Operator::ReadShared { columns, .. } = &reader.operator else { return };
+        let (mut copy, renames) = self.copy_relation(body);
+        let renames = columns.iter().map(|(column, source)| (renames[source], *column)).collect();
+        copy.visit_mut(&mut |relation| relation.operator.rename_columns(&renames));
+        *reader = copy;
+    }
 }
 
 impl std::ops::Deref for ColumnTypes {
@@ -146,6 +155,8 @@ pub enum Operator {
     ReadShared {
         index: usize,
         columns: Vec<(ColumnId, ColumnId)>,
+        /// Whether this reads the outer rows of a subquery, and so needs only those that the other readers keep.
+        is_domain: bool,
     },
     /// Keeps the rows for which all of these are true.
     Filter(Vec<Expr>),

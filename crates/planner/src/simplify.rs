@@ -11,6 +11,7 @@ use crate::expression::{
     build_boolean, build_conjunction, build_connective, build_null, build_predicate, get_call,
     mirror_comparison, negate_function, split_conjuncts, split_terms,
 };
+use crate::guard::is_partial;
 
 /// A longer computed string stays an expression, because every worker holds a copy of the plan.
 const MAX_FOLDED_BYTES: usize = 4096;
@@ -51,7 +52,7 @@ fn simplify_call(
         return fold_call(Expr::build_call(function, arguments, data_type));
     }
     match (function, mirrored) {
-        (function @ (Function::And | Function::Or), _) => simplify_connective(function, arguments),
+        (function @ (Function::And | Function::Or), _) => simplify_connective(function, arguments, types),
         (Not, _) => negate_predicate(arguments.swap_remove(0)),
         (Cast, _) if arguments[0].get_type(types) == data_type => arguments.swap_remove(0),
         (Function::Case, _) => simplify_case(arguments, data_type),
@@ -88,7 +89,7 @@ fn negate_predicate(predicate: Expr) -> Expr {
     }
 }
 
-fn simplify_connective(function: Function, arguments: Vec<Expr>) -> Expr {
+fn simplify_connective(function: Function, arguments: Vec<Expr>, types: &[DataType]) -> Expr {
     let dominant = build_boolean(function == Function::Or);
     let terms = split_terms(&function, build_predicate(function.clone(), arguments));
     if terms.contains(&dominant) {
@@ -101,7 +102,12 @@ fn simplify_connective(function: Function, arguments: Vec<Expr>) -> Expr {
     let branches: Vec<_> = terms.into_iter().map(split_conjuncts).collect();
     let is_common =
         |term: &&Expr| is_deterministic(term) && branches.iter().all(|branch| branch.contains(term));
-    let mut common: Vec<_> = branches[0].iter().filter(is_common).cloned().collect();
+    // A partial term does not move ahead of a term that may protect it.
+    let is_movable = |term: &&Expr| {
+        !is_partial(term, types)
+            || branches.iter().all(|branch| branch.iter().take_while(is_common).any(|other| other == *term))
+    };
+    let mut common: Vec<_> = branches[0].iter().filter(is_common).filter(is_movable).cloned().collect();
     let remainders: Vec<_> = branches
         .into_iter()
         .map(|branch| build_conjunction(branch.into_iter().filter(|term| !common.contains(term)).collect()))

@@ -71,6 +71,7 @@ define_error_kinds! {
     UndefinedColumn = "42703",
     UndefinedObject = "42704",
     DuplicateObject = "42710",
+    DuplicateAlias = "42712",
     Grouping = "42803",
     TypeMismatch = "42804",
     WrongObjectType = "42809",
@@ -81,6 +82,9 @@ define_error_kinds! {
     DuplicateCursor = "42P03",
     DuplicateStatement = "42P05",
     DuplicateTable = "42P07",
+    AmbiguousAlias = "42P09",
+    InvalidColumnReference = "42P10",
+    Windowing = "42P20",
     /// Admission refused the query.
     InsufficientResources = "53000",
     DiskFull = "53100",

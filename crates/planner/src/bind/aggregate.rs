@@ -9,7 +9,8 @@ use plimsoll_protocol::{Result, bail};
 
 use super::regression::{PAIR_AGGREGATES, compose_pair_aggregate};
 use super::{Binder, Scope};
-use crate::expression::{build_boolean, build_cast, build_conditional, build_named_call, collect_columns};
+use crate::expression::{build_boolean, build_cast, build_conditional, build_named_call};
+use crate::guard::build_truth_test;
 use crate::relation::{ColumnTypes, Relation};
 use crate::simplify::remove_widening_cast;
 
@@ -43,20 +44,15 @@ impl Binder<'_> {
         scope: &Scope,
         input: &mut Relation,
     ) -> Result<Vec<Expr>> {
+        let filter = filter.map(|filter| self.bind_predicate(filter, scope, &mut [input])).transpose()?;
+        self.guard.extend(filter.clone().map(build_truth_test));
         let arguments = match arguments {
             [] => vec![build_boolean(true)],
             #[expect(deprecated, reason = "DataFusion can still represent count(*) this way")]
             [logical::Expr::Wildcard { .. }] => vec![build_boolean(true)],
             _ => self.bind_exprs(arguments, scope, input)?,
         };
-        let columns = collect_columns(&arguments);
-        if !columns.is_empty() && columns.is_disjoint(&input.collect_columns()) {
-            bail!(
-                Unsupported,
-                "aggregate function {name} over only the columns of an outer query is not supported"
-            );
-        }
-        let filter = filter.map(|filter| self.bind_predicate(filter, scope, &mut [input])).transpose()?;
+        self.guard.clear();
         if name == "count"
             && filter.is_none()
             && matches!(&arguments[..], [value] if is_non_null_literal(value))

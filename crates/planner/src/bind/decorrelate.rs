@@ -4,18 +4,21 @@
 //! evaluated for all parameter values at once (Neumann and Kemper, "Unnesting Arbitrary Queries"): it gains
 //! one column for each parameter, every operator treats these as a grouping key, and the join matches them
 //! with the outer row. The values come from a predicate `parameter = expression` if there is one, and
-//! otherwise from the *domain*, the distinct parameter values of the outer rows.
+//! otherwise from the *domain*, the distinct parameter values of the outer rows that reach the subquery. A partial
+//! or volatile expression always gets the domain, so that it is evaluated for exactly the rows that SQL says.
 
+use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Expr, Function};
 use plimsoll_protocol::plan::AggregateFunction;
 
 use super::Binder;
-use super::window::limit_groups;
+use super::window::{add_row_number, limit_groups};
 use crate::expression::{
     build_bigint, build_comparison, build_predicate, collect_columns, get_call, get_equality,
     is_speculatable, reads_any, reads_only,
 };
+use crate::guard::{apply_guard, split_operands};
 use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
 
 impl Binder<'_> {
@@ -27,7 +30,17 @@ impl Binder<'_> {
         mut subquery: Relation,
         mut conditions: Vec<Expr>,
     ) -> Result<()> {
-        pull_predicates(&mut subquery, &outer.collect_columns(), &mut conditions);
+        let outer_columns = outer.collect_columns();
+        self.delay_partial_predicates(&mut subquery, &outer_columns);
+        if subquery.has_only(&Operator::has_deterministic_exprs) {
+            pull_predicates(&mut subquery, &outer_columns, &mut conditions, &self.types);
+        }
+        let inner_columns = subquery.collect_columns();
+        for operand in conditions.iter_mut().flat_map(split_operands) {
+            if reads_any(operand, &outer_columns) || !reads_any(operand, &inner_columns) {
+                apply_guard(operand, &self.guard, &self.types);
+            }
+        }
         if let Some(mut decorrelator) = Decorrelator::start(self, outer, &mut subquery) {
             let columns = decorrelator.add_parameters(&mut subquery)?;
             conditions.extend(decorrelator.build_conditions(&columns));
@@ -38,15 +51,25 @@ impl Binder<'_> {
 
     /// Adds to `outer` the columns of `subquery`: any `Map`s over one row of values or aggregates.
     pub(super) fn join_single_row(&mut self, outer: &mut Relation, mut subquery: Relation) -> Result<()> {
-        if subquery.collect_outer_columns().is_disjoint(&outer.collect_columns()) {
-            outer.add_join(JoinKind::Inner, subquery, vec![]);
-        } else if let Operator::Map(_) = subquery.operator {
+        let outer_columns = outer.collect_columns();
+        let is_correlated = !subquery.collect_outer_columns().is_disjoint(&outer_columns);
+        let is_guarded = !self.guard.is_empty() && ends_with_partial_map(&subquery, &self.types);
+        if (is_correlated || is_guarded)
+            && let Operator::Map(definitions) = &mut subquery.operator
+        {
+            definitions.iter_mut().for_each(|(_, expr)| apply_guard(expr, &self.guard, &self.types));
             self.join_single_row(outer, subquery.inputs.swap_remove(0))?;
             outer.add_operator(subquery.operator);
-        } else if let Some(mut decorrelator) = Decorrelator::start(self, outer, &mut subquery) {
+            return Ok(());
+        }
+        self.skip_if_unreached(outer, &mut subquery)?;
+        self.delay_partial_predicates(&mut subquery, &outer_columns);
+        if let Some(mut decorrelator) = Decorrelator::start(self, outer, &mut subquery) {
             let columns = decorrelator.group_by_parameters(&mut subquery)?;
             let conditions = decorrelator.build_conditions(&columns);
             self.join_groups(outer, subquery, conditions);
+        } else {
+            outer.add_join(JoinKind::Inner, subquery, vec![]);
         }
         Ok(())
     }
@@ -71,19 +94,35 @@ impl Binder<'_> {
     }
 }
 
-/// Moves to `conditions` the predicates on `outer_columns` that commute with the operators above them.
-fn pull_predicates(relation: &mut Relation, outer_columns: &ColumnSet, conditions: &mut Vec<Expr>) {
+/// Whether `relation` ends with deterministic `Map`s, of which one is partial.
+fn ends_with_partial_map(relation: &Relation, types: &[DataType]) -> bool {
+    matches!(relation.operator, Operator::Map(_))
+        && relation.operator.is_deterministic()
+        && (relation.operator.has_partial_exprs(types) || ends_with_partial_map(&relation.inputs[0], types))
+}
+
+/// Moves to the start of `conditions` the predicates on `outer_columns` that commute with the operators above
+/// them, and protect none of those.
+fn pull_predicates(
+    relation: &mut Relation,
+    outer_columns: &ColumnSet,
+    conditions: &mut Vec<Expr>,
+    types: &[DataType],
+) {
     let input_count = match &mut relation.operator {
         Operator::Filter(predicates) | Operator::Join { kind: JoinKind::Inner, conditions: predicates } => {
-            conditions.extend(predicates.extract_if(.., |predicate| reads_any(predicate, outer_columns)));
+            conditions
+                .splice(..0, predicates.extract_if(.., |predicate| reads_any(predicate, outer_columns)));
             relation.inputs.len()
         }
         Operator::Join { kind: JoinKind::Full, .. } => 0,
         Operator::Map(_) | Operator::Join { .. } => 1,
-        _ => 0,
+        operator => usize::from(operator.is_barrier()),
     };
-    for input in &mut relation.inputs[..input_count] {
-        pull_predicates(input, outer_columns, conditions);
+    if !relation.operator.has_partial_exprs(types) {
+        for input in &mut relation.inputs[..input_count] {
+            pull_predicates(input, outer_columns, conditions, types);
+        }
     }
 }
 
@@ -96,6 +135,7 @@ struct Decorrelator<'a, 'b> {
     outer: &'a mut Relation,
     /// The columns of `outer` that the subquery reads.
     parameters: ColumnSet,
+    needs_domain: bool,
     has_read_domain: bool,
 }
 
@@ -115,8 +155,17 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
                 }
             }
         });
-        let parameters = &subquery.collect_outer_columns() & &outer.collect_columns();
-        (!parameters.is_empty()).then_some(Self { binder, outer, parameters, has_read_domain: false })
+        let mut parameters = &subquery.collect_outer_columns() & &outer.collect_columns();
+        if parameters.is_empty() {
+            return None;
+        }
+        // Outer rows with equal parameters must not share the values of a volatile function.
+        if !subquery.has_only(&Operator::has_deterministic_exprs) {
+            let keys = Vec::from_iter(parameters.iter().copied());
+            parameters.extend(collect_columns([&add_row_number(outer, &keys, vec![], &mut binder.types)]));
+        }
+        let needs_domain = !subquery.has_only(&|operator| !operator.has_partial_exprs(&binder.types));
+        Some(Self { binder, outer, parameters, needs_domain, has_read_domain: false })
     }
 
     fn build_conditions(&self, columns: &[ColumnId]) -> Vec<Expr> {
@@ -131,9 +180,9 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
 
     fn read_domain(&mut self) -> Result<(Relation, Vec<ColumnId>)> {
         self.has_read_domain = true;
-        let (mut domain, renames) = self.binder.duplicate_relation(self.outer)?;
-        let columns: Vec<_> = self.parameters.iter().map(|parameter| renames[parameter]).collect();
+        let (mut domain, columns) = self.binder.read_reaching_rows(self.outer, &self.parameters)?;
         domain.add_distinct(&columns);
+        domain.add_barrier();
         Ok((domain, columns))
     }
 
@@ -172,6 +221,7 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
         self.replace_parameters(&mut relation.operator, &columns);
         match &mut relation.operator {
             Operator::Window { spec, .. } => spec.partition_keys.extend(&columns),
+            operator if operator.is_barrier() => {}
             Operator::Limit { order, offset, count } => {
                 let (order, offset, count) = (std::mem::take(order), *offset, *count);
                 relation.remove_operator();
@@ -184,7 +234,7 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
 
     /// Takes the parameters from the equalities of a `filter` over uncorrelated input, if it has one for each.
     fn derive_parameters(&mut self, filter: &mut Relation) -> Option<Vec<ColumnId>> {
-        if self.is_correlated(&filter.inputs[0]) {
+        if self.needs_domain || self.is_correlated(&filter.inputs[0]) {
             return None;
         }
         let Operator::Filter(predicates) = &mut filter.operator else { return None };

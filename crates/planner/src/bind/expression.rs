@@ -2,25 +2,35 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, DataFusionError};
+use datafusion::common::{Column, DFSchema};
+
 use datafusion::logical_expr::{self as logical, ExprSchemable, SortExpr};
-use plimsoll_protocol::expr::Expr;
+use plimsoll_protocol::expr::{Expr, Function};
 use plimsoll_protocol::plan::SortKey;
 use plimsoll_protocol::{Result, bail};
 
 use super::{Binder, Scope};
 use crate::convert_error;
-use crate::expression::build_cast;
-use crate::relation::{ColumnId, Relation};
+use crate::expression::{build_boolean, build_cast, build_predicate, reads_any};
+use crate::guard::build_truth_test;
+use crate::relation::{ColumnId, ColumnSet, Relation};
 use crate::scalar::{get_engine_type, lower_expr};
 use crate::simplify::simplify_expr;
+use crate::sql::get_subquery;
 
 impl Scope {
     fn find_column(&self, column: &Column) -> Option<ColumnId> {
         self.schema.maybe_index_of_column(column).map(|index| self.columns[index])
     }
+}
+
+/// A column or subquery in an expression.
+struct Leaf {
+    expr: logical::Expr,
+    data_type: DataType,
+    value: Option<Expr>,
 }
 
 impl Binder<'_> {
@@ -32,58 +42,112 @@ impl Binder<'_> {
         inputs: &mut [&mut Relation],
     ) -> Result<Expr> {
         let (mut fields, mut leaves) = (Vec::new(), Vec::new());
-        let mut replace_leaf = |expr: logical::Expr| -> Result<_> {
-            let Some(leaf) = self.bind_leaf(&expr, scope, inputs)? else { return Ok(Transformed::no(expr)) };
-            let data_type = expr.get_type(&scope.schema).map_err(convert_error)?;
-            let (source, target) = (leaf.get_type(&self.types), get_engine_type(&data_type)?);
-            // An outer column has the type that DataFusion recorded for it, which must not round its value.
-            if matches!(expr, logical::Expr::OuterReferenceColumn(..))
-                && !plimsoll_expr::is_lossless_cast(&source, &target)
-            {
-                bail!(
-                    Unsupported,
-                    "{expr} is not supported here without a cast: it is {source}, but was taken for {target}"
-                );
+        let replace_leaf = |expr: logical::Expr| {
+            let is_column =
+                matches!(expr, logical::Expr::Column(_) | logical::Expr::OuterReferenceColumn(..));
+            if !is_column && get_subquery(&expr).is_none() {
+                return Ok(Transformed::no(expr));
             }
             let name = leaves.len().to_string();
-            leaves.push(build_cast(leaf, &target, &self.types));
-            fields.push(Arc::new(Field::new(&name, data_type, true)));
+            let data_type = expr.get_type(&scope.schema)?;
+            fields.push(Arc::new(Field::new(&name, data_type.clone(), true)));
+            leaves.push(Leaf { expr, data_type, value: None });
             Ok(Transformed::new(
                 logical::Expr::Column(Column::from_name(name)),
                 true,
                 TreeNodeRecursion::Jump,
             ))
         };
-        let rewritten = expr
-            .clone()
-            .transform_down(|expr| {
-                replace_leaf(expr).map_err(|error| DataFusionError::External(error.into()))
-            })
-            .map_err(convert_error)?;
+        let rewritten = expr.clone().transform_down(replace_leaf).map_err(convert_error)?;
         let schema = DFSchema::try_from(Schema::new(fields)).map_err(convert_error)?;
-        let lowered = lower_expr(&rewritten.data, &schema)?.replace_columns(&|index| leaves[index].clone());
+        let mut lowered = lower_expr(&rewritten.data, &schema)?;
+        let subqueries =
+            (0..leaves.len()).filter(|&index| get_subquery(&leaves[index].expr).is_some()).collect();
+        self.bind_leaves(&mut lowered, &subqueries, &mut |binder, index| {
+            // BETWEEN and NULLIF repeat an operand, whose first occurrence is evaluated whenever a later one is.
+            let leaf = &mut leaves[index];
+            let value = leaf.value.take().map_or_else(|| binder.bind_leaf(leaf, scope, inputs), Ok)?;
+            Ok(leaf.value.insert(value).clone())
+        })?;
         Ok(simplify_expr(lowered, &self.types))
     }
 
-    /// Binds `expr` if it is a column or a subquery.
-    fn bind_leaf(
+    /// Replaces each column of `expr` by the result of `bind_leaf`, in the order of evaluation. For those in
+    /// `subqueries`, the guard has the conditions of the enclosing CASE, COALESCE, AND and OR.
+    fn bind_leaves(
         &mut self,
-        expr: &logical::Expr,
-        scope: &Scope,
-        inputs: &mut [&mut Relation],
-    ) -> Result<Option<Expr>> {
-        plimsoll_budget::check_budget();
-        let (name, column) = match expr {
-            logical::Expr::Column(name) => (name, scope.find_column(name)),
-            logical::Expr::OuterReferenceColumn(_, name) => {
-                (name, self.outer_scopes.iter().rev().find_map(|scope| scope.find_column(name)))
+        expr: &mut Expr,
+        subqueries: &ColumnSet,
+        bind_leaf: &mut dyn FnMut(&mut Self, usize) -> Result<Expr>,
+    ) -> Result<()> {
+        match expr {
+            Expr::Column(index) => *expr = bind_leaf(self, *index)?,
+            Expr::Literal(..) => {}
+            Expr::Call { function, arguments, .. } => {
+                let has_subquery =
+                    |argument: &Expr| !subqueries.is_empty() && reads_any(argument, subqueries);
+                let last_guarded_index = arguments.iter().rposition(has_subquery).unwrap_or(0);
+                let guard_length = self.guard.len();
+                for index in 0..arguments.len() {
+                    self.bind_leaves(&mut arguments[index], subqueries, bind_leaf)?;
+                    if index < last_guarded_index {
+                        self.advance_guard(function, &arguments[..=index]);
+                    }
+                }
+                self.guard.truncate(guard_length);
             }
-            _ => return self.bind_subquery_value(expr, scope, inputs),
-        };
-        match column {
-            Some(column) => Ok(Some(Expr::Column(column))),
-            None => bail!(UndefinedColumn, "column {name} cannot be used here"),
         }
+        Ok(())
+    }
+
+    /// Updates the guard for the argument of `function` that follows those in `preceding`.
+    fn advance_guard(&mut self, function: &Function, preceding: &[Expr]) {
+        let build_inequality = |operand: &Expr, value| {
+            build_predicate(Function::IsDistinctFrom, [operand.clone(), build_boolean(value)])
+        };
+        let term = match (function, preceding) {
+            (Function::And | Function::Or, [.., last]) => build_inequality(last, *function == Function::Or),
+            (Function::Coalesce, [.., last]) => build_predicate(Function::IsNull, [last.clone()]),
+            (Function::Case, [.., condition]) if preceding.len() % 2 == 1 => {
+                build_truth_test(condition.clone())
+            }
+            (Function::Case, [.., condition, _]) => {
+                self.guard.pop();
+                build_inequality(condition, true)
+            }
+            _ => return,
+        };
+        self.guard.push(simplify_expr(term, &self.types));
+    }
+
+    fn bind_leaf(&mut self, leaf: &Leaf, scope: &Scope, inputs: &mut [&mut Relation]) -> Result<Expr> {
+        plimsoll_budget::check_budget();
+        let Leaf { expr, data_type, .. } = leaf;
+        let target = get_engine_type(data_type)?;
+        let column = match expr {
+            logical::Expr::Column(name) => scope.find_column(name),
+            logical::Expr::OuterReferenceColumn(_, name) => {
+                self.outer_scopes.iter().rev().find_map(|scope| scope.find_column(name))
+            }
+            _ => {
+                let guard = self.guard.clone();
+                let value = self.bind_subquery_value(expr, scope, inputs)?;
+                self.guard = guard;
+                return Ok(build_cast(value, &target, &self.types));
+            }
+        };
+        let Some(column) = column else { bail!(Unsupported, "a reference to {expr} is not supported here") };
+        // An outer column has the type that was recorded for it, which must not round its value.
+        let source = &self.types[column];
+        if matches!(expr, logical::Expr::OuterReferenceColumn(..))
+            && !plimsoll_expr::is_lossless_cast(source, &target)
+        {
+            bail!(
+                Unsupported,
+                "{expr} is not supported here without a cast: it is {source}, but was taken for {target}"
+            );
+        }
+        Ok(build_cast(Expr::Column(column), &target, &self.types))
     }
 
     pub(super) fn bind_exprs<'e>(

@@ -8,23 +8,24 @@
 use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
-use datafusion::logical_expr::utils::{grouping_set_to_exprlist, powerset};
-use datafusion::logical_expr::{self as logical, GroupingSet};
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::expr::AggregateFunctionParams;
+use datafusion::logical_expr::utils::grouping_set_to_exprlist;
+use datafusion::logical_expr::{self as logical, GroupingSet, lit};
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
-use plimsoll_protocol::plan::{Aggregate, AggregateFunction};
+use plimsoll_protocol::plan::{Aggregate, AggregateFunction, SortKey};
 use plimsoll_protocol::{Result, bail};
 
 use super::aggregate::{compose_aggregate, get_distinct_argument, ignores_duplicates};
 use super::ordered::{finish_ordered_aggregate, is_ordered_aggregate};
+use super::subquery::has_subquery;
 use super::window::Window;
 use super::{Binder, Bound, Scope};
 use crate::convert_error;
 use crate::expression::{build_bigint, build_boolean, build_null, build_predicate, rename_columns};
 use crate::relation::{ColumnId, ColumnMap, ColumnSet, ColumnTypes, Operator, Relation};
-use crate::scalar::get_engine_type;
+use crate::scalar::{build_logical_call, get_engine_type};
 use crate::simplify::simplify_expr;
-
-const MAX_GROUPING_SETS: usize = 4096;
 
 /// Primitive aggregates whose arguments are not computed yet, each with its output column.
 #[derive(Default)]
@@ -62,6 +63,8 @@ struct Calls {
     distinct_arguments: HashMap<Expr, ColumnId>,
     windows: Vec<Window>,
     window_results: Vec<(ColumnId, Aggregate)>,
+    /// The ORDER BY of a subquery in FROM.
+    input_order: Vec<SortKey>,
 }
 
 /// A grouping under construction.
@@ -72,19 +75,9 @@ struct Grouping {
 }
 
 /// Returns, for each grouping set, whether it has each of `keys`. Returns `None` for a plain GROUP BY.
-fn list_grouping_sets(group_by: &[logical::Expr], keys: &[&logical::Expr]) -> Result<Option<Vec<Vec<bool>>>> {
-    let [logical::Expr::GroupingSet(clause)] = group_by else { return Ok(None) };
-    let sets: Vec<Vec<&logical::Expr>> = match clause {
-        GroupingSet::Cube(exprs) if exprs.len() > MAX_GROUPING_SETS.ilog2() as usize => {
-            bail!(StatementTooComplex, "CUBE exceeds the limit of {MAX_GROUPING_SETS} grouping sets")
-        }
-        GroupingSet::Cube(exprs) => powerset(exprs).map_err(convert_error)?,
-        GroupingSet::Rollup(exprs) => {
-            (0..=exprs.len()).map(|count| exprs[..count].iter().collect()).collect()
-        }
-        GroupingSet::GroupingSets(sets) => sets.iter().map(|set| set.iter().collect()).collect(),
-    };
-    Ok(Some(sets.iter().map(|set| keys.iter().map(|key| set.contains(key)).collect()).collect()))
+fn list_grouping_sets(group_by: &[logical::Expr], keys: &[&logical::Expr]) -> Option<Vec<Vec<bool>>> {
+    let [logical::Expr::GroupingSet(GroupingSet::GroupingSets(sets))] = group_by else { return None };
+    Some(sets.iter().map(|set| keys.iter().map(|key| set.contains(key)).collect()).collect())
 }
 
 /// Returns the value of `GROUPING(arguments)` in each of `sets`, given the index of the current set.
@@ -107,20 +100,37 @@ fn compose_grouping_call(
         let is_current = build_predicate(Function::Equal, [Expr::Column(set_index), build_bigint(index)]);
         [is_current, build_bigint(mask)]
     });
-    Ok(Expr::build_call(Function::Case, branches.chain([last]).collect(), DataType::Int64))
+    let mask = Expr::build_call(Function::Case, branches.chain([last]).collect(), DataType::Int64);
+    Ok(Expr::build_call(Function::Cast, vec![mask], DataType::Int32))
+}
+
+/// Returns `call` with its computed arguments and sort keys NULL for the rows that its FILTER rejects.
+fn guard_ordered_call(call: &AggregateFunctionParams) -> AggregateFunctionParams {
+    let mut guarded = call.clone();
+    let Some(filter) = &call.filter else { return guarded };
+    for expr in guarded.args.iter_mut().chain(guarded.order_by.iter_mut().map(|key| &mut key.expr)) {
+        if (expr.any_column_refs() || has_subquery(expr))
+            && expr.try_as_col().is_none()
+            && !filter.is_volatile()
+        {
+            *expr =
+                build_logical_call("case", vec![(**filter).clone(), expr.clone(), lit(ScalarValue::Null)]);
+        }
+    }
+    guarded
 }
 
 impl Binder<'_> {
     pub(super) fn bind_aggregate(&mut self, plan: &logical::Aggregate) -> Result<Bound> {
-        let (Bound { relation: mut input, .. }, scope) = self.bind_input(&plan.input)?;
+        let (Bound { relation: mut input, order: input_order, .. }, scope) = self.bind_input(&plan.input)?;
         let key_exprs = grouping_set_to_exprlist(&plan.group_expr).map_err(convert_error)?;
-        let sets = list_grouping_sets(&plan.group_expr, &key_exprs)?;
+        let sets = list_grouping_sets(&plan.group_expr, &key_exprs);
         let keys = self.bind_columns(key_exprs.iter().copied(), &scope, &mut input)?;
         let set_index = self.types.add_column(DataType::Int64);
-        let (mut calls, mut results) = (Calls::default(), Vec::new());
+        let (mut calls, mut results) = (Calls { input_order, ..Calls::default() }, Vec::new());
         let fields = plan.schema.fields();
         for (expr, field) in plan.aggr_expr.iter().zip(&fields[fields.len() - plan.aggr_expr.len()..]) {
-            let logical::Expr::AggregateFunction(call) = expr.clone().unalias_nested().data else {
+            let logical::Expr::AggregateFunction(call) = expr.clone().unalias() else {
                 bail!(Unsupported, "{expr} is not supported as an aggregate");
             };
             results.push(if call.func.name() == "grouping" {
@@ -158,10 +168,14 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let (name, call) = (call.func.name(), &call.params);
         if is_ordered_aggregate(name) {
-            let (function, order) = match name {
+            let call = &guard_ordered_call(call);
+            let (function, mut order) = match name {
                 "nth_value" => self.bind_array_element(call, scope, input)?,
                 _ => self.bind_ordered_aggregate(name, call, scope, input)?,
             };
+            if matches!(name, "string_agg" | "nth_value") && call.order_by.is_empty() && !call.distinct {
+                order.splice(..0, calls.input_order.iter().copied());
+            }
             let window = Window::new(vec![], order).merge_into(&mut calls.windows);
             let column = window.add_function(function, &mut self.types);
             let output = self.types.copy_column(column);

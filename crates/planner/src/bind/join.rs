@@ -1,4 +1,4 @@
-//! Joins, and the set operations that DataFusion expresses as joins.
+//! Joins, and the set operations that the logical plan expresses as joins.
 
 use datafusion::common::NullEquality;
 use datafusion::logical_expr::{Distinct, Join, JoinType, LogicalPlan};
@@ -6,27 +6,18 @@ use plimsoll_expr::build_equality_key;
 use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::{Result, bail};
 
+use super::subquery::is_single_row;
 use super::window::add_row_number;
 use super::{Binder, Bound, Scope};
 use crate::expression::{build_predicate, split_conjuncts};
 use crate::relation::JoinKind;
 
-/// DataFusion wraps the correlated operand of LATERAL in a `Subquery`.
-pub fn is_lateral(plan: &LogicalPlan) -> bool {
-    match plan {
-        LogicalPlan::SubqueryAlias(alias) => is_lateral(&alias.input),
-        _ => matches!(plan, LogicalPlan::Subquery(_)),
-    }
-}
-
 impl Binder<'_> {
     pub(super) fn bind_join(&mut self, join: &Join) -> Result<Bound> {
         let (mut left, left_scope) = self.bind_input(&join.left)?;
-        // DataFusion omits the wrapper if only a nested subquery reads the left side, so that is searched last.
-        let depth = if is_lateral(&join.right) { self.outer_scopes.len() } else { 0 };
-        self.outer_scopes.insert(depth, left_scope.clone());
+        self.outer_scopes.push(left_scope.clone());
         let (mut right, right_scope) = self.bind_input(&join.right)?;
-        self.outer_scopes.remove(depth);
+        self.outer_scopes.pop();
         let is_lateral =
             right.relation.collect_outer_columns().iter().any(|column| left.columns.contains(column));
         let kind = match join.join_type {
@@ -36,11 +27,10 @@ impl Binder<'_> {
             JoinType::Full if !is_lateral => JoinKind::Full,
             JoinType::LeftSemi if join.filter.is_none() => JoinKind::Semi,
             JoinType::LeftAnti if join.filter.is_none() => JoinKind::Anti,
-            other => bail!(
-                Unsupported,
-                "{other} join{} is not supported",
-                if is_lateral { " with LATERAL" } else { "" }
-            ),
+            JoinType::Right | JoinType::Full => {
+                bail!(InvalidColumnReference, "LATERAL cannot read the left side of a RIGHT or FULL join")
+            }
+            other => bail!(Unsupported, "{other} join is not supported"),
         };
         let equality = match join.null_equality {
             NullEquality::NullEqualsNothing => Function::Equal,
@@ -83,13 +73,19 @@ impl Binder<'_> {
         if join.join_type == JoinType::Right {
             std::mem::swap(&mut left, &mut right);
         }
-        if is_lateral {
+        if is_lateral && conditions.is_empty() && is_single_row(&right) {
+            self.join_single_row(&mut left, right)?;
+        } else if is_lateral {
             self.join_subquery(&mut left, kind, right, conditions)?;
         } else {
             left.add_join(kind, right, conditions);
         }
         if let Some(filter) = join.filter.as_ref().filter(|_| kind == JoinKind::Inner) {
             self.bind_filter(filter, &scope, &mut left)?;
+        }
+        // EXCEPT protects later predicates from the rows that it removes.
+        if kind == JoinKind::Anti {
+            left.add_barrier();
         }
         Ok(Bound::new(left, columns))
     }

@@ -8,11 +8,12 @@ mod frame;
 mod grouping;
 mod join;
 mod ordered;
+mod protection;
 mod regression;
 mod subquery;
 mod window;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use datafusion::common::DFSchemaRef;
@@ -25,13 +26,15 @@ use plimsoll_protocol::plan::SortKey;
 use plimsoll_protocol::{Result, bail};
 use tokio::runtime::Handle;
 
-pub use self::join::is_lateral;
 pub use self::regression::PAIR_AGGREGATES;
 pub use self::window::{Window, limit_groups};
 use crate::expression::build_cast;
 use crate::relation::{ColumnId, ColumnMap, ColumnTypes, Operator, Query, Relation, Scan};
 use crate::scalar::get_engine_type;
 use crate::{ParquetTable, convert_error};
+
+/// Decorrelation copies the correlated relations around a subquery, so nesting grows a plan exponentially.
+const MAX_COPIED_OPERATORS: usize = 10_000;
 
 pub fn bind_query(state: &SessionState, runtime: &Handle, plan: &LogicalPlan) -> Result<Query> {
     let mut binder = Binder {
@@ -41,10 +44,16 @@ pub fn bind_query(state: &SessionState, runtime: &Handle, plan: &LogicalPlan) ->
         types: ColumnTypes::default(),
         shared: vec![],
         outer_scopes: vec![],
+        guard: vec![],
+        is_in_subquery: false,
+        partial_shared_indexes: HashSet::new(),
+        inlined_shared_indexes: HashSet::new(),
+        copied_operator_count: 0,
         named_subqueries: HashMap::new(),
     };
     let mut bound = binder.bind_plan(plan)?;
     let output = binder.convert_columns(&mut bound, plan.schema())?;
+    binder.detach_domains(&mut bound.relation);
     Ok(Query {
         root: bound.relation,
         output,
@@ -88,9 +97,17 @@ struct Binder<'a> {
     time_zone: String,
     types: ColumnTypes,
     shared: Vec<Relation>,
+    /// The shared relations that have, or read one that has, a partial expression.
+    partial_shared_indexes: HashSet<usize>,
+    inlined_shared_indexes: HashSet<usize>,
+    copied_operator_count: usize,
     /// The scopes of the enclosing queries, innermost last.
     outer_scopes: Vec<Scope>,
-    /// DataFusion copies a CTE's plan to each reference. This finds the copies again.
+    /// The conditions under which a row reaches the subexpression being bound. None of them is ever NULL.
+    guard: Vec<Expr>,
+    /// Whether the plan being bound is part of an expression.
+    is_in_subquery: bool,
+    /// Each reference to a CTE or view has a copy of its plan. This finds the copies again.
     named_subqueries: HashMap<PlanIdentity, Bound>,
 }
 
@@ -105,17 +122,36 @@ impl Binder<'_> {
                 Ok(Bound::new(Relation::build_values(columns.clone(), rows), columns))
             }
             LogicalPlan::Values(values) => self.bind_values(values),
-            LogicalPlan::Projection(projection) => Ok(self.bind_projection(projection)?.0),
+            LogicalPlan::Projection(projection) => {
+                let (mut bound, scope) = self.bind_input(&projection.input)?;
+                let exprs = self.bind_exprs(&projection.expr, &scope, &mut bound.relation)?;
+                self.protect_outputs(&exprs, &mut bound.relation);
+                bound.columns = self.types.compute_columns(&mut bound.relation, exprs);
+                Ok(bound)
+            }
             LogicalPlan::Filter(filter) => {
                 let (mut bound, scope) = self.bind_input(&filter.input)?;
                 self.bind_filter(&filter.predicate, &scope, &mut bound.relation)?;
                 Ok(bound)
             }
-            LogicalPlan::Sort(sort) => self.bind_sort(sort),
+            LogicalPlan::Sort(sort) => {
+                let (mut bound, scope) = self.bind_input(&sort.input)?;
+                bound.order = self.bind_order(&sort.expr, &scope, &mut bound.relation)?;
+                Ok(bound)
+            }
             LogicalPlan::Limit(limit) => {
                 let offset = self.evaluate_row_count("OFFSET", limit.skip.as_deref())?;
                 let count = self.evaluate_row_count("LIMIT", limit.fetch.as_deref())?;
-                Ok(apply_limit(self.bind_plan(&limit.input)?, offset.unwrap_or(0), count))
+                let mut bound = self.bind_plan(&limit.input)?;
+                match (offset, count) {
+                    (None, None) => {}
+                    (Some(0), None) => bound.relation.add_barrier(),
+                    _ => {
+                        let (order, offset) = (bound.order.clone(), offset.unwrap_or(0));
+                        bound.relation.add_operator(Operator::Limit { order, offset, count });
+                    }
+                }
+                Ok(bound)
             }
             LogicalPlan::Distinct(Distinct::All(input)) => {
                 let Bound { mut relation, columns, .. } = self.bind_plan(input)?;
@@ -127,10 +163,10 @@ impl Binder<'_> {
             LogicalPlan::Aggregate(aggregate) => self.bind_aggregate(aggregate),
             LogicalPlan::Join(join) => self.bind_join(join),
             LogicalPlan::Union(union) => self.bind_union(union),
-            LogicalPlan::SubqueryAlias(alias) => self.bind_named_subquery(alias),
-            LogicalPlan::Subquery(subquery) => self.bind_plan(&subquery.subquery),
-            LogicalPlan::RecursiveQuery(_) => bail!(Unsupported, "WITH RECURSIVE is not supported"),
-            LogicalPlan::Unnest(_) => bail!(Unsupported, "unnest is not supported"),
+            LogicalPlan::SubqueryAlias(alias) => match &*alias.input {
+                LogicalPlan::SubqueryAlias(shared) => self.bind_named_subquery(shared),
+                input => self.bind_plan(input),
+            },
             _ => bail!(Unsupported, "{} is not supported in a query", plan.display()),
         }
     }
@@ -139,26 +175,6 @@ impl Binder<'_> {
         let bound = self.bind_plan(input)?;
         let scope = Scope { schema: input.schema().clone(), columns: bound.columns.clone() };
         Ok((bound, scope))
-    }
-
-    /// Also returns the scope of the projection's input.
-    fn bind_projection(&mut self, projection: &logical::Projection) -> Result<(Bound, Scope)> {
-        let (mut bound, scope) = self.bind_input(&projection.input)?;
-        bound.columns = self.bind_columns(&projection.expr, &scope, &mut bound.relation)?;
-        Ok((bound, scope))
-    }
-
-    fn bind_sort(&mut self, sort: &logical::Sort) -> Result<Bound> {
-        // A subquery in ORDER BY may read columns that the SELECT list omits.
-        let (mut bound, hidden_scope) = match &*sort.input {
-            LogicalPlan::Projection(projection) => self.bind_projection(projection)?,
-            input => self.bind_input(input)?,
-        };
-        let scope = Scope { schema: sort.input.schema().clone(), columns: bound.columns.clone() };
-        self.outer_scopes.push(hidden_scope);
-        bound.order = self.bind_order(&sort.expr, &scope, &mut bound.relation)?;
-        self.outer_scopes.pop();
-        Ok(apply_limit(bound, 0, sort.fetch.map(|count| count as u64)))
     }
 
     fn add_columns(&mut self, schema: &DFSchemaRef) -> Result<Vec<ColumnId>> {
@@ -216,9 +232,6 @@ impl Binder<'_> {
     }
 
     fn bind_named_subquery(&mut self, alias: &SubqueryAlias) -> Result<Bound> {
-        if matches!(*alias.input, LogicalPlan::TableScan(_) | LogicalPlan::SubqueryAlias(_)) {
-            return self.bind_plan(&alias.input);
-        }
         let mut sources = Vec::new();
         let visit = |plan: &LogicalPlan| {
             if let LogicalPlan::TableScan(scan) = plan {
@@ -250,7 +263,17 @@ impl Binder<'_> {
         let (body, renames) = self.types.copy_relation(relation);
         let columns =
             relation.collect_columns().into_iter().map(|column| (column, renames[&column])).collect();
-        *relation = Relation::new(Operator::ReadShared { index: self.shared.len(), columns }, vec![]);
+        *relation = Relation::new(
+            Operator::ReadShared { index: self.shared.len(), columns, is_domain: false },
+            vec![],
+        );
+        let is_total = |operator: &Operator| match operator {
+            Operator::ReadShared { index, .. } => !self.partial_shared_indexes.contains(index),
+            _ => !operator.has_partial_exprs(&self.types),
+        };
+        if !body.has_only(&is_total) {
+            self.partial_shared_indexes.insert(self.shared.len());
+        }
         self.shared.push(body);
         true
     }
@@ -264,13 +287,19 @@ impl Binder<'_> {
                  over one window, is not supported as the operand of IN, ANY or ALL, or around another subquery"
             );
         }
+        self.copied_operator_count = add_copied_operators(self.copied_operator_count, relation)?;
         Ok(self.types.copy_relation(relation))
     }
 }
 
-fn apply_limit(mut bound: Bound, offset: u64, count: Option<u64>) -> Bound {
-    if offset > 0 || count.is_some() {
-        bound.relation.add_operator(Operator::Limit { order: bound.order.clone(), offset, count });
+/// Returns `operator_count` plus the operators of `relation`, which is about to be copied.
+fn add_copied_operators(mut operator_count: usize, relation: &Relation) -> Result<usize> {
+    relation.visit(&mut |_| operator_count += 1);
+    if operator_count > MAX_COPIED_OPERATORS {
+        bail!(
+            StatementTooComplex,
+            "with its correlated subqueries expanded, the query exceeds the limit of {MAX_COPIED_OPERATORS} operators"
+        );
     }
-    bound
+    Ok(operator_count)
 }

@@ -17,7 +17,9 @@ use crate::expression::{
     build_bigint, build_boolean, build_cast, build_comparison, build_conditional, build_named_call,
     build_null, build_predicate, collect_columns, negate_function, split_conjuncts,
 };
-use crate::relation::{ColumnId, JoinKind, Operator, Relation};
+use crate::guard::apply_guard;
+use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
+use crate::sql::get_subquery;
 
 /// `[NOT] EXISTS (relation)`, or `[NOT] (operand function ANY (relation))`.
 struct Quantified {
@@ -38,11 +40,8 @@ impl Comparison {
     }
 }
 
-fn has_subquery(expr: &logical::Expr) -> bool {
-    use logical::Expr::{Exists, InSubquery, ScalarSubquery, SetComparison};
-    let is_subquery =
-        |expr: &_| Ok(matches!(expr, Exists(_) | InSubquery(_) | SetComparison(_) | ScalarSubquery(_)));
-    expr.exists(is_subquery).unwrap_or(true)
+pub fn has_subquery(expr: &logical::Expr) -> bool {
+    expr.exists(|expr| Ok(get_subquery(expr).is_some())).unwrap_or(true)
 }
 
 fn convert_comparison(operator: logical::Operator) -> Result<Function> {
@@ -57,27 +56,7 @@ fn convert_comparison(operator: logical::Operator) -> Result<Function> {
     })
 }
 
-/// Returns the input that has every column which `subquery` and `operand` read from `inputs`.
-fn choose_input<'r>(
-    inputs: &'r mut [&mut Relation],
-    subquery: &Relation,
-    operand: Option<&Expr>,
-) -> Result<&'r mut Relation> {
-    let references = &subquery.collect_outer_columns() | &collect_columns(operand);
-    let is_read = |input: &Relation| !input.collect_columns().is_disjoint(&references);
-    match &*inputs {
-        [left, right] if is_read(left) && is_read(right) => {
-            bail!(
-                Unsupported,
-                "a subquery that reads both sides of an outer join is not supported in its ON clause"
-            )
-        }
-        [_, right] if is_read(right) => Ok(inputs[1]),
-        _ => Ok(inputs[0]),
-    }
-}
-
-fn is_single_row(relation: &Relation) -> bool {
+pub fn is_single_row(relation: &Relation) -> bool {
     match &relation.operator {
         Operator::Map(_) => is_single_row(&relation.inputs[0]),
         Operator::Aggregate { keys, .. } => keys.is_empty(),
@@ -107,6 +86,7 @@ impl Binder<'_> {
                 input.add_filter(split_conjuncts(predicate));
                 continue;
             };
+            self.skip_if_unreached(input, &mut quantified.relation)?;
             if let Some(comparison) = quantified.comparison.as_ref().filter(|_| quantified.is_negated) {
                 let is_known = self.join_null_check(input, &mut quantified.relation, comparison)?;
                 input.add_filter(vec![is_known]);
@@ -120,21 +100,51 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// Binds `expr` if it is a subquery, joining it to one of `inputs`.
+    /// Returns the input that has every column which `subquery` and `operand` read from `inputs`, and restricts
+    /// the guard to it.
+    fn choose_input<'r>(
+        &mut self,
+        inputs: &'r mut [&mut Relation],
+        subquery: &Relation,
+        operand: Option<&Expr>,
+    ) -> Result<&'r mut Relation> {
+        let [left, right] = &*inputs else {
+            self.restrict_guard(&ColumnSet::new());
+            return Ok(inputs[0]);
+        };
+        let columns = [left.collect_columns(), right.collect_columns()];
+        let find_sides =
+            |references: ColumnSet| columns.each_ref().map(|side| !side.is_disjoint(&references));
+        let index = match find_sides(&subquery.collect_outer_columns() | &collect_columns(operand)) {
+            [true, true] => bail!(
+                Unsupported,
+                "a subquery that reads both sides of an outer join is not supported in its ON clause"
+            ),
+            [false, false] => usize::from(find_sides(collect_columns(&self.guard))[1]),
+            [_, reads_right] => usize::from(reads_right),
+        };
+        self.restrict_guard(&columns[1 - index]);
+        Ok(inputs[index])
+    }
+
+    /// Binds `expr`, which is a subquery, joining it to one of `inputs`.
     pub(super) fn bind_subquery_value(
         &mut self,
         expr: &logical::Expr,
         scope: &Scope,
         inputs: &mut [&mut Relation],
-    ) -> Result<Option<Expr>> {
+    ) -> Result<Expr> {
         if let logical::Expr::ScalarSubquery(subquery) = expr {
             let (relation, value) = self.bind_subquery(subquery, scope)?;
-            let input = choose_input(inputs, &relation, None)?;
-            return self.join_scalar_subquery(input, relation, value).map(Some);
+            let input = self.choose_input(inputs, &relation, None)?;
+            return self.join_scalar_subquery(input, relation, value);
         }
-        let Some(mut quantified) = self.bind_quantified(expr, scope, inputs)? else { return Ok(None) };
+        let Some(mut quantified) = self.bind_quantified(expr, scope, inputs)? else {
+            bail!(Internal, "{expr} is not a subquery")
+        };
         let operand = quantified.comparison.as_ref().map(|comparison| &comparison.operand);
-        let input = choose_input(inputs, &quantified.relation, operand)?;
+        let input = self.choose_input(inputs, &quantified.relation, operand)?;
+        self.skip_if_unreached(input, &mut quantified.relation)?;
         let mark = self.types.add_column(DataType::Boolean);
         let mut value = Expr::Column(mark);
         if let Some(comparison) = &quantified.comparison {
@@ -147,13 +157,15 @@ impl Binder<'_> {
             value = build_predicate(Function::Not, [value]);
         }
         self.join_matches(input, JoinKind::Mark(mark), quantified)?;
-        Ok(Some(value))
+        Ok(value)
     }
 
     /// Returns the subquery's relation and its first column.
     fn bind_subquery(&mut self, subquery: &Subquery, scope: &Scope) -> Result<(Relation, Expr)> {
         self.outer_scopes.push(scope.clone());
+        let enclosing = (std::mem::take(&mut self.guard), std::mem::replace(&mut self.is_in_subquery, true));
         let bound = self.bind_plan(&subquery.subquery)?;
+        (self.guard, self.is_in_subquery) = enclosing;
         self.outer_scopes.pop();
         let value = bound.columns.first().map_or(build_null(&DataType::Null), |&column| Expr::Column(column));
         Ok((bound.relation, value))
@@ -198,9 +210,9 @@ impl Binder<'_> {
             plimsoll_expr::build_equality_key(build_cast(expr, &data_type, &self.types), &self.types)
         });
         if !plimsoll_expr::is_deterministic(&operand) {
-            operand = Expr::Column(
-                self.types.compute_column(choose_input(inputs, &relation, Some(&operand))?, operand),
-            );
+            let input = self.choose_input(inputs, &relation, Some(&operand))?;
+            apply_guard(&mut operand, &self.guard, &self.types);
+            operand = Expr::Column(self.types.compute_column(input, operand));
         }
         let element = self.types.compute_column(&mut relation, element);
         Ok(Some(Quantified {

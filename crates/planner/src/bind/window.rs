@@ -93,16 +93,31 @@ pub fn limit_groups(
     relation.add_filter(bounds.map(compare).collect());
 }
 
-/// Extends the orders in `relation` so that it emits the same rows each time. Returns whether that succeeded.
-pub fn break_ties(relation: &mut Relation) -> bool {
-    let counts_rows =
-        |frame: &Frame| [frame.start, frame.end].iter().any(|bound| matches!(bound, FrameBound::Rows(_)));
-    let sees_ties = |function: &WindowFunction| match function {
+fn counts_rows(frame: &Frame) -> bool {
+    [frame.start, frame.end].iter().any(|bound| matches!(bound, FrameBound::Rows(_)))
+}
+
+/// Whether the result of `function` depends on the order of rows that tie.
+fn sees_ties(function: &WindowFunction) -> bool {
+    match function {
         WindowFunction::Aggregate { frame, .. } => counts_rows(frame),
         WindowFunction::RowNumber | WindowFunction::Ntile { .. } | WindowFunction::Shift { .. } => true,
         WindowFunction::NthValue { .. } | WindowFunction::LastValue { .. } => true,
         _ => false,
-    };
+    }
+}
+
+/// Whether the call of `name` over `frame`, in a window without ORDER BY, depends on the order of its input.
+fn depends_on_input_order(name: &str, frame: &Frame) -> bool {
+    match name {
+        "row_number" | "ntile" | "lag" | "lead" | "first_value" | "last_value" | "nth_value" => true,
+        "rank" | "dense_rank" | "percent_rank" | "cume_dist" => false,
+        _ => counts_rows(frame),
+    }
+}
+
+/// Extends the orders in `relation` so that it emits the same rows each time. Returns whether that succeeded.
+pub fn break_ties(relation: &mut Relation) -> bool {
     let needs_peers = |function: &WindowFunction| match function {
         WindowFunction::NthValue { frame, .. } | WindowFunction::LastValue { frame, .. } => {
             !counts_rows(frame)
@@ -125,12 +140,12 @@ pub fn break_ties(relation: &mut Relation) -> bool {
 
 impl Binder<'_> {
     pub(super) fn bind_distinct_on(&mut self, plan: &DistinctOn) -> Result<Bound> {
-        let (Bound { mut relation, .. }, scope) = self.bind_input(&plan.input)?;
+        let (Bound { mut relation, order: input_order, .. }, scope) = self.bind_input(&plan.input)?;
         let keys = self.bind_columns(&plan.on_expr, &scope, &mut relation)?;
         let mut order =
             self.bind_order(plan.sort_expr.as_deref().unwrap_or_default(), &scope, &mut relation)?;
         // ORDER BY starts with the keys, so the rest of it only chooses each group's row.
-        let choice = order.split_off(order.len().min(keys.len()));
+        let choice = [order.split_off(order.len().min(keys.len())), input_order].concat();
         limit_groups(&mut relation, &keys, choice, 0, Some(1), &mut self.types);
         let columns = self.bind_columns(&plan.select_expr, &scope, &mut relation)?;
         Ok(Bound { relation, columns, order })
@@ -152,9 +167,20 @@ impl Binder<'_> {
                 key_columns
                     .insert(key.clone(), (partition_keys, self.bind_order(&key.1, &scope, &mut relation)?));
             }
-            let (partition_keys, order_keys) = key_columns[&key].clone();
-            let frame =
+            let (partition_keys, mut order_keys) = key_columns[&key].clone();
+            let mut frame =
                 self.bind_frame(&call.params.window_frame, range_offsets, &order_keys, &mut relation)?;
+            // DataFusion orders a RANGE frame without ORDER BY by a constant.
+            if order_by.iter().all(|key| key.expr.as_literal().is_some())
+                && !order.is_empty()
+                && depends_on_input_order(call.fun.name(), &frame)
+            {
+                order_keys.clone_from(&order);
+                let bounds = [&mut frame.start, &mut frame.end].into_iter();
+                bounds
+                    .filter(|bound| **bound == FrameBound::Groups(0))
+                    .for_each(|bound| *bound = FrameBound::Unbounded);
+            }
             let window = Window::new(partition_keys, order_keys).merge_into(&mut windows);
             let result_type = get_engine_type(field.data_type())?;
             let (name, input) = (call.fun.name(), &mut relation);
@@ -186,6 +212,9 @@ impl Binder<'_> {
                 )
             });
         }
+        // Rows that are partitioned by some keys are also partitioned by more. A window with none needs one worker.
+        windows
+            .sort_by_key(|window| (window.spec.partition_keys.is_empty(), window.spec.partition_keys.len()));
         windows.into_iter().for_each(|window| window.apply(&mut relation, &[]));
         columns.extend(self.types.compute_columns(&mut relation, results));
         Ok(Bound { relation, columns, order })

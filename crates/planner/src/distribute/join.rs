@@ -7,9 +7,8 @@ use plimsoll_protocol::plan::{Distribution, JoinColumn, JoinKey, JoinSpec, NodeK
 use super::Distributor;
 use super::fragment::{Fragment, Layout};
 use crate::cost::{JoinDistribution, Size};
-use crate::expression::{
-    build_cast, build_conjunction, build_predicate, collect_columns, has_identical_equals, split_key,
-};
+use crate::expression::{build_cast, build_predicate, collect_columns, has_identical_equals, split_key};
+use crate::guard::build_filter_predicate;
 use crate::relation::{ColumnId, ColumnSet, JoinKind};
 
 /// NULL keys all hash to one worker. They are dropped first if they would add this part to its share.
@@ -198,8 +197,8 @@ impl Join {
         let keys: Vec<_> = keys.collect();
         let pair =
             Layout { columns: [probe.columns.as_slice(), &build.columns].concat(), ..Layout::default() };
-        let residual =
-            (!self.residual.is_empty()).then(|| pair.resolve_expr(&build_conjunction(self.residual.clone())));
+        let residual = (!self.residual.is_empty())
+            .then(|| pair.resolve_expr(&build_filter_predicate(&self.residual, types)));
         let (columns, output) = self.list_outputs(&keys, required, types).into_iter().unzip();
         let layout = Layout {
             columns,

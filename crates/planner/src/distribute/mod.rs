@@ -22,7 +22,7 @@ use plimsoll_scan::Table;
 use self::fragment::{Fragment, Layout};
 use crate::cost::{CostModel, Size};
 use crate::estimate::Estimator;
-use crate::expression::build_conjunction;
+use crate::guard::build_filter_predicate;
 use crate::relation::{ColumnId, ColumnSet, ColumnTypes, Operator, Query, Relation, Scan};
 
 /// Returns the plan, and the table of each of its scans.
@@ -108,9 +108,9 @@ impl Distributor<'_> {
                 row_count,
                 &self.types,
             ),
-            Operator::ReadShared { index, columns } => self.read_shared(*index, columns, row_count),
+            Operator::ReadShared { index, columns, .. } => self.read_shared(*index, columns, row_count),
             Operator::Filter(predicates) => {
-                take_input().add_filter(&build_conjunction(predicates.clone()), row_count)
+                take_input().add_filter(&build_filter_predicate(predicates, &self.types), row_count)
             }
             Operator::Map(definitions) => take_input().extend(required, definitions, &self.types),
             Operator::Expand { copy_count, definitions } => {

@@ -150,7 +150,7 @@ impl Estimator {
                 self.define_unknown_columns(columns, types, rows.len() as f64);
                 rows.len() as f64
             }
-            Operator::ReadShared { index, columns } => {
+            Operator::ReadShared { index, columns, .. } => {
                 columns
                     .iter()
                     .for_each(|&(column, source)| _ = self.columns.insert(column, self.get_column(source)));

@@ -31,7 +31,7 @@ pub(super) fn prune_relation(
             columns.retain(|column| required.contains(column));
             false
         }
-        Operator::ReadShared { index, columns } => {
+        Operator::ReadShared { index, columns, .. } => {
             columns.retain(|(column, _)| required.contains(column));
             shared_columns[*index].extend(columns.iter().map(|(_, source)| source));
             false

@@ -1,10 +1,9 @@
 //! A tree of joins, taken apart into the relations and predicates that can be recombined in any order.
 
 use arrow::datatypes::DataType;
-use plimsoll_expr::is_deterministic;
 use plimsoll_protocol::expr::Expr;
 
-use crate::expression::get_equivalent_columns;
+use crate::expression::{get_equivalent_columns, is_speculatable};
 use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
 
 pub struct Leaf {
@@ -33,13 +32,19 @@ pub fn group_equal_columns(pairs: impl Iterator<Item = (ColumnId, ColumnId)>) ->
     classes
 }
 
-/// Whether the root of `relation` is an operator that a [`JoinGraph`] takes apart.
-pub fn is_reorderable(relation: &Relation) -> bool {
-    match &relation.operator {
-        Operator::Join { kind, conditions } => {
-            *kind != JoinKind::Full && conditions.iter().all(is_deterministic)
+/// Whether the root of `relation` is an operator that a [`JoinGraph`] takes apart. The condition of a subquery or
+/// an outer join may be protected by the joins in its left input, which must then precede it.
+pub fn is_reorderable(relation: &Relation, types: &[DataType]) -> bool {
+    let operator = &relation.operator;
+    match operator {
+        _ if !operator.is_deterministic() => false,
+        Operator::Join { kind: JoinKind::Inner, .. } => true,
+        Operator::Join { kind: JoinKind::Full, .. } => false,
+        Operator::Join { kind: JoinKind::Mark(_), conditions } => {
+            conditions.iter().all(|condition| is_speculatable(condition, types))
         }
-        Operator::Filter(_) => relation.operator.is_deterministic() && is_reorderable(&relation.inputs[0]),
+        Operator::Join { .. } => !operator.has_partial_exprs(types),
+        Operator::Filter(_) => is_reorderable(&relation.inputs[0], types),
         _ => false,
     }
 }
@@ -47,7 +52,7 @@ pub fn is_reorderable(relation: &Relation) -> bool {
 impl JoinGraph {
     pub fn new(relation: Relation, types: &[DataType]) -> Self {
         let mut graph = Self::default();
-        graph.add_relation(relation);
+        graph.add_relation(relation, types);
         let inner_leaves = graph.leaves.iter().filter(|leaf| leaf.kind == JoinKind::Inner);
         let inner_columns: ColumnSet =
             inner_leaves.flat_map(|leaf| leaf.relation.collect_columns()).collect();
@@ -62,16 +67,16 @@ impl JoinGraph {
         graph
     }
 
-    fn add_relation(&mut self, relation: Relation) {
-        if !is_reorderable(&relation) {
+    fn add_relation(&mut self, relation: Relation, types: &[DataType]) {
+        if !is_reorderable(&relation, types) {
             return self.leaves.push(Leaf { relation, kind: JoinKind::Inner, conditions: vec![] });
         }
         let mut inputs = relation.inputs.into_iter();
-        inputs.by_ref().take(1).for_each(|input| self.add_relation(input));
+        inputs.by_ref().take(1).for_each(|input| self.add_relation(input, types));
         match relation.operator {
             Operator::Filter(predicates)
             | Operator::Join { kind: JoinKind::Inner, conditions: predicates } => {
-                inputs.for_each(|input| self.add_relation(input));
+                inputs.for_each(|input| self.add_relation(input, types));
                 self.predicates.extend(predicates);
             }
             Operator::Join { kind, conditions } => {

@@ -29,7 +29,10 @@ pub fn order_joins(
     estimator: &mut Estimator,
     cost_model: &CostModel,
 ) -> Result<()> {
-    if !is_reorderable(relation) {
+    while relation.operator.is_barrier() {
+        relation.remove_operator();
+    }
+    if !is_reorderable(relation, types) {
         let required = relation.operator.collect_input_columns(required);
         for input in &mut relation.inputs {
             order_joins(input, &required, types, estimator, cost_model)?;

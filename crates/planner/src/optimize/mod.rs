@@ -2,6 +2,7 @@
 
 mod buckets;
 mod columns;
+mod deferral;
 mod join_graph;
 mod join_order;
 mod narrowing;
@@ -21,8 +22,12 @@ use crate::relation::Query;
 /// Optimizes `query`, sets each relation's row count, and returns the estimates for its columns.
 pub fn optimize_query(query: &mut Query, cost_model: &CostModel, runtime: &Handle) -> Result<Estimator> {
     columns::prune_columns(query);
-    sharing::inline_shared_relations(query);
+    sharing::inline_shared_relations(query, true);
     predicates::push_predicates(query);
+    sharing::inline_shared_relations(query, false);
+    for relation in query.shared.iter_mut().chain([&mut query.root]) {
+        deferral::defer_partial_exprs(relation, false, &query.types);
+    }
     let shared_columns = columns::prune_columns(query);
     runtime.block_on(crate::table::freeze_tables(query))?;
     let mut estimator = Estimator::new(runtime.clone());

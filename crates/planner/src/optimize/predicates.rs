@@ -12,11 +12,13 @@ use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::window::WindowSpec;
 
+use super::sharing::count_readers;
 use crate::expression::{
     build_conjunction, build_connective, build_null, collect_columns, count_nodes, get_call,
     get_equivalent_columns, has_identical_equals, is_speculatable, reads_any, reads_only, rename_columns,
     split_conjuncts,
 };
+use crate::guard::{apply_guard, build_truth_test, is_partial, split_operands};
 use crate::relation::{ColumnId, ColumnMap, ColumnSet, JoinKind, Operator, Query, Relation};
 use crate::simplify::{is_never_true, simplify_expr};
 
@@ -24,7 +26,9 @@ use crate::simplify::{is_never_true, simplify_expr};
 const MAX_COPIED_NODES: usize = 2048;
 
 pub fn push_predicates(query: &mut Query) {
-    let mut pusher = Pusher { types: &query.types, reader_predicates: vec![vec![]; query.shared.len()] };
+    let reader_counts = (0..query.shared.len()).map(|index| count_readers(query, index).ordinary).collect();
+    let reader_predicates = vec![vec![]; query.shared.len()];
+    let mut pusher = Pusher { types: &query.types, reader_counts, reader_predicates };
     pusher.push(&mut query.root, vec![]);
     for (index, relation) in query.shared.iter_mut().enumerate().rev() {
         let is_read = build_connective(Function::Or, std::mem::take(&mut pusher.reader_predicates[index]));
@@ -34,7 +38,9 @@ pub fn push_predicates(query: &mut Query) {
 
 struct Pusher<'a> {
     types: &'a [DataType],
-    /// For each shared relation, the predicate that each of its readers applies.
+    /// For each shared relation, its readers other than domains.
+    reader_counts: Vec<usize>,
+    /// For each shared relation, the predicate that each of those readers applies.
     reader_predicates: Vec<Vec<Expr>>,
 }
 
@@ -53,10 +59,14 @@ impl Pusher<'_> {
             Operator::Values { columns, rows } => {
                 predicates.retain(|predicate| filter_values(columns, rows, predicate, self.types).is_err())
             }
-            Operator::ReadShared { index, columns } => {
-                let renames = columns.iter().copied().collect();
-                let usable = predicates.iter().filter(|predicate| self.is_copyable(predicate));
-                let predicate = rename_columns(&build_conjunction(usable.cloned().collect()), &renames);
+            Operator::ReadShared { is_domain: true, .. } => {}
+            Operator::ReadShared { index, columns, .. } => {
+                let usable = match self.reader_counts[*index] {
+                    1 => std::mem::take(&mut predicates),
+                    _ => predicates.iter().filter(|predicate| self.is_copyable(predicate)).cloned().collect(),
+                };
+                let predicate =
+                    rename_columns(&build_conjunction(usable), &columns.iter().copied().collect());
                 self.reader_predicates[*index].push(predicate);
             }
             Operator::Filter(own) => {
@@ -93,7 +103,12 @@ impl Pusher<'_> {
                 let passing = self.take_predicates(&mut predicates, &keys);
                 self.push(&mut inputs[0], passing);
             }
-            Operator::Limit { .. } => self.push(&mut inputs[0], vec![]),
+            Operator::Limit { .. } => {
+                let can_pass =
+                    |predicate: &mut Expr| operator.is_barrier() && is_speculatable(predicate, self.types);
+                let passing = predicates.extract_if(.., can_pass).collect();
+                self.push(&mut inputs[0], passing);
+            }
         }
         relation.add_filter(predicates);
         if has_no_rows(relation) {
@@ -106,7 +121,10 @@ impl Pusher<'_> {
         let terms = predicates
             .into_iter()
             .flat_map(|predicate| split_conjuncts(simplify_expr(predicate, self.types)));
-        terms.filter(|term| !is_deterministic(term) || seen.insert(term.clone())).collect()
+        let mut terms: Vec<_> =
+            terms.filter(|term| !is_deterministic(term) || seen.insert(term.clone())).collect();
+        terms.sort_by_cached_key(|term| !is_speculatable(term, self.types));
+        terms
     }
 
     fn is_copyable(&self, predicate: &Expr) -> bool {
@@ -196,7 +214,13 @@ impl Pusher<'_> {
             pushed[0] = self.take_predicates(predicates, &columns[0]);
         }
         for index in filtered_inputs.clone() {
-            pushed[index].extend(self.take_predicates(conditions, &columns[index]));
+            // A subquery's predicate is evaluated only for the outer rows that reach it.
+            if *kind != JoinKind::Semi
+                || index == 1
+                || !conditions.iter().any(|condition| is_partial(condition, self.types))
+            {
+                pushed[index].extend(self.take_predicates(conditions, &columns[index]));
+            }
             self.reduce_outer_joins(&mut inputs[index], conditions);
         }
         let mut facts = [conditions.as_slice(), &pushed[0], &pushed[1]].concat();
@@ -208,7 +232,24 @@ impl Pusher<'_> {
         if conditions.iter().any(is_never_true) && *kind != JoinKind::Full {
             clear_rows(&mut inputs[1]);
         }
+        columns.iter().for_each(|columns| self.guard_operands(conditions, columns));
         inputs.iter_mut().zip(pushed).for_each(|(input, pushed)| self.push(input, pushed));
+    }
+
+    /// A join evaluates its keys before its other conditions. This keeps an operand on the input that has
+    /// `columns` behind the earlier conditions on that input.
+    fn guard_operands(&self, conditions: &mut [Expr], columns: &ColumnSet) {
+        let mut guard = Vec::new();
+        for condition in conditions.iter_mut().filter(|condition| is_deterministic(condition)) {
+            if reads_only(condition, columns) {
+                guard.push(build_truth_test(condition.clone()));
+                continue;
+            }
+            for operand in split_operands(condition).iter_mut().filter(|operand| reads_only(operand, columns))
+            {
+                apply_guard(operand, &guard, self.types);
+            }
+        }
     }
 
     /// Returns the new predicates that follow from `facts`: `p(b)` for each `a = b` and `p(a)`.

@@ -23,6 +23,7 @@ impl Rewriter<'_> {
         let operator = Operator::ReadShared {
             index: self.first_index + self.spools.len(),
             columns: columns.iter().map(|&column| (column, column)).collect(),
+            is_domain: false,
         };
         let reader = Relation { operator, inputs: vec![], row_count: relation.row_count };
         self.spools.push((std::mem::replace(relation, reader), columns));

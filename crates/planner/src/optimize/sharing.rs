@@ -9,33 +9,43 @@ fn is_repeatable(operator: &Operator) -> bool {
         && operator.is_deterministic()
 }
 
-fn is_reader(operator: &Operator, shared_index: usize) -> bool {
-    matches!(operator, Operator::ReadShared { index, .. } if *index == shared_index)
+#[derive(Clone, Copy, Default)]
+pub struct ReaderCounts {
+    pub ordinary: usize,
+    pub domain: usize,
 }
 
-/// Replaces the readers of such relations by copies. The relations themselves become empty.
-pub fn inline_shared_relations(query: &mut Query) {
-    for index in (0..query.shared.len()).rev() {
-        let (earlier, later) = query.shared.split_at_mut(index + 1);
-        let mut consumers: Vec<&mut Relation> = later.iter_mut().chain([&mut query.root]).collect();
-        let mut reader_count = 0;
-        for consumer in &consumers {
-            consumer.visit(&mut |operator| reader_count += usize::from(is_reader(operator, index)));
-        }
-        if reader_count > 1 && !earlier[index].has_only(&is_repeatable) {
+pub fn count_readers(query: &Query, shared_index: usize) -> ReaderCounts {
+    let mut counts = ReaderCounts::default();
+    for consumer in query.shared[shared_index + 1..].iter().chain([&query.root]) {
+        consumer.visit(&mut |operator| match *operator {
+            Operator::ReadShared { index, is_domain: true, .. } if index == shared_index => {
+                counts.domain += 1
+            }
+            Operator::ReadShared { index, .. } if index == shared_index => counts.ordinary += 1,
+            _ => {}
+        });
+    }
+    counts
+}
+
+/// Replaces the readers of such relations by copies. The relations themselves become empty. With
+/// `keeps_domains`, one that a domain reads stays, so that the predicates of its other readers can reach both.
+pub fn inline_shared_relations(query: &mut Query, keeps_domains: bool) {
+    for shared_index in (0..query.shared.len()).rev() {
+        let counts = count_readers(query, shared_index);
+        if keeps_domains && counts.domain > 0
+            || counts.ordinary + counts.domain > 1 && !query.shared[shared_index].has_only(&is_repeatable)
+        {
             continue;
         }
-        let body = std::mem::take(&mut earlier[index]);
+        let body = std::mem::take(&mut query.shared[shared_index]);
         let mut inline = |reader: &mut Relation| {
-            if let Operator::ReadShared { columns, .. } = &reader.operator
-                && is_reader(&reader.operator, index)
-            {
-                let (mut copy, renames) = query.types.copy_relation(&body);
-                let renames = columns.iter().map(|(column, source)| (renames[source], *column)).collect();
-                copy.visit_mut(&mut |relation| relation.operator.rename_columns(&renames));
-                *reader = copy;
+            if matches!(reader.operator, Operator::ReadShared { index, .. } if index == shared_index) {
+                query.types.inline_reader(reader, &body);
             }
         };
-        consumers.iter_mut().for_each(|consumer| consumer.visit_mut(&mut inline));
+        let consumers = query.shared[shared_index + 1..].iter_mut().chain([&mut query.root]);
+        consumers.for_each(|consumer| consumer.visit_mut(&mut inline));
     }
 }

@@ -58,7 +58,7 @@ pub(super) fn list_functions() -> Vec<Arc<ScalarUDF>> {
     FUNCTIONS.clone()
 }
 
-pub(super) fn build_call(name: &str, arguments: Vec<LogicalExpr>) -> LogicalExpr {
+pub fn build_call(name: &str, arguments: Vec<LogicalExpr>) -> LogicalExpr {
     ScalarUDF::from(SqlFunction::new(name)).call(arguments)
 }
 

@@ -1,6 +1,6 @@
 //! PostgreSQL's scalar expressions inside DataFusion's logical plans.
 //!
-//! DataFusion resolves names, but neither types nor evaluates a scalar operation. Each operator, cast and
+//! DataFusion neither types nor evaluates a scalar operation. Each operator, cast and
 //! function becomes a call of a [`function::SqlFunction`], which asks `plimsoll_expr::Binder` for its type:
 //!
 //! 1. [`rewrite_statement`] turns syntax that DataFusion refuses or misreads into function calls.
@@ -25,9 +25,10 @@ use std::sync::Arc;
 use datafusion::common::DataFusionError;
 use datafusion::execution::SessionStateBuilder;
 pub use dialect::SqlDialect;
-pub use function::RANGE_OFFSETS;
+pub use function::{RANGE_OFFSETS, build_call as build_logical_call};
 pub use literals::is_integer_literal;
 pub use lower::{convert_argument, lower_expr};
+pub use operators::build_cast as build_logical_cast;
 pub use plimsoll_expr::get_engine_type;
 pub use resolve::{get_time_zone, resolve_types};
 pub use syntax::{build_call, list_arguments, rewrite_statement};
@@ -42,6 +43,6 @@ pub fn configure(mut builder: SessionStateBuilder) -> SessionStateBuilder {
 }
 
 /// Carries an error through DataFusion with its SQLSTATE.
-fn wrap_error(error: plimsoll_protocol::Error) -> DataFusionError {
+pub fn wrap_error(error: plimsoll_protocol::Error) -> DataFusionError {
     DataFusionError::External(Box::new(error))
 }

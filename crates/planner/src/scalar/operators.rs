@@ -50,7 +50,7 @@ fn split_disjuncts(expr: Expr) -> Vec<Expr> {
     }
 }
 
-pub(super) fn build_cast(expr: Expr, target: &DataType) -> Expr {
+pub fn build_cast(expr: Expr, target: &DataType) -> Expr {
     build_call("cast", vec![expr, lit(target.to_string())])
 }
 

@@ -1,8 +1,8 @@
 //! Decides every type in a logical plan.
 //!
 //! DataFusion's type coercion still runs, for aggregates, window frames and limits. Before it does, every
-//! scalar operator has become a call, and the inputs of each set operation, subquery comparison and USING
-//! join have PostgreSQL's common type, so that it finds nothing to convert in them.
+//! scalar operator has become a call, and the inputs of each set operation and subquery comparison
+//! have PostgreSQL's common type, so that it finds nothing to convert in them.
 
 use std::sync::Arc;
 
@@ -25,7 +25,6 @@ use super::function::SqlFunction;
 use super::lower::convert_argument;
 use super::operators::{build_cast, convert_operator};
 use super::wrap_error;
-use crate::bind::is_lateral;
 
 pub fn resolve_types(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
     let options = state.config_options();
@@ -67,8 +66,9 @@ impl Resolver {
     /// `outer_schemas` are the resolved inputs of the enclosing queries, the innermost last.
     fn resolve_plan(&self, plan: LogicalPlan, outer_schemas: &[&DFSchema]) -> Result<LogicalPlan> {
         let mut previous_schema: Option<DFSchemaRef> = None;
+        let is_join = matches!(plan, LogicalPlan::Join(_));
         let resolve_input = |input: LogicalPlan| {
-            let lateral_schema = previous_schema.take().filter(|_| is_lateral(&input));
+            let lateral_schema = previous_schema.take().filter(|_| is_join);
             let schemas: Vec<_> = outer_schemas.iter().copied().chain(lateral_schema.as_deref()).collect();
             let resolved = self.resolve_plan(input, &schemas)?;
             previous_schema = Some(resolved.schema().clone());
@@ -117,18 +117,7 @@ impl Resolver {
             )?;
             Ok(resolved.update_data(|expr| name.restore(expr)))
         };
-        let mut node = node.map_expressions(resolve_expr).data()?;
-        if let LogicalPlan::Join(join) = &mut node {
-            for (left, right) in &mut join.on {
-                let common_type = self
-                    .unify(&[describe_expr(left, &schema)?, describe_expr(right, &schema)?], "JOIN/USING")?;
-                (*left, *right) = (
-                    self.convert(left.clone(), &schema, &common_type)?,
-                    self.convert(right.clone(), &schema, &common_type)?,
-                );
-            }
-        }
-        node.recompute_schema()
+        node.map_expressions(resolve_expr).data()?.recompute_schema()
     }
 
     fn apply_session(&self, mut expr: Expr) -> Expr {
@@ -238,6 +227,7 @@ fn describe_expr<'a>(expr: &'a Expr, schema: &DFSchema) -> Result<Candidate<'a>>
 
 fn describe_column(plan: &LogicalPlan, index: usize) -> Candidate<'_> {
     let literal = match plan {
+        LogicalPlan::SubqueryAlias(alias) => return describe_column(&alias.input, index),
         LogicalPlan::Projection(projection) => match &projection.expr[index] {
             Expr::Alias(alias) => alias.expr.as_literal(),
             expr => expr.as_literal(),

@@ -1,11 +1,15 @@
-//! Clauses that DataFusion lacks or silently ignores.
+//! Clauses that the parser accepts, and that are refused or have another form.
 
-use datafusion::sql::sqlparser::ast::{self, Expr, GroupByExpr, LimitClause, TableFactor};
+use std::collections::HashSet;
+
+use datafusion::sql::sqlparser::ast::{self, Expr, LimitClause, SetExpr, TableFactor};
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use plimsoll_protocol::{Result, bail};
 
-use super::syntax::{build_number, fill_expr, take_expr};
-use super::windows::inline_named_windows;
+use super::syntax::build_number;
+
+const MARKER_CTE: &str = "?set operation?";
 
 /// Refuses what PostgreSQL reads as one token, and the parser as several: `0b1` would be `0 AS b1`.
 pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
@@ -28,15 +32,41 @@ pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
     Ok(())
 }
 
+/// In an expression, the parser knows a subquery only by its first keyword. So each `((query) UNION ...)` gets an
+/// unused CTE before its first operand, which [`rewrite_query`] removes.
+pub fn mark_set_operations(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let words = tokens.iter().enumerate().filter(|(_, token)| !matches!(token.token, Token::Whitespace(_)));
+    let words: Vec<_> = words.map(|(index, token)| (index, &token.token)).collect();
+    let (mut open_positions, mut marked_indexes) = (Vec::new(), HashSet::new());
+    for (position, (_, token)) in words.iter().enumerate() {
+        if **token == Token::LParen {
+            open_positions.push(position);
+        } else if **token == Token::RParen
+            && let Some(start @ 1..) = open_positions.pop()
+            && let (index, Token::LParen) = words[start - 1]
+            && let Some((_, Token::Word(next))) = words.get(position + 1)
+            && matches!(next.keyword, Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT)
+        {
+            marked_indexes.insert(index);
+        }
+    }
+    let [with, r#as, select, null] = ["WITH", "AS", "SELECT", "NULL"].map(Token::make_keyword);
+    let marker =
+        [with, Token::make_word(MARKER_CTE, Some('"')), r#as, Token::LParen, select, null, Token::RParen];
+    let expand = |(index, token)| {
+        let added = if marked_indexes.contains(&index) { &marker[..] } else { &[] };
+        std::iter::once(token).chain(added.iter().cloned().map(TokenWithSpan::wrap))
+    };
+    tokens.into_iter().enumerate().flat_map(expand).collect()
+}
+
 pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
+    query.with.take_if(|with| matches!(&with.cte_tables[..], [cte] if cte.alias.name.value == MARKER_CTE));
     if !query.locks.is_empty() {
         bail!(Unsupported, "FOR UPDATE and FOR SHARE are not supported: tables are read-only");
     }
     if let Some(clause) = &query.for_clause {
         bail!(Syntax, "{clause} is not supported");
-    }
-    if let Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), .. }) = &mut query.order_by {
-        keys.iter_mut().for_each(|key| unwrap_sort_key(&mut key.expr));
     }
     if let Some(fetch) = query.fetch.take() {
         if fetch.with_ties || fetch.percent {
@@ -50,14 +80,35 @@ pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
         let limit = fetch.quantity.or_else(|| Some(build_number(1)));
         query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: vec![] });
     }
-    Ok(())
+    merge_parenthesized_query(query)
 }
 
-/// A position or an output name keeps its meaning in parentheses.
-fn unwrap_sort_key(key: &mut Expr) {
-    while let Expr::Nested(inner) = key {
-        *key = take_expr(inner);
+/// As in PostgreSQL, the clauses around a query in parentheses are that query's own.
+fn merge_parenthesized_query(query: &mut ast::Query) -> Result<()> {
+    fn merge_clause<T>(outer: &mut Option<T>, inner: Option<T>, clause: &str) -> Result<()> {
+        if outer.is_some() && inner.is_some() {
+            bail!(Syntax, "multiple {clause} clauses are not allowed");
+        }
+        *outer = outer.take().or(inner);
+        Ok(())
     }
+    let SetExpr::Query(inner) = &mut *query.body else { return Ok(()) };
+    rewrite_query(inner)?;
+    merge_clause(&mut query.with, inner.with.take(), "WITH")?;
+    merge_clause(&mut query.order_by, inner.order_by.take(), "ORDER BY")?;
+    match (&mut query.limit_clause, inner.limit_clause.take()) {
+        (
+            Some(LimitClause::LimitOffset { limit, offset, .. }),
+            Some(LimitClause::LimitOffset { limit: inner_limit, offset: inner_offset, .. }),
+        ) => {
+            merge_clause(limit, inner_limit, "LIMIT")?;
+            merge_clause(offset, inner_offset, "OFFSET")?;
+        }
+        (outer_clause, inner_clause) => merge_clause(outer_clause, inner_clause, "LIMIT")?,
+    }
+    let no_rows = ast::Values { explicit_row: false, value_keyword: false, rows: vec![] };
+    *query.body = std::mem::replace(&mut *inner.body, SetExpr::Values(no_rows));
+    Ok(())
 }
 
 pub fn check_table_factor(factor: &TableFactor) -> Result<()> {
@@ -68,30 +119,17 @@ pub fn check_table_factor(factor: &TableFactor) -> Result<()> {
         TableFactor::Table { with_ordinality: true, .. } => {
             bail!(Unsupported, "WITH ORDINALITY is not supported")
         }
-        TableFactor::NestedJoin { table_with_joins, .. } => check_joins(table_with_joins),
         _ => Ok(()),
     }
 }
 
-/// DataFusion would take a join that lacks its condition for a cross join.
-fn check_joins(table: &ast::TableWithJoins) -> Result<()> {
-    use ast::JoinOperator::{Inner, Join};
-    match table.joins.iter().find(|join| {
-        matches!(join.join_operator, Join(ast::JoinConstraint::None) | Inner(ast::JoinConstraint::None))
-    }) {
-        Some(_) => bail!(Syntax, "JOIN needs ON or USING; for all pairs, write CROSS JOIN"),
-        None => Ok(()),
-    }
-}
-
-pub fn rewrite_select(select: &mut ast::Select, order_by: &mut Option<ast::OrderBy>) -> Result<()> {
+pub fn check_select(select: &ast::Select) -> Result<()> {
     if select.into.is_some() {
         bail!(Unsupported, "SELECT INTO is not supported; use CREATE TABLE AS");
     }
     if !select.connect_by.is_empty() {
         bail!(Syntax, "CONNECT BY is not supported");
     }
-    select.from.iter().try_for_each(check_joins)?;
     // The parser takes the second of two adjacent strings for an alias.
     for item in &select.projection {
         if let ast::SelectItem::ExprWithAlias { alias, .. } = item
@@ -100,29 +138,7 @@ pub fn rewrite_select(select: &mut ast::Select, order_by: &mut Option<ast::Order
             bail!(Syntax, "unexpected string {alias}: concatenate with ||, or put an alias in double quotes");
         }
     }
-    if let Some(ast::Distinct::On(keys)) = &mut select.distinct {
-        keys.iter_mut().for_each(unwrap_sort_key);
-    }
-    if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
-        *keys = std::mem::take(keys).into_iter().flat_map(expand_grouping_lists).collect();
-        // HAVING alone makes one group, which DataFusion does only for an aggregate.
-        if let Some(condition) = select.having.as_mut().filter(|_| keys.is_empty()) {
-            *condition = fill_expr("$1 AND count(*) >= 0", &[take_expr(condition)])?;
-        }
-    }
-    inline_named_windows(select, order_by)
-}
-
-/// Removes the parenthesized lists from an element of GROUP BY, except in GROUPING SETS.
-fn expand_grouping_lists(key: Expr) -> Vec<Expr> {
-    match key {
-        Expr::Tuple(items) if items.is_empty() => vec![Expr::GroupingSets(vec![vec![]])],
-        Expr::Tuple(items) => items,
-        Expr::Rollup(lists) if lists.iter().any(|list| list.len() > 1) => {
-            vec![Expr::GroupingSets((0..=lists.len()).map(|count| lists[..count].concat()).collect())]
-        }
-        _ => vec![key],
-    }
+    Ok(())
 }
 
 /// DataFusion would take `count(name.*)` for `count(*)`, which also counts NULL-extended rows, and

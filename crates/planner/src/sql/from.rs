@@ -1,195 +1,243 @@
-//! The columns of a FROM clause. USING and NATURAL become ON, because DataFusion takes a merged column from
-//! whichever side comes first, even where an outer join has set it to NULL.
+//! Plans a FROM clause. USING and NATURAL become ON, and each merged column an expression over both sides.
 
-use arrow::datatypes::{DataType, FieldRef};
-use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, Expr, JoinConstraint, JoinOperator, TableFactor,
-};
-use plimsoll_expr::{get_common_type, get_engine_type, get_type_name};
-use plimsoll_protocol::{Result, bail};
+use std::sync::Arc;
 
-use super::rewrite::Rewriter;
-use super::syntax::{build_binary, fill_expr, normalize_name, quote_name};
+use datafusion::common::{DFSchema, JoinType, NullEquality, TableReference};
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::utils::conjunction;
+use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder};
+use datafusion::sql::parser::Statement;
+use datafusion::sql::planner::object_name_to_table_reference;
+use datafusion::sql::sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
+use plimsoll_expr::{get_engine_type, get_type_name};
+use plimsoll_protocol::{Result, bail, error};
 
-#[derive(Clone)]
-pub struct InputColumn {
-    pub name: String,
-    pub value: Expr,
-    data_type: DataType,
+use super::query::{NamedPlan, Planner, apply_column_aliases};
+use super::scope::{NamedValue, Scope, find_column};
+use super::syntax::{build_select_all, normalize_name};
+use crate::convert_error;
+use crate::scalar::{build_logical_call, build_logical_cast};
+
+pub struct FromItem {
+    pub plan: LogicalPlan,
+    pub scope: Scope,
 }
 
-#[derive(Default)]
-pub struct InputColumns {
-    /// The columns of `*`, which are also those that an unqualified name can mean.
-    pub visible: Vec<InputColumn>,
-    /// The columns of each relation, by its name.
-    pub relations: Vec<(String, Vec<InputColumn>)>,
-    pub merged_names: Vec<String>,
-}
-
-impl InputColumns {
-    fn append(&mut self, other: Self) {
-        self.visible.extend(other.visible);
-        self.relations.extend(other.relations);
-        self.merged_names.extend(other.merged_names);
-    }
-
-    pub fn find_unique(&self, name: &str) -> Option<usize> {
-        let mut matches = self.visible.iter().enumerate().filter(|(_, column)| column.name == name);
-        matches.next().filter(|_| matches.next().is_none()).map(|(index, _)| index)
-    }
-
-    /// Replaces `expr` by its value if it names a merged column.
-    pub fn resolve_merged_name(&self, expr: &mut Expr) {
-        if let Some(name) = super::syntax::get_bare_name(expr).filter(|name| self.merged_names.contains(name))
-            && let Some(index) = self.find_unique(&name)
-        {
-            *expr = self.visible[index].value.clone();
+impl FromItem {
+    /// Returns one relation, whose name is that of `alias`, or else `name`.
+    fn new(
+        plan: LogicalPlan,
+        mut columns: Vec<NamedValue>,
+        mut name: Option<TableReference>,
+        alias: Option<ast::TableAlias>,
+    ) -> Result<Self> {
+        if let Some(alias) = alias {
+            apply_column_aliases(columns.iter_mut().map(|column| &mut column.name), &alias)?;
+            name = Some(TableReference::bare(normalize_name(&alias.name)));
         }
+        let relations = Vec::from_iter(name.map(|name| (name, columns.clone())));
+        Ok(Self { plan, scope: Scope { columns, relations } })
     }
 }
 
-fn get_constraint(operator: &mut JoinOperator) -> Option<&mut JoinConstraint> {
-    use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
-    match operator {
-        Join(constraint)
-        | Inner(constraint)
-        | Left(constraint)
-        | LeftOuter(constraint)
-        | Right(constraint)
-        | RightOuter(constraint)
-        | FullOuter(constraint) => Some(constraint),
-        _ => None,
-    }
+pub fn convert_name(name: ast::ObjectName) -> Result<TableReference> {
+    object_name_to_table_reference(name, true).map_err(convert_error)
 }
 
-pub fn has_merged_columns(table: &mut ast::TableWithJoins) -> bool {
-    let is_nested = |factor: &mut TableFactor| match factor {
-        TableFactor::NestedJoin { table_with_joins, .. } => has_merged_columns(table_with_joins),
-        _ => false,
-    };
-    is_nested(&mut table.relation)
-        || table.joins.iter_mut().any(|join| {
-            matches!(
-                get_constraint(&mut join.join_operator),
-                Some(JoinConstraint::Using(_) | JoinConstraint::Natural)
-            ) || is_nested(&mut join.relation)
-        })
-}
-
-/// Lists the columns of `from`, and rewrites its USING and NATURAL.
-pub fn resolve_from(rewriter: &Rewriter, from: &mut [ast::TableWithJoins]) -> Result<InputColumns> {
-    let mut columns = InputColumns::default();
-    for table in from {
-        let mut joined = resolve_factor(rewriter, &mut table.relation)?;
-        for join in &mut table.joins {
-            let right = resolve_factor(rewriter, &mut join.relation)?;
-            joined = resolve_join(joined, right, &mut join.join_operator)?;
-        }
-        columns.append(joined);
-    }
-    Ok(columns)
-}
-
-fn get_qualifier(factor: &TableFactor) -> Option<String> {
-    match factor {
-        TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. } => {
-            Some(normalize_name(&alias.name))
-        }
-        TableFactor::Table { name, args: None, .. } => name.0.last()?.as_ident().map(normalize_name),
-        _ => None,
-    }
-}
-
-/// Whether `expr` is a column that, by its form alone, belongs to an outer query and not to `from`.
-pub fn is_outer_column(expr: &Expr, from: &[ast::TableWithJoins]) -> bool {
-    let mut factors =
-        from.iter().flat_map(|table| table.joins.iter().map(|join| &join.relation).chain([&table.relation]));
-    match expr {
-        Expr::Identifier(_) => from.is_empty(),
-        Expr::CompoundIdentifier(parts) if parts.len() == 2 => factors.all(|factor| {
-            get_qualifier(factor).is_some_and(|qualifier| qualifier != normalize_name(&parts[0]))
-        }),
-        _ => false,
-    }
-}
-
-fn resolve_factor(rewriter: &Rewriter, factor: &mut TableFactor) -> Result<InputColumns> {
-    if let TableFactor::NestedJoin { table_with_joins, alias: None } = factor {
-        return resolve_from(rewriter, std::slice::from_mut(table_with_joins));
-    }
-    let Some(qualifier) = get_qualifier(factor) else {
-        bail!(Unsupported, "{factor} is not supported in a FROM clause that has USING or NATURAL");
-    };
-    let build_column = |field: &FieldRef| InputColumn {
-        name: field.name().clone(),
-        value: Expr::CompoundIdentifier(vec![quote_name(&qualifier), quote_name(field.name())]),
-        data_type: field.data_type().clone(),
-    };
-    let visible: Vec<_> = rewriter.list_fields(factor)?.iter().map(build_column).collect();
-    Ok(InputColumns { relations: vec![(qualifier, visible.clone())], visible, merged_names: vec![] })
-}
-
-/// Types of one class give the same values in every expression, so a merged column can stay a plain column.
-fn get_type_class(data_type: &DataType) -> Option<&'static str> {
-    let data_type = get_engine_type(data_type).ok()?;
-    Some(if data_type.is_integer() { "integer" } else { get_type_name(&data_type) })
-}
-
-fn resolve_join(
-    mut left: InputColumns,
-    mut right: InputColumns,
-    operator: &mut JoinOperator,
-) -> Result<InputColumns> {
-    // The second template gives the chosen side the common type of both.
-    let templates = match operator {
-        JoinOperator::FullOuter(_) => ["coalesce($1, $2)"; 2],
-        JoinOperator::Right(_) | JoinOperator::RightOuter(_) => ["$2", "CASE WHEN true THEN $2 ELSE $1 END"],
-        _ => ["$1", "CASE WHEN true THEN $1 ELSE $2 END"],
-    };
-    let mut constraint = get_constraint(operator);
-    let names: Option<Vec<String>> = match constraint.as_deref() {
-        Some(JoinConstraint::Using(names)) => Some(
-            names
-                .iter()
-                .flat_map(|name| &name.0)
-                .filter_map(|part| part.as_ident())
-                .map(normalize_name)
-                .collect(),
-        ),
-        Some(JoinConstraint::Natural) => {
-            let names = left.visible.iter().map(|column| column.name.clone());
-            Some(names.filter(|name| right.visible.iter().any(|column| column.name == *name)).collect())
-        }
-        _ => None,
-    };
-    let mut joined = InputColumns::default();
-    let mut condition = Expr::value(ast::Value::Boolean(true));
-    for name in names.iter().flatten() {
-        let (Some(left_index), Some(right_index)) = (left.find_unique(name), right.find_unique(name)) else {
-            bail!(UndefinedColumn, "column \"{name}\" of USING or NATURAL must be in each side exactly once");
+impl Planner<'_> {
+    pub fn plan_from(&mut self, from: Vec<ast::TableWithJoins>) -> Result<FromItem> {
+        let mut tables = from.into_iter();
+        let Some(first) = tables.next() else {
+            let plan = LogicalPlanBuilder::empty(true).build().map_err(convert_error)?;
+            return Ok(FromItem { plan, scope: Scope::default() });
         };
-        let sides = [left.visible.remove(left_index), right.visible.remove(right_index)];
-        let [left_type, right_type] = sides.each_ref().map(|side| &side.data_type);
-        let data_type = get_common_type(left_type, right_type).unwrap_or(DataType::Null);
-        let template = templates[usize::from(get_type_class(left_type) != get_type_class(right_type))];
-        let values = sides.map(|side| side.value);
-        joined.visible.push(InputColumn {
-            name: name.clone(),
-            value: fill_expr(template, &values)?,
-            data_type,
-        });
-        joined.merged_names.push(name.clone());
-        condition = build_binary(condition, BinaryOperator::And, fill_expr("$1 = $2", &values)?);
+        self.get_level().ungrouped_clause = Some("FROM");
+        let mut joined = self.plan_joins(first)?;
+        for table in tables {
+            let operator = JoinOperator::CrossJoin(JoinConstraint::None);
+            joined = self.plan_join(joined, operator, |planner| planner.plan_joins(table))?;
+        }
+        self.get_level().ungrouped_clause = None;
+        Ok(joined)
     }
-    joined.append(left);
-    joined.append(right);
-    match &mut constraint {
-        Some(constraint) if names.is_some() => **constraint = JoinConstraint::On(condition),
-        Some(JoinConstraint::On(condition)) => {
-            super::syntax::visit_own_exprs(condition, |expr| joined.resolve_merged_name(expr))
+
+    fn plan_joins(&mut self, table: ast::TableWithJoins) -> Result<FromItem> {
+        let mut joined = self.plan_factor(table.relation)?;
+        for join in table.joins {
+            joined =
+                self.plan_join(joined, join.join_operator, |planner| planner.plan_factor(join.relation))?;
+        }
+        Ok(joined)
+    }
+
+    fn plan_join(
+        &mut self,
+        mut left: FromItem,
+        operator: JoinOperator,
+        plan_right: impl FnOnce(&mut Self) -> Result<FromItem>,
+    ) -> Result<FromItem> {
+        let (join_type, constraint) = split_operator(operator)?;
+        // A LATERAL subquery can read everything to its left.
+        self.get_level().scopes.push(left.scope);
+        let mut right = plan_right(self)?;
+        left.scope = self.get_level().scopes.pop().unwrap_or_default();
+
+        let (mut merged_columns, mut equalities) = (Vec::new(), Vec::new());
+        for name in list_merged_names(&constraint, &left.scope, &right.scope)? {
+            let sides = [take_column(&mut left.scope, &name)?, take_column(&mut right.scope, &name)?];
+            equalities.push(build_logical_call("=", sides.to_vec()));
+            merged_columns
+                .push(NamedValue { name, value: merge_values(sides, join_type).map_err(convert_error)? });
+        }
+        let mut scope = left.scope;
+        scope.columns.splice(..0, merged_columns);
+        scope.append(right.scope)?;
+
+        let inputs = [&**left.plan.schema(), right.plan.schema()];
+        let condition = if let JoinConstraint::On(condition) = constraint {
+            // ON can read only the two sides of its join.
+            let lateral_scopes = std::mem::replace(&mut self.get_level().scopes, vec![scope]);
+            let condition = self.plan_clause("JOIN conditions", condition, &inputs)?;
+            scope = std::mem::replace(&mut self.get_level().scopes, lateral_scopes).remove(0);
+            Some(condition)
+        } else {
+            conjunction(equalities).map(|condition| self.attach_expr(condition, &inputs)).transpose()?
+        };
+        let join = Join::try_new(
+            Arc::new(left.plan),
+            Arc::new(right.plan),
+            vec![],
+            condition,
+            join_type,
+            datafusion::common::JoinConstraint::On,
+            NullEquality::NullEqualsNothing,
+            false,
+        );
+        Ok(FromItem { plan: LogicalPlan::Join(join.map_err(convert_error)?), scope })
+    }
+
+    fn plan_factor(&mut self, mut factor: TableFactor) -> Result<FromItem> {
+        let (relation, name, alias) = match factor {
+            TableFactor::NestedJoin { table_with_joins, alias: None } => {
+                return self.plan_joins(*table_with_joins);
+            }
+            TableFactor::NestedJoin { table_with_joins, alias } => {
+                let joined = self.plan_joins(*table_with_joins)?;
+                return FromItem::new(joined.plan, joined.scope.columns, None, alias);
+            }
+            TableFactor::Table { name, alias, args: None, .. } => {
+                let (relation, name) = self.plan_table(convert_name(name)?)?;
+                (relation, Some(name), alias)
+            }
+            TableFactor::Table { ref mut alias, .. } => {
+                let alias = alias.take();
+                (self.plan_table_function(factor)?, None, alias)
+            }
+            TableFactor::Derived { lateral, subquery, alias, .. } => {
+                let hidden_scopes =
+                    if lateral { vec![] } else { std::mem::take(&mut self.get_level().scopes) };
+                let relation = self.plan_query(*subquery)?;
+                self.get_level().scopes.extend(hidden_scopes);
+                (relation, None, alias)
+            }
+            TableFactor::UNNEST { .. } => bail!(Unsupported, "unnest is supported only of one ARRAY[...]"),
+            _ => bail!(Unsupported, "{factor} is not supported in FROM"),
+        };
+        let (plan, columns) = self.add_relation(relation)?;
+        FromItem::new(plan, columns, name, alias)
+    }
+
+    /// Returns the CTE, table or view that `name` means, and its full name.
+    fn plan_table(&mut self, name: TableReference) -> Result<(NamedPlan, TableReference)> {
+        if name.schema().is_none()
+            && let Some(cte) = self.find_cte(name.table())?
+        {
+            return Ok((cte, name));
+        }
+        let schema = self.state.schema_for_ref(name.clone()).map_err(convert_error)?;
+        let provider = self.runtime.block_on(schema.table(name.table())).map_err(convert_error)?;
+        let provider =
+            provider.ok_or_else(|| error!(UndefinedTable, "relation \"{name}\" does not exist"))?;
+        let plan = match provider.get_logical_plan() {
+            Some(view) => self.mark_shared(view.into_owned(), name.table())?,
+            None => LogicalPlanBuilder::scan(name.clone(), provider_as_source(provider.clone()), None)
+                .and_then(LogicalPlanBuilder::build)
+                .map_err(convert_error)?,
+        };
+        let defaults = &self.state.config_options().catalog;
+        let full_name = name.resolve(&defaults.default_catalog, &defaults.default_schema);
+        Ok((NamedPlan::from_field_names(plan), full_name.into()))
+    }
+
+    fn plan_table_function(&self, call: TableFactor) -> Result<NamedPlan> {
+        let statement = ast::Statement::Query(Box::new(build_select_all(call)?));
+        let planning = self.state.statement_to_plan(Statement::Statement(Box::new(statement)));
+        Ok(NamedPlan::from_field_names(self.runtime.block_on(planning).map_err(convert_error)?))
+    }
+}
+
+fn split_operator(operator: JoinOperator) -> Result<(JoinType, JoinConstraint)> {
+    use JoinOperator::{CrossJoin, FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+    let (join_type, constraint) = match operator {
+        CrossJoin(JoinConstraint::None) => return Ok((JoinType::Inner, JoinConstraint::None)),
+        Join(constraint) | Inner(constraint) => (JoinType::Inner, constraint),
+        Left(constraint) | LeftOuter(constraint) => (JoinType::Left, constraint),
+        Right(constraint) | RightOuter(constraint) => (JoinType::Right, constraint),
+        FullOuter(constraint) => (JoinType::Full, constraint),
+        _ => bail!(Unsupported, "only INNER, LEFT, RIGHT, FULL and CROSS joins are supported"),
+    };
+    if constraint == JoinConstraint::None {
+        bail!(Syntax, "JOIN needs ON or USING; for all pairs, write CROSS JOIN");
+    }
+    Ok((join_type, constraint))
+}
+
+fn list_merged_names(constraint: &JoinConstraint, left: &Scope, right: &Scope) -> Result<Vec<String>> {
+    let mut names = Vec::new();
+    match constraint {
+        JoinConstraint::Using(columns) => {
+            for column in columns {
+                let name = match &column.0[..] {
+                    [ast::ObjectNamePart::Identifier(name)] => normalize_name(name),
+                    _ => bail!(Syntax, "column {column} of USING must not be qualified"),
+                };
+                if names.contains(&name) {
+                    bail!(DuplicateColumn, "column \"{name}\" appears more than once in USING");
+                }
+                names.push(name);
+            }
+        }
+        JoinConstraint::Natural => {
+            let is_common = |name: &String| right.columns.iter().any(|column| column.name == *name);
+            names.extend(left.columns.iter().map(|column| column.name.clone()).filter(is_common));
         }
         _ => {}
     }
-    Ok(joined)
+    Ok(names)
+}
+
+/// Removes the column `name` from one side of a join, and returns its value.
+fn take_column(side: &mut Scope, name: &str) -> Result<Expr> {
+    let Some(value) = find_column(&side.columns, name)?.cloned() else {
+        bail!(UndefinedColumn, "column \"{name}\" of USING must exist in both sides of the join");
+    };
+    side.columns.retain(|column| column.name != name);
+    Ok(value)
+}
+
+/// Returns the value of a merged column, in the common type of both sides.
+fn merge_values([left, right]: [Expr; 2], join_type: JoinType) -> datafusion::common::Result<Expr> {
+    let either = build_logical_call("coalesce", vec![left.clone(), right.clone()]);
+    let common_type = either.get_type(&DFSchema::empty())?;
+    let has_common_type = |value: &Expr| {
+        let data_type = value.get_type(&DFSchema::empty()).ok().and_then(|own| get_engine_type(&own).ok());
+        data_type.is_some_and(|data_type| get_type_name(&data_type) == get_type_name(&common_type))
+    };
+    let value = match join_type {
+        JoinType::Full => return Ok(either),
+        JoinType::Right => right,
+        JoinType::Inner if !has_common_type(&left) => right,
+        _ => left,
+    };
+    Ok(if has_common_type(&value) { value } else { build_logical_cast(value, &common_type) })
 }

@@ -1,26 +1,35 @@
-//! SQL text to DataFusion's logical plan.
+//! SQL text to DataFusion's logical plan. Names are resolved here, by PostgreSQL's rules.
 
 mod clauses;
+mod expression;
 mod from;
+mod grouping;
 mod limits;
 mod outputs;
-mod positions;
+mod query;
 mod rewrite;
+mod scope;
+mod select;
 mod set_functions;
 mod subqueries;
 mod syntax;
+mod targets;
 mod windows;
 
 use std::sync::Arc;
 
+use datafusion::common::TableReference;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{Expr, LogicalPlan, Projection};
 use datafusion::sql::parser::{DFParserBuilder, Statement};
+use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
-pub use limits::{MAX_NESTING, MAX_SQL_BYTES};
-pub use outputs::restore_output_names;
 use plimsoll_protocol::{Result, bail};
+use tokio::runtime::Handle;
+
+pub use limits::{MAX_NESTING, MAX_SQL_BYTES};
+pub use scope::get_subquery;
 pub use syntax::{build_number, convert_to_flow, normalize_name};
 
 use crate::scalar::SqlDialect;
@@ -37,7 +46,7 @@ pub fn parse_sql(sql: &str) -> Result<Vec<Statement>> {
     // Even dropping a tree that is too deep recurses.
     let required_bytes = NESTING_STACK_BYTES + sql.len() * (PLANNING_STACK_BYTES / MAX_SQL_BYTES);
     stacker::maybe_grow(required_bytes, PLANNING_STACK_BYTES, || {
-        let mut tokens = limits::tokenize(sql)?;
+        let mut tokens = clauses::mark_set_operations(limits::tokenize(sql)?);
         expand_table_command(&mut tokens);
         let dialect = SqlDialect::new(sql);
         let builder = DFParserBuilder::new(tokens).with_dialect(&dialect);
@@ -62,20 +71,28 @@ fn expand_table_command(tokens: &mut Vec<TokenWithSpan>) {
     }
 }
 
-/// Resolves the names in `statement` by PostgreSQL's rules.
+/// Resolves the names in `statement`, which is a query.
 pub async fn create_logical_plan(
     state: &Arc<SessionState>,
-    mut statement: Statement,
+    statement: Statement,
 ) -> Result<Arc<LogicalPlan>> {
-    run_planning_task(state, move |state, runtime| {
-        let mut name_usage = Default::default();
-        if let Statement::Statement(statement) = &mut statement {
-            name_usage = crate::table::collect_name_usage(statement);
-            rewrite::rewrite_statement(state, runtime, statement)?;
-        }
-        let plan = runtime.block_on(state.statement_to_plan(statement)).map_err(convert_error)?;
-        crate::table::report_name_usage(&plan, &name_usage).map_err(convert_error)?;
-        Ok(Arc::new(plan))
-    })
-    .await
+    run_planning_task(state, move |state, runtime| plan_statement(state, runtime, statement).map(Arc::new))
+        .await
+}
+
+fn plan_statement(state: &SessionState, runtime: &Handle, statement: Statement) -> Result<LogicalPlan> {
+    let Statement::Statement(mut statement) = statement else {
+        bail!(Internal, "{statement} is not a query")
+    };
+    let name_usage = crate::table::collect_name_usage(&statement);
+    rewrite::rewrite_statement(&mut statement)?;
+    let ast::Statement::Query(query) = *statement else { bail!(Internal, "{statement} is not a query") };
+    let query::NamedPlan { plan, names, .. } = query::Planner::new(state, runtime).plan_query(*query)?;
+    crate::table::report_name_usage(&plan, &name_usage).map_err(convert_error)?;
+    // Columns can have equal names only if their qualifiers differ.
+    let columns =
+        plan.schema().columns().into_iter().zip(names).enumerate().map(|(index, (column, name))| {
+            Expr::Column(column).alias_qualified(Some(TableReference::bare(index.to_string())), name)
+        });
+    Projection::try_new(columns.collect(), Arc::new(plan)).map(LogicalPlan::Projection).map_err(convert_error)
 }

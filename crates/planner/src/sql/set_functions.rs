@@ -6,6 +6,9 @@ use plimsoll_protocol::{Result, bail};
 use super::syntax::{build_alias, fill_template, normalize_name, quote_name, visit_own_exprs};
 use crate::scalar::{is_integer_literal, list_arguments};
 
+const SERIES_NAME: &str = "generate_series";
+const FUNCTION_NAMES: [&str; 2] = [SERIES_NAME, "unnest"];
+
 /// Turns `SELECT f(...)` without FROM into `SELECT f FROM f(...)`. A second call stays, and is refused.
 pub fn move_call_to_from(select: &mut ast::Select) -> Result<()> {
     let mut call = None;
@@ -16,7 +19,7 @@ pub fn move_call_to_from(select: &mut ast::Select) -> Result<()> {
             if let Expr::Function(function @ ast::Function { args: FunctionArguments::List(_), .. }) = expr
                 && let Some(name) =
                     function.name.0.last().and_then(|part| part.as_ident()).map(normalize_name)
-                && matches!(name.as_str(), "generate_series" | "unnest")
+                && FUNCTION_NAMES.contains(&name.as_str())
                 && let (None, Some(arguments)) = (&call, list_arguments(function))
             {
                 *expr = Expr::Identifier(quote_name(&name));
@@ -25,8 +28,7 @@ pub fn move_call_to_from(select: &mut ast::Select) -> Result<()> {
         });
     }
     if let Some((name, arguments)) = call {
-        let template = format!("{name}({})", format_placeholders(arguments.len(), ", "));
-        select.from.push(fill_template(&template, |parser| parser.parse_table_and_joins(), &arguments)?);
+        select.from.push(build_call_relation(&name, &arguments)?);
     }
     Ok(())
 }
@@ -46,22 +48,48 @@ pub fn rewrite_unnest(factor: &mut TableFactor) -> Result<()> {
     Ok(())
 }
 
-pub fn check_series_arguments(arguments: &mut ast::TableFunctionArgs) -> Result<()> {
-    if has_expr(arguments, is_variable) {
-        bail!(Unsupported, "generate_series is not supported with a column or a subquery as an argument");
+/// A function in FROM is lateral with or without the keyword, but the parser gives it another form.
+pub fn convert_lateral_call(factor: &mut TableFactor) -> Result<()> {
+    let TableFactor::Function { name, args, with_ordinality: false, alias, .. } = factor else {
+        return Ok(());
+    };
+    let get_expr = |argument: &ast::FunctionArg| get_positional_argument(argument).cloned();
+    let name = name.to_string().to_ascii_lowercase();
+    let Some(arguments) = args.iter().map(get_expr).collect::<Option<Vec<_>>>() else { return Ok(()) };
+    if FUNCTION_NAMES.contains(&name.as_str()) {
+        let call_alias = alias.take();
+        *factor = build_call_relation(&name, &arguments)?.relation;
+        if let TableFactor::Table { alias, .. } | TableFactor::UNNEST { alias, .. } = factor {
+            *alias = call_alias;
+        }
     }
     Ok(())
 }
 
-/// DataFusion's series is of `bigint`. With `integer` literals as arguments, it is of `integer`.
-pub fn narrow_series(factor: &mut TableFactor) -> Result<()> {
-    let TableFactor::Table { alias, args: Some(arguments), .. } = factor else { return Ok(()) };
-    let get_literal = |argument: &ast::FunctionArg| match argument {
-        ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(expr)) if is_integer_literal(expr) => {
-            Some(expr.clone())
-        }
+fn build_call_relation(name: &str, arguments: &[Expr]) -> Result<ast::TableWithJoins> {
+    let template = format!("{name}({})", format_placeholders(arguments.len(), ", "));
+    fill_template(&template, |parser| parser.parse_table_and_joins(), arguments)
+}
+
+fn get_positional_argument(argument: &ast::FunctionArg) -> Option<&Expr> {
+    match argument {
+        ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(expr)) => Some(expr),
         _ => None,
-    };
+    }
+}
+
+/// DataFusion's series is of `bigint`. With `integer` literals as arguments, it is of `integer`.
+pub fn rewrite_series(factor: &mut TableFactor) -> Result<()> {
+    let TableFactor::Table { name, alias, args: Some(arguments), .. } = factor else { return Ok(()) };
+    if !name.to_string().eq_ignore_ascii_case(SERIES_NAME) {
+        return Ok(());
+    }
+    if has_expr(arguments, is_variable) {
+        bail!(Unsupported, "generate_series is not supported with a column or a subquery as an argument");
+    }
+    name_only_column(alias, SERIES_NAME);
+    let get_literal =
+        |argument| get_positional_argument(argument).filter(|expr| is_integer_literal(expr)).cloned();
     let Some(literals) = arguments.args.iter().map(get_literal).collect::<Option<Vec<_>>>() else {
         return Ok(());
     };
@@ -74,7 +102,7 @@ pub fn narrow_series(factor: &mut TableFactor) -> Result<()> {
 }
 
 /// A function's only column has the name of its relation, which defaults to that of the function.
-pub fn name_only_column(alias: &mut Option<ast::TableAlias>, function_name: &str) {
+fn name_only_column(alias: &mut Option<ast::TableAlias>, function_name: &str) {
     let alias = alias.get_or_insert(build_alias(quote_name(function_name)));
     if alias.columns.is_empty() {
         alias.columns.push(ast::TableAliasColumnDef { name: alias.name.clone(), data_type: None });

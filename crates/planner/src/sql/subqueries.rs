@@ -1,94 +1,177 @@
-//! The subqueries that DataFusion refuses or confuses.
+//! Plans the subqueries of expressions.
 
-use std::collections::HashMap;
+use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{self, Expr, TableFactor};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, ScalarValue, Spans};
+use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
+use datafusion::logical_expr::utils::conjunction;
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, lit};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
 use plimsoll_protocol::{Result, bail};
 
-use super::MAX_SQL_BYTES;
-use super::syntax::{build_number, fill_expr, take_expr, visit_all_exprs, visit_own_exprs};
+use super::query::{NamedPlan, Planner};
+use super::scope::list_references;
+use super::syntax::take_expr;
+use crate::convert_error;
+use crate::scalar::build_logical_call;
 
-/// Stands for the subquery in the template of [`rewrite_row_subquery`].
-const ROW_SOURCE: &str = "SELECT \"?source?\"";
+/// A row-valued IN copies its operands and its subquery, so nesting it grows a plan exponentially.
+const MAX_QUERY_COUNT: usize = 10_000;
+const ROW_COPY_COUNT: usize = 4;
 
-/// DataFusion names a subquery by its kind alone, and refuses two grouping keys, aggregates or windows of one
-/// name. So each different subquery goes into a `CASE` with a number of its own, which folds away.
-pub fn number_subqueries(select: &mut ast::Select, order_by: &mut Option<ast::OrderBy>) -> Result<()> {
-    let (mut numbers, template) = (HashMap::new(), fill_expr("CASE WHEN 0 <= 0 THEN NULL END", &[])?);
-    let mut wrap = |expr: &mut Expr| {
-        use Expr::{AllOp, AnyOp, Exists, InSubquery, Subquery};
-        // The operand of ANY or ALL must stay a bare subquery.
-        if let AnyOp { right, .. } | AllOp { right, .. } = expr {
-            unwrap_subquery(right);
-        }
-        let is_comparison =
-            matches!(expr, AnyOp { right, .. } | AllOp { right, .. } if matches!(**right, Subquery(_)));
-        if !is_comparison && !matches!(expr, Exists { .. } | InSubquery { .. } | Subquery(_)) {
-            return;
-        }
-        let next_number = numbers.len();
-        let number = *numbers.entry(expr.clone()).or_insert(next_number);
-        let subquery = std::mem::replace(expr, template.clone());
-        if let Expr::Case { conditions, .. } = expr
-            && let ast::CaseWhen { condition: Expr::BinaryOp { right, .. }, result } = &mut conditions[0]
-        {
-            (**right, *result) = (build_number(number), subquery);
-        }
-    };
-    let (from, selection) = (std::mem::take(&mut select.from), select.selection.take());
-    visit_own_exprs(select, &mut wrap);
-    visit_own_exprs(order_by, &mut wrap);
-    (select.from, select.selection) = (from, selection);
-    Ok(())
-}
-
-fn unwrap_subquery(expr: &mut Expr) {
-    if let Expr::Case { conditions, else_result: None, .. } = expr
-        && let [ast::CaseWhen { result: subquery @ Expr::Subquery(_), .. }] = &mut conditions[..]
-    {
-        *expr = take_expr(subquery);
+fn build_subquery(query: NamedPlan) -> Subquery {
+    Subquery {
+        subquery: Arc::new(query.plan),
+        outer_ref_columns: query.outer_references,
+        spans: Spans::new(),
     }
 }
 
-/// Expresses `(a, b) [NOT] IN (subquery)` with EXISTS.
-///
-/// If no row is equal, the result is NULL if some row is not known to differ. Only rows that have a NULL can
-/// be such, so each side's rows with a NULL are compared with the other side, and all else is a hash join.
-pub fn rewrite_row_subquery(expr: &mut Expr, copied_bytes: &mut usize) -> Result<()> {
-    let Expr::InSubquery { expr: row, subquery, negated } = expr else { return Ok(()) };
-    let Expr::Tuple(operands) = &**row else { return Ok(()) };
-    *copied_bytes += 2 * subquery.to_string().len() + 3 * row.to_string().len();
-    if *copied_bytes > MAX_SQL_BYTES {
-        bail!(
-            StatementTooComplex,
-            "expanding row-valued IN subqueries exceeds the limit of {MAX_SQL_BYTES} bytes of SQL"
-        );
+fn convert_comparison(operator: &BinaryOperator) -> Result<Operator> {
+    Ok(match operator {
+        BinaryOperator::Eq => Operator::Eq,
+        BinaryOperator::NotEq => Operator::NotEq,
+        BinaryOperator::Lt => Operator::Lt,
+        BinaryOperator::LtEq => Operator::LtEq,
+        BinaryOperator::Gt => Operator::Gt,
+        BinaryOperator::GtEq => Operator::GtEq,
+        _ => bail!(Unsupported, "operator {operator} with ANY or ALL is not supported"),
+    })
+}
+
+fn build_null_test(values: &[Expr]) -> Expr {
+    !conjunction(values.iter().map(|value| value.clone().is_not_null())).unwrap_or(lit(true))
+}
+
+/// If `test` is part of a row-valued IN, applies `rewrite` to the predicates that hold its operands. Only such a
+/// subquery has no SELECT list.
+pub fn rewrite_row_operands(
+    test: &mut Subquery,
+    rewrite: &dyn Fn(Expr) -> datafusion::common::Result<Expr>,
+) -> datafusion::common::Result<()> {
+    if !matches!(*test.subquery, LogicalPlan::Filter(_)) {
+        return Ok(());
     }
-    let join = |separator: &str, format_term: fn(usize) -> String| {
-        Vec::from_iter((1..=operands.len()).map(format_term)).join(separator)
-    };
-    let source =
-        format!("({ROW_SOURCE}) AS \"?row?\"({})", join(", ", |number| format!("\"?element {number}?\"")));
-    let is_equal = join(" AND ", |number| format!("(${number}) = \"?element {number}?\""));
-    let has_null_operand = join(" OR ", |number| format!("(${number}) IS NULL"));
-    let has_null_element = join(" OR ", |number| format!("\"?element {number}?\" IS NULL"));
-    let template = format!(
-        "{} (EXISTS (SELECT 1 FROM {source} WHERE {is_equal}) OR NULL AND (
-           EXISTS (SELECT 1 FROM {source} WHERE ({has_null_element}) AND ({is_equal}) IS NULL) OR
-           EXISTS (SELECT 1 FROM (SELECT DISTINCT 1 WHERE {has_null_operand}) AS \"?null?\", {source} WHERE ({is_equal}) IS NULL)))",
-        if *negated { "NOT" } else { "" }
-    );
-    let mut rewritten = fill_expr(&template, operands)?;
-    visit_all_exprs(&mut rewritten, |expr| {
-        if let Expr::Exists { subquery: test, .. } = expr
-            && let ast::SetExpr::Select(select) = &mut *test.body
-            && let Some(TableFactor::Derived { subquery: source, .. }) =
-                select.from.last_mut().map(|table| &mut table.relation)
-            && source.to_string() == ROW_SOURCE
-        {
-            source.clone_from(subquery);
+    let references = &mut test.outer_ref_columns;
+    let rewrite_node = |node| match node {
+        LogicalPlan::SubqueryAlias(_) => Ok(Transformed::new(node, false, TreeNodeRecursion::Jump)),
+        LogicalPlan::Filter(filter) => {
+            let predicate = rewrite(filter.predicate.clone())?;
+            let previous_references = list_references(&filter.predicate);
+            references.retain(|reference| !previous_references.contains(&reference));
+            references.extend(list_references(&predicate).into_iter().cloned());
+            Ok(Transformed::yes(LogicalPlan::Filter(Filter::new(predicate, filter.input))))
         }
-    });
-    *expr = rewritten;
+        _ => Ok(Transformed::no(node)),
+    };
+    test.subquery = Arc::new((*test.subquery).clone().transform_down(rewrite_node)?.data);
     Ok(())
+}
+
+impl Planner<'_> {
+    /// Plans `expr` if it is a subquery, or a comparison with one. It is then left without a value.
+    pub fn plan_subquery_expr(&mut self, expr: &mut ast::Expr) -> Result<Option<Expr>> {
+        let quantifier =
+            if matches!(expr, ast::Expr::AllOp { .. }) { SetQuantifier::All } else { SetQuantifier::Any };
+        let planned = match take_expr(expr) {
+            ast::Expr::Subquery(query) => self.plan_scalar_subquery(*query)?.0,
+            ast::Expr::Exists { subquery, negated } => {
+                Expr::Exists(Exists::new(build_subquery(self.plan_query(*subquery)?), negated))
+            }
+            ast::Expr::InSubquery { expr: operand, subquery, negated } => match *operand {
+                ast::Expr::Tuple(operands) => {
+                    let test = self.plan_row_membership(operands, *subquery)?;
+                    if negated { !test } else { test }
+                }
+                operand => {
+                    let operand = Box::new(self.plan_expr(operand)?);
+                    let subquery = build_subquery(self.plan_operand_query(*subquery, 1)?);
+                    Expr::InSubquery(InSubquery::new(operand, subquery, negated))
+                }
+            },
+            ast::Expr::AnyOp { left, compare_op, right, .. }
+            | ast::Expr::AllOp { left, compare_op, right }
+                if matches!(*right, ast::Expr::Subquery(_)) =>
+            {
+                let ast::Expr::Subquery(query) = *right else { unreachable!("the guard matched a subquery") };
+                let (operand, operator) =
+                    (Box::new(self.plan_expr(*left)?), convert_comparison(&compare_op)?);
+                let subquery = build_subquery(self.plan_operand_query(*query, 1)?);
+                Expr::SetComparison(SetComparison::new(operand, subquery, operator, quantifier))
+            }
+            other => {
+                *expr = other;
+                return Ok(None);
+            }
+        };
+        Ok(Some(planned.infer_placeholder_types(&DFSchema::empty()).map_err(convert_error)?.0))
+    }
+
+    /// Returns the value of `query`, and the name of its column.
+    pub fn plan_scalar_subquery(&mut self, query: ast::Query) -> Result<(Expr, String)> {
+        let mut query = self.plan_operand_query(query, 1)?;
+        let name = query.names.remove(0);
+        Ok((Expr::ScalarSubquery(build_subquery(query)), name))
+    }
+
+    fn plan_operand_query(&mut self, query: ast::Query, column_count: usize) -> Result<NamedPlan> {
+        let query = self.plan_query(query)?;
+        if query.names.len() != column_count {
+            bail!(Syntax, "the subquery has {} columns, but must have {column_count}", query.names.len());
+        }
+        Ok(query)
+    }
+
+    pub fn add_filter(&mut self, input: LogicalPlan, condition: Expr) -> Result<LogicalPlan> {
+        let predicate = self.attach_expr(condition, &[input.schema()])?;
+        Filter::try_new(predicate, Arc::new(input)).map(LogicalPlan::Filter).map_err(convert_error)
+    }
+
+    /// Expresses `(a, b) IN (query)` with EXISTS.
+    ///
+    /// If no row is equal, the result is NULL if some row is not known to differ. Only rows that have a NULL can
+    /// be such, so each side's rows with a NULL are compared with the other side, and all else is a hash join.
+    fn plan_row_membership(&mut self, operands: Vec<ast::Expr>, query: ast::Query) -> Result<Expr> {
+        let previous_count = self.query_count;
+        let operands =
+            operands.into_iter().map(|operand| self.plan_expr(operand)).collect::<Result<Vec<_>>>()?;
+        let mut source = self.plan_operand_query(query, operands.len())?;
+        self.query_count = previous_count + ROW_COPY_COUNT * (self.query_count - previous_count);
+        if self.query_count > MAX_QUERY_COUNT {
+            bail!(
+                StatementTooComplex,
+                "expanding row-valued IN subqueries exceeds the limit of {MAX_QUERY_COUNT} subqueries"
+            );
+        }
+        source.plan = self.mark_shared(source.plan, "row-valued IN")?;
+        let mut filters = Vec::new();
+        let nested = self.plan_nested(|planner| {
+            planner.record_outer_references(&source.outer_references);
+            let (rows, columns) = planner.add_relation(source)?;
+            let elements: Vec<_> = columns.into_iter().map(|column| column.value).collect();
+            let pairs = operands.iter().cloned().zip(elements.iter().cloned());
+            let equalities = pairs.map(|(operand, element)| build_logical_call("=", vec![operand, element]));
+            let is_equal = conjunction(equalities).unwrap_or(lit(true));
+            let is_unknown = is_equal.clone().is_null();
+            // The DISTINCT makes this a filter of the outer rows, which precedes their join with `rows`.
+            let single_row = planner.plan_from(vec![])?.plan;
+            let null_operands =
+                LogicalPlanBuilder::new(planner.add_filter(single_row, build_null_test(&operands))?)
+                    .project([lit(1)])
+                    .and_then(|builder| builder.distinct()?.cross_join(rows.clone())?.build());
+            filters = vec![
+                planner.add_filter(rows.clone(), build_null_test(&elements).and(is_unknown.clone()))?,
+                planner.add_filter(null_operands.map_err(convert_error)?, is_unknown)?,
+            ];
+            Ok(NamedPlan::new(planner.add_filter(rows, is_equal)?, vec![]))
+        })?;
+        let build_test = |plan| {
+            let query = NamedPlan { plan, names: vec![], outer_references: nested.outer_references.clone() };
+            Expr::Exists(Exists::new(build_subquery(query), false))
+        };
+        let is_unknown = build_logical_call("or", filters.into_iter().map(build_test).collect());
+        let has_match = build_test(nested.plan.clone());
+        Ok(build_logical_call("or", vec![has_match, lit(ScalarValue::Boolean(None)).and(is_unknown)]))
+    }
 }

@@ -39,6 +39,12 @@ pub fn take_expr(expr: &mut Expr) -> Expr {
     std::mem::replace(expr, Expr::value(Value::Null))
 }
 
+pub fn remove_parentheses(expr: &mut Expr) {
+    while let Expr::Nested(inner) = expr {
+        *expr = take_expr(inner);
+    }
+}
+
 pub fn build_number(number: impl ToString) -> Expr {
     Expr::value(Value::Number(number.to_string(), false))
 }
@@ -74,10 +80,6 @@ pub fn fill_template<T: VisitMut>(
     Ok(tree)
 }
 
-pub fn fill_expr(template: &str, arguments: &[Expr]) -> Result<Expr> {
-    fill_template(template, |parser| parser.parse_expr(), arguments)
-}
-
 /// Returns `SELECT * FROM factor`.
 pub fn build_select_all(factor: ast::TableFactor) -> Result<ast::Query> {
     let mut query = *fill_template("SELECT *", |parser| parser.parse_query(), &[])?;
@@ -93,7 +95,7 @@ pub fn visit_own_exprs(tree: &mut impl VisitMut, mut visit: impl FnMut(&mut Expr
 }
 
 /// Calls `visit` with each expression in `tree`, operands first.
-pub fn visit_all_exprs(tree: &mut impl VisitMut, mut visit: impl FnMut(&mut Expr)) {
+fn visit_all_exprs(tree: &mut impl VisitMut, mut visit: impl FnMut(&mut Expr)) {
     _ = tree.visit(&mut ExprVisitor { query_depth: 0, max_query_depth: usize::MAX, visit: &mut visit });
 }
 

@@ -1,0 +1,173 @@
+//! Plans an expression. DataFusion converts its operators and calls, but sees none of its names or subqueries.
+
+use std::ops::ControlFlow;
+
+use arrow::datatypes::{Field, Schema};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DFSchema, TableReference};
+use datafusion::logical_expr::{Expr, ExprSchemable};
+use datafusion::sql::sqlparser::ast::{self, VisitMut, VisitorMut};
+use plimsoll_protocol::{Error, Result, bail, error};
+
+use super::from::convert_name;
+use super::query::Planner;
+use super::scope::{
+    NamedValue, add_definition, build_qualifier, find_column, find_output, get_depth, is_volatile,
+    list_references, reads_definition,
+};
+use super::syntax::{convert_to_flow, normalize_name, quote_name};
+use crate::convert_error;
+use crate::scalar::wrap_error;
+
+impl Planner<'_> {
+    /// Plans `expr` for `clause`, which precedes grouping, as an expression of an operator over `inputs`.
+    pub fn plan_clause(
+        &mut self,
+        clause: &'static str,
+        expr: ast::Expr,
+        inputs: &[&DFSchema],
+    ) -> Result<Expr> {
+        let enclosing_clause = self.get_level().ungrouped_clause.replace(clause);
+        let expr = self.plan_expr(expr)?;
+        self.get_level().ungrouped_clause = enclosing_clause;
+        self.attach_expr(expr, inputs)
+    }
+
+    /// Returns `expr` with a reference for each column, aggregate and window function.
+    pub fn plan_expr(&mut self, mut expr: ast::Expr) -> Result<Expr> {
+        let reference_count = self.get_level().outer_references.len();
+        let mut extractor = LeafExtractor { planner: self, leaves: vec![] };
+        expr.visit(&mut extractor).break_value().map_or(Ok(()), Err)?;
+        let leaves = extractor.leaves;
+        // A subquery may yet move to an outer query, inside an aggregate. Attaching it records its references.
+        self.get_level().outer_references.truncate(reference_count);
+        let build_field = |(index, leaf): (usize, &Expr)| {
+            Ok(Field::new(index.to_string(), leaf.get_type(&DFSchema::empty())?, true))
+        };
+        let fields = leaves.iter().enumerate().map(build_field).collect::<Result<Vec<_>, _>>();
+        let schema =
+            fields.and_then(|fields| DFSchema::try_from(Schema::new(fields))).map_err(convert_error)?;
+        let converted =
+            self.state.create_logical_expr_from_sql_expr(ast::ExprWithAlias { expr, alias: None }, &schema);
+        let complete = |expr| {
+            Ok(Transformed::yes(match expr {
+                Expr::Column(column) => leaves[schema.index_of_column(&column)?].clone(),
+                Expr::Alias(alias) => *alias.expr,
+                Expr::AggregateFunction(_) => self.add_aggregate(expr).map_err(wrap_error)?,
+                Expr::WindowFunction(_) => self.add_window(expr).map_err(wrap_error)?,
+                _ => expr,
+            }))
+        };
+        converted.and_then(|expr| expr.transform_up(complete).data()).map_err(convert_error)
+    }
+
+    /// An aggregate belongs to the innermost query whose columns it reads.
+    pub fn add_aggregate(&mut self, call: Expr) -> Result<Expr> {
+        let depth =
+            list_references(&call).into_iter().filter_map(get_depth).max().unwrap_or(self.get_depth());
+        let level = &mut self.levels[depth];
+        if let Some(clause) = level.ungrouped_clause {
+            bail!(Grouping, "aggregate functions are not allowed in {clause}");
+        }
+        if reads_definition(&call, &level.aggregates) || reads_definition(&call, &level.windows) {
+            bail!(Grouping, "an aggregate function call cannot contain an aggregate or window function call");
+        }
+        add_definition(&mut level.aggregates, call, build_qualifier(depth, "aggregate"))
+    }
+
+    fn add_window(&mut self, call: Expr) -> Result<Expr> {
+        let (qualifier, level) = (build_qualifier(self.get_depth(), "window"), self.get_level());
+        if let Some(clause) = level.ungrouped_clause {
+            bail!(Windowing, "window functions are not allowed in {clause}");
+        }
+        if reads_definition(&call, &level.windows) {
+            bail!(Windowing, "window function calls cannot be nested");
+        }
+        add_definition(&mut level.windows, call, qualifier)
+    }
+
+    /// Returns the columns of the innermost relation that `name` means.
+    pub fn resolve_relation<'s>(&'s self, name: &'s TableReference) -> Result<&'s [NamedValue]> {
+        for level in self.levels.iter().rev() {
+            let mut matches = level.scopes.iter().flat_map(|scope| scope.find_relations(name));
+            match (matches.next(), matches.next()) {
+                (None, _) => {}
+                (Some(columns), None) => return Ok(columns),
+                _ => bail!(AmbiguousAlias, "table reference \"{name}\" is ambiguous"),
+            }
+        }
+        bail!(UndefinedTable, "no FROM clause that is visible here has a table \"{name}\"")
+    }
+
+    fn resolve_qualified_name(&self, qualifier: &[ast::Ident], name: &str) -> Result<Expr> {
+        if qualifier.is_empty() {
+            return self.resolve_name(name);
+        }
+        let relation = convert_name(qualifier.to_vec().into())?;
+        let value = find_column(self.resolve_relation(&relation)?, name)?;
+        value.cloned().ok_or_else(|| error!(UndefinedColumn, "column {relation}.{name} does not exist"))
+    }
+
+    fn resolve_name(&self, name: &str) -> Result<Expr> {
+        for level in self.levels.iter().rev() {
+            if let Some(value) = find_column(level.scopes.iter().flat_map(|scope| &scope.columns), name)? {
+                return Ok(value.clone());
+            }
+        }
+        // An output name inside an expression is an extension, so it never hides a column.
+        let outputs = &self.levels[self.get_depth()].outputs;
+        match find_output(outputs, name)?.map(|index| &outputs[index].value) {
+            Some(value) if is_volatile(value) => {
+                bail!(
+                    Unsupported,
+                    "volatile output \"{name}\" is not supported in an expression; use a subquery"
+                )
+            }
+            Some(value) => Ok(value.clone()),
+            None if self.resolve_relation(&TableReference::bare(name)).is_ok() => {
+                bail!(Unsupported, "the whole row of \"{name}\" is not supported as a value; name a column")
+            }
+            None => bail!(UndefinedColumn, "column \"{name}\" does not exist"),
+        }
+    }
+}
+
+/// Plans the columns and subqueries of an expression, and replaces each by its index in `leaves`.
+struct LeafExtractor<'a, 'b> {
+    planner: &'a mut Planner<'b>,
+    leaves: Vec<Expr>,
+}
+
+impl LeafExtractor<'_, '_> {
+    fn extract_leaf(&mut self, expr: &mut ast::Expr) -> Result<()> {
+        plimsoll_budget::check_budget();
+        let leaf = match expr {
+            ast::Expr::Identifier(name) => self.planner.resolve_name(&normalize_name(name))?,
+            ast::Expr::CompoundIdentifier(parts) if let [qualifier @ .., name] = &parts[..] => {
+                self.planner.resolve_qualified_name(qualifier, &normalize_name(name))?
+            }
+            _ => match self.planner.plan_subquery_expr(expr)? {
+                Some(subquery) => subquery,
+                None => return Ok(()),
+            },
+        };
+        let index = self.leaves.iter().position(|known| *known == leaf).unwrap_or_else(|| {
+            self.leaves.push(leaf);
+            self.leaves.len() - 1
+        });
+        *expr = ast::Expr::Identifier(quote_name(&index.to_string()));
+        Ok(())
+    }
+}
+
+impl VisitorMut for LeafExtractor<'_, '_> {
+    type Break = Error;
+
+    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Error> {
+        convert_to_flow(self.extract_leaf(expr))
+    }
+
+    fn pre_visit_query(&mut self, _query: &mut ast::Query) -> ControlFlow<Error> {
+        ControlFlow::Break(error!(Unsupported, "ARRAY of a subquery is not supported"))
+    }
+}

@@ -1,0 +1,246 @@
+//! Plans GROUP BY. A key is a target, not an expression: two outputs with one value can be two keys, of which a
+//! grouping set has only one.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::functions_aggregate::count::count;
+use datafusion::logical_expr::{Aggregate, Expr, GroupingSet, LogicalPlan, lit};
+use datafusion::sql::sqlparser::ast::{self, GroupByExpr};
+use plimsoll_protocol::{Result, bail};
+
+use super::query::{Level, Planner};
+use super::scope::{
+    Definition, build_qualifier, find_column, get_depth, get_subquery, is_volatile, list_references,
+    reads_definition,
+};
+use super::subqueries::rewrite_row_operands;
+use super::syntax::{get_bare_name, remove_parentheses};
+use crate::convert_error;
+use crate::scalar::list_arguments;
+
+const MAX_GROUPING_SETS: usize = 4096;
+
+/// Each set has the indexes of its targets.
+type Sets = Vec<Vec<usize>>;
+
+pub struct Grouping {
+    /// Each key with the index of its target, in the order of first appearance in GROUP BY.
+    keys: Vec<(usize, Definition)>,
+    sets: Sets,
+}
+
+/// Expands the elements of GROUP BY to grouping sets.
+struct SetBuilder<'a, 'b> {
+    planner: &'a mut Planner<'b>,
+    targets: &'a mut Vec<Expr>,
+    key_indexes: Vec<usize>,
+}
+
+fn check_set_count(set_count: usize) -> Result<()> {
+    if set_count > MAX_GROUPING_SETS {
+        bail!(StatementTooComplex, "GROUP BY exceeds the limit of {MAX_GROUPING_SETS} grouping sets");
+    }
+    Ok(())
+}
+
+/// Returns the union of each set in `left` with each set in `right`.
+fn multiply_sets(left: &Sets, right: &Sets) -> Result<Sets> {
+    check_set_count(left.len() * right.len())?;
+    Ok(right.iter().flat_map(|right| left.iter().map(move |left| [&left[..], right].concat())).collect())
+}
+
+impl SetBuilder<'_, '_> {
+    fn expand_list(&mut self, elements: Vec<ast::Expr>) -> Result<Sets> {
+        let mut elements = elements.into_iter();
+        elements.try_fold(vec![vec![]], |sets, element| multiply_sets(&sets, &self.expand_element(element)?))
+    }
+
+    fn expand_element(&mut self, mut element: ast::Expr) -> Result<Sets> {
+        plimsoll_budget::check_budget();
+        remove_parentheses(&mut element);
+        let mut sets = vec![vec![]];
+        match convert_nested_call(element) {
+            ast::Expr::Tuple(list) => return self.expand_list(list),
+            ast::Expr::GroupingSets(lists) => {
+                sets.clear();
+                for list in lists {
+                    sets.extend(self.expand_list(list)?);
+                    check_set_count(sets.len())?;
+                }
+            }
+            ast::Expr::Rollup(lists) => {
+                check_set_count(lists.len() + 1)?;
+                for (index, list) in lists.into_iter().enumerate() {
+                    sets.push([sets[index].clone(), self.expand_list(list)?.concat()].concat());
+                }
+            }
+            ast::Expr::Cube(lists) => {
+                for list in lists {
+                    sets = multiply_sets(&sets, &vec![vec![], self.expand_list(list)?.concat()])?;
+                }
+            }
+            key => sets[0].push(self.add_key(key)?),
+        }
+        Ok(sets)
+    }
+
+    fn add_key(&mut self, key: ast::Expr) -> Result<usize> {
+        // Unlike in ORDER BY, an input column hides an output of the same name.
+        let inputs = self.planner.get_level().scopes.iter().flat_map(|scope| &scope.columns);
+        let index = match get_bare_name(&key).map_or(Ok(None), |name| find_column(inputs, &name))? {
+            Some(_) => self.planner.add_target(key, self.targets)?,
+            None => self.planner.resolve_key(key, "GROUP BY", self.targets)?,
+        };
+        if !self.key_indexes.contains(&index) {
+            self.key_indexes.push(index);
+        }
+        Ok(index)
+    }
+}
+
+/// Inside GROUPING SETS, the parser takes ROLLUP and CUBE for functions.
+fn convert_nested_call(element: ast::Expr) -> ast::Expr {
+    let ast::Expr::Function(call) = &element else { return element };
+    let build_element = match call.name.to_string().to_ascii_lowercase().as_str() {
+        "rollup" => ast::Expr::Rollup,
+        "cube" => ast::Expr::Cube,
+        _ => return element,
+    };
+    list_arguments(call)
+        .map_or(element, |keys| build_element(keys.into_iter().map(|key| vec![key]).collect()))
+}
+
+fn is_constant(expr: &Expr) -> bool {
+    let is_variable = |expr: &Expr| Ok(get_depth(expr).is_some() || get_subquery(expr).is_some());
+    !expr.exists(is_variable).unwrap_or(true) && !is_volatile(expr)
+}
+
+impl Planner<'_> {
+    /// Returns `None` if the current query has no groups. Otherwise rewrites `targets` to read them.
+    pub fn plan_grouping(
+        &mut self,
+        group_by: GroupByExpr,
+        targets: &mut Vec<Expr>,
+        has_having: bool,
+    ) -> Result<Option<Grouping>> {
+        let (depth, target_count) = (self.get_depth(), targets.len());
+        let (key_indexes, sets) = match group_by {
+            GroupByExpr::Expressions(elements, modifiers) if modifiers.is_empty() => {
+                if elements.is_empty() && !has_having && self.get_level().aggregates.is_empty() {
+                    return Ok(None);
+                }
+                let mut builder = SetBuilder { planner: self, targets, key_indexes: vec![] };
+                let sets = builder.expand_list(elements)?;
+                (builder.key_indexes, sets)
+            }
+            GroupByExpr::All(modifiers) if modifiers.is_empty() => {
+                let Level { outputs, aggregates, .. } = self.get_level();
+                let indexes =
+                    (0..outputs.len()).filter(|&index| !reads_definition(&targets[index], aggregates));
+                (indexes.clone().collect(), vec![indexes.collect()])
+            }
+            _ => bail!(Unsupported, "{group_by} is not supported"),
+        };
+        let level = self.get_level();
+        let mut grouping = Grouping { keys: vec![], sets };
+        for &index in &key_indexes {
+            let value = targets[index].clone();
+            if reads_definition(&value, &level.aggregates) {
+                bail!(Grouping, "aggregate functions are not allowed in GROUP BY");
+            }
+            if reads_definition(&value, &level.windows) {
+                bail!(Windowing, "window functions are not allowed in GROUP BY");
+            }
+            // A column keeps its reference, by which subqueries read it.
+            let is_first = key_indexes.iter().all(|&other| other >= index || targets[other] != value);
+            let key = match is_first && get_depth(&value) == Some(depth) {
+                true => Definition { reference: value.clone(), value },
+                false => Definition::new(value, build_qualifier(depth, "key"), index)?,
+            };
+            grouping.keys.push((index, key));
+        }
+        targets.truncate(target_count);
+        for (index, target) in targets.iter_mut().enumerate() {
+            match grouping.keys.iter().find(|key| key.0 == index) {
+                Some((_, key)) => *target = key.reference.clone(),
+                None => grouping.replace_keys(target, level)?,
+            }
+        }
+        Ok(Some(grouping))
+    }
+
+    pub fn apply_grouping(&mut self, input: LogicalPlan, grouping: &Grouping) -> Result<LogicalPlan> {
+        // DataFusion's operator needs a key or an aggregate.
+        if grouping.keys.is_empty() {
+            self.add_aggregate(count(lit(1_i64)))?;
+        }
+        let mut calls = Vec::new();
+        for mut aggregate in std::mem::take(&mut self.get_level().aggregates) {
+            grouping.resolve_grouping_call(&mut aggregate.value)?;
+            calls.push(self.attach_expr(aggregate.build_alias(), &[input.schema()])?);
+        }
+        let mut sets = Vec::from_iter(grouping.sets.iter().map(|set| {
+            plimsoll_budget::check_budget();
+            Vec::from_iter(
+                grouping.keys.iter().filter(|key| set.contains(&key.0)).map(|key| key.1.build_alias()),
+            )
+        }));
+        let keys = match sets.len() {
+            1 => sets.remove(0),
+            _ => vec![Expr::GroupingSet(GroupingSet::GroupingSets(sets))],
+        };
+        let keys =
+            keys.into_iter().map(|key| self.attach_expr(key, &[input.schema()])).collect::<Result<_>>()?;
+        Aggregate::try_new(Arc::new(input), keys, calls).map(LogicalPlan::Aggregate).map_err(convert_error)
+    }
+}
+
+impl Grouping {
+    /// A constant is never taken for an equal key.
+    fn substitute_keys(&self, expr: Expr) -> datafusion::common::Result<Expr> {
+        let replace = |mut expr: Expr| {
+            plimsoll_budget::check_budget();
+            let key = self.keys.iter().filter(|key| key.1.value == expr).min_by_key(|key| key.0);
+            if let Some((_, key)) = key.filter(|_| !is_constant(&expr)) {
+                return Ok(Transformed::new(key.reference.clone(), true, TreeNodeRecursion::Jump));
+            }
+            if let Expr::Exists(test) = &mut expr {
+                rewrite_row_operands(&mut test.subquery, &|operand| self.substitute_keys(operand))?;
+            }
+            Ok(Transformed::yes(expr))
+        };
+        expr.transform_down(replace).data()
+    }
+
+    /// Rewrites `expr`, of the query `level`, to read the groups.
+    pub fn replace_keys(&self, expr: &mut Expr, level: &Level) -> Result<()> {
+        *expr = self.substitute_keys(std::mem::take(expr)).map_err(convert_error)?;
+        let is_key = |reference: &Expr| self.keys.iter().any(|key| key.1.reference == *reference);
+        for reference in list_references(expr).into_iter().filter(|reference| !is_key(reference)) {
+            if let Some(column) = level.inputs.iter().find(|column| column.value == *reference) {
+                bail!(
+                    Grouping,
+                    "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function",
+                    column.name
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// If `call` is GROUPING, replaces each argument by its key.
+    fn resolve_grouping_call(&self, call: &mut Expr) -> Result<()> {
+        if let Expr::AggregateFunction(call) = call
+            && call.func.name() == "grouping"
+        {
+            for argument in &mut call.params.args {
+                let Some((_, key)) = self.keys.iter().find(|key| key.1.value == *argument) else {
+                    bail!(Grouping, "the arguments of GROUPING must be expressions of its query's GROUP BY");
+                };
+                *argument = key.build_alias();
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,299 @@
+//! Plans a query: its CTEs, set operations, VALUES and LIMIT.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DFSchema, JoinConstraint, JoinType, NullEquality, TableReference};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{
+    Distinct, Expr, Join, Limit, LogicalPlan, LogicalPlanBuilder, SubqueryAlias, Union, lit,
+};
+use datafusion::sql::sqlparser::ast::{self, LimitClause, SetExpr, SetOperator, SetQuantifier};
+use plimsoll_protocol::{Result, bail};
+use tokio::runtime::Handle;
+
+use super::scope::{
+    Definition, NamedValue, Scope, build_qualifier, build_references, get_depth, is_volatile_plan,
+    list_references,
+};
+use super::syntax::normalize_name;
+use crate::convert_error;
+
+pub struct Planner<'a> {
+    pub state: &'a SessionState,
+    pub runtime: &'a Handle,
+    /// The query being planned and those that enclose it, by depth.
+    pub levels: Vec<Level>,
+    /// The queries planned so far, counting each copy of one.
+    pub query_count: usize,
+    volatile_relation_count: usize,
+}
+
+/// The state of one query.
+#[derive(Default)]
+pub struct Level {
+    /// A CTE of WITH RECURSIVE is visible before it has a plan.
+    ctes: Vec<(String, Option<NamedPlan>)>,
+    /// The items of FROM that are visible to the clause being planned.
+    pub scopes: Vec<Scope>,
+    /// The columns of all its relations, including those that a join hides.
+    pub inputs: Vec<NamedValue>,
+    /// The output columns, once they are planned.
+    pub outputs: Vec<NamedValue>,
+    /// The clause being planned, if it precedes grouping.
+    pub ungrouped_clause: Option<&'static str>,
+    pub aggregates: Vec<Definition>,
+    pub windows: Vec<Definition>,
+    pub outer_references: Vec<Expr>,
+    relation_count: usize,
+}
+
+/// A plan, with the names that its columns have in SQL. Those need not be distinct.
+#[derive(Clone)]
+pub struct NamedPlan {
+    pub plan: LogicalPlan,
+    pub names: Vec<String>,
+    /// The references to enclosing queries.
+    pub outer_references: Vec<Expr>,
+}
+
+impl NamedPlan {
+    pub fn new(plan: LogicalPlan, names: Vec<String>) -> Self {
+        Self { plan, names, outer_references: vec![] }
+    }
+
+    pub fn from_field_names(plan: LogicalPlan) -> Self {
+        let names = plan.schema().fields().iter().map(|field| field.name().clone()).collect();
+        Self::new(plan, names)
+    }
+}
+
+/// Replaces the first of `names` by the column names of `alias`.
+pub fn apply_column_aliases<'a>(
+    names: impl ExactSizeIterator<Item = &'a mut String>,
+    alias: &ast::TableAlias,
+) -> Result<()> {
+    let (relation, count) = (normalize_name(&alias.name), alias.columns.len());
+    if count > names.len() {
+        bail!(
+            InvalidColumnReference,
+            "\"{relation}\" has {} columns, but {count} column aliases",
+            names.len()
+        );
+    }
+    names.zip(&alias.columns).for_each(|(name, column)| *name = normalize_name(&column.name));
+    Ok(())
+}
+
+pub fn build_alias_node(plan: LogicalPlan, alias: TableReference) -> Result<LogicalPlan> {
+    SubqueryAlias::try_new(Arc::new(plan), alias).map(LogicalPlan::SubqueryAlias).map_err(convert_error)
+}
+
+fn build_limit(plan: LogicalPlan, offset: Option<Expr>, count: Option<Expr>) -> LogicalPlan {
+    LogicalPlan::Limit(Limit {
+        skip: offset.map(Box::new),
+        fetch: count.map(Box::new),
+        input: Arc::new(plan),
+    })
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(state: &'a SessionState, runtime: &'a Handle) -> Self {
+        Self { state, runtime, levels: vec![], query_count: 0, volatile_relation_count: 0 }
+    }
+
+    pub fn get_depth(&self) -> usize {
+        self.levels.len() - 1
+    }
+
+    pub fn get_level(&mut self) -> &mut Level {
+        self.levels.last_mut().expect("a query is being planned")
+    }
+
+    /// Runs `plan_body` as a query of its own, inside the current one.
+    pub fn plan_nested(
+        &mut self,
+        plan_body: impl FnOnce(&mut Self) -> Result<NamedPlan>,
+    ) -> Result<NamedPlan> {
+        self.query_count += 1;
+        self.levels.push(Level::default());
+        let mut nested = plan_body(self)?;
+        nested.outer_references = self.levels.pop().unwrap_or_default().outer_references;
+        self.record_outer_references(&nested.outer_references);
+        Ok(nested)
+    }
+
+    pub fn record_outer_references<'e>(&mut self, references: impl IntoIterator<Item = &'e Expr>) {
+        for reference in references {
+            if get_depth(reference) < Some(self.get_depth())
+                && !self.get_level().outer_references.contains(reference)
+            {
+                self.get_level().outer_references.push(reference.clone());
+            }
+        }
+    }
+
+    /// Prepares `expr` for an operator over `inputs`: its references to them become plain columns.
+    pub fn attach_expr(&mut self, expr: Expr, inputs: &[&DFSchema]) -> Result<Expr> {
+        plimsoll_budget::check_budget();
+        self.record_outer_references(list_references(&expr));
+        let convert = |expr| match expr {
+            Expr::OuterReferenceColumn(_, column) if inputs.iter().any(|input| input.has_column(&column)) => {
+                Ok(Transformed::yes(Expr::Column(column)))
+            }
+            _ => Ok(Transformed::no(expr)),
+        };
+        expr.transform_down(convert).data().map_err(convert_error)
+    }
+
+    /// Makes `relation` an input of the current query, and returns it with references to its columns.
+    pub fn add_relation(&mut self, relation: NamedPlan) -> Result<(LogicalPlan, Vec<NamedValue>)> {
+        plimsoll_budget::check_budget();
+        self.get_level().relation_count += 1;
+        let qualifier = build_qualifier(self.get_depth(), self.get_level().relation_count);
+        let plan = build_alias_node(relation.plan, qualifier)?;
+        let columns = relation.names.into_iter().zip(build_references(&plan));
+        let columns: Vec<_> = columns.map(|(name, value)| NamedValue { name, value }).collect();
+        self.get_level().inputs.extend_from_slice(&columns);
+        Ok((plan, columns))
+    }
+
+    /// Marks `plan` so that the binder evaluates it once for all its copies, and for any equal plan unless it is
+    /// volatile. The mark is an alias directly below that of [`Self::add_relation`].
+    pub fn mark_shared(&mut self, plan: LogicalPlan, name: &str) -> Result<LogicalPlan> {
+        if !is_volatile_plan(&plan) {
+            return build_alias_node(plan, TableReference::bare(name));
+        }
+        self.volatile_relation_count += 1;
+        build_alias_node(plan, TableReference::bare(format!("{name} {}", self.volatile_relation_count)))
+    }
+
+    pub fn plan_query(&mut self, query: ast::Query) -> Result<NamedPlan> {
+        self.plan_nested(|planner| {
+            query.with.map_or(Ok(()), |with| planner.plan_ctes(with))?;
+            let sort_keys = match query.order_by.map(|order_by| order_by.kind) {
+                None => vec![],
+                Some(ast::OrderByKind::Expressions(keys)) => keys,
+                Some(ast::OrderByKind::All(_)) => bail!(Syntax, "ORDER BY ALL is not supported"),
+            };
+            let mut result = planner.plan_body(*query.body, sort_keys)?;
+            let (offset, count) = match query.limit_clause {
+                None => return Ok(result),
+                Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                    (offset.map(|offset| offset.value), limit)
+                }
+                Some(clause) => bail!(Syntax, "{clause} is not supported"),
+            };
+            let [offset, count] =
+                [offset, count].map(|expr| expr.map(|expr| planner.plan_clause("LIMIT", expr, &[])));
+            result.plan = build_limit(result.plan, offset.transpose()?, count.transpose()?);
+            Ok(result)
+        })
+    }
+
+    fn plan_ctes(&mut self, with: ast::With) -> Result<()> {
+        let names: Vec<_> = with.cte_tables.iter().map(|cte| normalize_name(&cte.alias.name)).collect();
+        if with.recursive {
+            self.get_level().ctes.extend(names.iter().map(|name| (name.clone(), None)));
+        }
+        for (index, (cte, name)) in with.cte_tables.into_iter().zip(&names).enumerate() {
+            if names[..index].contains(name) {
+                bail!(DuplicateAlias, "WITH query name \"{name}\" specified more than once");
+            }
+            let mut body = self.plan_query(*cte.query)?;
+            apply_column_aliases(body.names.iter_mut(), &cte.alias)?;
+            if cte.materialized == Some(ast::CteAsMaterialized::Materialized) {
+                body.plan = build_limit(body.plan, Some(lit(0)), None);
+            }
+            body.plan = self.mark_shared(body.plan, name)?;
+            self.get_level().ctes.push((name.clone(), Some(body)));
+        }
+        Ok(())
+    }
+
+    pub fn find_cte(&mut self, name: &str) -> Result<Option<NamedPlan>> {
+        match self.levels.iter().flat_map(|level| &level.ctes).rfind(|cte| cte.0 == name).cloned() {
+            None => Ok(None),
+            Some((_, None)) => {
+                bail!(Unsupported, "WITH RECURSIVE is not supported: \"{name}\" is read before it is defined")
+            }
+            Some((_, Some(cte))) => {
+                self.record_outer_references(&cte.outer_references);
+                Ok(Some(cte))
+            }
+        }
+    }
+
+    fn plan_body(&mut self, body: SetExpr, sort_keys: Vec<ast::OrderByExpr>) -> Result<NamedPlan> {
+        let rows = match body {
+            SetExpr::Select(select) => return self.plan_select(*select, sort_keys),
+            SetExpr::Query(query) => self.plan_query(*query)?,
+            SetExpr::Values(values) => self.plan_values(values)?,
+            SetExpr::SetOperation { left, op, set_quantifier, right } => {
+                let left = self.plan_nested(|planner| planner.plan_body(*left, vec![]))?;
+                let right = self.plan_nested(|planner| planner.plan_body(*right, vec![]))?;
+                self.plan_set_operation(left, op, set_quantifier, right)?
+            }
+            _ => bail!(Unsupported, "{body} is not supported in a query"),
+        };
+        if sort_keys.is_empty() {
+            return Ok(rows);
+        }
+        let (plan, columns) = self.add_relation(rows)?;
+        self.get_level().scopes = vec![Scope { columns: columns.clone(), relations: vec![] }];
+        self.get_level().outputs = columns;
+        let targets = self.plan_targets(sort_keys, None)?;
+        self.apply_targets(plan, targets)
+    }
+
+    fn plan_values(&mut self, values: ast::Values) -> Result<NamedPlan> {
+        let rows = values.rows.into_iter().map(|row| {
+            row.content.into_iter().map(|entry| self.plan_clause("VALUES", entry, &[])).collect::<Result<_>>()
+        });
+        let builder = LogicalPlanBuilder::values(rows.collect::<Result<_>>()?);
+        Ok(NamedPlan::from_field_names(builder.and_then(LogicalPlanBuilder::build).map_err(convert_error)?))
+    }
+
+    fn plan_set_operation(
+        &mut self,
+        left: NamedPlan,
+        operator: SetOperator,
+        quantifier: SetQuantifier,
+        right: NamedPlan,
+    ) -> Result<NamedPlan> {
+        let (names, right_count) = (left.names.clone(), right.names.len());
+        if names.len() != right_count {
+            bail!(Syntax, "the queries of {operator} have {} and {right_count} columns", names.len());
+        }
+        let apply_quantifier = match quantifier {
+            SetQuantifier::All => |plan| plan,
+            SetQuantifier::None | SetQuantifier::Distinct => {
+                |plan| LogicalPlan::Distinct(Distinct::All(Arc::new(plan)))
+            }
+            _ => bail!(Unsupported, "{operator} {quantifier} is not supported"),
+        };
+        let join_type = match operator {
+            SetOperator::Union => {
+                let union = Union::try_new_with_loose_types(vec![Arc::new(left.plan), Arc::new(right.plan)]);
+                let plan = LogicalPlan::Union(union.map_err(convert_error)?);
+                return Ok(NamedPlan::new(apply_quantifier(plan), names));
+            }
+            SetOperator::Intersect => JoinType::LeftSemi,
+            SetOperator::Except | SetOperator::Minus => JoinType::LeftAnti,
+        };
+        let (left, right) = (self.add_relation(left)?.0, self.add_relation(right)?.0);
+        let [left_keys, right_keys] =
+            [&left, &right].map(|input| input.schema().columns().into_iter().map(Expr::Column));
+        let join = Join::try_new(
+            Arc::new(apply_quantifier(left)),
+            Arc::new(right),
+            left_keys.zip(right_keys).collect(),
+            None,
+            join_type,
+            JoinConstraint::On,
+            NullEquality::NullEqualsNull,
+            false,
+        );
+        Ok(NamedPlan::new(LogicalPlan::Join(join.map_err(convert_error)?), names))
+    }
+}

@@ -1,0 +1,80 @@
+//! Plans a SELECT, in the order in which SQL evaluates its clauses.
+
+use std::sync::Arc;
+
+use datafusion::logical_expr::{LogicalPlan, Window};
+use datafusion::sql::sqlparser::ast::{self, SelectItem, SelectItemQualifiedWildcardKind};
+use plimsoll_protocol::{Result, bail};
+
+use super::from::{FromItem, convert_name};
+use super::query::{NamedPlan, Planner};
+use super::scope::{NamedValue, reads_definition};
+use crate::convert_error;
+
+impl Planner<'_> {
+    pub fn plan_select(
+        &mut self,
+        select: ast::Select,
+        sort_keys: Vec<ast::OrderByExpr>,
+    ) -> Result<NamedPlan> {
+        let has_from = !select.from.is_empty();
+        let FromItem { mut plan, scope } = self.plan_from(select.from)?;
+        self.get_level().scopes.extend(has_from.then_some(scope));
+        if let Some(condition) = select.selection {
+            let condition = self.plan_clause("WHERE", condition, &[])?;
+            plan = self.add_filter(plan, condition)?;
+        }
+        let outputs = select.projection.into_iter().map(|item| self.plan_item(item));
+        self.get_level().outputs = outputs.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect();
+        let mut having = select.having.map(|condition| self.plan_expr(condition)).transpose()?;
+        if having.as_ref().is_some_and(|condition| reads_definition(condition, &self.get_level().windows)) {
+            bail!(Windowing, "window functions are not allowed in HAVING");
+        }
+        let mut qualify = select.qualify.map(|condition| self.plan_expr(condition)).transpose()?;
+        let mut targets = self.plan_targets(sort_keys, select.distinct)?;
+        let grouping = self.plan_grouping(select.group_by, &mut targets.values, having.is_some())?;
+        let mut windows = std::mem::take(&mut self.get_level().windows);
+
+        if let Some(grouping) = grouping {
+            let calls = windows.iter_mut().map(|window| &mut window.value);
+            for expr in calls.chain(&mut having).chain(&mut qualify) {
+                grouping.replace_keys(expr, self.get_level())?;
+            }
+            plan = self.apply_grouping(plan, &grouping)?;
+        }
+        if let Some(condition) = having {
+            plan = self.add_filter(plan, condition)?;
+        }
+        if !windows.is_empty() {
+            let calls = windows.iter().map(|window| self.attach_expr(window.build_alias(), &[plan.schema()]));
+            let window = Window::try_new(calls.collect::<Result<_>>()?, Arc::new(plan));
+            plan = LogicalPlan::Window(window.map_err(convert_error)?);
+        }
+        if let Some(condition) = qualify {
+            plan = self.add_filter(plan, condition)?;
+        }
+        self.apply_targets(plan, targets)
+    }
+
+    /// Returns the output columns of `item`, which [`super::outputs::name_item`] has named.
+    fn plan_item(&mut self, item: SelectItem) -> Result<Vec<NamedValue>> {
+        let is_plain = |options: &ast::WildcardAdditionalOptions| *options == Default::default();
+        let (value, name) = match item {
+            SelectItem::ExprWithAlias { expr, alias } => {
+                (self.plan_expr(expr)?, super::normalize_name(&alias))
+            }
+            SelectItem::UnnamedExpr(ast::Expr::Subquery(query)) => self.plan_scalar_subquery(*query)?,
+            SelectItem::Wildcard(options) if is_plain(&options) => match self.get_level().scopes.first() {
+                Some(scope) => return Ok(scope.columns.clone()),
+                None => bail!(Syntax, "SELECT * needs a FROM clause"),
+            },
+            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options)
+                if is_plain(&options) =>
+            {
+                return Ok(self.resolve_relation(&convert_name(name)?)?.to_vec());
+            }
+            _ => bail!(Unsupported, "{item} is not supported in a SELECT list"),
+        };
+        Ok(vec![NamedValue { name, value }])
+    }
+}

@@ -1,0 +1,166 @@
+//! A query's *targets*: its output columns, followed by the other keys of ORDER BY, DISTINCT ON and GROUP BY.
+//! As in PostgreSQL, each of those clauses is a list of targets.
+
+use std::sync::Arc;
+
+use datafusion::common::Column;
+use datafusion::logical_expr::{Distinct, DistinctOn, Expr, LogicalPlan, Projection, Sort, SortExpr};
+use datafusion::sql::sqlparser::ast::{self, UnaryOperator, Value};
+use datafusion::sql::sqlparser::tokenizer::Span;
+use plimsoll_protocol::{Result, bail};
+
+use super::query::{NamedPlan, Planner};
+use super::scope::find_output;
+use super::syntax::{get_bare_name, remove_parentheses};
+use crate::convert_error;
+
+pub struct Targets {
+    pub values: Vec<Expr>,
+    order: Vec<SortExpr>,
+    distinct: Option<DistinctKeys>,
+}
+
+enum DistinctKeys {
+    Outputs,
+    On(Vec<Expr>),
+}
+
+fn build_target_column(index: usize) -> Expr {
+    Expr::Column(Column::from_name(index.to_string()))
+}
+
+/// Returns the position that `key` of `clause` is, if it is a literal.
+fn parse_position(key: &ast::Expr, clause: &str) -> Result<Option<i32>> {
+    let is_number = |expr: &ast::Expr| matches!(expr, ast::Expr::Value(literal) if matches!(literal.value, Value::Number(..)));
+    let is_literal = match key {
+        ast::Expr::UnaryOp { op: UnaryOperator::Minus, expr } => is_number(expr),
+        // The value of a parameter has no span.
+        ast::Expr::Value(literal) => {
+            is_number(key) || literal.span != Span::empty() && !matches!(literal.value, Value::Placeholder(_))
+        }
+        _ => false,
+    };
+    match is_literal.then(|| key.to_string().parse()).transpose() {
+        Ok(position) => Ok(position),
+        Err(_) => bail!(Syntax, "the constant {key} in {clause} is not an integer position"),
+    }
+}
+
+impl Planner<'_> {
+    /// Returns the index in `targets` of the output that `key` of `clause` names or numbers, or else of its value.
+    pub fn resolve_key(
+        &mut self,
+        mut key: ast::Expr,
+        clause: &str,
+        targets: &mut Vec<Expr>,
+    ) -> Result<usize> {
+        remove_parentheses(&mut key);
+        let outputs = &self.get_level().outputs;
+        if let Some(name) = get_bare_name(&key)
+            && let Some(index) = find_output(outputs, &name)?
+        {
+            return Ok(index);
+        }
+        match parse_position(&key, clause)? {
+            Some(position @ 1..) if position as usize <= outputs.len() => Ok(position as usize - 1),
+            Some(position) => {
+                bail!(InvalidColumnReference, "{clause} position {position} is not in the SELECT list")
+            }
+            None => self.add_target(key, targets),
+        }
+    }
+
+    /// Returns the index of the first of `targets` that equals `expr`, adding it if there is none.
+    pub fn add_target(&mut self, expr: ast::Expr, targets: &mut Vec<Expr>) -> Result<usize> {
+        let value = self.plan_expr(expr)?;
+        Ok(targets.iter().position(|target| *target == value).unwrap_or_else(|| {
+            targets.push(value);
+            targets.len() - 1
+        }))
+    }
+
+    /// Resolves ORDER BY and DISTINCT against the outputs of the current query.
+    pub fn plan_targets(
+        &mut self,
+        sort_keys: Vec<ast::OrderByExpr>,
+        distinct: Option<ast::Distinct>,
+    ) -> Result<Targets> {
+        let mut values: Vec<_> = self.get_level().outputs.iter().map(|output| output.value.clone()).collect();
+        let (output_count, mut order) = (values.len(), Vec::<SortExpr>::new());
+        for ast::OrderByExpr { expr, options, .. } in sort_keys {
+            let column = build_target_column(self.resolve_key(expr, "ORDER BY", &mut values)?);
+            let is_ascending = options.asc.unwrap_or(true);
+            if order.iter().all(|key| key.expr != column) {
+                order.push(column.sort(is_ascending, options.nulls_first.unwrap_or(!is_ascending)));
+            }
+        }
+        let distinct = match distinct {
+            None | Some(ast::Distinct::All) => None,
+            Some(ast::Distinct::Distinct) if values.len() > output_count => bail!(
+                InvalidColumnReference,
+                "for SELECT DISTINCT, ORDER BY expressions must appear in the SELECT list"
+            ),
+            Some(ast::Distinct::Distinct) => Some(DistinctKeys::Outputs),
+            Some(ast::Distinct::On(keys)) => {
+                let indexes = keys.into_iter().map(|key| self.resolve_key(key, "DISTINCT ON", &mut values));
+                let indexes = indexes.collect::<Result<std::collections::BTreeSet<_>>>()?;
+                let keys = indexes.into_iter().map(build_target_column).collect();
+                Some(DistinctKeys::On(align_distinct_keys(keys, &mut order)?))
+            }
+        };
+        Ok(Targets { values, order, distinct })
+    }
+
+    /// Computes `targets` over `input`, applies DISTINCT and ORDER BY, and keeps only the outputs.
+    pub fn apply_targets(&mut self, input: LogicalPlan, targets: Targets) -> Result<NamedPlan> {
+        let names: Vec<_> = self.get_level().outputs.drain(..).map(|output| output.name).collect();
+        let values =
+            targets.values.into_iter().enumerate().map(|(index, value)| {
+                Ok(self.attach_expr(value, &[input.schema()])?.alias(index.to_string()))
+            });
+        let values = values.collect::<Result<_>>()?;
+        let plan = build_result(input, Targets { values, ..targets }, names.len());
+        Ok(NamedPlan::new(plan.map_err(convert_error)?, names))
+    }
+}
+
+/// Returns the `keys` of DISTINCT ON in the order in which `order`, unless it is empty, starts with them.
+fn align_distinct_keys(mut keys: Vec<Expr>, order: &mut Vec<SortExpr>) -> Result<Vec<Expr>> {
+    keys.sort_by_key(|key| order.iter().position(|sort_key| sort_key.expr == *key).unwrap_or(usize::MAX));
+    if keys.iter().zip(&*order).any(|(key, sort_key)| sort_key.expr != *key) {
+        bail!(
+            InvalidColumnReference,
+            "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"
+        );
+    }
+    if !order.is_empty() {
+        order.extend(keys.iter().skip(order.len()).map(|key| key.clone().sort(true, false)));
+    }
+    Ok(keys)
+}
+
+fn build_result(
+    input: LogicalPlan,
+    Targets { values, order, distinct }: Targets,
+    output_count: usize,
+) -> datafusion::common::Result<LogicalPlan> {
+    let has_hidden_targets = values.len() > output_count;
+    let outputs = (0..output_count).map(build_target_column);
+    let mut plan = LogicalPlan::Projection(Projection::try_new(values, Arc::new(input))?);
+    match distinct {
+        Some(DistinctKeys::On(keys)) => {
+            let order = (!order.is_empty()).then_some(order);
+            let distinct = DistinctOn::try_new(keys, outputs.collect(), order, Arc::new(plan))?;
+            return Ok(LogicalPlan::Distinct(Distinct::On(distinct)));
+        }
+        Some(DistinctKeys::Outputs) => plan = LogicalPlan::Distinct(Distinct::All(Arc::new(plan))),
+        None => {}
+    }
+    if !order.is_empty() {
+        plan = LogicalPlan::Sort(Sort { expr: order, input: Arc::new(plan), fetch: None });
+    }
+    if has_hidden_targets {
+        plan = LogicalPlan::Projection(Projection::try_new(outputs.collect(), Arc::new(plan))?);
+    }
+    Ok(plan)
+}

@@ -1,0 +1,49 @@
+"""A scratch PostgreSQL 15 server on loopback, from Debian's package."""
+
+import os
+import secrets
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from harness.process import find_free_port
+
+PG_CTL_PATH = "/usr/lib/postgresql/15/bin/pg_ctl"
+SETTINGS = [
+    "listen_addresses=127.0.0.1",
+    "unix_socket_directories=",
+    "fsync=off",
+    "jit=off",
+    "statement_timeout=10s",
+]
+
+
+@contextmanager
+def run_postgres() -> Iterator[str]:
+    """Start a server with the C.UTF-8 locale, and yield its connection string."""
+    # The server refuses to run as root.
+    user = "postgres" if os.geteuid() == 0 else None
+    port, password = find_free_port(), secrets.token_hex(16)
+    with tempfile.TemporaryDirectory() as directory:
+
+        def run_pg_ctl(*arguments: str) -> None:
+            command = [PG_CTL_PATH, "--silent", "--pgdata=data", *arguments]
+            subprocess.run(command, cwd=directory, user=user, check=True)
+
+        Path(directory, "password").write_text(password)
+        if user:
+            shutil.chown(directory, user)
+        run_pg_ctl(
+            "init",
+            "--options=--no-sync --locale=C.UTF-8 --username=postgres --auth=password --pwfile=password",
+        )
+        run_pg_ctl(
+            "start", "--log=log", *(f"--options=-c {setting}" for setting in [f"port={port}", *SETTINGS])
+        )
+        try:
+            yield f"host=127.0.0.1 port={port} user=postgres password={password}"
+        finally:
+            run_pg_ctl("stop", "--mode=immediate")
