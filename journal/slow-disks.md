@@ -1,5 +1,7 @@
 # Avoiding a slow spill disk
 
+The rule described here has been [generalized to CPU and network](one-scheduler.md#slow-workers).
+
 ## Problem
 
 The [fault check](fault-check.md) froze one spill disk for 85% of the time, in stalls of 0.3 s. No access reached the
