@@ -3,6 +3,8 @@
 import base64
 import http.client
 import json
+import os
+import signal
 import socket
 import ssl
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +16,7 @@ from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import run_plimsoll, wait_until
+from harness.session import run_in_background
 from harness.workload import ENDLESS_SQL
 
 PASSWORD = "correct-horse"
@@ -71,6 +74,22 @@ def test_metrics_count_queries_and_workers(freight_cluster):
         < after["plimsoll_worker_memory_cap_bytes", address]
         == 200e6
     )
+
+
+def test_weight_of_a_worker_that_is_left_out_is_zero(freight, tmp_path):
+    with Cluster(ClusterConfig(data=freight), tmp_path) as cluster, cluster.connect() as connection:
+
+        def read_weights():
+            metrics = read_metrics(cluster).items()
+            return sorted(value for (name, *_), value in metrics if name == "plimsoll_worker_weight")
+
+        assert read_weights() == [1, 1]
+        with run_in_background(connection, ENDLESS_SQL):
+            wait_until(
+                lambda: cluster.fetch_value("SELECT attempt_count FROM system.queries"), "the query runs"
+            )
+            os.kill(cluster.workers[0].pid, signal.SIGTERM)
+            wait_until(lambda: read_weights() == [0, 1], "the draining worker has the weight 0")
 
 
 def test_requests_that_another_site_could_cause_are_refused(freight_cluster):

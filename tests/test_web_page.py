@@ -9,6 +9,7 @@ from playwright.sync_api import expect, sync_playwright
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.programs import require_program
+from harness.session import run_in_background
 from harness.workload import ENDLESS_SQL
 
 MARKUP = "<img/src=x/onerror=alert(1)>"
@@ -67,8 +68,33 @@ def test_history_and_plan_survive_a_restart_and_stay_text(page, freight, tmp_pat
         row.get_by_role("link").click()
         expect(page.locator("#details-sql")).to_have_text(sql)
         expect(page.locator("#details-plan")).to_contain_text(re.compile(r"Join.*rows\D+900,?000", re.DOTALL))
+        expect(page.locator("#timeline .bar-delivery")).to_have_count(1)
         expect(page.locator("img")).to_have_count(0)
         assert all(url.startswith(get_url(cluster)) for url in requested_urls)
+
+
+def test_timeline_is_live_and_its_reasons_stay_text(page, freight_cluster):
+    def add_reason(route):
+        document = route.fetch().json()
+        document["timeline"]["spans"][-1]["reason"] = MARKUP
+        route.fulfill(json=document)
+
+    with freight_cluster.connect() as connection, run_in_background(connection, ENDLESS_SQL) as (query_id, _):
+        page.goto(f"{get_url(freight_cluster)}#{query_id}")
+        expect(page.locator("#workers td").nth(2)).to_have_text(re.compile(r"^[01]\.\d\d$"))
+        expect(page.locator("#timeline")).to_contain_text("0 of 2 finished")
+        expect(page.locator("#timeline-caption")).to_contain_text("has not ended")
+        bar = page.locator("#timeline .bar-attempt").last
+        expect(bar).not_to_have_attribute("title", bar.get_attribute("title"))
+    expect(page.locator("#timeline-caption")).not_to_contain_text("has not ended")
+    expect(page.locator("#timeline")).to_contain_text("0 of 2 finished")
+    box, track = bar.bounding_box(), bar.locator("..").bounding_box()
+    assert 0.66 < (box["x"] + box["width"] - track["x"]) / track["width"] < 1.01
+
+    page.route(f"**/api/queries/{query_id}", add_reason)
+    expect(page.locator("#timeline")).to_contain_text(MARKUP)
+    expect(page.locator("img")).to_have_count(0)
+    page.unroute_all(behavior="wait")
 
 
 def test_one_full_worker_stands_out_among_a_thousand(page, freight_cluster):

@@ -36,7 +36,10 @@ def test_released_store_opens_whole(start_cluster, store):
                 ("series", "table", None),
                 ("summary", "view", None),
             ]
-            assert cluster.fetch_rows("TABLE system.users") == [("rita", "reader"), ("walter", "writer")]
+            assert cluster.fetch_rows("TABLE system.users") == [
+                ("rita", "reader", "normal"),
+                ("walter", "writer", "normal"),
+            ]
             with cluster.connect("rita", password="rita-password") as reader:
                 assert reader.execute("SELECT total, city FROM summary").fetchall() == [(5050, "Zürich")]
             with raises_sqlstate("2BP01"):
@@ -64,14 +67,14 @@ def test_previous_and_new_coordinators_share_a_store(start_cluster, store):
         store.wait_for_collection(old)
         # The previous release keeps only the files of the queries whose records are in an activity object.
         wait_until(lambda: store.is_claimed('"sql":"CREATE TABLE from_new'), "the open block is listed", 20)
-        new_session.execute("CREATE USER ada PASSWORD 'ada-password'; COMMIT")
+        new_session.execute("CREATE USER ada PASSWORD 'ada-password' PRIORITY high; COMMIT")
         store.wait_for_collection(new)
         for cluster in [old, new]:
             cluster.coordinators[0].stop()
             cluster.coordinators[0].start()
             cluster.coordinators[0].wait_for_port(cluster.port)
             assert cluster.fetch_value("SELECT count(*) FROM v JOIN from_old USING (value)") == 300_000
-            assert cluster.fetch_rows("TABLE system.users") == [("ada", "reader")]
+            assert cluster.fetch_rows("SELECT user_name, role FROM system.users") == [("ada", "reader")]
             states = dict(cluster.fetch_rows("SELECT query_id, state FROM system.queries"))
             assert set(states.values()) == {"finished"}
             for query_id, rows in results:

@@ -30,7 +30,7 @@ def other(cluster):
 def describe_catalog(endpoint):
     relations = endpoint.fetch_rows("SELECT name FROM system.relations WHERE owner <> 'plimsoll'")
     rows = {name: endpoint.fetch_rows(f"TABLE {name}") for (name,) in relations}
-    return rows, dict(endpoint.fetch_rows("TABLE system.users"))
+    return rows, dict(endpoint.fetch_rows("SELECT user_name, role FROM system.users"))
 
 
 INITIAL_CATALOG = ({"t": [(1,)]}, {"ada": "reader"})
@@ -46,7 +46,7 @@ def test_block_sees_its_changes_and_commits_all_or_none(cluster, other, connecti
     assert connection.execute("SELECT n FROM v WHERE n > %s", [0]).fetchall() == [(4,)]
     names = [name for name, _ in connection.execute("SHOW TABLES")]
     assert names == ["e", "numbers", "shipments", "u", "v"]
-    assert connection.execute("TABLE system.users").fetchall() == [("ada", "writer")]
+    assert connection.execute("SELECT user_name, role FROM system.users").fetchall() == [("ada", "writer")]
     assert describe_catalog(cluster) == describe_catalog(other) == INITIAL_CATALOG
     versions = cluster.state_directory / "store/catalog"
     previous_versions = set(versions.iterdir())

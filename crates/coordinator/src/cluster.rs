@@ -41,7 +41,7 @@ pub(crate) struct State {
 
 impl State {
     /// Queues every effect. A channel that is closed belongs to a task that has already reported its end.
-    fn apply_effects(&mut self) {
+    fn apply_effects(&mut self, now: Duration) {
         for effect in self.scheduler.take_effects() {
             match effect {
                 Effect::Send(connections, message) => {
@@ -51,6 +51,7 @@ impl State {
                     }
                 }
                 Effect::Close(connection) => _ = self.connections.remove(&connection),
+                Effect::Record(query_id, event) => self.registry.record_event(query_id, event, now),
                 Effect::Direct(query_id, directive) => {
                     if let Directive::End(_, statistics) = &directive {
                         self.registry.set_statistics(query_id, statistics.clone());
@@ -77,8 +78,9 @@ impl Shared {
     /// Runs `update` with the time since the Unix epoch, and applies the scheduler's effects.
     pub fn update_state<T>(&self, update: impl FnOnce(&mut State, Duration) -> T) -> T {
         let mut state = self.state.lock();
-        let value = update(&mut state, self.clock_origin.1 + self.clock_origin.0.elapsed());
-        state.apply_effects();
+        let now = self.clock_origin.1 + self.clock_origin.0.elapsed();
+        let value = update(&mut state, now);
+        state.apply_effects(now);
         value
     }
 }

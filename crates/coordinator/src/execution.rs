@@ -12,7 +12,7 @@ use plimsoll_protocol::execution::{ExecutionId, NodeMetrics, QueryId};
 use plimsoll_protocol::plan::{QueryPlan, ScanId};
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::{Result, error};
-use plimsoll_store::Manifest;
+use plimsoll_store::{Manifest, SpanKind};
 use tokio::sync::mpsc;
 
 use crate::cluster::Shared;
@@ -78,6 +78,7 @@ impl Cluster {
         let Completion { attempt_id, parts, node_metrics } =
             execution.execute_directives(directives, replan).await?;
 
+        handle.begin_span(SpanKind::Publication);
         let planned = execution.planned.as_ref().expect("a completed query has a plan");
         let (plan, schema) = (planned.plan.clone(), planned.schema.clone());
         execution.set_plan_text(Some(&node_metrics));

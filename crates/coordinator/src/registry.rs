@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, ErrorKind, error};
+use plimsoll_store::{QueryRecord, QueryStatistics, SpanKind, Timeline};
 use serde::Serialize;
 use tokio::sync::SetOnce;
 
 use crate::Cluster;
 use crate::cluster::State;
-use crate::scheduler::QueryStatistics;
+use crate::scheduler::TimelineEvent;
 
 pub const MAX_ENDED_COUNT: usize = 1000;
 /// Longer statements are listed truncated.
@@ -43,19 +44,50 @@ impl QueryState {
     }
 }
 
+/// The first delivery of a query's result is part of its timeline, although the query has ended by then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum DeliveryState {
+    Pending,
+    InProgress,
+    /// It has ended, there is no result, or the timeline is on another process's clock.
+    Closed,
+}
+
 #[derive(Clone, Debug)]
 pub struct QueryInfo {
     pub query_id: QueryId,
-    pub user_name: String,
-    pub sql: Arc<str>,
     pub state: QueryState,
-    /// The time since the Unix epoch.
-    pub submitted_at: Duration,
-    pub elapsed_ms: u64,
-    pub statistics: QueryStatistics,
-    pub error: Option<Error>,
-    /// The plan as text, with metrics once the query has completed.
-    pub plan_text: Option<Arc<str>>,
+    pub record: QueryRecord,
+    delivery_state: DeliveryState,
+}
+
+impl QueryInfo {
+    fn from_ended(query_id: QueryId, mut record: QueryRecord) -> Self {
+        let state = match &record.error {
+            None => QueryState::Finished,
+            Some(error) if error.kind == ErrorKind::Cancelled => QueryState::Cancelled,
+            Some(_) => QueryState::Failed,
+        };
+        record.statistics.wait_reason = None;
+        if state == QueryState::Finished {
+            record.statistics.progress = 1.0;
+        }
+        Self { query_id, state, record, delivery_state: DeliveryState::Closed }
+    }
+
+    fn get_elapsed_us(&self, now: Duration) -> u64 {
+        now.as_micros() as u64 - self.record.submitted_at
+    }
+
+    /// `update` also gets `now` as a time of the timeline.
+    fn update_timeline(&mut self, now: Duration, update: impl FnOnce(&mut Timeline, u64)) {
+        let now_us = self.get_elapsed_us(now);
+        update(Arc::make_mut(&mut self.record.timeline), now_us);
+    }
+
+    fn begin_span(&mut self, kind: SpanKind, reason: Option<String>, now: Duration) {
+        self.update_timeline(now, |timeline, now_us| timeline.begin_span(kind, reason, now_us));
+    }
 }
 
 type EndObserver = Box<dyn Fn(&QueryInfo) + Send>;
@@ -65,34 +97,66 @@ pub(crate) struct Registry {
     end_observers: Vec<EndObserver>,
     live: HashMap<QueryId, (QueryInfo, Arc<SetOnce<Error>>)>,
     ended: VecDeque<QueryInfo>,
+    /// The queries that left `ended` during their delivery. They are kept for the history, and are not listed.
+    evicted: VecDeque<QueryInfo>,
+}
+
+/// Returns the oldest entry of `queries` if it had to make room.
+fn push_bounded(queries: &mut VecDeque<QueryInfo>, info: QueryInfo) -> Option<QueryInfo> {
+    queries.push_back(info);
+    if queries.len() > MAX_ENDED_COUNT { queries.pop_front() } else { None }
 }
 
 impl Registry {
     fn add_ended(&mut self, info: QueryInfo) {
-        if self.ended.len() == MAX_ENDED_COUNT {
-            self.ended.pop_front();
+        let is_delivering = |info: &QueryInfo| info.delivery_state == DeliveryState::InProgress;
+        if let Some(oldest) = push_bounded(&mut self.ended, info).filter(is_delivering) {
+            self.evicted.retain(is_delivering);
+            push_bounded(&mut self.evicted, oldest);
         }
-        self.ended.push_back(info);
+    }
+
+    fn find_delivery(&mut self, query_id: QueryId, state: DeliveryState) -> Option<&mut QueryInfo> {
+        let found = self.evicted.iter_mut().chain(&mut self.ended).rfind(|info| info.query_id == query_id);
+        found.filter(|info| info.delivery_state == state)
     }
 
     pub fn set_statistics(&mut self, query_id: QueryId, statistics: QueryStatistics) {
-        self.live.entry(query_id).and_modify(|(info, _)| info.statistics = statistics);
+        self.live.entry(query_id).and_modify(|(info, _)| info.record.statistics = statistics);
     }
 
     pub fn set_plan_text(&mut self, query_id: QueryId, text: Arc<str>) {
-        self.live.entry(query_id).and_modify(|(info, _)| info.plan_text = Some(text));
+        self.live.entry(query_id).and_modify(|(info, _)| info.record.plan_text = Some(text));
+    }
+
+    pub fn record_event(&mut self, query_id: QueryId, event: TimelineEvent, now: Duration) {
+        self.live.entry(query_id).and_modify(|(info, _)| match event {
+            TimelineEvent::SpanBegan { kind, reason } => info.begin_span(kind, reason, now),
+            TimelineEvent::AttemptEnded(stages) => {
+                Arc::make_mut(&mut info.record.timeline).set_stages(stages)
+            }
+        });
     }
 }
 
 impl State {
-    fn build_live_info(&self, info: &QueryInfo, now: Duration) -> QueryInfo {
-        let mut info = info.clone();
-        info.elapsed_ms = (now - info.submitted_at).as_millis() as u64;
+    /// Brings an entry up to `now`.
+    fn refresh_info(&self, mut info: QueryInfo, now: Duration) -> QueryInfo {
+        if !info.state.has_ended() || info.delivery_state == DeliveryState::InProgress {
+            info.update_timeline(now, Timeline::extend_span);
+        }
+        if info.state.has_ended() {
+            return info;
+        }
+        info.record.elapsed_ms = info.get_elapsed_us(now) / 1000;
         if let Some(statistics) = self.scheduler.get_statistics(info.query_id, now) {
             if statistics.wait_reason.is_some() {
                 info.state = QueryState::Queued;
             }
-            info.statistics = statistics;
+            info.record.statistics = statistics;
+        }
+        if let Some(stages) = self.scheduler.list_stages(info.query_id) {
+            Arc::make_mut(&mut info.record.timeline).set_stages(stages);
         }
         info
     }
@@ -111,18 +175,21 @@ impl Cluster {
     pub fn register_query(&self, user_name: &str, sql: &str) -> QueryHandle {
         let query_id = QueryId(rand::random());
         let cancellation = Arc::new(SetOnce::new());
+        let mut record = QueryRecord {
+            query_id: query_id.to_string(),
+            user_name: user_name.into(),
+            sql: sql[..sql.floor_char_boundary(MAX_SQL_BYTES)].into(),
+            ..QueryRecord::default()
+        };
         self.shared.update_state(|state, now| {
-            let info = QueryInfo {
+            record.submitted_at = now.as_micros() as u64;
+            let mut info = QueryInfo {
                 query_id,
-                user_name: user_name.into(),
-                sql: sql[..sql.floor_char_boundary(MAX_SQL_BYTES)].into(),
                 state: QueryState::Running,
-                submitted_at: now,
-                elapsed_ms: 0,
-                statistics: QueryStatistics::default(),
-                error: None,
-                plan_text: None,
+                record,
+                delivery_state: DeliveryState::Pending,
             };
+            info.begin_span(SpanKind::Planning, None, now);
             state.registry.live.insert(query_id, (info, cancellation.clone()));
         });
         QueryHandle { cluster: self.clone(), query_id, cancellation }
@@ -134,24 +201,66 @@ impl Cluster {
     }
 
     /// Lists a query that ended in another process.
-    pub fn restore_query(&self, info: QueryInfo) {
-        self.shared.update_state(|state, _| state.registry.add_ended(info));
+    pub fn restore_query(&self, record: QueryRecord) {
+        let Ok(query_id) = record.query_id.parse() else { return };
+        self.shared
+            .update_state(|state, _| state.registry.add_ended(QueryInfo::from_ended(query_id, record)));
     }
 
     /// Returns the live queries and the last that ended, oldest first.
     pub fn list_queries(&self) -> Vec<QueryInfo> {
         let mut queries: Vec<_> = self.shared.update_state(|state, now| {
-            let live = state.registry.live.values().map(|(info, _)| state.build_live_info(info, now));
-            live.chain(state.registry.ended.iter().cloned()).collect()
+            let queries = state.registry.live.values().map(|(info, _)| info).chain(&state.registry.ended);
+            queries.map(|info| state.refresh_info(info.clone(), now)).collect()
         });
-        queries.sort_by_key(|info| info.submitted_at);
+        queries.sort_by_key(|info| info.record.submitted_at);
         queries
     }
 
     pub fn find_query(&self, query_id: QueryId) -> Option<QueryInfo> {
-        self.shared.update_state(|state, now| match state.registry.live.get(&query_id) {
-            Some((info, _)) => Some(state.build_live_info(info, now)),
-            None => state.registry.ended.iter().rfind(|info| info.query_id == query_id).cloned(),
+        self.shared.update_state(|state, now| {
+            let live = state.registry.live.get(&query_id).map(|(info, _)| info);
+            let info =
+                live.or_else(|| state.registry.ended.iter().rfind(|info| info.query_id == query_id))?;
+            Some(state.refresh_info(info.clone(), now))
+        })
+    }
+
+    /// Begins the next span of a query's timeline, unless the query has ended.
+    pub fn begin_span(&self, query_id: QueryId, kind: SpanKind) {
+        let event = TimelineEvent::SpanBegan { kind, reason: None };
+        self.shared.update_state(|state, now| state.registry.record_event(query_id, event, now));
+    }
+
+    /// Resumes a timeline with a span of `kind`, until [`Self::end_delivery`]. Returns false, and does nothing,
+    /// unless the query finished on this coordinator and its result has not been delivered.
+    pub fn begin_delivery(&self, query_id: QueryId, kind: SpanKind) -> bool {
+        self.shared.update_state(|state, now| {
+            let Some(info) = state.registry.find_delivery(query_id, DeliveryState::Pending) else {
+                return false;
+            };
+            info.delivery_state = DeliveryState::InProgress;
+            info.begin_span(kind, None, now);
+            true
+        })
+    }
+
+    /// Continues a delivery that began with [`SpanKind::Verification`].
+    pub fn end_verification(&self, query_id: QueryId) {
+        self.shared.update_state(|state, now| {
+            if let Some(info) = state.registry.find_delivery(query_id, DeliveryState::InProgress) {
+                info.begin_span(SpanKind::Delivery, None, now);
+            }
+        });
+    }
+
+    /// Returns the query's final entry.
+    pub fn end_delivery(&self, query_id: QueryId) -> Option<QueryInfo> {
+        self.shared.update_state(|state, now| {
+            let info = state.registry.find_delivery(query_id, DeliveryState::InProgress)?;
+            info.delivery_state = DeliveryState::Closed;
+            info.update_timeline(now, Timeline::end_span);
+            Some(info.clone())
         })
     }
 
@@ -174,6 +283,10 @@ impl QueryHandle {
         self.query_id
     }
 
+    pub fn begin_span(&self, kind: SpanKind) {
+        self.cluster.begin_span(self.query_id, kind);
+    }
+
     /// Makes [`Cluster::run_query`] fail with `error`, unless the result is already being published.
     pub fn cancel(&self, error: Error) {
         self.cluster.shared.update_state(|state, now| state.cancel_query(self.query_id, error, now));
@@ -183,31 +296,30 @@ impl QueryHandle {
         self.cancellation.wait().await.clone()
     }
 
-    /// Records the statement's outcome and returns its final entry. Later calls return `None`.
+    /// Records the statement's outcome and returns its entry. Later calls return `None`.
     pub fn finish(&self, outcome: Result<(), &Error>) -> Option<QueryInfo> {
         let info = self.cluster.shared.update_state(|state, now| {
             let (info, _) = state.registry.live.remove(&self.query_id)?;
-            let mut info = state.build_live_info(&info, now);
-            info.error = outcome.err().cloned();
-            info.statistics.wait_reason = None;
-            info.state = match outcome {
-                Ok(()) => QueryState::Finished,
-                Err(error) if error.kind == ErrorKind::Cancelled => QueryState::Cancelled,
-                Err(_) => QueryState::Failed,
-            };
+            let record =
+                QueryRecord { error: outcome.err().cloned(), ..state.refresh_info(info, now).record };
+            let mut info = QueryInfo::from_ended(self.query_id, record);
+            info.update_timeline(now, Timeline::end_span);
+            if outcome.is_ok() {
+                info.delivery_state = DeliveryState::Pending;
+            }
             state.registry.add_ended(info.clone());
             state.registry.end_observers.iter().for_each(|observe| observe(&info));
             Some(info)
         })?;
         tracing::info!(
             query_id = %info.query_id,
-            user_name = info.user_name,
+            user_name = info.record.user_name,
             state = info.state.get_name(),
-            elapsed_ms = info.elapsed_ms,
-            queued_ms = info.statistics.queued_ms,
-            attempt_count = info.statistics.attempt_count,
-            spilled_bytes = info.statistics.spilled_bytes,
-            sqlstate = info.error.as_ref().map(|error| error.kind.get_sqlstate()),
+            elapsed_ms = info.record.elapsed_ms,
+            queued_ms = info.record.statistics.queued_ms,
+            attempt_count = info.record.statistics.attempt_count,
+            spilled_bytes = info.record.statistics.spilled_bytes,
+            sqlstate = info.record.error.as_ref().map(|error| error.kind.get_sqlstate()),
             "query ended"
         );
         Some(info)

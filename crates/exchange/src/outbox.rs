@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use plimsoll_memory::{QueryMemory, Revocable};
 use plimsoll_page::{EncodedPages, Pages};
 use plimsoll_protocol::exchange::{DESTINATION_STATE_BYTES, MAX_FRAME_BYTES, get_guaranteed_bytes};
-use plimsoll_protocol::execution::{Peer, WorkerId};
+use plimsoll_protocol::execution::{Peer, Traffic, WorkerId};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_spill::SpillSpace;
 use tokio::sync::Notify;
@@ -162,6 +162,11 @@ impl Outbox {
         state.seal_all();
         state.wait_until(|| state.is_drained()).await?;
         Ok(state.staging.lock().list_row_counts())
+    }
+
+    /// Returns what has been sent to other workers so far.
+    pub fn get_traffic(&self) -> Traffic {
+        self.state.endpoint.update_state(|endpoint| endpoint.get_traffic(self.state.exchange_id))
     }
 
     /// Returns the worker whose failure failed this outbox.

@@ -37,7 +37,7 @@ use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_scan::Table;
 pub use scalar::list_arguments;
 pub use sql::{MAX_SQL_BYTES, build_number, convert_to_flow, create_logical_plan, normalize_name, parse_sql};
-pub use table::ParquetTable;
+pub use table::{ListingObserver, ParquetTable, observe_listing};
 use tokio::runtime::Handle;
 
 #[derive(Clone, Debug)]
@@ -107,7 +107,7 @@ pub async fn plan_query(
     let planning = run_planning_task(state, move |state, runtime| {
         let plan = analyze::analyze_plan(state, Arc::unwrap_or_clone(plan))?;
         let mut query = bind::bind_query(state, runtime, &plan)?;
-        let estimator = optimize::optimize_query(&mut query, &cost_model, runtime)?;
+        let estimator = optimize::optimize_query(state, &mut query, &cost_model, runtime)?;
         let (stages, tables) = distribute::distribute_query(query, estimator, &cost_model)?;
         Ok(PlannedQuery { plan: stages, tables, schema: convert_schema(&plan)? })
     });

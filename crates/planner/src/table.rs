@@ -9,6 +9,7 @@ use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, not_impl_err};
 use datafusion::datasource::source_as_provider;
+use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::sql::sqlparser::ast::{self, JoinConstraint, JoinOperator, Visit, Visitor};
@@ -53,6 +54,20 @@ impl TableProvider for ParquetTable {
     ) -> Result<Arc<dyn ExecutionPlan>> {
         not_impl_err!("reading a Parquet table on the coordinator")
     }
+}
+
+/// An extension of a state's configuration. It gets true when planning starts to list files, and false when it resumes.
+pub struct ListingObserver(pub Box<dyn Fn(bool) + Send + Sync>);
+
+/// Runs `listing`, and reports that to the state's [`ListingObserver`], if it has one.
+pub async fn observe_listing<T>(
+    state: &SessionState,
+    listing: impl Future<Output = plimsoll_protocol::Result<T>>,
+) -> plimsoll_protocol::Result<T> {
+    let observer = state.config().get_extension::<ListingObserver>();
+    let report_listing = |is_listing| observer.iter().for_each(|observer| observer.0(is_listing));
+    report_listing(true);
+    listing.await.inspect(|_| report_listing(false))
 }
 
 /// Takes one snapshot of each table for all its scans in `query`, whose predicates have been pushed down.

@@ -121,6 +121,7 @@ pub enum StageEvent {
     Finished {
         stage: StageId,
         sent_row_counts: Vec<u64>,
+        traffic: Traffic,
         nodes: Vec<NodeMetrics>,
         /// Empty unless this is the last stage.
         parts: Vec<ResultPart>,
@@ -130,6 +131,13 @@ pub enum StageEvent {
         error: Error,
         peer: Option<WorkerId>,
     },
+}
+
+/// The exchange frames that one partition of a stage sent to other workers, and their payload.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    pub byte_count: u64,
+    pub frame_count: u64,
 }
 
 /// One node's figures in one partition. A stage reports its nodes in pre-order, and then its output.
@@ -184,10 +192,32 @@ pub struct ExecutionMetrics {
 }
 
 /// The `priority` setting of a user or a session.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum UserPriority {
     Low,
     #[default]
     Normal,
     High,
+}
+
+impl UserPriority {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Low => "low",
+            Self::Normal => "normal",
+            Self::High => "high",
+        }
+    }
+}
+
+impl std::str::FromStr for UserPriority {
+    type Err = Error;
+
+    fn from_str(text: &str) -> crate::Result<Self> {
+        let mut priorities = [Self::Low, Self::Normal, Self::High].into_iter();
+        priorities.find(|priority| priority.get_name().eq_ignore_ascii_case(text)).ok_or_else(|| {
+            crate::error!(InvalidArgument, "\"priority\" must be low, normal or high, not \"{text}\"")
+        })
+    }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use plimsoll_pgformat::RowFormat;
-use plimsoll_protocol::execution::QueryId;
+use plimsoll_protocol::execution::{QueryId, UserPriority};
 use plimsoll_store::Role;
 
 #[derive(Clone, Debug)]
@@ -88,8 +88,17 @@ pub struct DropRelations {
 
 #[derive(Clone, Debug)]
 pub enum UserCommand {
-    Set { name: String, is_new: bool, password: Option<String>, role: Option<Role> },
-    Drop { name: String, if_exists: bool },
+    Set {
+        name: String,
+        is_new: bool,
+        password: Option<String>,
+        role: Option<Role>,
+        priority: Option<UserPriority>,
+    },
+    Drop {
+        name: String,
+        if_exists: bool,
+    },
 }
 
 #[derive(Clone, Debug)]

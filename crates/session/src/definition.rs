@@ -6,7 +6,7 @@ use std::sync::Arc;
 use datafusion::common::TableReference;
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::{Result, bail};
-use plimsoll_store::{Catalog, Change, Definition, Relation, Role};
+use plimsoll_store::{Catalog, Change, Definition, Relation, Role, SpanKind};
 
 use crate::binding::BindingMode;
 use crate::command::{Command, DropRelations, NewRelation, Query};
@@ -134,6 +134,7 @@ impl Execution<'_> {
         let begin = Change::SetPending { query_id: self.handle.get_id().to_string(), is_pending: true };
         self.run_cancellable(service.store.update_catalog(|_| Ok(vec![begin.clone()]))).await?;
         let manifest = self.run_plan(&plan, spec).await?.manifest;
+        self.handle.begin_span(SpanKind::Verification);
         let definition = self.run_cancellable(service.store.verify_table(&manifest)).await?;
         self.add_relation(target, definition).await?;
         Ok(format!("SELECT {}", manifest.get_row_count()))
@@ -183,6 +184,7 @@ impl Execution<'_> {
             }
             Ok(changes)
         };
+        self.handle.begin_span(SpanKind::Publication);
         self.session.change_catalog(plan_changes).await.map(drop)
     }
 
@@ -218,6 +220,7 @@ impl Execution<'_> {
             }
             Ok(dropped.into_iter().map(|name| Change::SetRelation { name, relation: None }).collect())
         };
+        self.handle.begin_span(SpanKind::Publication);
         self.session.change_catalog(plan_changes).await.map(|_| tag.into())
     }
 }

@@ -19,6 +19,7 @@ use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::rows::RowSource;
+use crate::timeline::DeliveryGuard;
 use crate::{RowStream, Service};
 
 const ENCODER_CONCURRENCY: usize = 4;
@@ -64,6 +65,7 @@ pub struct Delivery {
     /// The bytes of the first chunk that are not consumed.
     remaining_bytes: Range<usize>,
     _charge: Option<Arc<Charge>>,
+    _guard: Option<DeliveryGuard>,
 }
 
 impl Service {
@@ -89,6 +91,7 @@ impl Service {
             tasks: VecDeque::new(),
             remaining_bytes: 0..0,
             _charge: rows.charge.clone(),
+            _guard: rows.take_delivery_guard(),
         }
     }
 

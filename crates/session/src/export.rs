@@ -7,7 +7,7 @@ use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use plimsoll_pgformat::{RowEncoder, RowFormat};
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_store::FileUpload;
+use plimsoll_store::{FileUpload, SpanKind};
 
 use crate::command::Query;
 use crate::query::Execution;
@@ -47,6 +47,7 @@ impl Execution<'_> {
             check_parquet_types(&schema)?;
         }
         let rows = self.fetch_rows(&plan).await?;
+        self.handle.begin_span(SpanKind::Delivery);
         let time_zone = self.session.get_settings().get_time_zone();
         let _reservation = self.run_cancellable(service.memory.reserve_file_writer()).await?;
         // A link may have appeared while the query ran.

@@ -1,4 +1,4 @@
-//! Users, their roles and their passwords.
+//! Users, and their roles, passwords and priorities.
 //!
 //! Users are in the catalog, so all coordinators share them. The user `admin` comes from each coordinator's
 //! configuration. Without it, the coordinator listens only on loopback and trusts every client.
@@ -7,6 +7,7 @@ use std::path::Path;
 
 use aws_lc_rs::{constant_time, hmac};
 use pgwire::api::auth::sasl::scram::gen_salted_password;
+use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_store::{Catalog, Change, Role, User};
 
@@ -78,8 +79,22 @@ fn build_user(password: &str, role: Role) -> Result<User> {
     if password.len() < MIN_PASSWORD_BYTES {
         bail!(InvalidArgument, "a password must have at least {MIN_PASSWORD_BYTES} bytes");
     }
-    let salt = rand::random::<[u8; SALT_BYTES]>().to_vec();
-    Ok(User { role, salted_password: gen_salted_password(password, &salt, SCRAM_ITERATION_COUNT), salt })
+    let user = build_locked_user();
+    Ok(User {
+        role,
+        salted_password: gen_salted_password(password, &user.salt, SCRAM_ITERATION_COUNT),
+        ..user
+    })
+}
+
+/// Returns an entry that no password matches.
+fn build_locked_user() -> User {
+    User {
+        role: Role::Reader,
+        salt: rand::random::<[u8; SALT_BYTES]>().to_vec(),
+        salted_password: rand::random::<[u8; 32]>().to_vec(),
+        priority: UserPriority::default(),
+    }
 }
 
 impl Service {
@@ -96,7 +111,7 @@ impl Service {
             let salt =
                 self.credentials.iter().map(|keys| hmac::sign(&keys.mock_salt_key, user_name.as_bytes()));
             let salt = salt.flat_map(|tag| tag.as_ref()[..SALT_BYTES].to_vec()).collect();
-            User { role: Role::Reader, salt, salted_password: rand::random::<[u8; 32]>().to_vec() }
+            User { salt, ..build_locked_user() }
         })
     }
 
@@ -142,6 +157,10 @@ impl Service {
         Some((Identity::new(user_name, &user), hash.clone()))
     }
 
+    pub fn get_user_priority(&self, user_name: &str) -> UserPriority {
+        self.find_user(user_name).map(|user| user.priority).unwrap_or_default()
+    }
+
     fn find_user(&self, user_name: &str) -> Option<User> {
         match user_name {
             BOOTSTRAP_USER => self.credentials.as_ref().map(|credentials| credentials.bootstrap_user.clone()),
@@ -159,8 +178,9 @@ impl Session {
     /// Returns the command tag.
     pub(crate) async fn change_user(&mut self, command: &UserCommand) -> Result<&'static str> {
         let (UserCommand::Set { name, .. } | UserCommand::Drop { name, .. }) = command;
-        let is_own_password = matches!(command, UserCommand::Set { is_new: false, role: None, .. })
-            && *name == self.identity.user_name;
+        let is_own_password =
+            matches!(command, UserCommand::Set { is_new: false, role: None, priority: None, .. })
+                && *name == self.identity.user_name;
         if !is_own_password {
             self.identity.require_role(Role::Administrator, "changing users")?;
         }
@@ -172,10 +192,17 @@ impl Session {
             UserCommand::Set { password: Some(password), .. } => Some(build_user(password, Role::Reader)),
             _ => None,
         };
+        let implicit_user = self.service.credentials.is_none().then(build_locked_user);
         let (name, owned_command) = (name.clone(), command.clone());
         let plan_changes = move |catalog: &Catalog| {
             let existing = catalog.users.get(&name);
-            let user = apply_user_command(&owned_command, &name, existing, new_login.clone())?;
+            let user = apply_user_command(
+                &owned_command,
+                &name,
+                existing,
+                implicit_user.as_ref(),
+                new_login.clone(),
+            )?;
             let is_changed = user.as_ref() != existing;
             Ok(Vec::from_iter(is_changed.then(|| Change::SetUser { name: name.clone(), user })))
         };
@@ -188,26 +215,30 @@ impl Session {
     }
 }
 
-/// `new_login` has the salted form of the command's password.
+/// `new_login` has the salted form of the command's password. Where every name is trusted, one that is not in the
+/// catalog can be given a priority, and its entry then starts as `implicit_user`.
 fn apply_user_command(
     command: &UserCommand,
     name: &str,
     existing: Option<&User>,
+    implicit_user: Option<&User>,
     new_login: Option<Result<User>>,
 ) -> Result<Option<User>> {
-    match (command, existing) {
-        (UserCommand::Set { is_new: true, .. }, Some(_)) => {
+    let sets_priority = matches!(command, UserCommand::Set { priority: Some(_), .. });
+    match (command, existing.or(implicit_user.filter(|_| sets_priority))) {
+        (UserCommand::Set { is_new: true, .. }, _) if existing.is_some() => {
             bail!(DuplicateObject, "user \"{name}\" already exists")
         }
         (UserCommand::Set { is_new: false, .. } | UserCommand::Drop { if_exists: false, .. }, None) => {
             bail!(UndefinedObject, "user \"{name}\" does not exist")
         }
         (UserCommand::Drop { .. }, _) => Ok(None),
-        (UserCommand::Set { role, .. }, _) => {
-            let role = role.or(existing.map(|user| user.role)).unwrap_or(Role::Reader);
-            match (new_login, existing) {
-                (Some(login), _) => Ok(Some(User { role, ..login? })),
-                (None, Some(user)) => Ok(Some(User { role, ..user.clone() })),
+        (UserCommand::Set { role, priority, .. }, previous) => {
+            let role = role.or(previous.map(|user| user.role)).unwrap_or(Role::Reader);
+            let priority = priority.or(previous.map(|user| user.priority)).unwrap_or_default();
+            match (new_login, previous) {
+                (Some(login), _) => Ok(Some(User { role, priority, ..login? })),
+                (None, Some(user)) => Ok(Some(User { role, priority, ..user.clone() })),
                 (None, None) => bail!(InvalidArgument, "CREATE USER needs a PASSWORD"),
             }
         }

@@ -25,6 +25,7 @@ mod saved_result;
 mod service;
 mod settings;
 mod system_tables;
+mod timeline;
 mod tokens;
 mod transaction;
 mod view_columns;
@@ -123,6 +124,7 @@ impl Session {
     /// Fails if the user was dropped or has a new password.
     pub fn refresh_identity(&mut self) -> Result<&Identity> {
         self.identity = self.service.refresh_identity(&self.identity)?;
+        self.settings.current.user_priority = self.service.get_user_priority(&self.identity.user_name);
         Ok(&self.identity)
     }
 

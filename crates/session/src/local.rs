@@ -27,7 +27,7 @@ const POOL_BYTES: usize = 128 << 20;
 const SCRATCH_BYTES: usize = 96 << 20;
 pub const LOCAL_EXECUTOR_BYTES: usize = POOL_BYTES + SCRATCH_BYTES;
 const MAX_RUNNING_COUNT: usize = 4;
-const MAX_RESULT_BYTES: u64 = 8 << 20;
+const MAX_RESULT_BYTES: u64 = 16 << 20;
 const TIMEOUT: Duration = Duration::from_secs(2);
 pub const LOCAL_SHAPE: ClusterShape =
     ClusterShape { worker_count: 1, thread_count: 2, pool_bytes: POOL_BYTES as u64 };

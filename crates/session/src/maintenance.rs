@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use plimsoll_coordinator::{MAX_ENDED_COUNT, QueryInfo, QueryState, QueryStatistics};
+use plimsoll_coordinator::{MAX_ENDED_COUNT, QueryInfo};
+use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::QueryId;
-use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_store::{Activity, Collector, QueryRecord};
 use tokio::time::{Instant, sleep};
 
@@ -16,53 +16,8 @@ use crate::{Identity, Service};
 const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 /// How many times activity is renewed, and collection runs, within one orphan timeout.
 const PASSES_PER_ORPHAN_TIMEOUT: u32 = 5;
-/// An activity object is rewritten often, so it holds only the start of each statement.
+/// An activity object is rewritten often, so it holds only the start of each statement, and no stages.
 const MAX_ACTIVITY_SQL_BYTES: usize = 1 << 10;
-
-fn build_record(info: QueryInfo) -> QueryRecord {
-    QueryRecord {
-        query_id: info.query_id.to_string(),
-        user_name: info.user_name,
-        sql: info.sql.to_string(),
-        submitted_at: info.submitted_at.as_micros() as u64,
-        elapsed_ms: info.elapsed_ms,
-        queued_ms: info.statistics.queued_ms,
-        cpu_ms: info.statistics.cpu_ms,
-        attempt_count: info.statistics.attempt_count,
-        peak_memory_bytes: info.statistics.peak_memory_bytes,
-        spilled_bytes: info.statistics.spilled_bytes,
-        error: info.error,
-        plan_text: info.plan_text.map(|text| text.to_string()),
-    }
-}
-
-fn parse_record(record: QueryRecord) -> Option<QueryInfo> {
-    let QueryRecord { attempt_count, queued_ms, cpu_ms, peak_memory_bytes, spilled_bytes, .. } = record;
-    let progress = if record.error.is_none() { 1.0 } else { 0.0 };
-    Some(QueryInfo {
-        query_id: record.query_id.parse().ok()?,
-        user_name: record.user_name,
-        sql: record.sql.into(),
-        state: match &record.error {
-            None => QueryState::Finished,
-            Some(error) if error.kind == ErrorKind::Cancelled => QueryState::Cancelled,
-            Some(_) => QueryState::Failed,
-        },
-        submitted_at: Duration::from_micros(record.submitted_at),
-        elapsed_ms: record.elapsed_ms,
-        statistics: QueryStatistics {
-            attempt_count,
-            queued_ms,
-            cpu_ms,
-            peak_memory_bytes,
-            spilled_bytes,
-            progress,
-            ..QueryStatistics::default()
-        },
-        error: record.error,
-        plan_text: record.plan_text.map(Into::into),
-    })
-}
 
 /// What this coordinator last wrote as its activity.
 #[derive(Default)]
@@ -82,9 +37,14 @@ impl Service {
     }
 
     /// Queues a query that has ended for the next flush. During a store outage the oldest are dropped.
+    /// A later record of the same query supersedes it, here or when the history is read.
     pub(crate) fn record_query(&self, info: Option<QueryInfo>) {
+        let Some(QueryInfo { record, .. }) = info else { return };
         let mut unsaved = self.unsaved_history.lock();
-        unsaved.extend(info.map(build_record));
+        match unsaved.iter_mut().rfind(|previous| previous.query_id == record.query_id) {
+            Some(previous) => *previous = record,
+            None => unsaved.push(record),
+        }
         let excess = unsaved.len().saturating_sub(MAX_ENDED_COUNT);
         unsaved.drain(..excess);
     }
@@ -119,7 +79,7 @@ impl Service {
             let info = query_id.parse().ok().and_then(|query_id| self.cluster.find_query(query_id));
             info.map_or_else(
                 || QueryRecord { query_id: query_id.clone(), ..QueryRecord::default() },
-                build_record,
+                |info| info.record,
             )
         };
         let mut uncommitted_queries: Vec<_> = claimed_query_ids
@@ -128,7 +88,8 @@ impl Service {
             .map(find_record)
             .collect();
         for record in live_queries.iter_mut().chain(&mut uncommitted_queries) {
-            record.sql.truncate(record.sql.floor_char_boundary(MAX_ACTIVITY_SQL_BYTES));
+            record.sql = record.sql[..record.sql.floor_char_boundary(MAX_ACTIVITY_SQL_BYTES)].into();
+            Arc::make_mut(&mut record.timeline).limit_stages(0);
             record.plan_text = None;
         }
         Activity { live_queries, uncommitted_queries, claimed_query_ids }
@@ -148,10 +109,10 @@ impl Service {
     /// Like [`Self::cancel_query`], but also reaches a query that another coordinator has claimed.
     pub(crate) async fn cancel_query_anywhere(&self, identity: &Identity, query_id: QueryId) -> Result<()> {
         if self.cluster.find_query(query_id).is_none() {
-            let claimed = self.store.read_activity().await?.into_iter().filter_map(parse_record);
+            let (claimed, id_text) = (self.store.read_activity().await?, query_id.to_string());
             if claimed
-                .filter(|info| info.query_id == query_id)
-                .any(|info| identity.may_access(&info.user_name))
+                .iter()
+                .any(|record| record.query_id == id_text && identity.may_access(&record.user_name))
             {
                 return self.store.request_cancellation(query_id).await;
             }
@@ -168,12 +129,12 @@ impl Service {
             .list_queries()
             .into_iter()
             .filter(|info| !info.state.has_ended())
-            .map(build_record)
+            .map(|info| info.record)
             .collect()
     }
 
     fn restore_history(&self, records: impl IntoIterator<Item = QueryRecord>) {
-        records.into_iter().filter_map(parse_record).for_each(|info| self.cluster.restore_query(info));
+        records.into_iter().for_each(|record| self.cluster.restore_query(record));
     }
 }
 

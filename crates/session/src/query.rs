@@ -12,6 +12,7 @@ use plimsoll_pgformat::Parameter;
 use plimsoll_planner::{PlannedQuery, format_plan, get_result_schema, plan_query, run_planning_task};
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::{Result, bail};
+use plimsoll_store::SpanKind;
 
 use crate::binding::{BindingMode, BoundQuery};
 use crate::command::{Command, Query, Statement};
@@ -19,6 +20,7 @@ use crate::interrupt::run_with_observer;
 use crate::local::LOCAL_SHAPE;
 use crate::namespace::SYSTEM_SCHEMA;
 use crate::resolver::{Purpose, Resolver};
+use crate::timeline::format_timeline;
 use crate::{Interrupt, Notice, Response, RowStream, Session, pg_catalog};
 
 /// The fraction of the sessions' pool that results which are not saved must leave free.
@@ -70,16 +72,21 @@ impl Session {
             return Ok(build_response(&statement.command, rows));
         }
         let handle = self.service.cluster.register_query(&self.identity.user_name, &statement.sql);
-        let response = async {
+        let mut response = async {
             let bound = if let Route::Cluster(bound) = route? { bound } else { None };
             self.send_notice(Notice::QueryStarted(handle.get_id()));
-            resolver.purpose = Purpose::Run(Some(handle.get_id()));
+            resolver.set_query_id(handle.get_id());
             let execution = Execution { session: self, handle: &handle, resolver, parameters };
             let forward_interrupt = async { handle.cancel(interrupt.wait_for_reason().await) };
             run_with_observer(execution.run_command(&statement.command, bound), forward_interrupt).await
         }
         .await;
         self.service.record_query(handle.finish(response.as_ref().map(drop)));
+        if let Ok(Response::Rows { rows, .. } | Response::Copy { rows, .. }) = &mut response
+            && !self.omits_saved_rows
+        {
+            rows.delivery_guard = self.service.begin_delivery(handle.get_id(), SpanKind::Delivery);
+        }
         response
     }
 
@@ -92,7 +99,10 @@ impl Session {
     ) -> Result<Route> {
         let query = resolver.bind_sql(&query.sql, parameters, BindingMode::Query).await?;
         if let Some(query_id) = query.whole_result_id {
-            let rows = RowStream::read_result(&self.service, self.read_manifest(query_id).await?).await?;
+            let manifest = self.read_manifest(query_id).await?;
+            let delivery_guard = self.service.begin_delivery(query_id, SpanKind::Verification);
+            let mut rows = RowStream::read_result(&self.service, manifest).await?;
+            rows.delivery_guard = delivery_guard.inspect(|guard| guard.end_verification());
             return rows.charge_account(&self.account).map(Route::Local);
         }
         let is_local = |reference: &TableReference| {
@@ -174,6 +184,7 @@ impl Execution<'_> {
 
     pub async fn fetch_rows(&self, plan: &Arc<LogicalPlan>) -> Result<RowStream> {
         let manifest = self.run_plan(plan, self.build_client_spec()).await?.manifest;
+        self.handle.begin_span(SpanKind::Verification);
         self.run_cancellable(RowStream::read_result(&self.session.service, manifest)).await
     }
 
@@ -184,7 +195,7 @@ impl Execution<'_> {
         let submission = Submission {
             user_name: self.session.identity.user_name.clone(),
             session_id: self.session.id,
-            user_priority: Default::default(),
+            user_priority: self.session.get_settings().get_priority(),
             result: spec,
         };
         self.session.service.cluster.run_query(self.handle, replan, submission).await
@@ -210,13 +221,14 @@ impl Execution<'_> {
             bail!(Internal, "the query is not listed")
         };
         Ok(format!(
-            "{}\nResult: {} rows, {}\nExecution Time: {} ms, of which {} ms queued; attempts: {}",
+            "{}\n{}\nResult: {} rows, {}\nExecution Time: {} ms, of which {} ms queued; attempts: {}",
             format_plan(&outcome.plan, Some(&outcome.node_metrics)).trim_end(),
+            format_timeline(&info.record.timeline),
             outcome.manifest.get_row_count(),
             bytesize::ByteSize(outcome.manifest.get_byte_count()),
-            info.elapsed_ms,
-            info.statistics.queued_ms,
-            info.statistics.attempt_count,
+            info.record.elapsed_ms,
+            info.record.statistics.queued_ms,
+            info.record.statistics.attempt_count,
         ))
     }
 }

@@ -17,13 +17,14 @@ use futures::future::{BoxFuture, try_join_all};
 use plimsoll_budget::PlanningBudget;
 use plimsoll_pgformat::Parameter;
 use plimsoll_planner::{
-    ParquetTable, compute_result_schema, convert_error, create_logical_plan, get_planning_budget,
-    get_result_schema, run_planning_task, set_forced_distribution, set_forced_routing,
+    ListingObserver, ParquetTable, compute_result_schema, convert_error, create_logical_plan,
+    get_planning_budget, get_result_schema, observe_listing, run_planning_task, set_forced_distribution,
+    set_forced_routing,
 };
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_scan::Table;
-use plimsoll_store::Definition;
+use plimsoll_store::{Definition, SpanKind};
 use tokio::sync::OnceCell;
 
 use crate::binding::{BindingMode, BoundQuery};
@@ -65,6 +66,16 @@ impl<'a> Resolver<'a> {
         state.config_mut().set_extension(Arc::new(PlanningBudget::new(&session.service.memory.statements)));
         state.mark_start_execution();
         Ok(Self { session, purpose, state: Arc::new(state), namespace: OnceCell::new(), schemas })
+    }
+
+    /// Gives the statement its id. The time spent on listing then goes to its timeline.
+    pub fn set_query_id(&mut self, query_id: QueryId) {
+        self.purpose = Purpose::Run(Some(query_id));
+        let cluster = self.session.service.cluster.clone();
+        let observer = ListingObserver(Box::new(move |is_listing| {
+            cluster.begin_span(query_id, if is_listing { SpanKind::Listing } else { SpanKind::Planning });
+        }));
+        Arc::make_mut(&mut self.state).config_mut().set_extension(Arc::new(observer));
     }
 
     pub async fn get_namespace(&self) -> Result<&Namespace> {
@@ -171,8 +182,10 @@ impl<'a> Resolver<'a> {
 
     fn plan_at_depth(&self, query: BoundQuery, depth: usize) -> BoxFuture<'_, Result<Arc<LogicalPlan>>> {
         async move {
-            try_join_all(query.references.iter().map(|reference| self.register_relation(reference, depth)))
-                .await?;
+            let opening = try_join_all(
+                query.references.iter().map(|reference| self.register_relation(reference, depth)),
+            );
+            if depth == 0 { observe_listing(&self.state, opening).await } else { opening.await }?;
             create_logical_plan(&self.state, query.statement).await
         }
         .boxed()

@@ -12,6 +12,7 @@ use plimsoll_protocol::Result;
 use plimsoll_store::{Manifest, ResultReader, decode_inline_result};
 
 use crate::Service;
+use crate::timeline::DeliveryGuard;
 
 /// A larger saved result is evictable.
 const MAX_RESIDENT_RESULT_BYTES: u64 = 16 << 10;
@@ -24,6 +25,8 @@ pub struct RowStream {
     /// What cannot be evicted, other than the schema.
     resident_bytes: usize,
     pub(crate) charge: Option<Arc<Charge>>,
+    /// Moves to the delivery that takes the last row.
+    pub(crate) delivery_guard: Option<DeliveryGuard>,
 }
 
 #[derive(Clone)]
@@ -77,6 +80,7 @@ impl RowStream {
             resident_bytes: reader.get_resident_bytes(),
             source: RowSource::Saved(reader),
             charge: None,
+            delivery_guard: None,
         })
     }
 
@@ -93,6 +97,7 @@ impl RowStream {
             resident_bytes: batches.iter().map(RecordBatch::get_array_memory_size).sum(),
             source: RowSource::Memory(batches.into()),
             charge: None,
+            delivery_guard: None,
         }
     }
 
@@ -114,6 +119,11 @@ impl RowStream {
         let Range { start, end } = self.remaining_rows;
         self.remaining_rows.start = end.min(start.saturating_add(row_limit.unwrap_or(u64::MAX)));
         start..self.remaining_rows.start
+    }
+
+    /// Returns `None` while rows remain.
+    pub(crate) fn take_delivery_guard(&mut self) -> Option<DeliveryGuard> {
+        self.delivery_guard.take_if(|_| self.remaining_rows.is_empty())
     }
 
     /// The stream holds a part between batches, so its consumer must not wait for a client.

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use plimsoll_pgformat::Zone;
+use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Result, bail, error};
 
 use crate::namespace::{INFORMATION_SCHEMA, USER_SCHEMA};
@@ -22,6 +23,7 @@ enum Kind {
     Duration,
     TimeZone,
     SearchPath,
+    Priority,
     Text,
 }
 
@@ -61,6 +63,7 @@ const DEFINITIONS: &[Definition] = &[
     define("lock_timeout", "0", Kind::Duration, false),
     define("max_identifier_length", "63", Kind::ReadOnly, false),
     define("max_index_keys", "32", Kind::ReadOnly, false),
+    define("priority", "normal", Kind::Priority, false),
     define("search_path", "public", Kind::SearchPath, false),
     define("server_encoding", "UTF8", Kind::ReadOnly, true),
     define("server_version", SERVER_VERSION, Kind::ReadOnly, true),
@@ -72,11 +75,19 @@ const DEFINITIONS: &[Definition] = &[
     define("transaction_read_only", "off", Kind::Boolean, false),
 ];
 
-/// The values that differ from their defaults, in canonical form.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Settings(BTreeMap<&'static str, String>);
+pub struct Settings {
+    /// The values that have been set, in canonical form.
+    values: BTreeMap<&'static str, String>,
+    /// The default and the upper bound of `priority`. It is refreshed before each statement.
+    pub(crate) user_priority: UserPriority,
+}
 
 impl Settings {
+    pub fn new(user_priority: UserPriority) -> Self {
+        Self { values: BTreeMap::new(), user_priority }
+    }
+
     /// Returns the setting's canonical name and its value.
     pub fn get_entry(&self, name: &str) -> Result<(&'static str, &str)> {
         find_definition(name).map(|definition| (definition.name, self.get_value(definition)))
@@ -95,20 +106,31 @@ impl Settings {
 
     pub fn set_value(&mut self, name: &str, value: &str) -> Result<()> {
         let definition = find_definition(name)?;
-        self.0.insert(definition.name, definition.normalize_value(value)?);
+        let value = definition.normalize_value(value)?;
+        if matches!(definition.kind, Kind::Priority) && self.user_priority < value.parse()? {
+            let limit = self.user_priority.get_name();
+            bail!(
+                PermissionDenied,
+                "permission denied: priority \"{value}\" exceeds the user's, \"{limit}\""
+            );
+        }
+        self.values.insert(definition.name, value);
         Ok(())
     }
 
-    /// Gives the setting the value that it has in `source`.
+    /// Gives the setting the value that it has in `source`, or none if it has its default there.
     pub fn copy_value(&mut self, name: &str, source: &Self) -> Result<()> {
-        let (name, value) = source.get_entry(name)?;
-        self.0.insert(name, value.into());
+        let name = find_definition(name)?.name;
+        match source.values.get(name) {
+            Some(value) => self.values.insert(name, value.clone()),
+            None => self.values.remove(name),
+        };
         Ok(())
     }
 
     /// Returns an IANA name, or an ISO offset such as `+05:30`.
     pub fn get_time_zone_name(&self) -> &str {
-        let value = self.0.get("TimeZone").map_or("UTC", String::as_str);
+        let value = self.values.get("TimeZone").map_or("UTC", String::as_str);
         value.strip_prefix('<').and_then(|rest| rest.split_once('>')).map_or(value, |(offset, _)| offset)
     }
 
@@ -118,27 +140,37 @@ impl Settings {
 
     /// Returns the first schema of `search_path`.
     pub fn get_current_schema(&self) -> &str {
-        self.0.get("search_path").and_then(|path| path.split(',').next()).unwrap_or(USER_SCHEMA)
+        self.values.get("search_path").and_then(|path| path.split(',').next()).unwrap_or(USER_SCHEMA)
     }
 
     pub fn get_statement_timeout(&self) -> Option<Duration> {
-        self.0
+        self.values
             .get("statement_timeout")
             .and_then(|value| parse_duration(value))
             .filter(|timeout| !timeout.is_zero())
     }
 
+    /// The user's priority may have been lowered since the session set its own.
+    pub fn get_priority(&self) -> UserPriority {
+        let priority = self.values.get("priority").and_then(|value| value.parse().ok());
+        self.user_priority.min(priority.unwrap_or(self.user_priority))
+    }
+
     pub fn are_notices_enabled(&self) -> bool {
-        !matches!(self.0.get("client_min_messages").map(String::as_str), Some("warning" | "error"))
+        !matches!(self.values.get("client_min_messages").map(String::as_str), Some("warning" | "error"))
     }
 
     pub fn is_read_only(&self) -> bool {
-        let value = self.0.get("transaction_read_only").or(self.0.get("default_transaction_read_only"));
+        let value =
+            self.values.get("transaction_read_only").or(self.values.get("default_transaction_read_only"));
         value.is_some_and(|value| value == "on")
     }
 
     fn get_value(&self, definition: &Definition) -> &str {
-        self.0.get(definition.name).map_or(definition.default, String::as_str)
+        match definition.kind {
+            Kind::Priority => self.get_priority().get_name(),
+            _ => self.values.get(definition.name).map_or(definition.default, String::as_str),
+        }
     }
 }
 
@@ -171,6 +203,7 @@ impl Definition {
                     "{name} \"{value}\" is not supported, only \"{USER_SCHEMA}\" or \"{INFORMATION_SCHEMA}\""
                 ),
             },
+            Kind::Priority => Some(value.parse::<UserPriority>()?.get_name().into()),
             Kind::Text => Some(value.into()),
         };
         normalized

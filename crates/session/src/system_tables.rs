@@ -75,13 +75,14 @@ fn list_worker_columns(workers: &[WorkerInfo]) -> Columns {
     ]
 }
 
-fn list_query_columns(queries: &[QueryInfo]) -> Columns {
-    let submission_times = queries.iter().map(|query| query.submitted_at.as_micros() as i64);
+fn list_query_columns(entries: &[QueryInfo]) -> Columns {
+    let queries = &Vec::from_iter(entries.iter().map(|entry| &entry.record));
+    let submission_times = queries.iter().map(|query| query.submitted_at as i64);
     vec![
-        ("query_id", build_text(queries, |query| query.query_id.to_string())),
+        ("query_id", build_text(queries, |query| query.query_id.clone())),
         ("user_name", build_text(queries, |query| query.user_name.clone())),
         ("sql", build_text(queries, |query| query.sql.to_string())),
-        ("state", build_text(queries, |query| query.state.get_name().to_owned())),
+        ("state", build_text(entries, |entry| entry.state.get_name().to_owned())),
         ("attempt_count", build_integers(queries, |query| query.statistics.attempt_count.into())),
         ("queued_ms", build_integers(queries, |query| query.statistics.queued_ms)),
         ("elapsed_ms", build_integers(queries, |query| query.elapsed_ms)),
@@ -103,6 +104,7 @@ fn list_query_columns(queries: &[QueryInfo]) -> Columns {
         ),
         ("wait_reason", build_text(queries, |query| query.statistics.wait_reason.clone())),
         ("retry_reason", build_text(queries, |query| query.statistics.retry_reason.clone())),
+        ("timeline", build_text(queries, |query| serde_json::to_string(&query.timeline).ok())),
     ]
 }
 
@@ -112,6 +114,7 @@ fn list_user_columns(session: &Session) -> Columns {
     vec![
         ("user_name", build_text(&users, |(name, _)| name.to_string())),
         ("role", build_text(&users, |(_, user)| user.role.get_name().to_owned())),
+        ("priority", build_text(&users, |(_, user)| user.priority.get_name().to_owned())),
     ]
 }
 

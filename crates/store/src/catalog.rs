@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
+use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Error, Result, error};
 use serde::{Deserialize, Serialize};
 
@@ -93,6 +94,9 @@ pub struct User {
     pub salt: Vec<u8>,
     /// SCRAM-SHA-256's `SaltedPassword`.
     pub salted_password: Vec<u8>,
+    /// The default and the highest priority of the user's sessions.
+    #[serde(default)]
+    pub priority: UserPriority,
 }
 
 /// A value of `None` removes the entry.

@@ -2,34 +2,57 @@
 
 use std::collections::HashSet;
 use std::future::ready;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt};
 use plimsoll_protocol::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::Store;
 use crate::clock::is_expired;
 use crate::document::{Document, skip_unreadable};
 use crate::history_keys::{LISTING_PAGE_LENGTH, convert_to_microseconds};
 use crate::layout::HISTORY_PREFIX;
 use crate::objects::READ_CONCURRENCY;
+use crate::{Store, Timeline};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// A query's figures over all its attempts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct QueryStatistics {
+    /// The attempts that started.
+    pub attempt_count: u32,
+    /// The time from submission until the first attempt started.
+    pub queued_ms: u64,
+    pub cpu_ms: u64,
+    /// The largest reservation on any one worker.
+    pub peak_memory_bytes: u64,
+    /// Summed over all workers.
+    pub spilled_bytes: u64,
+    /// The estimated fraction of the current attempt that is done.
+    pub progress: f64,
+    /// Why the query is not running.
+    pub wait_reason: Option<String>,
+    /// The failure that caused the latest retry.
+    pub retry_reason: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct QueryRecord {
     pub query_id: String,
     pub user_name: String,
-    pub sql: String,
+    pub sql: Arc<str>,
     /// Microseconds since the Unix epoch.
     pub submitted_at: u64,
     pub elapsed_ms: u64,
-    pub queued_ms: u64,
-    pub cpu_ms: u64,
-    pub attempt_count: u32,
-    pub peak_memory_bytes: u64,
-    pub spilled_bytes: u64,
+    #[serde(flatten)]
+    pub statistics: QueryStatistics,
     pub error: Option<Error>,
-    pub plan_text: Option<String>,
+    /// The plan as text, with metrics once the query has completed.
+    pub plan_text: Option<Arc<str>>,
+    /// Empty in the records of earlier builds.
+    #[serde(default)]
+    pub timeline: Arc<Timeline>,
 }
 
 #[derive(Serialize, Deserialize)]

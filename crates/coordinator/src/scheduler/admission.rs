@@ -66,7 +66,7 @@ impl Scheduler {
         let state = PriorityState::new(estimated_cpu_time, thread_count, user_priority, is_interactive);
         self.queue.push(user_name, state.class, query.submitted_at, state.get_delay(), query_id)?;
         (query.priority_state, query.client_ids) = (Some(state), Some(client_ids));
-        query.phase = Phase::Queued;
+        self.set_queued_phase(query_id);
         Ok(())
     }
 
@@ -136,8 +136,8 @@ impl Scheduler {
         });
         let Some(shape) = self.membership.get_shape(&usable).filter(|_| !is_rejoin_expected && !is_delayed)
         else {
-            query.phase = if is_delayed { Phase::AwaitingRetry } else { Phase::AwaitingWorkers };
             let placement = query.placement.take();
+            self.set_phase(query_id, if is_delayed { Phase::AwaitingRetry } else { Phase::AwaitingWorkers });
             return self.release_slots(placement);
         };
         match query.plan.as_ref().filter(|plan| plan.suits_workers(usable.len())) {
@@ -148,7 +148,7 @@ impl Scheduler {
                 }
             }
             None => {
-                query.phase = Phase::Planning { worker_count: usable.len() };
+                self.set_phase(query_id, Phase::Planning { worker_count: usable.len() });
                 self.effects.push(Effect::Direct(query_id, Directive::Plan(shape)));
             }
         }
@@ -176,9 +176,10 @@ impl Scheduler {
         let request = SlotRequest { execution_id, priority, minimum_bytes, estimated_memory_bytes };
         self.effects.push(Effect::Send(connections.clone(), CoordinatorMessage::Request(request)));
         self.query_ids.insert(execution_id, query_id);
-        query.phase = Phase::Requesting { is_granted: vec![false; connections.len()], granted_count: 0 };
+        let phase = Phase::Requesting { is_granted: vec![false; connections.len()], granted_count: 0 };
         let partitions = connections.iter().copied().zip(0..).collect();
         let previous = query.placement.replace(Placement { execution_id, connections, partitions });
+        self.set_phase(query_id, phase);
         self.release_slots(previous);
         Ok(())
     }
@@ -214,7 +215,7 @@ impl Scheduler {
         Some(match &query.phase {
             Phase::AwaitingWorkers => "waiting for a usable worker".into(),
             Phase::Planning { .. } => "planning".into(),
-            Phase::Queued => match self.queue.find_reached_limit(&query.submission.user_name) {
+            Phase::Queued { .. } => match self.queue.find_reached_limit(&query.submission.user_name) {
                 Some(limit) => format!("the user has reached max-running-queries-per-user = {limit}"),
                 None => format!("waiting for worker memory, in a queue of {}", self.queue.get_length()),
             },

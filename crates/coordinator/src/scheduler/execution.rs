@@ -10,6 +10,7 @@ use plimsoll_protocol::scan::Split;
 
 use super::query::{Completion, Execution, Phase, Placement};
 use super::stages::{StageAction, StageDriver};
+use super::timeline::StageRecorder;
 use super::{Directive, Effect, Scheduler};
 
 impl Scheduler {
@@ -73,6 +74,7 @@ impl Scheduler {
                 start.weights.clone(),
                 &caching_workers,
                 &self.split_reassignments,
+                StageRecorder::new(&start.peers, now),
             ),
             metrics: vec![ExecutionMetrics::default(); connections.len()],
             cpu_time: Duration::ZERO,
@@ -83,7 +85,7 @@ impl Scheduler {
         query.statistics = query.build_statistics(now);
         query.statistics.attempt_count += 1;
         query.restart.pending = None;
-        query.phase = Phase::Running(Box::new(execution));
+        self.set_phase(query_id, Phase::Running(Box::new(execution)));
         self.drive_stages(execution_id, now, |_| {});
     }
 

@@ -28,6 +28,7 @@ mod speed;
 mod splits;
 mod stages;
 mod straggler;
+mod timeline;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -43,18 +44,21 @@ use plimsoll_protocol::control::{
 use plimsoll_protocol::execution::{ExecutionId, QueryId};
 use plimsoll_protocol::plan::ScanId;
 use plimsoll_protocol::{Error, Result, error};
+pub use plimsoll_store::QueryStatistics;
 use priority::ClientActivity;
 use query::Query;
-pub use query::{Completion, QueryStatistics, Submission};
+pub use query::{Completion, Submission};
 use queue::FairQueue;
 pub use queue::QueueLimits;
 pub use splits::{SPLIT_BATCH_LENGTH, SPREAD_DURATION};
+pub use timeline::TimelineEvent;
 
 #[derive(Debug)]
 pub enum Effect {
     Send(Vec<ConnectionId>, CoordinatorMessage),
     Close(ConnectionId),
     Direct(QueryId, Directive),
+    Record(QueryId, TimelineEvent),
 }
 
 /// Work that the scheduler needs done for one query.
@@ -205,6 +209,7 @@ impl Scheduler {
         self.tick_executions(now);
         self.detect_stragglers();
         self.expire_unplaceable(now);
+        self.refresh_queued_phases();
         self.revisit_waiting(now);
     }
 
@@ -260,6 +265,7 @@ impl Scheduler {
 
     /// The caller then calls [`Self::dispatch_queued`].
     fn end_query(&mut self, query_id: QueryId, outcome: Result<Completion>, now: Duration) {
+        self.report_attempt_end(query_id);
         let Some(mut query) = self.queries.remove(&query_id) else { return };
         self.release_slots(query.placement.take());
         if query.priority_state.is_some() {

@@ -11,6 +11,7 @@ use plimsoll_protocol::execution::{
 };
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::result::{ResultPart, ResultSpec};
+use plimsoll_store::QueryStatistics;
 
 use super::priority::PriorityState;
 use super::restart::RestartState;
@@ -24,26 +25,6 @@ pub struct Submission {
     pub session_id: u64,
     pub user_priority: UserPriority,
     pub result: ResultSpec,
-}
-
-/// A query's figures over all its attempts.
-#[derive(Clone, Debug, Default, serde::Serialize)]
-pub struct QueryStatistics {
-    /// The attempts that started.
-    pub attempt_count: u32,
-    /// The time from submission until the first attempt started.
-    pub queued_ms: u64,
-    pub cpu_ms: u64,
-    /// The largest reservation on any one worker.
-    pub peak_memory_bytes: u64,
-    /// Summed over all workers.
-    pub spilled_bytes: u64,
-    /// The estimated fraction of the current attempt that is done.
-    pub progress: f64,
-    /// Why the query is not running.
-    pub wait_reason: Option<String>,
-    /// The failure that caused the latest retry.
-    pub retry_reason: Option<String>,
 }
 
 /// The output of the attempt that completed.
@@ -92,7 +73,7 @@ pub(super) struct Execution {
 pub(super) enum Phase {
     AwaitingWorkers,
     Planning { worker_count: usize },
-    Queued,
+    Queued { is_at_user_limit: bool },
     AwaitingRetry,
     Requesting { is_granted: Vec<bool>, granted_count: usize },
     Running(Box<Execution>),
@@ -101,6 +82,7 @@ pub(super) enum Phase {
 pub(super) struct Query {
     pub submission: Submission,
     pub submitted_at: Duration,
+    /// Changed only by `Scheduler::set_phase`, which records it in the timeline.
     pub phase: Phase,
     pub plan: Option<Plan>,
     /// Both are set when the query enters the queue.

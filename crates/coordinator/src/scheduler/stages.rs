@@ -20,6 +20,7 @@ use plimsoll_protocol::scan::Split;
 
 use super::affinity::SplitReassignments;
 use super::splits::SplitQueue;
+use super::timeline::StageRecorder;
 
 /// The part of a scanning stage's progress that the assignment of its splits accounts for.
 const SCAN_PROGRESS_SHARE: f64 = 0.9;
@@ -72,12 +73,15 @@ pub struct StageDriver {
     plan: Arc<QueryPlan>,
     stages: Vec<StageState>,
     scans: Vec<SplitQueue>,
+    /// By scan.
+    scan_stages: Vec<StageId>,
     /// By partition.
     weights: Vec<Weight>,
     is_reading: bool,
     parts: Vec<ResultPart>,
     actions: Vec<StageAction>,
     now: Duration,
+    pub recorder: StageRecorder,
 }
 
 impl StageDriver {
@@ -87,10 +91,11 @@ impl StageDriver {
         weights: Vec<Weight>,
         caching_workers: &[WorkerId],
         reassignments: &SplitReassignments,
+        recorder: StageRecorder,
     ) -> Self {
         let mut stages = Vec::new();
-        let mut scan_widths = vec![1; plan.scans.len()];
-        for stage in &plan.stages {
+        let mut scan_stages: Vec<StageId> = vec![0; plan.scans.len()];
+        for (stage_id, stage) in (0..).zip(&plan.stages) {
             let consumer_width = match stage.output {
                 Output::Exchange { consumer, .. } => plan.stages[consumer as usize].width as usize,
                 Output::Spool | Output::Result => 0,
@@ -102,22 +107,25 @@ impl StageDriver {
                 ..StageState::default()
             };
             state.add_node(&stage.root);
-            state.scans.iter().for_each(|&scan| scan_widths[scan as usize] = stage.width as usize);
+            state.scans.iter().for_each(|&scan| scan_stages[scan as usize] = stage_id);
             stages.push(state);
         }
-        let scans = scan_widths
-            .into_iter()
+        let scans = scan_stages
+            .iter()
+            .map(|&stage| plan.stages[stage as usize].width as usize)
             .map(|width| SplitQueue::new(width, caching_workers, reassignments.clone()))
             .collect();
         let mut driver = Self {
             plan,
             stages,
             scans,
+            scan_stages,
             weights,
             is_reading: true,
             parts: Vec::new(),
             actions: Vec::new(),
-            now: Duration::ZERO,
+            now: recorder.get_start_time(),
+            recorder,
         };
         driver.start_next_root();
         driver
@@ -178,7 +186,8 @@ impl StageDriver {
                 self.advance_input(producer, partition, InputState::Closed);
             }
             StageEvent::Sampled { stage, row_count, keys } => self.add_sample(stage, row_count, keys),
-            StageEvent::Finished { stage, sent_row_counts, nodes, parts } => {
+            StageEvent::Finished { stage, sent_row_counts, traffic, nodes, parts } => {
+                self.recorder.record_finish(stage, partition, traffic, self.now);
                 self.parts.extend(parts);
                 self.finish_partition(stage, partition, &sent_row_counts, &nodes);
             }
@@ -199,6 +208,9 @@ impl StageDriver {
     fn assign_splits(&mut self, scan: ScanId) {
         let queue = &mut self.scans[scan as usize];
         queue.answer_requests(self.now, |partition, split| {
+            if split.is_some() {
+                self.recorder.record_split(self.scan_stages[scan as usize], self.now);
+            }
             let command = StageCommand::AssignSplit { scan, split };
             self.actions.push(StageAction::Send(partition..partition + 1, command));
         });
@@ -224,6 +236,7 @@ impl StageDriver {
 
     fn start_stage(&mut self, stage: StageId) {
         self.stages[stage as usize].is_started = true;
+        self.recorder.record_start(stage, self.plan.stages[stage as usize].width, self.now);
         self.send_to_stage(stage, StageCommand::Start(stage));
         for scan in self.stages[stage as usize].scans.clone() {
             self.assign_splits(scan);

@@ -161,6 +161,7 @@ impl Coordinator {
                     }
                 }
                 Effect::Direct(query_id, directive) => self.directives.push_back((query_id, directive)),
+                Effect::Record(..) => {}
             }
         }
     }

@@ -238,7 +238,13 @@ impl Execution {
                 inline_content: None,
             }),
         }
-        StageEvent::Finished { stage: id, sent_row_counts, nodes: Vec::new(), parts }
+        StageEvent::Finished {
+            stage: id,
+            sent_row_counts,
+            traffic: Default::default(),
+            nodes: Vec::new(),
+            parts,
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
-use plimsoll_protocol::execution::{Peer, QueryClass, WorkerId};
+use plimsoll_protocol::execution::{Peer, QueryClass, Traffic, WorkerId};
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::{
@@ -82,6 +82,7 @@ pub(super) struct OutboxState {
     local_destination: Option<usize>,
     /// See [`Self::piggyback_announcement`].
     staged_pages: Option<Weak<dyn StagedPages>>,
+    traffic: Traffic,
 }
 
 impl OutboxState {
@@ -135,6 +136,7 @@ impl Endpoint {
                 channels: channels.collect(),
                 local_destination,
                 staged_pages: None,
+                traffic: Traffic::default(),
             },
         );
         Ok(())
@@ -146,6 +148,10 @@ impl Endpoint {
         staged_pages: Weak<dyn StagedPages>,
     ) {
         self.outboxes.get_mut(&exchange_id).expect("the outbox is open").staged_pages = Some(staged_pages);
+    }
+
+    pub(crate) fn get_traffic(&self, exchange_id: ExchangeId) -> Traffic {
+        self.outboxes[&exchange_id].traffic
     }
 
     /// Grants that are still to come are answered with empty frames.
@@ -324,15 +330,18 @@ impl Endpoint {
 
     fn send_frame(&mut self, grant: ReceivedGrant) {
         let ReceivedGrant { worker_id, channel_id, class, byte_count: granted_bytes } = grant;
-        let channel = (self.outboxes.get_mut(&channel_id.exchange_id))
-            .and_then(|outbox| outbox.channels.get_mut(channel_id.destination as usize))
-            .filter(|channel| channel.peer.worker_id == worker_id && channel.phase == Phase::Granted);
-        let (segments, backlog_bytes) = channel.map_or_else(Default::default, |channel| {
+        let outbox = self.outboxes.get_mut(&channel_id.exchange_id);
+        let frame = outbox.and_then(|OutboxState { channels, traffic, .. }| {
+            let channel = (channels.get_mut(channel_id.destination as usize))
+                .filter(|channel| channel.peer.worker_id == worker_id && channel.phase == Phase::Granted)?;
             let segments = channel.pop_frame(MAX_FRAME_BYTES.min(granted_bytes as usize));
             channel.phase = if channel.queue.is_empty() { Phase::Idle } else { Phase::Announced };
-            (segments, channel.get_backlog_bytes())
+            let byte_count: u32 = segments.iter().map(|segment| segment.bytes.len() as u32).sum();
+            traffic.byte_count += u64::from(byte_count);
+            traffic.frame_count += 1;
+            Some((segments, byte_count, channel.get_backlog_bytes()))
         });
-        let byte_count = segments.iter().map(|segment| segment.bytes.len() as u32).sum();
+        let (segments, byte_count, backlog_bytes) = frame.unwrap_or_default();
 
         let connection = get_open_connection(&mut self.connections, worker_id);
         connection.open_announcement_count += usize::from(backlog_bytes > 0);

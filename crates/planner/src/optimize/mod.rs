@@ -11,6 +11,7 @@ mod reduction;
 mod rewriter;
 mod sharing;
 
+use datafusion::execution::SessionState;
 use plimsoll_protocol::Result;
 use tokio::runtime::Handle;
 
@@ -18,9 +19,15 @@ use self::rewriter::Rewriter;
 use crate::cost::CostModel;
 use crate::estimate::Estimator;
 use crate::relation::Query;
+use crate::table::{freeze_tables, observe_listing};
 
 /// Optimizes `query`, sets each relation's row count, and returns the estimates for its columns.
-pub fn optimize_query(query: &mut Query, cost_model: &CostModel, runtime: &Handle) -> Result<Estimator> {
+pub fn optimize_query(
+    state: &SessionState,
+    query: &mut Query,
+    cost_model: &CostModel,
+    runtime: &Handle,
+) -> Result<Estimator> {
     columns::prune_columns(query);
     sharing::inline_shared_relations(query, true);
     predicates::push_predicates(query);
@@ -29,7 +36,7 @@ pub fn optimize_query(query: &mut Query, cost_model: &CostModel, runtime: &Handl
         deferral::defer_partial_exprs(relation, false, &query.types);
     }
     let shared_columns = columns::prune_columns(query);
-    runtime.block_on(crate::table::freeze_tables(query))?;
+    runtime.block_on(observe_listing(state, freeze_tables(query)))?;
     let mut estimator = Estimator::new(runtime.clone());
     let root_columns = query.collect_result_columns();
     let (first_index, mut spools) = (query.shared.len(), Vec::new());

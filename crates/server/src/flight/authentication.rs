@@ -43,7 +43,8 @@ impl FlightServer {
 
     /// Each request has its own session.
     pub async fn open_session(&self, headers: &MetadataMap) -> Result<RequestSession> {
-        let (identity, mut settings) = (self.authenticate(headers).await?, Settings::default());
+        let identity = self.authenticate(headers).await?;
+        let mut settings = Settings::new(self.service.get_user_priority(&identity.user_name));
         for (name, value) in headers.as_ref() {
             if let Some(name) = name.as_str().strip_prefix(SETTING_PREFIX) {
                 settings.set_value(name, &String::from_utf8_lossy(value.as_bytes()))?;

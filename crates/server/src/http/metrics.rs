@@ -1,6 +1,7 @@
 //! Prometheus metrics: counters of ended queries, and gauges that are read from the cluster at each scrape.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use axum::extract::State;
 use axum::http::header;
@@ -58,10 +59,10 @@ impl QueryMetrics {
 
     fn record_query(&self, query: &QueryInfo) {
         self.ended.get_or_create(&[("state", query.state.get_name())]).inc();
-        self.retries.inc_by(query.statistics.attempt_count.saturating_sub(1).into());
-        self.spilled_bytes.inc_by(query.statistics.spilled_bytes);
-        self.duration_seconds.observe(query.elapsed_ms as f64 / 1e3);
-        self.queued_seconds.observe(query.statistics.queued_ms as f64 / 1e3);
+        self.retries.inc_by(query.record.statistics.attempt_count.saturating_sub(1).into());
+        self.spilled_bytes.inc_by(query.record.statistics.spilled_bytes);
+        self.duration_seconds.observe(query.record.elapsed_ms as f64 / 1e3);
+        self.queued_seconds.observe(query.record.statistics.queued_ms as f64 / 1e3);
     }
 
     fn register_in(self, registry: &mut Registry) {
@@ -98,11 +99,16 @@ pub async fn render_metrics(State(server): State<Arc<HttpServer>>) -> impl IntoR
         (state.get_name().into(), workers.iter().filter(|worker| worker.state == state).count() as u64)
     });
     registry.register("workers", "Known workers", build_gauges("state", worker_counts));
+    let connected = workers.iter().filter(|worker| worker.state != WorkerState::Lost);
     for (name, help, get_value) in WORKER_GAUGES {
-        let connected = workers.iter().filter(|worker| worker.state != WorkerState::Lost);
-        let values = connected.map(|worker| (worker.address.to_string(), get_value(worker)));
+        let values = connected.clone().map(|worker| (worker.address.to_string(), get_value(worker)));
         registry.register(name, help, build_gauges("address", values));
     }
+    let weights = Family::<_, Gauge<f64, AtomicU64>>::default();
+    for worker in connected {
+        weights.get_or_create(&[("address", worker.address.to_string())]).set(worker.weight);
+    }
+    registry.register("worker_weight", "Share of new work: 1 at full speed, 0 while left out", weights);
 
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string cannot fail");

@@ -40,11 +40,13 @@ const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONNECTION_AGE: Duration = Duration::from_secs(600);
 
 /// Path, content type and content.
-const ASSETS: [(&str, &str, &str); 4] = [
+const ASSETS: [(&str, &str, &str); 6] = [
     ("/", "text/html", include_str!("assets/index.html")),
     ("/style.css", "text/css", include_str!("assets/style.css")),
     ("/page.js", "text/javascript", include_str!("assets/page.js")),
     ("/charts.js", "text/javascript", include_str!("assets/charts.js")),
+    ("/elements.js", "text/javascript", include_str!("assets/elements.js")),
+    ("/timeline.js", "text/javascript", include_str!("assets/timeline.js")),
 ];
 
 pub struct HttpServer {

@@ -8,6 +8,7 @@ use axum::{Extension, Json};
 use plimsoll_coordinator::{QueryInfo, QueryState, QueryStatistics};
 use plimsoll_protocol::Error;
 use plimsoll_session::Identity;
+use plimsoll_store::Timeline;
 use serde::Serialize;
 
 use super::HttpServer;
@@ -21,33 +22,35 @@ type ApiResult<T> = Result<Json<T>, (StatusCode, String)>;
 pub struct QueryEntry {
     query_id: String,
     user_name: String,
-    sql: String,
+    sql: Arc<str>,
     state: QueryState,
     submitted_at_ms: u64,
     elapsed_ms: u64,
     #[serde(flatten)]
     statistics: QueryStatistics,
     error: Option<String>,
-    plan: Option<String>,
+    plan: Option<Arc<str>>,
+    timeline: Option<Arc<Timeline>>,
 }
 
 impl From<QueryInfo> for QueryEntry {
-    fn from(query: QueryInfo) -> Self {
+    fn from(QueryInfo { state, record, .. }: QueryInfo) -> Self {
         Self {
-            query_id: query.query_id.to_string(),
-            user_name: query.user_name,
-            sql: query.sql.to_string(),
-            state: query.state,
-            submitted_at_ms: query.submitted_at.as_millis() as u64,
-            elapsed_ms: query.elapsed_ms,
-            statistics: query.statistics,
-            error: query.error.map(|error| error.message),
-            plan: query.plan_text.as_deref().map(String::from),
+            query_id: record.query_id,
+            user_name: record.user_name,
+            sql: record.sql,
+            state,
+            submitted_at_ms: record.submitted_at / 1000,
+            elapsed_ms: record.elapsed_ms,
+            statistics: record.statistics,
+            error: record.error.map(|error| error.message),
+            plan: record.plan_text,
+            timeline: Some(record.timeline),
         }
     }
 }
 
-/// Entries have no plan, and only the start of their SQL.
+/// Entries have no plan or timeline, and only the start of their SQL.
 #[derive(Serialize)]
 pub struct QueryList {
     /// Oldest first.
@@ -61,8 +64,9 @@ pub async fn list_queries(
     Extension(identity): Extension<Identity>,
 ) -> Json<QueryList> {
     let summarize = |query: QueryInfo| {
-        let sql = query.sql[..query.sql.floor_char_boundary(LISTED_SQL_BYTES)].into();
-        QueryInfo { sql, plan_text: None, ..query }.into()
+        let entry = QueryEntry::from(query);
+        let sql = entry.sql[..entry.sql.floor_char_boundary(LISTED_SQL_BYTES)].into();
+        QueryEntry { sql, plan: None, timeline: None, ..entry }
     };
     let queries = server.service.list_queries(&identity).into_iter();
     let (ended, live): (Vec<_>, Vec<_>) = queries.partition(|query| query.state.has_ended());

@@ -15,6 +15,7 @@ use pgwire::messages::startup::{
     SecretKey, Startup,
 };
 use pgwire::tokio::server::negotiate_tls;
+use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use plimsoll_session::{Identity, SCRAM_ITERATION_COUNT, Service, Settings};
 use plimsoll_store::Role;
@@ -95,7 +96,7 @@ impl Handshake<'_> {
         if self.server.draining.is_cancelled() {
             bail!(CannotConnectNow, "the coordinator is shutting down");
         }
-        let settings = build_settings(&startup.parameters)?;
+        let settings = build_settings(self.server.service.get_user_priority(user_name), &startup.parameters)?;
         let registration = self.server.register_session(user_name)?;
         self.writer.queue_message(Authentication::Ok)?;
         let is_superuser = if identity.role == Role::Administrator { "on" } else { "off" };
@@ -156,8 +157,8 @@ impl Handshake<'_> {
 }
 
 /// Applies the start-up parameters, and the `-c name=value` arguments in `options`.
-fn build_settings(parameters: &BTreeMap<String, String>) -> Result<Settings> {
-    let mut settings = Settings::default();
+fn build_settings(user_priority: UserPriority, parameters: &BTreeMap<String, String>) -> Result<Settings> {
+    let mut settings = Settings::new(user_priority);
     for (name, value) in parameters {
         match settings.set_value(name, value) {
             // The others are the user and database names, and settings of other servers.

@@ -1,5 +1,6 @@
 //! Statements that change the catalog.
 
+use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::Role;
 
@@ -70,11 +71,15 @@ fn parse_external_table(tokens: &mut Tokens, target: NewRelation) -> Result<Comm
 }
 
 fn parse_user(tokens: &mut Tokens, is_new: bool) -> Result<UserCommand> {
-    let (name, mut password, mut role) = (tokens.parse_identifier()?, None, None);
+    let (name, mut password, mut role, mut priority) = (tokens.parse_identifier()?, None, None, None);
     tokens.take_words("with");
-    while let Some(clause) = tokens.take_any(&["password", "role"]) {
+    while let Some(clause) =
+        tokens.take_any(&["password", "role", "priority", "set priority", "reset priority"])
+    {
         match clause {
             "password" => password = Some(tokens.parse_string()?),
+            "reset priority" => priority = Some(UserPriority::default()),
+            "priority" | "set priority" => priority = Some(parse_priority(tokens)?),
             _ => {
                 role = Some(match tokens.take_any(&["reader", "writer", "administrator"]) {
                     Some("reader") => Role::Reader,
@@ -85,5 +90,10 @@ fn parse_user(tokens: &mut Tokens, is_new: bool) -> Result<UserCommand> {
             }
         }
     }
-    Ok(UserCommand::Set { name, is_new, password, role })
+    Ok(UserCommand::Set { name, is_new, password, role, priority })
+}
+
+fn parse_priority(tokens: &mut Tokens) -> Result<UserPriority> {
+    tokens.take_any(&["=", "to"]);
+    if tokens.take_words("default") { Ok(UserPriority::default()) } else { tokens.parse_value()?.parse() }
 }

@@ -16,7 +16,7 @@ use plimsoll_operators::sort::{KeySampler, RangePartitioner, Sort};
 use plimsoll_operators::spool::Spool;
 use plimsoll_operators::streaming::{Filter, Limit, Project, Values};
 use plimsoll_operators::window::Window;
-use plimsoll_protocol::execution::StageEvent;
+use plimsoll_protocol::execution::{StageEvent, Traffic};
 use plimsoll_protocol::partition_map::PartitionMap;
 use plimsoll_protocol::plan::{Distribution, JoinSpec, Node, NodeKind, Output, SortKey, Stage, StageId};
 use plimsoll_protocol::result::ResultPart;
@@ -88,12 +88,12 @@ impl<'a> StageRunner<'a> {
     async fn run(&self) -> Result<StageEvent> {
         let (root, context) =
             (self.create_node_run(&self.stage.root), self.create_context("Output", Usage::State));
-        let (mut sent_row_counts, mut parts) = (Vec::new(), Vec::new());
+        let (mut sent_row_counts, mut traffic, mut parts) = (Vec::new(), Traffic::default(), Vec::new());
         match &self.stage.output {
             Output::Exchange { consumer, distribution, hop } => {
                 let destination_count = self.attempt.spec.plan.stages[*consumer as usize].width as usize;
                 let routes = hop.list_routes(self.attempt.spec.partition as usize, destination_count);
-                sent_row_counts =
+                (sent_row_counts, traffic) =
                     self.fill_exchange(&root, &context, distribution, destination_count, &routes).await?;
             }
             Output::Spool => {
@@ -109,7 +109,7 @@ impl<'a> StageRunner<'a> {
         contexts.iter().try_for_each(|context| context.check_revocations())?;
         context.memory.check_revocations()?;
         let nodes = contexts.iter().map(|context| context.get_metrics()).collect();
-        Ok(StageEvent::Finished { stage: self.id, sent_row_counts, nodes, parts })
+        Ok(StageEvent::Finished { stage: self.id, sent_row_counts, traffic, nodes, parts })
     }
 
     fn create_context(&self, name: &'static str, usage: Usage) -> Arc<Context> {
@@ -148,7 +148,7 @@ impl<'a> StageRunner<'a> {
         distribution: &Distribution,
         destination_count: usize,
         routes: &[Route],
-    ) -> Result<Vec<u64>> {
+    ) -> Result<(Vec<u64>, Traffic)> {
         let state = self.attempt.get_stage(self.id);
         let outbox =
             state.outbox.lock().clone().ok_or_else(|| error!(Internal, "stage {} has no outbox", self.id))?;
@@ -198,7 +198,7 @@ impl<'a> StageRunner<'a> {
         for (route, row_count) in routes.iter().zip(row_counts.unwrap_or_default()) {
             sent_row_counts[route.receiver] = row_count;
         }
-        Ok(sent_row_counts)
+        Ok((sent_row_counts, outbox.get_traffic()))
     }
 
     /// Spools the stage's rows while sampling them, and sends them once the coordinator has chosen the ranges.

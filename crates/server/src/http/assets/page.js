@@ -1,27 +1,15 @@
-// Polls the coordinator and renders the page. Text from the server only ever becomes text nodes.
+// Polls the coordinator and renders the page.
 
 import { drawHeatmap, drawRangeChart } from "./charts.js";
+import { createElement, formatDuration, formatSize, getElement, renderTable } from "./elements.js";
+import { renderTimeline } from "./timeline.js";
 
 const POLL_INTERVAL_MS = 1000;
 const SHOWN_WORKER_COUNT = 10;
 const MIN_SHOWN_SAMPLE_COUNT = 15;
-const SIZE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
 
-const getElement = (id) => document.getElementById(id);
-
-function createElement(tag, properties = {}, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
-  return element;
-}
-
-function formatSize(bytes) {
-  const exponent = bytes > 0 ? Math.floor(Math.log2(bytes) / 10) : 0;
-  return `${(bytes / 1024 ** exponent).toFixed(exponent > 0 ? 1 : 0)} ${SIZE_UNITS[exponent]}`;
-}
-
-const formatDuration = (ms) => (ms < 1000 ? `${ms} ms` : `${(ms / 1000).toFixed(1)} s`);
 const formatState = ({ state }) => createElement("span", { className: `state-${state}` }, state);
+const formatWeight = ({ weight }) => createElement("span", { className: weight < 1 ? "reduced" : "" }, weight.toFixed(2));
 
 async function request(path, options) {
   // Credentials in the page's URL would make a relative URL invalid for fetch.
@@ -30,30 +18,12 @@ async function request(path, options) {
   return response.json();
 }
 
-/** `columns` are [title, function from an item to a string or node, class]. */
-function renderTable(id, columns, items, emptyText) {
-  const createRow = (tag, getContent) =>
-    createElement("tr", {}, ...columns.map((column) => createElement(tag, { className: column[2] ?? "" }, getContent(column))));
-  const rows = items.map((item) => createRow("td", ([, format]) => format(item)));
-  const emptyRow = createElement("tr", {}, createElement("td", { className: "empty" }, emptyText));
-  const table = createElement("table", { id }, ...(items.length ? [createRow("th", ([title]) => title), ...rows] : [emptyRow]));
-  updateNode(getElement(id), table);
-}
-
-/** Replaces only the cells that changed, so that focus, selection and a click in progress survive a refresh. */
-function updateNode(current, next) {
-  if (current.isEqualNode(next)) return;
-  if (!["TABLE", "TR"].includes(current.tagName)) return current.replaceWith(next);
-  const [currentChildren, nextChildren] = [[...current.children], [...next.children]];
-  currentChildren.forEach((child, index) => (nextChildren[index] ? updateNode(child, nextChildren[index]) : child.remove()));
-  current.append(...nextChildren.slice(currentChildren.length));
-}
-
 const createSizeColumn = (title, field) => [title, (item) => formatSize(item[field]), "number"];
 
 const WORKER_COLUMNS = [
   ["Worker", (worker) => worker.address],
   ["State", formatState],
+  ["Weight", formatWeight, "number"],
   createSizeColumn("Resident", "rss_bytes"),
   createSizeColumn("Peak", "peak_rss_bytes"),
   createSizeColumn("Cap", "memory_cap_bytes"),
@@ -127,6 +97,7 @@ async function refreshDetails() {
     const element = getElement(`details-${name}`);
     if (element.textContent !== text) element.textContent = text;
   }
+  renderTimeline(query.timeline);
   if (!getElement("details").open) getElement("details").showModal();
 }
 

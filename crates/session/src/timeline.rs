@@ -1,0 +1,81 @@
+//! The session's part of a query's timeline: the delivery of its rows, and the text for `EXPLAIN ANALYZE`.
+
+use std::sync::Arc;
+
+use bytesize::ByteSize;
+use plimsoll_protocol::execution::QueryId;
+use plimsoll_store::{SpanKind, StageSpan, Timeline};
+
+use crate::Service;
+
+/// Dropping it ends a finished query's timeline, and saves the query in the history again.
+pub(crate) struct DeliveryGuard {
+    service: Arc<Service>,
+    query_id: QueryId,
+}
+
+impl Service {
+    /// Returns `None` unless this is the first delivery of a query that finished on this coordinator.
+    pub(crate) fn begin_delivery(
+        self: &Arc<Self>,
+        query_id: QueryId,
+        kind: SpanKind,
+    ) -> Option<DeliveryGuard> {
+        self.cluster.begin_delivery(query_id, kind).then(|| DeliveryGuard { service: self.clone(), query_id })
+    }
+}
+
+impl DeliveryGuard {
+    pub fn end_verification(&self) {
+        self.service.cluster.end_verification(self.query_id);
+    }
+}
+
+impl Drop for DeliveryGuard {
+    fn drop(&mut self) {
+        self.service.record_query(self.service.cluster.end_delivery(self.query_id));
+    }
+}
+
+/// Returns one line for each span and stage.
+pub(crate) fn format_timeline(timeline: &Timeline) -> String {
+    let mut lines = vec!["Timeline, in ms since submission:".to_owned()];
+    for span in &timeline.spans {
+        let reason = span.reason.as_ref().map_or(String::new(), |reason| format!(": {reason}"));
+        let name = format!("{:?}", span.kind).to_lowercase();
+        lines.push(format!("{}  {name}{reason}", format_interval(span.start_us, span.end_us)));
+        lines.extend(span.stages.iter().map(|stage| {
+            let interval = format_interval(stage.start_us, stage.last_finish_us.unwrap_or(span.end_us));
+            format!("{interval}    stage {}: {}", stage.stage, format_stage(stage))
+        }));
+    }
+    if timeline.omitted_stage_count > 0 {
+        lines.push(format!("  stages omitted: {}", timeline.omitted_stage_count));
+    }
+    lines.join("\n")
+}
+
+fn format_time(time_us: u64) -> String {
+    format!("{:.1}", time_us as f64 / 1e3)
+}
+
+fn format_interval(start_us: u64, end_us: u64) -> String {
+    format!("{:>9} ..{:>9}", format_time(start_us), format_time(end_us))
+}
+
+fn format_stage(stage: &StageSpan) -> String {
+    let times = [
+        ("first split", stage.first_split_us),
+        ("first finish", stage.first_finish_us),
+        ("median finish", stage.median_finish_us),
+    ];
+    let times =
+        times.into_iter().filter_map(|(name, time_us)| Some(format!("{name} {}", format_time(time_us?))));
+    let end = match stage.last_worker {
+        Some(address) => format!("last worker {address}"),
+        None => format!("{} of {} workers finished", stage.finished_count, stage.worker_count),
+    };
+    let traffic = (stage.sent_frame_count > 0)
+        .then(|| format!("sent {}, frames {}", ByteSize(stage.sent_bytes), stage.sent_frame_count));
+    Vec::from_iter(times.chain([end]).chain(traffic)).join(", ")
+}
