@@ -272,3 +272,10 @@ def test_estimate_finds_the_few_files_that_a_filter_selects(cluster, data):
         rows = cluster.fetch_rows(f"EXPLAIN SELECT * FROM sorted WHERE day = {day}")
         [scan] = [line for (line,) in rows if "Scan sorted" in line]
         assert "(estimated rows: 500)" in scan
+
+
+def test_a_file_and_a_directory_of_one_name_are_ambiguous(cluster, data):
+    write_files(data, {"twice.parquet": ONE_ROW, "twice/a.parquet": ONE_ROW, "once.parquet": ONE_ROW})
+    with raises_sqlstate("42P07"):
+        cluster.fetch_rows("SELECT * FROM twice")
+    assert cluster.fetch_value("SELECT v FROM once") == 1

@@ -29,8 +29,8 @@ pub fn get_relation_name(mut parts: Vec<String>) -> Result<String> {
 pub struct Namespace {
     /// Includes the session's uncommitted changes.
     pub catalog: Arc<Catalog>,
-    /// The URL of each table in `--data`.
-    pub data_tables: BTreeMap<String, String>,
+    /// The URLs of each table name in `--data`. A directory and a file may have the same name.
+    pub data_tables: BTreeMap<String, Vec<String>>,
     table_claim: Arc<TableClaim>,
     transaction: Arc<Mutex<CatalogTransaction>>,
 }
@@ -52,18 +52,22 @@ impl Namespace {
     }
 
     /// A name in lower case also finds a table whose directory has capitals.
-    pub fn find_data_table(&self, name: &str) -> Option<&String> {
+    pub fn find_data_table(&self, name: &str) -> Option<&Vec<String>> {
         let mut folded = self.data_tables.iter().filter(|(other, _)| other.to_ascii_lowercase() == name);
         self.data_tables
             .get(name)
-            .or_else(|| folded.next().filter(|_| folded.next().is_none()).map(|(_, url)| url))
+            .or_else(|| folded.next().filter(|_| folded.next().is_none()).map(|(_, urls)| urls))
     }
 }
 
 impl Service {
-    pub(crate) async fn list_data_tables(&self) -> Result<BTreeMap<String, String>> {
+    pub(crate) async fn list_data_tables(&self) -> Result<BTreeMap<String, Vec<String>>> {
         let Some(url) = &self.locations.data else { return Ok(BTreeMap::new()) };
-        Ok(list_tables(&self.storage, url).await?.into_iter().collect())
+        let mut tables = BTreeMap::<_, Vec<_>>::new();
+        for (name, table_url) in list_tables(&self.storage, url).await? {
+            tables.entry(name).or_default().push(table_url);
+        }
+        Ok(tables)
     }
 }
 

@@ -42,8 +42,8 @@ impl Session {
     pub async fn list_relations(&self, with_schemas: bool) -> Result<Vec<RelationInfo>> {
         let resolver = Resolver::new(self, Purpose::Describe)?;
         let namespace = resolver.get_namespace().await?;
-        let data_tables = namespace.data_tables.iter().map(|(name, url)| {
-            let definition = Definition::External { location: url.clone(), columns: Vec::new() };
+        let data_tables = namespace.data_tables.iter().map(|(name, urls)| {
+            let definition = Definition::External { location: urls[0].clone(), columns: Vec::new() };
             (name.clone(), Relation { owner: CATALOG_NAME.into(), definition })
         });
         let defined =

@@ -137,8 +137,11 @@ impl<'a> Resolver<'a> {
             }
             return self.open_definition(name, &relation.definition, depth).await;
         }
-        let url = namespace.find_data_table(name);
-        let url = url.ok_or_else(|| error!(UndefinedTable, "relation \"{name}\" does not exist"))?;
+        let urls = namespace.find_data_table(name);
+        let urls = urls.ok_or_else(|| error!(UndefinedTable, "relation \"{name}\" does not exist"))?;
+        let [url] = &urls[..] else {
+            bail!(DuplicateTable, "relation \"{name}\" is ambiguous; rename one of {}", urls.join(" and "))
+        };
         self.session.service.locations.check_data_table(url).await?;
         self.open_table(url, &[]).await
     }

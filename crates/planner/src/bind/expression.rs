@@ -5,7 +5,6 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema};
-
 use datafusion::logical_expr::{self as logical, ExprSchemable, SortExpr};
 use plimsoll_protocol::expr::{Expr, Function};
 use plimsoll_protocol::plan::SortKey;

@@ -25,12 +25,11 @@ use datafusion::sql::parser::{DFParserBuilder, Statement};
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
-use plimsoll_protocol::{Result, bail};
-use tokio::runtime::Handle;
-
 pub use limits::{MAX_NESTING, MAX_SQL_BYTES};
+use plimsoll_protocol::{Result, bail};
 pub use scope::get_subquery;
 pub use syntax::{build_number, convert_to_flow, normalize_name};
+use tokio::runtime::Handle;
 
 use crate::scalar::SqlDialect;
 use crate::{PLANNING_STACK_BYTES, convert_error, run_planning_task};
