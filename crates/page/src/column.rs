@@ -30,8 +30,16 @@ static INLINE_MASKS: [u128; MAX_INLINE_LENGTH + 1] = {
     masks
 };
 
+mod private {
+    pub trait Sealed {}
+}
+
 /// The signed integer of one physical width.
-pub trait Integer: ArrowNativeType + Ord + Into<i128> + BitXor<Output = Self> + bytemuck::Pod {
+///
+/// It is sealed because [`extend_from_words`] relies on `i128` being the only implementation over 8 bytes.
+pub trait Integer:
+    private::Sealed + ArrowNativeType + Ord + Into<i128> + BitXor<Output = Self> + bytemuck::Pod
+{
     const MIN: Self;
     const MAX: Self;
 
@@ -49,6 +57,8 @@ macro_rules! implement_integer {
                 Self::$variant(buffer)
             }
         }
+
+        impl private::Sealed for $native {}
 
         impl Integer for $native {
             const MIN: Self = <$native>::MIN;

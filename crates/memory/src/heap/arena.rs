@@ -235,7 +235,8 @@ impl Arena {
                 self.mapping.split_huge_page(page.max(pages.start));
             }
         }
-        self.mapping.purge(pages.clone());
+        // SAFETY: `pages` is part of a cached run, which is free.
+        unsafe { self.mapping.purge(pages.clone()) };
         self.statistics.purged_bytes += pages.len() * PAGE_BYTES;
         self.insert_run(pages, State::Clean);
         true

@@ -73,7 +73,11 @@ impl Mapping {
     }
 
     /// Returns free pages to the kernel. They read as zero afterwards.
-    pub fn purge(self, pages: Range<usize>) {
+    ///
+    /// # Safety
+    ///
+    /// `pages` must be in the mapping, and must overlap no live allocation.
+    pub unsafe fn purge(self, pages: Range<usize>) {
         if !self.advise(pages, libc::MADV_DONTNEED) {
             std::process::abort();
         }

@@ -164,8 +164,12 @@ impl<'a> TableSet<'a> {
             self.tables.len()
         );
         let RowLayout { split, stride, fingerprint, .. } = *self.layout;
-        let starts: Vec<_> =
-            self.tables.iter().map(|table| (table.directory.as_ptr(), table.get_row(0, 0))).collect();
+        // SAFETY: position 0 is a table's first row or its padding.
+        let starts: Vec<_> = self
+            .tables
+            .iter()
+            .map(|table| (table.directory.as_ptr(), unsafe { table.get_row(0, 0) }))
+            .collect();
         let stages = Stages { set: *self, split, stride, fingerprint, starts: &starts };
         let valid_words: Vec<_> =
             validity.map_or(Vec::new(), |nulls| nulls.inner().bit_chunks().iter_padded().collect());
@@ -349,7 +353,8 @@ impl<'a> Stages<'a, '_> {
             }
         };
         (block.runs[index] + 1..end).any(|run| {
-            let row = table.get_row(table.get_run_start(run), self.stride);
+            // SAFETY: `run` is below `end`, so it is a run of this bucket, and `stride` is the layout's.
+            let row = unsafe { table.get_row(table.get_run_start(run), self.stride) };
             (block.runs[index], block.rows[0][index]) = (run, row);
             self.fingerprint.read(row) == expected
         })

@@ -148,11 +148,9 @@ impl<'a> Probe<'a, '_> {
             let table = tables.get_table(self.hashes[probe_row as usize]);
             if !table.has_flag(tables.layout, first_row, Flag::RowMatched) {
                 for offset in 0..matches.run_lengths.as_ref().map_or(1, |lengths| lengths[index]) {
-                    table.set_flag(
-                        tables.layout,
-                        get_run_row(tables.layout, first_row, offset),
-                        Flag::RowMatched,
-                    );
+                    // SAFETY: `offset` is below the length of the run that starts at `first_row`.
+                    let row = unsafe { get_run_row(tables.layout, first_row, offset) };
+                    table.set_flag(tables.layout, row, Flag::RowMatched);
                 }
             }
         }
@@ -175,9 +173,9 @@ impl<'a> Probe<'a, '_> {
                 let mut offsets = start..end.min(run_lengths[index]);
                 while !offsets.is_empty() {
                     let room = self.max_pair_count - rows.len();
-                    rows.extend(
-                        offsets.by_ref().take(room).map(|offset| get_run_row(layout, first_row, offset)),
-                    );
+                    // SAFETY: `offsets` ends at or before the length of the run that starts at `first_row`.
+                    let get_row = |offset| unsafe { get_run_row(layout, first_row, offset) };
+                    rows.extend(offsets.by_ref().take(room).map(get_row));
                     probe_rows.resize(rows.len(), probe_row);
                     if rows.len() == self.max_pair_count {
                         self.process_pairs(&probe_rows, &rows)?;
@@ -203,8 +201,10 @@ impl<'a> Probe<'a, '_> {
         if !self.matcher.is_hashed_side_tracked() || table.has_flag(layout, first_row, Flag::RunMatched) {
             return true;
         }
-        let is_matched = (0..run_length)
-            .all(|offset| table.has_flag(layout, get_run_row(layout, first_row, offset), Flag::RowMatched));
+        let is_matched = (0..run_length).all(|offset| {
+            // SAFETY: `run_length` is the length of the run that starts at `first_row`.
+            table.has_flag(layout, unsafe { get_run_row(layout, first_row, offset) }, Flag::RowMatched)
+        });
         if is_matched {
             table.set_flag(layout, first_row, Flag::RunMatched);
         }

@@ -157,7 +157,8 @@ impl Table {
         self.directory.windows(2).enumerate().flat_map(move |(bucket, words)| {
             let positions =
                 self.get_run_start(words[0].get_first_run())..self.get_run_start(words[1].get_first_run());
-            positions.map(move |position| (bucket, self.get_row(position, layout.stride)))
+            // SAFETY: the runs of a bucket end at or before the row count, and `layout` is this table's.
+            positions.map(move |position| (bucket, unsafe { self.get_row(position, layout.stride) }))
         })
     }
 
@@ -166,9 +167,12 @@ impl Table {
         self.run_starts.get(run as usize).map_or(run as usize, |&start| start as usize)
     }
 
-    /// `position` is at most the row count. At that value the row is the padding, which is never gathered.
+    /// # Safety
+    ///
+    /// `position` must be at most the row count. At that value the row is the padding, which must not be gathered.
+    /// Unless `position` is 0, `stride` must be that of this table's layout.
     #[inline(always)]
-    pub(super) fn get_row(&self, position: usize, stride: usize) -> Row<'_> {
+    pub(super) unsafe fn get_row(&self, position: usize, stride: usize) -> Row<'_> {
         // SAFETY: `TableBuilder` wrote a row at each position below the row count, and padded the buffer.
         unsafe { Row::new(self.rows.as_ptr().wrapping_add(position * stride)) }
     }
@@ -181,9 +185,13 @@ impl Table {
     }
 }
 
-/// Returns the row `offset` rows after `first_row`, which must be in the same run.
+/// Returns the row `offset` rows after `first_row`.
+///
+/// # Safety
+///
+/// Unless `offset` is 0, `first_row` must start a run of more than `offset` rows in a table with `layout`.
 #[inline(always)]
-pub fn get_run_row<'a>(layout: &RowLayout, first_row: Row<'a>, offset: u32) -> Row<'a> {
+pub unsafe fn get_run_row<'a>(layout: &RowLayout, first_row: Row<'a>, offset: u32) -> Row<'a> {
     // SAFETY: the rows of a run are consecutive in one table.
     unsafe { Row::new(first_row.get_address().wrapping_add(offset as usize * layout.stride)) }
 }
