@@ -60,7 +60,7 @@ impl Coordinator {
         let Some(store_location) = &config.store else { bail!(InvalidArgument, "--store is required") };
         let storage = TableStorage::new(Handle::current(), || ());
         let store = Store::open(&storage, store_location).await?;
-        store.probe().await?;
+        store.initialize_and_verify_format().await?;
         let (address, link) = (config.get_address(Endpoint::Control), Link::new(&config.link)?);
         let cluster = Cluster::start(ClusterConfig { address, link, limits: config.limits }, store.clone())?;
         let service = Service::start(config.service.clone(), cluster, store, storage).await?;

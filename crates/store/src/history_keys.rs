@@ -23,7 +23,7 @@ const TIME_DIGIT_COUNT: usize = 20;
 const PERIOD_DIGIT_COUNT: usize = 11;
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Segment {
+pub(crate) struct HistorySegment {
     pub time: u64,
     pub key: String,
 }
@@ -39,9 +39,10 @@ pub(crate) fn convert_to_microseconds(time: SystemTime) -> u64 {
 }
 
 /// Returns `None` for any other key, such as that of a staging file.
-fn parse_segment(key: &str) -> Option<Segment> {
+fn parse_segment(key: &str) -> Option<HistorySegment> {
     let (time, id) = key.strip_prefix(HISTORY_PREFIX)?.split_once('-')?;
-    (!id.contains('#')).then_some(Segment { time: time.replace('/', "").parse().ok()?, key: key.into() })
+    (!id.contains('#'))
+        .then_some(HistorySegment { time: time.replace('/', "").parse().ok()?, key: key.into() })
 }
 
 /// Returns a path between the keys of the segments before `time`, and those of the others.
@@ -66,7 +67,7 @@ impl Store {
     pub(crate) async fn stream_newest_segments(
         &self,
         end_time: u64,
-    ) -> Result<BoxStream<'_, Result<Segment>>> {
+    ) -> Result<BoxStream<'_, Result<HistorySegment>>> {
         let groups = if self.directory.is_some() {
             let mut periods = self.list_periods().await?;
             periods.retain(|names| build_bound(end_time).filename() > Some(&names[0]));
@@ -108,7 +109,7 @@ impl Store {
     }
 
     /// Removes at most a page of the last keys from `ranges`, which is in key order, and returns them in order.
-    async fn pop_newest_segments(&self, ranges: &mut Vec<KeyRange>) -> Result<Option<Vec<Segment>>> {
+    async fn pop_newest_segments(&self, ranges: &mut Vec<KeyRange>) -> Result<Option<Vec<HistorySegment>>> {
         loop {
             let (offset, end_time) = match ranges.pop() {
                 None => return Ok(None),
@@ -146,7 +147,7 @@ impl Store {
     }
 
     /// Returns the segments of one group of [`Self::list_periods`], oldest first.
-    async fn list_period_segments(&self, names: Vec<String>) -> Result<Vec<Segment>> {
+    async fn list_period_segments(&self, names: Vec<String>) -> Result<Vec<HistorySegment>> {
         let mut segments = Vec::new();
         for name in names {
             let key = format!("{HISTORY_PREFIX}/{name}");

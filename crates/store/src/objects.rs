@@ -86,7 +86,7 @@ impl Store {
     }
 
     /// Initializes an empty store, and checks its format version and that it honours conditional create.
-    pub async fn probe(&self) -> Result<()> {
+    pub async fn initialize_and_verify_format(&self) -> Result<()> {
         let key = FORMAT_KEY;
         if let Some(directory) = &self.directory {
             // It holds every user's results, and the password hashes.

@@ -70,7 +70,7 @@ impl DirectPolicy {
         if is_direct {
             table.make_direct(&self.ranges);
         } else if !is_possible {
-            self.pause();
+            self.pause_direct_lookup();
         }
         Ok(is_direct || old_slot_count.is_some())
     }
@@ -80,12 +80,12 @@ impl DirectPolicy {
     pub fn tolerate_refusal(&mut self) -> bool {
         self.failure_count += 1;
         if self.failure_count >= MAX_FAILURE_COUNT {
-            self.pause();
+            self.pause_direct_lookup();
         }
         self.failure_count > 0
     }
 
-    fn pause(&mut self) {
+    fn pause_direct_lookup(&mut self) {
         let resume_row_count = self.row_count + INITIAL_PAUSE_ROWS.max(self.row_count / 4);
         *self = Self { row_count: self.row_count, resume_row_count, ..Self::default() };
     }

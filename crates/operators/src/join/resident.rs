@@ -73,7 +73,7 @@ impl TablePhase {
     }
 
     /// Loads as many of the cold `partitions` as fit.
-    pub(super) fn reload(
+    pub(super) fn reload_partitions(
         join: Arc<HashJoin>,
         probe_pages: Arc<PartitionedPages>,
         partitions: Vec<usize>,
@@ -134,16 +134,17 @@ impl TablePhase {
 impl Source for TablePhase {
     fn step(&self, output: &mut dyn Output) -> Result<Step> {
         let (join, pages) = (&self.probe_phase.join, &self.probe_phase.join.build_pages);
-        // As memory fills, the lanes leave one by one, so that their temporary memory goes to tables.
+        // As memory fills, the lanes stop one by one, so that their temporary memory goes to tables.
         // In the first pass one lane stays, to spill the partitions that get no table.
-        let may_leave = self.probe_phase.is_reloaded || (self.is_mostly_cold && output.get_lane() > 0);
-        let is_short = || may_leave && join.context.memory.get_uncontested_bytes() < self.median_cost_bytes;
+        let may_stop_lane = self.probe_phase.is_reloaded || (self.is_mostly_cold && output.get_lane() > 0);
+        let should_stop_lane =
+            || may_stop_lane && join.context.memory.get_uncontested_bytes() < self.median_cost_bytes;
         for &partition in
-            self.order.iter().skip(self.next_index.load(Relaxed)).rev().take_while(|_| is_short())
+            self.order.iter().skip(self.next_index.load(Relaxed)).rev().take_while(|_| should_stop_lane())
         {
             self.probe_phase.probe_pages.flush_write_buffer(partition)?;
         }
-        if is_short() {
+        if should_stop_lane() {
             return Ok(Step::Finished);
         }
         let index = self.next_index.fetch_add(1, Relaxed);

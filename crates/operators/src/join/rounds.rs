@@ -37,7 +37,7 @@ pub fn list_final_sources(first_phase: Arc<ProbePhase>) -> impl Iterator<Item = 
         {
             return None;
         }
-        let table_phase = TablePhase::reload(round_join.clone(), probe_pages.clone(), partitions);
+        let table_phase = TablePhase::reload_partitions(round_join.clone(), probe_pages.clone(), partitions);
         let phase = table_phase.probe_phase.clone();
         Some([table_phase as Arc<dyn Source>, Arc::new(Replay::new(phase.clone())), phase])
     });

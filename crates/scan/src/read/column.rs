@@ -9,7 +9,7 @@ use plimsoll_protocol::Result;
 use plimsoll_protocol::scan::{ColumnChunk, ColumnFormat, ScanColumn};
 
 use super::convert::build_array;
-use super::decoder::{ChunkDecoder, Segment, SegmentValues};
+use super::decoder::{ChunkDecoder, ColumnSegment, SegmentValues};
 use super::header::PageHeader;
 use super::mask::Mask;
 use super::page::ChunkContext;
@@ -217,7 +217,12 @@ impl ColumnBuilder {
     }
 
     /// Makes room for all the strings of `segment`, and for `expected_bytes` in all.
-    fn reserve_data(&mut self, segment: &Segment, expected_bytes: usize, charge: &mut Charge) -> Result<()> {
+    fn reserve_data(
+        &mut self,
+        segment: &ColumnSegment,
+        expected_bytes: usize,
+        charge: &mut Charge,
+    ) -> Result<()> {
         if let (SegmentValues::Plain(plain), Values::Strings { data, .. }) =
             (&segment.values, &mut self.values)
             && data.len() + plain.bytes.len() > data.capacity()
@@ -229,7 +234,12 @@ impl ColumnBuilder {
         Ok(())
     }
 
-    fn append_rows(&mut self, format: &ColumnFormat, segment: &Segment, rows: &Selection) -> Result<()> {
+    fn append_rows(
+        &mut self,
+        format: &ColumnFormat,
+        segment: &ColumnSegment,
+        rows: &Selection,
+    ) -> Result<()> {
         let Some(validity) = segment.validity else {
             self.validity.push_repeated(true, rows.get_count());
             return self.append_values(format, &segment.values, rows);

@@ -59,7 +59,7 @@ enum PageEncoding {
     Transcoded(Box<Transcoder>),
 }
 
-pub struct Segment<'a> {
+pub struct ColumnSegment<'a> {
     /// `None` only if no row is NULL.
     pub validity: Option<&'a Mask>,
     /// The values of the rows that are not NULL.
@@ -191,7 +191,7 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
 
     /// Returns the segment of `row_count` rows, which may not exceed what [`Self::seek_page`] returned.
     /// Until the next [`Self::advance`], repeated calls return the same segment.
-    pub fn decode_segment(&mut self, row_count: usize) -> Result<Segment<'_>> {
+    pub fn decode_segment(&mut self, row_count: usize) -> Result<ColumnSegment<'_>> {
         if self.skip_to_segment(row_count)? {
             self.decode_rows(row_count, RleDecoder::decode)?;
             self.decoded_row_count = Some(self.page_row + row_count);
@@ -203,7 +203,7 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
             }
             _ => SegmentValues::Plain(self.get_plain()),
         };
-        Ok(Segment { validity: self.validity.as_ref(), values })
+        Ok(ColumnSegment { validity: self.validity.as_ref(), values })
     }
 
     /// Like [`Self::decode_segment`], but if `selection` is sparse, the segment may hold only the selected rows.
@@ -212,7 +212,7 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
         &mut self,
         row_count: usize,
         selection: &'s Selection,
-    ) -> Result<(Segment<'_>, Cow<'s, Selection>)> {
+    ) -> Result<(ColumnSegment<'_>, Cow<'s, Selection>)> {
         let selected_count = selection.get_count();
         let is_peekable = matches!(selection, Selection::Indexes(_))
             && is_sparse(selected_count, row_count)
@@ -242,7 +242,7 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
     }
 
     /// Returns the listed rows of a dictionary-encoded segment, and leaves the segment undecoded.
-    fn peek_rows(&mut self, row_count: usize, selection: &Selection) -> Result<Segment<'_>> {
+    fn peek_rows(&mut self, row_count: usize, selection: &Selection) -> Result<ColumnSegment<'_>> {
         let saved_levels = (self.levels.clone(), self.unread_levels.clone());
         let validity = self.decode_validity(row_count)?;
         (self.levels, self.unread_levels) = saved_levels;
@@ -252,7 +252,7 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
         };
         self.validity = validity.map(|validity| selection.select_bits(&validity));
         if offsets.is_empty() {
-            return Ok(Segment { validity: self.validity.as_ref(), values: SegmentValues::Empty });
+            return Ok(ColumnSegment { validity: self.validity.as_ref(), values: SegmentValues::Empty });
         }
         self.open_values_once()?;
         let input = self.pages.fetch(self.indexes.get_max_input_bytes(row_count))?;
@@ -260,7 +260,7 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
         self.indexes.peek(input, offsets, &mut self.peeked_indexes)?;
         let dictionary = self.dictionary.as_ref().expect("loading the page loaded the dictionary");
         let entries = Entries::from_indexes(&self.peeked_indexes, &dictionary.values)?;
-        Ok(Segment { validity: self.validity.as_ref(), values: SegmentValues::Entries(entries) })
+        Ok(ColumnSegment { validity: self.validity.as_ref(), values: SegmentValues::Entries(entries) })
     }
 
     fn load_page(&mut self) -> Result<()> {

@@ -65,5 +65,5 @@ async fn a_newer_format_is_refused_by_name() {
     let directory = copy_fixture();
     let (store, path) = (open_store(directory.path()).await, directory.path().join("format"));
     std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("store 1 ", "store 2 ")).unwrap();
-    assert!(store.probe().await.unwrap_err().message.contains("format version 2"));
+    assert!(store.initialize_and_verify_format().await.unwrap_err().message.contains("format version 2"));
 }

@@ -28,7 +28,7 @@ const TYPES: [DataType; 2] = [DataType::Int64, DataType::Utf8View];
 async fn open_store(directory: &Path) -> Store {
     let storage = Storage::new(tokio::runtime::Handle::current(), || ());
     let store = Store::open(&storage, directory.to_str().unwrap()).await.unwrap();
-    store.probe().await.unwrap();
+    store.initialize_and_verify_format().await.unwrap();
     store
 }
 
