@@ -7,11 +7,11 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, make_view};
 use arrow::buffer::{Buffer, NullBuffer};
 use arrow::datatypes::DataType;
+use plimsoll_page::MAX_INLINE_LENGTH;
 use plimsoll_protocol::{Result, bail};
 
 use crate::{MAX_ROW_BYTES, format};
 
-const MAX_INLINE_LENGTH: usize = 12;
 /// The bytes of computed strings that may exist at once while several rows are evaluated together.
 const BATCH_BUDGET_BYTES: usize = 1 << 20;
 /// The same for a single row: one argument and one result of the largest size.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use arrow::array::make_view;
 use arrow::buffer::Buffer;
 use arrow::datatypes::DataType;
-use plimsoll_page::vectorize;
+use plimsoll_page::{MAX_INLINE_LENGTH, vectorize};
 use plimsoll_protocol::scan::{ColumnFormat, PhysicalType};
 use plimsoll_protocol::{Result, bail};
 
@@ -14,8 +14,6 @@ use super::rle::{RleDecoder, are_below};
 use super::selection::Selection;
 use crate::types::advise_declaration;
 
-/// The longest string that an Arrow view holds inline.
-const MAX_INLINE_LENGTH: usize = 12;
 const JULIAN_DAY_OF_EPOCH: i64 = 2_440_588;
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
