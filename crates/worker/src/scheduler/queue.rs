@@ -13,6 +13,13 @@ use super::{TaskKind, TaskSpec};
 /// The static scratch that scans leave for the tasks that drain their output.
 pub const DRAIN_SCRATCH_BYTES: usize = 4 << 20;
 
+/// A short query that has used this much CPU time on a worker was underestimated. Its coordinator demotes it only
+/// after the next heartbeat, and its scans keep their class until their splits end.
+const OVERRUN_CPU_TIME: Duration = Duration::from_millis(100);
+
+/// More would let scans take all the live tasks, and leave none to drains.
+const MAX_UNCOUNTED_SCAN_COUNT: usize = 3;
+
 /// Where a live task's scratch comes from.
 pub struct Scratch {
     static_bytes: usize,
@@ -95,6 +102,7 @@ impl<T> Queue<T> {
                 !client.is_cancelled(),
                 self.shares.rank_class(priority.class, now - client.start_time),
                 !waiter.is_boosted,
+                priority.class == QueryClass::Short && client.get_cpu_time() > OVERRUN_CPU_TIME,
                 priority.deadline,
                 Reverse(waiter.spec.stage),
                 waiter.sequence,
@@ -123,7 +131,9 @@ impl<T> Queue<T> {
                 >= self.thread_count * if class == QueryClass::Long { 2 } else { 1 }
         });
         let is_cancelled = spec.client.is_cancelled();
-        if self.live_task_count >= 4 * self.thread_count + 4 || (is_at_scan_limit && !is_cancelled) {
+        if self.live_task_count >= 4 * self.thread_count + 4
+            || (is_at_scan_limit && !is_cancelled && !self.may_pass_overrun_scans(spec))
+        {
             return None;
         }
         let bytes = if is_cancelled { 0 } else { spec.scratch_bytes };
@@ -144,6 +154,20 @@ impl<T> Queue<T> {
             self.live_scan_counts[class as usize] += 1;
         }
         Some(scratch)
+    }
+
+    /// Whether a short scan is within its limit if the suspended scans of underestimated queries do not count.
+    fn may_pass_overrun_scans(&self, spec: &TaskSpec) -> bool {
+        let is_short_scan = |spec: &TaskSpec| spec.kind == TaskKind::Scan(QueryClass::Short);
+        let has_overrun = |spec: &TaskSpec| spec.client.get_cpu_time() > OVERRUN_CPU_TIME;
+        let overrun_scans = self
+            .waiters
+            .iter()
+            .filter(|waiter| waiter.is_started && is_short_scan(&waiter.spec) && has_overrun(&waiter.spec));
+        is_short_scan(spec)
+            && !has_overrun(spec)
+            && self.live_scan_counts[QueryClass::Short as usize]
+                < self.thread_count + overrun_scans.take(MAX_UNCOUNTED_SCAN_COUNT).count()
     }
 }
 
@@ -226,6 +250,24 @@ mod tests {
         submit(&mut queue, "long", QueryClass::Long, 0, TaskKind::Produce, MIB);
         assert_eq!(count_short_slices(&mut queue, now, 3000), 3000);
         assert_eq!(count_short_slices(&mut queue, now, 1000), 500);
+    }
+
+    #[test]
+    fn starts_a_short_scan_before_the_suspended_scan_of_an_underestimated_query() {
+        for (cpu_time, expected_name) in [(Duration::ZERO, "earlier"), (2 * OVERRUN_CPU_TIME, "later")] {
+            let (mut queue, kind) = (Queue::new(1, 64 * MIB), TaskKind::Scan(QueryClass::Short));
+            submit(&mut queue, "earlier", QueryClass::Short, 0, kind, MIB);
+            submit(&mut queue, "later", QueryClass::Short, 1, kind, MIB);
+            let (waiter, _) = queue.pop(Instant::now()).unwrap();
+            waiter
+                .spec
+                .client
+                .cpu_nanoseconds
+                .store(cpu_time.as_nanos() as u64, std::sync::atomic::Ordering::Relaxed);
+            queue.release_cpu(QueryClass::Short, cpu_time);
+            queue.push(Waiter { is_started: true, ..waiter });
+            assert_eq!(pop_name(&mut queue), Some(expected_name));
+        }
     }
 
     #[test]
