@@ -24,11 +24,13 @@ mod values;
 
 pub use bind::{Binder, build_equality_key, list_function_names};
 pub use exact_sum::ExactSum;
+pub use functions::clear_pattern_cache;
 pub use functions::numeric_cast::relax_rounded_cast;
-pub use projection::{CompiledExpr, Projection, evaluate_constant};
+pub use projection::{CompiledExpr, Projection, RequireScratch, evaluate_constant};
 pub use properties::{is_deterministic, is_infallible, is_volatile_name};
 pub use ranking::{find_tile, interpolate_percentile};
 pub use scalar::{build_array, get_scalar};
+pub use text_writer::BATCH_BUDGET_BYTES;
 pub use types::{
     build_timestamptz_type, get_common_type, get_engine_type, get_exact_digits, get_type_name,
     is_lossless_cast,

@@ -13,9 +13,9 @@ use plimsoll_protocol::{Result, bail};
 use crate::{MAX_ROW_BYTES, format};
 
 /// The bytes of computed strings that may exist at once while several rows are evaluated together.
-const BATCH_BUDGET_BYTES: usize = 1 << 20;
+pub const BATCH_BUDGET_BYTES: usize = 1 << 20;
 /// The same for a single row: one argument and one result of the largest size.
-const ROW_BUDGET_BYTES: usize = 2 * MAX_ROW_BYTES;
+pub(crate) const ROW_BUDGET_BYTES: usize = 2 * MAX_ROW_BYTES;
 
 /// The bytes of computed strings that one evaluation may still hold.
 pub(crate) struct TextBudget {
@@ -23,8 +23,8 @@ pub(crate) struct TextBudget {
 }
 
 impl TextBudget {
-    pub fn new(row_count: usize) -> Self {
-        Self { remaining_bytes: Cell::new(if row_count > 1 { BATCH_BUDGET_BYTES } else { ROW_BUDGET_BYTES }) }
+    pub fn new(bytes: usize) -> Self {
+        Self { remaining_bytes: Cell::new(bytes) }
     }
 
     pub fn get_remaining_bytes(&self) -> usize {

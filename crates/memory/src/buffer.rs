@@ -4,16 +4,24 @@ use std::ops::Deref;
 
 use crate::{Reservation, get_allocation_bytes};
 
+/// What a list spends on each buffer, at most, if it holds only one.
+const LIST_ENTRY_BYTES: usize = 256;
+
 pub struct Buffer {
     bytes: Vec<u8>,
     reservation: Reservation,
 }
 
 impl Buffer {
+    /// Returns the reservation of a buffer of `capacity` bytes.
+    pub fn compute_cost(capacity: usize) -> usize {
+        get_allocation_bytes(capacity) + LIST_ENTRY_BYTES
+    }
+
     /// Allocates an empty buffer and moves its cost out of `source`, growing `source` if it is too small.
     /// Returns `None` if that growth is refused.
     pub fn try_allocate(source: &mut Reservation, capacity: usize) -> Option<Self> {
-        let cost = get_allocation_bytes(capacity);
+        let cost = Self::compute_cost(capacity);
         source
             .try_grow(cost.saturating_sub(source.get_bytes()))
             .then(|| Self { bytes: Vec::with_capacity(capacity), reservation: source.split(cost) })

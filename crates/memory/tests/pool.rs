@@ -198,7 +198,8 @@ fn a_buffer_owns_the_cost_of_its_allocation() {
     let pool = MemoryPool::new(10_000);
     let mut source = open_account(&pool, 0, 0).create_reservation(Usage::Stream);
     let buffer = Buffer::try_allocate(&mut source, 5000).unwrap();
-    assert_eq!((pool.get_reserved_bytes(), source.get_bytes()), (get_allocation_bytes(5000), 0));
+    assert_eq!((pool.get_reserved_bytes(), source.get_bytes()), (Buffer::compute_cost(5000), 0));
+    assert!(pool.get_reserved_bytes() >= get_allocation_bytes(5000) + size_of::<Buffer>());
     assert!(Buffer::try_allocate(&mut source, 5000).is_none());
     drop(buffer);
     assert_eq!(pool.get_reserved_bytes(), 0);

@@ -2,6 +2,7 @@
 
 pub mod aggregate;
 mod context;
+pub mod evaluation;
 pub mod hot_keys;
 pub mod join;
 mod partitioner;

@@ -10,7 +10,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use arrow::datatypes::DataType;
 use parking_lot::Mutex;
 use plimsoll_memory::{Reservation, Revocable};
-use plimsoll_page::{Batch, EncodedPages, Pages, Partitioning, ValueRange, encode_batch, encode_partitions};
+use plimsoll_page::{
+    Batch, EncodedPages, MIN_PARTITION_COUNT, Pages, Partitioning, ValueRange, encode_batch,
+    encode_partitions, get_max_partition_count,
+};
 use plimsoll_protocol::Result;
 use plimsoll_spill::{CHUNK_BYTES, Chunk, PageStore, read_ahead};
 
@@ -18,10 +21,6 @@ use crate::Context;
 
 /// The rows of one partition at which its hash table still builds mostly in cache.
 const TARGET_PARTITION_ROWS: u64 = 200_000;
-/// The share of the pool below which a partition's pages and writes would be too small.
-const MIN_PARTITION_BYTES: u64 = 3 << 20;
-const MIN_PARTITION_BITS: u32 = 4;
-const MAX_PARTITION_BITS: u32 = 8;
 
 /// The hash bits that select a partition. Each level of recursion uses the bits below its parent's.
 #[derive(Clone, Copy, Debug)]
@@ -39,9 +38,9 @@ impl Radix {
 
     /// Returns a radix of about `count` partitions, as far as the pool allows.
     pub fn for_partition_count(context: &Context, count: u64) -> Self {
-        let max_partition_count = context.memory.get_pool_capacity_bytes() as u64 / MIN_PARTITION_BYTES;
-        let bits = count.min(max_partition_count).next_power_of_two().ilog2();
-        Self { skipped_bits: 0, bits: bits.clamp(MIN_PARTITION_BITS, MAX_PARTITION_BITS), depth: 0 }
+        let max_count = get_max_partition_count(context.memory.get_pool_capacity_bytes());
+        let bits = (count as usize).clamp(MIN_PARTITION_COUNT, max_count).next_power_of_two().ilog2();
+        Self { skipped_bits: 0, bits, depth: 0 }
     }
 
     /// Returns the radix that splits one partition of `row_count` rows, unless the hash is used up.

@@ -12,13 +12,24 @@
 //!   [`Output`] only while holding no lock that another lane may block on.
 //! - **Batches** that an operator emits are within the limits of [`plimsoll_page::Batch::split_to_limits`].
 
-use plimsoll_page::Batch;
+use std::sync::Arc;
+
+use plimsoll_page::{Batch, MAX_BATCH_BYTES};
 use plimsoll_protocol::Result;
 
 /// The scratch of one task for its source, including the pages that it reads from disk.
 pub const SOURCE_SCRATCH_BYTES: usize = 3 << 20;
 /// The further scratch of one task for each operator that keeps or multiplies rows.
 pub const OPERATOR_SCRATCH_BYTES: usize = 1 << 20;
+
+/// The scratch in which a revocation copies one batch of an operator's state, and encodes it.
+pub const REVOCATION_SCRATCH_BYTES: usize = 2 << 20;
+
+/// Returns what a table whose largest row has `row_bytes` reserves for copying that row into a batch, and then
+/// into a page. Whoever spills the table has scratch only for ordinary batches.
+pub(crate) fn get_spill_copy_bytes(row_bytes: usize) -> usize {
+    2 * row_bytes.saturating_sub(MAX_BATCH_BYTES)
+}
 
 /// The remainder of a pipeline, as one lane sees it.
 pub trait Output {
@@ -39,6 +50,20 @@ pub trait Operator: Send + Sync {
     /// Returns an upper bound on the bytes that the operator adds to a row from its own state.
     fn get_max_row_bytes(&self) -> usize {
         0
+    }
+
+    /// Returns the scratch that the operator needs beyond what every operator gets.
+    fn get_extra_scratch_bytes(&self) -> usize {
+        0
+    }
+
+    /// Announces that the worker is about to compute the scratch of the next task of `lane`.
+    fn prepare_task(&self, _lane: usize) {}
+
+    /// Removes the input rows that the last task of `lane` had too little scratch for. The worker must push them
+    /// again, on the same lane and before any other row.
+    fn take_deferred_rows(self: Arc<Self>, _lane: usize) -> Option<Arc<dyn Source>> {
+        None
     }
 }
 

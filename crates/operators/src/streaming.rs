@@ -1,50 +1,15 @@
-//! Operators that keep no rows, and literal rows.
+//! `LIMIT`, and literal rows.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::datatypes::DataType;
-use plimsoll_expr::{CompiledExpr, Projection, build_array};
+use plimsoll_expr::build_array;
 use plimsoll_page::Batch;
-use plimsoll_protocol::expr::{Expr, Scalar};
+use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Result, bail};
 
 use crate::pipeline::{Operator, Output, Source, Step};
-
-pub struct Filter(CompiledExpr);
-
-impl Filter {
-    pub fn new(predicate: &Expr, input_types: &[DataType]) -> Result<Self> {
-        CompiledExpr::compile(predicate, input_types).map(Self)
-    }
-}
-
-impl Operator for Filter {
-    fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
-        output.emit(batch.filter_rows(&self.0.evaluate_predicate(&batch)?)?)
-    }
-}
-
-/// Emits each row once for each of its projections.
-pub struct Project(Vec<Projection>);
-
-impl Project {
-    pub fn new(projections: &[Vec<Expr>], input_types: &[DataType]) -> Result<Self> {
-        projections
-            .iter()
-            .map(|expressions| Projection::compile(expressions, input_types))
-            .collect::<Result<_>>()
-            .map(Self)
-    }
-}
-
-impl Operator for Project {
-    fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
-        self.0
-            .iter()
-            .try_for_each(|projection| projection.evaluate(batch.clone(), &mut |batch| output.emit(batch)))
-    }
-}
 
 /// Fails with `OutputClosed` once it has emitted its last row.
 pub struct Limit {

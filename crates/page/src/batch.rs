@@ -136,6 +136,11 @@ impl Batch {
         (row_count, total_bytes)
     }
 
+    /// Returns the memory of the arrays beyond their values.
+    pub fn get_overhead_bytes(&self) -> usize {
+        ARRAY_OVERHEAD_BYTES * self.columns.len()
+    }
+
     pub fn get_fixed_row_bytes(&self) -> usize {
         self.columns.iter().map(|column| get_decoded_width(column.data_type())).sum()
     }

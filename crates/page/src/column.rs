@@ -18,6 +18,8 @@ pub const MAX_INLINE_LENGTH: usize = 12;
 
 /// A copy of constant size needs no call. The next string overwrites its excess.
 pub const STRING_COPY_BYTES: usize = 32;
+/// The memory of one data buffer beyond its content: its header, and its entry in an array.
+pub const BUFFER_OVERHEAD_BYTES: usize = 96;
 const LENGTH_WORD: usize = if cfg!(target_endian = "little") { 0 } else { 3 };
 
 /// By length, the bits of a string's leading bytes.
@@ -353,8 +355,10 @@ impl Strings {
     /// Returns a copy of a string array if its buffers are much larger than its content.
     pub(crate) fn compact_array(array: &dyn Array) -> Option<ArrayRef> {
         let strings = Self::try_from_array(array)?;
-        let buffer_bytes: usize = strings.0.data_buffers().iter().map(|buffer| buffer.capacity()).sum();
-        (buffer_bytes > 2 * strings.0.total_buffer_bytes_used())
+        // Concatenation keeps every buffer of its inputs, so even empty ones add up.
+        let buffer_bytes: usize =
+            strings.0.data_buffers().iter().map(|buffer| buffer.capacity() + BUFFER_OVERHEAD_BYTES).sum();
+        (buffer_bytes > 2 * strings.0.total_buffer_bytes_used() + BUFFER_OVERHEAD_BYTES)
             .then(|| Self(strings.0.gc()).into_array(array.data_type(), array.nulls().cloned()))
     }
 

@@ -18,13 +18,13 @@ pub use batch::{
     ARRAY_OVERHEAD_BYTES, Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, OVERSIZE_ROW_COPIES, get_decoded_width,
 };
 pub use column::{
-    Column, Integer, MAX_INLINE_LENGTH, STRING_COPY_BYTES, Strings, StringsBuilder, ValueRange, Values,
-    extend_from_words,
+    BUFFER_OVERHEAD_BYTES, Column, Integer, MAX_INLINE_LENGTH, STRING_COPY_BYTES, Strings, StringsBuilder,
+    ValueRange, Values, extend_from_words,
 };
 pub use decode::{decode_batch, decode_batches};
 pub use encode::{EncodedPages, Pages, encode_batch, encode_partitions};
 pub use hash::{assign_partitions, get_destination, hash_rows, mix, unmix};
 #[doc(hidden)]
 pub use multiversion::multiversion;
-pub use partitioning::Partitioning;
+pub use partitioning::{MIN_PARTITION_COUNT, Partitioning, get_max_partition_count};
 pub use simd::prefetch;

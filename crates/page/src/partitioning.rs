@@ -4,6 +4,16 @@ use std::ops::Range;
 
 use crate::vectorize;
 
+/// The share of the pool below which a hash partition's pages and writes would be too small.
+const MIN_PARTITION_BYTES: usize = 3 << 20;
+pub const MIN_PARTITION_COUNT: usize = 16;
+const MAX_PARTITION_COUNT: usize = 256;
+
+/// Returns the most hash partitions that an operator creates at one level, which is a power of two.
+pub fn get_max_partition_count(pool_bytes: usize) -> usize {
+    (pool_bytes / MIN_PARTITION_BYTES).next_power_of_two().clamp(MIN_PARTITION_COUNT, MAX_PARTITION_COUNT)
+}
+
 pub struct Partitioning {
     rows: Vec<u32>,
     /// The start of each partition in `rows`, followed by the end of the last one.

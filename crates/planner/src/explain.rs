@@ -93,8 +93,10 @@ impl Formatter<'_> {
                 let names = format_exprs(expressions);
                 (format!("Project {}", names.join(", ")), names)
             }
-            NodeKind::Expand { projections, .. } => {
-                (format!("Expand {} times", projections.len()), format_exprs(&projections[0]))
+            NodeKind::Expand { expressions, projections, .. } => {
+                let first =
+                    Vec::from_iter(projections[0].iter().map(|&index| expressions[index as usize].clone()));
+                (format!("Expand {} times", projections.len()), format_exprs(&first))
             }
             NodeKind::Limit { offset, count, .. } => (
                 format!("Limit {} offset {offset}", count.map_or("all".into(), |count| count.to_string())),

@@ -27,6 +27,8 @@ pub struct QueryPlan {
     pub scans: Vec<ScanSpec>,
     /// The reservation on each worker with which the query can finish.
     pub minimum_reservation_bytes: u64,
+    /// What each worker reserves in addition for the decoded plan, its compiled expressions and its empty operators.
+    pub fixed_memory_bytes: u64,
     /// The peak memory on one worker if nothing spills. It affects only scheduling.
     pub estimated_memory_bytes: u64,
     /// The CPU time summed over all workers. It affects only scheduling.
@@ -94,7 +96,10 @@ pub enum NodeKind {
     /// Emits each input row once for each projection, as grouping sets need.
     Expand {
         input: Box<Node>,
-        projections: Vec<Vec<Expr>>,
+        /// The distinct expressions. Most occur in many projections.
+        expressions: Vec<Expr>,
+        /// Indexes of `expressions`.
+        projections: Vec<Vec<u32>>,
     },
     /// Applies within one partition, and keeps the input's order.
     Limit {

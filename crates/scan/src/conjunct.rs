@@ -3,7 +3,7 @@
 use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
-use plimsoll_expr::{CompiledExpr, is_deterministic, is_infallible};
+use plimsoll_expr::{CompiledExpr, RequireScratch, is_deterministic, is_infallible};
 use plimsoll_page::Batch;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
@@ -52,8 +52,17 @@ impl Conjunct {
     }
 
     /// Returns the rows for which the predicate is true. `arrays` corresponds to [`Self::columns`].
-    pub fn evaluate(&self, arrays: Vec<ArrayRef>, row_count: usize) -> Result<BooleanBuffer> {
-        Ok(self.compiled.evaluate_predicate(&Batch::new(arrays, row_count))?.into_parts().0)
+    pub fn evaluate(
+        &self,
+        arrays: Vec<ArrayRef>,
+        row_count: usize,
+        require_scratch: RequireScratch,
+    ) -> Result<BooleanBuffer> {
+        Ok(self
+            .compiled
+            .evaluate_predicate_in_scratch(&Batch::new(arrays, row_count), require_scratch)?
+            .into_parts()
+            .0)
     }
 }
 

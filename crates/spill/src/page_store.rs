@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use arrow_schema::DataType;
-use plimsoll_memory::{Buffer, Reservation, get_allocation_bytes};
+use plimsoll_memory::audit::Owner;
+use plimsoll_memory::{Buffer, Reservation};
 use plimsoll_page::{Batch, Pages, decode_batches};
 use plimsoll_protocol::Result;
 
@@ -73,6 +74,11 @@ impl Chunk {
             Location::Memory(_) => None,
             Location::Disk(extent) => Some(extent),
         }
+    }
+
+    /// The worker's budget for the spill index pays for this allocation.
+    fn into_shared(self) -> Arc<Self> {
+        Owner::WORKER.run(|| Arc::new(self))
     }
 
     fn get_buffers(&self) -> &[Buffer] {
@@ -190,7 +196,7 @@ impl PageStore {
     pub fn replace_chunk(&mut self, chunk: &Arc<Chunk>, copy: Chunk) {
         if let Some(entry) = self.chunks.iter_mut().rfind(|entry| Arc::ptr_eq(entry, chunk)) {
             self.resident_bytes -= chunk.get_resident_bytes();
-            *entry = Arc::new(copy);
+            *entry = copy.into_shared();
         }
     }
 
@@ -254,9 +260,9 @@ impl PageStore {
                 fit_capacity((self.resident_bytes / 8).max(spilled_bytes / 16)),
                 reservation.create_sibling(),
             );
-            if !grant.try_grow(get_allocation_bytes(capacity)) {
+            if !grant.try_grow(Buffer::compute_cost(capacity)) {
                 capacity = fit_capacity(self.resident_bytes / 8);
-                if !grant.try_grow_revoking(get_allocation_bytes(capacity)) {
+                if !grant.try_grow_revoking(Buffer::compute_cost(capacity)) {
                     return false;
                 }
             }
@@ -264,7 +270,7 @@ impl PageStore {
             Buffer::try_allocate(&mut grant, capacity)
         };
         if self.get_open_chunk(length).is_none() {
-            self.chunks.push_back(Arc::new(Chunk::EMPTY));
+            self.chunks.push_back(Chunk::EMPTY.into_shared());
         }
         let Some(Chunk { location: Location::Memory(buffers), byte_count, row_count }) =
             self.get_open_chunk(length)
@@ -290,7 +296,7 @@ impl PageStore {
             *last = last.write(space, pages)?;
             self.resident_bytes -= resident_bytes;
         } else {
-            self.chunks.push_back(Arc::new(Chunk::EMPTY.write(space, pages)?));
+            self.chunks.push_back(Chunk::EMPTY.write(space, pages)?.into_shared());
         }
         self.byte_count += pages.bytes.len() as u64;
         self.row_count += pages.row_count as u64;
@@ -305,7 +311,7 @@ impl PageStore {
                 break;
             }
             if let resident_bytes @ 1.. = chunk.get_resident_bytes() {
-                *chunk = Arc::new(chunk.write(space, Pages::default())?);
+                *chunk = chunk.write(space, Pages::default())?.into_shared();
                 self.resident_bytes -= resident_bytes;
             }
         }
@@ -360,7 +366,7 @@ impl PageStore {
             })?;
             row_count += chunk.row_count;
         }
-        self.chunks[start] = Arc::new(Chunk::EMPTY.write(space, Pages { bytes: &bytes, row_count })?);
+        self.chunks[start] = Chunk::EMPTY.write(space, Pages { bytes: &bytes, row_count })?.into_shared();
         self.chunks.truncate(start + 1);
         Ok(())
     }

@@ -19,8 +19,6 @@ const MAX_REQUESTING_COUNT: usize = 4;
 pub(crate) const WORKER_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a retry waits for more workers if over half are gone, as they are briefly after a reconnection.
 const REJOIN_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
-/// The memory reserved on a worker for each byte of an encoded plan.
-const PLAN_EXPANSION_FACTOR: usize = 32;
 
 pub(crate) fn build_no_worker_error() -> plimsoll_protocol::Error {
     error!(
@@ -159,7 +157,9 @@ impl Scheduler {
         let (Some(plan), Some(priority)) = (&query.plan, query.get_priority()) else {
             unreachable!("a planned query is placed only after it has left the queue");
         };
-        let plan_bytes = plan.encoded.len() * PLAN_EXPANSION_FACTOR + connections.len() * size_of::<Peer>();
+        let plan_bytes = plan.encoded.len()
+            + plan.decoded.fixed_memory_bytes as usize
+            + connections.len() * size_of::<Peer>();
         let minimum_bytes = plan.decoded.minimum_reservation_bytes + plan_bytes as u64;
         let limit_bytes = self.membership.find_minimum(&connections, |worker| worker.admission_bytes);
         if let Some(limit_bytes) = limit_bytes.filter(|limit_bytes| minimum_bytes > *limit_bytes) {

@@ -60,6 +60,7 @@ impl Statement {
             stages: Vec::new(),
             scans: Vec::new(),
             minimum_reservation_bytes: self.minimum_bytes,
+            fixed_memory_bytes: 0,
             estimated_memory_bytes: self.estimated_memory_bytes,
             estimated_cpu_ms: self.estimated_cpu_ms,
         };

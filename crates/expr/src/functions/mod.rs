@@ -13,6 +13,8 @@ pub(crate) mod numeric_cast;
 mod regex;
 mod string;
 
+pub use regex::clear_pattern_cache;
+
 use std::sync::LazyLock;
 
 use arrow::array::ArrayRef;

@@ -52,7 +52,10 @@ fn convert_column(
             Column { values: i128::wrap_values(values), nulls }.into_array(state_type)
         }
         (_, Some(floats)) => {
-            let (mut builder, mut bytes) = (BinaryViewBuilder::with_capacity(row_count), Vec::new());
+            // The default block has 8 KiB, and a block of wide rows has hundreds of short columns.
+            let builder =
+                BinaryViewBuilder::with_capacity(row_count).with_fixed_block_size(16 * row_count as u32);
+            let (mut builder, mut bytes) = (builder, Vec::new());
             for value in arrow::compute::cast(floats, &DataType::Float64)?.as_primitive::<Float64Type>() {
                 let mut sum = ExactSum::default();
                 sum.add(value.unwrap_or_default());

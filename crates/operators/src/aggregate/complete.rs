@@ -55,7 +55,6 @@ pub struct CompleteAggregate {
     /// The groups for each row in the last merge that ended.
     last_distinct_share: Mutex<f64>,
     has_input: AtomicBool,
-    max_row_bytes: AtomicUsize,
     /// After the input has ended, the next table to emit or flush.
     next_table: AtomicUsize,
     pending_merges: Mutex<Vec<Merge>>,
@@ -109,7 +108,6 @@ impl CompleteAggregate {
             phase: Mutex::new(Phase::Cached { row_count: 0 }),
             last_distinct_share: Mutex::new(1.0),
             has_input: AtomicBool::new(false),
-            max_row_bytes: AtomicUsize::new(0),
             next_table: AtomicUsize::new(0),
             pending_merges: Mutex::default(),
         })
@@ -120,14 +118,31 @@ impl CompleteAggregate {
     }
 
     /// Returns whether `batch` should go straight to the pages.
-    fn should_bypass(&self, batch: &Batch) -> bool {
-        let (memory, phase) = (&self.context.memory, &mut *self.phase.lock());
+    ///
+    /// When a bypass starts, the tables go to the pages too. They would otherwise stay idle until the input ends,
+    /// at a size that depends on how many batches the other lanes had already begun.
+    fn should_bypass(&self, batch: &Batch) -> Result<bool> {
+        let mut phase = self.phase.lock();
+        let was_bypassed = matches!(*phase, Phase::Bypassed { .. });
+        self.advance_phase(&mut phase, batch);
+        let is_bypassed = matches!(*phase, Phase::Bypassed { .. });
+        drop(phase);
+        if is_bypassed && !was_bypassed {
+            for (partition, table) in self.tables.iter().enumerate() {
+                self.flush_table(partition, &mut table.lock())?;
+            }
+        }
+        Ok(is_bypassed)
+    }
+
+    fn advance_phase(&self, phase: &mut Phase, batch: &Batch) {
+        let memory = &self.context.memory;
         match *phase {
             Phase::Cached { row_count } if self.get_revocable_bytes() <= MAX_CACHED_BYTES => {
                 *phase = Phase::Cached { row_count: row_count + batch.row_count }
             }
             Phase::Cached { row_count } => {
-                let Some(table) = self.tables[0].try_lock() else { return false };
+                let Some(table) = self.tables[0].try_lock() else { return };
                 let row_bytes = encode_batch(batch).get_all().bytes.len() / batch.row_count.max(1);
                 let input_bytes = (self.estimated_row_count as usize).saturating_mul(row_bytes);
                 let free_bytes = memory.get_uncontested_bytes();
@@ -151,7 +166,6 @@ impl CompleteAggregate {
             }
             Phase::Bypassed { .. } | Phase::Uncached => {}
         }
-        matches!(phase, Phase::Bypassed { .. })
     }
 
     /// Aggregates a batch whose rows are in the order of `partitioning`.
@@ -313,8 +327,8 @@ impl CompleteAggregate {
 impl Operator for CompleteAggregate {
     fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
         self.has_input.store(true, Relaxed);
-        self.max_row_bytes.fetch_max(batch.bound_row_bytes(), Relaxed);
-        if self.should_bypass(&batch) {
+        self.grouping.record_string_lengths(&batch);
+        if self.should_bypass(&batch)? {
             return convert_to_state_rows(&self.grouping, &batch, |batch| {
                 let partitioning = self.radix.partition_rows(&self.merging.hash_keys(&batch));
                 self.pages.append_guarded(&batch, &partitioning, |partition| self.tables[partition].lock())
@@ -340,7 +354,8 @@ impl Source for CompleteAggregate {
     }
 
     fn get_max_row_bytes(&self) -> usize {
-        self.max_row_bytes.load(Relaxed).max(self.pages.get_max_row_bytes())
+        // A merge holds 8 copies instead of 6: a page, its batch, 4 in the table, and 2 to repartition the table.
+        self.grouping.bound_string_bytes().max(self.pages.get_max_row_bytes()) * 4 / 3
     }
 }
 

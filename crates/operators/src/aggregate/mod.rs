@@ -14,6 +14,8 @@ mod partial;
 mod slots;
 mod table;
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use arrow::datatypes::DataType;
 pub use complete::CompleteAggregate;
 use parking_lot::Mutex;
@@ -31,6 +33,8 @@ struct Grouping {
     spec: AggregateSpec,
     input_types: Vec<DataType>,
     output_types: Vec<DataType>,
+    /// For each output column that repeats input strings: its input column, and the greatest length so far.
+    max_string_lengths: Vec<(usize, AtomicUsize)>,
 }
 
 /// The columns of one batch that a table reads.
@@ -42,7 +46,28 @@ struct Input {
 
 impl Grouping {
     fn new(spec: AggregateSpec, input_types: Vec<DataType>) -> Self {
-        Self { output_types: spec.get_output_types(&input_types), spec, input_types }
+        let extremes = spec.aggregates.iter().filter(|aggregate| {
+            matches!(aggregate.function, AggregateFunction::Min | AggregateFunction::Max)
+        });
+        let max_string_lengths = (spec.keys.iter().copied())
+            .chain(extremes.filter_map(|aggregate| aggregate.column))
+            .filter(|&column| Strings::is_string_type(&input_types[column]))
+            .map(|column| (column, AtomicUsize::new(0)))
+            .collect();
+        Self { output_types: spec.get_output_types(&input_types), max_string_lengths, spec, input_types }
+    }
+
+    fn record_string_lengths(&self, batch: &Batch) {
+        for (column, max_length) in &self.max_string_lengths {
+            let strings = Strings::try_from_array(&batch.columns[*column]).expect("the column holds strings");
+            max_length.fetch_max(strings.get_max_length(), Relaxed);
+        }
+    }
+
+    /// Bounds the recorded strings in one state row. Its columns may come from different input rows, so it can be
+    /// larger than any of those.
+    fn bound_string_bytes(&self) -> usize {
+        self.max_string_lengths.iter().map(|(_, max_length)| max_length.load(Relaxed)).sum()
     }
 
     fn get_key_types(&self) -> &[DataType] {

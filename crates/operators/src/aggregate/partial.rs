@@ -6,8 +6,6 @@
 //! Integer keys in small ranges get a [direct](super::direct) table instead.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::datatypes::DataType;
 use parking_lot::Mutex;
@@ -38,7 +36,6 @@ pub struct PartialAggregate {
     lanes: Vec<Mutex<Lane>>,
     /// The groups of revoked tables, by lane. They are emitted when the input ends.
     revoked: Arc<PartitionedPages>,
-    max_row_bytes: AtomicUsize,
 }
 
 struct Lane {
@@ -70,13 +67,7 @@ impl PartialAggregate {
         };
         let lanes = (0..context.lane_count).map(create_lane).collect();
         let revoked = PartitionedPages::new(context, context.lane_count);
-        context.register_holder(Self {
-            context: context.clone(),
-            grouping,
-            lanes,
-            revoked,
-            max_row_bytes: AtomicUsize::new(0),
-        })
+        context.register_holder(Self { context: context.clone(), grouping, lanes, revoked })
     }
 
     /// Returns the most slot bytes that one lane should hold.
@@ -124,7 +115,7 @@ impl PartialAggregate {
 impl Operator for PartialAggregate {
     fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
         let lane = &mut *self.lanes[output.get_lane()].lock();
-        self.max_row_bytes.fetch_max(batch.bound_row_bytes(), Relaxed);
+        self.grouping.record_string_lengths(&batch);
         if lane.sketch.is_some() {
             return self.bypass_table(lane, &batch, output);
         }
@@ -177,7 +168,7 @@ impl Source for PartialAggregate {
     }
 
     fn get_max_row_bytes(&self) -> usize {
-        self.max_row_bytes.load(Relaxed)
+        self.grouping.bound_string_bytes()
     }
 }
 

@@ -12,6 +12,7 @@ use super::accumulator::{Accumulator, WordUpdates};
 use super::keys::KeyCodec;
 use super::slots::{BLOCK_ROWS, MAX_WORD_COUNT, Slots, choose_stride, count_slots};
 use super::{Grouping, Input};
+use crate::pipeline::get_spill_copy_bytes;
 
 /// Groups are emitted in batches whose slots stay in the second-level cache while each column is read.
 const EMITTED_SLOT_BYTES: usize = 256 << 10;
@@ -236,7 +237,9 @@ impl GroupTable {
             if !self.try_rebuild(needed_slot_count, stride, heap_growth_bytes) {
                 return false;
             }
-        } else if heap_growth_bytes > 0 && !self.try_cover(heap_growth_bytes) {
+        } else if (heap_growth_bytes > 0 || self.grouping.bound_string_bytes() > MAX_BATCH_BYTES)
+            && !self.try_cover(heap_growth_bytes)
+        {
             return false;
         }
         self.codec.interner.reserve(string_count, string_bytes);
@@ -281,15 +284,21 @@ impl GroupTable {
             return false;
         };
         self.slots.rebuild(slot_count, stride);
-        self.reservation.shrink_to(
-            (self.get_allocated_bytes() + heap_growth_bytes).saturating_sub(self.limits.scratch_bytes),
-        );
+        self.reservation.shrink_to(self.compute_required_bytes(heap_growth_bytes));
         true
+    }
+
+    /// Returns the reservation for what is allocated and `growth_bytes` more. It includes the copies of an oversize
+    /// group, because a revocation, or a task whose own rows are small, may flush the table.
+    fn compute_required_bytes(&self, growth_bytes: usize) -> usize {
+        let bytes = self.get_allocated_bytes() + growth_bytes;
+        let copy_bytes = get_spill_copy_bytes(self.grouping.bound_string_bytes().min(bytes));
+        (bytes + copy_bytes).saturating_sub(self.limits.scratch_bytes)
     }
 
     /// Ensures that the reservation and scratch cover what is allocated and `growth_bytes` more.
     fn try_cover(&mut self, growth_bytes: usize) -> bool {
-        let bytes = (self.get_allocated_bytes() + growth_bytes).saturating_sub(self.limits.scratch_bytes);
+        let bytes = self.compute_required_bytes(growth_bytes);
         if bytes <= self.reservation.get_bytes() {
             return true;
         }

@@ -275,6 +275,11 @@ impl RowLayout {
     ) {
         let (stride, split) = (self.stride, self.split);
         self.fingerprint.write(rows, stride, sort_keys.iter().map(move |&key| split.get_fingerprint(key)));
+        // All columns share one buffer, because each allocation is rounded up. It never grows, so it never moves.
+        let lengths =
+            arrays.iter().filter_map(|array| Some(Strings::try_from_array(array)?.get_total_length()));
+        let capacity = if self.has_strings() { lengths.sum::<usize>() + STRING_PADDING_BYTES } else { 0 };
+        let mut data = Vec::<u8>::with_capacity(capacity);
         for (layout, array) in self.columns.iter().zip(arrays) {
             let column = Column::from_array(array);
             if let Some(validity) = layout.validity {
@@ -291,16 +296,14 @@ impl RowLayout {
                     high.write(rows, stride, values.iter().map(|&value| (value >> 64) as u64));
                 }
                 (Encoding::String { min_length, length, address }, Values::Strings(values)) => {
-                    let mut data = Vec::<u8>::with_capacity(values.get_total_length() + STRING_PADDING_BYTES);
                     let mut offsets = Vec::with_capacity(sort_keys.len());
                     for row in 0..sort_keys.len() {
                         offsets.push(data.len() as u64);
                         data.extend_from_slice(values.get_bytes(row));
                     }
-                    data.resize(data.len() + STRING_PADDING_BYTES, 0);
                     let start = data.as_ptr().expose_provenance() as u64;
                     assert!(
-                        (start + data.len() as u64) >> ADDRESS_BITS == 0,
+                        (start + capacity as u64) >> ADDRESS_BITS == 0,
                         "address {start:#x} does not fit in a row"
                     );
                     // Reading relies on the lengths of non-NULL strings, so they must not be truncated.
@@ -314,10 +317,14 @@ impl RowLayout {
                     });
                     length.write(rows, stride, lengths);
                     address.write(rows, stride, offsets.iter().map(|offset| start + offset));
-                    strings.push(data);
                 }
                 _ => unreachable!("the column has the layout's type"),
             }
+        }
+        if capacity > 0 {
+            assert!(data.len() + STRING_PADDING_BYTES <= capacity, "the strings exceed their buffer");
+            data.resize(capacity, 0);
+            strings.push(data);
         }
     }
 

@@ -7,14 +7,15 @@ use arrow::array::{ArrayRef, BooleanArray, Int8Array, UInt32Array};
 use arrow::buffer::NullBuffer;
 use arrow::compute::{FilterBuilder, take};
 use arrow::error::ArrowError;
+use plimsoll_memory::Usage;
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
-use plimsoll_protocol::Result;
+use plimsoll_protocol::{Result, bail};
 
 use super::layout::{Row, Rows};
 use super::lookup::{Matches, TableSet};
-use super::plan::{JoinPlan, SideColumn, get_match_flags};
+use super::plan::{Condition, JoinPlan, SideColumn, get_match_flags};
 use super::table::{Flag, get_run_row};
-use crate::Counters;
+use crate::Context;
 use crate::pipeline::Output;
 
 pub struct Matcher<'a> {
@@ -24,7 +25,7 @@ pub struct Matcher<'a> {
     pub tables: TableSet<'a>,
     /// An upper bound on the decoded bytes of a hashed row.
     pub max_hashed_row_bytes: usize,
-    pub counters: &'a Counters,
+    pub context: &'a Context,
 }
 
 /// The state of matching one streamed batch.
@@ -123,7 +124,7 @@ impl<'a> Probe<'a, '_> {
                 mask.set_indices().for_each(|row| self.flags[start + row] = 1);
             }
             let filter = FilterBuilder::new(&BooleanArray::new(mask, None)).optimize().build();
-            matcher.counters.pair_count.fetch_add(filter.count() as u64, Relaxed);
+            matcher.context.counters.pair_count.fetch_add(filter.count() as u64, Relaxed);
             let columns = matcher.gather_columns(matcher.plan.output.iter().flatten(), &words, |column| {
                 filter.filter(&self.batch.columns[column].slice(start, hashes.len()))
             })?;
@@ -212,7 +213,7 @@ impl<'a> Probe<'a, '_> {
     }
 
     fn process_pairs(&mut self, probe_rows: &[u32], rows: &[Row<'a>]) -> Result<()> {
-        self.matcher.counters.pair_count.fetch_add(rows.len() as u64, Relaxed);
+        self.matcher.context.counters.pair_count.fetch_add(rows.len() as u64, Relaxed);
         if self.matcher.plan.condition.as_ref().is_some_and(|condition| condition.reads_strings) {
             return self.split_pairs(probe_rows, rows, Self::test_pairs);
         }
@@ -253,17 +254,34 @@ impl<'a> Probe<'a, '_> {
         let Some(condition) = &self.matcher.plan.condition else {
             return self.accept_pairs(probe_rows, rows);
         };
-        let mask = condition.predicate.evaluate_predicate(&self.gather_pairs(
-            condition.inputs.iter(),
-            probe_rows,
-            rows,
-        )?)?;
+        let mask = self.evaluate_condition(condition, probe_rows, rows)?;
         if mask.true_count() == rows.len() {
             return self.accept_pairs(probe_rows, rows);
         }
         let (probe_rows, rows): (Vec<_>, Vec<_>) =
             mask.values().set_indices().map(|index| (probe_rows[index], rows[index])).unzip();
         self.accept_pairs(&probe_rows, &rows)
+    }
+
+    /// A probe cannot be resumed by a task with more scratch, so a pair that computes long strings reserves them.
+    fn evaluate_condition(
+        &self,
+        condition: &Condition,
+        probe_rows: &[u32],
+        rows: &[Row<'a>],
+    ) -> Result<BooleanArray> {
+        let (pairs, mut reservation) = (self.gather_pairs(condition.inputs.iter(), probe_rows, rows)?, None);
+        condition.predicate.evaluate_predicate_in_scratch(&pairs, &mut |bytes| {
+            let reservation = reservation.get_or_insert_with(|| self.matcher.context.memory.create_reservation(Usage::Stream));
+            if !reservation.try_resize(bytes) && !reservation.try_grow_guaranteed(bytes - reservation.get_bytes()) {
+                bail!(
+                    OutOfMemory,
+                    "a join condition needs {bytes} bytes for the strings of one pair of rows, which are not free; \
+                     compute them before the join, or raise --memory-cap"
+                );
+            }
+            Ok(())
+        })
     }
 
     fn accept_pairs(&mut self, probe_rows: &[u32], rows: &[Row<'a>]) -> Result<()> {

@@ -233,7 +233,7 @@ impl PairJoiner {
             hashed_side,
             tables: TableSet { layout, tables: &[&table] },
             max_hashed_row_bytes: pair.pages[hashed_side].get_max_row_bytes(),
-            counters: &context.counters,
+            context,
         };
         let match_batch = |batch: Batch, output: &mut dyn Output| {
             let hashes = streamed_side.hash_keys(&batch);

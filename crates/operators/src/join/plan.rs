@@ -6,7 +6,7 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int8Array, new_null_a
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{DataType, Int8Type};
 use plimsoll_expr::CompiledExpr;
-use plimsoll_page::{Batch, Strings, ValueRange, get_decoded_width, hash_rows};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, Strings, ValueRange, get_decoded_width, hash_rows};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::{JoinColumn, JoinSpec, RowOutput};
@@ -177,6 +177,21 @@ impl JoinPlan {
         let flags = get_match_flags(&batch.columns[batch.columns.len() - 1]);
         let mask = BooleanBuffer::collect_bool(flags.len(), |row| self.is_row_emitted(side, flags[row] != 0));
         let batch = batch.filter_rows(&BooleanArray::new(mask, None))?;
+        // The NULLs of the other side may be much wider than these rows.
+        let null_columns = self.output.iter().flatten().filter(|column| column.side != side);
+        let null_bytes: usize =
+            null_columns.map(|column| get_decoded_width(&self.sides[column.side].types[column.column])).sum();
+        let slice_row_count = (MAX_BATCH_BYTES / null_bytes.max(1)).max(1);
+        (0..batch.row_count).step_by(slice_row_count).try_for_each(|start| {
+            self.emit_padded_rows(
+                side,
+                &batch.slice(start..batch.row_count.min(start + slice_row_count)),
+                output,
+            )
+        })
+    }
+
+    fn emit_padded_rows(&self, side: usize, batch: &Batch, output: &mut dyn Output) -> Result<()> {
         let columns = self.output.iter().map(|column| match column {
             Some(column) if column.side == side => batch.columns[column.column].clone(),
             Some(column) => new_null_array(&self.sides[column.side].types[column.column], batch.row_count),

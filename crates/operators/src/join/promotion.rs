@@ -50,10 +50,10 @@ impl ProbePhase {
         {
             return Ok(());
         }
-        let Some((reservation, _temporary)) = self.try_reserve_table(cost) else { return Ok(()) };
+        let Some(reservations) = self.try_reserve_table(cost) else { return Ok(()) };
         *attempt_count = MAX_ATTEMPT_COUNT;
         self.promotion.partition.get_or_init(|| partition);
-        self.load_table(partition, reservation, output)
+        self.load_table(partition, reservations, output)
     }
 
     fn find_hot_partition(&self, is_cold: &[bool]) -> Option<usize> {

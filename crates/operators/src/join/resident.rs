@@ -3,9 +3,9 @@
 //! A probe holds the tables that were resident when its batch began. An evicted table is therefore written
 //! out only once no probe holds it, which is also when its match flags are complete.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use arrow::array::BooleanArray;
 use arrow::buffer::BooleanBuffer;
@@ -18,16 +18,24 @@ use super::HashJoin;
 use super::layout::RowLayout;
 use super::lookup::TableSet;
 use super::matcher::Matcher;
-use super::plan::{BUILD, PROBE, RowUse};
+use super::plan::{BUILD, PROBE};
 use super::promotion::Promotion;
 use super::table::Table;
 use super::table_builder::{MAX_TABLE_ROWS, TableBuilder, TableCost};
 use crate::partitioner::PartitionedPages;
-use crate::pipeline::{Operator, Output, Source, Step};
+use crate::pipeline::{Operator, Output, Source, Step, get_spill_copy_bytes};
 
 pub(super) struct ResidentTable {
     pub table: Table,
     reservation: Reservation,
+    empty_table: Arc<EmptyTable>,
+}
+
+/// Stands in for the tables of cold partitions. Its directory is as large as theirs, so it exists only while some
+/// table is resident.
+struct EmptyTable {
+    table: Table,
+    _reservation: Reservation,
 }
 
 /// The tables of the first pass over the probe input, or of one later [round](super::rounds).
@@ -37,8 +45,7 @@ pub struct ProbePhase {
     max_build_row_bytes: usize,
     /// By partition. `None` for a cold one.
     tables: Mutex<Vec<Option<Arc<ResidentTable>>>>,
-    /// Stands in for the tables of cold partitions.
-    empty_table: Table,
+    empty_table: Mutex<Weak<EmptyTable>>,
     /// Held while a table changes hands, so that each is either written out or finished, exactly once.
     evicted: Mutex<EvictedTables>,
     pub(super) probe_pages: Arc<PartitionedPages>,
@@ -95,7 +102,7 @@ impl TablePhase {
         let median_cost_bytes =
             TableCost::compute(&layout, median_row_count as usize, median_bytes as usize).get_total_bytes();
         let probe_phase = join.context.register_holder(ProbePhase {
-            empty_table: TableBuilder::with_capacity(&layout, 0).finish(RowUse::Read),
+            empty_table: Mutex::default(),
             layout,
             max_build_row_bytes: statistics.max_row_bytes,
             tables: Mutex::new(vec![None; join.radix.get_partition_count()]),
@@ -156,7 +163,7 @@ impl Source for TablePhase {
                 || margin_factor * cost.get_total_bytes() < join.context.memory.get_uncontested_bytes()
         });
         match cost.map_or(Ok(None), |cost| self.reserve_table(index, cost))? {
-            Some((reservation, _temporary)) => self.probe_phase.load_table(partition, reservation, output)?,
+            Some(reservations) => self.probe_phase.load_table(partition, reservations, output)?,
             None if self.probe_phase.is_reloaded => {}
             None => pages.spill_partition(partition)?,
         }
@@ -172,10 +179,18 @@ impl ProbePhase {
     /// Returns `None` if the partition's table could never be built.
     pub(super) fn compute_table_cost(&self, partition: usize) -> Option<TableCost> {
         let (row_count, string_bytes) = self.join.build_pages.get_size(partition);
-        let cost = TableCost::compute(&self.layout, row_count as usize, string_bytes as usize);
+        let mut cost = TableCost::compute(&self.layout, row_count as usize, string_bytes as usize);
+        cost.table_bytes += self.bound_eviction_bytes(partition);
         (row_count <= MAX_TABLE_ROWS
             && cost.get_total_bytes() < self.join.context.memory.get_pool_capacity_bytes())
         .then_some(cost)
+    }
+
+    /// Returns what the table of `partition` reserves so that it can be written out.
+    fn bound_eviction_bytes(&self, partition: usize) -> usize {
+        get_spill_copy_bytes(
+            self.max_build_row_bytes.min(self.join.build_pages.get_size(partition).1 as usize),
+        )
     }
 
     /// Returns the reservations for a table, and for the temporary memory to build it.
@@ -191,19 +206,33 @@ impl ProbePhase {
     pub(super) fn load_table(
         &self,
         partition: usize,
-        mut reservation: Reservation,
+        (mut reservation, mut temporary): (Reservation, Reservation),
         output: &mut dyn Output,
     ) -> Result<()> {
         let (plan, pages) = (&self.join.plan, &self.join.build_pages);
+        let eviction_bytes = self.bound_eviction_bytes(partition);
         let mut builder = TableBuilder::with_capacity(&self.layout, pages.get_size(partition).0 as usize);
         pages.drain_batches(partition, &plan.sides[BUILD].types, |batch| {
             builder.push(&batch, &plan.sides[BUILD].hash_keys(&batch));
             output.yield_cpu()
         })?;
         let table = builder.finish(plan.get_row_use(BUILD));
-        reservation.shrink_to(table.get_allocated_bytes());
-        self.tables.lock()[partition] = Some(Arc::new(ResidentTable { table, reservation }));
+        reservation.shrink_to(table.get_allocated_bytes() + eviction_bytes);
+        let empty_table = self.get_or_create_empty_table(&mut temporary);
+        self.tables.lock()[partition] = Some(Arc::new(ResidentTable { table, reservation, empty_table }));
         Ok(())
+    }
+
+    /// `temporary` is the memory in which a table was built, which exceeds a directory.
+    fn get_or_create_empty_table(&self, temporary: &mut Reservation) -> Arc<EmptyTable> {
+        let mut shared = self.empty_table.lock();
+        shared.upgrade().unwrap_or_else(|| {
+            let table = Table::create_empty(&self.layout);
+            let empty_table =
+                Arc::new(EmptyTable { _reservation: temporary.split(table.get_allocated_bytes()), table });
+            *shared = Arc::downgrade(&empty_table);
+            empty_table
+        })
     }
 
     /// Whether all build rows of a partition that has no resident table are known to be in its pages.
@@ -222,7 +251,7 @@ impl ProbePhase {
             hashed_side: BUILD,
             tables: TableSet { layout: &self.layout, tables },
             max_hashed_row_bytes: self.max_build_row_bytes,
-            counters: &self.join.context.counters,
+            context: &self.join.context,
         }
     }
 
@@ -285,14 +314,19 @@ impl Operator for ProbePhase {
         let batch = side.add_match_column(batch);
         let hashes = side.hash_keys(&batch);
         let resident = self.list_tables();
+        let empty_table = resident.iter().flatten().next().map(|resident| &resident.empty_table.table);
         let tables: Vec<_> = resident
             .iter()
-            .map(|resident| resident.as_ref().map_or(&self.empty_table, |resident| &resident.table))
+            .filter_map(|resident| resident.as_ref().map(|resident| &resident.table).or(empty_table))
             .collect();
         let is_cold: Vec<_> = resident.iter().map(Option::is_none).collect();
         let cold_rows = self.select_cold_rows(&batch, &hashes, &is_cold);
         let matcher = self.create_matcher(&tables);
         let matched = match &cold_rows {
+            // Only the rows with a NULL key are not cold.
+            Some((_, is_resident)) if tables.is_empty() => {
+                batch.filter_rows(&BooleanArray::new(is_resident.clone(), None))?
+            }
             // A cold row matches nothing here. Removing a few costs more than looking them up.
             Some((_, is_resident))
                 if side.is_tracked() || is_resident.count_set_bits() < batch.row_count / 4 * 3 =>

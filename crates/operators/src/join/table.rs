@@ -14,7 +14,7 @@ use plimsoll_memory::get_allocation_bytes;
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width, unmix};
 use plimsoll_protocol::Result;
 
-use super::layout::{Row, RowLayout};
+use super::layout::{ROW_PADDING_BYTES, Row, RowLayout};
 use super::plan::{Side, get_match_flags};
 
 pub struct Table {
@@ -79,12 +79,25 @@ impl Bucket {
 }
 
 impl Table {
+    /// Returns a table in which every lookup misses.
+    pub fn create_empty(layout: &RowLayout) -> Self {
+        Self {
+            directory: vec![Bucket::default(); (1 << layout.split.bucket_bits) + 1],
+            run_starts: Vec::new(),
+            rows: vec![0; ROW_PADDING_BYTES],
+            strings: Vec::new(),
+            flags: Vec::new(),
+            partition_prefix: 0,
+        }
+    }
+
     pub fn get_allocated_bytes(&self) -> usize {
         let sizes = [
             8 * self.directory.capacity(),
             4 * self.run_starts.capacity(),
             self.rows.capacity(),
             self.flags.capacity(),
+            size_of::<Vec<u8>>() * self.strings.capacity(),
         ];
         sizes.into_iter().chain(self.strings.iter().map(Vec::capacity)).map(get_allocation_bytes).sum()
     }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use plimsoll_memory::Reservation;
+use plimsoll_memory::audit::Owner;
 use plimsoll_page::Batch;
 use plimsoll_protocol::Result;
 
@@ -55,7 +56,8 @@ pub(super) struct Merger {
 impl Merger {
     pub fn add_run(&mut self, run: Run, level: u64) {
         if run.get_row_count() > 0 {
-            self.queue.push_back((run, level));
+            // The queue is part of the spill index, which has its own budget.
+            Owner::WORKER.run(|| self.queue.push_back((run, level)));
         }
     }
 

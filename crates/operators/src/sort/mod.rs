@@ -21,7 +21,7 @@ use arrow::datatypes::DataType;
 use parking_lot::Mutex;
 use plimsoll_memory::{Reservation, Revocable, get_allocation_bytes};
 use plimsoll_page::format::MAX_PAGE_BYTES;
-use plimsoll_page::{ARRAY_OVERHEAD_BYTES, Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS};
+use plimsoll_page::{ARRAY_OVERHEAD_BYTES, BUFFER_OVERHEAD_BYTES, Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::SortKey;
 
@@ -115,13 +115,18 @@ impl Sort {
         let mut state = self.state.lock();
         self.context.check_revocations()?;
         self.flush_buffer(&mut state)?;
-        let mut limit = state.limit;
+        let limit = state.limit;
         if limit == 0 || !state.merger.begin_step(&self.context, limit as u64)? {
             state.merger = Merger::default();
             return Ok(Step::Finished);
         }
         drop(state);
+        // The sort outlives a step that a `LIMIT` interrupts, but the scratch of its cursors does not.
+        self.merge_rounds(limit, batch_bytes, output)
+            .inspect_err(|_| self.state.lock().merger.release_cursors())
+    }
 
+    fn merge_rounds(&self, mut limit: usize, batch_bytes: usize, output: &mut dyn Output) -> Result<Step> {
         let mut writer = RunWriter::new(&self.context);
         let mut merged_bytes = 0;
         while merged_bytes < STEP_BYTES && limit > 0 {
@@ -222,7 +227,7 @@ impl Sort {
 pub(crate) fn detach_batch(batch: Batch) -> Result<Batch> {
     let batch = batch.compact();
     let buffer_bytes: usize = batch.columns.iter().map(|array| array.get_buffer_memory_size()).sum();
-    match buffer_bytes > 2 * batch.get_decoded_bytes() + ARRAY_OVERHEAD_BYTES * batch.columns.len() {
+    match buffer_bytes > 2 * batch.get_decoded_bytes() + batch.get_overhead_bytes() {
         true => batch.take_rows(&(0..batch.row_count as u32).collect::<Vec<_>>()),
         false => Ok(batch),
     }
@@ -230,10 +235,13 @@ pub(crate) fn detach_batch(batch: Batch) -> Result<Batch> {
 
 /// Returns what to reserve for keeping a detached batch until it is spilled.
 pub(crate) fn get_retained_bytes(batch: &Batch) -> usize {
-    let array_bytes = batch
-        .columns
-        .iter()
-        .map(|array| get_allocation_bytes(array.get_array_memory_size()) + ARRAY_OVERHEAD_BYTES);
+    let array_bytes = batch.columns.iter().map(|array| {
+        let data = array.to_data();
+        let buffers = data.buffers().iter().chain(data.nulls().map(|nulls| nulls.buffer()));
+        let buffer_bytes =
+            buffers.map(|buffer| get_allocation_bytes(buffer.capacity()) + BUFFER_OVERHEAD_BYTES);
+        ARRAY_OVERHEAD_BYTES + buffer_bytes.sum::<usize>()
+    });
     // A revocation has no scratch for the two copies that spilling an oversize row makes.
     let copy_bytes = if batch.row_count == 1 { 2 * batch.get_decoded_bytes() } else { 0 };
     array_bytes.sum::<usize>() + copy_bytes

@@ -21,6 +21,7 @@ pub(super) struct Run {
     pub store: PageStore,
     /// The rows of the store's first chunk that have been consumed.
     consumed_row_count: usize,
+    /// A bound on the memory of a batch of one row.
     max_row_bytes: usize,
     cursor: Option<Box<Cursor>>,
 }
@@ -226,7 +227,8 @@ impl<'a> RunWriter<'a> {
     pub fn write(&mut self, batch: &Batch) -> Result<()> {
         let encoded = encode_batch(batch);
         let pages = encoded.get_all();
-        self.run.max_row_bytes = self.run.max_row_bytes.max(encoded.max_row_bytes);
+        self.run.max_row_bytes =
+            self.run.max_row_bytes.max(encoded.max_row_bytes + batch.get_overhead_bytes());
         if self.pending_bytes.len() + pages.bytes.len() > CHUNK_BYTES {
             self.flush()?;
         }

@@ -1,6 +1,7 @@
 //! Cuts an optimized [`Query`] into stages, and chooses their exchanges and widths.
 
 mod aggregate;
+mod fixed_memory;
 mod fragment;
 mod hot_keys;
 mod join;
@@ -55,6 +56,11 @@ pub fn distribute_query(
     distributor.route_exchanges();
     let plan = QueryPlan {
         minimum_reservation_bytes: resources::compute_minimum_reservation(&distributor.stages),
+        fixed_memory_bytes: fixed_memory::bound_fixed_bytes(
+            &distributor.stages,
+            &distributor.scans,
+            &cost_model.shape,
+        ),
         estimated_memory_bytes: resources::estimate_memory_bytes(
             distributor.state_bytes,
             distributor.total_cost,
@@ -262,13 +268,21 @@ impl Distributor<'_> {
     ) -> Fragment {
         let (mut columns, kept): (Vec<_>, Vec<_>) = input.list_kept_outputs(required).into_iter().unzip();
         columns.extend(definitions.iter().map(|(column, _)| ColumnSet::from([*column])));
+        let (mut expressions, mut indexes) = (Vec::new(), std::collections::HashMap::new());
+        let mut intern_expr = |expr: Expr| {
+            *indexes.entry(expr).or_insert_with_key(|expr| {
+                expressions.push(expr.clone());
+                expressions.len() as u32 - 1
+            })
+        };
         let build_projection = |index: usize| {
             let exprs = kept.iter().chain(definitions.iter().map(|(_, exprs)| &exprs[index]));
-            exprs.map(|expr| input.layout.resolve_expr(expr)).collect()
+            exprs.map(|expr| intern_expr(input.layout.resolve_expr(expr))).collect()
         };
         let projections = (0..copy_count).map(build_projection).collect();
         let row_count = input.get_row_count() * copy_count as f64;
-        let mut fragment = input.add_node(row_count, |input| NodeKind::Expand { input, projections });
+        let mut fragment =
+            input.add_node(row_count, |input| NodeKind::Expand { input, expressions, projections });
         fragment.layout.order.clear();
         fragment.set_columns(columns, &self.types)
     }

@@ -112,7 +112,12 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
     }
 
     /// Evaluates a predicate on this column's dictionary, and adds the result's size to `charge`.
-    pub fn build_filter(&mut self, charge: &mut Charge, conjunct: &Conjunct) -> Result<DictionaryFilter> {
+    pub fn build_filter(
+        &mut self,
+        charge: &mut Charge,
+        conjunct: &Conjunct,
+        require_scratch: plimsoll_expr::RequireScratch,
+    ) -> Result<DictionaryFilter> {
         let (dictionary, data_type) = (self.decoder.load_dictionary()?, &self.column.data_type);
         let entry_count = dictionary.values.get_count();
         charge.grow_by(entry_count + entry_count / 4)?;
@@ -128,7 +133,9 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
                 data_type,
                 self.compared_literals,
             )?;
-            matches.push_mask(&(&conjunct.evaluate(vec![entries.clone()], entries.len())?).into());
+            matches.push_mask(
+                &(&conjunct.evaluate(vec![entries.clone()], entries.len(), require_scratch)?).into(),
+            );
         }
         let matches = BooleanBuffer::from(matches);
         let find_range = |mask: &BooleanBuffer| {
@@ -139,7 +146,8 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
         let entries = (find_range(&matches).map(MatchingEntries::Inside))
             .or_else(|| find_range(&!&matches).map(MatchingEntries::Outside))
             .unwrap_or_else(|| MatchingEntries::Table(matches.iter().collect()));
-        let matches_null = conjunct.evaluate(vec![new_null_array(data_type, 1)], 1)?.value(0);
+        let matches_null =
+            conjunct.evaluate(vec![new_null_array(data_type, 1)], 1, require_scratch)?.value(0);
         Ok(DictionaryFilter { entries, matches_null })
     }
 

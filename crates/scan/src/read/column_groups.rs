@@ -119,7 +119,11 @@ impl<'a> WindowReader<'a> {
                 let inputs = batch.select_columns(&locate_columns(&conjunct.columns, &columns));
                 let inputs = inputs.filter_rows(&candidates)?;
                 if inputs.row_count > 0 {
-                    mask = Mask::from(&conjunct.evaluate(inputs.columns, inputs.row_count)?).scatter(&mask);
+                    let mut text_charge = self.scratch.create_charge();
+                    let require_scratch = &mut |bytes| text_charge.grow_to(bytes);
+                    mask =
+                        Mask::from(&conjunct.evaluate(inputs.columns, inputs.row_count, require_scratch)?)
+                            .scatter(&mask);
                 }
             }
             matches.push_mask(&mask);

@@ -62,6 +62,8 @@ pub struct RowGroupReader<'a, 'b> {
     row: u64,
     charge: Charge<'a>,
     oversize_charge: Charge<'a>,
+    /// Covers the long strings that a conjunct computes for one row.
+    text_charge: Charge<'a>,
 }
 
 pub fn get_fixed_row_bytes(columns: &[ScanColumn], row_group: &RowGroup) -> usize {
@@ -131,6 +133,7 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
             row: 0,
             charge,
             oversize_charge: context.scratch.create_charge(),
+            text_charge: context.scratch.create_charge(),
         };
         reader.advance(row as usize);
         Ok(reader)
@@ -256,13 +259,21 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
                     }
                 }
                 let arrays = conjunct.columns.iter().map(|&index| whole_columns[index].clone());
-                mask.intersect(&Mask::from(&conjunct.evaluate(arrays.collect(), row_count)?));
+                mask.intersect(&Mask::from(&conjunct.evaluate(
+                    arrays.collect(),
+                    row_count,
+                    &mut |bytes| self.text_charge.grow_to(bytes),
+                )?));
             } else if selected_count > 0 {
                 let selection = Selection::from_mask(&mask);
                 let arrays =
                     conjunct.columns.iter().map(|&index| self.read_column(index, row_count, &selection));
-                mask = Mask::from(&conjunct.evaluate(arrays.collect::<Result<_>>()?, selected_count)?)
-                    .scatter(&mask);
+                mask = Mask::from(&conjunct.evaluate(
+                    arrays.collect::<Result<_>>()?,
+                    selected_count,
+                    &mut |bytes| self.text_charge.grow_to(bytes),
+                )?)
+                .scatter(&mask);
             }
         }
         Ok(Selection::from_mask(&mask))
@@ -280,7 +291,9 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
         access_column(reader, |reader| {
             let filter = match filter {
                 Some(filter) => filter,
-                None => filter.insert(reader.build_filter(&mut self.charge, conjunct)?),
+                None => filter.insert(reader.build_filter(&mut self.charge, conjunct, &mut |bytes| {
+                    self.text_charge.grow_to(bytes)
+                })?),
             };
             let matches = reader.apply_filter(candidates, filter)?;
             // The smoothing keeps a few candidates that all fail from outranking a conjunct that saw many.

@@ -120,7 +120,16 @@ impl Pruner<'_> {
             build_array(std::slice::from_ref(self.domains[index].get_constant()?), &self.types[index]).ok()
         };
         let arrays = conjunct.columns.iter().map(build_constant).collect::<Option<_>>()?;
-        is_deterministic(&conjunct.expr).then(|| Some(conjunct.evaluate(arrays, 1).ok()?.value(0)))?
+        is_deterministic(&conjunct.expr).then(|| {
+            Some(
+                conjunct
+                    .evaluate(arrays, 1, &mut |_| {
+                        Err(plimsoll_protocol::error!(OutOfMemory, "pruning has no scratch for long strings"))
+                    })
+                    .ok()?
+                    .value(0),
+            )
+        })?
     }
 
     fn bound_predicate(&self, expr: &Expr) -> Outcomes {

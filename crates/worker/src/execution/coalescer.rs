@@ -1,6 +1,6 @@
 //! Combines small batches, so that the next operator's cost for each batch stays negligible.
 
-use plimsoll_page::{ARRAY_OVERHEAD_BYTES, Batch, MAX_BATCH_BYTES};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES};
 use plimsoll_protocol::Result;
 
 #[derive(Default)]
@@ -17,7 +17,7 @@ impl Coalescer {
         if batch.row_count >= min_row_count {
             return Ok([self.flush()?, Some(batch)]);
         }
-        let bytes = batch.get_decoded_bytes() + ARRAY_OVERHEAD_BYTES * batch.columns.len();
+        let bytes = batch.get_decoded_bytes() + batch.get_overhead_bytes();
         if bytes > MAX_BATCH_BYTES / 2 {
             return Ok([self.flush()?, Some(batch)]);
         }

@@ -49,6 +49,7 @@ mod tests {
                 .into(),
             scans: vec![],
             minimum_reservation_bytes: 0,
+            fixed_memory_bytes: 0,
             estimated_memory_bytes: 0,
             estimated_cpu_ms: 0,
         };

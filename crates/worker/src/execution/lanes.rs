@@ -13,6 +13,7 @@ use futures::future::{BoxFuture, try_join_all};
 use plimsoll_exchange::Inbox;
 use plimsoll_memory::Usage;
 use plimsoll_operators::Context;
+use plimsoll_operators::evaluation::clear_pattern_cache;
 use plimsoll_operators::pipeline::{OPERATOR_SCRATCH_BYTES, Output, SOURCE_SCRATCH_BYTES, Source, Step};
 use plimsoll_page::{OVERSIZE_ROW_COPIES, decode_batches};
 use plimsoll_protocol::execution::StageEvent;
@@ -195,7 +196,8 @@ impl Lanes {
         row_bytes: usize,
         produce: impl FnOnce(&Lane, &mut dyn Output) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let Context { memory, spill_space, lane_count, .. } = &*self.source_context;
+        self.pipeline.prepare_task(lane);
+        let Context { memory, lane_count, .. } = &*self.source_context;
         let limit_bytes = (memory.get_pool_capacity_bytes() / (PIPELINE_SCRATCH_DIVISOR * lane_count))
             .clamp(*PIPELINE_SCRATCH_BYTES.start(), *PIPELINE_SCRATCH_BYTES.end())
             .saturating_add(OVERSIZE_ROW_COPIES * row_bytes)
@@ -211,10 +213,7 @@ impl Lanes {
         if result.as_ref().is_err_and(|error| error.kind != ErrorKind::OutputClosed) {
             return result;
         }
-        // The spooled rows may have passed a LIMIT, so `self.stopped` must not stop them. They are already counted.
-        let spool_context = Context::new("ReadSpool", memory, Usage::State, spill_space, *lane_count);
-        let remainder_lanes = Self::new(&self.attempt, self.stage, &spool_context, &remainder);
-        remainder_lanes.run_source_lane(lane, &(spool as _)).await.and(result)
+        self.run_remainder(lane, &(spool as _), &remainder).await.and(result)
     }
 
     async fn run_task<T: Send + 'static>(
@@ -228,13 +227,31 @@ impl Lanes {
         self.source_context.memory.check_revocations()?;
         let spec = TaskSpec { client: self.attempt.client.clone(), kind, stage: self.stage, scratch_bytes };
         let lanes = self.clone();
-        self.attempt
+        let mut result = self
+            .attempt
             .scheduler
             .run(spec, move |task| {
                 let lane = Lane { task, index, stopped: &lanes.stopped, runtime: &lanes.runtime };
-                lanes.pipeline.execute(&lane, &lanes.source_context, |output| produce(&lane, output))
+                let result =
+                    lanes.pipeline.execute(&lane, &lanes.source_context, |output| produce(&lane, output));
+                clear_pattern_cache();
+                result
             })
-            .await
+            .await;
+        while result.as_ref().err().is_none_or(|error| error.kind == ErrorKind::OutputClosed)
+            && let Some((rows, remainder)) = self.pipeline.take_deferred_rows(index)
+        {
+            result = self.run_remainder(index, &rows, &remainder).await.and(result);
+        }
+        result
+    }
+
+    /// Passes stored `rows` through `remainder`. They are already counted, and may have passed a LIMIT, so
+    /// `self.stopped` must not stop them.
+    async fn run_remainder(&self, lane: usize, rows: &Arc<dyn Source>, remainder: &Pipeline) -> Result<()> {
+        let Context { memory, spill_space, lane_count, .. } = &*self.source_context;
+        let context = Context::new("ReadSpool", memory, Usage::State, spill_space, *lane_count);
+        Self::new(&self.attempt, self.stage, &context, remainder).run_source_lane(lane, rows).await
     }
 
     fn should_end_task(&self, lane: &Lane) -> bool {

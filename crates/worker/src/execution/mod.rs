@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use plimsoll_exchange::{ExchangeId, Inbox, Outbox, Transport};
 use plimsoll_memory::audit::Owner;
 use plimsoll_memory::{MemoryPool, QueryMemory};
-use plimsoll_operators::pipeline::OPERATOR_SCRATCH_BYTES;
+use plimsoll_operators::pipeline::REVOCATION_SCRATCH_BYTES;
 use plimsoll_operators::spool::Spool;
 use plimsoll_protocol::execution::{ExecutionMetrics, ExecutionSpec, StageCommand, StageEvent};
 use plimsoll_protocol::plan::{Output, StageId};
@@ -62,7 +62,7 @@ impl Executor {
     /// Must be called within the worker's Tokio runtime.
     pub fn new(config: ExecutorConfig) -> Self {
         // The revoker runs outside the scheduler, with scratch of its own, so nothing can delay it.
-        let scratch_bytes = config.scratch_bytes - OPERATOR_SCRATCH_BYTES;
+        let scratch_bytes = config.scratch_bytes - REVOCATION_SCRATCH_BYTES;
         Self {
             scheduler: Scheduler::new(config.thread_count, scratch_bytes, config.pool.clone()),
             _revoker: AbortOnDropHandle::new(tokio::spawn(serve_revocations(config.pool.clone()))),
@@ -111,7 +111,7 @@ async fn serve_revocations(pool: Arc<MemoryPool>) {
         pool.wait_for_pressure().await;
         let pool = pool.clone();
         let revoke =
-            move || Owner::WORKER.run_with_scratch(OPERATOR_SCRATCH_BYTES, || pool.revoke_for_waiters());
+            move || Owner::WORKER.run_with_scratch(REVOCATION_SCRATCH_BYTES, || pool.revoke_for_waiters());
         tokio::task::spawn_blocking(revoke).await.expect("the pool catches panics");
         tokio::time::sleep(REVOCATION_INTERVAL).await;
     }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use arrow::datatypes::DataType;
 use plimsoll_exchange::Outbox;
 use plimsoll_operators::Context;
-use plimsoll_operators::pipeline::{OPERATOR_SCRATCH_BYTES, Operator, Output};
+use plimsoll_operators::pipeline::{OPERATOR_SCRATCH_BYTES, Operator, Output, Source};
 use plimsoll_operators::spool::Spool;
 use plimsoll_page::format::MAX_PAGE_BYTES;
 use plimsoll_page::{Batch, MAX_BATCH_ROWS, OVERSIZE_ROW_COPIES};
@@ -105,6 +105,26 @@ impl Pipeline {
         Some((prefix, spool, remainder))
     }
 
+    pub fn prepare_task(&self, lane: usize) {
+        self.nodes.iter().for_each(|node| node.operator.prepare_task(lane));
+    }
+
+    /// Removes the earliest rows that an operator has deferred on `lane`, which are those of the last such operator.
+    /// Returns them with the pipeline that starts at that operator.
+    pub fn take_deferred_rows(&self, lane: usize) -> Option<(Arc<dyn Source>, Self)> {
+        self.nodes.iter().enumerate().rev().find_map(|(index, node)| {
+            let rows = node.operator.clone().take_deferred_rows(lane)?;
+            Some((
+                rows,
+                Self {
+                    nodes: self.nodes[index..].to_vec(),
+                    output_types: self.output_types[index..].to_vec(),
+                    outbox: self.outbox.clone(),
+                },
+            ))
+        })
+    }
+
     pub fn is_congested(&self) -> bool {
         self.outbox.as_ref().is_some_and(|outbox| outbox.is_congested())
     }
@@ -157,7 +177,8 @@ fn compute_scratch_bytes(nodes: &[PipelineNode], source_row_bytes: usize) -> usi
         source_row_bytes + nodes.iter().map(|node| node.operator.get_max_row_bytes()).sum::<usize>();
     let oversize_bytes = OVERSIZE_ROW_COPIES * row_bytes.saturating_sub(MAX_PAGE_BYTES);
     let operator_bytes = nodes.iter().map(|node| {
-        if node.min_batch_rows > 0 { OPERATOR_SCRATCH_BYTES } else { OPERATOR_SCRATCH_BYTES / 2 }
+        node.operator.get_extra_scratch_bytes()
+            + if node.min_batch_rows > 0 { OPERATOR_SCRATCH_BYTES } else { OPERATOR_SCRATCH_BYTES / 2 }
     });
     oversize_bytes + operator_bytes.sum::<usize>()
 }

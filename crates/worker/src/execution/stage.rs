@@ -9,12 +9,13 @@ use plimsoll_exchange::Outbox;
 use plimsoll_memory::Usage;
 use plimsoll_operators::Context;
 use plimsoll_operators::aggregate::{CompleteAggregate, PartialAggregate};
+use plimsoll_operators::evaluation::{Evaluation, Expand};
 use plimsoll_operators::hot_keys::HotKeyRouter;
 use plimsoll_operators::join::{HashJoin, TablePhase, list_final_sources};
 use plimsoll_operators::pipeline::{Operator, SOURCE_SCRATCH_BYTES, Source};
 use plimsoll_operators::sort::{KeySampler, RangePartitioner, Sort};
 use plimsoll_operators::spool::Spool;
-use plimsoll_operators::streaming::{Filter, Limit, Project, Values};
+use plimsoll_operators::streaming::{Limit, Values};
 use plimsoll_operators::window::Window;
 use plimsoll_protocol::execution::{StageEvent, Traffic};
 use plimsoll_protocol::partition_map::PartitionMap;
@@ -294,19 +295,25 @@ impl<'a> StageRunner<'a> {
                     }
                 }
                 NodeKind::Filter { input, predicate } => {
-                    run_input(PipelineNode::new_streaming(Filter::new(predicate, &input.types)?, context))
-                        .await
-                }
-                NodeKind::Project { input, expressions } => {
                     run_input(PipelineNode::new_streaming(
-                        Project::new(std::slice::from_ref(expressions), &input.types)?,
+                        Evaluation::create_filter(context, predicate, &input.types)?,
                         context,
                     ))
                     .await
                 }
-                NodeKind::Expand { input, projections } => {
-                    run_input(PipelineNode::new_streaming(Project::new(projections, &input.types)?, context))
-                        .await
+                NodeKind::Project { input, expressions } => {
+                    run_input(PipelineNode::new_streaming(
+                        Evaluation::create_projection(context, expressions, &input.types)?,
+                        context,
+                    ))
+                    .await
+                }
+                NodeKind::Expand { input, expressions, projections } => {
+                    run_input(PipelineNode::new_streaming(
+                        Expand::new(expressions, projections, &input.types)?,
+                        context,
+                    ))
+                    .await
                 }
                 NodeKind::Limit { offset, count, .. } => {
                     if *count != Some(0) {

@@ -83,6 +83,11 @@ thread_local! {
     static CACHE: RefCell<Vec<CachedPattern>> = const { RefCell::new(Vec::new()) };
 }
 
+/// Frees this thread's compiled patterns. They are part of a task's scratch, and must not outlive it.
+pub fn clear_pattern_cache() {
+    CACHE.take();
+}
+
 /// Calls `apply` with the row's second argument compiled.
 #[inline]
 fn apply_pattern<T>(row: &Row, flags: &str, apply: impl FnOnce(&Pattern) -> Result<T>) -> Result<T> {

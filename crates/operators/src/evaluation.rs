@@ -1,0 +1,210 @@
+//! The operators that evaluate expressions: filter, projection and expansion.
+//!
+//! The size of a computed string is unknown until it is computed, so a task starts with scratch for ordinary
+//! rows only. It may not wait for more. A lane that meets a larger row therefore *defers* that row and, to keep
+//! their order, all that follow it in the same task. They wait in pages, which can spill, for a task with more scratch.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use parking_lot::Mutex;
+pub use plimsoll_expr::clear_pattern_cache;
+use plimsoll_expr::{BATCH_BUDGET_BYTES, CompiledExpr, Projection};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, Strings};
+use plimsoll_protocol::expr::Expr;
+use plimsoll_protocol::{Result, bail};
+
+use crate::Context;
+use crate::partitioner::PartitionedPages;
+use crate::pipeline::{Operator, Output, Source, Step};
+
+enum Expressions {
+    Predicate(CompiledExpr),
+    Projection(Projection),
+}
+
+/// What a single row may need beyond the scratch for an ordinary batch.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct RowScratch {
+    /// For the computed strings.
+    text_bytes: usize,
+    /// The bytes by which an output row exceeds its input row.
+    added_row_bytes: usize,
+}
+
+impl RowScratch {
+    fn compute_union(self, other: Self) -> Self {
+        Self {
+            text_bytes: self.text_bytes.max(other.text_bytes),
+            added_row_bytes: self.added_row_bytes.max(other.added_row_bytes),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Lane {
+    /// What the lane's current task is known to have.
+    granted: RowScratch,
+    deferred: Option<Arc<PartitionedPages>>,
+}
+
+/// A filter or a projection.
+pub struct Evaluation {
+    context: Arc<Context>,
+    expressions: Expressions,
+    input_types: Vec<DataType>,
+    /// The most that any row has needed so far, which every later task gets.
+    required: Mutex<RowScratch>,
+    lanes: Vec<Mutex<Lane>>,
+}
+
+impl Evaluation {
+    pub fn create_filter(context: &Arc<Context>, predicate: &Expr, input_types: &[DataType]) -> Result<Self> {
+        let expressions = Expressions::Predicate(CompiledExpr::compile(predicate, input_types)?);
+        Ok(Self::new(context, expressions, computes_strings(predicate), input_types))
+    }
+
+    pub fn create_projection(
+        context: &Arc<Context>,
+        exprs: &[Expr],
+        input_types: &[DataType],
+    ) -> Result<Self> {
+        let expressions = Expressions::Projection(Projection::compile(exprs, input_types)?);
+        Ok(Self::new(context, expressions, exprs.iter().any(computes_strings), input_types))
+    }
+
+    fn new(
+        context: &Arc<Context>,
+        expressions: Expressions,
+        computes_strings: bool,
+        input_types: &[DataType],
+    ) -> Self {
+        let text_bytes = if computes_strings { BATCH_BUDGET_BYTES } else { 0 };
+        Self {
+            context: context.clone(),
+            expressions,
+            input_types: input_types.to_vec(),
+            required: Mutex::new(RowScratch { text_bytes, added_row_bytes: 0 }),
+            lanes: (0..context.lane_count).map(|_| Mutex::default()).collect(),
+        }
+    }
+
+    /// Emits the results of the leading rows that fit in `granted`. If a row does not, returns its index and what
+    /// it needs.
+    fn evaluate_rows(
+        &self,
+        batch: &Batch,
+        granted: RowScratch,
+        output: &mut dyn Output,
+    ) -> Result<Option<(usize, RowScratch)>> {
+        let (shortage, mut row_count) = (Cell::new(None), 0);
+        let require = |required: RowScratch| {
+            if granted.compute_union(required) != granted {
+                shortage.set(Some(required));
+                bail!(OutOfMemory, "a row needs more scratch than its task has");
+            }
+            Ok(())
+        };
+        let require_text = &mut |text_bytes| require(RowScratch { text_bytes, added_row_bytes: 0 });
+        let result = match &self.expressions {
+            Expressions::Predicate(predicate) => predicate
+                .evaluate_predicate_in_scratch(batch, require_text)
+                .and_then(|mask| output.emit(batch.filter_rows(&mask)?)),
+            Expressions::Projection(projection) => {
+                projection.evaluate_in_scratch(batch, require_text, &mut |rows| {
+                    if rows.row_count == 1
+                        && let row_bytes = rows.get_decoded_bytes()
+                        && row_bytes > MAX_BATCH_BYTES
+                    {
+                        let input_bytes = batch.slice(row_count..row_count + 1).get_decoded_bytes();
+                        // Rounding limits how often rows of increasing size are deferred.
+                        let added_row_bytes =
+                            row_bytes.saturating_sub(input_bytes).next_multiple_of(MAX_BATCH_BYTES / 2);
+                        require(RowScratch { text_bytes: 0, added_row_bytes })?;
+                    }
+                    row_count += rows.row_count;
+                    output.emit(rows)
+                })
+            }
+        };
+        shortage.get().map_or(result.map(|()| None), |required| Ok(Some((row_count, required))))
+    }
+}
+
+fn computes_strings(expr: &Expr) -> bool {
+    matches!(expr, Expr::Call { arguments, data_type, .. }
+        if Strings::is_string_type(data_type) || arguments.iter().any(computes_strings))
+}
+
+impl Operator for Evaluation {
+    fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
+        // No other lane takes this lock.
+        let lane = &mut *self.lanes[output.get_lane()].lock();
+        if let Some(pages) = &lane.deferred {
+            return pages.append_batch(0, &batch);
+        }
+        let Some((row, required)) = self.evaluate_rows(&batch, lane.granted, output)? else { return Ok(()) };
+        let mut shared = self.required.lock();
+        *shared = shared.compute_union(required);
+        drop(shared);
+        lane.deferred
+            .insert(PartitionedPages::new(&self.context, 1))
+            .append_batch(0, &batch.slice(row..batch.row_count))
+    }
+
+    fn get_max_row_bytes(&self) -> usize {
+        self.required.lock().added_row_bytes
+    }
+
+    fn get_extra_scratch_bytes(&self) -> usize {
+        // The output row is both among the computed strings and among the copies of an oversize row.
+        let required = *self.required.lock();
+        required.text_bytes.saturating_sub(required.added_row_bytes)
+    }
+
+    fn prepare_task(&self, lane: usize) {
+        self.lanes[lane].lock().granted = *self.required.lock();
+    }
+
+    fn take_deferred_rows(self: Arc<Self>, lane: usize) -> Option<Arc<dyn Source>> {
+        let pages = self.lanes[lane].lock().deferred.take()?;
+        Some(Arc::new(DeferredRows { evaluation: self, pages }))
+    }
+}
+
+/// The deferred input of one lane, in order.
+struct DeferredRows {
+    evaluation: Arc<Evaluation>,
+    pages: Arc<PartitionedPages>,
+}
+
+impl Source for DeferredRows {
+    fn step(&self, output: &mut dyn Output) -> Result<Step> {
+        let Some(chunk) = self.pages.pop_chunk(0)? else { return Ok(Step::Finished) };
+        chunk.decode(&self.evaluation.input_types, |batch| output.emit(batch)).map(|()| Step::Continue)
+    }
+
+    fn get_max_row_bytes(&self) -> usize {
+        self.pages.get_max_row_bytes()
+    }
+}
+
+/// Emits each row once for each of its projections. The planner gives it no expression that computes a string.
+pub struct Expand(Vec<Projection>);
+
+impl Expand {
+    /// Each of `projections` lists indexes of `expressions`.
+    pub fn new(expressions: &[Expr], projections: &[Vec<u32>], input_types: &[DataType]) -> Result<Self> {
+        let compiled = Projection::compile(expressions, input_types)?;
+        Ok(Self(projections.iter().map(|indexes| compiled.select_expressions(indexes)).collect()))
+    }
+}
+
+impl Operator for Expand {
+    fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
+        self.0
+            .iter()
+            .try_for_each(|projection| projection.evaluate(batch.clone(), &mut |batch| output.emit(batch)))
+    }
+}

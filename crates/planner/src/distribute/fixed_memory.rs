@@ -1,0 +1,107 @@
+//! A bound on the memory that a plan takes on a worker whatever its input: the decoded plan, its compiled
+//! expressions and its empty operators. The worker's memory audit verifies these sizes.
+
+use plimsoll_page::MIN_PARTITION_COUNT;
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::plan::{Node, NodeKind, Stage};
+use plimsoll_protocol::scan::ScanSpec;
+
+use crate::ClusterShape;
+
+const STAGE_BYTES: usize = 8 << 10;
+const NODE_BYTES: usize = 4 << 10;
+const WINDOW_FUNCTION_BYTES: usize = 1 << 10;
+const COLUMN_BYTES: usize = 128;
+const SCAN_COLUMN_BYTES: usize = 512;
+/// An expression, decoded and compiled, without its arguments.
+const EXPRESSION_BYTES: usize = 320;
+/// The array that a compiled literal adds.
+const LITERAL_ARRAY_BYTES: usize = 384;
+/// A literal that shares an array or a hash set with others, as in `VALUES` or `IN`.
+const LIST_ELEMENT_BYTES: usize = 224;
+/// A string is held decoded and compiled, and once more while it is compiled.
+const STRING_COPY_COUNT: usize = 3;
+/// An empty partition of pages, or an empty table, without its columns.
+const PARTITION_BYTES: usize = 512;
+
+pub fn bound_fixed_bytes(stages: &[Stage], scans: &[ScanSpec], shape: &ClusterShape) -> u64 {
+    let stage_bytes = stages
+        .iter()
+        .map(|stage| STAGE_BYTES + bound_node_bytes(&stage.root) + bound_table_bytes(&stage.root, shape));
+    (stage_bytes.sum::<usize>() + scans.iter().map(bound_scan_bytes).sum::<usize>()) as u64
+}
+
+fn bound_scan_bytes(scan: &ScanSpec) -> usize {
+    let column_bytes =
+        scan.columns.iter().map(|column| SCAN_COLUMN_BYTES + STRING_COPY_COUNT * column.name.len());
+    // A scanner also keeps two copies of its filter.
+    column_bytes.sum::<usize>() + 2 * bound_expression_bytes(&scan.filter)
+}
+
+/// Bounds the empty tables and partitions. A node runs its inputs in turn, and these exist only while it runs.
+fn bound_table_bytes(node: &Node, shape: &ClusterShape) -> usize {
+    let (lane_count, column_bytes) = (shape.thread_count as usize, COLUMN_BYTES * node.types.len());
+    let partition_count = plimsoll_page::get_max_partition_count(shape.pool_bytes as usize);
+    let own_bytes = match &node.kind {
+        NodeKind::Join { build, probe, .. } => {
+            // Each partition has build pages, probe pages and a table.
+            3 * partition_count * PARTITION_BYTES + 4 * COLUMN_BYTES * (build.types.len() + probe.types.len())
+        }
+        NodeKind::Aggregate { spec, .. } if spec.is_partial => lane_count * (PARTITION_BYTES + column_bytes),
+        NodeKind::Aggregate { spec, .. } if spec.keys.is_empty() => {
+            MIN_PARTITION_COUNT * (PARTITION_BYTES + column_bytes)
+        }
+        NodeKind::Aggregate { .. } => partition_count * (PARTITION_BYTES + column_bytes),
+        NodeKind::Window { spec, .. } => {
+            lane_count * (NODE_BYTES + column_bytes + WINDOW_FUNCTION_BYTES * spec.functions.len())
+        }
+        _ => 0,
+    };
+    own_bytes + node.get_inputs().into_iter().map(|input| bound_table_bytes(input, shape)).max().unwrap_or(0)
+}
+
+fn bound_node_bytes(node: &Node) -> usize {
+    let expression_bytes = match &node.kind {
+        NodeKind::Values(rows) => {
+            rows.iter().flatten().map(|value| LIST_ELEMENT_BYTES + bound_string_bytes(value)).sum()
+        }
+        NodeKind::Filter { predicate, .. } => bound_expression_bytes([predicate]),
+        NodeKind::Project { expressions, .. } => bound_expression_bytes(expressions),
+        NodeKind::Expand { expressions, projections, .. } => {
+            let projection_bytes = COLUMN_BYTES + 2 * size_of::<usize>() * node.types.len();
+            bound_expression_bytes(expressions) + projections.len() * projection_bytes
+        }
+        NodeKind::Join { spec, .. } => {
+            // Each key becomes a comparison of two columns, within a conjunction.
+            4 * EXPRESSION_BYTES * spec.keys.len() + bound_expression_bytes(&spec.residual)
+        }
+        _ => 0,
+    };
+    let input_bytes: usize = node.get_inputs().into_iter().map(bound_node_bytes).sum();
+    NODE_BYTES + COLUMN_BYTES * node.types.len() + expression_bytes + input_bytes
+}
+
+fn bound_expression_bytes<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> usize {
+    exprs.into_iter().map(|expr| bound_tree_bytes(expr, false)).sum()
+}
+
+fn bound_tree_bytes(expr: &Expr, is_list_element: bool) -> usize {
+    match expr {
+        Expr::Column(_) => EXPRESSION_BYTES,
+        Expr::Literal(value, _) if is_list_element => LIST_ELEMENT_BYTES + bound_string_bytes(value),
+        Expr::Literal(value, _) => EXPRESSION_BYTES + LITERAL_ARRAY_BYTES + bound_string_bytes(value),
+        Expr::Call { function, arguments, .. } => {
+            let is_long_list = *function == Function::In && arguments.len() > 16;
+            EXPRESSION_BYTES
+                + arguments.iter().map(|argument| bound_tree_bytes(argument, is_long_list)).sum::<usize>()
+        }
+    }
+}
+
+fn bound_string_bytes(value: &Scalar) -> usize {
+    match value {
+        Scalar::Text(text) => STRING_COPY_COUNT * text.len(),
+        Scalar::Binary(bytes) => STRING_COPY_COUNT * bytes.len(),
+        _ => 0,
+    }
+}
