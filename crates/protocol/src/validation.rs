@@ -138,6 +138,7 @@ mod tests {
             stages,
             scans: Vec::new(),
             minimum_reservation_bytes: 0,
+            fixed_memory_bytes: 0,
             estimated_memory_bytes: 0,
             estimated_cpu_ms: 0,
         }

@@ -1,0 +1,69 @@
+"""Queries stay within the memory that they have reserved, as workers with `--audit-memory` verify."""
+
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.reference import assert_matches_duckdb, connect_duckdb
+from memory_fuzz.runner import AUDIT_ARGUMENT, PLANS_PER_CLUSTER, Outcome, check_cluster
+from memory_fuzz.tables import write_tables
+
+
+def join_terms(template, count):
+    return ", ".join(template.format(index) for index in range(count))
+
+
+LONG_VALUE = "repeat(c2, CASE WHEN id % 1000 = 7 THEN 250000 ELSE 1 END)"
+QUERIES = {
+    "long_extremes": "SELECT c1 % 5, length(max(repeat(c2, 250000))) FROM small WHERE id < 30 GROUP BY 1",
+    "extremes_of_different_rows": f"""SELECT
+        {join_terms("length(max(repeat(c2, CASE WHEN id = 8192 * {} THEN 15000 END)))", 12)}
+        FROM medium""",
+    "long_values_in_a_scan_filter": f"SELECT count(*) FROM small WHERE right(upper({LONG_VALUE}), 1) > 'A'",
+    "long_values_in_a_join_condition": f"""SELECT count(*) FROM small
+        JOIN (SELECT id AS key, c3 AS suffix FROM small) t ON id = key
+        AND length({LONG_VALUE} || suffix) > 36""",
+    "merge_of_inline_strings": """SELECT count(*), max(c2)
+        FROM (SELECT c2, row_number() OVER (ORDER BY c3, c0 DESC, id) n FROM large) t WHERE n % 500 = 0""",
+}
+
+
+@pytest.fixture(scope="module")
+def tables(tmp_path_factory):
+    write_tables(directory := tmp_path_factory.mktemp("tables"))
+    return directory
+
+
+@pytest.fixture
+def cluster(tables, tmp_path):
+    config = ClusterConfig(data=tables, worker_count=1, thread_count=1, worker_arguments=[AUDIT_ARGUMENT])
+    with Cluster(config, tmp_path) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("name", QUERIES)
+def test_query_stays_within_its_reservations(cluster, tables, name):
+    assert_matches_duckdb(cluster, connect_duckdb(tables), QUERIES[name])
+
+
+def test_many_distinct_counts(cluster):
+    sql = f"SELECT {join_terms('count(DISTINCT id + {})', 500)} FROM small WHERE id < 100"
+    assert cluster.fetch_rows(sql) == [(100,) * 500]
+
+
+def test_wide_cube(cluster):
+    sql = f"""SELECT {join_terms("max(id + {})", 40)} FROM small WHERE id < 20
+        GROUP BY CUBE ({join_terms("id % ({} + 2)", 12)}) ORDER BY 1 DESC LIMIT 1"""
+    assert cluster.fetch_rows(sql) == [tuple(range(19, 59))]
+
+
+def test_deferred_rows_keep_their_order_and_pass_a_limit(cluster, tables):
+    sql = f"SELECT id, {LONG_VALUE} FROM (SELECT * FROM small ORDER BY id LIMIT 2500) t ORDER BY id"
+    assert_matches_duckdb(cluster, connect_duckdb(tables), sql, ordered=True)
+
+
+@pytest.mark.parametrize("index", range(6))
+def test_random_plans(tables, tmp_path, index):
+    seeds = range(index * PLANS_PER_CLUSTER, (index + 1) * PLANS_PER_CLUSTER)
+    report = check_cluster(seeds, tables, tmp_path, budget_bytes=100_000_000)
+    assert report.list_failures() == []
+    assert sum(result.outcome is Outcome.CORRECT for result in report.results) > len(seeds) / 2

@@ -1,0 +1,1 @@
+"""Runs random wide, deep and large plans on workers that audit their memory."""

@@ -1,0 +1,93 @@
+"""Runs random plans on workers that audit their memory. The exit status is 1 after an abort, unreserved
+memory, a wrong result, an error other than a refusal, or a delayed short query."""
+
+import argparse
+import re
+import sys
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor, as_completed
+from itertools import groupby
+from multiprocessing import get_context
+from pathlib import Path
+
+from memory_fuzz.plans import PlanGenerator
+from memory_fuzz.runner import (
+    MAX_SHORT_QUERY_SECONDS,
+    PLANS_PER_CLUSTER,
+    ClusterReport,
+    Outcome,
+    check_cluster,
+)
+from memory_fuzz.tables import write_tables
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        "python -m memory_fuzz", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("--plans", type=int, default=5000, help="the number of plans")
+    parser.add_argument("--seed", type=int, default=0, help="the first plan's seed; each next one is 1 more")
+    parser.add_argument("--jobs", type=int, default=8, help="the number of concurrent clusters")
+    parser.add_argument("--budget-bytes", type=int, default=400_000_000, help="the most data in one plan")
+    parser.add_argument(
+        "--directory",
+        type=Path,
+        default="target/memory_fuzz",
+        help="holds the tables, and the logs of failures",
+    )
+    parser.add_argument("--print-sql", action="store_true", help="print the first plan's query and exit")
+    return parser.parse_args()
+
+
+def print_summary(reports: list[ClusterReport]) -> None:
+    results = [result for report in reports for result in report.results]
+    step_counts = Counter(
+        name for result in results if result.outcome is Outcome.CORRECT for name in set(result.step_names)
+    )
+    print("Correct plans by step:", ", ".join(f"{count} {name}" for name, count in step_counts.most_common()))
+    refusals = [result.message for result in results if result.outcome is Outcome.REFUSED]
+    reasons = Counter(re.sub(r"(?<= )\d+", "N", re.sub(r"while reading \S+ ", "", text)) for text in refusals)
+    for reason, count in reasons.most_common():
+        print(f"{count:6} refused: {reason}")
+    outcome_counts = Counter(result.outcome for result in results)
+    print(
+        f"{len(results)} plans:",
+        ", ".join(f"{outcome_counts[outcome]} {outcome.value}" for outcome in Outcome),
+    )
+    print(f"{sum(report.spilling_plan_count for report in reports)} plans spilled")
+    print(f"{sum(len(report.worker_failures) for report in reports)} worker failures")
+    seconds = [value for report in reports for value in report.short_query_seconds]
+    print(f"{len(seconds)} short queries, the slowest in {max(seconds, default=0):.2f} s")
+
+
+def main() -> int:
+    options = parse_options()
+    if options.print_sql:
+        print(PlanGenerator(options.seed, options.budget_bytes).generate_plan().sql)
+        return 0
+    directory = options.directory.resolve()
+    write_tables(directory / "tables")
+    seeds = range(options.seed, options.seed + options.plans)
+    reports, failure_count = [], 0
+    with ProcessPoolExecutor(options.jobs, get_context("spawn")) as executor:
+        futures = [
+            executor.submit(check_cluster, list(group), directory / "tables", directory, options.budget_bytes)
+            for _, group in groupby(seeds, lambda seed: seed // PLANS_PER_CLUSTER)
+        ]
+        for future in as_completed(futures):
+            reports.append(report := future.result())
+            failures = report.list_failures()
+            if (seconds := max(report.short_query_seconds, default=0)) > MAX_SHORT_QUERY_SECONDS:
+                failures.append(
+                    f"{report.description}: a short query took {seconds:.1f} s"
+                    f" ({report.max_short_query_ms} ms on the coordinator)"
+                )
+            for failure in failures:
+                print(failure, flush=True)
+            failure_count += len(failures)
+    print_summary(reports)
+    return 1 if failure_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
