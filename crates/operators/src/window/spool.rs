@@ -9,6 +9,7 @@ use arrow::array::{Array, AsArray};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, Int64Type};
 use parking_lot::Mutex;
+use plimsoll_memory::audit::Owner;
 use plimsoll_memory::{Reservation, Revocable};
 use plimsoll_page::{Batch, decode_batch, encode_batch};
 use plimsoll_protocol::Result;
@@ -99,7 +100,8 @@ impl Spool {
         if self.context.spill_space.should_spill_index() {
             self.spill_index(entries)?;
         }
-        entries.resident.push_back(entry);
+        // The entries are part of the spill index, which has its own budget.
+        Owner::WORKER.run(|| entries.resident.push_back(entry));
         Ok(())
     }
 

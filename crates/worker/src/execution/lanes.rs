@@ -24,7 +24,7 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use super::AttemptState;
-use super::pipeline::{Lane, Pipeline, build_closed_error, ignore_closed_output};
+use super::pipeline::{Lane, Pipeline, build_closed_error, has_failed, ignore_closed_output};
 use crate::scheduler::{TaskKind, TaskSpec};
 
 /// The operators of all lanes of a pipeline together take at most this fraction of the pool as scratch...
@@ -197,23 +197,37 @@ impl Lanes {
         produce: impl FnOnce(&Lane, &mut dyn Output) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         self.pipeline.prepare_task(lane);
-        let Context { memory, lane_count, .. } = &*self.source_context;
-        let limit_bytes = (memory.get_pool_capacity_bytes() / (PIPELINE_SCRATCH_DIVISOR * lane_count))
-            .clamp(*PIPELINE_SCRATCH_BYTES.start(), *PIPELINE_SCRATCH_BYTES.end())
-            .saturating_add(OVERSIZE_ROW_COPIES * row_bytes)
-            .min(memory.get_max_scratch_bytes().saturating_sub(source_bytes));
-        let Some((prefix, spool, remainder)) = self.pipeline.cut_to_fit(row_bytes, limit_bytes) else {
+        let Some((prefix, spool, remainder)) =
+            self.pipeline.cut_to_fit(row_bytes, self.compute_scratch_limit(source_bytes, row_bytes))
+        else {
             return self
                 .run_task(lane, kind, source_bytes + self.pipeline.get_scratch_bytes(row_bytes), produce)
                 .await;
         };
         let scratch_bytes = source_bytes + prefix.get_scratch_bytes(row_bytes);
         let prefix_lanes = Arc::new(Self { pipeline: prefix, ..Self::clone(self) });
-        let result = prefix_lanes.run_task(lane, kind, scratch_bytes, produce).await;
-        if result.as_ref().is_err_and(|error| error.kind != ErrorKind::OutputClosed) {
-            return result;
+        let mut result = prefix_lanes.run_task(lane, kind, scratch_bytes, produce).await;
+        // Each further cut replaces the last. Nested cuts would all hold their spools, which are not reserved.
+        let (mut rows, mut remainder) = (spool as Arc<dyn Source>, remainder);
+        while !has_failed(&result) {
+            let row_bytes = rows.get_max_row_bytes();
+            let limit_bytes = self.compute_scratch_limit(SOURCE_SCRATCH_BYTES, row_bytes);
+            let Some((prefix, spool, suffix)) = remainder.cut_to_fit(row_bytes, limit_bytes) else {
+                return self.run_remainder(lane, &rows, &remainder).await.and(result);
+            };
+            result = self.run_remainder(lane, &rows, &prefix).await.and(result);
+            (rows, remainder) = (spool, suffix);
         }
-        self.run_remainder(lane, &(spool as _), &remainder).await.and(result)
+        result
+    }
+
+    /// Returns the most scratch for the operators of one task.
+    fn compute_scratch_limit(&self, source_bytes: usize, row_bytes: usize) -> usize {
+        let Context { memory, lane_count, .. } = &*self.source_context;
+        (memory.get_pool_capacity_bytes() / (PIPELINE_SCRATCH_DIVISOR * lane_count))
+            .clamp(*PIPELINE_SCRATCH_BYTES.start(), *PIPELINE_SCRATCH_BYTES.end())
+            .saturating_add(OVERSIZE_ROW_COPIES * row_bytes)
+            .min(memory.get_max_scratch_bytes().saturating_sub(source_bytes))
     }
 
     async fn run_task<T: Send + 'static>(
@@ -238,7 +252,7 @@ impl Lanes {
                 result
             })
             .await;
-        while result.as_ref().err().is_none_or(|error| error.kind == ErrorKind::OutputClosed)
+        while !has_failed(&result)
             && let Some((rows, remainder)) = self.pipeline.take_deferred_rows(index)
         {
             result = self.run_remainder(index, &rows, &remainder).await.and(result);

@@ -26,6 +26,11 @@ pub fn build_closed_error() -> Error {
     error!(OutputClosed, "the pipeline needs no more rows")
 }
 
+/// Whether `result` is an error other than a closed output.
+pub fn has_failed<T>(result: &Result<T>) -> bool {
+    result.as_ref().is_err_and(|error| error.kind != ErrorKind::OutputClosed)
+}
+
 /// Treats the end of a pipeline whose rows are no longer needed as a success.
 pub fn ignore_closed_output(result: Result<()>) -> Result<()> {
     result.or_else(|error| if error.kind == ErrorKind::OutputClosed { Ok(()) } else { Err(error) })
@@ -154,7 +159,7 @@ impl Pipeline {
         output.state.charge_cpu_time(source);
         // Rows that have passed a LIMIT must still arrive after it closes.
         for (index, node) in self.nodes.iter().enumerate() {
-            if result.as_ref().is_err_and(|error| error.kind != ErrorKind::OutputClosed) {
+            if has_failed(&result) {
                 break;
             }
             if let Some(batch) = coalescers[index].flush()? {
