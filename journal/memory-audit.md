@@ -1,0 +1,64 @@
+# The memory audit
+
+## Problem
+
+The heap enforces only the sum of all parts of the budget. Memory that nobody reserved stays hidden until the pool is
+full at the same moment, and then aborts the worker in whichever allocation comes next. Three such aborts were known:
+500 `count(DISTINCT)`, `max` of 8 MB strings, and a sort of 45 million rows. The last had no known cause.
+
+## Options
+
+1. **A heap limit for each operator test.** `heap_limit.rs` already did this. It covers only the operators and
+   inputs that it lists, and it missed the sort's bug because none of its strings was inline.
+2. **A check for each operator.** Rejected on paper: a sort reserves batches that its source allocated.
+3. **A check for each task.** Rejected on paper: one task spends what another reserved, as when it sorts a buffer.
+4. **A check for each query, with attribution to operators.** Chosen. A second check covers the whole worker.
+
+A header on each allocation would change size classes and the pages in use. Tags are therefore in a separate mapping,
+indexed by address, and the same binary serves both modes. When the audit is off, each allocation and deallocation
+takes one more load and one untaken branch.
+
+One operator's unused reservation or one task's unused scratch can hide another's excess. The check is tightest
+with one thread and when the last task of a query ends, so the generator favours few threads.
+
+## The known aborts
+
+Under the audit, before any fix, with a tolerance of 256 KiB:
+
+| Query | First report |
+|---|---|
+| 500 `count(DISTINCT)` | `Expand` had 2.4 MB live and nothing reserved, while it compiled 250,000 expressions |
+| 40 aggregates over a `CUBE` of 12 keys | The decoded plan had 15.9 MB live and 15.6 MB reserved |
+| `max(repeat(s, 250000))` | `Project` allocated 8.0 MB in a task with 4.8 MB of scratch. The first guess had been the accumulator |
+| `row_number()` over 45 million rows | `Window` had 375.0 MB live and 374.8 MB reserved |
+
+## Findings
+
+| Unreserved memory | Fix |
+|---|---|
+| A plan was assumed to take 32 times its encoding. A column reference takes 40 times, before it is compiled | The planner bounds each node and expression |
+| `Expand` decoded and compiled every cell of its projections | Projections are indexes of distinct expressions |
+| One row could compute 16 MiB of strings | Scans resume with more scratch, projections and filters defer the row, join conditions reserve |
+| Spilling an oversize row of a table copies it twice, on any thread | The table reserves the copies |
+| A group takes each `max` from a different row, so it can exceed every input row | The bound is the sum of the columns' maxima |
+| Concatenation keeps every string buffer. A merge cursor over inline strings gained an empty one for each page | Compaction counts each buffer's header |
+| The empty table that stands in for cold partitions had a full directory | It is reserved, and exists only beside a resident table |
+| An outer join padded 8,192 rows at once with NULLs: over 20 MB for a wide side | Padding by slices |
+| A revocation had 1 MiB of scratch for a batch and its encoding | 2 MiB |
+| Compiled patterns, and the cursors of a merge that a `LIMIT` interrupted, outlived their task | They are freed |
+| Each nested cut of a pipeline held a spool, on each lane | The cuts run in turn |
+| List entries of page buffers, and the rounding of each buffer of a retained batch | Reserved |
+
+For computed strings, a static bound was rejected on paper. A task knows only that its rows are under 64 KiB, so
+`repeat(s, 200)` would take 48 MB of scratch for strings of any length. Waiting for memory in the middle of a task can deadlock.
+
+The generator also showed short queries waiting for 3 to 4 s on one-thread workers. A wide query that was estimated to be short
+held the only short scan slot for a whole split. After 100 ms of CPU time, other short queries now pass it.
+
+DuckDB did not finish 500 `count(DISTINCT)` or the wide `CUBE` within the tests' timeout, so it gets equivalent queries.
+
+## A flaky test
+
+`holds_rows_that_do_not_collapse_in_pages_instead_of_tables` failed in 12 of 54 runs on a busy machine, always at 25.0 to 25.2 MB.
+The bypass starts when the tables pass 8 MiB, in the middle of a doubling. Batches that other lanes had already begun could
+complete that doubling for all 16 tables, which then stayed idle until the input ended. They are now flushed when the bypass starts.
