@@ -21,7 +21,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use plimsoll_exchange::{ExchangeId, Inbox, Outbox, Transport};
 use plimsoll_memory::audit::Owner;
-use plimsoll_memory::{MemoryPool, QueryMemory};
+use plimsoll_memory::{MemoryPool, QueryMemory, Reservation};
 use plimsoll_operators::pipeline::REVOCATION_SCRATCH_BYTES;
 use plimsoll_operators::spool::Spool;
 use plimsoll_protocol::execution::{ExecutionMetrics, ExecutionSpec, StageCommand, StageEvent};
@@ -95,6 +95,7 @@ impl Executor {
             splits: spec.plan.scans.iter().map(|_| async_channel::unbounded()).collect(),
             is_suspended: watch::Sender::new(false),
             spools: Mutex::default(),
+            plan_reservation: Mutex::default(),
             spec,
         });
         if let Err(error) =
@@ -125,6 +126,11 @@ pub struct Attempt {
 }
 
 impl Attempt {
+    /// Keeps `reservation` for as long as the plan, which the tasks of a cancelled attempt still hold.
+    pub fn hold_plan_reservation(&self, reservation: Reservation) {
+        *self.state.plan_reservation.lock() = Some(reservation);
+    }
+
     pub fn handle_command(&self, command: StageCommand) {
         let state = &self.state;
         match command {
@@ -198,6 +204,7 @@ struct AttemptState {
     splits: Vec<SplitChannel>,
     is_suspended: watch::Sender<bool>,
     spools: Mutex<HashMap<StageId, Arc<Spool>>>,
+    plan_reservation: Mutex<Option<Reservation>>,
 }
 
 impl AttemptState {
