@@ -21,6 +21,7 @@ use plimsoll_page::{
     hash_rows, mix,
 };
 use plimsoll_protocol::execution::{ExecutionId, Peer, Priority, QueryClass, WorkerId};
+use plimsoll_protocol::plan::StageId;
 use plimsoll_spill::{DiskBuffers, SpillConfig, SpillDirectory};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
@@ -72,7 +73,8 @@ impl Worker {
         let execution_id = ExecutionId(index as u64);
         let memory = self.pool.create_account(Priority { class: QueryClass::Long, deadline: index as u64 });
         let space = self.directory.create_space();
-        let [output_id, input_id] = [stage, 1 - stage].map(|producer| ExchangeId { execution_id, producer });
+        let [output_id, input_id] =
+            [stage, 1 - stage].map(|producer| ExchangeId { execution_id, producer: StageId(producer) });
         (
             self.transport.open_outbox(output_id, destinations, &memory, &space).unwrap(),
             self.transport.open_inbox(input_id, sender_count, &memory, &space).unwrap(),

@@ -78,13 +78,11 @@ impl Formatter<'_> {
         let format_exprs =
             |exprs: &[Expr]| exprs.iter().map(|expr| format_expr(expr, &names)).collect::<Vec<_>>();
         match &node.kind {
-            NodeKind::Scan(scan) => describe_scan(&self.plan.scans[*scan as usize]),
+            NodeKind::Scan(scan) => describe_scan(&self.plan.scans[*scan]),
             NodeKind::Values(_) => ("Values".into(), vec![]),
-            NodeKind::Receive(stage) => {
-                (format!("Receive stage {stage}"), self.stage_names[*stage as usize].clone())
-            }
+            NodeKind::Receive(stage) => (format!("Receive stage {stage}"), self.stage_names[*stage].clone()),
             NodeKind::ReadSpool(stage) => {
-                (format!("Read spool of stage {stage}"), self.stage_names[*stage as usize].clone())
+                (format!("Read spool of stage {stage}"), self.stage_names[*stage].clone())
             }
             NodeKind::Filter { predicate, .. } => {
                 (format!("Filter {}", format_expr(predicate, &names)), names)

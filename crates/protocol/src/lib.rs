@@ -8,6 +8,7 @@ pub mod error;
 pub mod exchange;
 pub mod execution;
 pub mod expr;
+mod id;
 pub mod partition_map;
 pub mod plan;
 pub mod result;

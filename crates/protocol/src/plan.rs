@@ -11,14 +11,20 @@ use arrow_schema::DataType;
 use serde::{Deserialize, Serialize};
 
 use crate::expr::{Expr, Scalar};
+use crate::id::define_id;
 use crate::routing::Hop;
 use crate::scan::ScanSpec;
 use crate::window::WindowSpec;
 
-/// An index into [`QueryPlan::stages`]. It also identifies the exchange or spool that the stage fills.
-pub type StageId = u32;
-/// An index into [`QueryPlan::scans`].
-pub type ScanId = u32;
+define_id! {
+    /// An index into [`QueryPlan::stages`]. It also identifies the exchange or spool that the stage fills.
+    StageId
+}
+
+define_id! {
+    /// An index into [`QueryPlan::scans`].
+    ScanId
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct QueryPlan {

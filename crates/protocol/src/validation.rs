@@ -27,9 +27,9 @@ impl QueryPlan {
             is_complete: vec![false; self.stages.len()],
             is_scanned: vec![false; self.scans.len()],
         };
-        require_condition(!self.stages.is_empty(), 0, "is missing")?;
-        for (stage, id) in self.stages.iter().zip(0..) {
-            let is_last = id as usize + 1 == self.stages.len();
+        require_condition(!self.stages.is_empty(), StageId(0), "is missing")?;
+        for (stage, id) in self.stages.iter().zip(StageId::iterate_ids()) {
+            let is_last = id.to_index() + 1 == self.stages.len();
             require_condition(
                 (stage.output == Output::Result) == is_last,
                 id,
@@ -39,25 +39,21 @@ impl QueryPlan {
                 validator.check_stage(id)?;
             }
         }
-        (validator.is_complete.iter().zip(0..))
+        (validator.is_complete.iter().zip(StageId::iterate_ids()))
             .try_for_each(|(is_complete, id)| require_condition(*is_complete, id, "has no receiver"))
     }
 }
 
 impl<'a> Validator<'a> {
     fn get_stage(&self, id: StageId) -> &'a Stage {
-        &self.plan.stages[id as usize]
+        &self.plan.stages[id]
     }
 
     fn check_stage(&mut self, id: StageId) -> Result<()> {
         let stage = self.get_stage(id);
         require_condition(stage.width > 0, id, "has no partition")?;
         self.check_node(&stage.root, id)?;
-        require_condition(
-            !std::mem::replace(&mut self.is_complete[id as usize], true),
-            id,
-            "has two receivers",
-        )
+        require_condition(!std::mem::replace(&mut self.is_complete[id], true), id, "has two receivers")
     }
 
     fn check_node(&mut self, node: &Node, id: StageId) -> Result<()> {
@@ -67,7 +63,7 @@ impl<'a> Validator<'a> {
             NodeKind::Scan(scan) => {
                 let is_first = self
                     .is_scanned
-                    .get_mut(*scan as usize)
+                    .get_mut(scan.to_index())
                     .is_some_and(|flag| !std::mem::replace(flag, true));
                 require(is_first, "reads a scan that is missing or has another reader")
             }
@@ -94,7 +90,7 @@ impl<'a> Validator<'a> {
             }
             NodeKind::ReadSpool(spool) => {
                 require(
-                    self.is_complete.get(*spool as usize) == Some(&true),
+                    self.is_complete.get(spool.to_index()) == Some(&true),
                     "reads a spool before it is complete",
                 )?;
                 require(self.get_stage(*spool).width == stage.width, "differs in width from its spool")
@@ -120,12 +116,13 @@ impl<'a> Validator<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::plan::ScanId;
 
     /// Validates a plan whose last stage, of `width`, is the union of `inputs` from a stage of width 2.
     fn validate_union(inputs: &[NodeKind], width: u32) -> Result<()> {
         let create_node = |kind| Node { kind, types: Vec::new(), estimated_row_count: 0 };
         let output = Output::Exchange {
-            consumer: 1,
+            consumer: StageId(1),
             distribution: Distribution::HashExceptHotKeys(Vec::new()),
             hop: Hop::Direct,
         };
@@ -148,13 +145,13 @@ mod tests {
     #[test]
     fn rejects_plans_that_would_lose_or_repeat_rows() {
         use NodeKind::{ReadSpool, Receive, Scan};
-        validate_union(&[Receive(0), ReadSpool(0)], 2).unwrap();
+        validate_union(&[Receive(StageId(0)), ReadSpool(StageId(0))], 2).unwrap();
         for (inputs, width, expected_message) in [
-            (&[ReadSpool(0), Receive(0)][..], 2, "before it is complete"),
-            (&[Receive(0), ReadSpool(0)], 1, "differs in width"),
-            (&[Receive(0), Receive(0)], 2, "two receivers"),
+            (&[ReadSpool(StageId(0)), Receive(StageId(0))][..], 2, "before it is complete"),
+            (&[Receive(StageId(0)), ReadSpool(StageId(0))], 1, "differs in width"),
+            (&[Receive(StageId(0)), Receive(StageId(0))], 2, "two receivers"),
             (&[], 2, "no receiver"),
-            (&[Receive(0), Scan(0)], 2, "scan that is missing"),
+            (&[Receive(StageId(0)), Scan(ScanId(0))], 2, "scan that is missing"),
         ] {
             assert!(validate_union(inputs, width).unwrap_err().message.contains(expected_message));
         }

@@ -12,7 +12,7 @@ use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::execution::{
     AttemptId, ExecutionId, ExecutionSpec, Priority, QueryClass, QueryId, StageCommand, StageEvent,
 };
-use plimsoll_protocol::plan::{Output, QueryPlan};
+use plimsoll_protocol::plan::{Output, QueryPlan, StageId};
 use plimsoll_protocol::result::{ResultPart, ResultSpec, ResultTarget};
 use plimsoll_protocol::{ErrorKind, Result, bail};
 use plimsoll_scan::TableStorage;
@@ -110,7 +110,7 @@ impl LocalExecutor {
         let (sender, mut events) = mpsc::unbounded_channel();
         let attempt = self.executor.start_attempt(spec, memory, move |event| _ = sender.send(event));
         let mut last_parts = Vec::new();
-        for stage in 0..stage_count {
+        for stage in (0..stage_count).map(StageId) {
             attempt.handle_command(StageCommand::Start(stage));
             match events.recv().await {
                 Some(StageEvent::Finished { parts, .. }) => last_parts = parts,

@@ -126,9 +126,7 @@ fn build_executable_plan(PlannedQuery { plan, tables, schema }: PlannedQuery) ->
     ExecutablePlan {
         plan: plan.clone(),
         schema,
-        list_splits: Box::new(move |scan| {
-            tables[scan as usize].list_splits(&plan.scans[scan as usize]).boxed()
-        }),
+        list_splits: Box::new(move |scan| tables[scan].list_splits(&plan.scans[scan]).boxed()),
         format_plan,
     }
 }

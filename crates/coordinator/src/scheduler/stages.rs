@@ -94,10 +94,10 @@ impl StageDriver {
         recorder: StageRecorder,
     ) -> Self {
         let mut stages = Vec::new();
-        let mut scan_stages: Vec<StageId> = vec![0; plan.scans.len()];
-        for (stage_id, stage) in (0..).zip(&plan.stages) {
+        let mut scan_stages = vec![StageId(0); plan.scans.len()];
+        for (stage_id, stage) in StageId::iterate_ids().zip(&plan.stages) {
             let consumer_width = match stage.output {
-                Output::Exchange { consumer, .. } => plan.stages[consumer as usize].width as usize,
+                Output::Exchange { consumer, .. } => plan.stages[consumer].width as usize,
                 Output::Spool | Output::Result => 0,
             };
             let mut state = StageState {
@@ -107,12 +107,12 @@ impl StageDriver {
                 ..StageState::default()
             };
             state.add_node(&stage.root);
-            state.scans.iter().for_each(|&scan| scan_stages[scan as usize] = stage_id);
+            state.scans.iter().for_each(|&scan| scan_stages[scan] = stage_id);
             stages.push(state);
         }
         let scans = scan_stages
             .iter()
-            .map(|&stage| plan.stages[stage as usize].width as usize)
+            .map(|&stage| plan.stages[stage].width as usize)
             .map(|width| SplitQueue::new(width, caching_workers, reassignments.clone()))
             .collect();
         let mut driver = Self {
@@ -166,7 +166,7 @@ impl StageDriver {
         }
         let done_weights = self.stages.iter().zip(&self.plan.stages).map(|(state, stage)| {
             let finished = 1.0 - f64::from(state.unfinished_count) / f64::from(stage.width);
-            let scanned: f64 = state.scans.iter().map(|&scan| self.scans[scan as usize].get_progress()).sum();
+            let scanned: f64 = state.scans.iter().map(|&scan| self.scans[scan].get_progress()).sum();
             state.weight * finished.max(SCAN_PROGRESS_SHARE * scanned / state.scans.len().max(1) as f64)
         });
         done_weights.sum::<f64>() / self.stages.iter().map(|stage| stage.weight).sum::<f64>()
@@ -176,7 +176,7 @@ impl StageDriver {
     pub fn handle_event(&mut self, partition: u32, event: StageEvent) {
         match event {
             StageEvent::SplitRequested(scan) => {
-                if self.scans[scan as usize].add_request(partition) {
+                if self.scans[scan].add_request(partition) {
                     self.actions.push(StageAction::StartSpreadTimer(scan));
                 }
                 self.assign_splits(scan);
@@ -196,20 +196,20 @@ impl StageDriver {
     }
 
     pub fn add_splits(&mut self, scan: ScanId, splits: Vec<Split>) {
-        self.scans[scan as usize].add_splits(splits, self.now);
+        self.scans[scan].add_splits(splits, self.now);
         self.assign_splits(scan);
     }
 
     pub fn end_spreading(&mut self, scan: ScanId) {
-        self.scans[scan as usize].end_spreading();
+        self.scans[scan].end_spreading();
         self.assign_splits(scan);
     }
 
     fn assign_splits(&mut self, scan: ScanId) {
-        let queue = &mut self.scans[scan as usize];
+        let queue = &mut self.scans[scan];
         queue.answer_requests(self.now, |partition, split| {
             if split.is_some() {
-                self.recorder.record_split(self.scan_stages[scan as usize], self.now);
+                self.recorder.record_split(self.scan_stages[scan], self.now);
             }
             let command = StageCommand::AssignSplit { scan, split };
             self.actions.push(StageAction::Send(partition..partition + 1, command));
@@ -223,28 +223,28 @@ impl StageDriver {
     }
 
     fn send_to_stage(&mut self, stage: StageId, command: StageCommand) {
-        self.actions.push(StageAction::Send(0..self.plan.stages[stage as usize].width, command));
+        self.actions.push(StageAction::Send(0..self.plan.stages[stage].width, command));
     }
 
     /// Starts the first stage that is waiting and that no consumer will ask for.
     fn start_next_root(&mut self) {
         if let Some(index) = self.stages.iter().position(|stage| !stage.is_started && stage.inputs.is_empty())
         {
-            self.start_stage(index as StageId);
+            self.start_stage(StageId::from_index(index));
         }
     }
 
     fn start_stage(&mut self, stage: StageId) {
-        self.stages[stage as usize].is_started = true;
-        self.recorder.record_start(stage, self.plan.stages[stage as usize].width, self.now);
+        self.stages[stage].is_started = true;
+        self.recorder.record_start(stage, self.plan.stages[stage].width, self.now);
         self.send_to_stage(stage, StageCommand::Start(stage));
-        for scan in self.stages[stage as usize].scans.clone() {
+        for scan in self.stages[stage].scans.clone() {
             self.assign_splits(scan);
         }
     }
 
     fn advance_input(&mut self, producer: StageId, partition: u32, new_state: InputState) {
-        let state = &mut self.stages[producer as usize];
+        let state = &mut self.stages[producer];
         let input = &mut state.inputs[partition as usize];
         if new_state <= *input {
             return;
@@ -262,11 +262,11 @@ impl StageDriver {
     }
 
     fn add_sample(&mut self, stage: StageId, row_count: u64, keys: Vec<Bytes>) {
-        let state = &mut self.stages[stage as usize];
+        let state = &mut self.stages[stage];
         let weight = row_count as f64 / keys.len() as f64;
         state.samples.extend(keys.into_iter().map(|key| (key, weight)));
         state.sampled_count += 1;
-        if state.sampled_count == self.plan.stages[stage as usize].width {
+        if state.sampled_count == self.plan.stages[stage].width {
             let boundaries =
                 compute_boundaries(std::mem::take(&mut state.samples), &self.weights[..state.inputs.len()]);
             self.send_to_stage(stage, StageCommand::SetBoundaries { stage, boundaries });
@@ -280,10 +280,10 @@ impl StageDriver {
         row_counts: &[u64],
         nodes: &[NodeMetrics],
     ) {
-        for producer in self.stages[stage as usize].producers.clone() {
+        for producer in self.stages[stage].producers.clone() {
             self.advance_input(producer, partition, InputState::Closed);
         }
-        let state = &mut self.stages[stage as usize];
+        let state = &mut self.stages[stage];
         state.metrics.resize(nodes.len().max(state.metrics.len()), NodeMetrics::default());
         state.metrics.iter_mut().zip(nodes).for_each(|(total, node)| total.merge(node));
         state.sent_row_counts.iter_mut().zip(row_counts).for_each(|(total, count)| *total += count);

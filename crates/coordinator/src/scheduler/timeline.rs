@@ -78,7 +78,8 @@ impl StageRecorder {
 
     pub fn record_start(&mut self, stage: StageId, worker_count: u32, now: Duration) {
         let start_us = self.convert_time(now);
-        self.stages.insert(stage, StageSpan { stage, worker_count, start_us, ..StageSpan::default() });
+        self.stages
+            .insert(stage, StageSpan { stage: stage.0, worker_count, start_us, ..StageSpan::default() });
     }
 
     pub fn record_split(&mut self, stage: StageId, now: Duration) {
@@ -120,11 +121,11 @@ mod tests {
         let peers = [1, 2, 3, 4, 5].map(build_peer);
         let get_time = |offset_us: u64| Duration::from_micros(1000 + offset_us);
         let mut recorder = StageRecorder::new(&peers, get_time(0));
-        recorder.record_start(7, 5, get_time(1));
-        [2, 3].into_iter().for_each(|offset_us| recorder.record_split(7, get_time(offset_us)));
+        recorder.record_start(StageId(7), 5, get_time(1));
+        [2, 3].into_iter().for_each(|offset_us| recorder.record_split(StageId(7), get_time(offset_us)));
         for (partition, offset_us) in [(4, 10), (0, 20), (3, 30), (2, 40), (1, 900)] {
             recorder.record_finish(
-                7,
+                StageId(7),
                 partition,
                 Traffic { byte_count: 100, frame_count: 2 },
                 get_time(offset_us),
@@ -143,6 +144,6 @@ mod tests {
             sent_bytes: 500,
             sent_frame_count: 10,
         };
-        assert_eq!(recorder.stages[&7], expected);
+        assert_eq!(recorder.stages[&StageId(7)], expected);
     }
 }

@@ -85,8 +85,8 @@ impl Execution {
     }
 
     fn get_destination_count(&self, stage: StageId) -> u32 {
-        match self.plan.stages[stage as usize].output {
-            Output::Exchange { consumer, .. } => self.plan.stages[consumer as usize].width,
+        match self.plan.stages[stage].output {
+            Output::Exchange { consumer, .. } => self.plan.stages[consumer].width,
             _ => 0,
         }
     }
@@ -94,7 +94,7 @@ impl Execution {
     pub fn handle_command(&mut self, command: StageCommand, exchanges: &Exchanges, random: &mut StdRng) {
         match command {
             StageCommand::Start(id) => {
-                let stage = &self.plan.stages[id as usize];
+                let stage = &self.plan.stages[id];
                 assert!(
                     self.started.insert(id) && self.partition < stage.width,
                     "invalid start of stage {id}"
@@ -214,14 +214,14 @@ impl Execution {
         random: &mut StdRng,
     ) -> StageEvent {
         let (execution_id, partition) = (self.start.execution_id, self.partition);
-        for (stage, producer) in self.plan.stages.iter().zip(0..) {
+        for (stage, producer) in self.plan.stages.iter().zip(StageId::iterate_ids()) {
             if matches!(stage.output, Output::Exchange { consumer, .. } if consumer == id) {
                 exchanges.reached.insert((execution_id, producer, partition));
             }
         }
         let mut sent_row_counts = vec![0; self.get_destination_count(id) as usize];
         let mut parts = Vec::new();
-        match self.plan.stages[id as usize].output {
+        match self.plan.stages[id].output {
             Output::Exchange { .. } => {
                 let destination = random.random_range(0..sent_row_counts.len());
                 sent_row_counts[destination] = rows.count;

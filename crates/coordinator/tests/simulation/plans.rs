@@ -47,7 +47,7 @@ pub struct Statement {
 
 impl Statement {
     pub fn list_splits(&self, scan: ScanId) -> Vec<Split> {
-        let split_count = StdRng::seed_from_u64(self.seed ^ u64::from(scan)).random_range(0..12);
+        let split_count = StdRng::seed_from_u64(self.seed ^ u64::from(scan.0)).random_range(0..12);
         let build_split = |index| {
             let (url, version, columns, conjuncts) = Default::default();
             Split { row_groups: vec![RowGroup { url, version, rows: index..index + 1, columns, conjuncts }] }
@@ -81,7 +81,7 @@ impl Statement {
                 self.list_splits(*scan).iter().map(|split| Rows::from_split(*scan, split)).collect()
             }
             NodeKind::Receive(stage) | NodeKind::ReadSpool(stage) => {
-                vec![self.evaluate_node(plan, &plan.stages[*stage as usize].root)]
+                vec![self.evaluate_node(plan, &plan.stages[*stage].root)]
             }
             NodeKind::Union(inputs) => inputs.iter().map(|input| self.evaluate_node(plan, input)).collect(),
             _ => Vec::new(),
@@ -99,7 +99,7 @@ struct PlanBuilder {
 impl PlanBuilder {
     fn add_stage(&mut self, output: Output, width: u32, depth: u32) -> StageId {
         let root = self.build_node(width, depth);
-        let id = self.plan.stages.len() as StageId;
+        let id = StageId::from_index(self.plan.stages.len());
         self.set_consumer(&root, id);
         self.plan.stages.push(Stage { root, output, width });
         id
@@ -107,7 +107,7 @@ impl PlanBuilder {
 
     fn set_consumer(&mut self, node: &Node, id: StageId) {
         if let NodeKind::Receive(producer) = node.kind
-            && let Output::Exchange { consumer, .. } = &mut self.plan.stages[producer as usize].output
+            && let Output::Exchange { consumer, .. } = &mut self.plan.stages[producer].output
         {
             *consumer = id;
         }
@@ -120,7 +120,7 @@ impl PlanBuilder {
                 let scan =
                     ScanSpec { table_name: String::new(), columns: vec![], filter: None, output: vec![] };
                 self.plan.scans.push(scan);
-                NodeKind::Scan(self.plan.scans.len() as ScanId - 1)
+                NodeKind::Scan(ScanId::from_index(self.plan.scans.len() - 1))
             }
             1 => NodeKind::ReadSpool(self.add_stage(Output::Spool, width, depth + 1)),
             2 => {
@@ -131,7 +131,7 @@ impl PlanBuilder {
                 let distribution = if choice == 6 { Distribution::Range(vec![]) } else { Distribution::Any };
                 let width = 1 + self.random.random::<u32>() % self.max_width;
                 NodeKind::Receive(self.add_stage(
-                    Output::Exchange { consumer: 0, distribution, hop: Hop::Direct },
+                    Output::Exchange { consumer: StageId(0), distribution, hop: Hop::Direct },
                     width,
                     depth + 1,
                 ))

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use plimsoll_memory::MemoryPool;
 use plimsoll_protocol::ErrorKind;
 use plimsoll_protocol::execution::{ExecutionId, Peer, Priority, QueryClass, WorkerId};
+use plimsoll_protocol::plan::StageId;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -24,7 +25,7 @@ struct Fixture {
 
 fn create_channel_id(producer: u32) -> ChannelId {
     let execution_id = ExecutionId(u64::MAX);
-    ChannelId { exchange_id: ExchangeId { execution_id, producer }, destination: 0 }
+    ChannelId { exchange_id: ExchangeId { execution_id, producer: StageId(producer) }, destination: 0 }
 }
 
 fn create_frame(channel_id: ChannelId, byte_count: u32) -> FrameHeader {
@@ -95,7 +96,7 @@ fn short_query_overtakes_long_ones_that_exhaust_the_budget() {
     fixture.drain_output();
     (0..=10).for_each(|producer| fixture.grant_credit(producer));
     let producers = fixture.drain_output().into_iter().map(|message| match message {
-        Message::Frame(header) => header.channel_id.exchange_id.producer,
+        Message::Frame(header) => header.channel_id.exchange_id.producer.0,
         other => panic!("unexpected {other:?}"),
     });
     assert_eq!(producers.collect::<Vec<_>>(), [10, 0, 1, 2]);

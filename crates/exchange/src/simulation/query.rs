@@ -14,6 +14,7 @@ use futures::future::{join_all, select_all, try_join_all};
 use plimsoll_page::{Batch, Partitioning, decode_batches, encode_batch, encode_partitions, mix};
 use plimsoll_protocol::exchange::{get_inbox_minimum_bytes, get_outbox_minimum_bytes};
 use plimsoll_protocol::execution::{ExecutionId, Priority, QueryClass};
+use plimsoll_protocol::plan::StageId;
 use plimsoll_protocol::routing::{Hop, Route};
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use plimsoll_spill::SpillSpace;
@@ -159,7 +160,7 @@ impl Query {
         let accounts =
             join_all(workers.iter().map(|worker| worker.pool.open_account(minimum_bytes, priority))).await;
         let execution_id = ExecutionId((self.index as u64) << 32 | u64::from(self.attempt_count.get()));
-        let create_id = |stage: usize| ExchangeId { execution_id, producer: stage as u32 };
+        let create_id = |stage: usize| ExchangeId { execution_id, producer: StageId::from_index(stage) };
         let open_partition = |stage: usize, index: usize| {
             let (worker, memory) = (workers[index].clone(), &accounts[index]);
             let open_inbox =
@@ -218,7 +219,7 @@ impl Partition {
             std::future::pending().await
         };
         let produce = async {
-            let keys = if self.output_id.producer == 0 {
+            let keys = if self.output_id.producer == StageId(0) {
                 self.generate_rows().await?
             } else {
                 self.receive_rows().await?
@@ -274,7 +275,7 @@ impl Partition {
     async fn forward_batch(&self, batch: &Batch) -> Result<()> {
         yield_now().await;
         let Some(outbox) = &self.outbox else { return Ok(()) };
-        let stage = self.output_id.producer as usize;
+        let stage = self.output_id.producer.to_index();
         // Both hops route by the final destination.
         let stage = stage + usize::from(self.query.get_hop(stage) == Hop::ToRelay);
         if self.query.is_broadcast && stage + 1 == self.query.exchange_count {

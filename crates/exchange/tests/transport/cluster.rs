@@ -11,6 +11,7 @@ use plimsoll_memory::{MemoryPool, QueryMemory};
 use plimsoll_page::{Batch, EncodedPages, Partitioning, decode_batches, encode_partitions};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::{ExecutionId, Peer, Priority, QueryClass, WorkerId};
+use plimsoll_protocol::plan::StageId;
 use plimsoll_spill::{DiskBuffers, SpillConfig, SpillDirectory, SpillSpace};
 use tempfile::TempDir;
 
@@ -98,7 +99,7 @@ pub fn start_workers(worker_count: usize, options: &WorkerOptions) -> (Vec<Worke
 }
 
 pub fn create_exchange_id(producer: u32) -> ExchangeId {
-    ExchangeId { execution_id: ExecutionId(1), producer }
+    ExchangeId { execution_id: ExecutionId(1), producer: StageId(producer) }
 }
 
 fn create_value(key: i64, value_bytes: usize) -> Vec<u8> {

@@ -5,7 +5,9 @@
 //! are none. A union runs its inputs in order, so the spool is complete before it is read.
 
 use plimsoll_protocol::expr::Expr;
-use plimsoll_protocol::plan::{AggregateSpec, Distribution, Node, NodeKind, Output, RowOutput, StageId};
+use plimsoll_protocol::plan::{
+    AggregateSpec, Distribution, Node, NodeKind, Output, RowOutput, ScanId, StageId,
+};
 
 use super::Distributor;
 use super::fragment::{Fragment, Layout};
@@ -186,9 +188,9 @@ impl Distributor<'_> {
                 is_deterministic(expressions) && self.renumber_scan(input)
             }
             NodeKind::Scan(scan) => {
-                let index = std::mem::replace(scan, self.scans.len() as u32) as usize;
-                self.scans.push(self.scans[index].clone());
-                self.tables.push(self.tables[index].clone());
+                let original = std::mem::replace(scan, ScanId::from_index(self.scans.len()));
+                self.scans.push(self.scans[original].clone());
+                self.tables.push(self.tables[original].clone());
                 true
             }
             _ => false,

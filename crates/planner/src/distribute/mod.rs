@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::Expr;
-use plimsoll_protocol::plan::{Distribution, NodeKind, Output, QueryPlan, Stage, StageId};
+use plimsoll_protocol::plan::{Distribution, NodeKind, Output, QueryPlan, ScanId, Stage, StageId};
 use plimsoll_protocol::routing::Hop;
 use plimsoll_protocol::scan::ScanSpec;
 use plimsoll_scan::Table;
@@ -150,10 +150,10 @@ impl Distributor<'_> {
     }
 
     fn add_stage(&mut self, fragment: Fragment, output: Output) -> StageId {
-        let stage = self.stages.len() as StageId;
+        let stage = StageId::from_index(self.stages.len());
         self.output_sizes.push(self.get_size(&fragment));
         for producer in fragment.producers {
-            if let Output::Exchange { consumer, .. } = &mut self.stages[producer as usize].output {
+            if let Output::Exchange { consumer, .. } = &mut self.stages[producer].output {
                 *consumer = stage;
             }
         }
@@ -174,8 +174,8 @@ impl Distributor<'_> {
             _ => vec![],
         };
         // The consumer is set when its own stage is added.
-        let stage =
-            self.add_stage(fragment, Output::Exchange { consumer: 0, distribution, hop: Hop::Direct });
+        let stage = self
+            .add_stage(fragment, Output::Exchange { consumer: StageId(0), distribution, hop: Hop::Direct });
         let layout = Layout { columns, width, partitioning, ..Layout::default() };
         Fragment {
             producers: vec![stage],
@@ -216,7 +216,7 @@ impl Distributor<'_> {
         };
         self.total_cost += Size { row_count, ..size }.get_scan_cost() + rejected.get_scan_cost();
         let width = self.cost_model.choose_scan_width(scan.size.split_count);
-        let kind = NodeKind::Scan(self.scans.len() as u32);
+        let kind = NodeKind::Scan(ScanId::from_index(self.scans.len()));
         self.scans.push(scan.build_spec(required));
         self.tables.push(scan.table.clone());
         Fragment::new(

@@ -81,7 +81,7 @@ impl Distributor<'_> {
 
     fn is_unfiltered_scan(&self, node: &Node) -> bool {
         match &node.kind {
-            NodeKind::Scan(scan) => self.scans[*scan as usize].filter.is_none(),
+            NodeKind::Scan(scan) => self.scans[*scan].filter.is_none(),
             NodeKind::Project { input, .. } => self.is_unfiltered_scan(input),
             _ => false,
         }

@@ -13,18 +13,20 @@ impl Distributor<'_> {
     /// Inserts a stage of relays after each stage whose exchange is cheaper in two hops.
     pub(super) fn route_exchanges(&mut self) {
         let sizes = std::mem::take(&mut self.output_sizes);
-        let relays: Vec<_> =
-            (0..).zip(sizes).map(|(producer, size)| self.plan_relay(producer, size)).collect();
+        let relays: Vec<_> = StageId::iterate_ids()
+            .zip(sizes)
+            .map(|(producer, size)| self.plan_relay(producer, size))
+            .collect();
         // By old index, the new indexes of the stage and of the one from which its consumer receives.
         let (mut indexes, mut last_hop_indexes) = (Vec::new(), Vec::<StageId>::new());
         for relay in &relays {
-            let index = last_hop_indexes.last().map_or(0, |previous| previous + 1);
-            indexes.push(index);
-            last_hop_indexes.push(index + StageId::from(relay.is_some()));
+            let index = last_hop_indexes.last().map_or(0, |previous| previous.0 + 1);
+            indexes.push(StageId(index));
+            last_hop_indexes.push(StageId(index + u32::from(relay.is_some())));
         }
         let renumber_consumer = |stage: &mut Stage| {
             if let Output::Exchange { consumer, .. } = &mut stage.output {
-                *consumer = indexes[*consumer as usize];
+                *consumer = indexes[*consumer];
             }
         };
         for (mut stage, mut relay) in std::mem::take(&mut self.stages).into_iter().zip(relays) {
@@ -33,7 +35,7 @@ impl Distributor<'_> {
             if let (Some(relay), Output::Exchange { consumer, hop, .. }) = (&mut relay, &mut stage.output) {
                 renumber_sources(&mut relay.root, &indexes, &indexes);
                 renumber_consumer(relay);
-                (*consumer, *hop) = (self.stages.len() as StageId + 1, Hop::ToRelay);
+                (*consumer, *hop) = (StageId::from_index(self.stages.len() + 1), Hop::ToRelay);
             }
             self.stages.push(stage);
             self.stages.extend(relay);
@@ -42,10 +44,10 @@ impl Distributor<'_> {
 
     /// Returns the relay stage for the output of `producer`, if it should have one.
     fn plan_relay(&mut self, producer: StageId, size: Size) -> Option<Stage> {
-        let stage = &self.stages[producer as usize];
+        let stage = &self.stages[producer];
         let Output::Exchange { consumer, distribution, .. } = &stage.output else { return None };
-        let width = self.stages[*consumer as usize].width;
-        let merge = find_merge(&self.stages[*consumer as usize].root, producer, &stage.root);
+        let width = self.stages[*consumer].width;
+        let merge = find_merge(&self.stages[*consumer].root, producer, &stage.root);
         let group_size = Hop::FromRelay.get_max_route_count(width as usize) as f64;
         let relayed_row_count =
             merge.map_or(size.row_count, |(_, group_count)| size.row_count.min(group_count * group_size));
@@ -111,8 +113,8 @@ fn find_merge<'a>(node: &'a Node, producer: StageId, partial: &Node) -> Option<(
 
 fn renumber_sources(node: &mut Node, exchange_indexes: &[StageId], spool_indexes: &[StageId]) {
     match &mut node.kind {
-        NodeKind::Receive(stage) => *stage = exchange_indexes[*stage as usize],
-        NodeKind::ReadSpool(stage) => *stage = spool_indexes[*stage as usize],
+        NodeKind::Receive(stage) => *stage = exchange_indexes[*stage],
+        NodeKind::ReadSpool(stage) => *stage = spool_indexes[*stage],
         _ => {}
     }
     node.get_inputs_mut()

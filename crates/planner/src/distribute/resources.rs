@@ -36,7 +36,7 @@ pub fn compute_minimum_reservation(stages: &[Stage]) -> u64 {
     let mut chain_lengths: Vec<u64> = Vec::new();
     for stage in stages {
         if let Output::Exchange { consumer, hop, .. } = stage.output {
-            let destination_count = hop.get_max_route_count(stages[consumer as usize].width as usize);
+            let destination_count = hop.get_max_route_count(stages[consumer].width as usize);
             exchange_bytes +=
                 get_inbox_minimum_bytes(stage.width as usize) + get_outbox_minimum_bytes(destination_count);
         }
@@ -49,7 +49,7 @@ fn count_chained_operators(node: &Node, stage_counts: &[u64]) -> u64 {
     let inputs =
         node.get_inputs().into_iter().map(|input| count_chained_operators(input, stage_counts)).max();
     match &node.kind {
-        NodeKind::Receive(stage) => stage_counts[*stage as usize],
+        NodeKind::Receive(stage) => stage_counts[*stage],
         NodeKind::Aggregate { spec, .. } => inputs.unwrap_or(0) + u64::from(!spec.is_partial),
         NodeKind::Join { .. } | NodeKind::Sort { .. } | NodeKind::Window { .. } => inputs.unwrap_or(0) + 1,
         _ => inputs.unwrap_or(0),

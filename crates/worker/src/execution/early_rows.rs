@@ -14,7 +14,7 @@ pub fn find_stages_feeding_limits(plan: &QueryPlan) -> Vec<bool> {
 
 fn mark_producers(node: &Node, feeds_limit: bool, flags: &mut [bool]) {
     let feeds_limit = match &node.kind {
-        NodeKind::Receive(producer) => return flags[*producer as usize] = feeds_limit,
+        NodeKind::Receive(producer) => return flags[*producer] = feeds_limit,
         NodeKind::Join { build, probe, .. } => {
             mark_producers(build, false, flags);
             return mark_producers(probe, feeds_limit, flags);
@@ -29,18 +29,18 @@ fn mark_producers(node: &Node, feeds_limit: bool, flags: &mut [bool]) {
 
 #[cfg(test)]
 mod tests {
-    use plimsoll_protocol::plan::{Output, Stage};
+    use plimsoll_protocol::plan::{Output, ScanId, Stage, StageId};
 
     use super::*;
 
     #[test]
     fn a_limit_reaches_through_exchanges_but_not_through_a_sort() {
         let create_node = |kind| Node { kind, types: vec![], estimated_row_count: 0 };
-        let receive = |producer| Box::new(create_node(NodeKind::Receive(producer)));
+        let receive = |producer| Box::new(create_node(NodeKind::Receive(StageId(producer))));
         let kinds = [
-            NodeKind::Scan(0),
+            NodeKind::Scan(ScanId(0)),
             NodeKind::Sort { input: receive(0), keys: vec![], limit: None },
-            NodeKind::Receive(1),
+            NodeKind::Receive(StageId(1)),
             NodeKind::Limit { input: receive(2), offset: 0, count: Some(1) },
         ];
         let plan = QueryPlan {

@@ -126,7 +126,7 @@ impl Lanes {
         let config = &attempt.config;
         // Two scans that do not spill fit at once.
         let max_scan_bytes = (config.pool.get_capacity_bytes() + config.scratch_bytes) * 2 / 5;
-        let scanner = Scanner::new(&attempt.spec.plan.scans[scan as usize], config.storage.clone())?;
+        let scanner = Scanner::new(&attempt.spec.plan.scans[scan], config.storage.clone())?;
         let scanner =
             Arc::new(scanner.with_spilling(self.source_context.spill_space.clone(), max_scan_bytes));
         self.run_lanes(config.thread_count, |lane| self.run_scan_lane(lane, scan, &scanner)).await
@@ -146,7 +146,7 @@ impl Lanes {
             }
             self.wait_for_credit().await?;
             (attempt.report)(StageEvent::SplitRequested(scan));
-            let assignment = self.wait_unless_stopped(attempt.splits[scan as usize].1.recv()).await?;
+            let assignment = self.wait_unless_stopped(attempt.splits[scan].1.recv()).await?;
             let Some(split) = assignment.expect("the attempt holds the sender") else { return Ok(()) };
             let mut outcome = ScanOutcome::NeedsScratch(scanner.estimate_scratch_bytes(&split));
             let url = split.row_groups.first().map(|row_group| row_group.url.clone());

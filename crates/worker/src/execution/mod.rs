@@ -140,7 +140,7 @@ impl Attempt {
                     .push(AbortOnDropHandle::new(tokio::spawn(StageRunner::run_stage(state.clone(), stage))));
             }
             StageCommand::AssignSplit { scan, split } => {
-                state.splits[scan as usize].0.try_send(split).expect("the attempt holds the receiver");
+                state.splits[scan].0.try_send(split).expect("the attempt holds the receiver");
             }
             StageCommand::CompleteInput { producer, row_count } => {
                 if let Some(inbox) = &*state.get_stage(producer).inbox.lock() {
@@ -209,7 +209,7 @@ struct AttemptState {
 
 impl AttemptState {
     fn get_stage(&self, stage: StageId) -> &StageState {
-        &self.stages[stage as usize]
+        &self.stages[stage]
     }
 
     /// Opens every exchange before any operator runs, so that each gets its share of the minimum reservation.
@@ -217,10 +217,12 @@ impl AttemptState {
         let Some(transport) = &self.config.transport else { return Ok(()) };
         let (spec, memory) = (&self.spec, &self.client.memory);
         let feeds_limit = early_rows::find_stages_feeding_limits(&spec.plan);
-        for ((stage, state), producer) in spec.plan.stages.iter().zip(&self.stages).zip(0..) {
+        for ((stage, state), producer) in
+            spec.plan.stages.iter().zip(&self.stages).zip(StageId::iterate_ids())
+        {
             let Output::Exchange { consumer, hop, .. } = stage.output else { continue };
             let id = ExchangeId { execution_id: spec.execution_id, producer };
-            let consumer_width = spec.plan.stages[consumer as usize].width;
+            let consumer_width = spec.plan.stages[consumer].width;
             if spec.partition < consumer_width {
                 *state.inbox.lock() = Some(Arc::new(transport.open_inbox(
                     id,
@@ -233,7 +235,7 @@ impl AttemptState {
                 let routes = hop.list_routes(spec.partition as usize, consumer_width as usize);
                 let receivers = Vec::from_iter(routes.iter().map(|route| spec.peers[route.receiver].clone()));
                 let outbox = transport.open_outbox(id, &receivers, memory, &self.spill_space)?;
-                if feeds_limit[producer as usize] {
+                if feeds_limit[producer] {
                     outbox.enable_partial_frames();
                 }
                 *state.outbox.lock() = Some(Arc::new(outbox));

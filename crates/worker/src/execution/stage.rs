@@ -77,7 +77,7 @@ pub struct StageRunner<'a> {
 impl<'a> StageRunner<'a> {
     /// Runs the stage and reports its outcome.
     pub async fn run_stage(attempt: Arc<AttemptState>, id: StageId) {
-        let runner = StageRunner { attempt: &attempt, id, stage: &attempt.spec.plan.stages[id as usize] };
+        let runner = StageRunner { attempt: &attempt, id, stage: &attempt.spec.plan.stages[id] };
         let run = attempt.client.memory.get_owner().run_future(runner.run().boxed());
         let outcome = std::panic::AssertUnwindSafe(run).catch_unwind().await;
         match outcome.unwrap_or_else(|_| Err(error!(Internal, "stage {id} panicked"))) {
@@ -92,7 +92,7 @@ impl<'a> StageRunner<'a> {
         let (mut sent_row_counts, mut traffic, mut parts) = (Vec::new(), Traffic::default(), Vec::new());
         match &self.stage.output {
             Output::Exchange { consumer, distribution, hop } => {
-                let destination_count = self.attempt.spec.plan.stages[*consumer as usize].width as usize;
+                let destination_count = self.attempt.spec.plan.stages[*consumer].width as usize;
                 let routes = hop.list_routes(self.attempt.spec.partition as usize, destination_count);
                 (sent_row_counts, traffic) =
                     self.fill_exchange(&root, &context, distribution, destination_count, &routes).await?;
@@ -287,7 +287,7 @@ impl<'a> StageRunner<'a> {
                 NodeKind::Receive(producer) => self.receive(run, *producer, output).await,
                 NodeKind::ReadSpool(stage) => {
                     let spool = self.attempt.spools.lock().get(stage).cloned();
-                    match (spool, &self.attempt.spec.plan.stages[*stage as usize].output) {
+                    match (spool, &self.attempt.spec.plan.stages[*stage].output) {
                         (Some(spool), _) => run_source(spool.create_reader()).await,
                         // An exchange that every consumer closed before it started has kept no hot rows.
                         (None, Output::Exchange { .. }) => Ok(()),

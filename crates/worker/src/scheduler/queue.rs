@@ -175,6 +175,7 @@ impl<T> Queue<T> {
 mod tests {
     use plimsoll_memory::MemoryPool;
     use plimsoll_protocol::execution::Priority;
+    use plimsoll_protocol::plan::StageId;
 
     use super::*;
     use crate::scheduler::Client;
@@ -193,7 +194,7 @@ mod tests {
     ) {
         let priority = Priority { class, deadline };
         let client = Client::new(MemoryPool::new(0).create_account(priority), priority);
-        let spec = Arc::new(TaskSpec { client, kind, stage: 0, scratch_bytes });
+        let spec = Arc::new(TaskSpec { client, kind, stage: StageId(0), scratch_bytes });
         queue.push(Waiter {
             spec,
             sequence: 0,
@@ -276,7 +277,7 @@ mod tests {
         let priority = Priority { class: QueryClass::Long, deadline: 0 };
         let client = Client::new(pool.create_account(priority), priority);
         let started = [(LONG_SCAN, 0), (LONG_SCAN, 4), (TaskKind::Drain, 5)].map(|(kind, expected_mib)| {
-            let spec = TaskSpec { client: client.clone(), kind, stage: 0, scratch_bytes: 5 * MIB };
+            let spec = TaskSpec { client: client.clone(), kind, stage: StageId(0), scratch_bytes: 5 * MIB };
             let scratch = queue.try_start(&spec).unwrap();
             assert_eq!(pool.get_reserved_bytes(), expected_mib * MIB);
             (spec, scratch)
