@@ -108,10 +108,10 @@ impl LocalExecutor {
             result,
         };
         let (sender, mut events) = mpsc::unbounded_channel();
-        let attempt = self.executor.start_attempt(spec, memory, move |event| _ = sender.send(event));
+        let execution = self.executor.start_execution(spec, memory, move |event| _ = sender.send(event));
         let mut last_parts = Vec::new();
         for stage in (0..stage_count).map(StageId) {
-            attempt.handle_command(StageCommand::Start(stage));
+            execution.handle_command(StageCommand::Start(stage));
             match events.recv().await {
                 Some(StageEvent::Finished { parts, .. }) => last_parts = parts,
                 Some(StageEvent::Failed { error, .. }) => return Err(error),

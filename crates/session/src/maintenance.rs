@@ -95,7 +95,7 @@ impl Service {
         Activity { live_queries, uncommitted_queries, claimed_query_ids }
     }
 
-    async fn synchronize(&self) -> Result<()> {
+    async fn synchronize_with_store(&self) -> Result<()> {
         let catalog = self.store.read_catalog().await;
         self.flush_history().await?;
         if !self.activity.lock().await.query_ids.is_empty() {
@@ -142,7 +142,7 @@ async fn run_flushes(service: Weak<Service>) -> Option<()> {
     loop {
         sleep(FLUSH_INTERVAL).await;
         let service = service.upgrade()?;
-        if let Err(error) = service.synchronize().await {
+        if let Err(error) = service.synchronize_with_store().await {
             tracing::warn!("cannot synchronize with the store: {error}");
         }
     }

@@ -81,7 +81,7 @@ async fn run_execution(
     let partition = partition as u32;
     let spec = ExecutionSpec { execution_id, attempt_id, plan, peers, weights, partition, priority, result };
     let execution =
-        worker.get_executor().start_attempt(spec, memory, move |event| _ = event_sender.send(event));
+        worker.get_executor().start_execution(spec, memory, move |event| _ = event_sender.send(event));
     execution.hold_plan_reservation(plan_reservation);
     let report_metrics = || {
         let metrics = execution.get_metrics();

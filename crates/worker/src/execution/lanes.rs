@@ -23,7 +23,7 @@ use plimsoll_scan::{ScanOutcome, Scanner, SplitProgress};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use super::AttemptState;
+use super::ExecutionState;
 use super::pipeline::{Lane, Pipeline, build_closed_error, has_failed, ignore_closed_output};
 use crate::scheduler::{TaskKind, TaskSpec};
 
@@ -37,7 +37,7 @@ const TASK_DURATION: Duration = Duration::from_millis(10);
 /// One run of a pipeline.
 #[derive(Clone)]
 pub struct Lanes {
-    attempt: Arc<AttemptState>,
+    execution: Arc<ExecutionState>,
     stage: StageId,
     source_context: Arc<Context>,
     pipeline: Pipeline,
@@ -47,17 +47,17 @@ pub struct Lanes {
 
 impl Lanes {
     pub fn new(
-        attempt: &Arc<AttemptState>,
+        execution: &Arc<ExecutionState>,
         stage: StageId,
         source_context: &Arc<Context>,
         pipeline: &Pipeline,
     ) -> Arc<Self> {
         Arc::new(Self {
-            attempt: attempt.clone(),
+            execution: execution.clone(),
             stage,
             source_context: source_context.clone(),
             pipeline: pipeline.clone(),
-            stopped: attempt.get_stage(stage).closed.child_token(),
+            stopped: execution.get_stage(stage).closed.child_token(),
             runtime: Handle::current(),
         })
     }
@@ -122,11 +122,11 @@ impl Lanes {
     }
 
     pub async fn run_scan(self: Arc<Self>, scan: ScanId) -> Result<()> {
-        let attempt = &self.attempt;
-        let config = &attempt.config;
+        let execution = &self.execution;
+        let config = &execution.config;
         // Two scans that do not spill fit at once.
         let max_scan_bytes = (config.pool.get_capacity_bytes() + config.scratch_bytes) * 2 / 5;
-        let scanner = Scanner::new(&attempt.spec.plan.scans[scan], config.storage.clone())?;
+        let scanner = Scanner::new(&execution.spec.plan.scans[scan], config.storage.clone())?;
         let scanner =
             Arc::new(scanner.with_spilling(self.source_context.spill_space.clone(), max_scan_bytes));
         self.run_lanes(config.thread_count, |lane| self.run_scan_lane(lane, scan, &scanner)).await
@@ -138,16 +138,18 @@ impl Lanes {
         scan: ScanId,
         scanner: &Arc<Scanner>,
     ) -> Result<()> {
-        let attempt = &self.attempt;
+        let execution = &self.execution;
         loop {
-            let mut suspension = attempt.is_suspended.subscribe();
+            let mut suspension = execution.is_suspended.subscribe();
             while *suspension.borrow_and_update() {
-                self.wait_unless_stopped(suspension.changed()).await?.expect("the attempt holds the sender");
+                self.wait_unless_stopped(suspension.changed())
+                    .await?
+                    .expect("the execution holds the sender");
             }
             self.wait_for_credit().await?;
-            (attempt.report)(StageEvent::SplitRequested(scan));
-            let assignment = self.wait_unless_stopped(attempt.splits[scan].1.recv()).await?;
-            let Some(split) = assignment.expect("the attempt holds the sender") else { return Ok(()) };
+            (execution.report)(StageEvent::SplitRequested(scan));
+            let assignment = self.wait_unless_stopped(execution.splits[scan].1.recv()).await?;
+            let Some(split) = assignment.expect("the execution holds the sender") else { return Ok(()) };
             let mut outcome = ScanOutcome::NeedsScratch(scanner.estimate_scratch_bytes(&split));
             let url = split.row_groups.first().map(|row_group| row_group.url.clone());
             let (split, mut progress) = (Arc::new(split), SplitProgress::default());
@@ -158,7 +160,7 @@ impl Lanes {
                         .read_split(&split, &mut progress, scan_bytes, &mut |batch| output.emit(batch))?;
                     Ok((outcome, progress))
                 };
-                let kind = TaskKind::Scan(attempt.client.get_priority().class);
+                let kind = TaskKind::Scan(execution.task_group.get_priority().class);
                 let result = self.run_pipeline(lane, kind, scan_bytes, 0, produce).await;
                 (outcome, progress) = result.map_err(|error| match (error.kind, &url) {
                     (ErrorKind::OutOfMemory, Some(url)) => {
@@ -239,10 +241,15 @@ impl Lanes {
     ) -> Result<T> {
         self.wait_for_credit().await?;
         self.source_context.memory.check_revocations()?;
-        let spec = TaskSpec { client: self.attempt.client.clone(), kind, stage: self.stage, scratch_bytes };
+        let spec = TaskSpec {
+            task_group: self.execution.task_group.clone(),
+            kind,
+            stage: self.stage,
+            scratch_bytes,
+        };
         let lanes = self.clone();
         let mut result = self
-            .attempt
+            .execution
             .scheduler
             .run(spec, move |task| {
                 let lane = Lane { task, index, stopped: &lanes.stopped, runtime: &lanes.runtime };
@@ -265,7 +272,7 @@ impl Lanes {
     async fn run_remainder(&self, lane: usize, rows: &Arc<dyn Source>, remainder: &Pipeline) -> Result<()> {
         let Context { memory, spill_space, lane_count, .. } = &*self.source_context;
         let context = Context::new("ReadSpool", memory, Usage::State, spill_space, *lane_count);
-        Self::new(&self.attempt, self.stage, &context, remainder).run_source_lane(lane, rows).await
+        Self::new(&self.execution, self.stage, &context, remainder).run_source_lane(lane, rows).await
     }
 
     fn should_end_task(&self, lane: &Lane) -> bool {

@@ -1,4 +1,4 @@
-//! Executes the stages of query attempts, as a coordinator commands.
+//! Runs the stages of executions, as a coordinator commands.
 //!
 //! Each stage is an asynchronous [`stage::StageRunner`] that walks its node tree and runs one [`pipeline`]
 //! after another. The runner and its [`lanes`] wait for input, splits and credit while holding no thread and
@@ -36,7 +36,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::stage::StageRunner;
-use crate::scheduler::{Client, CpuCounters, Scheduler};
+use crate::scheduler::{CpuCounters, TaskGroup, TaskScheduler};
 
 /// How often a revocation is repeated while what it needs is locked or in use.
 const REVOCATION_INTERVAL: Duration = Duration::from_millis(2);
@@ -54,7 +54,7 @@ pub struct ExecutorConfig {
 
 pub struct Executor {
     config: Arc<ExecutorConfig>,
-    scheduler: Arc<Scheduler>,
+    scheduler: Arc<TaskScheduler>,
     _revoker: AbortOnDropHandle<()>,
 }
 
@@ -64,7 +64,7 @@ impl Executor {
         // The revoker runs outside the scheduler, with scratch of its own, so nothing can delay it.
         let scratch_bytes = config.scratch_bytes - REVOCATION_SCRATCH_BYTES;
         Self {
-            scheduler: Scheduler::new(config.thread_count, scratch_bytes, config.pool.clone()),
+            scheduler: TaskScheduler::new(config.thread_count, scratch_bytes, config.pool.clone()),
             _revoker: AbortOnDropHandle::new(tokio::spawn(serve_revocations(config.pool.clone()))),
             config: Arc::new(config),
         }
@@ -79,16 +79,16 @@ impl Executor {
     }
 
     /// `memory` must hold the plan's minimum reservation, unused.
-    pub fn start_attempt(
+    pub fn start_execution(
         &self,
         spec: ExecutionSpec,
         memory: QueryMemory,
         report: impl Fn(StageEvent) + Send + Sync + 'static,
-    ) -> Attempt {
-        let state = Arc::new(AttemptState {
+    ) -> Execution {
+        let state = Arc::new(ExecutionState {
             config: self.config.clone(),
             scheduler: self.scheduler.clone(),
-            client: Client::new(memory, spec.priority),
+            task_group: TaskGroup::new(memory, spec.priority),
             spill_space: self.config.spill_directory.create_space(),
             report: Box::new(report),
             stages: spec.plan.stages.iter().map(|_| StageState::default()).collect(),
@@ -99,11 +99,11 @@ impl Executor {
             spec,
         });
         if let Err(error) =
-            state.client.memory.get_owner().create_sibling("Output").run(|| state.open_exchanges())
+            state.task_group.memory.get_owner().create_sibling("Output").run(|| state.open_exchanges())
         {
             state.report_failure(error);
         }
-        Attempt { state, runners: Mutex::default(), has_read_input: false.into() }
+        Execution { state, runners: Mutex::default(), has_read_input: false.into() }
     }
 }
 
@@ -118,15 +118,15 @@ async fn serve_revocations(pool: Arc<MemoryPool>) {
     }
 }
 
-/// One attempt on this worker. Dropping it cancels the attempt and releases all that it holds.
-pub struct Attempt {
-    state: Arc<AttemptState>,
+/// One execution on this worker. Dropping it cancels the execution and releases all that it holds.
+pub struct Execution {
+    state: Arc<ExecutionState>,
     runners: Mutex<Vec<AbortOnDropHandle<()>>>,
     has_read_input: AtomicBool,
 }
 
-impl Attempt {
-    /// Keeps `reservation` for as long as the plan, which the tasks of a cancelled attempt still hold.
+impl Execution {
+    /// Keeps `reservation` for as long as the plan, which the tasks of a cancelled execution still hold.
     pub fn hold_plan_reservation(&self, reservation: Reservation) {
         *self.state.plan_reservation.lock() = Some(reservation);
     }
@@ -140,7 +140,7 @@ impl Attempt {
                     .push(AbortOnDropHandle::new(tokio::spawn(StageRunner::run_stage(state.clone(), stage))));
             }
             StageCommand::AssignSplit { scan, split } => {
-                state.splits[scan].0.try_send(split).expect("the attempt holds the receiver");
+                state.splits[scan].0.try_send(split).expect("the execution holds the receiver");
             }
             StageCommand::CompleteInput { producer, row_count } => {
                 if let Some(inbox) = &*state.get_stage(producer).inbox.lock() {
@@ -152,7 +152,7 @@ impl Attempt {
                 drop(state.get_stage(stage).boundaries.set(boundaries))
             }
             StageCommand::SetPriority(priority) => {
-                state.client.set_priority(priority);
+                state.task_group.set_priority(priority);
                 if let Some(transport) = &state.config.transport {
                     transport.set_class(state.spec.execution_id, priority.class);
                 }
@@ -164,18 +164,18 @@ impl Attempt {
 
     pub fn get_metrics(&self) -> ExecutionMetrics {
         ExecutionMetrics {
-            cpu_microseconds: self.state.client.get_cpu_time().as_micros() as u64,
-            memory_bytes: self.state.client.memory.get_used_bytes() as u64,
+            cpu_microseconds: self.state.task_group.get_cpu_time().as_micros() as u64,
+            memory_bytes: self.state.task_group.memory.get_used_bytes() as u64,
             has_read_input: self.has_read_input.load(Relaxed),
-            peak_memory_bytes: self.state.client.memory.get_peak_bytes() as u64,
+            peak_memory_bytes: self.state.task_group.memory.get_peak_bytes() as u64,
             spilled_bytes: self.state.spill_space.get_query_written_bytes(),
         }
     }
 }
 
-impl Drop for Attempt {
+impl Drop for Execution {
     fn drop(&mut self) {
-        self.state.scheduler.cancel(&self.state.client);
+        self.state.scheduler.cancel(&self.state.task_group);
     }
 }
 
@@ -193,11 +193,11 @@ struct StageState {
 
 type SplitChannel = (async_channel::Sender<Option<Split>>, async_channel::Receiver<Option<Split>>);
 
-struct AttemptState {
+struct ExecutionState {
     config: Arc<ExecutorConfig>,
-    scheduler: Arc<Scheduler>,
+    scheduler: Arc<TaskScheduler>,
     spec: ExecutionSpec,
-    client: Arc<Client>,
+    task_group: Arc<TaskGroup>,
     spill_space: SpillSpace,
     report: Box<dyn Fn(StageEvent) + Send + Sync>,
     stages: Vec<StageState>,
@@ -207,7 +207,7 @@ struct AttemptState {
     plan_reservation: Mutex<Option<Reservation>>,
 }
 
-impl AttemptState {
+impl ExecutionState {
     fn get_stage(&self, stage: StageId) -> &StageState {
         &self.stages[stage]
     }
@@ -215,7 +215,7 @@ impl AttemptState {
     /// Opens every exchange before any operator runs, so that each gets its share of the minimum reservation.
     fn open_exchanges(&self) -> Result<()> {
         let Some(transport) = &self.config.transport else { return Ok(()) };
-        let (spec, memory) = (&self.spec, &self.client.memory);
+        let (spec, memory) = (&self.spec, &self.task_group.memory);
         let feeds_limit = early_rows::find_stages_feeding_limits(&spec.plan);
         for ((stage, state), producer) in
             spec.plan.stages.iter().zip(&self.stages).zip(StageId::iterate_ids())

@@ -25,7 +25,7 @@ use plimsoll_protocol::routing::Route;
 use plimsoll_protocol::{Result, error};
 use plimsoll_store::ResultWriter;
 
-use super::AttemptState;
+use super::ExecutionState;
 use super::lanes::Lanes;
 use super::pipeline::{Pipeline, PipelineNode, ignore_closed_output};
 use super::sinks::{ExchangeSink, ResultSink, Routing, Sampling};
@@ -69,20 +69,20 @@ fn get_operator_name(node: &Node) -> &'static str {
 }
 
 pub struct StageRunner<'a> {
-    attempt: &'a Arc<AttemptState>,
+    execution: &'a Arc<ExecutionState>,
     id: StageId,
     stage: &'a Stage,
 }
 
 impl<'a> StageRunner<'a> {
     /// Runs the stage and reports its outcome.
-    pub async fn run_stage(attempt: Arc<AttemptState>, id: StageId) {
-        let runner = StageRunner { attempt: &attempt, id, stage: &attempt.spec.plan.stages[id] };
-        let run = attempt.client.memory.get_owner().run_future(runner.run().boxed());
+    pub async fn run_stage(execution: Arc<ExecutionState>, id: StageId) {
+        let runner = StageRunner { execution: &execution, id, stage: &execution.spec.plan.stages[id] };
+        let run = execution.task_group.memory.get_owner().run_future(runner.run().boxed());
         let outcome = std::panic::AssertUnwindSafe(run).catch_unwind().await;
         match outcome.unwrap_or_else(|_| Err(error!(Internal, "stage {id} panicked"))) {
-            Ok(event) => (attempt.report)(event),
-            Err(error) => attempt.report_failure(error),
+            Ok(event) => (execution.report)(event),
+            Err(error) => execution.report_failure(error),
         }
     }
 
@@ -92,15 +92,15 @@ impl<'a> StageRunner<'a> {
         let (mut sent_row_counts, mut traffic, mut parts) = (Vec::new(), Traffic::default(), Vec::new());
         match &self.stage.output {
             Output::Exchange { consumer, distribution, hop } => {
-                let destination_count = self.attempt.spec.plan.stages[*consumer].width as usize;
-                let routes = hop.list_routes(self.attempt.spec.partition as usize, destination_count);
+                let destination_count = self.execution.spec.plan.stages[*consumer].width as usize;
+                let routes = hop.list_routes(self.execution.spec.partition as usize, destination_count);
                 (sent_row_counts, traffic) =
                     self.fill_exchange(&root, &context, distribution, destination_count, &routes).await?;
             }
             Output::Spool => {
                 let spool = Spool::new(&context, root.node.types.clone());
                 self.run_into(&root, spool.clone(), &context).await?;
-                self.attempt.spools.lock().insert(self.id, spool);
+                self.execution.spools.lock().insert(self.id, spool);
             }
             Output::Result => parts = self.write_result(&root, &context).await?,
         }
@@ -116,10 +116,10 @@ impl<'a> StageRunner<'a> {
     fn create_context(&self, name: &'static str, usage: Usage) -> Arc<Context> {
         Context::new(
             name,
-            &self.attempt.client.memory,
+            &self.execution.task_group.memory,
             usage,
-            &self.attempt.spill_space,
-            self.attempt.config.thread_count,
+            &self.execution.spill_space,
+            self.execution.config.thread_count,
         )
     }
 
@@ -135,7 +135,7 @@ impl<'a> StageRunner<'a> {
     }
 
     fn create_lanes(&self, source_context: &Arc<Context>, pipeline: &Pipeline) -> Arc<Lanes> {
-        Lanes::new(self.attempt, self.id, source_context, pipeline)
+        Lanes::new(self.execution, self.id, source_context, pipeline)
     }
 
     fn estimate_partition_rows(&self, node: &Node) -> u64 {
@@ -150,7 +150,7 @@ impl<'a> StageRunner<'a> {
         destination_count: usize,
         routes: &[Route],
     ) -> Result<(Vec<u64>, Traffic)> {
-        let state = self.attempt.get_stage(self.id);
+        let state = self.execution.get_stage(self.id);
         let outbox =
             state.outbox.lock().clone().ok_or_else(|| error!(Internal, "stage {} has no outbox", self.id))?;
         let create_pipeline = |routing, outbox: &Arc<Outbox>| {
@@ -166,7 +166,7 @@ impl<'a> StageRunner<'a> {
             sink.min_batch_rows = sink.min_batch_rows.max(MIN_ROWS_PER_DESTINATION * routes.len());
             Pipeline::new(sink, Some(outbox.clone()))
         };
-        let map = PartitionMap::new(&self.attempt.spec.weights[..destination_count]);
+        let map = PartitionMap::new(&self.execution.spec.weights[..destination_count]);
         let result = match distribution {
             Distribution::Range(keys) => {
                 self.send_ranges(root, context, keys, destination_count, |routing| {
@@ -182,12 +182,12 @@ impl<'a> StageRunner<'a> {
             }
             Distribution::HashExceptHotKeys(keys) => {
                 let spool = Spool::new(context, root.node.types.clone());
-                self.attempt.spools.lock().insert(self.id, spool.clone());
+                self.execution.spools.lock().insert(self.id, spool.clone());
                 let routing = Routing::HashExceptHotKeys(keys.clone(), HotKeyRouter::new(map).into(), spool);
                 self.run_node(root, &create_pipeline(routing, &outbox)).await
             }
             Distribution::Hash(_) | Distribution::Any => {
-                let routing = Routing::RoundRobin((self.attempt.spec.partition as usize).into());
+                let routing = Routing::RoundRobin((self.execution.spec.partition as usize).into());
                 self.run_node(root, &create_pipeline(routing, &outbox)).await
             }
         };
@@ -220,8 +220,8 @@ impl<'a> StageRunner<'a> {
             .prepend(PipelineNode::new(Arc::new(Sampling(sampler.clone())), context), &root.node.types);
         self.run_node(root, &pipeline).await?;
         let (row_count, sampled_keys) = sampler.finish();
-        (self.attempt.report)(StageEvent::Sampled { stage: self.id, row_count, keys: sampled_keys });
-        let state = self.attempt.get_stage(self.id);
+        (self.execution.report)(StageEvent::Sampled { stage: self.id, row_count, keys: sampled_keys });
+        let state = self.execution.get_stage(self.id);
         let Some(boundaries) = state.closed.run_until_cancelled(state.boundaries.wait()).await else {
             return Ok(());
         };
@@ -230,7 +230,7 @@ impl<'a> StageRunner<'a> {
     }
 
     async fn write_result(&self, root: &NodeRun<'a>, context: &Arc<Context>) -> Result<Vec<ResultPart>> {
-        let AttemptState { config, spec, client, scheduler, .. } = &**self.attempt;
+        let ExecutionState { config, spec, task_group, scheduler, .. } = &**self.execution;
         let staging_directory = config.spill_directory.get_path();
         let writer = ResultWriter::new(
             config.store.clone(),
@@ -238,13 +238,13 @@ impl<'a> StageRunner<'a> {
             spec.partition,
             &spec.result,
             &root.node.types,
-            &client.memory,
+            &task_group.memory,
             staging_directory,
         );
         let sink = Arc::new(ResultSink(writer));
         self.run_into(root, sink.clone(), context).await?;
         let task = TaskSpec {
-            client: client.clone(),
+            task_group: task_group.clone(),
             kind: TaskKind::Drain,
             stage: self.id,
             scratch_bytes: SOURCE_SCRATCH_BYTES,
@@ -256,9 +256,9 @@ impl<'a> StageRunner<'a> {
     fn close_inputs(&self, run: &NodeRun) {
         for run in run.list_pre_order() {
             if let NodeKind::Receive(producer) = run.node.kind
-                && self.attempt.get_stage(producer).inbox.lock().take().is_some()
+                && self.execution.get_stage(producer).inbox.lock().take().is_some()
             {
-                (self.attempt.report)(StageEvent::InputClosed { producer });
+                (self.execution.report)(StageEvent::InputClosed { producer });
             }
         }
     }
@@ -282,12 +282,12 @@ impl<'a> StageRunner<'a> {
             let run_source = |source: Arc<dyn Source>| self.create_lanes(context, output).run_source(source);
             match &run.node.kind {
                 NodeKind::Scan(scan) => self.create_lanes(context, output).run_scan(*scan).await,
-                NodeKind::Values(_) if self.attempt.spec.partition > 0 => Ok(()),
+                NodeKind::Values(_) if self.execution.spec.partition > 0 => Ok(()),
                 NodeKind::Values(rows) => run_source(Arc::new(Values::new(rows, types)?)).await,
                 NodeKind::Receive(producer) => self.receive(run, *producer, output).await,
                 NodeKind::ReadSpool(stage) => {
-                    let spool = self.attempt.spools.lock().get(stage).cloned();
-                    match (spool, &self.attempt.spec.plan.stages[*stage].output) {
+                    let spool = self.execution.spools.lock().get(stage).cloned();
+                    match (spool, &self.execution.spec.plan.stages[*stage].output) {
                         (Some(spool), _) => run_source(spool.create_reader()).await,
                         // An exchange that every consumer closed before it started has kept no hot rows.
                         (None, Output::Exchange { .. }) => Ok(()),
@@ -364,9 +364,9 @@ impl<'a> StageRunner<'a> {
     }
 
     async fn receive(&self, run: &NodeRun<'a>, producer: StageId, output: &Pipeline) -> Result<()> {
-        let slot = &self.attempt.get_stage(producer).inbox;
+        let slot = &self.execution.get_stage(producer).inbox;
         let inbox = slot.lock().clone().ok_or_else(|| error!(Internal, "stage {producer} has no inbox"))?;
-        (self.attempt.report)(StageEvent::InputOpened { producer });
+        (self.execution.report)(StageEvent::InputOpened { producer });
         self.create_lanes(&run.context, output).run_inbox(inbox, run.node.types.as_slice().into()).await?;
         *slot.lock() = None;
         Ok(())

@@ -52,8 +52,8 @@ pub fn release_cpu() {
     }
 }
 
-/// The scheduler's view of one query attempt.
-pub struct Client {
+/// The tasks of one execution, which share its memory account, priority and cancellation.
+pub struct TaskGroup {
     pub memory: QueryMemory,
     priority: Mutex<Priority>,
     is_cancelled: AtomicBool,
@@ -61,7 +61,7 @@ pub struct Client {
     start_time: Instant,
 }
 
-impl Client {
+impl TaskGroup {
     pub fn new(memory: QueryMemory, priority: Priority) -> Arc<Self> {
         Arc::new(Self {
             memory,
@@ -101,7 +101,7 @@ pub enum TaskKind {
 }
 
 pub struct TaskSpec {
-    pub client: Arc<Client>,
+    pub task_group: Arc<TaskGroup>,
     pub kind: TaskKind,
     /// Later stages run first.
     pub stage: StageId,
@@ -124,14 +124,14 @@ struct State {
     cpu_counters: CpuCounters,
 }
 
-pub struct Scheduler {
+pub struct TaskScheduler {
     state: Mutex<State>,
     pool: Arc<MemoryPool>,
     max_static_scratch_bytes: usize,
     next_sequence: AtomicU64,
 }
 
-impl Scheduler {
+impl TaskScheduler {
     pub fn new(thread_count: usize, scratch_bytes: usize, pool: Arc<MemoryPool>) -> Arc<Self> {
         Arc::new(Self {
             state: Mutex::new(State {
@@ -145,17 +145,17 @@ impl Scheduler {
         })
     }
 
-    /// Runs `work` as a task. Dropping the future does not stop the task: cancelling its client does.
+    /// Runs `work` as a task. Dropping the future does not stop the task: cancelling its group does.
     pub async fn run<T: Send + 'static>(
         self: &Arc<Self>,
         mut spec: TaskSpec,
         work: impl FnOnce(&Task) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (owner, scratch_bytes) = (spec.client.memory.get_owner(), spec.scratch_bytes);
+        let (owner, scratch_bytes) = (spec.task_group.memory.get_owner(), spec.scratch_bytes);
         let work = move |task: &Task| owner.run_task(scratch_bytes, || work(task));
         let mut pool_scratch = None;
         if spec.scratch_bytes > self.max_static_scratch_bytes {
-            pool_scratch = Some(claim_pool_scratch(&spec.client.memory, spec.scratch_bytes).await?);
+            pool_scratch = Some(claim_pool_scratch(&spec.task_group.memory, spec.scratch_bytes).await?);
             spec.scratch_bytes = 0;
         }
         let (sender, receiver) = oneshot::channel();
@@ -189,9 +189,9 @@ impl Scheduler {
         self.state.lock().cpu_counters
     }
 
-    /// Makes the client's tasks fail at their next yield, and runs them ahead of all others until they do.
-    pub fn cancel(self: &Arc<Self>, client: &Client) {
-        client.is_cancelled.store(true, Relaxed);
+    /// Makes the group's tasks fail at their next yield, and runs them ahead of all others until they do.
+    pub fn cancel(self: &Arc<Self>, task_group: &TaskGroup) {
+        task_group.is_cancelled.store(true, Relaxed);
         self.dispatch_tasks(self.state.lock());
     }
 
@@ -240,7 +240,7 @@ async fn claim_pool_scratch(memory: &QueryMemory, bytes: usize) -> Result<Scratc
 /// Runs a task on this thread. Then calls `continue_with` with the state in which the task has just ended.
 fn run_task<T>(
     (job, task, scratch): Launch,
-    continue_with: impl FnOnce(&Arc<Scheduler>, MutexGuard<State>) -> T,
+    continue_with: impl FnOnce(&Arc<TaskScheduler>, MutexGuard<State>) -> T,
 ) -> T {
     let task = Rc::new(task);
     let outer_task = CURRENT_TASK.replace(Some(task.clone()));
@@ -275,7 +275,7 @@ fn spawn_thread() -> mpsc::Sender<Launch> {
 
 /// A running task's handle on the scheduler.
 pub struct Task {
-    scheduler: Arc<Scheduler>,
+    scheduler: Arc<TaskScheduler>,
     spec: Arc<TaskSpec>,
     sequence: u64,
     /// Whether the task runs on the thread of a scan, which cannot continue until it ends.
@@ -288,7 +288,7 @@ pub struct Task {
 }
 
 impl Task {
-    fn new(scheduler: &Arc<Scheduler>, spec: Arc<TaskSpec>, sequence: u64, is_nested: bool) -> Self {
+    fn new(scheduler: &Arc<TaskScheduler>, spec: Arc<TaskSpec>, sequence: u64, is_nested: bool) -> Self {
         let slice_start = Cell::new(Some(Instant::now()));
         Self {
             scheduler: scheduler.clone(),
@@ -312,7 +312,7 @@ impl Task {
     }
 
     pub fn check_cancellation(&self) -> Result<()> {
-        if self.spec.client.is_cancelled() {
+        if self.spec.task_group.is_cancelled() {
             bail!(Cancelled, "the query attempt was cancelled");
         }
         Ok(())
@@ -364,7 +364,7 @@ impl Task {
     /// Whether this task may wait for all of another. No drain depends on a scan, so the wait ends.
     fn can_nest(&self, other: &TaskSpec) -> bool {
         matches!((self.spec.kind, other.kind), (TaskKind::Scan(_), TaskKind::Drain))
-            && other.client.get_priority() <= self.spec.client.get_priority()
+            && other.task_group.get_priority() <= self.spec.task_group.get_priority()
     }
 
     pub fn release_cpu(&self) {
@@ -379,10 +379,10 @@ impl Task {
         if let Some(elapsed) = self.slice_start.take().map(|start| start.elapsed()) {
             self.completed_time.set(self.completed_time.get() + elapsed);
             let cpu_time = read_thread_cpu_time() - self.slice_start_cpu_time.get();
-            self.spec.client.cpu_nanoseconds.fetch_add(cpu_time.as_nanos() as u64, Relaxed);
+            self.spec.task_group.cpu_nanoseconds.fetch_add(cpu_time.as_nanos() as u64, Relaxed);
             state.cpu_counters.held_time += elapsed;
             state.cpu_counters.cpu_time += cpu_time;
-            state.queue.release_cpu(self.spec.client.get_priority().class, elapsed);
+            state.queue.release_cpu(self.spec.task_group.get_priority().class, elapsed);
         }
     }
 }

@@ -78,7 +78,7 @@ impl<T> Queue<T> {
 
     pub fn release_cpu(&mut self, class: QueryClass, elapsed: Duration) {
         self.free_cpu_count += 1;
-        let waiting_classes = self.waiters.iter().map(|waiter| waiter.spec.client.get_priority().class);
+        let waiting_classes = self.waiters.iter().map(|waiter| waiter.spec.task_group.get_priority().class);
         self.shares.charge_time(class, waiting_classes.max(), elapsed);
     }
 
@@ -97,12 +97,12 @@ impl<T> Queue<T> {
             return None;
         }
         self.waiters.sort_by_cached_key(|waiter| {
-            let (client, priority) = (&waiter.spec.client, waiter.spec.client.get_priority());
+            let (task_group, priority) = (&waiter.spec.task_group, waiter.spec.task_group.get_priority());
             (
-                !client.is_cancelled(),
-                self.shares.rank_class(priority.class, now - client.start_time),
+                !task_group.is_cancelled(),
+                self.shares.rank_class(priority.class, now - task_group.start_time),
                 !waiter.is_boosted,
-                priority.class == QueryClass::Short && client.get_cpu_time() > OVERRUN_CPU_TIME,
+                priority.class == QueryClass::Short && task_group.get_cpu_time() > OVERRUN_CPU_TIME,
                 priority.deadline,
                 Reverse(waiter.spec.stage),
                 waiter.sequence,
@@ -130,7 +130,7 @@ impl<T> Queue<T> {
             self.live_scan_counts[class as usize]
                 >= self.thread_count * if class == QueryClass::Long { 2 } else { 1 }
         });
-        let is_cancelled = spec.client.is_cancelled();
+        let is_cancelled = spec.task_group.is_cancelled();
         if self.live_task_count >= 4 * self.thread_count + 4
             || (is_at_scan_limit && !is_cancelled && !self.may_pass_overrun_scans(spec))
         {
@@ -144,7 +144,7 @@ impl<T> Queue<T> {
             // The pool gives only what the static scratch lacks.
             let kept_bytes = if spec.kind == TaskKind::Drain { 0 } else { DRAIN_SCRATCH_BYTES };
             let static_bytes = self.free_scratch_bytes.saturating_sub(kept_bytes);
-            let mut reservation = spec.client.memory.create_reservation(Usage::Scratch);
+            let mut reservation = spec.task_group.memory.create_reservation(Usage::Scratch);
             let is_granted = reservation.try_grow(bytes - static_bytes);
             is_granted.then_some(Scratch { static_bytes, _reservation: Some(reservation) })?
         };
@@ -159,7 +159,7 @@ impl<T> Queue<T> {
     /// Whether a short scan is within its limit if the suspended scans of underestimated queries do not count.
     fn may_pass_overrun_scans(&self, spec: &TaskSpec) -> bool {
         let is_short_scan = |spec: &TaskSpec| spec.kind == TaskKind::Scan(QueryClass::Short);
-        let has_overrun = |spec: &TaskSpec| spec.client.get_cpu_time() > OVERRUN_CPU_TIME;
+        let has_overrun = |spec: &TaskSpec| spec.task_group.get_cpu_time() > OVERRUN_CPU_TIME;
         let overrun_scans = self
             .waiters
             .iter()
@@ -178,7 +178,7 @@ mod tests {
     use plimsoll_protocol::plan::StageId;
 
     use super::*;
-    use crate::scheduler::Client;
+    use crate::scheduler::TaskGroup;
     use crate::scheduler::shares::MAX_DELAY;
 
     const MIB: usize = 1 << 20;
@@ -193,8 +193,8 @@ mod tests {
         scratch_bytes: usize,
     ) {
         let priority = Priority { class, deadline };
-        let client = Client::new(MemoryPool::new(0).create_account(priority), priority);
-        let spec = Arc::new(TaskSpec { client, kind, stage: StageId(0), scratch_bytes });
+        let task_group = TaskGroup::new(MemoryPool::new(0).create_account(priority), priority);
+        let spec = Arc::new(TaskSpec { task_group, kind, stage: StageId(0), scratch_bytes });
         queue.push(Waiter {
             spec,
             sequence: 0,
@@ -224,7 +224,7 @@ mod tests {
         let run_slice = |_: &usize| {
             let (waiter, _) = queue.pop(now).unwrap();
             let is_short = waiter.action == "short";
-            queue.release_cpu(waiter.spec.client.get_priority().class, Duration::from_millis(1));
+            queue.release_cpu(waiter.spec.task_group.get_priority().class, Duration::from_millis(1));
             queue.push(Waiter { is_started: true, ..waiter });
             is_short
         };
@@ -262,7 +262,7 @@ mod tests {
             let (waiter, _) = queue.pop(Instant::now()).unwrap();
             waiter
                 .spec
-                .client
+                .task_group
                 .cpu_nanoseconds
                 .store(cpu_time.as_nanos() as u64, std::sync::atomic::Ordering::Relaxed);
             queue.release_cpu(QueryClass::Short, cpu_time);
@@ -275,9 +275,10 @@ mod tests {
     fn takes_from_the_pool_only_what_the_static_scratch_lacks() {
         let (mut queue, pool) = (Queue::<()>::new(3, 10 * MIB), MemoryPool::new(64 * MIB));
         let priority = Priority { class: QueryClass::Long, deadline: 0 };
-        let client = Client::new(pool.create_account(priority), priority);
+        let task_group = TaskGroup::new(pool.create_account(priority), priority);
         let started = [(LONG_SCAN, 0), (LONG_SCAN, 4), (TaskKind::Drain, 5)].map(|(kind, expected_mib)| {
-            let spec = TaskSpec { client: client.clone(), kind, stage: StageId(0), scratch_bytes: 5 * MIB };
+            let spec =
+                TaskSpec { task_group: task_group.clone(), kind, stage: StageId(0), scratch_bytes: 5 * MIB };
             let scratch = queue.try_start(&spec).unwrap();
             assert_eq!(pool.get_reserved_bytes(), expected_mib * MIB);
             (spec, scratch)
