@@ -1,40 +1,30 @@
 //! Runs this worker's partition of one stage: turns its node tree into pipelines, and runs them in turn.
+//! [`output`] sends the root node's rows to an exchange or to the store.
+
+mod output;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use plimsoll_exchange::Outbox;
 use plimsoll_memory::Usage;
 use plimsoll_operators::Context;
 use plimsoll_operators::aggregate::{CompleteAggregate, PartialAggregate};
 use plimsoll_operators::evaluation::{Evaluation, Expand};
-use plimsoll_operators::hot_keys::HotKeyRouter;
 use plimsoll_operators::join::{HashJoin, TablePhase, list_final_sources};
-use plimsoll_operators::pipeline::{Operator, SOURCE_SCRATCH_BYTES, Source};
-use plimsoll_operators::sort::{KeySampler, RangePartitioner, Sort};
+use plimsoll_operators::pipeline::{Operator, Source};
+use plimsoll_operators::sort::Sort;
 use plimsoll_operators::spool::Spool;
 use plimsoll_operators::streaming::{Limit, Values};
 use plimsoll_operators::window::Window;
 use plimsoll_protocol::execution::{StageEvent, Traffic};
-use plimsoll_protocol::partition_map::PartitionMap;
-use plimsoll_protocol::plan::{Distribution, JoinSpec, Node, NodeKind, Output, SortKey, Stage, StageId};
-use plimsoll_protocol::result::ResultPart;
-use plimsoll_protocol::routing::Route;
+use plimsoll_protocol::plan::{JoinSpec, Node, NodeKind, Output, Stage, StageId};
 use plimsoll_protocol::{Result, error};
-use plimsoll_store::ResultWriter;
 
 use super::ExecutionState;
 use super::lanes::Lanes;
 use super::pipeline::{Pipeline, PipelineNode, ignore_closed_output};
-use super::sinks::{ExchangeSink, ResultSink, Routing, Sampling};
-use crate::scheduler::{TaskKind, TaskSpec};
-
-/// The rows for each destination that make a page's header negligible.
-const MIN_ROWS_PER_DESTINATION: usize = 32;
-/// The sort keys that all partitions together sample for each destination of a range exchange.
-const SAMPLES_PER_DESTINATION: usize = 128;
 
 /// A plan node with its context.
 struct NodeRun<'a> {
@@ -140,116 +130,6 @@ impl<'a> StageRunner<'a> {
 
     fn estimate_partition_rows(&self, node: &Node) -> u64 {
         node.estimated_row_count / u64::from(self.stage.width)
-    }
-
-    async fn fill_exchange(
-        &self,
-        root: &NodeRun<'a>,
-        context: &Arc<Context>,
-        distribution: &Distribution,
-        destination_count: usize,
-        routes: &[Route],
-    ) -> Result<(Vec<u64>, Traffic)> {
-        let state = self.execution.get_stage(self.id);
-        let outbox =
-            state.outbox.lock().clone().ok_or_else(|| error!(Internal, "stage {} has no outbox", self.id))?;
-        let create_pipeline = |routing, outbox: &Arc<Outbox>| {
-            let mut sink = PipelineNode::new(
-                Arc::new(ExchangeSink {
-                    outbox: outbox.clone(),
-                    routing,
-                    destination_count,
-                    routes: routes.to_vec(),
-                }),
-                context,
-            );
-            sink.min_batch_rows = sink.min_batch_rows.max(MIN_ROWS_PER_DESTINATION * routes.len());
-            Pipeline::new(sink, Some(outbox.clone()))
-        };
-        let map = PartitionMap::new(&self.execution.spec.weights[..destination_count]);
-        let result = match distribution {
-            Distribution::Range(keys) => {
-                self.send_ranges(root, context, keys, destination_count, |routing| {
-                    create_pipeline(routing, &outbox)
-                })
-                .await
-            }
-            Distribution::Broadcast => {
-                self.run_node(root, &create_pipeline(Routing::Broadcast, &outbox)).await
-            }
-            Distribution::Hash(keys) if destination_count > 1 => {
-                self.run_node(root, &create_pipeline(Routing::Hash(keys.clone(), map), &outbox)).await
-            }
-            Distribution::HashExceptHotKeys(keys) => {
-                let spool = Spool::new(context, root.node.types.clone());
-                self.execution.spools.lock().insert(self.id, spool.clone());
-                let routing = Routing::HashExceptHotKeys(keys.clone(), HotKeyRouter::new(map).into(), spool);
-                self.run_node(root, &create_pipeline(routing, &outbox)).await
-            }
-            Distribution::Hash(_) | Distribution::Any => {
-                let routing = Routing::RoundRobin((self.execution.spec.partition as usize).into());
-                self.run_node(root, &create_pipeline(routing, &outbox)).await
-            }
-        };
-        ignore_closed_output(result)?;
-        self.close_inputs(root);
-        let row_counts = state.closed.run_until_cancelled(outbox.finish()).await.transpose()?;
-        *state.outbox.lock() = None;
-        let mut sent_row_counts = vec![0; destination_count];
-        for (route, row_count) in routes.iter().zip(row_counts.unwrap_or_default()) {
-            sent_row_counts[route.receiver] = row_count;
-        }
-        Ok((sent_row_counts, outbox.get_traffic()))
-    }
-
-    /// Spools the stage's rows while sampling them, and sends them once the coordinator has chosen the ranges.
-    async fn send_ranges(
-        &self,
-        root: &NodeRun<'a>,
-        context: &Arc<Context>,
-        keys: &[SortKey],
-        destination_count: usize,
-        create_pipeline: impl FnOnce(Routing) -> Pipeline,
-    ) -> Result<()> {
-        let spool = Spool::new(context, root.node.types.clone());
-        let sample_count = (SAMPLES_PER_DESTINATION * destination_count)
-            .div_ceil(self.stage.width as usize)
-            .clamp(SAMPLES_PER_DESTINATION, 1024);
-        let sampler = Arc::new(KeySampler::new(keys, sample_count));
-        let pipeline = Pipeline::new(PipelineNode::new(spool.clone(), context), None)
-            .prepend(PipelineNode::new(Arc::new(Sampling(sampler.clone())), context), &root.node.types);
-        self.run_node(root, &pipeline).await?;
-        let (row_count, sampled_keys) = sampler.finish();
-        (self.execution.report)(StageEvent::Sampled { stage: self.id, row_count, keys: sampled_keys });
-        let state = self.execution.get_stage(self.id);
-        let Some(boundaries) = state.closed.run_until_cancelled(state.boundaries.wait()).await else {
-            return Ok(());
-        };
-        let pipeline = create_pipeline(Routing::Range(RangePartitioner::new(keys, boundaries.clone())));
-        self.create_lanes(context, &pipeline).run_source(spool.create_reader()).await
-    }
-
-    async fn write_result(&self, root: &NodeRun<'a>, context: &Arc<Context>) -> Result<Vec<ResultPart>> {
-        let ExecutionState { config, spec, task_group, scheduler, .. } = &**self.execution;
-        let staging_directory = config.spill_directory.get_path();
-        let writer = ResultWriter::new(
-            config.store.clone(),
-            spec.attempt_id,
-            spec.partition,
-            &spec.result,
-            &root.node.types,
-            &task_group.memory,
-            staging_directory,
-        );
-        let sink = Arc::new(ResultSink(writer));
-        self.run_into(root, sink.clone(), context).await?;
-        let task = TaskSpec {
-            task_group: task_group.clone(),
-            kind: TaskKind::Drain,
-            stage: self.id,
-            scratch_bytes: SOURCE_SCRATCH_BYTES,
-        };
-        scheduler.run(task, move |_| sink.0.finish()).await
     }
 
     /// Tells the coordinator that the exchanges below `run` that are still open are not needed.
