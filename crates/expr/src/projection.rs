@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, new_empty_array};
 use arrow::datatypes::DataType;
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
-use plimsoll_protocol::expr::{Expr, Scalar};
+use plimsoll_protocol::expr::{ColumnReference, Expr, Scalar};
 use plimsoll_protocol::{ErrorKind, Result, bail};
 
 use crate::MAX_ROW_BYTES;
@@ -174,6 +174,7 @@ impl CompiledExpr {
 }
 
 /// Evaluates an expression that reads no column.
-pub fn evaluate_constant(expr: &Expr) -> Result<Scalar> {
-    Ok(get_scalar(&CompiledExpr::compile(expr, &[])?.evaluate(&Batch::new(Vec::new(), 1))?, 0))
+pub fn evaluate_constant<C: ColumnReference>(expr: &Expr<C>) -> Result<Scalar> {
+    let expr = expr.replace_columns(&|column| Expr::Column(column.to_index()));
+    Ok(get_scalar(&CompiledExpr::compile(&expr, &[])?.evaluate(&Batch::new(Vec::new(), 1))?, 0))
 }

@@ -1,26 +1,26 @@
 //! What an optimizer may assume about an expression.
 
 use arrow::datatypes::DataType;
-use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar};
 
 use crate::functions::like::MAX_UNCHECKED_PATTERN_BYTES;
 use crate::functions::{Behavior, get_behavior};
 use crate::types::{get_exact_digits, is_lossless_cast};
 
 /// Returns whether no input can make `expr` fail, so that it may run on rows that a filter would drop.
-pub fn is_infallible(expr: &Expr, input_types: &[DataType]) -> bool {
+pub fn is_infallible<C: ColumnReference>(expr: &Expr<C>, input_types: &[DataType]) -> bool {
     check_calls(expr, &|function, arguments, data_type| {
         is_infallible_call(function, arguments, data_type, input_types)
     })
 }
 
 /// Returns whether `expr` always gives the same value for the same input.
-pub fn is_deterministic(expr: &Expr) -> bool {
+pub fn is_deterministic<C: ColumnReference>(expr: &Expr<C>) -> bool {
     check_calls(expr, &|function, _, _| !is_volatile_function(function))
 }
 
 /// Returns whether `expr` is infallible, and costs about as little as selecting its input rows would.
-pub(crate) fn is_cheap_and_infallible(expr: &Expr, input_types: &[DataType]) -> bool {
+pub(crate) fn is_cheap_and_infallible<C: ColumnReference>(expr: &Expr<C>, input_types: &[DataType]) -> bool {
     check_calls(expr, &|function, arguments, data_type| {
         !matches!(function, Function::Named(_))
             && is_infallible_call(function, arguments, data_type, input_types)
@@ -36,14 +36,17 @@ pub(crate) fn is_volatile_function(function: &Function) -> bool {
     matches!(function, Function::Named(name) if is_volatile_name(name))
 }
 
-fn check_calls(expr: &Expr, check: &dyn Fn(&Function, &[Expr], &DataType) -> bool) -> bool {
+fn check_calls<C: ColumnReference>(
+    expr: &Expr<C>,
+    check: &impl Fn(&Function, &[Expr<C>], &DataType) -> bool,
+) -> bool {
     let Expr::Call { function, arguments, data_type } = expr else { return true };
     check(function, arguments, data_type) && arguments.iter().all(|argument| check_calls(argument, check))
 }
 
-fn is_infallible_call(
+fn is_infallible_call<C: ColumnReference>(
     function: &Function,
-    arguments: &[Expr],
+    arguments: &[Expr<C>],
     data_type: &DataType,
     input_types: &[DataType],
 ) -> bool {

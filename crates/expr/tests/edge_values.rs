@@ -121,7 +121,7 @@ fn check_expr(expr: &Expr, types: &[DataType], random: &mut StdRng) -> usize {
     for _ in 0..70 {
         let row: Vec<_> = types.iter().map(|data_type| draw_scalar(random, data_type)).collect();
         let constant = expr.replace_columns(&|index| Expr::Literal(row[index].clone(), types[index].clone()));
-        let result = std::panic::catch_unwind(|| evaluate_constant(&constant));
+        let result = std::panic::catch_unwind(|| evaluate_constant::<usize>(&constant));
         match result.unwrap_or_else(|_| panic!("{constant:?} panicked")) {
             Ok(Scalar::Text(text)) if text.len() > 10_000 => {}
             Ok(value) => {

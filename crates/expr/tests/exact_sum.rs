@@ -26,7 +26,11 @@ fn merge_parts(terms: &[f64], part_length: usize) -> Expr {
 }
 
 fn call_finisher(name: &str, arguments: Vec<Expr>) -> Result<f64> {
-    match evaluate_constant(&Expr::build_call(Function::Named(name.into()), arguments, DataType::Float64))? {
+    match evaluate_constant::<usize>(&Expr::build_call(
+        Function::Named(name.into()),
+        arguments,
+        DataType::Float64,
+    ))? {
         Scalar::Float(bits) => Ok(f64::from_bits(bits)),
         other => panic!("{name} gave {other:?}"),
     }

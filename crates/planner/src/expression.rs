@@ -1,9 +1,11 @@
 //! Constructors and accessors for expressions.
 
-use arrow::datatypes::DataType;
-use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use std::collections::{BTreeSet, HashMap};
 
-use crate::relation::{ColumnId, ColumnMap, ColumnSet};
+use arrow::datatypes::DataType;
+use plimsoll_protocol::expr::{self, ColumnReference, Function, Scalar};
+
+use crate::relation::{ColumnId, ColumnMap, ColumnSet, Expr, PositionalExpr};
 
 pub fn build_boolean(value: bool) -> Expr {
     Expr::Literal(Scalar::Boolean(value), DataType::Boolean)
@@ -74,10 +76,10 @@ pub fn split_conjuncts(expr: Expr) -> Vec<Expr> {
     split_terms(&Function::And, expr)
 }
 
-pub fn get_call(expr: &Expr) -> Option<(&Function, &[Expr])> {
+pub fn get_call<C>(expr: &expr::Expr<C>) -> Option<(&Function, &[expr::Expr<C>])> {
     plimsoll_budget::check_budget();
     match expr {
-        Expr::Call { function, arguments, .. } => Some((function, arguments)),
+        expr::Expr::Call { function, arguments, .. } => Some((function, arguments)),
         _ => None,
     }
 }
@@ -134,9 +136,11 @@ pub fn negate_function(function: &Function) -> Option<Function> {
     pairs.find(|(left, _)| left == function).map(|(_, right)| right)
 }
 
-pub fn collect_columns<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> ColumnSet {
+pub fn collect_columns<'a, C: ColumnReference + Ord + 'a>(
+    exprs: impl IntoIterator<Item = &'a expr::Expr<C>>,
+) -> BTreeSet<C> {
     plimsoll_budget::check_budget();
-    let mut columns = ColumnSet::new();
+    let mut columns = BTreeSet::new();
     for expr in exprs {
         expr.visit_columns(&mut |column| _ = columns.insert(column));
     }
@@ -147,13 +151,18 @@ pub fn reads_only(expr: &Expr, columns: &ColumnSet) -> bool {
     collect_columns([expr]).is_subset(columns)
 }
 
-pub fn reads_any(expr: &Expr, columns: &ColumnSet) -> bool {
+pub fn reads_any<C: ColumnReference + Ord>(expr: &expr::Expr<C>, columns: &BTreeSet<C>) -> bool {
     !collect_columns([expr]).is_disjoint(columns)
 }
 
 /// Renames the columns that are in `renames`, and keeps the others.
 pub fn rename_columns(expr: &Expr, renames: &ColumnMap) -> Expr {
     expr.replace_columns(&|column| Expr::Column(*renames.get(&column).unwrap_or(&column)))
+}
+
+/// Replaces the columns of `expr`, which must all be in `positions`, by their positions.
+pub fn resolve_columns(expr: &Expr, positions: &HashMap<ColumnId, usize>) -> PositionalExpr {
+    expr.replace_columns(&|column| PositionalExpr::Column(positions[&column]))
 }
 
 pub fn count_nodes(expr: &Expr) -> usize {

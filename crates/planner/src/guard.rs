@@ -5,12 +5,12 @@
 
 use arrow::datatypes::DataType;
 use plimsoll_expr::{is_infallible, is_lossless_cast};
-use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::expr::{Function, Scalar};
 
 use crate::expression::{
     build_boolean, build_conditional, build_conjunction, build_predicate, get_equality, mirror_comparison,
 };
-use crate::relation::{Operator, Relation};
+use crate::relation::{Expr, Operator, Relation};
 
 const PARTIAL_FUNCTIONS: &[&str] = &[
     "acos",

@@ -1,7 +1,7 @@
 //! The relational algebra between DataFusion's logical plan and the stage plan.
 //!
 //! Every column has a [`ColumnId`] that is unique in its query and is defined by exactly one operator. In
-//! this algebra [`Expr::Column`] holds a `ColumnId`, not a position, so operators can be moved without
+//! this algebra an [`Expr`] refers to a `ColumnId`, not a position, so operators can be moved without
 //! renumbering. There is no projection: an operator passes on its inputs' columns unless it says otherwise.
 //! Rows are unordered; [`Operator::Limit`] and [`Query::order`] name the order that they need.
 
@@ -10,16 +10,36 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use plimsoll_expr::build_equality_key;
-use plimsoll_protocol::expr::{Expr, Scalar};
-use plimsoll_protocol::plan::{Aggregate, AggregateFunction, SortKey};
+use plimsoll_protocol::expr::{ColumnReference, Scalar};
+use plimsoll_protocol::plan::AggregateFunction;
 use plimsoll_protocol::scan::{ScanColumn, ScanSpec};
-use plimsoll_protocol::window::WindowSpec;
+use plimsoll_protocol::{define_id, expr, plan, window};
 use plimsoll_scan::Table;
 
-use crate::expression::{build_conjunction, collect_columns};
+use crate::expression::{build_conjunction, collect_columns, resolve_columns};
 
-/// An index into [`Query::types`].
-pub type ColumnId = usize;
+define_id! {
+    /// An index into [`Query::types`].
+    ColumnId
+}
+
+impl ColumnReference for ColumnId {
+    fn to_index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+pub type Expr = expr::Expr<ColumnId>;
+pub type Aggregate = plan::Aggregate<ColumnId>;
+pub type SortKey = plan::SortKey<ColumnId>;
+pub type Frame = window::Frame<ColumnId>;
+pub type FrameBound = window::FrameBound<ColumnId>;
+pub type OrderedAggregate = window::OrderedAggregate<ColumnId>;
+pub type WindowFunction = window::WindowFunction<ColumnId>;
+pub type WindowSpec = window::WindowSpec<ColumnId>;
+/// An expression over the positions of its input's columns.
+pub type PositionalExpr = expr::Expr<usize>;
+
 pub type ColumnSet = BTreeSet<ColumnId>;
 pub type ColumnMap = HashMap<ColumnId, ColumnId>;
 
@@ -48,7 +68,7 @@ impl ColumnTypes {
     pub fn add_column(&mut self, data_type: DataType) -> ColumnId {
         plimsoll_budget::check_budget();
         self.0.push(data_type);
-        self.0.len() - 1
+        ColumnId::from_index(self.0.len() - 1)
     }
 
     /// Adds a column of the same type as `column`.
@@ -229,16 +249,16 @@ pub struct ScanSize {
 impl Scan {
     /// Returns the scan that emits the columns in `required`, in the order of `self.columns`.
     pub fn build_spec(&self, required: &ColumnSet) -> ScanSpec {
-        let positions: ColumnMap = self.columns.iter().map(|(column, _)| *column).zip(0..).collect();
-        let predicates =
-            self.predicates.iter().map(|expr| crate::expression::rename_columns(expr, &positions));
+        let positions: HashMap<ColumnId, usize> =
+            self.columns.iter().map(|(column, _)| *column).zip(0..).collect();
+        let filter = (!self.predicates.is_empty()).then(|| build_conjunction(self.predicates.clone()));
         let fields = self.columns.iter().map(|&(_, index)| self.table.get_schema().field(index));
         let columns = fields
             .map(|field| ScanColumn { name: field.name().clone(), data_type: field.data_type().clone() });
         ScanSpec {
             table_name: self.table_name.clone(),
             columns: columns.collect(),
-            filter: (!self.predicates.is_empty()).then(|| build_conjunction(predicates.collect())),
+            filter: filter.map(|filter| resolve_columns(&filter, &positions)),
             output: (0..self.columns.len())
                 .filter(|&index| required.contains(&self.columns[index].0))
                 .collect(),
@@ -298,7 +318,7 @@ impl Operator {
             Self::Limit { order, .. } => order.iter().map(|key| key.column).collect(),
             Self::Window { spec, .. } => {
                 let mut columns = ColumnSet::new();
-                spec.clone().visit_columns(|column| _ = columns.insert(*column));
+                spec.map_columns(|column| columns.insert(column));
                 columns
             }
             _ => collect_columns(self.list_exprs()),
@@ -345,7 +365,7 @@ impl Operator {
                 keys.iter_mut().chain(calls).for_each(rename);
             }
             Self::Window { spec, outputs } => {
-                spec.visit_columns(rename);
+                *spec = spec.map_columns(|column| *renames.get(&column).unwrap_or(&column));
                 outputs.iter_mut().for_each(rename);
             }
             Self::Limit { order, .. } => order.iter_mut().for_each(|key| rename(&mut key.column)),

@@ -5,13 +5,14 @@
 
 use arrow::datatypes::{DataType, TimeUnit};
 use plimsoll_expr::{evaluate_constant, get_exact_digits, is_deterministic, is_lossless_cast};
-use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::expr::{Function, Scalar};
 
 use crate::expression::{
     build_boolean, build_conjunction, build_connective, build_null, build_predicate, get_call,
     mirror_comparison, negate_function, split_conjuncts, split_terms,
 };
 use crate::guard::is_partial;
+use crate::relation::Expr;
 
 /// A longer computed string stays an expression, because every worker holds a copy of the plan.
 const MAX_FOLDED_BYTES: usize = 4096;

@@ -7,13 +7,13 @@ use arrow_schema::DataType;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Expr {
-    /// The input column at this index.
-    Column(usize),
+pub enum Expr<Column = usize> {
+    /// In a physical plan, the input column at this position.
+    Column(Column),
     Literal(Scalar, DataType),
     Call {
         function: Function,
-        arguments: Vec<Expr>,
+        arguments: Vec<Expr<Column>>,
         data_type: DataType,
     },
 }
@@ -70,22 +70,34 @@ pub enum Function {
     Named(String),
 }
 
-impl Expr {
-    pub fn build_call(function: Function, arguments: Vec<Expr>, data_type: DataType) -> Self {
+/// What identifies a column: its position (`usize`) in a physical plan, and a `ColumnId` within the planner.
+pub trait ColumnReference: Copy + PartialEq {
+    /// Returns the column's index in the `input_types` of an expression or operator.
+    fn to_index(self) -> usize;
+}
+
+impl ColumnReference for usize {
+    fn to_index(self) -> usize {
+        self
+    }
+}
+
+impl<Column: ColumnReference> Expr<Column> {
+    pub fn build_call(function: Function, arguments: Vec<Self>, data_type: DataType) -> Self {
         Self::Call { function, arguments, data_type }
     }
 
     pub fn get_type(&self, input_types: &[DataType]) -> DataType {
         match self {
-            Self::Column(index) => input_types[*index].clone(),
+            Self::Column(column) => input_types[column.to_index()].clone(),
             Self::Literal(_, data_type) | Self::Call { data_type, .. } => data_type.clone(),
         }
     }
 
-    /// Calls `visit` with the index of each column reference.
-    pub fn visit_columns(&self, visit: &mut impl FnMut(usize)) {
+    /// Calls `visit` with each column reference.
+    pub fn visit_columns(&self, visit: &mut impl FnMut(Column)) {
         match self {
-            Self::Column(index) => visit(*index),
+            Self::Column(column) => visit(*column),
             Self::Literal(..) => {}
             Self::Call { arguments, .. } => {
                 arguments.iter().for_each(|argument| argument.visit_columns(visit))
@@ -93,12 +105,15 @@ impl Expr {
         }
     }
 
-    /// Returns a copy in which each column reference is replaced by `replace(index)`.
-    pub fn replace_columns(&self, replace: &impl Fn(usize) -> Expr) -> Expr {
+    /// Returns a copy in which each column reference is replaced by `replace(column)`.
+    pub fn replace_columns<Target: ColumnReference>(
+        &self,
+        replace: &impl Fn(Column) -> Expr<Target>,
+    ) -> Expr<Target> {
         match self {
-            Self::Column(index) => replace(*index),
-            Self::Literal(..) => self.clone(),
-            Self::Call { function, arguments, data_type } => Self::build_call(
+            Self::Column(column) => replace(*column),
+            Self::Literal(value, data_type) => Expr::Literal(value.clone(), data_type.clone()),
+            Self::Call { function, arguments, data_type } => Expr::build_call(
                 function.clone(),
                 arguments.iter().map(|argument| argument.replace_columns(replace)).collect(),
                 data_type.clone(),

@@ -1,11 +1,11 @@
 //! Typed indexes, which cannot be confused with each other, or with a partition or a count.
 
 /// Defines a newtype of an integer that indexes vectors and slices. It is displayed as the integer.
+#[macro_export]
 macro_rules! define_id {
     ($(#[$attribute:meta])* $name:ident) => {
         $(#[$attribute])*
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
-        #[serde(transparent)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
         pub struct $name(pub u32);
 
         impl $name {
@@ -29,7 +29,7 @@ macro_rules! define_id {
             }
         }
 
-        define_id!(@index $name, [T], Vec<T>);
+        $crate::define_id!(@index $name, [T], Vec<T>);
     };
     (@index $name:ident, $($list:ty),*) => {$(
         impl<T> std::ops::Index<$name> for $list {
@@ -47,5 +47,3 @@ macro_rules! define_id {
         }
     )*};
 }
-
-pub(crate) use define_id;

@@ -10,19 +10,23 @@
 use arrow_schema::DataType;
 use serde::{Deserialize, Serialize};
 
-use crate::expr::{Expr, Scalar};
-use crate::id::define_id;
+use crate::define_id;
+use crate::expr::{ColumnReference, Expr, Scalar};
 use crate::routing::Hop;
 use crate::scan::ScanSpec;
 use crate::window::WindowSpec;
 
 define_id! {
     /// An index into [`QueryPlan::stages`]. It also identifies the exchange or spool that the stage fills.
+    #[derive(Serialize, Deserialize)]
+    #[serde(transparent)]
     StageId
 }
 
 define_id! {
     /// An index into [`QueryPlan::scans`].
+    #[derive(Serialize, Deserialize)]
+    #[serde(transparent)]
     ScanId
 }
 
@@ -170,10 +174,16 @@ impl Node {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SortKey {
-    pub column: usize,
+pub struct SortKey<Column = usize> {
+    pub column: Column,
     pub is_descending: bool,
     pub nulls_first: bool,
+}
+
+impl<Column> SortKey<Column> {
+    pub fn map_column<Target>(self, map: impl FnOnce(Column) -> Target) -> SortKey<Target> {
+        SortKey { column: map(self.column), is_descending: self.is_descending, nulls_first: self.nulls_first }
+    }
 }
 
 /// A join, described symmetrically so that its sides can be exchanged.
@@ -235,10 +245,10 @@ pub struct AggregateSpec {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Aggregate {
+pub struct Aggregate<Column = usize> {
     pub function: AggregateFunction,
     /// `None` only for `count(*)`.
-    pub column: Option<usize>,
+    pub column: Option<Column>,
 }
 
 /// The primitive aggregates, from which the planner composes those of SQL. All ignore NULL input.
@@ -262,9 +272,15 @@ impl AggregateFunction {
     }
 }
 
-impl Aggregate {
+impl<Column> Aggregate<Column> {
+    pub fn map_column<Target>(self, map: impl FnOnce(Column) -> Target) -> Aggregate<Target> {
+        Aggregate { function: self.function, column: self.column.map(map) }
+    }
+}
+
+impl<Column: ColumnReference> Aggregate<Column> {
     pub fn get_output_type(&self, input_types: &[DataType]) -> DataType {
-        let input_type = self.column.map_or(&DataType::Null, |column| &input_types[column]);
+        let input_type = self.column.map_or(&DataType::Null, |column| &input_types[column.to_index()]);
         match (self.function, input_type) {
             (AggregateFunction::Count | AggregateFunction::SumCounts, _) => DataType::Int64,
             (AggregateFunction::Sum, DataType::Decimal128(_, scale)) => DataType::Decimal128(38, *scale),

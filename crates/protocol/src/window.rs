@@ -3,20 +3,21 @@
 use arrow_schema::DataType;
 use serde::{Deserialize, Serialize};
 
+use crate::expr::ColumnReference;
 use crate::plan::{Aggregate, SortKey};
 
 /// The output is the input's columns followed by one column for each function, in no particular order.
 /// The node sorts its input itself. Rows with equal `partition_keys` must be on one worker.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct WindowSpec {
-    pub partition_keys: Vec<usize>,
+pub struct WindowSpec<Column = usize> {
+    pub partition_keys: Vec<Column>,
     /// Rows of one partition that are equal in these keys are *peers*.
-    pub order_keys: Vec<SortKey>,
-    pub functions: Vec<WindowFunction>,
+    pub order_keys: Vec<SortKey<Column>>,
+    pub functions: Vec<WindowFunction<Column>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum WindowFunction {
+pub enum WindowFunction<Column = usize> {
     RowNumber,
     Rank,
     DenseRank,
@@ -28,31 +29,31 @@ pub enum WindowFunction {
     },
     /// `lead` or, with a negative `offset`, `lag`. `default_column` has the type of `column`.
     Shift {
-        column: usize,
+        column: Column,
         offset: i64,
-        default_column: Option<usize>,
+        default_column: Option<Column>,
     },
     /// The value at the 0-based `index` in the frame.
     NthValue {
-        column: usize,
+        column: Column,
         index: u64,
-        frame: Frame,
+        frame: Frame<Column>,
     },
     LastValue {
-        column: usize,
-        frame: Frame,
+        column: Column,
+        frame: Frame<Column>,
     },
     Aggregate {
-        aggregate: Aggregate,
-        frame: Frame,
+        aggregate: Aggregate<Column>,
+        frame: Frame<Column>,
     },
     /// The result in the partition's first row, and NULL in the others, so that `min` can collect it.
-    Ordered(OrderedAggregate),
+    Ordered(OrderedAggregate<Column>),
 }
 
 /// All ignore NULL values. Except for `StringAgg`, the value is the only order key, which puts NULLs last.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum OrderedAggregate {
+pub enum OrderedAggregate<Column = usize> {
     /// Interpolates `Float64` values. `fraction` is from 0 to 1.
     PercentileContinuous {
         fraction: f64,
@@ -64,22 +65,22 @@ pub enum OrderedAggregate {
     Mode,
     /// Puts a row's delimiter before its value, except in the first. `is_distinct` skips repeated values.
     StringAgg {
-        column: usize,
-        delimiter_column: usize,
+        column: Column,
+        delimiter_column: Column,
         is_distinct: bool,
     },
 }
 
 /// Both bounds are inclusive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Frame {
-    pub start: FrameBound,
-    pub end: FrameBound,
+pub struct Frame<Column = usize> {
+    pub start: FrameBound<Column>,
+    pub end: FrameBound<Column>,
 }
 
 /// A negative offset precedes the current row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum FrameBound {
+pub enum FrameBound<Column = usize> {
     Unbounded,
     Rows(i64),
     /// Counts groups of peers. `Groups(0)` is also `CURRENT ROW` in a RANGE frame.
@@ -87,19 +88,19 @@ pub enum FrameBound {
     /// A RANGE offset. `key_column` is the only order key, or a widening of it. `bound_column` has the same
     /// type, and holds the key plus or minus the offset.
     Value {
-        key_column: usize,
-        bound_column: usize,
+        key_column: Column,
+        bound_column: Column,
     },
 }
 
-impl WindowSpec {
+impl<Column: ColumnReference> WindowSpec<Column> {
     pub fn get_output_types(&self, input_types: &[DataType]) -> Vec<DataType> {
         let function_types =
             self.functions.iter().map(|&function| self.get_function_type(function, input_types));
         input_types.iter().cloned().chain(function_types).collect()
     }
 
-    pub fn get_function_type(&self, function: WindowFunction, input_types: &[DataType]) -> DataType {
+    pub fn get_function_type(&self, function: WindowFunction<Column>, input_types: &[DataType]) -> DataType {
         match function {
             WindowFunction::RowNumber
             | WindowFunction::Rank
@@ -110,39 +111,74 @@ impl WindowSpec {
             | WindowFunction::NthValue { column, .. }
             | WindowFunction::LastValue { column, .. }
             | WindowFunction::Ordered(OrderedAggregate::StringAgg { column, .. }) => {
-                input_types[column].clone()
+                input_types[column.to_index()].clone()
             }
             WindowFunction::Aggregate { aggregate, .. } => aggregate.get_output_type(input_types),
-            WindowFunction::Ordered(_) => input_types[self.order_keys[0].column].clone(),
+            WindowFunction::Ordered(_) => input_types[self.order_keys[0].column.to_index()].clone(),
         }
     }
 
-    /// Calls `visit` with each reference to an input column.
-    pub fn visit_columns(&mut self, mut visit: impl FnMut(&mut usize)) {
-        self.partition_keys.iter_mut().for_each(&mut visit);
-        self.order_keys.iter_mut().for_each(|key| visit(&mut key.column));
-        for function in &mut self.functions {
-            let (columns, frame) = match function {
-                WindowFunction::Shift { column, default_column, .. } => {
-                    ([Some(column), default_column.as_mut()], None)
-                }
-                WindowFunction::NthValue { column, frame, .. }
-                | WindowFunction::LastValue { column, frame } => ([Some(column), None], Some(frame)),
-                WindowFunction::Aggregate { aggregate, frame } => {
-                    ([aggregate.column.as_mut(), None], Some(frame))
-                }
-                WindowFunction::Ordered(OrderedAggregate::StringAgg { column, delimiter_column, .. }) => {
-                    ([Some(column), Some(delimiter_column)], None)
-                }
-                _ => continue,
-            };
-            columns.into_iter().flatten().for_each(&mut visit);
-            for bound in frame.into_iter().flat_map(|frame| [&mut frame.start, &mut frame.end]) {
-                if let FrameBound::Value { key_column, bound_column } = bound {
-                    visit(key_column);
-                    visit(bound_column);
-                }
+    /// Returns a copy in which each reference to an input column is replaced by `map(column)`.
+    pub fn map_columns<Target>(&self, mut map: impl FnMut(Column) -> Target) -> WindowSpec<Target> {
+        WindowSpec {
+            partition_keys: self.partition_keys.iter().copied().map(&mut map).collect(),
+            order_keys: self.order_keys.iter().map(|key| key.map_column(&mut map)).collect(),
+            functions: self.functions.iter().map(|function| function.map_columns(&mut map)).collect(),
+        }
+    }
+}
+
+impl<Column> WindowFunction<Column> {
+    fn map_columns<Target>(self, mut map: impl FnMut(Column) -> Target) -> WindowFunction<Target> {
+        use WindowFunction::*;
+        match self {
+            RowNumber => RowNumber,
+            Rank => Rank,
+            DenseRank => DenseRank,
+            PercentRank => PercentRank,
+            CumulativeDistribution => CumulativeDistribution,
+            Ntile { bucket_count } => Ntile { bucket_count },
+            Shift { column, offset, default_column } => {
+                Shift { column: map(column), offset, default_column: default_column.map(map) }
+            }
+            NthValue { column, index, frame } => {
+                NthValue { column: map(column), index, frame: frame.map_columns(map) }
+            }
+            LastValue { column, frame } => LastValue { column: map(column), frame: frame.map_columns(map) },
+            Self::Aggregate { aggregate, frame } => WindowFunction::Aggregate {
+                aggregate: aggregate.map_column(&mut map),
+                frame: frame.map_columns(map),
+            },
+            Ordered(aggregate) => Ordered(aggregate.map_columns(map)),
+        }
+    }
+}
+
+impl<Column> OrderedAggregate<Column> {
+    fn map_columns<Target>(self, mut map: impl FnMut(Column) -> Target) -> OrderedAggregate<Target> {
+        use OrderedAggregate::*;
+        match self {
+            PercentileContinuous { fraction } => PercentileContinuous { fraction },
+            PercentileDiscrete { fraction } => PercentileDiscrete { fraction },
+            Mode => Mode,
+            StringAgg { column, delimiter_column, is_distinct } => {
+                StringAgg { column: map(column), delimiter_column: map(delimiter_column), is_distinct }
             }
         }
+    }
+}
+
+impl<Column> Frame<Column> {
+    fn map_columns<Target>(self, mut map: impl FnMut(Column) -> Target) -> Frame<Target> {
+        use FrameBound::*;
+        let [start, end] = [self.start, self.end].map(|bound| match bound {
+            Unbounded => Unbounded,
+            Rows(offset) => Rows(offset),
+            Groups(offset) => Groups(offset),
+            Value { key_column, bound_column } => {
+                Value { key_column: map(key_column), bound_column: map(bound_column) }
+            }
+        });
+        Frame { start, end }
     }
 }

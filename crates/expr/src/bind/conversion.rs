@@ -1,7 +1,7 @@
 //! Explicit and implicit casts.
 
 use arrow::datatypes::DataType::{self, *};
-use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar};
 use plimsoll_protocol::{Result, bail, error};
 
 use super::{Binder, build_named_call, build_text_literal};
@@ -18,7 +18,7 @@ use crate::values::zone::Zone;
 /// The scale of `NULL::numeric`.
 const NULL_SCALE: i8 = 16;
 
-fn is_constant(expr: &Expr) -> bool {
+fn is_constant<C: ColumnReference>(expr: &Expr<C>) -> bool {
     match expr {
         Expr::Call { arguments, .. } => arguments.iter().all(is_constant),
         _ => matches!(expr, Expr::Literal(..)),
@@ -27,14 +27,14 @@ fn is_constant(expr: &Expr) -> bool {
 
 impl Binder<'_> {
     /// Binds `CAST(expr AS target)`. A quoted literal is parsed now.
-    pub fn cast(&self, expr: Expr, target: &DataType) -> Result<Expr> {
+    pub fn cast<C: ColumnReference>(&self, expr: Expr<C>, target: &DataType) -> Result<Expr<C>> {
         let source = expr.get_type(self.input_types);
         match expr {
             _ if &source == target => Ok(expr),
             Expr::Literal(Scalar::Null, _) => Ok(Expr::Literal(Scalar::Null, target.clone())),
             Expr::Literal(scalar, Utf8) if target == &Utf8View => Ok(Expr::Literal(scalar, Utf8View)),
             Expr::Literal(scalar, Utf8) => {
-                let call = self.build_cast(Expr::Literal(scalar, Utf8View), &Utf8View, target)?;
+                let call = self.build_cast::<C>(Expr::Literal(scalar, Utf8View), &Utf8View, target)?;
                 Ok(Expr::Literal(evaluate_constant(&call)?, target.clone()))
             }
             Expr::Literal(..) => {
@@ -46,7 +46,12 @@ impl Binder<'_> {
         }
     }
 
-    fn build_cast(&self, expr: Expr, source: &DataType, target: &DataType) -> Result<Expr> {
+    fn build_cast<C: ColumnReference>(
+        &self,
+        expr: Expr<C>,
+        source: &DataType,
+        target: &DataType,
+    ) -> Result<Expr<C>> {
         let source = get_engine_type(source)?;
         if !source.is_null() && &source != target {
             drop(cast::build_kernel(&source, target)?);
@@ -69,7 +74,7 @@ impl Binder<'_> {
     }
 
     /// Binds a cast to `numeric` with no precision, which keeps the value's own scale.
-    pub fn cast_to_numeric(&self, expr: Expr) -> Result<Expr> {
+    pub fn cast_to_numeric<C: ColumnReference>(&self, expr: Expr<C>) -> Result<Expr<C>> {
         let (digits, scale) = match (&expr, self.get_known_type(&expr)?) {
             (Expr::Literal(Scalar::Text(text), _), _) => {
                 let literal = DecimalLiteral::parse(text)?;
@@ -85,19 +90,23 @@ impl Binder<'_> {
     }
 
     /// Converts `expr` implicitly. Where `target` is a decimal, a quoted literal keeps its own digits.
-    pub(super) fn coerce(&self, expr: Expr, target: &DataType) -> Result<Expr> {
+    pub(super) fn coerce<C: ColumnReference>(&self, expr: Expr<C>, target: &DataType) -> Result<Expr<C>> {
         match (&expr, target) {
             (Expr::Literal(_, Utf8), Decimal128(..)) => self.cast_to_numeric(expr),
             _ => self.cast(expr, target),
         }
     }
 
-    pub(super) fn convert_all(&self, exprs: Vec<Expr>, target: &DataType) -> Result<Vec<Expr>> {
+    pub(super) fn convert_all<C: ColumnReference>(
+        &self,
+        exprs: Vec<Expr<C>>,
+        target: &DataType,
+    ) -> Result<Vec<Expr<C>>> {
         exprs.into_iter().map(|expr| self.cast(expr, target)).collect()
     }
 
     /// Requires a boolean, as the argument of `construct`.
-    pub fn coerce_to_boolean(&self, expr: Expr, construct: &str) -> Result<Expr> {
+    pub fn coerce_to_boolean<C: ColumnReference>(&self, expr: Expr<C>, construct: &str) -> Result<Expr<C>> {
         match self.get_known_type(&expr)? {
             Boolean | Null => self.cast(expr, &Boolean),
             other => bail!(
@@ -109,7 +118,11 @@ impl Binder<'_> {
     }
 
     /// Returns the type that holds the values of all `exprs`, as the branches of CASE or UNION need.
-    pub fn find_common_type(&self, exprs: &[Expr], construct: &str) -> Result<DataType> {
+    pub fn find_common_type<C: ColumnReference>(
+        &self,
+        exprs: &[Expr<C>],
+        construct: &str,
+    ) -> Result<DataType> {
         let types = self.list_known_types(exprs)?;
         let common_type = self.combine_types(exprs, &types, |left, right| {
             error!(TypeMismatch, "{construct} types {left} and {right} cannot be matched")
@@ -117,9 +130,9 @@ impl Binder<'_> {
         Ok(if common_type == Float64 && !types.contains(&Float64) { Float32 } else { common_type })
     }
 
-    fn combine_types(
+    fn combine_types<C: ColumnReference>(
         &self,
-        exprs: &[Expr],
+        exprs: &[Expr<C>],
         types: &[DataType],
         build_error: impl Fn(&str, &str) -> plimsoll_protocol::Error,
     ) -> Result<DataType> {
@@ -142,8 +155,13 @@ impl Binder<'_> {
     /// `operands` are a value and the list that it is compared with. The elements first get their common type,
     /// in which `real` beats `numeric`. In an IN list only constants do, if there are several, and the value's
     /// type counts too.
-    pub(super) fn round_list_to_real(&self, operands: Vec<Expr>, is_in_list: bool) -> Result<Vec<Expr>> {
-        let is_converted = |index: usize, operand: &Expr| index > 0 && (!is_in_list || is_constant(operand));
+    pub(super) fn round_list_to_real<C: ColumnReference>(
+        &self,
+        operands: Vec<Expr<C>>,
+        is_in_list: bool,
+    ) -> Result<Vec<Expr<C>>> {
+        let is_converted =
+            |index: usize, operand: &Expr<C>| index > 0 && (!is_in_list || is_constant(operand));
         let elements = operands.iter().enumerate().filter(|(index, operand)| is_converted(*index, operand));
         let mut candidates: Vec<_> = elements.map(|(_, operand)| operand.clone()).collect();
         let element_count = candidates.len();
@@ -159,7 +177,11 @@ impl Binder<'_> {
 
     /// Converts the operands of a comparison to one type. Where the literals fit the type of the other
     /// operands, those operands get no cast, which is faster and lets scans prune by them.
-    pub(super) fn unify_operands(&self, operands: Vec<Expr>, operator: &str) -> Result<Vec<Expr>> {
+    pub(super) fn unify_operands<C: ColumnReference>(
+        &self,
+        operands: Vec<Expr<C>>,
+        operator: &str,
+    ) -> Result<Vec<Expr<C>>> {
         let types = self.list_known_types(&operands)?;
         let common_type = self.combine_types(&operands, &types, |left, right| {
             error!(UndefinedFunction, "operator does not exist: {left} {operator} {right}")
@@ -182,7 +204,7 @@ impl Binder<'_> {
     }
 
     /// Of two decimals, only the one with the smaller scale can overflow `common_type`, so it may saturate.
-    fn widen_operand(&self, operand: Expr, common_type: &DataType) -> Result<Expr> {
+    fn widen_operand<C: ColumnReference>(&self, operand: Expr<C>, common_type: &DataType) -> Result<Expr<C>> {
         let source = self.get_known_type(&operand)?;
         if get_exact_digits(&source).is_none()
             || !matches!(common_type, Decimal128(..))
@@ -194,7 +216,12 @@ impl Binder<'_> {
     }
 
     /// Returns `operand` in `narrow_type`, if comparing in that type gives the same answers.
-    fn narrow_operand(&self, operand: &Expr, narrow_type: &DataType, common_type: &DataType) -> Option<Expr> {
+    fn narrow_operand<C: ColumnReference>(
+        &self,
+        operand: &Expr<C>,
+        narrow_type: &DataType,
+        common_type: &DataType,
+    ) -> Option<Expr<C>> {
         if !matches!(operand, Expr::Literal(..)) {
             let is_injective = match (narrow_type, common_type) {
                 (Timestamp(..), _) => Zone::parse(self.time_zone).ok()? == Zone::UTC,

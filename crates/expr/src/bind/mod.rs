@@ -8,7 +8,7 @@ mod conversion;
 mod operators;
 
 use arrow::datatypes::DataType;
-use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar};
 use plimsoll_protocol::{Result, bail};
 
 use crate::functions::fields::get_field_scale;
@@ -52,17 +52,17 @@ pub struct Binder<'a> {
     pub time_zone: &'a str,
 }
 
-fn build_text_literal(text: &str) -> Expr {
+fn build_text_literal<C: ColumnReference>(text: &str) -> Expr<C> {
     Expr::Literal(Scalar::Text(text.to_owned()), DataType::Utf8View)
 }
 
-fn build_named_call(name: &str, arguments: Vec<Expr>, data_type: DataType) -> Expr {
+fn build_named_call<C: ColumnReference>(name: &str, arguments: Vec<Expr<C>>, data_type: DataType) -> Expr<C> {
     Expr::build_call(Function::Named(name.to_owned()), arguments, data_type)
 }
 
 /// Returns a value that has the same bits for equal values of `expr`, as a hash key needs. Only intervals
 /// need one, since 1 day equals 24 hours.
-pub fn build_equality_key(expr: Expr, input_types: &[DataType]) -> Expr {
+pub fn build_equality_key<C: ColumnReference>(expr: Expr<C>, input_types: &[DataType]) -> Expr<C> {
     match expr.get_type(input_types) {
         DataType::Interval(_) => {
             build_named_call("get_interval_length", vec![expr], DataType::Decimal128(38, 0))
@@ -73,7 +73,7 @@ pub fn build_equality_key(expr: Expr, input_types: &[DataType]) -> Expr {
 
 impl Binder<'_> {
     /// Binds a function, an operator such as `+`, or a keyword construct such as `case` or `between`.
-    pub fn bind_call(&self, name: &str, arguments: Vec<Expr>) -> Result<Expr> {
+    pub fn bind_call<C: ColumnReference>(&self, name: &str, arguments: Vec<Expr<C>>) -> Result<Expr<C>> {
         let name = ALIASES.iter().find(|(alias, _)| *alias == name).map_or(name, |(_, name)| name);
         match (name, arguments.len()) {
             ("extract", 2) => self.bind_extract(arguments),
@@ -96,18 +96,18 @@ impl Binder<'_> {
     }
 
     /// Returns the engine type of `expr`, or `Null` if its context decides its type.
-    fn get_known_type(&self, expr: &Expr) -> Result<DataType> {
+    fn get_known_type<C: ColumnReference>(&self, expr: &Expr<C>) -> Result<DataType> {
         match expr {
             Expr::Literal(_, DataType::Utf8) => Ok(DataType::Null),
             _ => get_engine_type(&expr.get_type(self.input_types)),
         }
     }
 
-    fn list_known_types(&self, exprs: &[Expr]) -> Result<Vec<DataType>> {
+    fn list_known_types<C: ColumnReference>(&self, exprs: &[Expr<C>]) -> Result<Vec<DataType>> {
         exprs.iter().map(|expr| self.get_known_type(expr)).collect()
     }
 
-    fn bind_overload(&self, name: &str, arguments: Vec<Expr>) -> Result<Expr> {
+    fn bind_overload<C: ColumnReference>(&self, name: &str, arguments: Vec<Expr<C>>) -> Result<Expr<C>> {
         let (overload, types) = select_overload(name, &self.list_known_types(&arguments)?, true)?;
         let arguments =
             arguments.into_iter().zip(&types).map(|(argument, target)| self.coerce(argument, target));
@@ -134,7 +134,7 @@ impl Binder<'_> {
     }
 
     /// Converts a value to the text that a client would see. Only for a boolean does that differ from a cast.
-    fn format_value(&self, value: Expr) -> Result<Expr> {
+    fn format_value<C: ColumnReference>(&self, value: Expr<C>) -> Result<Expr<C>> {
         let is_boolean = self.get_known_type(&value)? == DataType::Boolean;
         let text = self.cast(value, &DataType::Utf8View)?;
         if is_boolean {
@@ -144,8 +144,8 @@ impl Binder<'_> {
         }
     }
 
-    fn bind_row_key(&self, fields: Vec<Expr>) -> Result<Expr> {
-        let convert = |field: Expr| match self.get_known_type(&field)? {
+    fn bind_row_key<C: ColumnReference>(&self, fields: Vec<Expr<C>>) -> Result<Expr<C>> {
+        let convert = |field: Expr<C>| match self.get_known_type(&field)? {
             DataType::Null => self.cast(field, &DataType::Utf8View),
             _ => Ok(build_equality_key(field, self.input_types)),
         };
@@ -157,7 +157,7 @@ impl Binder<'_> {
     }
 
     /// A small integer power of a decimal is exact.
-    fn bind_power(&self, arguments: Vec<Expr>) -> Result<Expr> {
+    fn bind_power<C: ColumnReference>(&self, arguments: Vec<Expr<C>>) -> Result<Expr<C>> {
         match (self.get_known_type(&arguments[0])?, &arguments[1]) {
             (
                 DataType::Decimal128(..),
@@ -169,7 +169,7 @@ impl Binder<'_> {
         }
     }
 
-    fn bind_extract(&self, mut arguments: Vec<Expr>) -> Result<Expr> {
+    fn bind_extract<C: ColumnReference>(&self, mut arguments: Vec<Expr<C>>) -> Result<Expr<C>> {
         let unit = match &arguments[0] {
             Expr::Literal(Scalar::Text(name), _) => Some(Unit::parse(name)?),
             _ => None,
@@ -212,14 +212,14 @@ impl Binder<'_> {
         Ok(Expr::build_call(function, arguments, build_decimal_type(digits, scale)))
     }
 
-    fn bind_date_part(&self, mut arguments: Vec<Expr>) -> Result<Expr> {
+    fn bind_date_part<C: ColumnReference>(&self, mut arguments: Vec<Expr<C>>) -> Result<Expr<C>> {
         if self.get_known_type(&arguments[1])? == DataType::Date32 {
             arguments[1] = self.cast(arguments[1].clone(), &TIMESTAMP)?;
         }
         self.cast(self.bind_extract(arguments)?, &DataType::Float64)
     }
 
-    fn bind_date_trunc(&self, mut arguments: Vec<Expr>) -> Result<Expr> {
+    fn bind_date_trunc<C: ColumnReference>(&self, mut arguments: Vec<Expr<C>>) -> Result<Expr<C>> {
         if matches!(self.get_known_type(&arguments[1])?, DataType::Date32 | DataType::Timestamp(_, Some(_))) {
             arguments.push(build_text_literal(self.time_zone));
         }

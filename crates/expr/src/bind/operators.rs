@@ -1,7 +1,7 @@
 //! Operators, and the constructs that SQL writes with keywords.
 
 use arrow::datatypes::DataType::{self, *};
-use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar};
 use plimsoll_protocol::{Result, bail};
 
 use super::{Binder, build_equality_key, build_named_call};
@@ -39,12 +39,16 @@ fn find_function(table: &[(&str, Function)], name: &str) -> Option<Function> {
     table.iter().find(|(symbol, _)| *symbol == name).map(|(_, function)| function.clone())
 }
 
-fn build_predicate(function: Function, arguments: Vec<Expr>) -> Expr {
+fn build_predicate<C: ColumnReference>(function: Function, arguments: Vec<Expr<C>>) -> Expr<C> {
     Expr::build_call(function, arguments, Boolean)
 }
 
 impl Binder<'_> {
-    pub(super) fn bind_operator(&self, name: &str, mut arguments: Vec<Expr>) -> Result<Expr> {
+    pub(super) fn bind_operator<C: ColumnReference>(
+        &self,
+        name: &str,
+        mut arguments: Vec<Expr<C>>,
+    ) -> Result<Expr<C>> {
         if let Some(function) = find_function(COMPARISONS, name)
             && (arguments.len() == 2 || function == Function::In && arguments.len() > 2)
         {
@@ -89,7 +93,7 @@ impl Binder<'_> {
                 Ok(build_predicate(Function::And, tests.into_iter().collect::<Result<_>>()?))
             }
             ("between symmetric", [value, first, second]) => {
-                let bind_range = |low: &Expr, high: &Expr| {
+                let bind_range = |low: &Expr<C>, high: &Expr<C>| {
                     self.bind_operator("between", vec![value.clone(), low.clone(), high.clone()])
                 };
                 Ok(build_predicate(
@@ -145,7 +149,7 @@ impl Binder<'_> {
     }
 
     /// Gives quoted literals the type text, where nothing else decides.
-    fn resolve_literals(&self, arguments: Vec<Expr>) -> Result<Vec<Expr>> {
+    fn resolve_literals<C: ColumnReference>(&self, arguments: Vec<Expr<C>>) -> Result<Vec<Expr<C>>> {
         let resolve = |argument| match argument {
             Expr::Literal(_, Utf8) => self.cast(argument, &Utf8View),
             _ => Ok(argument),
@@ -153,13 +157,18 @@ impl Binder<'_> {
         arguments.into_iter().map(resolve).collect()
     }
 
-    fn bind_logic(&self, function: Function, construct: &str, arguments: Vec<Expr>) -> Result<Expr> {
+    fn bind_logic<C: ColumnReference>(
+        &self,
+        function: Function,
+        construct: &str,
+        arguments: Vec<Expr<C>>,
+    ) -> Result<Expr<C>> {
         let arguments = arguments.into_iter().map(|argument| self.coerce_to_boolean(argument, construct));
         Ok(build_predicate(function, arguments.collect::<Result<_>>()?))
     }
 
     /// `arguments` are (condition, value) pairs and then the ELSE value.
-    fn bind_case(&self, arguments: Vec<Expr>) -> Result<Expr> {
+    fn bind_case<C: ColumnReference>(&self, arguments: Vec<Expr<C>>) -> Result<Expr<C>> {
         let last_index = arguments.len() - 1;
         let is_value = |index: usize| index % 2 == 1 || index == last_index;
         let values: Vec<_> = (0..arguments.len())
@@ -175,10 +184,15 @@ impl Binder<'_> {
     }
 
     /// A period is a start, and an end or a length. It includes its start but not its end.
-    fn bind_overlaps(&self, first: [&Expr; 2], second: [&Expr; 2]) -> Result<Expr> {
-        let call =
-            |name: &str, left: &Expr, right: &Expr| self.bind_call(name, vec![left.clone(), right.clone()]);
-        let bind_period = |[start, end]: [&Expr; 2]| {
+    fn bind_overlaps<C: ColumnReference>(
+        &self,
+        first: [&Expr<C>; 2],
+        second: [&Expr<C>; 2],
+    ) -> Result<Expr<C>> {
+        let call = |name: &str, left: &Expr<C>, right: &Expr<C>| {
+            self.bind_call(name, vec![left.clone(), right.clone()])
+        };
+        let bind_period = |[start, end]: [&Expr<C>; 2]| {
             let end =
                 if self.get_known_type(end)? == INTERVAL { call("+", start, end)? } else { end.clone() };
             let later = self.bind_case(vec![
@@ -194,7 +208,7 @@ impl Binder<'_> {
         let true_if_both_end =
             call("and", &call("=", &first.1, &first.1)?, &call("=", &second.1, &second.1)?)?;
         // The period that starts later overlaps if it starts before the other ends. If it does not, the answer is unknown without its own end.
-        let bind_later = |later: &(Expr, Expr), earlier: &(Expr, Expr)| {
+        let bind_later = |later: &(Expr<C>, Expr<C>), earlier: &(Expr<C>, Expr<C>)| {
             call(
                 "or",
                 &call("<", &later.0, &earlier.1)?,
@@ -211,7 +225,7 @@ impl Binder<'_> {
         ])
     }
 
-    fn bind_concatenation(&self, arguments: Vec<Expr>) -> Result<Expr> {
+    fn bind_concatenation<C: ColumnReference>(&self, arguments: Vec<Expr<C>>) -> Result<Expr<C>> {
         match self.list_known_types(&arguments)?.as_slice() {
             [BinaryView, BinaryView | Null] | [Null, BinaryView] => self.bind_overload("||", arguments),
             [Utf8View | Null, _] | [_, Utf8View | Null] => {
@@ -221,7 +235,7 @@ impl Binder<'_> {
         }
     }
 
-    fn bind_sign(&self, sign: &str, operand: Expr) -> Result<Expr> {
+    fn bind_sign<C: ColumnReference>(&self, sign: &str, operand: Expr<C>) -> Result<Expr<C>> {
         let data_type = match self.get_known_type(&operand)? {
             Null => Int32,
             data_type if data_type.is_numeric() || data_type == INTERVAL => data_type,
@@ -231,7 +245,12 @@ impl Binder<'_> {
         Ok(if sign == "+" { operand } else { Expr::build_call(Function::Negate, vec![operand], data_type) })
     }
 
-    fn bind_arithmetic(&self, function: Function, operator: &str, mut operands: Vec<Expr>) -> Result<Expr> {
+    fn bind_arithmetic<C: ColumnReference>(
+        &self,
+        function: Function,
+        operator: &str,
+        mut operands: Vec<Expr<C>>,
+    ) -> Result<Expr<C>> {
         let known_types = self.list_known_types(&operands)?;
         for index in (0..2).filter(|&index| known_types[index].is_null()) {
             let target = match (&function, &known_types[1 - index]) {

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar};
 
 use super::Type::{Boolean, Float, Text};
 use super::{Overload, define_decimal};
@@ -32,7 +32,7 @@ fn parse_number(row: &Row, text: &str) -> Result<Decimal> {
 }
 
 /// `source` is the type of `expr`: a float or text.
-pub(crate) fn build_numeric_cast(expr: Expr, source: &DataType) -> Expr {
+pub(crate) fn build_numeric_cast<C: ColumnReference>(expr: Expr<C>, source: &DataType) -> Expr<C> {
     let (name, scale) = match source {
         DataType::Float32 => ("real_to_numeric", FLOAT_SCALE),
         DataType::Float64 => ("double_to_numeric", FLOAT_SCALE),
@@ -43,7 +43,7 @@ pub(crate) fn build_numeric_cast(expr: Expr, source: &DataType) -> Expr {
 }
 
 /// If `expr` rounds such a cast, as `round(x::numeric, 2)` does, lets the cast drop the digits that cannot affect it.
-pub fn relax_rounded_cast(mut expr: Expr) -> Expr {
+pub fn relax_rounded_cast<C: ColumnReference>(mut expr: Expr<C>) -> Expr<C> {
     let Expr::Call { function, arguments, data_type } = &mut expr else { return expr };
     let is_rounding = matches!(function, Function::Named(name) if name == "round" || name == "trunc");
     if (is_rounding || *function == Function::Cast)

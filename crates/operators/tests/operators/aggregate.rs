@@ -150,7 +150,8 @@ impl Case {
                         Expr::Literal(value.clone(), DataType::BinaryView),
                     );
                     *value =
-                        evaluate_constant(&Expr::build_call(function, vec![sum], DataType::Float64)).unwrap();
+                        evaluate_constant::<usize>(&Expr::build_call(function, vec![sum], DataType::Float64))
+                            .unwrap();
                 }
             }
         }

@@ -3,7 +3,7 @@
 use arrow::datatypes::DataType;
 use datafusion::logical_expr as logical;
 use plimsoll_expr::{get_exact_digits, is_deterministic};
-use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::expr::{Function, Scalar};
 use plimsoll_protocol::plan::AggregateFunction;
 use plimsoll_protocol::{Result, bail};
 
@@ -11,7 +11,7 @@ use super::regression::{PAIR_AGGREGATES, compose_pair_aggregate};
 use super::{Binder, Scope};
 use crate::expression::{build_boolean, build_cast, build_conditional, build_named_call};
 use crate::guard::build_truth_test;
-use crate::relation::{ColumnTypes, Relation};
+use crate::relation::{ColumnTypes, Expr, Relation};
 use crate::simplify::remove_widening_cast;
 
 /// Any 10^13 values of this many digits add up without overflow, in any order.

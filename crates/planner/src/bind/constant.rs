@@ -8,13 +8,13 @@ use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::physical_plan::execute_stream;
 use futures::StreamExt;
 use plimsoll_expr::{evaluate_constant, get_scalar};
-use plimsoll_protocol::expr::{Expr, Scalar};
+use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Result, bail};
 
 use super::{Binder, Bound, Scope};
 use crate::convert_error;
 use crate::expression::{build_cast, collect_columns};
-use crate::relation::Relation;
+use crate::relation::{Expr, Relation};
 use crate::simplify::simplify_expr;
 
 /// Bounds the planner's memory. The plan carries only the rows and columns that the query uses.

@@ -9,7 +9,7 @@
 
 use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::{Expr, Function};
+use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::plan::AggregateFunction;
 
 use super::Binder;
@@ -19,7 +19,7 @@ use crate::expression::{
     is_speculatable, reads_any, reads_only,
 };
 use crate::guard::{apply_guard, split_operands};
-use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
+use crate::relation::{ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
 
 impl Binder<'_> {
     /// Joins `outer` with `subquery`, which may read its columns.

@@ -1,20 +1,20 @@
 //! Scalar expressions. Each subquery becomes a join on an input relation.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::{self as logical, ExprSchemable, SortExpr};
-use plimsoll_protocol::expr::{Expr, Function};
-use plimsoll_protocol::plan::SortKey;
+use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::{Result, bail};
 
 use super::{Binder, Scope};
 use crate::convert_error;
 use crate::expression::{build_boolean, build_cast, build_predicate, reads_any};
 use crate::guard::build_truth_test;
-use crate::relation::{ColumnId, ColumnSet, Relation};
+use crate::relation::{ColumnId, Expr, PositionalExpr, Relation, SortKey};
 use crate::scalar::{get_engine_type, lower_expr};
 use crate::simplify::simplify_expr;
 use crate::sql::get_subquery;
@@ -59,44 +59,45 @@ impl Binder<'_> {
         };
         let rewritten = expr.clone().transform_down(replace_leaf).map_err(convert_error)?;
         let schema = DFSchema::try_from(Schema::new(fields)).map_err(convert_error)?;
-        let mut lowered = lower_expr(&rewritten.data, &schema)?;
+        let lowered = lower_expr(&rewritten.data, &schema)?;
         let subqueries =
             (0..leaves.len()).filter(|&index| get_subquery(&leaves[index].expr).is_some()).collect();
-        self.bind_leaves(&mut lowered, &subqueries, &mut |binder, index| {
+        let bound = self.bind_leaves(lowered, &subqueries, &mut |binder, index| {
             // BETWEEN and NULLIF repeat an operand, whose first occurrence is evaluated whenever a later one is.
             let leaf = &mut leaves[index];
             let value = leaf.value.take().map_or_else(|| binder.bind_leaf(leaf, scope, inputs), Ok)?;
             Ok(leaf.value.insert(value).clone())
         })?;
-        Ok(simplify_expr(lowered, &self.types))
+        Ok(simplify_expr(bound, &self.types))
     }
 
     /// Replaces each column of `expr` by the result of `bind_leaf`, in the order of evaluation. For those in
     /// `subqueries`, the guard has the conditions of the enclosing CASE, COALESCE, AND and OR.
     fn bind_leaves(
         &mut self,
-        expr: &mut Expr,
-        subqueries: &ColumnSet,
+        expr: PositionalExpr,
+        subqueries: &BTreeSet<usize>,
         bind_leaf: &mut dyn FnMut(&mut Self, usize) -> Result<Expr>,
-    ) -> Result<()> {
+    ) -> Result<Expr> {
         match expr {
-            Expr::Column(index) => *expr = bind_leaf(self, *index)?,
-            Expr::Literal(..) => {}
-            Expr::Call { function, arguments, .. } => {
+            PositionalExpr::Column(index) => bind_leaf(self, index),
+            PositionalExpr::Literal(value, data_type) => Ok(Expr::Literal(value, data_type)),
+            PositionalExpr::Call { function, arguments, data_type } => {
                 let has_subquery =
-                    |argument: &Expr| !subqueries.is_empty() && reads_any(argument, subqueries);
+                    |argument: &PositionalExpr| !subqueries.is_empty() && reads_any(argument, subqueries);
                 let last_guarded_index = arguments.iter().rposition(has_subquery).unwrap_or(0);
                 let guard_length = self.guard.len();
-                for index in 0..arguments.len() {
-                    self.bind_leaves(&mut arguments[index], subqueries, bind_leaf)?;
+                let mut bound_arguments = Vec::with_capacity(arguments.len());
+                for (index, argument) in arguments.into_iter().enumerate() {
+                    bound_arguments.push(self.bind_leaves(argument, subqueries, bind_leaf)?);
                     if index < last_guarded_index {
-                        self.advance_guard(function, &arguments[..=index]);
+                        self.advance_guard(&function, &bound_arguments);
                     }
                 }
                 self.guard.truncate(guard_length);
+                Ok(Expr::build_call(function, bound_arguments, data_type))
             }
         }
-        Ok(())
     }
 
     /// Updates the guard for the argument of `function` that follows those in `preceding`.

@@ -4,14 +4,12 @@ use arrow::datatypes::{DataType, IntervalUnit};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{self as logical, SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits};
 use plimsoll_expr::{build_equality_key, evaluate_constant, get_exact_digits, is_deterministic};
-use plimsoll_protocol::expr::{Expr, Scalar};
-use plimsoll_protocol::plan::SortKey;
-use plimsoll_protocol::window::{Frame, FrameBound};
+use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Result, bail};
 
 use super::Binder;
 use crate::expression::collect_columns;
-use crate::relation::Relation;
+use crate::relation::{Expr, Frame, FrameBound, Relation, SortKey};
 use crate::scalar::{RANGE_OFFSETS, convert_argument};
 use crate::simplify::simplify_expr;
 

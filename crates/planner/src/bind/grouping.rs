@@ -12,8 +12,8 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::AggregateFunctionParams;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{self as logical, GroupingSet, lit};
-use plimsoll_protocol::expr::{Expr, Function, Scalar};
-use plimsoll_protocol::plan::{Aggregate, AggregateFunction, SortKey};
+use plimsoll_protocol::expr::{Function, Scalar};
+use plimsoll_protocol::plan::{self, AggregateFunction};
 use plimsoll_protocol::{Result, bail};
 
 use super::aggregate::{compose_aggregate, get_distinct_argument, ignores_duplicates};
@@ -23,7 +23,9 @@ use super::window::Window;
 use super::{Binder, Bound, Scope};
 use crate::convert_error;
 use crate::expression::{build_bigint, build_boolean, build_null, build_predicate, rename_columns};
-use crate::relation::{ColumnId, ColumnMap, ColumnSet, ColumnTypes, Operator, Relation};
+use crate::relation::{
+    Aggregate, ColumnId, ColumnMap, ColumnSet, ColumnTypes, Expr, Operator, Relation, SortKey,
+};
 use crate::scalar::{build_logical_call, get_engine_type};
 use crate::simplify::simplify_expr;
 
@@ -37,7 +39,7 @@ impl Accumulators {
             return Expr::Column(known.0);
         }
         let argument_types = Vec::from_iter(argument.iter().map(|argument| argument.get_type(types)));
-        let aggregate = Aggregate { function, column: argument.as_ref().map(|_| 0) };
+        let aggregate = plan::Aggregate { function, column: argument.as_ref().map(|_| 0_usize) };
         let column = types.add_column(aggregate.get_output_type(&argument_types));
         self.0.push((column, function, argument));
         Expr::Column(column)

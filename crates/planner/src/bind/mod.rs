@@ -21,15 +21,13 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::datasource::source_as_provider;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{self as logical, Distinct, LogicalPlan, SubqueryAlias, TableScan};
-use plimsoll_protocol::expr::Expr;
-use plimsoll_protocol::plan::SortKey;
 use plimsoll_protocol::{Result, bail};
 use tokio::runtime::Handle;
 
 pub use self::regression::PAIR_AGGREGATES;
 pub use self::window::{Window, limit_groups};
 use crate::expression::build_cast;
-use crate::relation::{ColumnId, ColumnMap, ColumnTypes, Operator, Query, Relation, Scan};
+use crate::relation::{ColumnId, ColumnMap, ColumnTypes, Expr, Operator, Query, Relation, Scan, SortKey};
 use crate::scalar::get_engine_type;
 use crate::{ParquetTable, convert_error};
 

@@ -5,14 +5,12 @@
 
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::expr::AggregateFunctionParams;
-use plimsoll_protocol::expr::{Expr, Scalar};
-use plimsoll_protocol::plan::SortKey;
-use plimsoll_protocol::window::{Frame, FrameBound, OrderedAggregate, WindowFunction};
+use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Result, bail};
 
 use super::{Binder, Scope};
 use crate::expression::{build_bigint, build_boolean, build_cast, build_conditional, build_named_call};
-use crate::relation::Relation;
+use crate::relation::{Expr, Frame, FrameBound, OrderedAggregate, Relation, SortKey, WindowFunction};
 use crate::simplify::simplify_expr;
 
 /// Intervals are interpolated as their lengths in microseconds.

@@ -3,14 +3,13 @@
 
 use plimsoll_expr::is_deterministic;
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::Expr;
 
 use super::subquery::is_single_row;
 use super::window::break_ties;
 use super::{Binder, add_copied_operators};
 use crate::expression::{collect_columns, get_equality, is_speculatable, reads_any, rename_columns};
 use crate::guard::is_partial;
-use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
+use crate::relation::{ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
 
 /// Whether `predicate` may be a hash join's key, without which the join would compare all pairs.
 fn is_possible_key(predicate: &Expr) -> bool {

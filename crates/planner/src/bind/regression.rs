@@ -1,7 +1,7 @@
 //! Covariance, correlation and linear regression, from exact sums.
 
 use arrow::datatypes::DataType;
-use plimsoll_protocol::expr::{Expr, Function};
+use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::plan::AggregateFunction::{Count, ExactFloatSum};
 use plimsoll_protocol::{Result, bail};
 
@@ -9,7 +9,7 @@ use super::aggregate::{Accumulate, compose_aggregate, split_product};
 use crate::expression::{
     build_bigint, build_boolean, build_cast, build_conditional, build_named_call, build_predicate,
 };
-use crate::relation::ColumnTypes;
+use crate::relation::{ColumnTypes, Expr};
 
 pub const PAIR_AGGREGATES: &[&str] = &[
     "corr",

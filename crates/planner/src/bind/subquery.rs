@@ -8,8 +8,8 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::expr::SetQuantifier;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{self as logical, Subquery};
-use plimsoll_protocol::expr::{Expr, Function};
-use plimsoll_protocol::plan::{Aggregate, AggregateFunction};
+use plimsoll_protocol::expr::Function;
+use plimsoll_protocol::plan::AggregateFunction;
 use plimsoll_protocol::{Result, bail, error};
 
 use super::{Binder, Scope};
@@ -18,7 +18,7 @@ use crate::expression::{
     build_null, build_predicate, collect_columns, negate_function, split_conjuncts,
 };
 use crate::guard::apply_guard;
-use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
+use crate::relation::{Aggregate, ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
 use crate::sql::get_subquery;
 
 /// `[NOT] EXISTS (relation)`, or `[NOT] (operand function ANY (relation))`.

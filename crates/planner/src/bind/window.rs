@@ -4,16 +4,17 @@ use arrow::datatypes::DataType;
 use datafusion::logical_expr::expr::{NullTreatment, WindowFunctionParams};
 use datafusion::logical_expr::{self as logical, DistinctOn, WindowFunctionDefinition};
 use plimsoll_expr::get_exact_digits;
-use plimsoll_protocol::expr::{Expr, Function, Scalar};
-use plimsoll_protocol::plan::{Aggregate, SortKey};
-use plimsoll_protocol::window::{Frame, FrameBound, WindowFunction, WindowSpec};
+use plimsoll_protocol::expr::{Function, Scalar};
 use plimsoll_protocol::{Result, bail};
 
 use super::aggregate::{compose_aggregate, get_distinct_argument, ignores_duplicates};
 use super::frame::split_range_offsets;
 use super::{Binder, Bound, Scope};
 use crate::expression::{build_bigint, build_cast, build_conditional, build_predicate};
-use crate::relation::{ColumnId, ColumnTypes, Operator, Relation};
+use crate::relation::{
+    Aggregate, ColumnId, ColumnTypes, Expr, Frame, FrameBound, Operator, Relation, SortKey, WindowFunction,
+    WindowSpec,
+};
 use crate::scalar::get_engine_type;
 
 /// The functions over one PARTITION BY and ORDER BY.
@@ -268,7 +269,8 @@ impl Binder<'_> {
             Some(_) => bail!(Unsupported, "argument {} of {name} must be an integer constant", index + 1),
         };
         let types = &mut self.types;
-        let column = arguments.first().map_or(0, |value| types.compute_column(input, value.clone()));
+        let column =
+            arguments.first().map_or(ColumnId(0), |value| types.compute_column(input, value.clone()));
         Ok(match name {
             "row_number" => WindowFunction::RowNumber,
             "rank" => WindowFunction::Rank,

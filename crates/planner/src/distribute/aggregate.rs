@@ -1,11 +1,13 @@
 //! Aggregation: in place if each group's rows are on one worker, and otherwise partial and then complete.
 
-use plimsoll_protocol::plan::{Aggregate, AggregateSpec, NodeKind};
+use std::collections::BTreeSet;
+
+use plimsoll_protocol::plan::{AggregateSpec, NodeKind};
 
 use super::Distributor;
 use super::fragment::Fragment;
 use crate::cost::Size;
-use crate::relation::{ColumnId, ColumnSet};
+use crate::relation::{Aggregate, ColumnId, ColumnSet};
 
 impl Distributor<'_> {
     pub(super) fn lower_aggregate(
@@ -16,15 +18,13 @@ impl Distributor<'_> {
         group_count: f64,
     ) -> Fragment {
         let layout = &input.layout;
-        let key_positions = ColumnSet::from_iter(layout.list_positions(keys));
+        let key_positions = BTreeSet::from_iter(layout.list_positions(keys));
         let mut columns: Vec<_> =
             key_positions.iter().map(|&position| layout.columns[position].clone()).collect();
         let keys: Vec<_> = columns.iter().filter_map(|columns| columns.first().copied()).collect();
         columns.extend(aggregates.iter().map(|(column, _)| ColumnSet::from([*column])));
-        let resolve = |(_, aggregate): &(_, Aggregate)| Aggregate {
-            column: aggregate.column.map(|column| layout.get_position(column)),
-            ..*aggregate
-        };
+        let resolve =
+            |(_, aggregate): &(_, Aggregate)| aggregate.map_column(|column| layout.get_position(column));
         let mut spec = AggregateSpec {
             keys: key_positions.into_iter().collect(),
             aggregates: aggregates.iter().map(resolve).collect(),

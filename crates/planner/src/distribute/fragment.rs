@@ -1,10 +1,9 @@
 //! The part of a stage that is planned so far.
 
 use arrow::datatypes::DataType;
-use plimsoll_protocol::expr::Expr;
-use plimsoll_protocol::plan::{Node, NodeKind, SortKey, StageId};
+use plimsoll_protocol::plan::{self, Node, NodeKind, StageId};
 
-use crate::relation::{ColumnId, ColumnSet};
+use crate::relation::{ColumnId, ColumnSet, Expr, PositionalExpr, SortKey};
 
 pub struct Fragment {
     pub node: Node,
@@ -54,12 +53,12 @@ impl Layout {
     }
 
     /// Replaces the columns in `expr` by their positions.
-    pub fn resolve_expr(&self, expr: &Expr) -> Expr {
-        expr.replace_columns(&|column| Expr::Column(self.get_position(column)))
+    pub fn resolve_expr(&self, expr: &Expr) -> PositionalExpr {
+        expr.replace_columns(&|column| PositionalExpr::Column(self.get_position(column)))
     }
 
-    pub fn resolve_order(&self, order: &[SortKey]) -> Vec<SortKey> {
-        order.iter().map(|key| SortKey { column: self.get_position(key.column), ..*key }).collect()
+    pub fn resolve_order(&self, order: &[SortKey]) -> Vec<plan::SortKey> {
+        order.iter().map(|key| key.map_column(|column| self.get_position(column))).collect()
     }
 
     /// If rows that agree on `keys` are in one partition, returns the index in `keys` of each partitioning key.
@@ -105,13 +104,13 @@ impl Fragment {
     pub fn project(mut self, outputs: Vec<(ColumnSet, Expr)>, types: &[DataType]) -> Self {
         let (columns, mut expressions): (Vec<_>, Vec<_>) =
             outputs.into_iter().map(|(columns, expr)| (columns, self.layout.resolve_expr(&expr))).unzip();
-        if expressions.iter().cloned().eq((0..self.layout.columns.len()).map(Expr::Column)) {
+        if expressions.iter().cloned().eq((0..self.layout.columns.len()).map(PositionalExpr::Column)) {
             return self.set_columns(columns, types);
         }
         // A projection that only selects columns merges with the next one.
         match self.node.kind {
             NodeKind::Project { input, expressions: selection }
-                if selection.iter().all(|expr| matches!(expr, Expr::Column(_))) =>
+                if selection.iter().all(|expr| matches!(expr, PositionalExpr::Column(_))) =>
             {
                 expressions = expressions
                     .iter()

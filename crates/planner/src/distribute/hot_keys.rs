@@ -4,6 +4,8 @@
 //! spool on the sending worker. These plans add a second branch for those rows, which does no work if there
 //! are none. A union runs its inputs in order, so the spool is complete before it is read.
 
+use std::collections::BTreeSet;
+
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::plan::{
     AggregateSpec, Distribution, Node, NodeKind, Output, RowOutput, ScanId, StageId,
@@ -144,7 +146,7 @@ impl Distributor<'_> {
         keys: &[ColumnId],
         nulls_match: &[bool],
     ) -> Side {
-        let positions = Vec::from_iter(ColumnSet::from_iter(spool.layout.list_positions(keys)));
+        let positions = Vec::from_iter(BTreeSet::from_iter(spool.layout.list_positions(keys)));
         let columns = positions.iter().map(|&position| spool.layout.columns[position].clone()).collect();
         let distinct = AggregateSpec { keys: positions, aggregates: vec![], is_partial: true };
         let mut hot_keys = self.read_merged_groups(spool, distinct).set_columns(columns, &self.types);

@@ -1,7 +1,7 @@
 //! Hash joins: keys and residual, build side, and how the inputs reach the same worker.
 
 use arrow::datatypes::DataType;
-use plimsoll_protocol::expr::{Expr, Function};
+use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::plan::{Distribution, JoinColumn, JoinKey, JoinSpec, NodeKind, RowOutput};
 
 use super::Distributor;
@@ -9,7 +9,7 @@ use super::fragment::{Fragment, Layout};
 use crate::cost::{JoinDistribution, Size};
 use crate::expression::{build_cast, build_predicate, collect_columns, has_identical_equals, split_key};
 use crate::guard::build_filter_predicate;
-use crate::relation::{ColumnId, ColumnSet, JoinKind};
+use crate::relation::{ColumnId, ColumnSet, Expr, JoinKind};
 
 /// NULL keys all hash to one worker. They are dropped first if they would add this part to its share.
 const MAX_NULL_SKEW: f64 = 0.25;

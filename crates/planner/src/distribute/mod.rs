@@ -14,7 +14,6 @@ mod window;
 use std::sync::Arc;
 
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::plan::{Distribution, NodeKind, Output, QueryPlan, ScanId, Stage, StageId};
 use plimsoll_protocol::routing::Hop;
 use plimsoll_protocol::scan::ScanSpec;
@@ -24,7 +23,9 @@ use self::fragment::{Fragment, Layout};
 use crate::cost::{CostModel, Size};
 use crate::estimate::Estimator;
 use crate::guard::build_filter_predicate;
-use crate::relation::{ColumnId, ColumnSet, ColumnTypes, Operator, Query, Relation, Scan};
+use crate::relation::{
+    ColumnId, ColumnSet, ColumnTypes, Expr, Operator, PositionalExpr, Query, Relation, Scan,
+};
 
 /// Returns the plan, and the table of each of its scans.
 pub fn distribute_query(
@@ -269,7 +270,7 @@ impl Distributor<'_> {
         let (mut columns, kept): (Vec<_>, Vec<_>) = input.list_kept_outputs(required).into_iter().unzip();
         columns.extend(definitions.iter().map(|(column, _)| ColumnSet::from([*column])));
         let (mut expressions, mut indexes) = (Vec::new(), std::collections::HashMap::new());
-        let mut intern_expr = |expr: Expr| {
+        let mut intern_expr = |expr: PositionalExpr| {
             *indexes.entry(expr).or_insert_with_key(|expr| {
                 expressions.push(expr.clone());
                 expressions.len() as u32 - 1

@@ -1,10 +1,11 @@
 //! ORDER BY, LIMIT and OFFSET.
 
-use plimsoll_protocol::plan::{Distribution, Node, NodeKind, SortKey};
+use plimsoll_protocol::plan::{Distribution, Node, NodeKind};
 
 use super::Distributor;
 use super::fragment::Fragment;
 use crate::cost::Size;
+use crate::relation::SortKey;
 
 impl Distributor<'_> {
     /// Orders the rows so that the partitions, read one after another, are sorted by `order`.

@@ -1,11 +1,10 @@
 //! Window functions, which need each partition's rows on one worker.
 
 use plimsoll_protocol::plan::NodeKind;
-use plimsoll_protocol::window::WindowSpec;
 
 use super::Distributor;
 use super::fragment::Fragment;
-use crate::relation::{ColumnId, ColumnSet};
+use crate::relation::{ColumnId, ColumnSet, WindowSpec};
 
 impl Distributor<'_> {
     pub(super) fn lower_window(
@@ -20,8 +19,7 @@ impl Distributor<'_> {
             fragment = self.partition(fragment, &spec.partition_keys, width);
         }
         self.add_cost(size.get_sort_cost(), size.get_state_bytes(), fragment.layout.width);
-        let mut spec = spec.clone();
-        spec.visit_columns(|column| *column = fragment.layout.get_position(*column));
+        let spec = spec.map_columns(|column| fragment.layout.get_position(column));
         let mut columns = fragment.layout.columns.clone();
         columns.extend(outputs.iter().map(|&column| ColumnSet::from([column])));
         fragment.layout.order.clear();

@@ -7,13 +7,13 @@ use std::collections::HashMap;
 use arrow::datatypes::{DataType, TimeUnit};
 use plimsoll_page::get_decoded_width;
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::{Expr, Function, Scalar};
-use plimsoll_protocol::plan::{Aggregate, AggregateFunction};
+use plimsoll_protocol::expr::{Function, Scalar};
+use plimsoll_protocol::plan::AggregateFunction;
 use plimsoll_scan::ColumnStatistics;
 use tokio::runtime::Handle;
 
 use crate::expression::{collect_columns, get_call};
-use crate::relation::{ColumnId, ColumnSet, Operator, Relation, Scan, ScanSize};
+use crate::relation::{Aggregate, ColumnId, ColumnSet, Expr, Operator, Relation, Scan, ScanSize};
 
 /// Keeps products of row counts finite.
 const MAX_ROW_COUNT: f64 = 1e24;

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::expr::{Function, Scalar};
 
 use super::{ColumnEstimate, Estimator, MAX_ROW_COUNT, convert_to_number, multiply_distinct_counts};
 use crate::expression::{collect_columns, get_call, split_key};
-use crate::relation::{ColumnId, JoinKind};
+use crate::relation::{ColumnId, Expr, JoinKind};
 
 const DEFAULT_SELECTIVITY: f64 = 0.3;
 const DEFAULT_EQUALITY_SELECTIVITY: f64 = 0.05;

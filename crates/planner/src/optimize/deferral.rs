@@ -3,11 +3,10 @@
 
 use arrow::datatypes::DataType;
 use plimsoll_expr::is_deterministic;
-use plimsoll_protocol::expr::Expr;
 
 use crate::expression::{collect_columns, reads_any};
 use crate::guard::is_partial;
-use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
+use crate::relation::{ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
 
 type Definitions = Vec<(ColumnId, Expr)>;
 

@@ -1,10 +1,9 @@
 //! A tree of joins, taken apart into the relations and predicates that can be recombined in any order.
 
 use arrow::datatypes::DataType;
-use plimsoll_protocol::expr::Expr;
 
 use crate::expression::{get_equivalent_columns, is_speculatable};
-use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
+use crate::relation::{ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
 
 pub struct Leaf {
     pub relation: Relation,

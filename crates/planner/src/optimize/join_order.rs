@@ -4,14 +4,14 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use arrow::datatypes::DataType;
-use plimsoll_protocol::expr::{Expr, Function};
+use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::{Result, bail};
 
 use super::join_graph::{JoinGraph, is_reorderable};
 use crate::cost::{CostModel, Size};
 use crate::estimate::Estimator;
 use crate::expression::{build_comparison, collect_columns, split_key};
-use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
+use crate::relation::{ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
 
 /// Bit `i` stands for [`JoinGraph::leaves`] at `i`.
 type LeafSet = u128;

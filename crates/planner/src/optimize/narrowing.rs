@@ -1,11 +1,10 @@
 //! Computes an expression below a join if its value is narrower than the columns that it replaces.
 
 use plimsoll_page::get_decoded_width;
-use plimsoll_protocol::expr::Expr;
 
 use crate::estimate::Estimator;
 use crate::expression::{collect_columns, is_speculatable, reads_any, reads_only};
-use crate::relation::{ColumnId, ColumnSet, ColumnTypes, JoinKind, Operator, Relation};
+use crate::relation::{ColumnId, ColumnSet, ColumnTypes, Expr, JoinKind, Operator, Relation};
 
 /// A join that leaves less than this part of an input is cheaper to run first.
 const MIN_SURVIVING_FRACTION: f64 = 0.02;

@@ -9,17 +9,18 @@ use arrow::datatypes::DataType;
 use plimsoll_expr::{CompiledExpr, build_array, is_deterministic};
 use plimsoll_page::Batch;
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::{Expr, Function, Scalar};
-use plimsoll_protocol::window::WindowSpec;
+use plimsoll_protocol::expr::{Function, Scalar};
 
 use super::sharing::count_readers;
 use crate::expression::{
     build_conjunction, build_connective, build_null, collect_columns, count_nodes, get_call,
     get_equivalent_columns, has_identical_equals, is_speculatable, reads_any, reads_only, rename_columns,
-    split_conjuncts,
+    resolve_columns, split_conjuncts,
 };
 use crate::guard::{apply_guard, build_truth_test, is_partial, split_operands};
-use crate::relation::{ColumnId, ColumnMap, ColumnSet, JoinKind, Operator, Query, Relation};
+use crate::relation::{
+    ColumnId, ColumnMap, ColumnSet, Expr, JoinKind, Operator, Query, Relation, WindowSpec,
+};
 use crate::simplify::{is_never_true, simplify_expr};
 
 /// Substituting definitions into a predicate, or copying it, stops at this size.
@@ -318,13 +319,13 @@ fn filter_values(
     types: &[DataType],
 ) -> Result<()> {
     let read_columns = collect_columns([predicate]);
-    let (mut positions, mut arrays, mut array_types) = (ColumnMap::new(), Vec::new(), Vec::new());
+    let (mut positions, mut arrays, mut array_types) = (HashMap::new(), Vec::new(), Vec::new());
     for (index, &column) in columns.iter().enumerate().filter(|(_, column)| read_columns.contains(column)) {
         positions.insert(column, arrays.len());
         arrays.push(build_array(&Vec::from_iter(rows.iter().map(|row| row[index].clone())), &types[column])?);
         array_types.push(types[column].clone());
     }
-    let predicate = CompiledExpr::compile(&rename_columns(predicate, &positions), &array_types)?;
+    let predicate = CompiledExpr::compile(&resolve_columns(predicate, &positions), &array_types)?;
     let mask = predicate.evaluate_predicate(&Batch::new(arrays, rows.len()))?;
     let mut mask = mask.values().iter();
     rows.retain(|_| mask.next() == Some(true));

@@ -5,12 +5,12 @@
 //! EXISTS, or if the large input is first aggregated, as in a correlated scalar subquery. The small input is
 //! spooled, because it is then read twice.
 
-use plimsoll_protocol::expr::{Expr, Function};
+use plimsoll_protocol::expr::Function;
 
 use super::rewriter::Rewriter;
 use crate::cost::Size;
 use crate::expression::{build_comparison, split_key};
-use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
+use crate::relation::{ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
 
 /// A column of the small input, and the column of the large input that must equal it.
 type KeyPair = (ColumnId, ColumnId);

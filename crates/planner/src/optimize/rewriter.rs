@@ -1,10 +1,8 @@
 //! The state of the rewrites that read a relation twice: [`super::reduction`] and [`super::buckets`].
 
-use plimsoll_protocol::expr::Expr;
-
 use crate::cost::CostModel;
 use crate::estimate::Estimator;
-use crate::relation::{ColumnMap, ColumnSet, ColumnTypes, Operator, Relation};
+use crate::relation::{ColumnMap, ColumnSet, ColumnTypes, Expr, Operator, Relation};
 
 pub struct Rewriter<'a> {
     pub types: &'a mut ColumnTypes,

@@ -33,7 +33,7 @@ pub fn lower_expr(expr: &LogicalExpr, schema: &DFSchema) -> Result<Expr> {
     Lowering { column_indexes, input_types: &input_types }.lower(&expr.data().map_err(convert_error)?)
 }
 
-fn convert_literal(value: &ScalarValue) -> Result<Expr> {
+fn convert_literal<C>(value: &ScalarValue) -> Result<Expr<C>> {
     let data_type = get_engine_type(&value.data_type())?;
     let array = cast(&value.to_array().map_err(convert_error)?, &data_type)?;
     if array.logical_null_count() > usize::from(value.is_null()) {
@@ -44,7 +44,7 @@ fn convert_literal(value: &ScalarValue) -> Result<Expr> {
 
 /// Converts a literal argument. As in PostgreSQL, a small integer is an `integer`, and a quoted string has
 /// no type yet.
-pub fn convert_argument(value: &ScalarValue) -> Result<Expr> {
+pub fn convert_argument<C>(value: &ScalarValue) -> Result<Expr<C>> {
     match value {
         ScalarValue::Utf8(text) => {
             Ok(Expr::Literal(text.clone().map_or(Scalar::Null, Scalar::Text), DataType::Utf8))

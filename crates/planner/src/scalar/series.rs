@@ -93,7 +93,8 @@ fn build_series(
     time_zone: &str,
 ) -> plimsoll_protocol::Result<RecordBatch> {
     let binder = Binder { input_types: &[], time_zone };
-    let convert_bound = |value| evaluate_constant(&binder.cast(convert_argument(value)?, &data_type)?);
+    let convert_bound =
+        |value| evaluate_constant(&binder.cast(convert_argument::<usize>(value)?, &data_type)?);
     let timestamps = match (convert_bound(values[0])?, convert_bound(values[1])?, values[2]) {
         (Scalar::Integer(start), Scalar::Integer(end), &ScalarValue::IntervalMonthDayNano(Some(step))) => {
             let timestamps = generate_timestamps([start as i64, end as i64], step, Zone::parse(time_zone)?)?;

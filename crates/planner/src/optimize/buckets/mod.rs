@@ -13,16 +13,18 @@ mod windows;
 
 use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::{Expr, Function, Scalar};
-use plimsoll_protocol::plan::{Aggregate, AggregateFunction, SortKey};
-use plimsoll_protocol::window::{Frame, FrameBound, WindowFunction, WindowSpec};
+use plimsoll_protocol::expr::{Function, Scalar};
+use plimsoll_protocol::plan::AggregateFunction;
 
 use super::columns::prune_relation;
 use super::rewriter::Rewriter;
 use crate::bind::Window;
 use crate::cost::JoinDistribution;
 use crate::expression::{build_bigint, build_cast, build_comparison, build_float, build_named_call};
-use crate::relation::{ColumnId, ColumnMap, ColumnSet, JoinKind, Operator, Relation};
+use crate::relation::{
+    Aggregate, ColumnId, ColumnMap, ColumnSet, Expr, Frame, FrameBound, JoinKind, Operator, Relation,
+    SortKey, WindowFunction, WindowSpec,
+};
 
 /// Fewer rows are sorted faster than the further stages start.
 const MIN_ROW_COUNT: f64 = 200_000.0;

@@ -1,13 +1,13 @@
 //! The mode of large groups with few values: the values are counted by hashing, and only the counts are sorted.
 
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::Expr;
-use plimsoll_protocol::plan::{Aggregate, SortKey};
-use plimsoll_protocol::window::{OrderedAggregate, WindowFunction, WindowSpec};
 
 use super::{ROW_COUNT, Rewriter, join_on_keys};
 use crate::bind::limit_groups;
-use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
+use crate::relation::{
+    Aggregate, ColumnId, ColumnSet, Expr, JoinKind, Operator, OrderedAggregate, Relation, SortKey,
+    WindowFunction, WindowSpec,
+};
 
 /// Counting pays if it leaves at most this part of the rows.
 const MAX_DISTINCT_FRACTION: f64 = 0.25;

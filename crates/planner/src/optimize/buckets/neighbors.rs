@@ -2,14 +2,13 @@
 //! the ends of the buckets are evaluated again together.
 
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::Expr;
-use plimsoll_protocol::plan::SortKey;
-use plimsoll_protocol::window::{Frame, FrameBound, WindowFunction, WindowSpec};
 
 use super::{ROW_COUNT, Rewriter, WHOLE_PARTITION};
 use crate::bind::Window;
 use crate::expression::build_bigint;
-use crate::relation::{ColumnId, ColumnSet, Operator, Relation};
+use crate::relation::{
+    ColumnId, ColumnSet, Expr, Frame, FrameBound, Operator, Relation, SortKey, WindowFunction, WindowSpec,
+};
 
 /// The most rows that are evaluated twice, as a part of the input.
 const MAX_EDGE_FRACTION: f64 = 0.25;
@@ -89,7 +88,7 @@ impl Rewriter<'_> {
             SortKey { column: bucket, ..first_key },
             SortKey { column: number, is_descending: false, nulls_first: false },
         ];
-        edge_spec.visit_columns(|column| *column = edge_columns[column]);
+        let edge_spec = edge_spec.map_columns(|column| edge_columns[&column]);
         let edge_outputs: Vec<_> = outputs.iter().map(|&output| self.types.copy_column(output)).collect();
         edge_columns.extend(outputs.iter().copied().zip(edge_outputs.iter().copied()));
         self.add_window(&mut edges, &Window { spec: edge_spec, outputs: edge_outputs })?;

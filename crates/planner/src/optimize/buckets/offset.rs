@@ -1,14 +1,11 @@
 //! A large OFFSET or LIMIT: only the buckets that overlap the range of rows are sorted.
 
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::Expr;
-use plimsoll_protocol::plan::SortKey;
-use plimsoll_protocol::window::WindowFunction;
 
 use super::{MIN_ROW_COUNT, PRECEDING_ROWS, ROW_COUNT, Rewriter, UP_TO_PEERS, join_on_keys};
 use crate::bind::Window;
 use crate::expression::build_bigint;
-use crate::relation::{ColumnSet, JoinKind, Relation};
+use crate::relation::{ColumnSet, Expr, JoinKind, Relation, SortKey, WindowFunction};
 
 /// The part of the input that is expected in the buckets at the two ends of the range.
 const BOUNDARY_FRACTION: f64 = 0.01;

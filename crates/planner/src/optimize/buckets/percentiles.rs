@@ -2,14 +2,16 @@
 
 use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::{Expr, Function};
-use plimsoll_protocol::plan::{Aggregate, AggregateFunction, SortKey};
-use plimsoll_protocol::window::{OrderedAggregate, WindowFunction, WindowSpec};
+use plimsoll_protocol::expr::Function;
+use plimsoll_protocol::plan::AggregateFunction;
 
 use super::{PRECEDING_ROWS, ROW_COUNT, Rewriter, UP_TO_PEERS, WHOLE_PARTITION, join_on_keys};
 use crate::bind::Window;
 use crate::expression::{build_bigint, build_conditional, build_connective, build_float, build_named_call};
-use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
+use crate::relation::{
+    Aggregate, ColumnId, ColumnSet, Expr, JoinKind, Operator, OrderedAggregate, Relation, SortKey,
+    WindowFunction, WindowSpec,
+};
 
 /// The part of the input that is expected in the bucket of one percentile.
 const BUCKET_FRACTION: f64 = 0.02;

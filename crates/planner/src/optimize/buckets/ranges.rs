@@ -5,15 +5,15 @@
 
 use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::{Expr, Function};
-use plimsoll_protocol::plan::{Aggregate, AggregateFunction};
+use plimsoll_protocol::expr::Function;
+use plimsoll_protocol::plan::AggregateFunction;
 
 use super::Rewriter;
 use crate::expression::{
     build_bigint, build_comparison, build_named_call, get_call, reads_any, reads_only, rename_columns,
     split_key,
 };
-use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
+use crate::relation::{Aggregate, ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
 
 /// With fewer rows on one side, or fewer pairs, comparing all pairs is faster. The limits are low because an
 /// underestimate costs quadratic time, and an overestimate only a few stages.

@@ -3,14 +3,14 @@
 
 use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::Expr;
-use plimsoll_protocol::plan::{Aggregate, AggregateFunction};
-use plimsoll_protocol::window::{Frame, FrameBound, WindowFunction, WindowSpec};
+use plimsoll_protocol::plan::AggregateFunction;
 
 use super::{Histogram, PRECEDING_ROWS, ROW_COUNT, Rewriter, UP_TO_PEERS, WHOLE_PARTITION, join_on_keys};
 use crate::bind::Window;
 use crate::expression::{build_bigint, build_cast, build_named_call};
-use crate::relation::{ColumnId, ColumnSet, JoinKind, Operator, Relation};
+use crate::relation::{
+    Aggregate, ColumnId, ColumnSet, Expr, Frame, JoinKind, Operator, Relation, WindowFunction, WindowSpec,
+};
 
 fn is_unordered(function: &WindowFunction) -> bool {
     matches!(function, WindowFunction::Aggregate { frame: WHOLE_PARTITION, .. })
@@ -18,8 +18,10 @@ fn is_unordered(function: &WindowFunction) -> bool {
 
 /// Whether the function reads only the row's own bucket, and aggregates of other buckets.
 fn is_decomposable(function: &WindowFunction) -> bool {
-    use FrameBound::{Groups, Rows, Unbounded};
-    use WindowFunction::{CumulativeDistribution, DenseRank, Ntile, PercentRank, Rank, RowNumber};
+    use plimsoll_protocol::window::FrameBound::{Groups, Rows, Unbounded};
+    use plimsoll_protocol::window::WindowFunction::{
+        CumulativeDistribution, DenseRank, Ntile, PercentRank, Rank, RowNumber,
+    };
     matches!(
         function,
         RowNumber
