@@ -30,7 +30,7 @@ Under the audit, before any fix, with a tolerance of 256 KiB:
 | 500 `count(DISTINCT)` | `Expand` had 2.4 MB live and nothing reserved, while it compiled 250,000 expressions |
 | 40 aggregates over a `CUBE` of 12 keys | The decoded plan had 15.9 MB live and 15.6 MB reserved |
 | `max(repeat(s, 250000))` | `Project` allocated 8.0 MB in a task with 4.8 MB of scratch. The first guess had been the accumulator |
-| `row_number()` over 45 million rows | `Window` had 375.0 MB live and 374.8 MB reserved |
+| `row_number()` over 45 million rows | `Window` had 375.0 MB live and 374.8 MB reserved. With a tolerance of 4 MiB, 384.6 and 374.7 MB, in its merge |
 
 ## Findings
 
@@ -61,4 +61,28 @@ DuckDB did not finish 500 `count(DISTINCT)` or the wide `CUBE` within the tests'
 
 `holds_rows_that_do_not_collapse_in_pages_instead_of_tables` failed in 12 of 54 runs on a busy machine, always at 25.0 to 25.2 MB.
 The bypass starts when the tables pass 8 MiB, in the middle of a doubling. Batches that other lanes had already begun could
-complete that doubling for all 16 tables, which then stayed idle until the input ended. They are now flushed when the bypass starts.
+complete that doubling for all 16 tables, which then stayed idle until the input ended. They are now flushed when the bypass starts,
+and the test passed 100 of 100 runs.
+
+## Results
+
+`python -m memory_fuzz --seed 100000 --plans 5000 --jobs 18` took 9.4 minutes and 94 CPU minutes, on 32 cores with a load
+average of about 100 from other work. No worker aborted, and 2,453 plans spilled.
+
+| Plans | Outcome |
+|---|---|
+| 4,816 | Equal to DuckDB's result |
+| 144 | 53200: a long row needs more scratch than the pool can give |
+| 15 | 53200: the long strings of a join condition were refused |
+| 14 | 54001: too many relations, or too large a plan |
+| 10 | 53000: the minimum exceeds half the pool |
+| 1 | 53200: groups with equal hashes exceed the available memory. Not investigated |
+
+The audit made one report, of 140 KB beyond the tolerance: a cancelled execution released its plan's reservation before its
+last task ended. That is fixed.
+
+In 8 of the 500 clusters, the slowest of the short queries took over 2 s, and at most 4.7 s; there were 55,043 in all. This is not
+fixed. When such clusters ran again, the short query was in one of two states:
+
+- Queued for a slot, behind wide queries. They were probably estimated to be short, and so claimed that class's memory.
+- Started, with no CPU time, on a worker at the minimum cap whose pool was full. It probably waited for its minimum or its scratch.

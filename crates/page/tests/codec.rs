@@ -244,3 +244,15 @@ fn damaged_pages_give_an_error_or_valid_bounded_arrays() {
     }
     assert!((10_000..29_000).contains(&error_count), "{error_count} errors: one outcome is barely tested");
 }
+
+#[test]
+fn compaction_bounds_the_buffers_of_repeatedly_concatenated_inline_strings() {
+    let strings = arrow::array::StringViewArray::from_iter_values(["air", "ground"]);
+    let pages = encode_batch(&Batch::new(vec![Arc::new(strings)], 2));
+    let decode = || plimsoll_page::decode_batch(&[DataType::Utf8View], &mut pages.get_all().bytes).unwrap();
+    // A merge cursor keeps its last rows in this way when it decodes the next page.
+    let cursor = (0..100)
+        .fold(decode(), |cursor, _| Batch::concatenate(&[cursor.slice(1..2).compact(), decode()]).unwrap());
+    let buffer_count = cursor.columns[0].to_data().buffers().len();
+    assert!(buffer_count <= 3, "{buffer_count} buffers");
+}
