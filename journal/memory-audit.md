@@ -79,9 +79,10 @@ average of about 100 from other work. No worker aborted, and 2,453 plans spilled
 | 1 | 53200: groups with equal hashes exceed the available memory. Not investigated |
 
 The audit made one report, of 140 KB beyond the tolerance: a cancelled execution released its plan's reservation before its
-last task ended. That is fixed.
+last task ended. After that fix, 2,500 plans from seed 200000 gave no report and no abort: 2,426 were correct and 74 refused.
 
-In 8 of the 500 clusters, the slowest of the short queries took over 2 s, and at most 4.7 s; there were 55,043 in all. This is not
+In 8 of the 500 clusters, the slowest of the short queries took over 2 s, and at most 4.7 s; there were 55,043 in all. In the
+second run it was 5 of 250 clusters, and at most 4.5 s. This is not
 fixed. When such clusters ran again, the short query was in one of two states:
 
 - Queued for a slot, behind wide queries. They were probably estimated to be short, and so claimed that class's memory.
