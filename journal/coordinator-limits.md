@@ -38,6 +38,23 @@ other six are probably in DataFusion's name resolution, where `SELECT *` formats
 Two superlinear costs were ours: each column reference in an expression was found by a linear search among all of them, and
 a chain of `OR` was a tree of binary calls, whose names DataFusion formats again at each level. They were not timed alone.
 
+### The intervals between checks
+
+A timeout samples one moment of planning: with 3 s, a `*` of 30,000 columns stopped at once, although it had steps of
+12 s. We therefore recorded a backtrace wherever 0.6 s of CPU time passed without a check, with the planner's own name resolver.
+
+| Statement | Before | Change |
+|---|---|---|
+| `*` of 30,000 columns | 12 s in `Projection::try_new` | We compute the schema, with a check for each column. PostgreSQL's limit of 1,664 would have refused `*` over a wide file |
+| `CUBE` of 12 keys with 1,500 sums; 1,400 windows | 14 s; 5 s | A check where a fragment finds a column's position |
+| 200 `NATURAL FULL JOIN`s of 1,500 columns | 3.6 s | A check for each node of an expression |
+| A literal of 500 kB, copied by an output name or a simple `CASE` | An abort at an rlimit of 5 GiB | Limits that apply before the copies are made |
+| 100,000 ordinals beside a `CUBE`; 1,600 `*` of a name of 900 kB | 3.2 GiB; 1.4 GiB | A check for each copy |
+
+DataFusion's other lists (keys, grouping sets, arguments) are searched without a callback, so their length times the number
+of columns has a limit. Four statements just past it took from 3.7 s to over 15 s in 7eb0671. Afterwards, over 111
+statements with a timeout of 12 s, the longest interval was 1.2 s and the peak RSS 500 MiB.
+
 ## Descriptors and tokens
 
 Refusing to start under a hard limit of 1,024 files would have broken `plimsoll demo`, so the limits on connections shrink instead.

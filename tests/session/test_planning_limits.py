@@ -1,10 +1,12 @@
 """Statements that are costly to plan: they stop when asked, and other sessions do not wait for them."""
 
 import os
+import resource
 import select
 import time
 from contextlib import ExitStack, closing
 
+import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -21,6 +23,10 @@ def repeat_term(template, count, separator=", "):
 
 
 WIDE_UNION = f"SELECT count(*) FROM ({repeat_term('SELECT * FROM wide', 450, ' UNION ALL ')}) t"
+LONG_TEXT = "a" * 500_000
+LONG_CALL = f"coalesce({repeat_term('c0 + #', 5000)})"
+FULL_CUBE = f"CUBE ({repeat_term('c#', 12)})"
+CTE_CHAIN = ", ".join(f"t{index + 1} AS (SELECT * FROM t{index})" for index in range(900))
 DESCRIBE_REQUEST = build_parse(WIDE_UNION.encode()) + build_message(b"D", b"S\0") + SYNC
 
 
@@ -65,6 +71,32 @@ def test_timeout_stops_planning(cluster, connection, sql):
     check_planning_stops(cluster)
 
 
+EXPANDING_STATEMENTS = {
+    "wildcard": f"SELECT * FROM {repeat_term('wide w#', 20)}",
+    "ctes": f"WITH t0 AS (SELECT * FROM wide), {CTE_CHAIN} SELECT count(*) FROM t900",
+    "windows": f"SELECT {repeat_term('sum(c#) OVER (ORDER BY c#)', 1400)} FROM wide",
+    "cube": f"SELECT {repeat_term('sum(c#)', 1500)} FROM wide GROUP BY {FULL_CUBE}",
+    "natural_joins": f"SELECT * FROM wide {repeat_term('NATURAL FULL JOIN wide w#', 200, ' ')}",
+    "output_names": f"SELECT {LONG_CALL} x FROM wide ORDER BY {repeat_term('x + #', 2000)}",
+}
+
+
+@pytest.mark.parametrize("name", EXPANDING_STATEMENTS)
+def test_timeout_stops_the_expansion_of_a_statement(cluster, connection, name):
+    connection.execute("SET statement_timeout = 3000")
+    with pytest.raises(psycopg.Error) as raised:
+        connection.execute(EXPANDING_STATEMENTS[name])
+    # A fast machine reaches a limit before the timeout.
+    assert raised.value.sqlstate in {"57014", "53200", "54001"}
+    check_planning_stops(cluster)
+
+
+def test_large_statements_within_the_limits_run(connection):
+    sql = f"SELECT {LONG_CALL} FROM wide GROUP BY {repeat_term('1', 2000)} ORDER BY 1"
+    assert connection.execute(sql).fetchall() == [(value,) for value in range(10)]
+    assert connection.execute("SELECT *, * FROM wide WHERE c0 = 7").fetchall() == [(7,) * 3000]
+
+
 def test_cancel_query_stops_planning(cluster, connection):
     with run_in_background(connection, WIDE_UNION) as (query_id, future):
         wait_until_planning(cluster)
@@ -102,9 +134,32 @@ def test_descriptions_do_not_block_others_and_stop_on_disconnection(cluster):
             f"SELECT 1 FROM {repeat_term('generate_series(1, 1000000) s#', 30)}", "53200", id="series"
         ),
         pytest.param(f"SELECT 1 FROM wide GROUP BY c99, CUBE ({repeat_term('c#', 20)})", "54001", id="cube"),
+        pytest.param(f"SELECT {repeat_term('*', 1000)} FROM wide", "54001", id="wildcards"),
+        pytest.param(
+            f"SELECT {repeat_term('*', 1600)} FROM (SELECT 1 {LONG_TEXT * 2}) t", "53200", id="name"
+        ),
+        pytest.param(
+            f"SELECT '{LONG_TEXT}' x ORDER BY coalesce({repeat_term('x', 2500)})", "54001", id="output_name"
+        ),
+        pytest.param(
+            f"SELECT CASE '{LONG_TEXT}' {repeat_term('WHEN c0::text THEN 1', 2500, ' ')} END FROM wide",
+            "54001",
+            id="case",
+        ),
+        pytest.param(
+            f"SELECT c0 FROM wide GROUP BY ({repeat_term('1', 40_000)}), {FULL_CUBE}", "53200", id="ordinals"
+        ),
+        pytest.param(
+            f"SELECT coalesce({repeat_term('w19.c1499', 50_000)}) FROM {repeat_term('wide w#', 20)}",
+            "54001",
+            id="arguments",
+        ),
+        pytest.param(f"SELECT 1 FROM wide GROUP BY ROLLUP ({repeat_term('c#', 600)})", "54001", id="rollup"),
     ],
 )
 def test_short_text_that_expands_is_refused_within_the_budget(cluster, connection, sql, sqlstate):
+    # A regression must abort the coordinator before it exhausts the machine's memory.
+    resource.prlimit(cluster.coordinators[0].pid, resource.RLIMIT_DATA, (6 << 30, 6 << 30))
     with raises_sqlstate(sqlstate):
         connection.execute(sql)
     assert read_peak_rss_bytes(cluster.coordinators[0].pid) < 1 << 30

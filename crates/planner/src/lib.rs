@@ -15,6 +15,7 @@ mod expression;
 mod function_types;
 mod guard;
 mod optimize;
+mod projection;
 mod relation;
 mod scalar;
 mod simplify;

@@ -117,6 +117,7 @@ pub fn collect_name_usage(statement: &ast::Statement) -> NameUsage {
 /// Passes `usage` to each table that `plan` scans.
 pub fn report_name_usage(plan: &LogicalPlan, usage: &NameUsage) -> Result<()> {
     let report_to_scan = |node: &LogicalPlan| {
+        plimsoll_budget::check_budget();
         if let LogicalPlan::TableScan(scan) = node
             && let Some(table) = source_as_provider(&scan.source)?.downcast_ref::<ParquetTable>()
         {

@@ -47,6 +47,7 @@ impl Binder<'_> {
             if !is_column && get_subquery(&expr).is_none() {
                 return Ok(Transformed::no(expr));
             }
+            plimsoll_budget::check_budget();
             let name = leaves.len().to_string();
             let data_type = expr.get_type(&scope.schema)?;
             fields.push(Arc::new(Field::new(&name, data_type.clone(), true)));

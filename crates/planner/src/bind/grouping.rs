@@ -35,6 +35,7 @@ struct Accumulators(Vec<(ColumnId, AggregateFunction, Option<Expr>)>);
 
 impl Accumulators {
     fn add(&mut self, types: &mut ColumnTypes, function: AggregateFunction, argument: Option<Expr>) -> Expr {
+        plimsoll_budget::check_budget();
         if let Some(known) = self.0.iter().find(|known| (known.1, &known.2) == (function, &argument)) {
             return Expr::Column(known.0);
         }
@@ -79,7 +80,8 @@ struct Grouping {
 /// Returns, for each grouping set, whether it has each of `keys`. Returns `None` for a plain GROUP BY.
 fn list_grouping_sets(group_by: &[logical::Expr], keys: &[&logical::Expr]) -> Option<Vec<Vec<bool>>> {
     let [logical::Expr::GroupingSet(GroupingSet::GroupingSets(sets))] = group_by else { return None };
-    Some(sets.iter().map(|set| keys.iter().map(|key| set.contains(key)).collect()).collect())
+    let sets = sets.iter().inspect(|_| plimsoll_budget::check_budget());
+    Some(sets.map(|set| keys.iter().map(|key| set.contains(key)).collect()).collect())
 }
 
 /// Returns the value of `GROUPING(arguments)` in each of `sets`, given the index of the current set.
@@ -286,6 +288,7 @@ impl Grouping {
     fn expand_distinct_arguments(&mut self, types: &mut ColumnTypes, columns: &ColumnSet) -> ColumnMap {
         let mut definitions = Vec::new();
         let mut define = |value: Expr, copy_index: usize| {
+            plimsoll_budget::check_budget();
             let data_type = value.get_type(types);
             let mut exprs = vec![build_null(&data_type); columns.len()];
             exprs[copy_index] = value;

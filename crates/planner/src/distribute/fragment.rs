@@ -36,6 +36,7 @@ impl Layout {
     }
 
     pub fn find_position(&self, column: ColumnId) -> Option<usize> {
+        plimsoll_budget::check_budget();
         self.columns.iter().position(|columns| columns.contains(&column))
     }
 

@@ -277,6 +277,7 @@ impl Distributor<'_> {
             })
         };
         let build_projection = |index: usize| {
+            plimsoll_budget::check_budget();
             let exprs = kept.iter().chain(definitions.iter().map(|(_, exprs)| &exprs[index]));
             exprs.map(|expr| intern_expr(input.layout.resolve_expr(expr))).collect()
         };

@@ -10,6 +10,8 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use plimsoll_budget::check_budget;
 
+use crate::projection::recompute_schema;
+
 pub fn coerce_plan(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|node| coerce_node(node).map(Transformed::yes)).data()
 }
@@ -26,5 +28,5 @@ fn coerce_node(node: LogicalPlan) -> Result<LogicalPlan> {
         Ok(Transformed::yes(name.restore(expr.rewrite(&mut rewriter).data()?)))
     };
     let node = node.map_expressions(coerce_expr).data()?;
-    rewriter.coerce_plan(node)?.recompute_schema()
+    recompute_schema(rewriter.coerce_plan(node)?)
 }

@@ -15,7 +15,7 @@ use plimsoll_page::Batch;
 use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::{Result, error};
 
-use super::lower::convert_argument;
+use super::lower::{check_node_count, convert_argument, count_nodes};
 use super::resolve::{build_timestamp_literal, get_time_zone};
 use super::wrap_error;
 
@@ -79,6 +79,11 @@ impl SqlFunction {
                     .parse()
                     .map_err(|_| error!(UndefinedObject, "type {type_name} does not exist"))?;
                 binder.cast(arguments.remove(0), &get_engine_type(&target)?)
+            }
+            ("simple case", [operand, branches @ ..]) => {
+                // Binding copies `operand` for each WHEN.
+                check_node_count(count_nodes(operand) * (branches.len() / 2))?;
+                binder.bind_call(&self.name, arguments)
             }
             _ => binder.bind_call(&self.name, arguments),
         }

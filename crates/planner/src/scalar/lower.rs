@@ -63,6 +63,7 @@ struct Lowering<'a> {
 
 impl Lowering<'_> {
     fn lower(&self, expr: &LogicalExpr) -> Result<Expr> {
+        plimsoll_budget::check_budget();
         match expr {
             LogicalExpr::Alias(alias) => self.lower(&alias.expr),
             LogicalExpr::Column(column) => Ok(Expr::Column(self.column_indexes[column.name()])),
@@ -113,12 +114,7 @@ impl Lowering<'_> {
         };
         let mut node_count = count_nodes(&template);
         template.visit_columns(&mut |index| node_count += sizes[index]);
-        if node_count > MAX_EXPRESSION_NODES {
-            bail!(
-                StatementTooComplex,
-                "an expression expands to more than {MAX_EXPRESSION_NODES} operations"
-            );
-        }
+        check_node_count(node_count)?;
         Ok(relax_rounded_cast(template.replace_columns(&|index| lowered[index].clone())))
     }
 }
@@ -133,8 +129,15 @@ fn fold_constant(expr: &Expr) -> Option<Expr> {
     Some(Expr::Literal(is_constant.then(|| evaluate_constant(expr))?.ok()?, data_type.clone()))
 }
 
+pub(super) fn check_node_count(node_count: usize) -> Result<()> {
+    if node_count > MAX_EXPRESSION_NODES {
+        bail!(StatementTooComplex, "an expression expands to more than {MAX_EXPRESSION_NODES} operations");
+    }
+    Ok(())
+}
+
 /// Counts each 64 bytes of a string literal as a node too.
-fn count_nodes(expr: &Expr) -> usize {
+pub(super) fn count_nodes(expr: &Expr) -> usize {
     match expr {
         Expr::Call { arguments, .. } => 1 + arguments.iter().map(count_nodes).sum::<usize>(),
         Expr::Literal(Scalar::Text(text), _) => 1 + text.len() / 64,

@@ -14,9 +14,7 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::{InSubquery, ScalarFunction, SetComparison};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{
-    Distinct, Expr, ExprSchemable, LogicalPlan, Projection, ScalarUDF, Subquery, Union, lit,
-};
+use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, ScalarUDF, Subquery, Union, lit};
 use plimsoll_expr::{Binder, get_common_type, get_engine_type, get_type_name};
 use plimsoll_protocol::error;
 use plimsoll_protocol::expr::Expr as EngineExpr;
@@ -25,6 +23,7 @@ use super::function::SqlFunction;
 use super::lower::convert_argument;
 use super::operators::{build_cast, convert_operator};
 use super::wrap_error;
+use crate::projection::{build_projection, recompute_schema};
 
 pub fn resolve_types(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
     let options = state.config_options();
@@ -117,7 +116,7 @@ impl Resolver {
             )?;
             Ok(resolved.update_data(|expr| name.restore(expr)))
         };
-        node.map_expressions(resolve_expr).data()?.recompute_schema()
+        recompute_schema(node.map_expressions(resolve_expr).data()?)
     }
 
     fn apply_session(&self, mut expr: Expr) -> Expr {
@@ -151,6 +150,7 @@ impl Resolver {
     }
 
     fn convert(&self, expr: Expr, schema: &DFSchema, target: &DataType) -> Result<Expr> {
+        plimsoll_budget::check_budget();
         Ok(if &expr.get_type(schema)? == target {
             expr
         } else {
@@ -169,7 +169,7 @@ impl Resolver {
                 .alias_qualified(column.relation, column.name))
         };
         let exprs = schema.columns().into_iter().zip(types).map(convert).collect::<Result<_>>()?;
-        Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(exprs, plan)?)))
+        build_projection(exprs, plan).map(Arc::new)
     }
 
     fn unify_inputs(&self, inputs: Vec<Arc<LogicalPlan>>, construct: &str) -> Result<Vec<Arc<LogicalPlan>>> {

@@ -3,13 +3,14 @@
 use std::ops::ControlFlow;
 
 use arrow::datatypes::{Field, Schema};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, TableReference};
 use datafusion::logical_expr::{Expr, ExprSchemable};
 use datafusion::sql::sqlparser::ast::{self, VisitMut, VisitorMut};
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::from::convert_name;
+use super::limits::{check_copied_bytes, check_lookup_cost};
 use super::query::Planner;
 use super::scope::{
     NamedValue, add_definition, build_qualifier, find_column, find_output, get_depth, is_volatile,
@@ -36,7 +37,7 @@ impl Planner<'_> {
     /// Returns `expr` with a reference for each column, aggregate and window function.
     pub fn plan_expr(&mut self, mut expr: ast::Expr) -> Result<Expr> {
         let reference_count = self.get_level().outer_references.len();
-        let mut extractor = LeafExtractor { planner: self, leaves: vec![] };
+        let mut extractor = LeafExtractor { planner: self, leaves: vec![], adjacent_leaf_count: 0 };
         expr.visit(&mut extractor).break_value().map_or(Ok(()), Err)?;
         let leaves = extractor.leaves;
         // A subquery may yet move to an outer query, inside an aggregate. Attaching it records its references.
@@ -49,9 +50,16 @@ impl Planner<'_> {
             fields.and_then(|fields| DFSchema::try_from(Schema::new(fields))).map_err(convert_error)?;
         let converted =
             self.state.create_logical_expr_from_sql_expr(ast::ExprWithAlias { expr, alias: None }, &schema);
+        let mut copied_bytes = 0;
         let complete = |expr| {
+            plimsoll_budget::check_budget();
             Ok(Transformed::yes(match expr {
-                Expr::Column(column) => leaves[schema.index_of_column(&column)?].clone(),
+                Expr::Column(column) => {
+                    let leaf = &leaves[schema.index_of_column(&column)?];
+                    copied_bytes += count_text_bytes(leaf);
+                    check_copied_bytes(copied_bytes).map_err(wrap_error)?;
+                    leaf.clone()
+                }
                 Expr::Alias(alias) => *alias.expr,
                 Expr::AggregateFunction(_) => self.add_aggregate(expr).map_err(wrap_error)?,
                 Expr::WindowFunction(_) => self.add_window(expr).map_err(wrap_error)?,
@@ -132,16 +140,32 @@ impl Planner<'_> {
     }
 }
 
+fn count_text_bytes(expr: &Expr) -> usize {
+    let mut byte_count = 0;
+    _ = expr.apply(|node| {
+        byte_count += node.as_literal().and_then(|value| value.try_as_str()?).map_or(0, str::len);
+        Ok(TreeNodeRecursion::Continue)
+    });
+    byte_count
+}
+
 /// Plans the columns and subqueries of an expression, and replaces each by its index in `leaves`.
 struct LeafExtractor<'a, 'b> {
     planner: &'a mut Planner<'b>,
     leaves: Vec<Expr>,
+    /// The leaves since the last call or operator, at which DataFusion's traversals check the budget.
+    adjacent_leaf_count: usize,
 }
 
 impl LeafExtractor<'_, '_> {
     fn extract_leaf(&mut self, expr: &mut ast::Expr) -> Result<()> {
         plimsoll_budget::check_budget();
         let leaf = match expr {
+            ast::Expr::BinaryOp { op: ast::BinaryOperator::And, .. } => return Ok(()),
+            ast::Expr::BinaryOp { .. } | ast::Expr::Function(_) => {
+                self.adjacent_leaf_count = 0;
+                return Ok(());
+            }
             ast::Expr::Identifier(name) => self.planner.resolve_name(&normalize_name(name))?,
             ast::Expr::CompoundIdentifier(parts) if let [qualifier @ .., name] = &parts[..] => {
                 self.planner.resolve_qualified_name(qualifier, &normalize_name(name))?
@@ -151,6 +175,8 @@ impl LeafExtractor<'_, '_> {
                 None => return Ok(()),
             },
         };
+        self.adjacent_leaf_count += 1;
+        check_lookup_cost(self.adjacent_leaf_count, self.planner.get_level().inputs.len())?;
         let index = self.leaves.iter().position(|known| *known == leaf).unwrap_or_else(|| {
             self.leaves.push(leaf);
             self.leaves.len() - 1

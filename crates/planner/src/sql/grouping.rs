@@ -9,6 +9,7 @@ use datafusion::logical_expr::{Aggregate, Expr, GroupingSet, LogicalPlan, lit};
 use datafusion::sql::sqlparser::ast::{self, GroupByExpr};
 use plimsoll_protocol::{Result, bail};
 
+use super::limits::check_lookup_cost;
 use super::query::{Level, Planner};
 use super::scope::{
     Definition, build_qualifier, find_column, get_depth, get_subquery, is_volatile, list_references,
@@ -47,7 +48,8 @@ fn check_set_count(set_count: usize) -> Result<()> {
 /// Returns the union of each set in `left` with each set in `right`.
 fn multiply_sets(left: &Sets, right: &Sets) -> Result<Sets> {
     check_set_count(left.len() * right.len())?;
-    Ok(right.iter().flat_map(|right| left.iter().map(move |left| [&left[..], right].concat())).collect())
+    let unions = right.iter().flat_map(|right| left.iter().map(move |left| [&left[..], right].concat()));
+    Ok(unions.inspect(|_| plimsoll_budget::check_budget()).collect())
 }
 
 impl SetBuilder<'_, '_> {
@@ -145,6 +147,7 @@ impl Planner<'_> {
         let level = self.get_level();
         let mut grouping = Grouping { keys: vec![], sets };
         for &index in &key_indexes {
+            plimsoll_budget::check_budget();
             let value = targets[index].clone();
             if reads_definition(&value, &level.aggregates) {
                 bail!(Grouping, "aggregate functions are not allowed in GROUP BY");
@@ -162,6 +165,7 @@ impl Planner<'_> {
         }
         targets.truncate(target_count);
         for (index, target) in targets.iter_mut().enumerate() {
+            plimsoll_budget::check_budget();
             match grouping.keys.iter().find(|key| key.0 == index) {
                 Some((_, key)) => *target = key.reference.clone(),
                 None => grouping.replace_keys(target, level)?,
@@ -175,6 +179,8 @@ impl Planner<'_> {
         if grouping.keys.is_empty() {
             self.add_aggregate(count(lit(1_i64)))?;
         }
+        let entry_count = grouping.keys.len() + self.get_level().aggregates.len();
+        check_lookup_cost(entry_count, input.schema().fields().len())?;
         let mut calls = Vec::new();
         for mut aggregate in std::mem::take(&mut self.get_level().aggregates) {
             grouping.resolve_grouping_call(&mut aggregate.value)?;
@@ -188,7 +194,10 @@ impl Planner<'_> {
         }));
         let keys = match sets.len() {
             1 => sets.remove(0),
-            _ => vec![Expr::GroupingSet(GroupingSet::GroupingSets(sets))],
+            _ => {
+                check_lookup_cost(sets.iter().map(Vec::len).sum(), grouping.keys.len())?;
+                vec![Expr::GroupingSet(GroupingSet::GroupingSets(sets))]
+            }
         };
         let keys =
             keys.into_iter().map(|key| self.attach_expr(key, &[input.schema()])).collect::<Result<_>>()?;
@@ -216,7 +225,10 @@ impl Grouping {
     /// Rewrites `expr`, of the query `level`, to read the groups.
     pub fn replace_keys(&self, expr: &mut Expr, level: &Level) -> Result<()> {
         *expr = self.substitute_keys(std::mem::take(expr)).map_err(convert_error)?;
-        let is_key = |reference: &Expr| self.keys.iter().any(|key| key.1.reference == *reference);
+        let is_key = |reference: &Expr| {
+            plimsoll_budget::check_budget();
+            self.keys.iter().any(|key| key.1.reference == *reference)
+        };
         for reference in list_references(expr).into_iter().filter(|reference| !is_key(reference)) {
             if let Some(column) = level.inputs.iter().find(|column| column.value == *reference) {
                 bail!(

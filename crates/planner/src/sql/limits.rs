@@ -19,6 +19,12 @@ const MAX_SET_OPERATION_DEPTH: usize = 500;
 const MAX_RELATION_COUNT: usize = 1000;
 const MAX_EXPANDED_RELATION_COUNT: usize = 2000;
 const MAX_COLUMN_COUNT: usize = 1664;
+/// PostgreSQL's protocol counts a row's columns in 16 bits.
+const MAX_EXPANDED_COLUMN_COUNT: usize = i16::MAX as usize;
+/// About a second of comparisons.
+const MAX_LOOKUP_COST: usize = 50_000_000;
+/// Twice what the literals and parameters of a statement can have.
+const MAX_COPIED_TEXT_BYTES: usize = 32 << 20;
 const MAX_CUBE_LENGTH: usize = 12;
 const MAX_ARRAY_DIMENSIONS: usize = 6;
 
@@ -67,12 +73,41 @@ pub fn check_statement(statement: &mut ast::Statement) -> Result<()> {
     statement.visit(&mut Checker::default()).break_value().map_or(Ok(()), Err)
 }
 
+pub fn check_output_count(output_count: usize) -> Result<()> {
+    let subject = "the length of a SELECT list, with each * expanded,";
+    check_count(output_count, MAX_EXPANDED_COLUMN_COUNT, subject)
+}
+
+/// DataFusion formats an expression's name, which holds all its literals, between two checks of the budget.
+pub fn check_copied_bytes(byte_count: usize) -> Result<()> {
+    check_count(
+        byte_count,
+        MAX_COPIED_TEXT_BYTES,
+        "the size in bytes of the strings that output names copy into an expression",
+    )
+}
+
+/// DataFusion finds each entry of a list by a linear search among `column_count` columns, and calls nothing
+/// in between that could check the budget.
+pub fn check_lookup_cost(entry_count: usize, column_count: usize) -> Result<()> {
+    if entry_count * column_count > MAX_LOOKUP_COST {
+        bail!(
+            StatementTooComplex,
+            "a list has {entry_count} entries over {column_count} columns; the product exceeds the limit of {MAX_LOOKUP_COST}"
+        );
+    }
+    Ok(())
+}
+
 fn check_limit(count: usize, limit: usize, subject: &str) -> ControlFlow<Error> {
-    convert_to_flow(if count > limit {
-        Err(error!(StatementTooComplex, "{subject} exceeds the limit of {limit}"))
-    } else {
-        Ok(())
-    })
+    convert_to_flow(check_count(count, limit, subject))
+}
+
+fn check_count(count: usize, limit: usize, subject: &str) -> Result<()> {
+    if count > limit {
+        bail!(StatementTooComplex, "{subject} exceeds the limit of {limit}");
+    }
+    Ok(())
 }
 
 #[derive(Default)]

@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use datafusion::common::TableReference;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Expr, LogicalPlan, Projection};
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::sql::parser::{DFParserBuilder, Statement};
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::keywords::Keyword;
@@ -31,6 +31,7 @@ pub use scope::get_subquery;
 pub use syntax::{build_number, convert_to_flow, normalize_name};
 use tokio::runtime::Handle;
 
+use crate::projection::build_projection;
 use crate::scalar::SqlDialect;
 use crate::{PLANNING_STACK_BYTES, convert_error, run_planning_task};
 
@@ -93,5 +94,5 @@ fn plan_statement(state: &SessionState, runtime: &Handle, statement: Statement) 
         plan.schema().columns().into_iter().zip(names).enumerate().map(|(index, (column, name))| {
             Expr::Column(column).alias_qualified(Some(TableReference::bare(index.to_string())), name)
         });
-    Projection::try_new(columns.collect(), Arc::new(plan)).map(LogicalPlan::Projection).map_err(convert_error)
+    build_projection(columns.collect(), Arc::new(plan)).map_err(convert_error)
 }

@@ -12,6 +12,7 @@ use datafusion::sql::sqlparser::ast::{self, LimitClause, SetExpr, SetOperator, S
 use plimsoll_protocol::{Result, bail};
 use tokio::runtime::Handle;
 
+use super::limits::check_lookup_cost;
 use super::scope::{
     Definition, NamedValue, Scope, build_qualifier, build_references, get_depth, is_volatile_plan,
     list_references,
@@ -125,6 +126,7 @@ impl<'a> Planner<'a> {
 
     pub fn record_outer_references<'e>(&mut self, references: impl IntoIterator<Item = &'e Expr>) {
         for reference in references {
+            plimsoll_budget::check_budget();
             if get_depth(reference) < Some(self.get_depth())
                 && !self.get_level().outer_references.contains(reference)
             {
@@ -135,13 +137,17 @@ impl<'a> Planner<'a> {
 
     /// Prepares `expr` for an operator over `inputs`: its references to them become plain columns.
     pub fn attach_expr(&mut self, expr: Expr, inputs: &[&DFSchema]) -> Result<Expr> {
-        plimsoll_budget::check_budget();
         self.record_outer_references(list_references(&expr));
-        let convert = |expr| match expr {
-            Expr::OuterReferenceColumn(_, column) if inputs.iter().any(|input| input.has_column(&column)) => {
-                Ok(Transformed::yes(Expr::Column(column)))
+        let convert = |expr| {
+            plimsoll_budget::check_budget();
+            match expr {
+                Expr::OuterReferenceColumn(_, column)
+                    if inputs.iter().any(|input| input.has_column(&column)) =>
+                {
+                    Ok(Transformed::yes(Expr::Column(column)))
+                }
+                _ => Ok(Transformed::no(expr)),
             }
-            _ => Ok(Transformed::no(expr)),
         };
         expr.transform_down(convert).data().map_err(convert_error)
     }
@@ -281,6 +287,7 @@ impl<'a> Planner<'a> {
             SetOperator::Intersect => JoinType::LeftSemi,
             SetOperator::Except | SetOperator::Minus => JoinType::LeftAnti,
         };
+        check_lookup_cost(right_count, right_count)?;
         let (left, right) = (self.add_relation(left)?.0, self.add_relation(right)?.0);
         let [left_keys, right_keys] =
             [&left, &right].map(|input| input.schema().columns().into_iter().map(Expr::Column));

@@ -51,6 +51,7 @@ pub fn find_column<'a>(
     columns: impl IntoIterator<Item = &'a NamedValue>,
     name: &str,
 ) -> Result<Option<&'a Expr>> {
+    plimsoll_budget::check_budget();
     let mut matches = columns.into_iter().filter(|column| column.name == name);
     match (matches.next(), matches.next()) {
         (first, None) => Ok(first.map(|column| &column.value)),
@@ -118,7 +119,11 @@ pub fn is_volatile_plan(plan: &LogicalPlan) -> bool {
     let stop_if_volatile = |expr: &Expr| {
         Ok(if is_volatile(expr) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     };
-    matches!(plan.apply(|node| node.apply_expressions(stop_if_volatile)), Ok(TreeNodeRecursion::Stop))
+    let visit_node = |node: &LogicalPlan| {
+        plimsoll_budget::check_budget();
+        node.apply_expressions(stop_if_volatile)
+    };
+    matches!(plan.apply(visit_node), Ok(TreeNodeRecursion::Stop))
 }
 
 /// A value that an operator computes, and the reference by which later operators read it.
@@ -160,7 +165,14 @@ pub fn add_definition(
     Ok(definitions[index].reference.clone())
 }
 
+pub fn count_references(definitions: &[Definition]) -> usize {
+    definitions.iter().map(|definition| list_references(&definition.value).len()).sum()
+}
+
 pub fn reads_definition(expr: &Expr, definitions: &[Definition]) -> bool {
-    let is_defined = |reference| definitions.iter().any(|definition| &definition.reference == reference);
+    let is_defined = |reference| {
+        plimsoll_budget::check_budget();
+        definitions.iter().any(|definition| &definition.reference == reference)
+    };
     list_references(expr).into_iter().any(is_defined)
 }

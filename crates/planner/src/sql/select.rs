@@ -7,8 +7,9 @@ use datafusion::sql::sqlparser::ast::{self, SelectItem, SelectItemQualifiedWildc
 use plimsoll_protocol::{Result, bail};
 
 use super::from::{FromItem, convert_name};
+use super::limits::{check_lookup_cost, check_output_count};
 use super::query::{NamedPlan, Planner};
-use super::scope::{NamedValue, reads_definition};
+use super::scope::{NamedValue, count_references, reads_definition};
 use crate::convert_error;
 
 impl Planner<'_> {
@@ -24,8 +25,13 @@ impl Planner<'_> {
             let condition = self.plan_clause("WHERE", condition, &[])?;
             plan = self.add_filter(plan, condition)?;
         }
-        let outputs = select.projection.into_iter().map(|item| self.plan_item(item));
-        self.get_level().outputs = outputs.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect();
+        let mut outputs = Vec::new();
+        for item in select.projection {
+            plimsoll_budget::check_budget();
+            outputs.extend(self.plan_item(item)?);
+            check_output_count(outputs.len())?;
+        }
+        self.get_level().outputs = outputs;
         let mut having = select.having.map(|condition| self.plan_expr(condition)).transpose()?;
         if having.as_ref().is_some_and(|condition| reads_definition(condition, &self.get_level().windows)) {
             bail!(Windowing, "window functions are not allowed in HAVING");
@@ -46,6 +52,7 @@ impl Planner<'_> {
             plan = self.add_filter(plan, condition)?;
         }
         if !windows.is_empty() {
+            check_lookup_cost(count_references(&windows), plan.schema().fields().len())?;
             let calls = windows.iter().map(|window| self.attach_expr(window.build_alias(), &[plan.schema()]));
             let window = Window::try_new(calls.collect::<Result<_>>()?, Arc::new(plan));
             plan = LogicalPlan::Window(window.map_err(convert_error)?);

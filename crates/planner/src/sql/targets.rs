@@ -4,15 +4,17 @@
 use std::sync::Arc;
 
 use datafusion::common::Column;
-use datafusion::logical_expr::{Distinct, DistinctOn, Expr, LogicalPlan, Projection, Sort, SortExpr};
+use datafusion::logical_expr::{Distinct, DistinctOn, Expr, LogicalPlan, Sort, SortExpr};
 use datafusion::sql::sqlparser::ast::{self, UnaryOperator, Value};
 use datafusion::sql::sqlparser::tokenizer::Span;
 use plimsoll_protocol::{Result, bail};
 
+use super::limits::check_lookup_cost;
 use super::query::{NamedPlan, Planner};
 use super::scope::find_output;
 use super::syntax::{get_bare_name, remove_parentheses};
 use crate::convert_error;
+use crate::projection::build_projection;
 
 pub struct Targets {
     pub values: Vec<Expr>,
@@ -104,6 +106,7 @@ impl Planner<'_> {
             Some(ast::Distinct::On(keys)) => {
                 let indexes = keys.into_iter().map(|key| self.resolve_key(key, "DISTINCT ON", &mut values));
                 let indexes = indexes.collect::<Result<std::collections::BTreeSet<_>>>()?;
+                check_lookup_cost(output_count.max(order.len()).max(indexes.len()), values.len())?;
                 let keys = indexes.into_iter().map(build_target_column).collect();
                 Some(DistinctKeys::On(align_distinct_keys(keys, &mut order)?))
             }
@@ -126,7 +129,9 @@ impl Planner<'_> {
 
 /// Returns the `keys` of DISTINCT ON in the order in which `order`, unless it is empty, starts with them.
 fn align_distinct_keys(mut keys: Vec<Expr>, order: &mut Vec<SortExpr>) -> Result<Vec<Expr>> {
-    keys.sort_by_key(|key| order.iter().position(|sort_key| sort_key.expr == *key).unwrap_or(usize::MAX));
+    keys.sort_by_cached_key(|key| {
+        order.iter().position(|sort_key| sort_key.expr == *key).unwrap_or(usize::MAX)
+    });
     if keys.iter().zip(&*order).any(|(key, sort_key)| sort_key.expr != *key) {
         bail!(
             InvalidColumnReference,
@@ -146,7 +151,7 @@ fn build_result(
 ) -> datafusion::common::Result<LogicalPlan> {
     let has_hidden_targets = values.len() > output_count;
     let outputs = (0..output_count).map(build_target_column);
-    let mut plan = LogicalPlan::Projection(Projection::try_new(values, Arc::new(input))?);
+    let mut plan = build_projection(values, Arc::new(input))?;
     match distinct {
         Some(DistinctKeys::On(keys)) => {
             let order = (!order.is_empty()).then_some(order);
@@ -160,7 +165,7 @@ fn build_result(
         plan = LogicalPlan::Sort(Sort { expr: order, input: Arc::new(plan), fetch: None });
     }
     if has_hidden_targets {
-        plan = LogicalPlan::Projection(Projection::try_new(outputs.collect(), Arc::new(plan))?);
+        plan = build_projection(outputs.collect(), Arc::new(plan))?;
     }
     Ok(plan)
 }
