@@ -133,7 +133,7 @@ The check now compares each file's modification time with the same query's start
 
 **No client sent a query meant for the short class**, which has its own queue, memory and CPU share. `depot_day` is now one of seven statements, and gave 790 answers.
 
-[The promises](../docs/promises.md#results) has the figures of all four runs, at 16192ef. None had a violation.
+Four runs at 16192ef, with 238 faults and 7,156 answers, had no violation. A retry took 0.3 s after a kill, and 10 to 11 s after a pause or cut.
 
 Open findings:
 
@@ -143,3 +143,57 @@ Open findings:
    hide the slowness from the queries or from the detection was not determined. The coordinators judged a disk slow only while it was frozen.
 3. A pairwise cut still misses the aim of 15 s, in 18 of 176 retries.
 4. A lasting frozen store now causes no retry. Most queries fail with 53000 after 24 to 26 s, since no worker is available.
+
+## After the single scheduler
+
+A reviewer who did not write the scheduler checked 3d14f4c, at a load average of 70 to 165 on 32 cores.
+[The promises](../docs/promises.md#results) has the figures of the run, with 48 faults and seed 37.
+
+| Promise | Verdict |
+|---|---|
+| The cap, whole results, exact answers, release within 30 s | Kept |
+| A retry or an error within 60 s | Kept. Pauses and cuts now cost 2.5 s, pairwise cuts included |
+| One worker's fault causes no client error | Kept in 36 faults |
+| A queued query loses nothing in a fault | Kept for faults of workers: no query was retried before its first attempt. **Not kept** in findings 2 and 3 |
+| A query that crashes workers fails alone | **Not kept**: finding 1 |
+| A join on one hot key does not delay other queries | Kept only while it gets half of a core: finding 4 |
+| Clocks, fairness between users, queue limits | Not checked |
+
+The check allows any error during a fault of the store or of the client's coordinator, so findings 2, 3 and 5 come from reading its record.
+It also let any two faults exhaust a query's four attempts. Only crashes and disk faults may now do so.
+
+### Findings
+
+1. **A query that crashes workers fails others.** Eight clients ran heavy queries on 4 workers. A script killed and restarted one worker 0.2 s into each
+   attempt of a ninth query, which it submitted three times, 15 s after each failure. That query always failed after four crashes, in 1.6 to 9.1 s.
+   - With two coordinators, 2 of 78 other queries failed, both on the other coordinator and at the fourth crash. Each coordinator isolates only its own last attempts.
+   - With one coordinator, 3 of 61 failed. They were still taking turns for their last attempts when the query was submitted again, and a first attempt is not isolated.
+2. **A store that hangs for 25 s fails the whole queue.** After 15 s every worker reports stalled storage, and 10 s later no worker has been usable for 10 s.
+   That gave all 30 errors of SQLSTATE 53000. 24 of those queries had not started, and their message does not mention the store.
+3. **A coordinator's pause fails queries that start after it.** After a pause of 31 s, 8 queries ran to their end and then failed with 40001, since their claims had expired. Five had been queued throughout the pause.
+4. **Occupation needs 1 s of CPU time in 2 s,** which a contended worker does not get. Four clients ran heavy queries on 4 workers of one thread, beside an endless self-join on one key.
+   Both runs had no error and no retry.
+
+   | Cores that the self-join got | Answers in 20 s before it | In each 20 s beside it | After it | Longest latency before, and beside it |
+   |---|---|---|---|---|
+   | 0.67 (`nice -10`) | 68 | 60, 74, 83 | 106 | 5.1 s, 7.4 s |
+   | 0.34 | 26 | 8, 13, 22 | 22 | 8.0 s, 20.7 s |
+
+5. **One hung store used up two queries' four attempts in 0.8 s.** Each worker reports the stall at its own tick, as a spill failure, which is charged and has no retry delay.
+6. While one worker's spill files were being overwritten, a query waited 58 s in the queue, and retried queries spilled up to 1.8 GB each. The cause was not determined.
+
+### Unequal weights
+
+`tests/test_unequal_weights.py` compares 24 queries with DuckDB, with and without relays. All answers were exact, also in runs with 4 workers and with forced spilling,
+at weights from 0.375 to 0.875. The hard part was to lower a weight on contended cores:
+
+| Slow workers, and load | More cores | 2 cores |
+|---|---|---|
+| 1 of 4 has 2 threads in place of 5 | 5 s | Not in 35 s |
+| 6 of 18 have 1 thread in place of 2; an arithmetic cross join | 8 to 15 s, or more | Not in 40 s |
+| 2 of 18 pause for 60 of each 110 ms; the same join | 21 s | Not in 70 s |
+| 2 of 18 pause for 300 of each 500 ms; the same join | 4 to 8 s | Not in 55 s |
+| The same, with 16 MD5 calls for each row (chosen) | 4 to 20 s | 4 to 7 s |
+
+So a worker at 0.4 of the others' speed can keep its full weight when pages are cheap and cores are contended. The likely cause, which was not confirmed, is that the kernel
+preempts a thread between two of its slices, where neither the wait nor the pause is measured.

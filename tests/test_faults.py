@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from faults import checker
+from faults.clients import Request
 from faults.injection import list_open_files
 from harness.process import REPOSITORY_ROOT
 from harness.programs import require_program
@@ -45,3 +46,19 @@ def test_only_a_file_older_than_every_query_is_stale(
         os.utime(file.fileno(), (write_time, write_time))
         ages = checker.list_stale_file_ages(SimpleNamespace(pid=os.getpid()), tmp_path, query_start_time)
     assert len(ages) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("fault_name", "attempt_count", "is_allowed"),
+    [
+        ("kill worker", 4, True),
+        ("kill worker", 0, False),
+        ("pause worker", 4, False),
+        ("slow worker", 4, False),
+    ],
+)
+def test_only_crashes_and_disk_errors_may_exhaust_attempts(fault_name, attempt_count, is_allowed):
+    faults = [checker.Fault(fault_name, "worker-0", start, start + 1, None, []) for start in range(4)]
+    request = Request("SELECT 1", "coordinator-0", 0, end_time=5, error="the query has failed 4 times")
+    request.attempt_times = list(range(attempt_count))
+    assert checker.Checker.is_error_allowed(SimpleNamespace(faults=faults), request) == is_allowed

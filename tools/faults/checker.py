@@ -23,6 +23,8 @@ REPAIR_GRACE_SECONDS = 2
 SAVED_RESULT_SAMPLES_PER_FAULT = 15
 # These faults may fail any query. Those of a coordinator may fail its own, and those of a worker none.
 STORE_FAULTS = ("corrupt results", "hang store")
+# Only these faults of a worker count towards `MAX_ATTEMPT_COUNT`. Pauses, cuts, drains and slowness do not.
+CHARGED_FAULTS = ("kill worker", "fill spill disk", "hang spill disk", "corrupt spill files")
 
 
 @dataclass
@@ -212,7 +214,7 @@ class Checker:
             and request.start_time <= fault.end_time + REPAIR_GRACE_SECONDS
         ]
         has_used_all_attempts = (
-            len(faults) > 1
+            sum(fault.name in CHARGED_FAULTS for fault in faults) > 1
             and len(request.attempt_times) >= MAX_ATTEMPT_COUNT
             and f"failed {MAX_ATTEMPT_COUNT} times" in str(request.error)
         )
