@@ -25,7 +25,7 @@ mod values;
 pub use bind::{Binder, build_equality_key, list_function_names};
 pub use exact_sum::ExactSum;
 pub use functions::clear_pattern_cache;
-pub use functions::numeric_cast::relax_rounded_cast;
+pub use functions::numeric_cast::{relax_operand_cast, relax_rounded_cast};
 pub use projection::{CompiledExpr, Projection, RequireScratch, evaluate_constant};
 pub use properties::{is_deterministic, is_infallible, is_volatile_name};
 pub use ranking::{find_tile, interpolate_percentile};

@@ -289,7 +289,12 @@ impl Decimal {
             (0..kept_count).fold(0, |value, _| 10 * value + i128::from(digits.next().unwrap_or(0)));
         match rounding {
             Rounding::Nearest => magnitude += i128::from(kept_count >= 0 && digits.next().unwrap_or(0) >= 5),
-            Rounding::Refused if digits.any(|digit| digit != 0) => return Err(build_error()),
+            Rounding::NearestUnlessUnderflow if magnitude >= POWERS_OF_TEN[MIN_SIGNIFICANT_DIGITS - 1] => {
+                magnitude += i128::from(digits.next().unwrap_or(0) >= 5)
+            }
+            Rounding::Refused | Rounding::NearestUnlessUnderflow if digits.any(|digit| digit != 0) => {
+                return Err(build_error());
+            }
             _ => {}
         }
         Ok(Self::new(if literal.is_negative { -magnitude } else { magnitude }, scale))
@@ -300,6 +305,8 @@ impl Decimal {
 #[derive(Clone, Copy)]
 pub(crate) enum Rounding {
     Nearest,
+    /// An error if fewer than [`MIN_SIGNIFICANT_DIGITS`] would remain of more.
+    NearestUnlessUnderflow,
     TowardZero,
     Refused,
 }

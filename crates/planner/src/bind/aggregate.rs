@@ -94,7 +94,7 @@ pub fn compose_aggregate(
     accumulate: &mut Accumulate,
 ) -> Result<Expr> {
     use AggregateFunction::{Count, ExactFloatSum, Max, Min, Sum};
-    let value = match arguments {
+    let mut value = match arguments {
         [] => return Ok(accumulate(types, Count, None)),
         [value] => value.clone(),
         [y, x] if PAIR_AGGREGATES.contains(&name) => {
@@ -106,6 +106,9 @@ pub fn compose_aggregate(
             arguments.len()
         ),
     };
+    if !matches!(name, "min" | "max" | "any_value") {
+        plimsoll_expr::relax_operand_cast(&mut value);
+    }
     if matches!((name, result_type), ("sum" | "avg", DataType::Interval(_))) {
         return compose_interval_aggregate(value, name == "avg", types, accumulate);
     }
