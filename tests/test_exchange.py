@@ -128,16 +128,20 @@ def test_limit_over_a_spilled_join_releases_every_descriptor(constrained_cluster
     )
 
 
-def test_stalled_receiver_pushes_no_worker_past_its_cap(config, tmp_path, routing):
+@pytest.mark.parametrize(("pause_seconds", "expected_attempt_count"), [(1.5, 1), (4, 2)])
+def test_stalled_receiver_pushes_no_worker_past_its_cap(
+    config, tmp_path, routing, pause_seconds, expected_attempt_count
+):
     with Cluster(config, tmp_path) as cluster, ThreadPoolExecutor() as executor:
         rows = executor.submit(cluster.fetch_rows, TWO_SHUFFLES)
         wait_until_spilling(cluster)
         cluster.workers[0].pause()
-        time.sleep(3)
+        time.sleep(1.5)
         assert not rows.done()
+        time.sleep(pause_seconds - 1.5)
         cluster.workers[0].resume()
         assert rows.result() == EACH_ID_ONCE
-        assert get_attempt_count(cluster, TWO_SHUFFLES) == 1
+        assert get_attempt_count(cluster, TWO_SHUFFLES) == expected_attempt_count
         cluster.check_memory_cap()
 
 

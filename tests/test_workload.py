@@ -50,7 +50,8 @@ def test_queries_larger_than_the_cap_spill(generate_freight, tmp_path, use_cgrou
         assert cluster.fetch_value("SELECT max(attempt_count) FROM system.queries") == 1
 
 
-def test_31_queries_run_at_once(generate_freight, tmp_path):
+@pytest.mark.parametrize(("memory_cap_bytes", "do_all_fit"), [(200_000_000, False), (8_000_000_000, True)])
+def test_31_queries_run_at_once_if_memory_allows(generate_freight, tmp_path, memory_cap_bytes, do_all_fit):
     data = generate_freight(0.01)
     queries = [draw_query(name, random.Random(name)) for name in CONCURRENT_QUERY_NAMES]
     reference = connect_duckdb(data)
@@ -62,7 +63,7 @@ def test_31_queries_run_at_once(generate_freight, tmp_path):
             barrier.wait(60)
             assert_same_rows(connection.execute(query.sql).fetchall(), expected_rows[query])
 
-    config = ClusterConfig(data=data, worker_count=4)
+    config = ClusterConfig(data=data, worker_count=4, memory_cap_bytes=memory_cap_bytes)
     with ThreadPoolExecutor(len(queries)) as executor, Cluster(config, tmp_path) as cluster:
         list(executor.map(check_query, queries))
         rows = cluster.fetch_rows(
@@ -71,7 +72,7 @@ def test_31_queries_run_at_once(generate_freight, tmp_path):
         last_start = max(submitted_at.timestamp() + queued_ms / 1e3 for submitted_at, queued_ms, _ in rows)
         first_end = min(submitted_at.timestamp() + elapsed_ms / 1e3 for submitted_at, _, elapsed_ms in rows)
         assert len(rows) == 31
-        assert last_start < first_end
+        assert (last_start < first_end) == do_all_fit
         cluster.check_memory_cap()
         cluster.wait_until_released()
 

@@ -13,8 +13,6 @@ pub(crate) mod numeric_cast;
 mod regex;
 mod string;
 
-pub use regex::clear_pattern_cache;
-
 use std::sync::LazyLock;
 
 use arrow::array::ArrayRef;
@@ -22,6 +20,7 @@ use arrow::datatypes::DataType;
 use hashbrown::HashMap;
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::{Result, error};
+pub use regex::clear_pattern_cache;
 
 use crate::kernels::Plan;
 use crate::operand::Call;

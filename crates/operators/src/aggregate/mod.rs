@@ -14,7 +14,8 @@ mod partial;
 mod slots;
 mod table;
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::datatypes::DataType;
 pub use complete::CompleteAggregate;

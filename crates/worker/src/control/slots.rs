@@ -22,7 +22,7 @@ use super::state::Effect;
 
 /// Minimums share this fraction of the pool, which leaves the rest for borrowing and scratch.
 const SHARED_DIVISOR: u64 = 2;
-/// Short queries have this fraction of the pool in addition.
+/// Small short queries have this fraction of the pool in addition.
 const SHORT_RESERVE_DIVISOR: u64 = 16;
 /// A minimum counts as at least this fraction of the shared capacity, which bounds the number of executions.
 const MAX_SHARED_SLOT_COUNT: u64 = 64;
@@ -62,14 +62,20 @@ struct Capacity {
     shared_bytes: u64,
     short_reserve_bytes: u64,
     min_charge_bytes: u64,
+    max_small_bytes: u64,
 }
 
 impl Capacity {
+    /// Whether the request is of a short query that needs so little memory that it waits for no other.
+    fn is_small(&self, request: &SlotRequest) -> bool {
+        request.priority.class == QueryClass::Short
+            && request.minimum_bytes.max(request.estimated_memory_bytes) <= self.max_small_bytes
+    }
+
     /// Subtracts `request` if it fits, from the reserve first.
     fn try_take(&mut self, request: &SlotRequest) -> bool {
         let bytes = request.minimum_bytes.max(self.min_charge_bytes);
-        let reserve_bytes =
-            if request.priority.class == QueryClass::Short { bytes.min(self.short_reserve_bytes) } else { 0 };
+        let reserve_bytes = if self.is_small(request) { bytes.min(self.short_reserve_bytes) } else { 0 };
         let Some(shared_bytes) = self.shared_bytes.checked_sub(bytes - reserve_bytes) else { return false };
         self.shared_bytes = shared_bytes;
         self.short_reserve_bytes -= reserve_bytes;
@@ -98,6 +104,7 @@ impl Slots {
             shared_bytes,
             short_reserve_bytes: pool_bytes / SHORT_RESERVE_DIVISOR,
             min_charge_bytes: shared_bytes / MAX_SHARED_SLOT_COUNT,
+            max_small_bytes: pool_bytes / SHORT_RESERVE_DIVISOR / 2,
         };
         Self { pool_bytes, capacity, slots: BTreeMap::new() }
     }
@@ -174,7 +181,9 @@ impl Slots {
                 true => expected_bytes,
                 false => expected_bytes.min(slot.used_bytes + self.pool_bytes / OVERLAP_DIVISOR),
             };
-            let mut fits = !slot.is_reading || claims.bytes + needed_bytes <= self.pool_bytes;
+            let mut fits = !slot.is_reading
+                || self.capacity.is_small(&SlotRequest { priority: slot.priority, ..slot.request })
+                || claims.bytes + needed_bytes <= self.pool_bytes;
             if !is_silent(slot.connection) {
                 for claims in
                     [Some(all_claims), slot.is_running().then_some(running_claims)].into_iter().flatten()

@@ -16,6 +16,7 @@ mod queue;
 mod shares;
 
 use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -40,6 +41,9 @@ const TIME_SLICE: Duration = Duration::from_millis(1);
 const MAX_BOOST_TIME: Duration = Duration::from_millis(20);
 /// How long the oldest request for pool scratch may wait. It ends a cycle of waits across workers.
 const POOL_SCRATCH_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How long a short query's task waits for scratch before other queries spill for it.
+const SHORT_SCRATCH_TIMEOUT: Duration = Duration::from_millis(200);
 
 thread_local! {
     static CURRENT_TASK: RefCell<Option<Rc<Task>>> = const { RefCell::new(None) };
@@ -158,6 +162,8 @@ impl TaskScheduler {
             pool_scratch = Some(claim_pool_scratch(&spec.task_group.memory, spec.scratch_bytes).await?);
             spec.scratch_bytes = 0;
         }
+        let task_group = spec.task_group.clone();
+        let may_revoke = spec.scratch_bytes > 0 && task_group.get_priority().class == QueryClass::Short;
         let (sender, receiver) = oneshot::channel();
         let job: Job = Box::new(move |task| {
             let outcome =
@@ -182,7 +188,26 @@ impl TaskScheduler {
             });
             self.dispatch_tasks(state);
         }
-        receiver.await.expect("every task reports its result")
+        tokio::select! {
+            result = receiver => result.expect("every task reports its result"),
+            never = self.revoke_while_queued(&task_group, sequence, scratch_bytes), if may_revoke => match never {},
+        }
+    }
+
+    /// Frees pool memory for a task that stays queued, because other tasks may hold the static scratch for seconds.
+    async fn revoke_while_queued(
+        self: &Arc<Self>,
+        task_group: &TaskGroup,
+        sequence: u64,
+        bytes: usize,
+    ) -> Infallible {
+        loop {
+            tokio::time::sleep(SHORT_SCRATCH_TIMEOUT).await;
+            if self.state.lock().queue.is_unstarted(sequence) {
+                drop(claim_pool_scratch(&task_group.memory, bytes).await);
+                self.dispatch_tasks(self.state.lock());
+            }
+        }
     }
 
     pub fn get_cpu_counters(&self) -> CpuCounters {

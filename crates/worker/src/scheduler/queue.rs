@@ -71,6 +71,10 @@ impl<T> Queue<T> {
         self.waiters.retain(|waiter| waiter.sequence != sequence);
     }
 
+    pub fn is_unstarted(&self, sequence: u64) -> bool {
+        self.waiters.iter().any(|waiter| waiter.sequence == sequence && !waiter.is_started)
+    }
+
     /// Whether a CPU is idle because live tasks hold the scratch or threads that a waiting task needs.
     pub fn is_starved(&self) -> bool {
         self.is_starved
