@@ -8,7 +8,7 @@ use plimsoll_memory::{Reservation, Usage};
 use plimsoll_protocol::execution::QueryClass;
 
 use super::shares::Shares;
-use super::{TaskKind, TaskSpec};
+use super::{SHORT_SCRATCH_TIMEOUT, TaskKind, TaskSpec};
 
 /// The static scratch that scans leave for the tasks that drain their output.
 pub const DRAIN_SCRATCH_BYTES: usize = 4 << 20;
@@ -23,7 +23,7 @@ const MAX_UNCOUNTED_SCAN_COUNT: usize = 3;
 /// Where a live task's scratch comes from.
 pub struct Scratch {
     static_bytes: usize,
-    _reservation: Option<Reservation>,
+    reservation: Option<Reservation>,
 }
 
 pub struct Waiter<T> {
@@ -41,6 +41,8 @@ pub struct Queue<T> {
     thread_count: usize,
     free_cpu_count: usize,
     free_scratch_bytes: usize,
+    /// The scratch that live tasks have taken from the pool.
+    borrowed_scratch_bytes: usize,
     live_task_count: usize,
     /// By [`QueryClass`].
     live_scan_counts: [usize; QueryClass::ALL.len()],
@@ -55,6 +57,7 @@ impl<T> Queue<T> {
             thread_count,
             free_cpu_count: thread_count,
             free_scratch_bytes: scratch_bytes,
+            borrowed_scratch_bytes: 0,
             live_task_count: 0,
             live_scan_counts: Default::default(),
             shares: Shares::new(thread_count),
@@ -92,6 +95,7 @@ impl<T> Queue<T> {
             self.live_scan_counts[class as usize] -= 1;
         }
         self.free_scratch_bytes += scratch.static_bytes;
+        self.borrowed_scratch_bytes -= scratch.reservation.map_or(0, |reservation| reservation.get_bytes());
     }
 
     /// Gives a free CPU to the best waiter that can run, with scratch if it has not started yet.
@@ -143,16 +147,23 @@ impl<T> Queue<T> {
         let bytes = if is_cancelled { 0 } else { spec.scratch_bytes };
         let kept_bytes = if scan_class.is_some() && bytes > 0 { DRAIN_SCRATCH_BYTES } else { 0 };
         let scratch = if bytes + kept_bytes <= self.free_scratch_bytes {
-            Scratch { static_bytes: bytes, _reservation: None }
+            Scratch { static_bytes: bytes, reservation: None }
         } else {
             // The pool gives only what the static scratch lacks.
             let kept_bytes = if spec.kind == TaskKind::Drain { 0 } else { DRAIN_SCRATCH_BYTES };
             let static_bytes = self.free_scratch_bytes.saturating_sub(kept_bytes);
             let mut reservation = spec.task_group.memory.create_reservation(Usage::Scratch);
-            let is_granted = reservation.try_grow(bytes - static_bytes);
-            is_granted.then_some(Scratch { static_bytes, _reservation: Some(reservation) })?
+            // Scratch cannot be revoked, so half of the pool stays available to short queries.
+            let memory = &spec.task_group.memory;
+            let may_borrow = self.borrowed_scratch_bytes + bytes - static_bytes
+                <= memory.get_pool_capacity_bytes() / 2
+                || spec.task_group.get_priority().class == QueryClass::Short
+                    && memory.get_used_bytes() < bytes;
+            let is_granted = may_borrow && reservation.try_grow(bytes - static_bytes);
+            is_granted.then_some(Scratch { static_bytes, reservation: Some(reservation) })?
         };
         self.free_scratch_bytes -= scratch.static_bytes;
+        self.borrowed_scratch_bytes += bytes - scratch.static_bytes;
         self.live_task_count += 1;
         if let Some(class) = scan_class {
             self.live_scan_counts[class as usize] += 1;
@@ -168,10 +179,14 @@ impl<T> Queue<T> {
             .waiters
             .iter()
             .filter(|waiter| waiter.is_started && is_short_scan(&waiter.spec) && has_overrun(&waiter.spec));
+        // Scans that are blocked on storage are not among the waiters, so age also counts.
+        let uncounted_count = match spec.task_group.start_time.elapsed() >= SHORT_SCRATCH_TIMEOUT {
+            true => MAX_UNCOUNTED_SCAN_COUNT,
+            false => overrun_scans.take(MAX_UNCOUNTED_SCAN_COUNT).count(),
+        };
         is_short_scan(spec)
             && !has_overrun(spec)
-            && self.live_scan_counts[QueryClass::Short as usize]
-                < self.thread_count + overrun_scans.take(MAX_UNCOUNTED_SCAN_COUNT).count()
+            && self.live_scan_counts[QueryClass::Short as usize] < self.thread_count + uncounted_count
     }
 }
 
