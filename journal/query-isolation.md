@@ -68,3 +68,15 @@ One run each, on a machine with a load average near 100. A short query ran in a 
 | Four `lag` and `lead` calls, 3 at once | Rows | 2.6 s | 0.06 s |
 | Three `string_agg` results of 1.6 MB in each of 100 groups | Rows | 14.8 s | 0.08 s |
 | `DISTINCT` over 300 million rows | Rows | 143 s | 0.22 s |
+
+## Short queries beside the random plans
+
+The [audit's](memory-audit.md) first 5,000 plans delayed a short query by up to 4.7 s in 8 of 500 clusters. The neighbours were queries that had been
+estimated as short. Four of those seeds were replayed:
+
+| Change, cumulative | Seeds still over 2 s |
+|---|---|
+| A small short query skips the memory rule of slots, has the reserve of minimums to itself, and revokes for scratch after 200 ms | 1 (3.1 to 4.9 s) |
+
+That one has 16 threads and a 34 MB pool, and its neighbour's scans were blocked on the disk for seconds. Borrowed scratch, which cannot be revoked, is now limited
+to half of the pool, and a short scan that is 200 ms old may pass the limit on live scans. The two were not tried separately.

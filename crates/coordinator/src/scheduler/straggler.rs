@@ -11,7 +11,7 @@ use super::{Effect, Scheduler};
 
 const WINDOW_TICK_COUNT: u32 = 4;
 /// A partition is busy if it uses this much CPU time in a window, and idle with `1 / IDLE_DIVISOR` of the busiest's.
-const BUSY_CPU_MICROSECONDS: u64 = 1_000_000;
+const BUSY_CPU_MICROSECONDS: u64 = 400_000;
 const IDLE_DIVISOR: u64 = 8;
 
 #[derive(Default)]

@@ -63,6 +63,9 @@ impl Binder<'_> {
             if matches!(name, "sum" | "avg" | "count") {
                 argument = remove_widening_cast(&argument, &self.types).clone();
             }
+            if !matches!(name, "count" | "min" | "max" | "any_value") {
+                plimsoll_expr::relax_operand_cast(&mut argument);
+            }
             if let Some(filter) = &filter {
                 argument = build_conditional(filter.clone(), argument, &self.types);
             }
@@ -94,7 +97,7 @@ pub fn compose_aggregate(
     accumulate: &mut Accumulate,
 ) -> Result<Expr> {
     use AggregateFunction::{Count, ExactFloatSum, Max, Min, Sum};
-    let mut value = match arguments {
+    let value = match arguments {
         [] => return Ok(accumulate(types, Count, None)),
         [value] => value.clone(),
         [y, x] if PAIR_AGGREGATES.contains(&name) => {
@@ -106,9 +109,6 @@ pub fn compose_aggregate(
             arguments.len()
         ),
     };
-    if !matches!(name, "min" | "max" | "any_value") {
-        plimsoll_expr::relax_operand_cast(&mut value);
-    }
     if matches!((name, result_type), ("sum" | "avg", DataType::Interval(_))) {
         return compose_interval_aggregate(value, name == "avg", types, accumulate);
     }
