@@ -73,6 +73,11 @@ def test_31_queries_run_at_once_if_memory_allows(generate_freight, tmp_path, mem
         first_end = min(submitted_at.timestamp() + elapsed_ms / 1e3 for submitted_at, _, elapsed_ms in rows)
         assert len(rows) == 31
         assert (last_start < first_end) == do_all_fit
+        assert (
+            sum(submitted_at.timestamp() + queued_ms / 1e3 < first_end for submitted_at, queued_ms, _ in rows)
+            > 1
+        )
+        assert cluster.fetch_value("SELECT max(attempt_count) FROM system.queries") == 1
         cluster.check_memory_cap()
         cluster.wait_until_released()
 

@@ -66,7 +66,8 @@ impl Scheduler {
         let query = self.queries.get_mut(&query_id).expect("a running query exists");
         if matches!(error.kind, ErrorKind::SpillFailure | ErrorKind::DiskFull) {
             self.membership.record_fault(reporter, reporter, now);
-        } else if let Some(peer) = peer.and_then(|peer| self.membership.find_connection(peer))
+        } else if error.kind == ErrorKind::ConnectionFailure
+            && let Some(peer) = peer.and_then(|peer| self.membership.find_connection(peer))
             && let Phase::Running(execution) = &query.phase
         {
             self.membership.record_fault(reporter, peer, now);
@@ -140,7 +141,9 @@ impl Scheduler {
                 cause.message +=
                     &format!("; no query has completed in {MAX_STREAK_DURATION:?} of repeated faults");
                 let is_waiting = |query: &Query| {
-                    !query.is_running() && query.plan.as_ref().is_some_and(|plan| plan.width > 1)
+                    !query.is_running()
+                        && query.submitted_at + MAX_STREAK_DURATION <= now
+                        && query.plan.as_ref().is_some_and(|plan| plan.width > 1)
                 };
                 for query_id in self.find_queries(is_waiting).into_iter().chain([query_id]) {
                     self.end_query(query_id, Err(cause.clone()), now);

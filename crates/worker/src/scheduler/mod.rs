@@ -203,7 +203,7 @@ impl TaskScheduler {
     ) -> Infallible {
         loop {
             tokio::time::sleep(SHORT_SCRATCH_TIMEOUT).await;
-            if self.state.lock().queue.is_unstarted(sequence) {
+            if self.state.lock().queue.lacks_scratch(sequence) {
                 drop(claim_pool_scratch(&task_group.memory, bytes).await);
                 self.dispatch_tasks(self.state.lock());
             }

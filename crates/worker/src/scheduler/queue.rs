@@ -74,8 +74,13 @@ impl<T> Queue<T> {
         self.waiters.retain(|waiter| waiter.sequence != sequence);
     }
 
-    pub fn is_unstarted(&self, sequence: u64) -> bool {
-        self.waiters.iter().any(|waiter| waiter.sequence == sequence && !waiter.is_started)
+    /// Whether the task has not started, and needs more scratch than the static budget has free.
+    pub fn lacks_scratch(&self, sequence: u64) -> bool {
+        self.waiters.iter().any(|waiter| {
+            waiter.sequence == sequence
+                && !waiter.is_started
+                && waiter.spec.scratch_bytes + DRAIN_SCRATCH_BYTES > self.free_scratch_bytes
+        })
     }
 
     /// Whether a CPU is idle because live tasks hold the scratch or threads that a waiting task needs.
