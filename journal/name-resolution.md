@@ -43,3 +43,12 @@ The generator avoids forms in which PostgreSQL 15 contradicts itself. With group
 key or by the second of two equal ones, never sets a constant key to NULL inside a `UNION`, and evaluates a repeated key
 that has a subquery or an outer aggregate again, on ungrouped columns. It also takes `1::int` for the key `1`, and a window's `ORDER BY 1` for that
 key; Plimsoll takes both for constants.
+
+A second run, on seeds 1,000,000 to 1,099,999 that nothing was debugged on, had four differences. In none is Plimsoll's row set wrong:
+
+| Seed | Difference |
+|---|---|
+| 1024585 | PostgreSQL calls a sort key ambiguous between two equal window calls that are spelled differently; Plimsoll sorts by it |
+| 1040945 | PostgreSQL rejects a `LATERAL` reference to the left side of a `RIGHT JOIN`, in a column that nothing reads; Plimsoll answers |
+| 1035099 | With grouping sets over grouping sets, PostgreSQL returns the NULL group twice for each set |
+| 1060080 | With grouping sets and a key that a filter makes constant, PostgreSQL ignores `NULLS FIRST` |

@@ -81,3 +81,26 @@ that one's connection closes within 2 s. Uncharged restarts removed the bound on
 attempts in turn. One streak timer for the cluster restores it.
 
 Left: a coordinator that is paused past its lease can charge its queries a crash, and a stalled disk charges every running execution, suspended ones too.
+
+An independent check of 3d14f4c also found these, which remain: a last attempt can be lost to a crash that another coordinator's query causes (2 of 78
+neighbours failed) or a resubmitted one (3 of 61); a store that hangs for 25 s fails the queue, and can use a query's four attempts within a second; and workers that were
+paused for 60% of the time on two contended cores kept their weight.
+
+## Results on half of the standard cluster
+
+Commit 3d14f4c, release builds. `varied` at scale 0.1 for 120 s, on 8 workers x **1 thread** x 200 MB on one 8-core virtual machine. Each row is one run beside one without the fault on the
+same machine, with 9 or 10 `route_day` in each, so a p95 is the slowest. No client got an error.
+
+| Condition | `route_day` p95, s | Without | Ratio | Answers |
+|---|---|---|---|---|
+| A worker stopped for 0.9 of each second | 145 | 127 | 1.14 | Unchecked: DuckDB filled the disk |
+| Its link at 5.5 MB/s | 147 | 134 | 1.10 | Exact |
+| Its disk at 4 MB/s | 129 | 109 | 1.18 | Exact |
+| Rolling restart | 148 | 136 | 1.08 | Exact |
+| A kill or pause every 30 s for 10 minutes | 209 (24 samples) | 109 to 136, on other machines, for 120 s | 1.5 to 1.9 | Unchecked |
+| No fault, against 7eb0671 | 112 (p50 89) | 101 (p50 97) | 1.11 | Unchecked: DuckDB filled the disk |
+| `peak`, against 7eb0671 | 61 (39 samples) | 64 | 0.95 | Exact |
+
+- After a pause, a cut and a pairwise cut, the first query ran again after 2.2, 2.3 and 2.7 s. Others that had been running beside it waited for their slots, for up to 20 s.
+- Occasional queries: the 7-day join's p95 was 0.74 s against 0.48 s idle, and the lookup's 2.5 s (the slowest of 16) against 0.44 s.
+- With clocks an hour apart, p50 was 127 and 79 s and p95 140 and 137 s, from four samples each, which is too few to tell.
