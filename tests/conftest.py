@@ -11,7 +11,16 @@ from harness.process import run_plimsoll
 from harness.programs import require_program
 from harness.reference import connect_duckdb
 
-SLOWEST_FILES = ["workload", "control", "faults", "cluster_command", "spilling", "ordering", "exchange"]
+SLOWEST_FILES = [
+    "workload",
+    "worker_limits",
+    "control",
+    "faults",
+    "cluster_command",
+    "spilling",
+    "ordering",
+    "exchange",
+]
 
 
 def pytest_collection_modifyitems(items):
