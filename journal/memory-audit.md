@@ -82,8 +82,10 @@ The audit made one report, of 140 KB beyond the tolerance: a cancelled execution
 last task ended. After that fix, 2,500 plans from seed 200000 gave no report and no abort: 2,426 were correct and 74 refused.
 
 In 8 of the 500 clusters, the slowest of the short queries took over 2 s, and at most 4.7 s; there were 55,043 in all. In the
-second run it was 5 of 250 clusters, and at most 4.5 s. This is not
-fixed. When such clusters ran again, the short query was in one of two states:
+second run it was 5 of 250 clusters, and at most 4.5 s.
+When such clusters ran again, the short query was in one of two states:
 
 - Queued for a slot, behind wide queries. They were probably estimated to be short, and so claimed that class's memory.
 - Started, with no CPU time, on a worker at the minimum cap whose pool was full. It probably waited for its minimum or its scratch.
+After [fixes for both](query-isolation.md#short-queries-beside-the-random-plans), `--seed 20000 --plans 5000 --jobs 10` at bc0d8fd, at a load average of about 35, had
+4,863 correct results, 137 refusals, no abort and no report. 2,288 plans spilled, and the slowest of 27,872 short queries took 1.39 s.
