@@ -89,3 +89,18 @@ When such clusters ran again, the short query was in one of two states:
 - Started, with no CPU time, on a worker at the minimum cap whose pool was full. It probably waited for its minimum or its scratch.
 After [fixes for both](query-isolation.md#short-queries-beside-the-random-plans), `--seed 20000 --plans 5000 --jobs 10` at bc0d8fd, at a load average of about 35, had
 4,863 correct results, 137 refusals, no abort and no report. 2,288 plans spilled, and the slowest of 27,872 short queries took 1.39 s.
+
+## The cost of all the fixes
+
+Together they took the worker's mapped code from 34.8 to 35.7 MB, past its limit of 35. One codegen unit for five of our crates, `operators` among them, gave
+34.8 MB, but changed the code of the join's lookup. One unit for crates off that path, and for rustls, reqwest and clap, gives 34.2 MB, and the lookup has its old size.
+
+Medians of `route_day` in `solo`, on the standard cluster, run in turn with 7eb0671:
+
+| Build | Runs of each | Seconds | 7eb0671 | Ratio |
+|---|---|---|---|---|
+| One unit for `operators` | 7; 20 | 5.09; 4.98 | 4.83; 4.87 | 1.05; 1.02 |
+| Final | 15 | 4.94 | 4.81 | 1.03 |
+| Final, with the order of the builds reversed | 15 | 4.11 | 4.11 | 1.00 |
+
+Single runs ranged from 3.8 to 6.4 s, so a difference of 2% is neither shown nor excluded. The final build spills about 25 MB more, of 250.
