@@ -54,11 +54,12 @@ def run_benchmark(directory, *arguments):
         ["solo", "--repeats=1"],
         ["solo", "--repeats=2", f"--queries={','.join(SHAPE_NAMES)}"],
         ["solo", "--repeats=1", "--queries=variant=20"],
+        ["solo", "--repeats=1", "--queries=web", "--scale=0.0002"],
         ["peak", "--duration=1", "--kill-worker-after=0.5"],
         ["varied", "--duration=1", "--occasional", "0.1"],
         ["workday", "--duration=1", "--rate=20"],
     ],
-    ids=["solo", "shapes", "variants", "peak", "varied", "workday"],
+    ids=["solo", "shapes", "variants", "web", "peak", "varied", "workday"],
 )
 def test_benchmark_checks_every_answer(tmp_path, arguments):
     _, runs = run_benchmark(tmp_path, *arguments)

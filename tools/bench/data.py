@@ -1,4 +1,4 @@
-"""Generates the freight tables, and rewrites them with DuckDB's Parquet writer and further join keys."""
+"""Generates the tables, and rewrites the freight tables with DuckDB's writer and further join keys."""
 
 import argparse
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +8,7 @@ import duckdb
 
 from bench.machine import load_into_page_cache
 from bench.tpc.suite import create_directory_once
+from bench.web_data import generate_web_tables
 from harness.process import run_plimsoll
 from harness.reference import connect_duckdb
 
@@ -39,11 +40,18 @@ def list_parcel_ids(data_directory: Path) -> list[int]:
     return [parcel_id for (parcel_id,) in rows]
 
 
+def generate_tables(options: argparse.Namespace, output_directory: str) -> None:
+    if options.uses_web_data:
+        generate_web_tables(Path(output_directory), options.scale, options.seed)
+    else:
+        run_plimsoll("generate", output_directory, "--scale", options.scale, "--seed", options.seed)
+
+
 def prepare_data(options: argparse.Namespace) -> Path:
-    directory: Path = options.data or options.work_dir / f"freight-{options.scale}-{options.seed}"
+    name = "web" if options.uses_web_data else "freight"
+    directory: Path = options.data or options.work_dir / f"{name}-{options.scale}-{options.seed}"
     if not options.data:
-        arguments = ["--scale", options.scale, "--seed", options.seed]
-        create_directory_once(directory, lambda target: run_plimsoll("generate", target, *arguments))
+        create_directory_once(directory, lambda target: generate_tables(options, target))
     if options.rewrite:
         source_directory, directory = directory, options.work_dir / f"{directory.resolve().name}-rewritten"
         create_directory_once(directory, lambda target: rewrite_tables(source_directory, Path(target)))

@@ -1,7 +1,11 @@
-"""Times each SQL feature in features.sql beside uncapped DuckDB at two sizes, and checks the answers."""
+"""Times each SQL feature in features.sql beside uncapped DuckDB, and checks the answers.
+
+If a feature has two statements, the second is DuckDB's. feature_tables.sql derives further tables.
+"""
 
 import argparse
 import os
+import re
 import sys
 import tempfile
 import time
@@ -13,28 +17,44 @@ import psycopg
 from bench.engines import connect_pinned_duckdb
 from bench.options import parse_numbers, parse_size
 from bench.report import print_table
+from bench.verification import compute_data_fingerprint
 from harness.cluster import Cluster, ClusterConfig, Row
 from harness.process import REPOSITORY_ROOT, read_cpu_seconds
-from harness.reference import assert_same_rows
+from harness.reference import assert_same_rows, connect_duckdb
+from harness.workload import read_named_statements
 
 # The seconds of wall time and of CPU time.
 Timing = tuple[float, float]
 
 
-def read_features() -> dict[str, str]:
-    entries = Path(__file__).with_suffix(".sql").read_text().removeprefix("-- ").split("\n-- ")
-    return {name: sql for name, _, sql in (entry.partition("\n") for entry in entries)}
+def read_statements(file_name: str) -> dict[str, str]:
+    """In the file, `{TERM : COUNT}` is COUNT terms separated by commas, in which `#` counts from 0."""
+
+    def repeat_term(match: re.Match[str]) -> str:
+        return ", ".join(match[1].replace("#", str(index)) for index in range(int(match[2])))
+
+    statements = read_named_statements(Path(__file__).with_name(file_name))
+    return {name: re.sub(r"\{([^{}]+) : (\d+)\}", repeat_term, sql) for name, sql in statements.items()}
+
+
+FEATURES, TABLE_STATEMENTS = read_statements("features.sql"), read_statements("feature_tables.sql")
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser("python -m bench.features", description=__doc__)
     add = parser.add_argument
-    add("data", type=Path, nargs=2, help="two directories from `plimsoll generate`, the smaller first")
-    add("--features", type=lambda text: text.split(","), default=list(read_features()), help="default: all")
+    add("data", type=Path, nargs="+", help="directories from `plimsoll generate`, the smallest first")
+    add("--features", type=lambda text: text.split(","), default=list(FEATURES), help="default: all")
     add("--workers", type=int, default=4, help="each has 2 threads (default: 4)")
     add("--memory-cap", type=parse_size, default="256MiB", help="per worker (default: 256MiB)")
     add("--cores", type=parse_numbers, help="CPUs for both engines (default: the first 2 for each worker)")
     add("--repeats", type=int, default=3, help="the fastest run counts (default: 3)")
+    add(
+        "--work-dir",
+        type=Path,
+        default=REPOSITORY_ROOT / "target/bench",
+        help="spill files and derived tables",
+    )
     options = parser.parse_args()
     options.cores = options.cores or sorted(os.sched_getaffinity(0))[: 2 * options.workers]
     return options
@@ -51,30 +71,53 @@ def time_query(
     return rows, min(timings)
 
 
+def prepare_tables(options: argparse.Namespace, data: Path) -> Path:
+    """Return a directory with the tables of `data`, and the derived tables that the features read."""
+    directory: Path = options.work_dir / f"features-{compute_data_fingerprint(data)}"
+    directory.mkdir(parents=True, exist_ok=True)
+    for source in data.iterdir():
+        if not (directory / source.name).exists():
+            (directory / source.name).symlink_to(source.resolve())
+    for name, statement in TABLE_STATEMENTS.items():
+        if any(name in FEATURES[feature] for feature in options.features) and not (directory / name).exists():
+            with (
+                connect_duckdb(data) as connection,
+                tempfile.TemporaryDirectory(dir=options.work_dir) as staging,
+            ):
+                connection.execute("SET VARIABLE event_count = (SELECT count(*) FROM scan_events)")
+                connection.execute(statement, [f"{staging}/{name}"])
+                os.rename(f"{staging}/{name}", directory / name)
+    return directory
+
+
 def measure_features(options: argparse.Namespace, data: Path) -> dict[str, tuple[Timing, Timing]]:
     """Return the timings of Plimsoll and DuckDB for each feature with a right answer."""
-    reference = connect_pinned_duckdb(data, options.cores)
-    config = ClusterConfig(data, options.workers, memory_cap_bytes=options.memory_cap, cores=options.cores)
+    tables = prepare_tables(options, data)
+    reference = connect_pinned_duckdb(tables, options.cores)
+    for name in TABLE_STATEMENTS.keys() & {path.name for path in tables.iterdir()}:
+        reference.read_parquet(f"{tables / name}/**/*.parquet", hive_partitioning=True).create_view(name)
+    config = ClusterConfig(tables, options.workers, memory_cap_bytes=options.memory_cap, cores=options.cores)
     results = {}
     with (
-        tempfile.TemporaryDirectory(dir=REPOSITORY_ROOT / "target") as directory,
+        tempfile.TemporaryDirectory(dir=options.work_dir) as directory,
         Cluster(config, Path(directory)) as cluster,
     ):
 
         def read_cluster_cpu() -> float:
             return sum(read_cpu_seconds(process.pid) for process in (*cluster.coordinators, *cluster.workers))
 
-        def measure_feature(sql: str) -> tuple[Timing, Timing]:
+        def measure_feature(statements: str) -> tuple[Timing, Timing]:
+            sql, _, reference_sql = statements.partition(";\n")
             rows, timing = time_query(lambda: cluster.fetch_rows(sql), read_cluster_cpu, options.repeats)
             expected, reference_timing = time_query(
-                lambda: reference.execute(sql).fetchall(), time.process_time, options.repeats
+                lambda: reference.execute(reference_sql or sql).fetchall(), time.process_time, options.repeats
             )
             assert_same_rows(rows, expected)
             return timing, reference_timing
 
         for name in options.features:
             try:
-                results[name] = measure_feature(read_features()[name])
+                results[name] = measure_feature(FEATURES[name])
                 print(
                     f"{name} on {data}: {results[name][0][0]:.2f} s, DuckDB {results[name][1][0]:.2f} s",
                     file=sys.stderr,
@@ -87,18 +130,17 @@ def measure_features(options: argparse.Namespace, data: Path) -> dict[str, tuple
 
 def main() -> int:
     options = parse_options()
-    small, large = (measure_features(options, data) for data in options.data)
-    names = [name for name in large if name in small]
+    sizes = [measure_features(options, data) for data in options.data]
+    names = [name for name in options.features if all(name in results for results in sizes)]
     rows = []
     for name in names:
-        ((small_time, _), (small_reference, _)), ((large_time, cpu), (reference, reference_cpu)) = (
-            small[name],
-            large[name],
-        )
-        times = (small_time, small_reference, large_time, reference)
-        ratios = (large_time / reference, cpu / reference_cpu, large_time / small_time)
-        rows.append([name, *(f"{seconds:.2f}" for seconds in times), *(f"{ratio:.1f}" for ratio in ratios)])
-    print_table(["Feature", "Small, s", "DuckDB", "Large, s", "DuckDB", "Ratio", "CPU ratio", "Growth"], rows)
+        times = [seconds for results in sizes for seconds, _ in results[name]]
+        (seconds, cpu), (reference_seconds, reference_cpu) = sizes[-1][name]
+        ratios = (seconds / reference_seconds, cpu / reference_cpu, seconds / times[0])
+        values = [f"{value:.2f}" for value in (*times, cpu, reference_cpu)]
+        rows.append([name, *values, *(f"{ratio:.1f}" for ratio in ratios)])
+    time_titles = [title for data in options.data for title in (f"{data.name}, s", "DuckDB")]
+    print_table(["Feature", *time_titles, "CPU s", "DuckDB", "Ratio", "CPU ratio", "Growth"], rows)
     return 0 if len(names) == len(options.features) else 1
 
 

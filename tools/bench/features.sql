@@ -96,3 +96,42 @@ SELECT max(total) FROM (SELECT sum(price) OVER (ORDER BY weight_grams RANGE BETW
 SELECT max(parcel_id - previous), sum(id_rank % 7) FROM (SELECT parcel_id, lag(parcel_id) OVER w AS previous, rank() OVER w AS id_rank FROM parcels WINDOW w AS (ORDER BY parcel_id)) t
 -- partition_total
 SELECT count(*) FROM (SELECT dwell_seconds, sum(dwell_seconds) OVER (PARTITION BY depot_id) AS total FROM scan_events) t WHERE dwell_seconds * 10000::bigint > total
+-- constant_cte_range
+WITH p AS (SELECT date '2026-06-23' a, date '2026-06-30' b) SELECT event_type, CAST(avg(dwell_seconds) AS numeric(20, 6)) FROM scan_events, p WHERE scanned_at >= a AND scanned_at < b GROUP BY 1
+-- subquery_range
+SELECT depot_id, count(*) FROM scan_events WHERE scanned_at >= (SELECT max(scanned_at) FROM scan_events) - interval '7 days' GROUP BY 1
+-- latest_partition
+SELECT event_type, count(*) FROM daily_events WHERE day = (SELECT max(day) FROM daily_events) GROUP BY 1
+-- calendar_join
+SELECT event_type, CAST(avg(dwell_seconds) AS numeric(20, 6)) FROM daily_events JOIN calendar USING (day) WHERE week = 25 GROUP BY 1
+-- truncated_date_filter
+SELECT depot_id, count(*) FROM scan_events WHERE date_trunc('day', scanned_at) = '2026-06-15' GROUP BY 1
+-- average_of_quotients
+SELECT service_level, CAST(avg(price / (weight_grams / 1000.0)) AS numeric(20, 4)) FROM parcels GROUP BY 1
+-- division_by_constant
+SELECT event_type, CAST(avg(dwell_seconds / 3600.0) AS numeric(20, 4)) FROM scan_events GROUP BY 1
+-- partition_top_n
+SELECT * FROM (SELECT depot_id, dwell_seconds, row_number() OVER (PARTITION BY depot_id ORDER BY dwell_seconds DESC NULLS LAST) n FROM scan_events) t WHERE n <= 3
+-- join_key_range
+SELECT event_type, count(*) FROM scan_events JOIN (SELECT parcel_id, max(scanned_at) scanned_at FROM scan_events WHERE scanned_at >= '2026-06-23' GROUP BY 1) t USING (parcel_id, scanned_at) GROUP BY 1
+-- to_char
+SELECT count(depot_id) FROM scan_events WHERE to_char(scanned_at, 'YYYY-MM-DD') = '2026-06-15';
+SELECT count(depot_id) FROM scan_events WHERE strftime(scanned_at, '%Y-%m-%d') = '2026-06-15'
+-- distinct_text
+SELECT DISTINCT event_type FROM scan_events
+-- partition_average
+SELECT count(*) FROM (SELECT dwell_seconds d, avg(dwell_seconds) OVER (PARTITION BY depot_id) a FROM scan_events WHERE scanned_at >= '2026-06-01') t WHERE d > 3 * a
+-- capture_group
+SELECT substring(payload FROM '"reason":"([^"]*)"'), count(*) FROM payloads GROUP BY 1;
+SELECT payload->>'reason', count(*) FROM payloads GROUP BY 1
+-- wide_sort
+SELECT * FROM wide_rows ORDER BY s OFFSET 49999
+-- many_deviations
+SELECT CAST(max(greatest({a# : 10})) AS numeric(20, 4)) FROM (SELECT {stddev(d + #) a# : 10} FROM medium_numbers GROUP BY k) t
+-- many_distinct_counts
+SELECT {count(DISTINCT k + #) : 10} FROM medium_numbers
+-- row_in_list
+SELECT count(*) FROM large_numbers WHERE (k, g) IN ({(#, #) : 500})
+-- pattern_join
+SELECT count(*) FROM small_numbers JOIN (VALUES {('^[a-f]+#\d\d') : 5}) v(r) ON regexp_like(s, r);
+SELECT count(*) FROM small_numbers JOIN (VALUES {('^[a-f]+#\d\d') : 5}) v(r) ON regexp_matches(s, r)

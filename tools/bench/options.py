@@ -11,7 +11,7 @@ from bench.loads import MIXES, WORKDAY_WEIGHTS, Mix
 from faults.lasting import FAULT_KINDS, Fault
 from harness.cgroup import can_create_cgroups
 from harness.process import REPOSITORY_ROOT
-from harness.workload import QUERY_NAMES, SHAPE_NAMES, VARIANT
+from harness.workload import QUERY_NAMES, SHAPE_NAMES, VARIANT, WEB_QUERIES
 
 STANDARD_CORE_COUNT = 16
 SIZE_UNITS = {"MB": 10**6, "GB": 10**9, "MiB": 2**20, "GiB": 2**30}
@@ -32,8 +32,11 @@ def parse_numbers(text: str) -> list[int]:
 
 def parse_queries(text: str) -> dict[str, int | None]:
     """Parse a list such as `route_day=4,depot_day` into each query's number of clients, if given."""
-    counts = {name: count for name, _, count in (part.partition("=") for part in text.split(","))}
-    if unknown_names := set(counts).difference(known_names := (*QUERY_NAMES, *SHAPE_NAMES, VARIANT)):
+    parts = WEB_QUERIES if text == "web" else text.split(",")
+    counts = {name: count for name, _, count in (part.partition("=") for part in parts)}
+    is_web = next(iter(counts)) in WEB_QUERIES
+    known_names = tuple(WEB_QUERIES) if is_web else (*QUERY_NAMES, *SHAPE_NAMES, VARIANT)
+    if unknown_names := set(counts).difference(known_names):
         raise argparse.ArgumentTypeError(
             f"unknown queries {sorted(unknown_names)}; choose from {known_names}"
         )
@@ -116,12 +119,13 @@ def create_parser() -> argparse.ArgumentParser:
     )
     add = parser.add_argument
     add("benchmark", choices=["solo", "peak", "varied", "workday"])
-    add("--data", type=Path, help="freight tables (default: generated at --scale in the work directory)")
+    add("--data", type=Path, help="the tables (default: generated at --scale in the work directory)")
     add("--scale", type=float, help="default: 0.1 for solo and varied, otherwise 0.05")
     add(
         "--queries",
         type=parse_queries,
-        help="comma-separated; NAME=COUNT sets the clients, and variant=COUNT the variants of solo",
+        help="comma-separated; NAME=COUNT sets the clients, and variant=COUNT the variants of solo; "
+        "web is all queries of the web data set",
     )
     add(
         "--rewrite",
@@ -203,6 +207,9 @@ def parse_options() -> argparse.Namespace:
     options.memory_cap = options.memory_cap or parse_size("200MB" if is_varied else "256MiB")
     options.repeats = options.repeats or (3 if is_solo else 1)
     options.cores = options.cores or sorted(os.sched_getaffinity(0))[:STANDARD_CORE_COUNT]
+    options.uses_web_data = options.queries.keys() <= WEB_QUERIES.keys()
+    if options.uses_web_data and options.occasional:
+        parser.error("--occasional needs the freight data set")
     options.rewrite |= not options.queries.keys().isdisjoint(SHAPE_NAMES)
     if options.benchmark == "workday" and not options.queries.keys() <= WORKDAY_WEIGHTS.keys():
         parser.error(f"workday runs only the queries {list(WORKDAY_WEIGHTS)}")

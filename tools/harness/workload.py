@@ -5,10 +5,12 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import date, timedelta
 from functools import cache
+from pathlib import Path
 
 from harness.process import REPOSITORY_ROOT
 from harness.variants import DEPOT_COUNT, draw_variant
 
+WORKLOAD_DIRECTORY = REPOSITORY_ROOT / "tools/bench/workload"
 QUERY_NAMES = ("route_day", "parcel_rollup", "undelivered", "top_customers", "depot_week", "depot_day")
 # Queries with other keys and payloads, for the tables that `bench.data.rewrite_tables` writes.
 SHAPE_NAMES = ("string_join", "composite_join", "wide_join", "string_rollup", "duplicate_scans")
@@ -31,10 +33,20 @@ class Query:
         return "ORDER BY" in self.sql
 
 
+def read_named_statements(path: Path) -> dict[str, str]:
+    """Read a file in which each statement follows a line `-- NAME`."""
+    entries = path.read_text().removeprefix("-- ").split("\n-- ")
+    return {name: sql.strip() for name, _, sql in (entry.partition("\n") for entry in entries)}
+
+
+# The queries over the tables of `bench.web_data`.
+WEB_QUERIES = read_named_statements(WORKLOAD_DIRECTORY / "web.sql")
+
+
 @cache
 def read_template(name: str) -> str:
-    directory = REPOSITORY_ROOT / "tools/bench/workload" / ("shapes" if name in SHAPE_NAMES else "")
-    return (directory / f"{name}.sql").read_text().strip()
+    directory = WORKLOAD_DIRECTORY / ("shapes" if name in SHAPE_NAMES else "")
+    return WEB_QUERIES.get(name) or (directory / f"{name}.sql").read_text().strip()
 
 
 def draw_query(name: str, rng: random.Random, **fixed_parameters: object) -> Query:
