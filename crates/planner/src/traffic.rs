@@ -47,6 +47,13 @@ impl Traffic {
         }
     }
 
+    /// Returns the CPU time of all workers for the frames of `hop`. Rows that stay on their worker need none.
+    pub fn get_network_cost(&self, hop: Hop, pool_bytes: u64) -> f64 {
+        let (sender_count, receiver_count) = (self.get_sender_count(hop), f64::from(self.destination_count));
+        let remote_fraction = 1.0 - 1.0 / sender_count.max(receiver_count);
+        self.get_hop_cost(hop, pool_bytes) * sender_count.min(receiver_count) * remote_fraction
+    }
+
     /// Returns what one sender of `hop` sends on all its channels.
     pub fn get_sent_size(&self, hop: Hop) -> Size {
         let row_count = if hop == Hop::FromRelay { self.relayed_row_count } else { self.size.row_count };
@@ -113,6 +120,15 @@ mod tests {
             let routing = create_traffic(width, width, row_count).choose_routing(pool_bytes);
             assert_eq!(routing, expected, "{width} workers with {row_count} rows and {pool_bytes} bytes");
         }
+    }
+
+    #[test]
+    fn network_cost_of_the_same_rows_grows_with_the_width() {
+        let [local_cost, narrow_cost, wide_cost] = [1, 8, 400].map(|width| {
+            create_traffic(width, width, 6e9 / f64::from(width)).get_network_cost(Hop::Direct, SMALL_POOL_BYTES)
+        });
+        assert_eq!(local_cost, 0.0);
+        assert!(0.0 < narrow_cost && 2.0 * narrow_cost < wide_cost);
     }
 
     #[test]

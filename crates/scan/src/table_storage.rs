@@ -9,7 +9,7 @@ use tokio::runtime::Handle;
 
 use crate::InputCache;
 use crate::read::Fetcher;
-use crate::table::{FooterCache, SharedEntries};
+use crate::table::{FooterCache, SampleCache, SharedEntries};
 
 /// An access that outlasts this counts as stalled, and so does a scan of a bucket that delivers nothing for
 /// this long. It is below the time in which a bucket's request fails.
@@ -22,8 +22,9 @@ pub struct TableStorage {
     /// The bytes that one scan requests ahead of its decoders.
     pub(crate) prefetch_bytes: usize,
     pub(crate) input_cache: Option<Arc<InputCache>>,
-    /// Only a coordinator creates it.
+    /// Only a coordinator creates these two.
     pub(crate) footers: Arc<OnceLock<Arc<FooterCache>>>,
+    pub(crate) samples: Arc<OnceLock<Arc<SampleCache>>>,
     pub(crate) entries: Arc<SharedEntries>,
 }
 
@@ -36,6 +37,7 @@ impl TableStorage {
             prefetch_bytes: 4 << 20,
             input_cache: None,
             footers: Arc::default(),
+            samples: Arc::default(),
             entries: Arc::default(),
         }
     }

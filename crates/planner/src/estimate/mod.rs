@@ -1,5 +1,7 @@
-//! Row counts and column statistics, estimated from Parquet footers. Estimates affect only speed.
+//! Row counts and column statistics, estimated from Parquet footers and samples. Estimates affect only speed.
 
+mod sampling;
+mod scan;
 mod selectivity;
 
 use std::collections::HashMap;
@@ -12,11 +14,15 @@ use plimsoll_protocol::plan::AggregateFunction;
 use plimsoll_scan::ColumnStatistics;
 use tokio::runtime::Handle;
 
+use self::sampling::{Samples, ValueCounts, draw_uniform_values};
+use self::scan::SamplingPolicy;
 use crate::expression::{collect_columns, get_call};
-use crate::relation::{Aggregate, ColumnId, ColumnSet, Expr, Operator, Relation, Scan, ScanSize};
+use crate::relation::{Aggregate, ColumnId, Expr, Operator, Query, Relation};
 
 /// Keeps products of row counts finite.
 const MAX_ROW_COUNT: f64 = 1e24;
+/// An expression of fewer rows is not evaluated on a sample, which would take about as long as the query.
+const MIN_EVALUATED_ROW_COUNT: f64 = 1e5;
 
 /// Describes a column where it is defined. The filters and joins above leave it unchanged.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +40,8 @@ pub struct Estimator {
     runtime: Handle,
     columns: HashMap<ColumnId, ColumnEstimate>,
     shared_row_counts: Vec<f64>,
+    policy: SamplingPolicy,
+    samples: Samples,
 }
 
 fn convert_to_number(value: &Scalar) -> Option<f64> {
@@ -95,7 +103,13 @@ impl ColumnEstimate {
 
 impl Estimator {
     pub fn new(runtime: Handle) -> Self {
-        Self { runtime, columns: HashMap::new(), shared_row_counts: vec![] }
+        let (columns, shared_row_counts, policy, samples) = Default::default();
+        Self { runtime, columns, shared_row_counts, policy, samples }
+    }
+
+    /// Chooses the columns to sample, for the relations of `query`.
+    pub fn plan_sampling(&mut self, query: &Query) {
+        self.policy = SamplingPolicy::new(query);
     }
 
     pub fn add_shared_relation(&mut self, row_count: f64) {
@@ -203,31 +217,6 @@ impl Estimator {
         Ok(())
     }
 
-    fn estimate_scan(&mut self, scan: &mut Scan, types: &[DataType]) -> Result<f64> {
-        let all_columns: ColumnSet = scan.columns.iter().map(|(column, _)| *column).collect();
-        let estimate =
-            plimsoll_budget::wait_for_io(&self.runtime, scan.table.estimate(&scan.build_spec(&all_columns)))?;
-        let row_count = (estimate.row_count as f64).max(1.0);
-        for (&(column, _), statistics) in scan.columns.iter().zip(&estimate.columns) {
-            self.columns
-                .insert(column, ColumnEstimate::from_statistics(statistics, &types[column], row_count));
-        }
-        scan.size = ScanSize { row_count, split_count: estimate.split_count };
-        let selectivity = self.estimate_selectivity(&scan.predicates);
-        // A predicate on one column removes that column's values, not a sample of its rows.
-        for column in collect_columns(&scan.predicates) {
-            let own = scan
-                .predicates
-                .iter()
-                .filter(|predicate| collect_columns([*predicate]) == ColumnSet::from([column]));
-            let fraction = self.estimate_selectivity(&own.cloned().collect::<Vec<_>>());
-            self.columns
-                .entry(column)
-                .and_modify(|column| column.distinct_count = (column.distinct_count * fraction).max(1.0));
-        }
-        Ok(row_count * selectivity)
-    }
-
     fn define_unknown_columns(&mut self, columns: &[ColumnId], types: &[DataType], row_count: f64) {
         let estimates = columns
             .iter()
@@ -258,7 +247,26 @@ impl Estimator {
     }
 
     pub fn define_column(&mut self, column: ColumnId, expr: &Expr, types: &[DataType]) {
-        self.columns.insert(column, self.describe_expr(expr, types));
+        let mut estimate = self.describe_expr(expr, types);
+        if collect_columns([expr]).is_subset(&self.policy.columns)
+            && estimate.source_row_count >= MIN_EVALUATED_ROW_COUNT
+            && estimate.bounds.is_none()
+            && get_call(expr).is_some()
+            && let Some(counts) = self.count_sampled_values(expr, types)
+        {
+            estimate.distinct_count = estimate.distinct_count.min(counts.estimate_distinct_count());
+            estimate.set_bounds(counts.bounds, &types[column]);
+        }
+        self.columns.insert(column, estimate);
+    }
+
+    /// Evaluates `expr` on sampled rows, or on values that are uniform within the bounds of its only column.
+    fn count_sampled_values(&self, expr: &Expr, types: &[DataType]) -> Option<ValueCounts> {
+        self.samples.count_values(expr).filter(ValueCounts::is_saturated).or_else(|| {
+            let [column] = Vec::from_iter(collect_columns([expr]))[..] else { return None };
+            let values = draw_uniform_values(self.get_column(column).bounds?, &types[column])?;
+            ValueCounts::from_expr(expr, vec![values]).filter(ValueCounts::has_collisions)
+        })
     }
 
     /// Describes a column that takes its value from one of `exprs`.
@@ -285,7 +293,7 @@ impl Estimator {
                     (DataType::Timestamp(unit, _), DataType::Date32) => {
                         let ticks = count_daily_ticks(unit);
                         estimate.set_bounds(
-                            estimate.bounds.map(|(low, high)| (low / ticks, high / ticks)),
+                            estimate.bounds.map(|(low, high)| ((low / ticks).floor(), (high / ticks).floor())),
                             &data_type,
                         );
                     }

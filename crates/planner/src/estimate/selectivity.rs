@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use arrow::buffer::BooleanBuffer;
 use plimsoll_protocol::expr::{Function, Scalar};
 
 use super::{ColumnEstimate, Estimator, MAX_ROW_COUNT, convert_to_number, multiply_distinct_counts};
@@ -22,9 +23,33 @@ fn find_column(expr: &Expr) -> Option<ColumnId> {
     }
 }
 
+/// Returns the set fraction of `rows`. If none is set, the sample only bounds the estimate from other evidence.
+fn measure_selectivity(rows: &BooleanBuffer, estimate_otherwise: impl FnOnce() -> f64) -> f64 {
+    match rows.count_set_bits() {
+        0 => estimate_otherwise().min(0.5 / rows.len() as f64),
+        match_count => match_count as f64 / rows.len() as f64,
+    }
+}
+
 impl Estimator {
     /// Returns the selectivity of the conjunction of `predicates`.
     pub fn estimate_selectivity(&self, predicates: &[Expr]) -> f64 {
+        // By source, the sampled rows that pass, and the selectivity if the predicates were independent.
+        let (mut sources, mut unsampled) = (BTreeMap::<usize, (BooleanBuffer, f64)>::new(), Vec::new());
+        for predicate in predicates {
+            let Some((source, rows)) = self.samples.find_matches(predicate) else {
+                unsampled.push(predicate);
+                continue;
+            };
+            let selectivity = measure_selectivity(&rows, || self.estimate_from_statistics([predicate]));
+            let combine = |known: &mut (BooleanBuffer, f64)| *known = (&known.0 & &rows, known.1 * selectivity);
+            sources.entry(source).and_modify(combine).or_insert_with(|| (rows.clone(), selectivity));
+        }
+        let sampled = sources.values().map(|(rows, product)| measure_selectivity(rows, || *product));
+        sampled.product::<f64>() * self.estimate_from_statistics(unsampled)
+    }
+
+    fn estimate_from_statistics<'a>(&self, predicates: impl IntoIterator<Item = &'a Expr>) -> f64 {
         let mut selectivity = 1.0;
         // A lower and an upper bound on one column are not independent.
         let mut ranges = BTreeMap::<ColumnId, (f64, f64)>::new();
@@ -44,12 +69,17 @@ impl Estimator {
     }
 
     /// If `predicate` bounds a column, returns the column and the accepted part of its range, within 0 to 1.
-    fn locate_bound(&self, predicate: &Expr) -> Option<(ColumnId, f64, f64)> {
+    pub(super) fn locate_bound(&self, predicate: &Expr) -> Option<(ColumnId, f64, f64)> {
         let (function, [Expr::Column(column), Expr::Literal(value, _)]) = get_call(predicate)? else {
             return None;
         };
         let (low, high) = self.get_column(*column).bounds.filter(|(low, high)| low < high)?;
-        let position = ((convert_to_number(value)? - low) / (high - low)).clamp(0.0, 1.0);
+        let step = match (function, value) {
+            (Function::Less, Scalar::Integer(_)) => -1.0,
+            (Function::Greater, Scalar::Integer(_)) => 1.0,
+            _ => 0.0,
+        };
+        let position = ((convert_to_number(value)? + step - low) / (high - low)).clamp(0.0, 1.0);
         match function {
             Function::Less | Function::LessOrEqual => Some((*column, 0.0, position)),
             Function::Greater | Function::GreaterOrEqual => Some((*column, position, 1.0)),

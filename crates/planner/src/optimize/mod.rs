@@ -38,6 +38,7 @@ pub fn optimize_query(
     let shared_columns = columns::prune_columns(query);
     runtime.block_on(observe_listing(state, freeze_tables(query)))?;
     let mut estimator = Estimator::new(runtime.clone());
+    estimator.plan_sampling(query);
     let root_columns = query.collect_result_columns();
     let (first_index, mut spools) = (query.shared.len(), Vec::new());
     let types = &mut query.types;

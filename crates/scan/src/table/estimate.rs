@@ -1,9 +1,12 @@
 //! Estimates what a scan reads, from the footers of the files in its list.
 
 use futures::{StreamExt, stream};
+use plimsoll_page::mix;
 use plimsoll_protocol::Result;
+use plimsoll_protocol::scan::RowGroup;
 
 use super::file::{File, FileList, load_footers};
+use super::row_sample::SAMPLED_ROW_GROUP_COUNT;
 use super::selector::{SelectedRowGroup, Selector};
 use super::splits::SplitSizer;
 use super::statistics::{ColumnStatistics, SampledChunk, combine_chunks};
@@ -23,6 +26,7 @@ pub struct ScanEstimate {
     pub split_count: u64,
     /// The statistics of those rows, by index in [`ScanSpec::columns`].
     pub columns: Vec<ColumnStatistics>,
+    pub(super) sampled_row_groups: Vec<RowGroup>,
 }
 
 pub async fn estimate_scan(
@@ -86,5 +90,21 @@ fn combine_row_groups(
         compressed_bytes: compressed_bytes as u64,
         split_count: split_count.round() as u64 + u64::from(sizer.has_partial_split()),
         columns: (0..column_count).map(combine_column).collect(),
+        sampled_row_groups: choose_sampled_row_groups(selector, row_groups),
     }
+}
+
+/// Takes the row groups with the smallest hashes, so that other filters and new files mostly leave the same ones.
+fn choose_sampled_row_groups(
+    selector: &Selector,
+    row_groups: &[(&File, SelectedRowGroup, f64)],
+) -> Vec<RowGroup> {
+    // Dividing the hash by the size makes a row group's probability proportional to its rows.
+    let rank = |(file, row_group, _): &&(&File, SelectedRowGroup, f64)| {
+        mix(mix(file.bytes) ^ row_group.index as u64) / row_group.row_count
+    };
+    let mut candidates = Vec::from_iter(row_groups);
+    candidates.sort_by_cached_key(rank);
+    let chosen = candidates.into_iter().take(SAMPLED_ROW_GROUP_COUNT);
+    chosen.map(|(file, row_group, _)| selector.describe_row_group(file, row_group).swap_remove(0)).collect()
 }

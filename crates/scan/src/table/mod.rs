@@ -11,6 +11,7 @@ mod file;
 mod footer;
 mod formats;
 mod prune;
+mod row_sample;
 mod sample;
 mod schema;
 mod selector;
@@ -24,6 +25,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -40,6 +42,7 @@ use self::file::load_footers;
 pub use self::file::{File, FileList};
 pub(crate) use self::footer::FooterCache;
 pub(crate) use self::prune::{Domain, Pruner, ValueSet};
+pub(crate) use self::row_sample::SampleCache;
 use self::sample::{SampleLimits, visit_sample};
 pub use self::schema::NameUsage;
 use self::selector::Selector;
@@ -222,6 +225,21 @@ impl Table {
     pub async fn estimate(&self, spec: &ScanSpec) -> Result<ScanEstimate> {
         let (selector, files) = self.prepare_scan(spec).await?;
         estimate::estimate_scan(&self.storage, &files, &selector, spec.columns.len()).await
+    }
+
+    /// Returns the values of the columns at `indexes` in the same sampled rows, before the filter applies. A column
+    /// has `None` if it has no representative sample. `estimate` is that of `spec`, which emits all its columns.
+    pub async fn sample_columns(
+        &self,
+        spec: &ScanSpec,
+        estimate: &ScanEstimate,
+        indexes: &[usize],
+    ) -> Vec<Option<ArrayRef>> {
+        let (row_groups, row_count) = (&estimate.sampled_row_groups, estimate.row_count);
+        let sample_column = |&index: &usize| {
+            row_sample::sample_column(&self.storage, &spec.columns[index], index, row_groups, row_count)
+        };
+        futures::future::join_all(indexes.iter().map(sample_column)).await
     }
 
     /// Lists the splits that may hold matching rows, in file order.

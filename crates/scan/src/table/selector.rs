@@ -31,6 +31,8 @@ pub struct Selector {
 }
 
 pub struct SelectedRowGroup<'a> {
+    /// In [`Footer::row_groups`].
+    pub index: usize,
     pub row_count: u64,
     /// By index in [`ScanSpec::columns`].
     pub columns: Vec<SelectedColumn<'a>>,
@@ -140,7 +142,7 @@ impl Selector {
             };
         let placements: Vec<_> = self.spec.columns.iter().map(place_column).collect::<Result<_>>()?;
         let mut domains = vec![Domain::UNKNOWN; placements.len()];
-        let select_row_group = |row_group: &'a RowGroupSummary| {
+        let select_row_group = |(row_group_index, row_group): (usize, &'a RowGroupSummary)| {
             let select =
                 |index: usize| select_column(&self.spec.columns[index], &placements[index], row_group);
             // Neighbouring row groups tend to fail the same conjunct, whose columns are then the only ones visited.
@@ -156,13 +158,14 @@ impl Selector {
             let conjuncts = self.list_unproven_conjuncts(&domains)?;
             let columns = (0..placements.len()).map(select).collect();
             Some(SelectedRowGroup {
+                index: row_group_index,
                 row_count: row_group.row_count,
                 columns,
                 conjuncts,
                 version: &footer.version,
             })
         };
-        Ok(footer.row_groups.iter().filter_map(select_row_group).collect())
+        Ok(footer.row_groups.iter().enumerate().filter_map(select_row_group).collect())
     }
 
     /// Returns whether a worker reads the column, which it does not if only proven conjuncts use it.

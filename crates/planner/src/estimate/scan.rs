@@ -1,0 +1,159 @@
+//! The rows and columns of a scan: from the footers of the row groups that it reads, and from a sample of its rows.
+
+use arrow::datatypes::DataType;
+use plimsoll_protocol::Result;
+
+use super::sampling::{ValueCounts, draw_uniform_values};
+use super::{ColumnEstimate, Estimator};
+use crate::expression::{collect_columns, get_call};
+use crate::relation::{ColumnId, ColumnSet, Expr, Operator, Query, Scan, ScanSize};
+
+/// Without a join, estimates decide little, so only a scan that takes much longer than sampling is sampled.
+const MIN_SAMPLED_ROWS_WITHOUT_JOIN: f64 = 1e8;
+const MAX_SAMPLED_COLUMNS_PER_SCAN: usize = 8;
+const MAX_SAMPLED_COLUMNS: usize = 64;
+/// A filter that leaves fewer rows of a sample makes it useless, unless the sample is the whole table.
+const MIN_FILTERED_ROWS: usize = 64;
+
+/// Which samples are worth reading for a query.
+#[derive(Default)]
+pub struct SamplingPolicy {
+    has_join: bool,
+    /// The columns that grouping keys and predicates above the scans depend on.
+    pub columns: ColumnSet,
+    sampled_column_count: usize,
+}
+
+impl SamplingPolicy {
+    pub fn new(query: &Query) -> Self {
+        let mut policy = Self::default();
+        for relation in [&query.root].into_iter().chain(query.shared.iter().rev()) {
+            relation.visit(&mut |operator| policy.add_operator(operator));
+        }
+        policy
+    }
+
+    /// The readers of the operator's columns must have been added.
+    fn add_operator(&mut self, operator: &Operator) {
+        let is_listed = |column: &ColumnId| self.columns.contains(column);
+        let columns = match operator {
+            Operator::Join { conditions, .. } => {
+                self.has_join = true;
+                collect_columns(conditions.iter().filter(|term| crate::expression::get_equality(term).is_none()))
+            }
+            Operator::Filter(predicates) => collect_columns(predicates),
+            Operator::Aggregate { keys, .. } => keys.iter().copied().collect(),
+            Operator::Window { spec, .. } => spec.partition_keys.iter().copied().collect(),
+            Operator::Map(definitions) => {
+                collect_columns(definitions.iter().filter(|pair| is_listed(&pair.0)).map(|pair| &pair.1))
+            }
+            Operator::ReadShared { columns, .. } => {
+                columns.iter().filter(|pair| is_listed(&pair.0)).map(|pair| pair.1).collect()
+            }
+            _ => return,
+        };
+        self.columns.extend(columns);
+    }
+}
+
+/// Appends the calls in `predicate` whose results it compares.
+fn collect_computed_operands<'a>(predicate: &'a Expr, operands: &mut Vec<&'a Expr>) {
+    match get_call(predicate) {
+        Some((_, arguments)) if predicate.get_type(&[]) == DataType::Boolean => {
+            arguments.iter().for_each(|argument| collect_computed_operands(argument, operands))
+        }
+        Some(_) => operands.push(predicate),
+        None => {}
+    }
+}
+
+impl Estimator {
+    pub(super) fn estimate_scan(&mut self, scan: &mut Scan, types: &[DataType]) -> Result<f64> {
+        let columns = Vec::from_iter(scan.columns.iter().map(|(column, _)| *column));
+        let spec = scan.build_spec(&columns.iter().copied().collect());
+        let estimate = plimsoll_budget::wait_for_io(&self.runtime, scan.table.estimate(&spec))?;
+        let row_count = (estimate.row_count as f64).max(1.0);
+        scan.size = ScanSize { row_count, split_count: estimate.split_count };
+        for (&column, statistics) in columns.iter().zip(&estimate.columns) {
+            self.columns.insert(column, ColumnEstimate::from_statistics(statistics, &types[column], row_count));
+            self.samples.remove_column(column);
+        }
+        self.add_uniform_samples(&scan.predicates, types);
+        let filter_columns = collect_columns(&scan.predicates);
+        let indexes = self.choose_sampled_columns(&columns, &filter_columns, row_count);
+        let sampling = async { Ok(scan.table.sample_columns(&spec, &estimate, &indexes).await) };
+        let samples = plimsoll_budget::wait_for_io(&self.runtime, sampling)?;
+        let samples = indexes.iter().zip(samples).filter_map(|(&index, values)| Some((columns[index], values?)));
+        let samples = Vec::from_iter(samples);
+        self.samples.add_source(samples.iter().cloned());
+        let is_complete = samples.iter().all(|(_, values)| values.len() as u64 == estimate.row_count);
+        for (column, _) in &samples {
+            let counts = self.samples.count_values(&Expr::Column(*column)).filter(ValueCounts::is_saturated);
+            if let (Some(counts), Some(estimate)) = (counts, self.columns.get_mut(column)) {
+                estimate.distinct_count = counts.estimate_distinct_count();
+            }
+        }
+
+        let selectivity = self.estimate_selectivity(&scan.predicates);
+        filter_columns.iter().for_each(|&column| self.restrict_column(column, &scan.predicates, types));
+        let filtered = samples.iter().filter_map(|&(column, _)| {
+            let values = self.samples.filter_values(column, &scan.predicates)?;
+            (values.len() >= if is_complete { 1 } else { MIN_FILTERED_ROWS }).then_some((column, values))
+        });
+        let filtered = Vec::from_iter(filtered.filter(|(column, _)| self.policy.columns.contains(column)));
+        columns.iter().for_each(|&column| self.samples.remove_column(column));
+        self.samples.add_source(filtered);
+        Ok(row_count * selectivity)
+    }
+
+    /// Returns indexes of `columns`.
+    fn choose_sampled_columns(
+        &mut self,
+        columns: &[ColumnId],
+        filter_columns: &ColumnSet,
+        row_count: f64,
+    ) -> Vec<usize> {
+        let policy = &mut self.policy;
+        if !policy.has_join && row_count < MIN_SAMPLED_ROWS_WITHOUT_JOIN {
+            return vec![];
+        }
+        let (mut indexes, others): (Vec<_>, Vec<_>) =
+            (0..columns.len()).partition(|&index| filter_columns.contains(&columns[index]));
+        indexes.extend(others.into_iter().filter(|&index| policy.columns.contains(&columns[index])));
+        indexes.truncate(MAX_SAMPLED_COLUMNS_PER_SCAN.min(MAX_SAMPLED_COLUMNS - policy.sampled_column_count));
+        policy.sampled_column_count += indexes.len();
+        indexes
+    }
+
+    /// Tables are often ordered by time, so a few row groups do not represent a date or timestamp. A predicate on
+    /// a function of one is evaluated on values that are uniform within its bounds.
+    fn add_uniform_samples(&mut self, predicates: &[Expr], types: &[DataType]) {
+        let mut operands = Vec::new();
+        predicates.iter().for_each(|predicate| collect_computed_operands(predicate, &mut operands));
+        for column in collect_columns(operands).into_iter().filter(|&column| types[column].is_temporal()) {
+            let values = self.get_column(column).bounds.and_then(|bounds| draw_uniform_values(bounds, &types[column]));
+            self.samples.add_source(values.map(|values| (column, values)));
+        }
+    }
+
+    /// A predicate on one column removes that column's values, not a sample of its rows.
+    fn restrict_column(&mut self, column: ColumnId, predicates: &[Expr], types: &[DataType]) {
+        let is_own = |predicate: &&Expr| collect_columns([*predicate]) == ColumnSet::from([column]);
+        let predicates = Vec::from_iter(predicates.iter().filter(is_own).cloned());
+        let count_values = |values| ValueCounts::from_expr(&Expr::Column(column), vec![values]);
+        let kept_counts = self.samples.filter_values(column, &predicates).and_then(count_values);
+        let mut estimate = self.get_column(column);
+        estimate.distinct_count = match kept_counts.filter(ValueCounts::is_saturated) {
+            Some(counts) => counts.estimate_distinct_count().min(estimate.distinct_count),
+            None => (estimate.distinct_count * self.estimate_selectivity(&predicates)).max(1.0),
+        };
+        if let Some((low, high)) = estimate.bounds {
+            let ranges = predicates.iter().filter_map(|predicate| self.locate_bound(predicate));
+            let (start, end) =
+                ranges.fold((0.0, 1.0), |range, (_, start, end)| (start.max(range.0), end.min(range.1)));
+            let locate = |position: f64| low + (high - low) * position;
+            estimate.set_bounds(Some((locate(start), locate(end.max(start)))), &types[column]);
+        }
+        self.columns.insert(column, estimate);
+    }
+}

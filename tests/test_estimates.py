@@ -1,0 +1,67 @@
+"""Estimated row counts beside the real ones, as EXPLAIN ANALYZE shows them."""
+
+import random
+import re
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.workload import draw_query
+
+JOIN = "scan_events JOIN parcels USING (parcel_id)"
+
+
+def check_estimates(cluster, sql, node_prefix, max_factor=1.3):
+    lines = [line.strip() for (line,) in cluster.fetch_rows(f"EXPLAIN ANALYZE {sql}")]
+    lines = [line for line in lines if line.startswith(node_prefix)]
+    assert lines
+    for line in lines:
+        estimated_count, row_count = map(int, re.findall(r"rows: (\d+)", line))
+        assert row_count / max_factor <= estimated_count <= row_count * max_factor, line
+
+
+@pytest.mark.parametrize(
+    "predicate",
+    [
+        "event_type = 'exception'",
+        "event_type LIKE '%ed'",
+        "depot_id <= 6",
+        "dwell_seconds > 10000",
+        "dwell_seconds > 5000 AND dwell_seconds / 1000 >= 5",
+        "event_type = 'sorted' AND scanned_at < '2026-02-01' OR depot_id = 1 AND scanned_at > '2026-06-01'",
+        "extract(hour FROM scanned_at) < 6",
+    ],
+)
+def test_selectivity_of_skewed_and_correlated_predicates(freight_cluster, predicate):
+    check_estimates(freight_cluster, f"SELECT count(*) FROM {JOIN} WHERE {predicate}", "Scan scan_events")
+
+
+@pytest.mark.parametrize(
+    "key",
+    [
+        "scanned_at::date",
+        "date_trunc('week', scanned_at)::date",
+        "date_trunc('hour', scanned_at)",
+        "extract(hour FROM scanned_at)::integer",
+        "event_type, service_level",
+        "substr(event_type, 1, 1)",
+    ],
+)
+def test_group_count(freight_cluster, key):
+    sql = f"SELECT count(*) FROM {JOIN} WHERE scanned_at >= '2026-05-01' GROUP BY {key}"
+    check_estimates(freight_cluster, sql, "Aggregate")
+
+
+def test_every_join_of_top_customers(freight_cluster):
+    check_estimates(freight_cluster, draw_query("top_customers", random.Random(0)).sql, "Join")
+
+
+def test_first_rows_do_not_represent_a_sorted_column(tmp_path):
+    (tmp_path / "data").mkdir()
+    table = pa.table({"id": range(1_000_000)})
+    pq.write_table(table, tmp_path / "data/sorted.parquet", row_group_size=len(table))
+    sql = "SELECT count(*) FROM sorted LEFT JOIN (VALUES (1), (2)) AS v(id) USING (id) WHERE id > 400000"
+    with Cluster(ClusterConfig(tmp_path / "data", worker_count=1), tmp_path / "state") as cluster:
+        check_estimates(cluster, sql, "Scan")
