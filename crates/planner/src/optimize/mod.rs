@@ -2,6 +2,7 @@
 
 mod buckets;
 mod columns;
+mod constants;
 mod deferral;
 mod join_graph;
 mod join_order;
@@ -45,6 +46,7 @@ pub fn optimize_query(
     for (relation, required) in
         query.shared.iter_mut().zip(&shared_columns).chain([(&mut query.root, &root_columns)])
     {
+        relation.visit_mut(&mut constants::remove_identity_join);
         join_order::order_joins(relation, required, types, &mut estimator, cost_model)?;
         narrowing::push_narrowing_exprs(relation, required, types, &mut estimator);
         let mut rewriter =

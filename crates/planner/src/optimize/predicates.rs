@@ -11,6 +11,7 @@ use plimsoll_page::Batch;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Function, Scalar};
 
+use super::constants::substitute_constants;
 use super::sharing::count_readers;
 use crate::expression::{
     build_conjunction, build_connective, build_null, collect_columns, count_nodes, get_call,
@@ -202,6 +203,9 @@ impl Pusher<'_> {
         let columns = [inputs[0].collect_columns(), inputs[1].collect_columns()];
         if *kind == JoinKind::Inner {
             conditions.append(predicates);
+        }
+        if *kind != JoinKind::Full {
+            substitute_constants(conditions, inputs, self.types);
         }
         *conditions = self.normalize(std::mem::take(conditions));
         let mut pushed = [vec![], vec![]];

@@ -10,6 +10,7 @@ mod estimate;
 mod file;
 mod footer;
 mod formats;
+mod monotonic;
 mod prune;
 mod row_sample;
 mod sample;

@@ -8,6 +8,7 @@ use arrow::datatypes::DataType;
 use plimsoll_expr::{build_array, get_scalar, is_deterministic};
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 
+use super::monotonic::{bound_call, find_monotonic_operand};
 use crate::conjunct::Conjunct;
 use crate::types::{convert_array, widen_types};
 
@@ -138,7 +139,7 @@ impl Pruner<'_> {
             return compare_domains(&self.bound_value(expr), &truth, Ordering::is_eq);
         };
         let operands = arguments.iter().map(|argument| self.bound_predicate(argument));
-        let compare = |holds| self.bound_comparison(&arguments[0], &arguments[1], holds);
+        let compare = |holds| self.bound_comparisons(&arguments[0], &arguments[1..], holds);
         let test_null = || {
             let domain = self.bound_value(&arguments[0]);
             Outcomes {
@@ -153,39 +154,41 @@ impl Pruner<'_> {
             Function::Not => self.bound_predicate(&arguments[0]).negate(),
             Function::IsNull => test_null(),
             Function::IsNotNull => test_null().negate(),
-            Function::Equal => compare(Ordering::is_eq as fn(Ordering) -> bool),
+            Function::Equal | Function::In => compare(Ordering::is_eq as fn(Ordering) -> bool),
             Function::NotEqual => compare(Ordering::is_ne),
             Function::Less => compare(Ordering::is_lt),
             Function::LessOrEqual => compare(Ordering::is_le),
             Function::Greater => compare(Ordering::is_gt),
             Function::GreaterOrEqual => compare(Ordering::is_ge),
-            Function::In => {
-                let matches = arguments[1..]
-                    .iter()
-                    .map(|item| self.bound_comparison(&arguments[0], item, Ordering::is_eq));
-                matches.fold(Outcomes::from_constant(false), Outcomes::disjoin)
-            }
             _ => Outcomes::UNKNOWN,
         }
     }
 
-    fn bound_comparison(&self, left: &Expr, right: &Expr, holds: fn(Ordering) -> bool) -> Outcomes {
-        let has_one_unit = match (left.get_type(self.types), right.get_type(self.types)) {
-            (DataType::Decimal128(_, left_scale), DataType::Decimal128(_, right_scale)) => {
-                left_scale == right_scale
-            }
-            (left, right) => left == right || left.is_integer() && right.is_integer(),
+    /// Bounds the disjunction of the comparisons of `value` with each of `items`.
+    fn bound_comparisons(&self, value: &Expr, items: &[Expr], holds: fn(Ordering) -> bool) -> Outcomes {
+        let (domain, data_type) = (self.bound_value(value), value.get_type(self.types));
+        let compare_item = |item: &Expr| {
+            let has_one_unit = match (&data_type, &item.get_type(self.types)) {
+                (DataType::Decimal128(_, left_scale), DataType::Decimal128(_, right_scale)) => {
+                    left_scale == right_scale
+                }
+                (left, right) => left == right || left.is_integer() && right.is_integer(),
+            };
+            if has_one_unit { compare_domains(&domain, &self.bound_value(item), holds) } else { Outcomes::UNKNOWN }
         };
-        if !has_one_unit {
-            return Outcomes::UNKNOWN;
-        }
-        compare_domains(&self.bound_value(left), &self.bound_value(right), holds)
+        items.iter().map(compare_item).fold(Outcomes::from_constant(false), Outcomes::disjoin)
     }
 
     fn bound_value(&self, expr: &Expr) -> Domain {
         match expr {
             Expr::Column(index) => self.domains[*index].clone(),
             Expr::Literal(value, _) => Domain::from_constant(value),
+            Expr::Call { arguments, .. } if let Some(index) = find_monotonic_operand(expr, self.types) => {
+                let operand = self.bound_value(&arguments[index]);
+                let ValueSet::Between(min, max) = operand.values else { return operand };
+                let bounds = bound_call(expr, index, [min, max], self.types);
+                Domain { values: bounds.map_or(ValueSet::Any, |[min, max]| ValueSet::Between(min, max)), ..operand }
+            }
             Expr::Call { function: Function::Cast, arguments, data_type } => {
                 match arguments[0].get_type(self.types) {
                     // SQL casts bytes to their hexadecimal text.
