@@ -125,7 +125,8 @@ mod tests {
     #[test]
     fn network_cost_of_the_same_rows_grows_with_the_width() {
         let [local_cost, narrow_cost, wide_cost] = [1, 8, 400].map(|width| {
-            create_traffic(width, width, 6e9 / f64::from(width)).get_network_cost(Hop::Direct, SMALL_POOL_BYTES)
+            create_traffic(width, width, 6e9 / f64::from(width))
+                .get_network_cost(Hop::Direct, SMALL_POOL_BYTES)
         });
         assert_eq!(local_cost, 0.0);
         assert!(0.0 < narrow_cost && 2.0 * narrow_cost < wide_cost);

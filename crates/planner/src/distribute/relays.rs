@@ -71,7 +71,8 @@ impl Distributor<'_> {
             second_distribution.filter(|_| width > 1 && routing == ExchangeRouting::Relay);
         let hops: &[Hop] =
             if second_distribution.is_some() { &[Hop::ToRelay, Hop::FromRelay] } else { &[Hop::Direct] };
-        self.total_cost += hops.iter().map(|&hop| traffic.get_network_cost(hop, shape.pool_bytes)).sum::<f64>();
+        self.total_cost +=
+            hops.iter().map(|&hop| traffic.get_network_cost(hop, shape.pool_bytes)).sum::<f64>();
         for &hop in hops.iter().filter(|_| !traffic.is_broadcast) {
             let sent_bytes = traffic.get_sent_size(hop).get_state_bytes();
             self.state_bytes +=

@@ -1,5 +1,6 @@
 //! Row counts and column statistics, estimated from Parquet footers and samples. Estimates affect only speed.
 
+mod histogram;
 mod sampling;
 mod scan;
 mod selectivity;
@@ -14,7 +15,8 @@ use plimsoll_protocol::plan::AggregateFunction;
 use plimsoll_scan::ColumnStatistics;
 use tokio::runtime::Handle;
 
-use self::sampling::{Samples, ValueCounts, draw_uniform_values};
+use self::histogram::Histogram;
+use self::sampling::{Samples, ValueCounts};
 use self::scan::SamplingPolicy;
 use crate::expression::{collect_columns, get_call};
 use crate::relation::{Aggregate, ColumnId, Expr, Operator, Query, Relation};
@@ -42,6 +44,8 @@ pub struct Estimator {
     shared_row_counts: Vec<f64>,
     policy: SamplingPolicy,
     samples: Samples,
+    /// Of the scanned columns that no predicate has restricted yet.
+    histograms: HashMap<ColumnId, Histogram>,
 }
 
 fn convert_to_number(value: &Scalar) -> Option<f64> {
@@ -104,7 +108,7 @@ impl ColumnEstimate {
 impl Estimator {
     pub fn new(runtime: Handle) -> Self {
         let (columns, shared_row_counts, policy, samples) = Default::default();
-        Self { runtime, columns, shared_row_counts, policy, samples }
+        Self { runtime, columns, shared_row_counts, policy, samples, histograms: HashMap::new() }
     }
 
     /// Chooses the columns to sample, for the relations of `query`.
@@ -122,6 +126,13 @@ impl Estimator {
             .get(&column)
             .copied()
             .unwrap_or_else(|| ColumnEstimate::build_unknown(&DataType::Boolean, 2.0))
+    }
+
+    fn get_histogram(&self, column: ColumnId) -> Option<Histogram> {
+        self.histograms
+            .get(&column)
+            .cloned()
+            .or_else(|| Some(Histogram(vec![self.get_column(column).bounds?])))
     }
 
     pub fn get_distinct_count(&self, column: ColumnId) -> f64 {
@@ -260,11 +271,11 @@ impl Estimator {
         self.columns.insert(column, estimate);
     }
 
-    /// Evaluates `expr` on sampled rows, or on values that are uniform within the bounds of its only column.
+    /// Evaluates `expr` on sampled rows, or on values drawn from the histogram of its only column.
     fn count_sampled_values(&self, expr: &Expr, types: &[DataType]) -> Option<ValueCounts> {
         self.samples.count_values(expr).filter(ValueCounts::is_saturated).or_else(|| {
             let [column] = Vec::from_iter(collect_columns([expr]))[..] else { return None };
-            let values = draw_uniform_values(self.get_column(column).bounds?, &types[column])?;
+            let values = self.get_histogram(column)?.draw_values(&types[column])?;
             ValueCounts::from_expr(expr, vec![values]).filter(ValueCounts::has_collisions)
         })
     }
@@ -293,7 +304,9 @@ impl Estimator {
                     (DataType::Timestamp(unit, _), DataType::Date32) => {
                         let ticks = count_daily_ticks(unit);
                         estimate.set_bounds(
-                            estimate.bounds.map(|(low, high)| ((low / ticks).floor(), (high / ticks).floor())),
+                            estimate
+                                .bounds
+                                .map(|(low, high)| ((low / ticks).floor(), (high / ticks).floor())),
                             &data_type,
                         );
                     }

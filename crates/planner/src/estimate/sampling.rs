@@ -5,11 +5,9 @@ use std::collections::HashMap;
 
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::buffer::BooleanBuffer;
-use arrow::datatypes::DataType;
-use plimsoll_expr::{Projection, build_array, is_deterministic};
-use plimsoll_page::{Batch, Column, hash_rows, mix};
+use plimsoll_expr::{Projection, is_deterministic};
+use plimsoll_page::{Batch, Column, hash_rows};
 use plimsoll_protocol::error;
-use plimsoll_protocol::expr::Scalar;
 
 use crate::expression::{collect_columns, count_nodes, resolve_columns};
 use crate::guard::build_truth_test;
@@ -19,7 +17,6 @@ use crate::relation::{ColumnId, Expr};
 const MAX_EVALUATED_NODES: usize = 1024;
 const MAX_EVALUATED_PREDICATES: usize = 256;
 const MAX_COUNTED_VALUES: usize = 4096;
-const UNIFORM_VALUE_COUNT: u64 = 1024;
 
 /// Sampled values by column. The columns of one *source* have values from the same rows.
 #[derive(Default)]
@@ -32,7 +29,8 @@ pub struct Samples {
 
 impl Samples {
     pub fn add_source(&mut self, columns: impl IntoIterator<Item = (ColumnId, ArrayRef)>) {
-        self.columns.extend(columns.into_iter().map(|(column, values)| (column, (self.source_count, values))));
+        self.columns
+            .extend(columns.into_iter().map(|(column, values)| (column, (self.source_count, values))));
         self.source_count += 1;
     }
 
@@ -98,16 +96,6 @@ fn evaluate_expr(expr: &Expr, arguments: Vec<ArrayRef>, mut visit: impl FnMut(&A
     );
     plimsoll_expr::clear_pattern_cache();
     outcome.ok()
-}
-
-/// Returns random values of an integer, date or timestamp type that are uniform within `bounds`.
-pub fn draw_uniform_values((low, high): (f64, f64), data_type: &DataType) -> Option<ArrayRef> {
-    let draw_value = |index| {
-        let position = mix(index) as f64 / u64::MAX as f64;
-        Scalar::Integer(((low + position * (high - low + 1.0)).floor().min(high) as i64).into())
-    };
-    (data_type.is_integer() || matches!(data_type, DataType::Date32 | DataType::Timestamp(..)))
-        .then(|| build_array(&Vec::from_iter((0..UNIFORM_VALUE_COUNT).map(draw_value)), data_type).ok())?
 }
 
 /// How often the values of a sample occur.

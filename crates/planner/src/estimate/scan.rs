@@ -3,7 +3,8 @@
 use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
 
-use super::sampling::{ValueCounts, draw_uniform_values};
+use super::histogram::Histogram;
+use super::sampling::ValueCounts;
 use super::{ColumnEstimate, Estimator};
 use crate::expression::{collect_columns, get_call};
 use crate::relation::{ColumnId, ColumnSet, Expr, Operator, Query, Scan, ScanSize};
@@ -39,7 +40,9 @@ impl SamplingPolicy {
         let columns = match operator {
             Operator::Join { conditions, .. } => {
                 self.has_join = true;
-                collect_columns(conditions.iter().filter(|term| crate::expression::get_equality(term).is_none()))
+                collect_columns(
+                    conditions.iter().filter(|term| crate::expression::get_equality(term).is_none()),
+                )
             }
             Operator::Filter(predicates) => collect_columns(predicates),
             Operator::Aggregate { keys, .. } => keys.iter().copied().collect(),
@@ -75,15 +78,20 @@ impl Estimator {
         let row_count = (estimate.row_count as f64).max(1.0);
         scan.size = ScanSize { row_count, split_count: estimate.split_count };
         for (&column, statistics) in columns.iter().zip(&estimate.columns) {
-            self.columns.insert(column, ColumnEstimate::from_statistics(statistics, &types[column], row_count));
+            self.columns
+                .insert(column, ColumnEstimate::from_statistics(statistics, &types[column], row_count));
+            if !statistics.ranges.is_empty() {
+                self.histograms.insert(column, Histogram(statistics.ranges.clone()));
+            }
             self.samples.remove_column(column);
         }
-        self.add_uniform_samples(&scan.predicates, types);
+        self.draw_time_samples(&scan.predicates, types);
         let filter_columns = collect_columns(&scan.predicates);
         let indexes = self.choose_sampled_columns(&columns, &filter_columns, row_count);
         let sampling = async { Ok(scan.table.sample_columns(&spec, &estimate, &indexes).await) };
         let samples = plimsoll_budget::wait_for_io(&self.runtime, sampling)?;
-        let samples = indexes.iter().zip(samples).filter_map(|(&index, values)| Some((columns[index], values?)));
+        let samples =
+            indexes.iter().zip(samples).filter_map(|(&index, values)| Some((columns[index], values?)));
         let samples = Vec::from_iter(samples);
         self.samples.add_source(samples.iter().cloned());
         let is_complete = samples.iter().all(|(_, values)| values.len() as u64 == estimate.row_count);
@@ -126,12 +134,13 @@ impl Estimator {
     }
 
     /// Tables are often ordered by time, so a few row groups do not represent a date or timestamp. A predicate on
-    /// a function of one is evaluated on values that are uniform within its bounds.
-    fn add_uniform_samples(&mut self, predicates: &[Expr], types: &[DataType]) {
+    /// a function of one is evaluated on values drawn from its histogram.
+    fn draw_time_samples(&mut self, predicates: &[Expr], types: &[DataType]) {
         let mut operands = Vec::new();
         predicates.iter().for_each(|predicate| collect_computed_operands(predicate, &mut operands));
         for column in collect_columns(operands).into_iter().filter(|&column| types[column].is_temporal()) {
-            let values = self.get_column(column).bounds.and_then(|bounds| draw_uniform_values(bounds, &types[column]));
+            let values =
+                self.get_histogram(column).and_then(|histogram| histogram.draw_values(&types[column]));
             self.samples.add_source(values.map(|values| (column, values)));
         }
     }
@@ -147,13 +156,13 @@ impl Estimator {
             Some(counts) => counts.estimate_distinct_count().min(estimate.distinct_count),
             None => (estimate.distinct_count * self.estimate_selectivity(&predicates)).max(1.0),
         };
-        if let Some((low, high)) = estimate.bounds {
-            let ranges = predicates.iter().filter_map(|predicate| self.locate_bound(predicate));
-            let (start, end) =
-                ranges.fold((0.0, 1.0), |range, (_, start, end)| (start.max(range.0), end.min(range.1)));
-            let locate = |position: f64| low + (high - low) * position;
-            estimate.set_bounds(Some((locate(start), locate(end.max(start)))), &types[column]);
+        if let Some(bounds) = estimate.bounds {
+            let ranges = predicates.iter().filter_map(|predicate| self.find_range(predicate));
+            let (low, high) =
+                ranges.fold(bounds, |bounds, (_, low, high)| (low.max(bounds.0), high.min(bounds.1)));
+            estimate.set_bounds(Some((low, high.max(low))), &types[column]);
         }
+        self.histograms.remove(&column);
         self.columns.insert(column, estimate);
     }
 }

@@ -42,7 +42,8 @@ impl Estimator {
                 continue;
             };
             let selectivity = measure_selectivity(&rows, || self.estimate_from_statistics([predicate]));
-            let combine = |known: &mut (BooleanBuffer, f64)| *known = (&known.0 & &rows, known.1 * selectivity);
+            let combine =
+                |known: &mut (BooleanBuffer, f64)| *known = (&known.0 & &rows, known.1 * selectivity);
             sources.entry(source).and_modify(combine).or_insert_with(|| (rows.clone(), selectivity));
         }
         let sampled = sources.values().map(|(rows, product)| measure_selectivity(rows, || *product));
@@ -54,35 +55,33 @@ impl Estimator {
         // A lower and an upper bound on one column are not independent.
         let mut ranges = BTreeMap::<ColumnId, (f64, f64)>::new();
         for predicate in predicates {
-            match self.locate_bound(predicate) {
+            match self.find_range(predicate) {
                 Some((column, low, high)) => {
-                    let range = ranges.entry(column).or_insert((0.0, 1.0));
+                    let range = ranges.entry(column).or_insert((low, high));
                     *range = (range.0.max(low), range.1.min(high));
                 }
                 None => selectivity *= self.estimate_predicate(predicate).clamp(0.0, 1.0),
             }
         }
-        let ranges = ranges.into_iter().map(|(column, (low, high))| {
-            (high - low + 1.0 / self.get_distinct_count(column)).clamp(1e-6, 1.0)
+        let ranges = ranges.into_iter().filter_map(|(column, range)| {
+            let fraction = self.get_histogram(column)?.measure_range(range);
+            Some((fraction + 1.0 / self.get_distinct_count(column)).clamp(1e-6, 1.0))
         });
         selectivity * ranges.product::<f64>()
     }
 
-    /// If `predicate` bounds a column, returns the column and the accepted part of its range, within 0 to 1.
-    pub(super) fn locate_bound(&self, predicate: &Expr) -> Option<(ColumnId, f64, f64)> {
-        let (function, [Expr::Column(column), Expr::Literal(value, _)]) = get_call(predicate)? else {
+    /// If `predicate` bounds a column whose own bounds are known, returns the column and the accepted range.
+    pub(super) fn find_range(&self, predicate: &Expr) -> Option<(ColumnId, f64, f64)> {
+        let (function, &[Expr::Column(column), Expr::Literal(ref value, _)]) = get_call(predicate)? else {
             return None;
         };
-        let (low, high) = self.get_column(*column).bounds.filter(|(low, high)| low < high)?;
-        let step = match (function, value) {
-            (Function::Less, Scalar::Integer(_)) => -1.0,
-            (Function::Greater, Scalar::Integer(_)) => 1.0,
-            _ => 0.0,
-        };
-        let position = ((convert_to_number(value)? + step - low) / (high - low)).clamp(0.0, 1.0);
+        let bound = self.get_column(column).bounds.and(convert_to_number(value))?;
+        let step = f64::from(matches!(value, Scalar::Integer(_)));
         match function {
-            Function::Less | Function::LessOrEqual => Some((*column, 0.0, position)),
-            Function::Greater | Function::GreaterOrEqual => Some((*column, position, 1.0)),
+            Function::Less => Some((column, f64::MIN, bound - step)),
+            Function::LessOrEqual => Some((column, f64::MIN, bound)),
+            Function::Greater => Some((column, bound + step, f64::MAX)),
+            Function::GreaterOrEqual => Some((column, bound, f64::MAX)),
             _ => None,
         }
     }

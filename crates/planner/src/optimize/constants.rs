@@ -54,9 +54,7 @@ fn collect_constants(relation: &Relation, constants: &mut Constants, types: &[Da
 
 /// Removes `relation` if it is a join with one row that has no columns.
 pub fn remove_identity_join(relation: &mut Relation) {
-    let is_identity = |input: &Relation| {
-        matches!(&input.operator, Operator::Values { columns, rows } if columns.is_empty() && rows.len() == 1)
-    };
+    let is_identity = |input: &Relation| matches!(&input.operator, Operator::Values { columns, rows } if columns.is_empty() && rows.len() == 1);
     if let Operator::Join { kind: JoinKind::Inner, conditions } = &mut relation.operator
         && let Some(index) = relation.inputs.iter().position(is_identity)
     {

@@ -1,5 +1,6 @@
 //! Cost-based join ordering: dynamic programming over sets of leaves, after greedy steps if there are many.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::rc::Rc;
 
@@ -248,12 +249,24 @@ impl<'a> Search<'a> {
                 predicates: predicates.collect(),
             });
         }
-        let keys = self.graph.classes.iter().filter_map(|class| {
+        let has_member =
+            |class: &ColumnSet, leaves: LeafSet| class.iter().any(|column| self.owners[column] & leaves != 0);
+        let classes = self.graph.classes.iter();
+        let classes = Vec::from_iter(
+            classes.filter(|class| has_member(class, left.leaves) && has_member(class, right.leaves)),
+        );
+        let keys = classes.iter().filter_map(|class| {
+            // The columns of one leaf are estimated as a composite key, and those of several as independent.
+            let rank_member = |column: &ColumnId| {
+                let key_count = classes.iter().filter(|class| has_member(class, self.owners[column])).count();
+                (Reverse(key_count), self.estimator.get_distinct_count(*column) as u64)
+            };
             let find_member = |tree: &Tree| {
-                let members = class.iter().copied().filter(|column| self.owners[column] & tree.leaves != 0);
-                members.min_by(|&a, &b| {
-                    self.estimator.get_distinct_count(a).total_cmp(&self.estimator.get_distinct_count(b))
-                })
+                class
+                    .iter()
+                    .copied()
+                    .filter(|column| self.owners[column] & tree.leaves != 0)
+                    .min_by_key(rank_member)
             };
             Some(build_comparison(Function::Equal, find_member(left)?, find_member(right)?))
         });

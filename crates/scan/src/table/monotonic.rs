@@ -30,7 +30,8 @@ pub fn find_monotonic_operand(call: &Expr, types: &[DataType]) -> Option<usize> 
     let Expr::Call { arguments, .. } = call else { return None };
     let is_constant = |argument: &Expr| matches!(argument, Expr::Literal(value, _) if *value != Scalar::Null);
     let index = arguments.iter().position(|argument| !is_constant(argument))?;
-    (arguments[index + 1..].iter().all(is_constant) && find_margin(call, index, types).is_some()).then_some(index)
+    (arguments[index + 1..].iter().all(is_constant) && find_margin(call, index, types).is_some())
+        .then_some(index)
 }
 
 /// Returns bounds on `call`, given those of its operand at `index`. An error is left for the scan to raise.
@@ -60,7 +61,11 @@ fn widen_bound(bound: Scalar, data_type: &DataType, margin: &Margin, direction: 
                 Margin::NearTransitions(zone) => {
                     let mut nearby = (-2 * TRANSITION_MARGIN_DAYS..=2 * TRANSITION_MARGIN_DAYS).map(add_days);
                     let offset = zone.get_offset_seconds(timestamp);
-                    if nearby.all(|other| zone.get_offset_seconds(other) == offset) { 0 } else { TRANSITION_MARGIN_DAYS }
+                    if nearby.all(|other| zone.get_offset_seconds(other) == offset) {
+                        0
+                    } else {
+                        TRANSITION_MARGIN_DAYS
+                    }
                 }
             };
             Some(Scalar::Integer(add_days(direction * day_count).into()))
@@ -84,9 +89,12 @@ fn find_margin(call: &Expr, index: usize, types: &[DataType]) -> Option<Margin> 
     };
     let find_zone_margin = |index| Zone::parse(get_text(index)?).ok().map(Margin::NearTransitions);
     let is_monotonic = match function {
-        Cast => is_exact(operand_type) && data_type.is_numeric() || is_instant(operand_type) && is_instant(data_type),
+        Cast => {
+            is_exact(operand_type) && data_type.is_numeric()
+                || is_instant(operand_type) && is_instant(data_type)
+        }
         Add | Subtract if is_instant(operand_type) => match (&arguments[1], operand_type) {
-            (Expr::Literal(Scalar::Interval { months: ..0 | 1.., .. }, _), Timestamp(..)) => {
+            (Expr::Literal(Scalar::Interval { months, .. }, _), Timestamp(..)) if *months != 0 => {
                 return Some(Margin::Days(CALENDAR_MARGIN_DAYS));
             }
             _ => is_instant(data_type) || is_exact(data_type),

@@ -174,7 +174,11 @@ impl Pruner<'_> {
                 }
                 (left, right) => left == right || left.is_integer() && right.is_integer(),
             };
-            if has_one_unit { compare_domains(&domain, &self.bound_value(item), holds) } else { Outcomes::UNKNOWN }
+            if has_one_unit {
+                compare_domains(&domain, &self.bound_value(item), holds)
+            } else {
+                Outcomes::UNKNOWN
+            }
         };
         items.iter().map(compare_item).fold(Outcomes::from_constant(false), Outcomes::disjoin)
     }
@@ -187,7 +191,10 @@ impl Pruner<'_> {
                 let operand = self.bound_value(&arguments[index]);
                 let ValueSet::Between(min, max) = operand.values else { return operand };
                 let bounds = bound_call(expr, index, [min, max], self.types);
-                Domain { values: bounds.map_or(ValueSet::Any, |[min, max]| ValueSet::Between(min, max)), ..operand }
+                Domain {
+                    values: bounds.map_or(ValueSet::Any, |[min, max]| ValueSet::Between(min, max)),
+                    ..operand
+                }
             }
             Expr::Call { function: Function::Cast, arguments, data_type } => {
                 match arguments[0].get_type(self.types) {

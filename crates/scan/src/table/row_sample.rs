@@ -178,5 +178,6 @@ fn find_bounds(values: &dyn Array, rows: &[u32]) -> Option<(Scalar, Scalar)> {
     scalars.retain(|value| compare_scalars(value, value).is_some());
     scalars.sort_by(|left, right| compare_scalars(left, right).expect("the values have one ordered type"));
     let (min, max) = (scalars.first()?, scalars.last()?);
-    (scalars.len() >= MIN_VALUE_COUNT || values.len() < 4 * MIN_VALUE_COUNT).then(|| (min.clone(), max.clone()))
+    (scalars.len() >= MIN_VALUE_COUNT || values.len() < 4 * MIN_VALUE_COUNT)
+        .then(|| (min.clone(), max.clone()))
 }

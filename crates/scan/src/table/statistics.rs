@@ -9,6 +9,8 @@ use super::selector::SelectedColumn;
 pub struct ColumnStatistics {
     /// The approximate minimum and maximum.
     pub bounds: Option<(Scalar, Scalar)>,
+    /// The integer bounds of row groups that stand for equal numbers of rows. A row group without them is left out.
+    pub ranges: Vec<(f64, f64)>,
     pub null_count: u64,
     pub distinct_count: u64,
     /// The mean length of a string, or 0 for other types.
@@ -51,10 +53,23 @@ pub fn combine_chunks(chunks: &[SampledChunk]) -> ColumnStatistics {
     });
     ColumnStatistics {
         bounds: bounds.map(|(min, max)| (min.clone(), max.clone())),
+        ranges: list_ranges(chunks, row_count),
         null_count: null_count.round() as u64,
         distinct_count: distinct_count.ceil() as u64,
         mean_length: string_bytes / (row_count - null_count).max(1.0),
     }
+}
+
+fn list_ranges(chunks: &[SampledChunk], row_count: f64) -> Vec<(f64, f64)> {
+    const RANGE_COUNT: f64 = 128.0;
+    let (mut ranges, mut position) = (Vec::new(), 0.5f64);
+    for chunk in chunks {
+        position = position.fract() + RANGE_COUNT * chunk.weight * chunk.row_count / row_count;
+        if let Some((Scalar::Integer(min), Scalar::Integer(max))) = chunk.column.get_bounds() {
+            ranges.extend(std::iter::repeat_n((*min as f64, *max as f64), position as usize));
+        }
+    }
+    ranges
 }
 
 fn count_nulls(sample: &SampledChunk) -> f64 {
