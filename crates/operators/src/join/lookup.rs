@@ -3,19 +3,20 @@
 //! A lookup is a chain of cache misses: the bucket, the run's start if the table has duplicates, and the row.
 //! Each link is a stage that prefetches for the next one, and runs one block of rows ahead of it. A stage is a
 //! loop without branches, which vectorizes. Prefetches have loops of their own, because one that misses the TLB
-//! holds up the instructions after it.
+//! holds up the instructions after it. The few rows that must search a bucket's collisions do so in a last stage.
 
 use std::hint::select_unpredictable;
 
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use plimsoll_page::{prefetch, vectorize};
 
-use super::layout::{Field, HashSplit, MAX_COPIED_ROW_BYTES, ROW_PADDING_BYTES, Row, RowLayout, RowWords};
+use super::layout::{HashSplit, MAX_COPIED_ROW_BYTES, RowLayout};
+use super::row::{Field, ROW_PADDING_BYTES, Row, RowWords};
 use super::table::{Bucket, Table};
 
-const BLOCK_ROWS: usize = 32;
+pub const BLOCK_ROWS: usize = 64;
 /// The most blocks between the first stage and the last.
-const MAX_STAGE_COUNT: usize = 4;
+const MAX_STAGE_COUNT: usize = 5;
 /// The matched rows of larger tables would leave the cache before their columns are gathered.
 const MAX_CACHED_TABLE_BYTES: usize = 8 << 20;
 /// No fingerprint has all 64 bits.
@@ -41,14 +42,18 @@ pub struct Matches<'table> {
 #[derive(Clone, Copy)]
 struct Block<'table> {
     hashes: [u64; BLOCK_ROWS],
-    buckets: [&'table Bucket; BLOCK_ROWS],
+    bucket_addresses: [&'table Bucket; BLOCK_ROWS],
+    buckets: [Bucket; BLOCK_ROWS],
     /// [`NO_FINGERPRINT`] for a probe row whose slot is empty.
     fingerprints: [u64; BLOCK_ROWS],
-    /// The estimated run. It is 0, like the collision count, if the slot is empty.
+    /// The candidate run. It is 0 if the slot is empty.
     runs: [u32; BLOCK_ROWS],
-    collision_counts: [u32; BLOCK_ROWS],
-    /// The first rows of the estimated run and of the next, or of the same run if the bucket has no collision.
-    rows: [[Row<'table>; BLOCK_ROWS]; 2],
+    /// The first row of the candidate run.
+    rows: [Row<'table>; BLOCK_ROWS],
+    /// A bit for each probe row whose candidate matches.
+    match_bits: u64,
+    /// A bit for each probe row that may still match a collision.
+    search_bits: u64,
 }
 
 /// What the stages read for each row, in a form that needs few loads.
@@ -133,18 +138,15 @@ impl<'a> TableSet<'a> {
         hashes: &[u64],
         validity: Option<&NullBuffer>,
     ) -> (BooleanBuffer, RowWords<'a>) {
-        let mut mask = Vec::<u32>::with_capacity(hashes.len().div_ceil(BLOCK_ROWS));
-        let mut words = RowWords::with_capacity(self.layout, hashes.len());
+        let mut mask = Vec::<u64>::with_capacity(hashes.len().div_ceil(BLOCK_ROWS));
+        let mut words = RowWords::with_capacity(&self.layout.word_offsets, hashes.len());
         self.run_stages::<false>(
             hashes,
             validity,
             #[inline(always)]
             |block, bits, _| {
                 mask.push(bits.to_le());
-                match bits {
-                    u32::MAX => words.append_rows(block.rows[0].iter().copied()),
-                    _ => words.append_rows(list_indexes(bits).map(|index| block.rows[0][index])),
-                }
+                words.append_block(&block.rows, bits);
             },
         );
         (BooleanBuffer::new(mask.into(), 0, hashes.len()), words)
@@ -156,7 +158,7 @@ impl<'a> TableSet<'a> {
         &self,
         hashes: &[u64],
         validity: Option<&NullBuffer>,
-        mut accept: impl FnMut(&Block<'a>, u32, u32),
+        mut accept: impl FnMut(&Block<'a>, u64, u32),
     ) {
         assert!(
             self.tables.len().is_power_of_two(),
@@ -171,47 +173,50 @@ impl<'a> TableSet<'a> {
             .map(|table| (table.directory.as_ptr(), unsafe { table.get_row(0, 0) }))
             .collect();
         let stages = Stages { set: *self, split, stride, fingerprint, starts: &starts };
-        let valid_words: Vec<_> =
-            validity.map_or(Vec::new(), |nulls| nulls.inner().bit_chunks().iter_padded().collect());
+        let valid_words = list_valid_words(validity, hashes.len());
         let empty_block = Block {
             hashes: [0; BLOCK_ROWS],
-            buckets: [&self.tables[0].directory[0]; BLOCK_ROWS],
+            bucket_addresses: [&self.tables[0].directory[0]; BLOCK_ROWS],
+            buckets: [Bucket::default(); BLOCK_ROWS],
             fingerprints: [NO_FINGERPRINT; BLOCK_ROWS],
             runs: [0; BLOCK_ROWS],
-            collision_counts: [0; BLOCK_ROWS],
-            rows: [[starts[0].1; BLOCK_ROWS]; 2],
+            rows: [starts[0].1; BLOCK_ROWS],
+            match_bits: 0,
+            search_bits: 0,
         };
         vectorize! {
             let (stages, mut blocks) = (stages, [empty_block; MAX_STAGE_COUNT]);
-            let (block_count, last_stage) = (hashes.len().div_ceil(BLOCK_ROWS), 2 + usize::from(HAS_RUNS));
+            let (block_count, last_stage) = (valid_words.len(), 3 + usize::from(HAS_RUNS));
             for step in 0..block_count + last_stage {
                 let get_index = |stage: usize| step.checked_sub(stage).filter(|&index| index < block_count);
                 if let Some(index) = get_index(0) {
                     stages.locate_buckets(&mut blocks[index % MAX_STAGE_COUNT], &hashes[index * BLOCK_ROWS..]);
                 }
+                if let Some(index) = get_index(last_stage - 1) {
+                    stages.compare_rows::<HAS_RUNS>(&mut blocks[index % MAX_STAGE_COUNT]);
+                }
                 if let Some(index) = get_index(1) {
                     stages.locate_runs::<HAS_RUNS>(&mut blocks[index % MAX_STAGE_COUNT]);
                 }
-                if let Some(index) = get_index(last_stage - 1) {
+                if let Some(index) = get_index(last_stage - 2) {
                     stages.locate_rows::<HAS_RUNS>(&mut blocks[index % MAX_STAGE_COUNT]);
                 }
                 let Some(index) = get_index(last_stage) else { continue };
-                let (block, start) = (&mut blocks[index % MAX_STAGE_COUNT], index * BLOCK_ROWS);
-                let valid_bits = valid_words.get(start / 64).map_or(u32::MAX, |word| (word >> (start % 64)) as u32);
-                let bits = stages.compare_rows(block) & valid_bits & u32::MAX >> (start + BLOCK_ROWS).saturating_sub(hashes.len());
-                accept(block, bits, start as u32);
+                let block = &mut blocks[index % MAX_STAGE_COUNT];
+                stages.search_collisions::<HAS_RUNS>(block);
+                accept(block, block.match_bits & valid_words[index], (index * BLOCK_ROWS) as u32);
             }
         }
     }
 
     #[inline(always)]
-    fn append_matches(&self, block: &Block<'a>, bits: u32, first_probe_row: u32, matches: &mut Matches<'a>) {
-        if bits == u32::MAX {
+    fn append_matches(&self, block: &Block<'a>, bits: u64, first_probe_row: u32, matches: &mut Matches<'a>) {
+        if bits == u64::MAX {
             matches.probe_rows.extend(first_probe_row..first_probe_row + BLOCK_ROWS as u32);
-            matches.first_rows.extend_from_slice(&block.rows[0]);
+            matches.first_rows.extend_from_slice(&block.rows);
         } else {
             matches.probe_rows.extend(list_indexes(bits).map(|index| first_probe_row + index as u32));
-            matches.first_rows.extend(list_indexes(bits).map(|index| block.rows[0][index]));
+            matches.first_rows.extend(list_indexes(bits).map(|index| block.rows[index]));
         }
         if let Some(run_lengths) = &mut matches.run_lengths {
             run_lengths.extend(list_indexes(bits).map(|index| {
@@ -222,9 +227,15 @@ impl<'a> TableSet<'a> {
     }
 }
 
+/// Returns a word for each block of `row_count` rows, with a bit for each row that is valid in `validity`.
+pub fn list_valid_words(validity: Option<&NullBuffer>, row_count: usize) -> Vec<u64> {
+    let bits = validity.map_or_else(|| BooleanBuffer::new_set(row_count), |nulls| nulls.inner().clone());
+    bits.bit_chunks().iter_padded().take(row_count.div_ceil(BLOCK_ROWS)).collect()
+}
+
 /// Returns the indexes of the set bits, with a length that `extend` trusts.
 #[inline(always)]
-fn list_indexes(mut bits: u32) -> impl Iterator<Item = usize> + Clone {
+pub fn list_indexes(mut bits: u64) -> impl Iterator<Item = usize> + Clone {
     (0..bits.count_ones()).map(move |_| {
         let index = bits.trailing_zeros() as usize % BLOCK_ROWS;
         bits &= bits - 1;
@@ -247,26 +258,24 @@ impl<'a> Stages<'a, '_> {
             Some(hashes) => block.hashes = *hashes,
             None => block.hashes[..hashes.len()].copy_from_slice(hashes),
         }
-        for (bucket, &hash) in block.buckets.iter_mut().zip(&block.hashes) {
+        for (bucket, &hash) in block.bucket_addresses.iter_mut().zip(&block.hashes) {
             let index = self.split.get_bucket(hash << self.split.partition_bits);
             // SAFETY: every table of the layout has a bucket for each value of the bucket bits.
             *bucket = unsafe { &*self.get_starts(hash).0.add(index) };
         }
-        block.buckets.iter().for_each(|&bucket| prefetch(bucket));
+        block.bucket_addresses.iter().for_each(|&bucket| prefetch(bucket));
     }
 
     #[inline(always)]
     fn locate_runs<const HAS_RUNS: bool>(self, block: &mut Block<'a>) {
-        let mut buckets = [Bucket::default(); BLOCK_ROWS];
-        buckets.iter_mut().zip(&block.buckets).for_each(|(copy, &bucket)| *copy = *bucket);
-        for (index, bucket) in buckets.into_iter().enumerate() {
+        block.buckets.iter_mut().zip(&block.bucket_addresses).for_each(|(copy, &bucket)| *copy = *bucket);
+        for (index, &bucket) in block.buckets.iter().enumerate() {
             let sort_key = block.hashes[index] << self.split.partition_bits;
             let slot = self.split.get_slot(sort_key);
             let is_found = bucket.has_slot(slot);
             block.fingerprints[index] =
                 if is_found { self.split.get_fingerprint(sort_key) } else { NO_FINGERPRINT };
-            block.runs[index] = if is_found { bucket.estimate_run(slot) } else { 0 };
-            block.collision_counts[index] = if is_found { bucket.get_collision_count() } else { 0 };
+            block.runs[index] = if is_found { bucket.get_slot_run(slot) } else { 0 };
         }
         if HAS_RUNS {
             let get_start = |index: usize| {
@@ -280,83 +289,81 @@ impl<'a> Stages<'a, '_> {
         }
     }
 
+    /// Returns the first row of `run` in the table of `hash`.
+    ///
+    /// # Safety
+    /// `run` must be in that table, or be 0.
+    #[inline(always)]
+    unsafe fn get_row<const HAS_RUNS: bool>(self, hash: u64, run: u32) -> Row<'a> {
+        let position = if HAS_RUNS { self.set.get_table(hash).get_run_start(run) } else { run as usize };
+        // SAFETY: the run is in the table, or the table is empty and this is its padding.
+        unsafe { Row::new(self.get_starts(hash).1.get_address().wrapping_add(position * self.stride)) }
+    }
+
+    /// Prefetches the ends of what is read of `row_count` consecutive rows.
+    #[inline(always)]
+    fn prefetch_rows(self, first_row: Row, row_count: usize) {
+        prefetch(first_row.get_address());
+        prefetch(
+            first_row.get_address().wrapping_add((row_count - 1) * self.stride + self.stride.max(8) - 1),
+        );
+    }
+
     #[inline(always)]
     fn locate_rows<const HAS_RUNS: bool>(self, block: &mut Block<'a>) {
         for index in 0..BLOCK_ROWS {
-            let (hash, run) = (block.hashes[index], block.runs[index]);
-            let get_row = |run: u32| {
-                let position =
-                    if HAS_RUNS { self.set.get_table(hash).get_run_start(run) } else { run as usize };
-                // SAFETY: the run is in the table, or the table is empty and this is its padding.
-                unsafe {
-                    Row::new(self.get_starts(hash).1.get_address().wrapping_add(position * self.stride))
-                }
-            };
-            block.rows[0][index] = get_row(run);
-            block.rows[1][index] = get_row(run + block.collision_counts[index].min(1));
+            // SAFETY: `locate_runs` chose the run of an occupied slot, or 0.
+            block.rows[index] = unsafe { self.get_row::<HAS_RUNS>(block.hashes[index], block.runs[index]) };
         }
-        // Narrow rows are fetched as far as `search_bucket` usually reads, since a miss there overlaps nothing.
-        let last_byte = self.stride.max(ROW_PADDING_BYTES) - 1;
-        let search_stride = if self.stride <= ROW_PADDING_BYTES { self.stride } else { 0 };
-        let mut ends = [std::ptr::null(); BLOCK_ROWS];
-        for ((end, row), count) in ends.iter_mut().zip(&block.rows[1]).zip(&block.collision_counts) {
-            *end =
-                row.get_address().wrapping_add(count.saturating_sub(1) as usize * search_stride + last_byte);
-        }
-        for (row, end) in block.rows[0].iter().zip(ends) {
-            prefetch(row.get_address());
-            prefetch(end);
-        }
+        block.rows.iter().for_each(|&row| self.prefetch_rows(row, 1));
     }
 
-    /// Returns a bit for each probe row that matches, and leaves its run in `runs` and the first of `rows`.
+    /// Compares each probe row with the run of its slot, and prefetches the collisions of those that differ.
     #[inline(always)]
-    fn compare_rows(self, block: &mut Block<'a>) -> u32 {
-        let [mut first, mut second] = [[0; BLOCK_ROWS]; 2];
-        for index in 0..BLOCK_ROWS {
-            first[index] = self.fingerprint.read(block.rows[0][index]);
-            second[index] = self.fingerprint.read(block.rows[1][index]);
-        }
-        let (mut first_bits, mut match_bits, mut search_bits) = (0u32, 0u32, 0u32);
-        for index in 0..BLOCK_ROWS {
+    fn compare_rows<const HAS_RUNS: bool>(self, block: &mut Block<'a>) {
+        let mut fingerprints = [0; BLOCK_ROWS];
+        fingerprints
+            .iter_mut()
+            .zip(&block.rows)
+            .for_each(|(value, &row)| *value = self.fingerprint.read(row));
+        let (mut match_bits, mut collision_bits) = (0u64, 0u64);
+        for (index, fingerprint) in fingerprints.into_iter().enumerate() {
             let (expected, bit) = (block.fingerprints[index], 1 << index);
-            first_bits |= if first[index] == expected { bit } else { 0 };
-            match_bits |= if second[index] == expected { bit } else { 0 };
-            search_bits |=
-                if (second[index] < expected) & (block.collision_counts[index] > 1) { bit } else { 0 };
+            let has_collisions =
+                (expected != NO_FINGERPRINT) & (block.buckets[index].get_collision_count() > 0);
+            match_bits |= if fingerprint == expected { bit } else { 0 };
+            collision_bits |= if has_collisions { bit } else { 0 };
         }
-        match_bits |= first_bits;
-        let [rows, next_rows] = &mut block.rows;
-        for index in 0..BLOCK_ROWS {
-            let (row, next_row, is_first) =
-                (rows[index], next_rows[index], first[index] == block.fingerprints[index]);
-            rows[index] = select_unpredictable(is_first, row, next_row);
-            block.runs[index] += u32::from(!is_first);
+        (block.match_bits, block.search_bits) = (match_bits, collision_bits & !match_bits);
+        for index in list_indexes(block.search_bits) {
+            let bucket = block.buckets[index];
+            // SAFETY: the bucket has a collision.
+            let row = unsafe { self.get_row::<HAS_RUNS>(block.hashes[index], bucket.get_first_collision()) };
+            self.prefetch_rows(row, bucket.get_collision_count() as usize);
         }
-        while search_bits != 0 {
-            let index = search_bits.trailing_zeros() as usize;
-            match_bits |= u32::from(self.search_bucket(block, index)) << index;
-            search_bits &= search_bits - 1;
-        }
-        match_bits
     }
 
-    /// Tries the runs after the first two. Returns whether one matches.
     #[inline(always)]
-    fn search_bucket(self, block: &mut Block<'a>, index: usize) -> bool {
-        let (hash, expected) = (block.hashes[index], block.fingerprints[index]);
-        let table = self.set.get_table(hash);
-        let end = match block.collision_counts[index] {
-            2 => block.runs[index] + 2,
-            _ => {
-                table.directory[self.split.get_bucket(hash << self.split.partition_bits) + 1].get_first_run()
+    fn search_collisions<const HAS_RUNS: bool>(self, block: &mut Block<'a>) {
+        for index in list_indexes(block.search_bits) {
+            let (hash, bucket) = (block.hashes[index], block.buckets[index]);
+            // SAFETY: each run below is a collision of the bucket.
+            let get_row = |run| unsafe { self.get_row::<HAS_RUNS>(hash, run) };
+            let is_match = |run| self.fingerprint.read(get_row(run)) == block.fingerprints[index];
+            // The first two collisions are tried without a branch.
+            let (first, count) = (bucket.get_first_collision(), bucket.get_collision_count());
+            let mut run = select_unpredictable(is_match(first) | (count == 1), first, first + 1);
+            if !is_match(run) & (count > 2) {
+                let bucket = self.split.get_bucket(hash << self.split.partition_bits);
+                run = self
+                    .set
+                    .get_table(hash)
+                    .list_collisions(bucket)
+                    .rfind(|&run| is_match(run))
+                    .unwrap_or(run);
             }
-        };
-        (block.runs[index] + 1..end).any(|run| {
-            // SAFETY: `run` is below `end`, so it is a run of this bucket, and `stride` is the layout's.
-            let row = unsafe { table.get_row(table.get_run_start(run), self.stride) };
-            (block.runs[index], block.rows[0][index]) = (run, row);
-            self.fingerprint.read(row) == expected
-        })
+            block.match_bits |= u64::from(is_match(run)) << index;
+            (block.runs[index], block.rows[index]) = (run, get_row(run));
+        }
     }
 }

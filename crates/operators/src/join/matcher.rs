@@ -3,17 +3,17 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use arrow::array::{ArrayRef, BooleanArray, Int8Array, UInt32Array};
-use arrow::buffer::NullBuffer;
+use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, Int8Array, UInt32Array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::{FilterBuilder, take};
 use arrow::error::ArrowError;
 use plimsoll_memory::Usage;
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
 use plimsoll_protocol::{Result, bail};
 
-use super::layout::{Row, Rows};
 use super::lookup::{Matches, TableSet};
-use super::plan::{Condition, JoinPlan, SideColumn, get_match_flags};
+use super::plan::{Condition, JoinPlan, Side, SideColumn, get_match_flags};
+use super::row::{Row, RowWords, Rows};
 use super::table::{Flag, get_run_row};
 use crate::Context;
 use crate::pipeline::Output;
@@ -26,6 +26,23 @@ pub struct Matcher<'a> {
     /// An upper bound on the decoded bytes of a hashed row.
     pub max_hashed_row_bytes: usize,
     pub context: &'a Context,
+}
+
+/// Given hashes and their validity, returns which of them have a row, and those rows.
+pub type UniqueLookup<'table, 'a> =
+    dyn FnMut(&[u64], Option<&NullBuffer>) -> (BooleanBuffer, RowWords<'table>) + 'a;
+
+/// Returns how many pairs of `pair_bytes` fit in a batch.
+fn count_pairs(pair_bytes: usize) -> usize {
+    (MAX_BATCH_BYTES / pair_bytes.max(1)).clamp(1, MAX_BATCH_ROWS)
+}
+
+/// Keeps the set bits of `mask` that `selection`, which has one bit for each, selects.
+fn narrow_mask(mask: &BooleanBuffer, selection: &BooleanBuffer) -> BooleanBuffer {
+    let mut bits = BooleanBufferBuilder::new(mask.len());
+    bits.append_buffer(mask);
+    mask.set_indices().zip(selection).for_each(|(row, is_selected)| bits.set_bit(row, is_selected));
+    bits.finish()
 }
 
 /// The state of matching one streamed batch.
@@ -45,45 +62,116 @@ struct Probe<'a, 'b> {
 
 impl<'a> Matcher<'a> {
     /// Matches stored rows of the streamed side, and returns them with their match flags updated.
-    pub fn match_batch(&self, mut batch: Batch, hashes: &[u64], output: &mut dyn Output) -> Result<Batch> {
-        let side = &self.plan.sides[1 - self.hashed_side];
-        let mut copies = Vec::new();
+    pub fn match_batch(&self, batch: Batch, hashes: &[u64], output: &mut dyn Output) -> Result<Batch> {
+        let only_reads_rows = self.plan.emits_pairs && !self.is_hashed_side_tracked();
         let max_pair_bytes = batch.bound_row_bytes() + self.max_hashed_row_bytes;
         let fixed_pair_bytes = batch.get_fixed_row_bytes() + self.get_fixed_hashed_bytes();
         let has_outliers = max_pair_bytes > 4 * fixed_pair_bytes;
-        let count_pairs = |pair_bytes: usize| (MAX_BATCH_BYTES / pair_bytes.max(1)).clamp(1, MAX_BATCH_ROWS);
+        if only_reads_rows && !has_outliers && !self.tables.has_runs() {
+            let mut look_up =
+                |hashes: &_, validity: Option<&_>| self.tables.find_unique_matches(hashes, validity);
+            return self.match_unique_rows(batch, hashes, &mut look_up, output);
+        }
+        let mut copies = Vec::new();
         let mut probe = Probe {
             matcher: self,
             batch: &batch,
             hashes,
-            flags: batch
-                .columns
-                .last()
-                .filter(|_| side.is_tracked())
-                .map_or(Vec::new(), |column| get_match_flags(column).to_vec()),
+            flags: self.copy_flags(&batch),
             row_bytes: has_outliers.then(|| batch.compute_row_bytes()),
             max_pair_count: count_pairs(if has_outliers { fixed_pair_bytes } else { max_pair_bytes }),
             max_fixed_pair_count: count_pairs(fixed_pair_bytes),
             output,
         };
-        let only_reads_rows = self.plan.emits_pairs && !self.is_hashed_side_tracked();
-        let validity = side.get_key_validity(&batch);
-        if only_reads_rows && self.plan.condition.is_none() && !has_outliers && !self.tables.has_runs() {
-            probe.emit_unique_pairs(validity)?;
-        } else {
-            let copies = only_reads_rows.then_some(&mut copies);
-            let matches = self.tables.find_matches(hashes, validity.as_ref(), copies);
-            match &matches.run_lengths {
-                _ if !self.plan.emits_pairs && self.plan.condition.is_none() => probe.flag_runs(&matches),
-                None => probe.process_pairs(&matches.probe_rows, &matches.first_rows)?,
-                Some(run_lengths) => probe.enumerate_runs(&matches, run_lengths)?,
-            }
+        let validity = self.get_streamed_side().get_key_validity(&batch);
+        let matches =
+            self.tables.find_matches(hashes, validity.as_ref(), only_reads_rows.then_some(&mut copies));
+        match &matches.run_lengths {
+            _ if !self.plan.emits_pairs && self.plan.condition.is_none() => probe.flag_runs(&matches),
+            None => probe.process_pairs(&matches.probe_rows, &matches.first_rows)?,
+            Some(run_lengths) => probe.enumerate_runs(&matches, run_lengths)?,
         }
         let flags = probe.flags;
-        if let Some(column) = batch.columns.last_mut().filter(|_| side.is_tracked()) {
+        Ok(self.replace_flags(batch, flags))
+    }
+
+    /// Like [`Self::match_batch`], for an untracked hashed side in which each hash has at most one row.
+    pub fn match_unique_rows(
+        &self,
+        batch: Batch,
+        hashes: &[u64],
+        look_up: &mut UniqueLookup<'a, '_>,
+        output: &mut dyn Output,
+    ) -> Result<Batch> {
+        let (mut flags, validity) =
+            (self.copy_flags(&batch), self.get_streamed_side().get_key_validity(&batch));
+        let slice_count =
+            hashes.len().div_ceil(count_pairs(batch.bound_row_bytes() + self.max_hashed_row_bytes));
+        let slice_rows = hashes.len().div_ceil(slice_count.max(1)).max(1);
+        for (hashes, start) in hashes.chunks(slice_rows).zip((0..).step_by(slice_rows)) {
+            let validity = validity.as_ref().map(|validity| validity.slice(start, hashes.len()));
+            let (mut mask, mut words) = look_up(hashes, validity.as_ref());
+            self.context.counters.pair_count.fetch_add(mask.count_set_bits() as u64, Relaxed);
+            let gather_pairs = |columns: &mut dyn Iterator<Item = &SideColumn>,
+                                mask: &BooleanBuffer,
+                                words: &RowWords| {
+                let filter = FilterBuilder::new(&BooleanArray::new(mask.clone(), None)).optimize().build();
+                let select = |column: usize| filter.filter(&batch.columns[column].slice(start, hashes.len()));
+                Result::<_>::Ok(Batch::new(self.gather_columns(columns, words, select)?, filter.count()))
+            };
+            if let Some(condition) = &self.plan.condition {
+                let pairs = gather_pairs(&mut condition.inputs.iter(), &mask, &words)?;
+                if pairs.row_count > 0
+                    && let is_met = self.evaluate_condition(condition, &pairs)?
+                    && is_met.true_count() < pairs.row_count
+                {
+                    words.retain_rows(is_met.values());
+                    mask = narrow_mask(&mask, is_met.values());
+                }
+            }
+            if !flags.is_empty() {
+                mask.set_slices().for_each(|(first, end)| flags[start + first..start + end].fill(1));
+            }
+            if self.plan.emits_pairs {
+                let pairs = gather_pairs(&mut self.plan.output.iter().flatten(), &mask, &words)?;
+                drop(words);
+                output.emit(pairs)?;
+            }
+        }
+        Ok(self.replace_flags(batch, flags))
+    }
+
+    fn get_streamed_side(&self) -> &Side {
+        &self.plan.sides[1 - self.hashed_side]
+    }
+
+    /// Returns the match flags of streamed rows, or none if their side is not tracked.
+    fn copy_flags(&self, batch: &Batch) -> Vec<i8> {
+        let column = batch.columns.last().filter(|_| self.get_streamed_side().is_tracked());
+        column.map_or(Vec::new(), |column| get_match_flags(column).to_vec())
+    }
+
+    fn replace_flags(&self, mut batch: Batch, flags: Vec<i8>) -> Batch {
+        if let Some(column) = batch.columns.last_mut().filter(|_| self.get_streamed_side().is_tracked()) {
             *column = Arc::new(Int8Array::from(flags));
         }
-        Ok(batch)
+        batch
+    }
+
+    /// A probe cannot be resumed by a task with more scratch, so a pair that computes long strings reserves them.
+    fn evaluate_condition(&self, condition: &Condition, pairs: &Batch) -> Result<BooleanArray> {
+        let mut reservation = None;
+        condition.predicate.evaluate_predicate_in_scratch(pairs, &mut |bytes| {
+            let reservation = reservation.get_or_insert_with(|| self.context.memory.create_reservation(Usage::Stream));
+            if !reservation.try_resize(bytes) && !reservation.try_grow_guaranteed(bytes - reservation.get_bytes()) {
+                bail!(
+                    OutOfMemory,
+                    "a join condition needs {bytes} bytes for the strings of one pair of rows, which are not free; \
+                     compute them before the join, or raise --memory-cap"
+                );
+            }
+            Ok(())
+        })
     }
 
     fn is_hashed_side_tracked(&self) -> bool {
@@ -100,7 +188,9 @@ impl<'a> Matcher<'a> {
         let layout = self.tables.layout;
         let columns = columns.map(|&SideColumn { side, column }| match side == self.hashed_side {
             false => select_streamed(column),
-            true if layout.is_column_in_hash(column) => select_streamed(self.plan.sides[1 - side].keys[0]),
+            true if layout.is_column_in_hash(column) => {
+                select_streamed(*self.get_streamed_side().keys.last().expect("the column is a key"))
+            }
             true => Ok(layout.gather_column(column, rows)),
         });
         Ok(columns.collect::<Result<_, _>>()?)
@@ -112,28 +202,6 @@ impl<'a> Matcher<'a> {
 }
 
 impl<'a> Probe<'a, '_> {
-    /// Emits the pairs of a join in which equal hashes match, and each streamed row has at most one match.
-    fn emit_unique_pairs(&mut self, validity: Option<NullBuffer>) -> Result<()> {
-        let matcher = self.matcher;
-        let slice_count = self.hashes.len().div_ceil(self.max_pair_count);
-        let slice_rows = self.hashes.len().div_ceil(slice_count.max(1)).max(1);
-        for (hashes, start) in self.hashes.chunks(slice_rows).zip((0..).step_by(slice_rows)) {
-            let validity = validity.as_ref().map(|validity| validity.slice(start, hashes.len()));
-            let (mask, words) = matcher.tables.find_unique_matches(hashes, validity.as_ref());
-            if !self.flags.is_empty() {
-                mask.set_indices().for_each(|row| self.flags[start + row] = 1);
-            }
-            let filter = FilterBuilder::new(&BooleanArray::new(mask, None)).optimize().build();
-            matcher.context.counters.pair_count.fetch_add(filter.count() as u64, Relaxed);
-            let columns = matcher.gather_columns(matcher.plan.output.iter().flatten(), &words, |column| {
-                filter.filter(&self.batch.columns[column].slice(start, hashes.len()))
-            })?;
-            drop(words);
-            self.output.emit(Batch::new(columns, filter.count()))?;
-        }
-        Ok(())
-    }
-
     /// Records matches that hashes alone prove, visiting each hashed row at most once.
     fn flag_runs(&mut self, matches: &Matches<'a>) {
         let tables = &self.matcher.tables;
@@ -254,34 +322,15 @@ impl<'a> Probe<'a, '_> {
         let Some(condition) = &self.matcher.plan.condition else {
             return self.accept_pairs(probe_rows, rows);
         };
-        let mask = self.evaluate_condition(condition, probe_rows, rows)?;
+        let mask = self
+            .matcher
+            .evaluate_condition(condition, &self.gather_pairs(condition.inputs.iter(), probe_rows, rows)?)?;
         if mask.true_count() == rows.len() {
             return self.accept_pairs(probe_rows, rows);
         }
         let (probe_rows, rows): (Vec<_>, Vec<_>) =
             mask.values().set_indices().map(|index| (probe_rows[index], rows[index])).unzip();
         self.accept_pairs(&probe_rows, &rows)
-    }
-
-    /// A probe cannot be resumed by a task with more scratch, so a pair that computes long strings reserves them.
-    fn evaluate_condition(
-        &self,
-        condition: &Condition,
-        probe_rows: &[u32],
-        rows: &[Row<'a>],
-    ) -> Result<BooleanArray> {
-        let (pairs, mut reservation) = (self.gather_pairs(condition.inputs.iter(), probe_rows, rows)?, None);
-        condition.predicate.evaluate_predicate_in_scratch(&pairs, &mut |bytes| {
-            let reservation = reservation.get_or_insert_with(|| self.matcher.context.memory.create_reservation(Usage::Stream));
-            if !reservation.try_resize(bytes) && !reservation.try_grow_guaranteed(bytes - reservation.get_bytes()) {
-                bail!(
-                    OutOfMemory,
-                    "a join condition needs {bytes} bytes for the strings of one pair of rows, which are not free; \
-                     compute them before the join, or raise --memory-cap"
-                );
-            }
-            Ok(())
-        })
     }
 
     fn accept_pairs(&mut self, probe_rows: &[u32], rows: &[Row<'a>]) -> Result<()> {

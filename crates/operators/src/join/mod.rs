@@ -13,6 +13,7 @@
 //! column that tells whether they have matched so far. Match state therefore survives eviction,
 //! repartitioning, role reversal and stripes, and a row is emitted only when it has met all its candidates.
 
+mod dictionary;
 mod layout;
 mod lookup;
 mod matcher;
@@ -21,18 +22,22 @@ mod plan;
 mod promotion;
 mod resident;
 mod rounds;
+mod row;
+mod run_index;
 mod table;
 mod table_builder;
 
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use plimsoll_page::{Batch, Partitioning};
+use plimsoll_page::{Batch, Partitioning, ValueRange};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::JoinSpec;
 pub use resident::{ProbePhase, TablePhase};
 pub use rounds::list_final_sources;
 
+use self::dictionary::DictionaryCollector;
+use self::layout::{ColumnSummary, HashSplit, RowLayout};
 use self::plan::{BUILD, JoinPlan};
 use crate::Context;
 use crate::partitioner::{PartitionedPages, Radix};
@@ -45,6 +50,7 @@ pub struct HashJoin {
     radix: Radix,
     /// The hash partitions, followed by one for the tracked rows whose NULL key matches nothing.
     build_pages: Arc<PartitionedPages>,
+    dictionaries: DictionaryCollector,
 }
 
 impl HashJoin {
@@ -56,9 +62,11 @@ impl HashJoin {
         estimated_build_row_count: u64,
     ) -> Result<Arc<Self>> {
         let radix = Radix::for_row_count(context, estimated_build_row_count);
+        let plan = JoinPlan::new(spec, probe_types, build_types)?;
         Ok(Arc::new(Self {
             context: context.clone(),
-            plan: JoinPlan::new(spec, probe_types, build_types)?,
+            dictionaries: DictionaryCollector::new(&context.memory, &plan.sides[BUILD].types),
+            plan,
             radix,
             build_pages: PartitionedPages::new(context, radix.get_partition_count() + 1),
         }))
@@ -68,12 +76,36 @@ impl HashJoin {
     pub fn is_output_empty(&self) -> bool {
         self.build_pages.get_statistics().row_count == 0 && !self.plan.emits_unmatched_rows(plan::PROBE)
     }
+
+    /// Lays out tables of about `row_count` rows of `side` within `ranges`, whose hashes share `partition_bits`.
+    fn create_layout(
+        &self,
+        side: usize,
+        ranges: &[ValueRange],
+        partition_bits: u32,
+        row_count: u64,
+    ) -> RowLayout {
+        let split = HashSplit::new(partition_bits, row_count, self.plan.is_last_key_in_hash);
+        RowLayout::new(&self.summarize_columns(side, ranges), split)
+    }
+
+    fn summarize_columns(&self, side: usize, ranges: &[ValueRange]) -> Vec<ColumnSummary<'_>> {
+        let plan::Side { types, keys, .. } = &self.plan.sides[side];
+        let summarize_column = |(column, data_type)| ColumnSummary {
+            data_type,
+            range: ranges.get::<usize>(column).copied().unwrap_or(ValueRange::EMPTY),
+            dictionary: (side == BUILD).then(|| self.dictionaries.get_dictionary(column)).flatten(),
+            is_in_hash: self.plan.is_last_key_in_hash && keys.last() == Some(&column),
+        };
+        types.iter().enumerate().map(summarize_column).collect()
+    }
 }
 
 impl Operator for HashJoin {
     fn push(&self, batch: Batch, _output: &mut dyn Output) -> Result<()> {
         let side = &self.plan.sides[BUILD];
         let batch = side.add_match_column(batch);
+        self.dictionaries.add_batch(&batch)?;
         let null_partition = self.radix.get_partition_count();
         let mut partitions = self.radix.list_partitions(&side.hash_keys(&batch));
         let null_key_partition =

@@ -147,7 +147,7 @@ impl PairJoiner {
     fn plan_stripes(&self, pair: &Pair, side: usize, stripe_count: usize) -> (RowLayout, usize) {
         let (row_count, string_bytes) = pair.get_size(side);
         let row_count = row_count.div_ceil(stripe_count as u64);
-        let layout = self.join.plan.create_layout(
+        let layout = self.join.create_layout(
             side,
             &pair.pages[side].get_statistics().ranges,
             pair.radix.get_used_bits(),

@@ -6,12 +6,11 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int8Array, new_null_a
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{DataType, Int8Type};
 use plimsoll_expr::CompiledExpr;
-use plimsoll_page::{Batch, MAX_BATCH_BYTES, Strings, ValueRange, get_decoded_width, hash_rows};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, Strings, get_decoded_width, hash_rows};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
-use plimsoll_protocol::plan::{JoinColumn, JoinSpec, RowOutput};
+use plimsoll_protocol::plan::{JoinColumn, JoinKey, JoinSpec, RowOutput};
 
-use super::layout::RowLayout;
 use crate::pipeline::Output;
 
 /// Indexes of [`JoinPlan::sides`], named after their roles in the query plan.
@@ -51,8 +50,8 @@ pub enum RowUse {
 
 pub struct JoinPlan {
     pub sides: [Side; 2],
-    /// Whether the key is one integer of at most 64 bits, so that equal hashes imply equal keys.
-    pub is_hash_exact: bool,
+    /// Whether the last key is an integer of at most 64 bits, which equal hashes and equal other keys prove equal.
+    pub is_last_key_in_hash: bool,
     pub condition: Option<Condition>,
     pub emits_pairs: bool,
     /// `None` is the mark.
@@ -85,6 +84,11 @@ impl Side {
     }
 }
 
+/// Whether values of `data_type` that are not NULL have equal hashes only if their bits are equal.
+pub fn has_exact_hash(data_type: &DataType) -> bool {
+    !data_type.is_floating() && get_decoded_width(data_type) <= 8
+}
+
 /// Returns the values of a match column: 1 for a row that has matched, and otherwise 0.
 pub fn get_match_flags(column: &ArrayRef) -> &[i8] {
     column.as_primitive::<Int8Type>().values()
@@ -111,9 +115,13 @@ impl JoinPlan {
                 }
             },
         );
-        let is_hash_exact = matches!(spec.keys[..], [key] if {
-            let data_type = &probe_types[key.probe_column];
-            !key.nulls_match && !data_type.is_floating() && !Strings::is_string_type(data_type) && get_decoded_width(data_type) <= 8
+        let is_last_key_in_hash = spec.keys.split_last().is_some_and(|(last, others)| {
+            let is_unrelated = |key: &JoinKey| {
+                key.probe_column != last.probe_column && key.build_column != last.build_column
+            };
+            !last.nulls_match
+                && has_exact_hash(&probe_types[last.probe_column])
+                && others.iter().all(is_unrelated)
         });
         let output = spec.output.iter().map(|column| match *column {
             JoinColumn::Probe(column) => Some(SideColumn { side: PROBE, column }),
@@ -123,12 +131,12 @@ impl JoinPlan {
         Ok(Self {
             condition: compile_condition(
                 spec,
-                is_hash_exact,
+                is_last_key_in_hash,
                 &[probe_types, build_types].concat(),
                 probe_types.len(),
             )?,
             sides,
-            is_hash_exact,
+            is_last_key_in_hash,
             emits_pairs: spec.emits_pairs,
             output: output.collect(),
         })
@@ -150,23 +158,6 @@ impl JoinPlan {
     pub fn is_row_emitted(&self, side: usize, is_matched: bool) -> bool {
         let rows = self.sides[side].rows;
         rows == RowOutput::Marked || is_matched == (rows == RowOutput::Matched)
-    }
-
-    pub fn create_layout(
-        &self,
-        side: usize,
-        ranges: &[ValueRange],
-        partition_bits: u32,
-        row_count: u64,
-    ) -> RowLayout {
-        let side = &self.sides[side];
-        RowLayout::new(
-            &side.types,
-            ranges,
-            self.is_hash_exact.then(|| side.keys[0]),
-            partition_bits,
-            row_count,
-        )
     }
 
     /// Emits what the join owes for stored rows of `side` whose match flags are final.
@@ -213,12 +204,12 @@ impl JoinPlan {
 /// Combines the key equalities that hashes do not prove with the residual, over only the columns they use.
 fn compile_condition(
     spec: &JoinSpec,
-    is_hash_exact: bool,
+    is_last_key_in_hash: bool,
     types: &[DataType],
     probe_column_count: usize,
 ) -> Result<Option<Condition>> {
     let build_boolean = |function, arguments| Expr::build_call(function, arguments, DataType::Boolean);
-    let equalities = spec.keys.iter().filter(|_| !is_hash_exact).map(|key| {
+    let equalities = spec.keys[..spec.keys.len() - usize::from(is_last_key_in_hash)].iter().map(|key| {
         let function = if key.nulls_match { Function::IsNotDistinctFrom } else { Function::Equal };
         build_boolean(
             function,

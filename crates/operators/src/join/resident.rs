@@ -98,7 +98,7 @@ impl TablePhase {
         let mut sizes: Vec<_> = order.iter().map(|&partition| join.build_pages.get_size(partition)).collect();
         let (_, &mut (median_row_count, median_bytes), _) = sizes.select_nth_unstable(order.len() / 2);
         let layout =
-            join.plan.create_layout(BUILD, &statistics.ranges, join.radix.get_used_bits(), median_row_count);
+            join.create_layout(BUILD, &statistics.ranges, join.radix.get_used_bits(), median_row_count);
         let median_cost_bytes =
             TableCost::compute(&layout, median_row_count as usize, median_bytes as usize).get_total_bytes();
         let probe_phase = join.context.register_holder(ProbePhase {

@@ -1,21 +1,24 @@
-//! An immutable hash table of packed rows in hash order.
+//! An immutable hash table of packed rows, grouped by bucket.
 //!
-//! Rows with equal bucket and fingerprint form a *run*. The directory has one word for each bucket: a bitmap
-//! of the occupied slots, and the number of runs in all earlier buckets. The bitmap rejects most misses, and
-//! its population count usually gives the exact run. A lookup thus takes two cache misses, both prefetched,
-//! and the directory costs 1.3 to 2.7 bytes a row.
+//! Rows with equal bucket and fingerprint form a *run*. A bucket holds one run for each of its occupied slots, in
+//! slot order, and then its *collisions*: the runs whose slot was taken. The directory has one word for each bucket:
+//! a bitmap of the occupied slots, and the number of runs in all earlier buckets. The bitmap rejects most misses,
+//! and its population count gives the exact run of over 90% of the keys. A lookup thus takes two cache misses, both
+//! prefetched, and the directory costs 1.3 to 2.7 bytes a row.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::Int8Array;
 use plimsoll_memory::get_allocation_bytes;
-use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width, unmix};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
 use plimsoll_protocol::Result;
 
-use super::layout::{ROW_PADDING_BYTES, Row, RowLayout};
+use super::layout::RowLayout;
 use super::plan::{Side, get_match_flags};
+use super::row::{ROW_PADDING_BYTES, Row};
 
 pub struct Table {
     /// One word for each bucket, and a last one that holds the total run count.
@@ -41,18 +44,19 @@ pub enum Flag {
 pub struct Bucket(u64);
 
 impl Bucket {
-    /// Adds a row, while the first run still counts the bucket's own runs.
+    /// Returns whether the slot was already occupied.
     #[inline(always)]
-    pub fn add_row(&mut self, slot: u32, is_run_start: bool) {
-        self.0 = (self.0 | 1 << slot) + (u64::from(is_run_start) << 34);
+    pub fn occupy_slot(&mut self, slot: u32) -> bool {
+        let was_occupied = self.has_slot(slot);
+        self.0 |= 1 << slot;
+        was_occupied
     }
 
-    /// Ends the additions. `run_count` is the runs of all earlier buckets, and gains this one's.
-    pub fn finish(&mut self, run_count: &mut u32) {
-        let (bitmap, own_count) = (self.0 as u32, self.get_first_run());
-        let collision_count = (own_count - bitmap.count_ones()).min(3);
-        self.0 = u64::from(bitmap) | u64::from(*run_count << 2 | collision_count) << 32;
-        *run_count += own_count;
+    /// Returns the end of the bucket's runs.
+    #[inline(always)]
+    pub fn assign_runs(&mut self, first_run: u32, collision_count: u32) -> u32 {
+        self.0 = u64::from(self.0 as u32) | u64::from(first_run << 2 | collision_count.min(3)) << 32;
+        self.get_first_collision() + collision_count
     }
 
     #[inline(always)]
@@ -60,10 +64,15 @@ impl Bucket {
         (self.0 >> 34) as u32
     }
 
-    /// Returns the runs that share a slot with an earlier one, or 3 if there are more.
+    /// Returns the number of collisions, or 3 if there are more.
     #[inline(always)]
     pub fn get_collision_count(self) -> u32 {
         (self.0 >> 32) as u32 & 3
+    }
+
+    #[inline(always)]
+    pub fn get_first_collision(self) -> u32 {
+        self.get_first_run() + (self.0 as u32).count_ones()
     }
 
     #[inline(always)]
@@ -71,9 +80,9 @@ impl Bucket {
         self.0 as u32 >> slot & 1 != 0
     }
 
-    /// Returns the first run of `slot`, or with collisions in earlier slots a lower bound on it.
+    /// Returns the run of an occupied `slot`.
     #[inline(always)]
-    pub fn estimate_run(self, slot: u32) -> u32 {
+    pub fn get_slot_run(self, slot: u32) -> u32 {
         self.get_first_run() + (self.0 as u32 & ((1 << slot) - 1)).count_ones()
     }
 }
@@ -144,16 +153,17 @@ impl Table {
     fn gather_batch(&self, layout: &RowLayout, side: &Side, buckets: &[usize], rows: &[Row]) -> Batch {
         let gather_column = |column| match layout.is_column_in_hash(column) {
             false => layout.gather_column(column, rows),
-            true => layout.build_key_column(
-                column,
-                buckets.iter().zip(rows).map(|(&bucket, &row)| {
-                    unmix(
-                        self.partition_prefix
-                            | (bucket as u64) << layout.split.fingerprint_bits
-                            | layout.fingerprint.read(row),
-                    )
-                }),
-            ),
+            true => {
+                let get_hash = |(&bucket, &row)| {
+                    self.partition_prefix
+                        | (bucket as u64) << layout.split.fingerprint_bits
+                        | layout.fingerprint.read(row)
+                };
+                let other_keys =
+                    side.keys[..side.keys.len() - 1].iter().map(|&key| layout.gather_column(key, rows));
+                let hashes: Vec<_> = buckets.iter().zip(rows).map(get_hash).collect();
+                layout.recover_key(column, &hashes, &Vec::from_iter(other_keys))
+            }
         };
         let mut columns: Vec<_> = (0..side.types.len()).map(gather_column).collect();
         if let Some(column) = columns.last_mut().filter(|_| side.is_tracked()) {
@@ -173,6 +183,11 @@ impl Table {
             // SAFETY: the runs of a bucket end at or before the row count, and `layout` is this table's.
             positions.map(move |position| (bucket, unsafe { self.get_row(position, layout.stride) }))
         })
+    }
+
+    #[inline(always)]
+    pub(super) fn list_collisions(&self, bucket: usize) -> Range<u32> {
+        self.directory[bucket].get_first_collision()..self.directory[bucket + 1].get_first_run()
     }
 
     #[inline(always)]

@@ -323,6 +323,53 @@ fn joins_unique_build_keys_with_payloads_of_every_type() {
     }
 }
 
+/// A dictionary holds 1,024 values, and strings of up to 24 bytes, or up to 64 of similar lengths, stand in their rows.
+#[test]
+fn joins_payloads_at_the_limits_of_each_encoding() {
+    let distinct_counts = [1, 2, 1024, 1025, 3000].into_iter();
+    let cases = distinct_counts.flat_map(|count| {
+        [None, Some((0, 9)), Some((4, 24)), Some((4, 25)), Some((56, 64))].map(|lengths| (count, lengths))
+    });
+    for ((distinct_count, lengths), seed) in cases.zip(7000..) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut case = Case::draw(random, &[DataType::Int64], [4000, 3500], 5000);
+        case.types[1] = if lengths.is_some() { DataType::Utf8View } else { DataType::Int64 };
+        for (index, row) in
+            [&mut case.probe, &mut case.build].into_iter().flat_map(|rows| rows.iter_mut().enumerate())
+        {
+            // New values keep arriving until the last rows.
+            let value = index * distinct_count / 3500;
+            row[1] = match lengths {
+                _ if index % 11 == 0 => Scalar::Null,
+                None => create_value(&DataType::Int64, value as u32),
+                Some((0, _)) if value == 0 => Scalar::Text(String::new()),
+                Some((min, max)) => {
+                    Scalar::Text(format!("{value:->width$}", width = max - value % (max - min + 1)))
+                }
+            };
+        }
+        for (join_type, mode) in
+            [(INNER, Mode::LargePool), (JOIN_TYPES[3], Mode::Revoked), (JOIN_TYPES[1], Mode::RandomRefusals)]
+        {
+            case.check(join_type, mode, seed);
+        }
+    }
+}
+
+/// Matches of unique keys are tested and emitted as words. An integer that is the last key is stored only in the hash.
+#[test]
+fn joins_unique_composite_and_text_keys() {
+    for_each_join_type(7100, |random, join_type, has_residual, seed| {
+        for key_types in [&[DataType::Int32, DataType::Int64][..], &[DataType::Utf8View]] {
+            let mut case = Case { has_residual, ..Case::draw(random, key_types, [5000, 2000], 2100) };
+            for (row, index) in case.build.iter_mut().zip(0..) {
+                row.splice(FIRST_KEY.., key_types.iter().map(|key_type| create_value(key_type, index)));
+            }
+            case.check(join_type, [Mode::LargePool, Mode::Revoked][random.random_range(0..2)], seed);
+        }
+    });
+}
+
 #[test]
 fn joins_empty_inputs() {
     for_each_join_type(1000, |random, join_type, has_residual, seed| {
