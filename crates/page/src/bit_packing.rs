@@ -1,44 +1,42 @@
 //! Integers of equal bit width, packed from the lowest bit of the first byte on, as pages and Parquet store them.
 
-use std::sync::LazyLock;
-
-use crate::format::{MAX_SHIFTED_WIDTH, get_bit_mask};
-use crate::{Integer, extend_from_words, vectorize};
+use crate::format::{MAX_SHIFTED_WIDTH, get_packed_width};
 
 /// This many values fill whole bytes at any width.
 pub const GROUP_SIZE: usize = 8;
-/// The values that pass through a buffer on the stack at a time.
-const BLOCK_SIZE: usize = 64 * GROUP_SIZE;
 /// The widest values that are unpacked with vector instructions.
+#[cfg(target_arch = "x86_64")]
 const MAX_VECTOR_WIDTH: usize = 25;
 
-/// Appends `values[row] - base` for each of `rows`, in `width` bits each.
-pub(crate) fn pack<T: Integer>(values: &[T], rows: &[u32], base: i64, width: u32, output: &mut Vec<u8>) {
-    if width == 0 {
-        return;
+/// Writes `words[row]`, which must fit in `width` bits, for each of `rows` to the start of `output`. The 8 bytes that
+/// must follow there keep their values.
+///
+/// # Safety
+/// Each of `rows` must be an index of `words`.
+#[inline(always)]
+pub(crate) unsafe fn pack(words: &[u64], rows: &[u32], width: usize, output: &mut [u8]) {
+    assert_eq!(width, get_packed_width(width), "the width cannot be packed");
+    // SAFETY: the caller guarantees it.
+    let get_word = |&row: &u32| unsafe { *words.get_unchecked(row as usize) };
+    let byte_count = (rows.len() * width).div_ceil(8);
+    if width == 64 {
+        let targets = output[..byte_count].as_chunks_mut().0.iter_mut();
+        return targets.zip(rows).for_each(|(target, row)| *target = get_word(row).to_le_bytes());
     }
-    assert!(width <= MAX_SHIFTED_WIDTH || width == 64, "width {width} cannot be packed");
-    let byte_count = (rows.len() * width as usize).div_ceil(8);
-    output.reserve(byte_count + 8);
-    let destination = output.spare_capacity_mut().as_mut_ptr();
-    let mask = get_bit_mask(width);
-    // SAFETY: each offset is below `byte_count`, and `byte_count + 8` bytes are reserved.
+    let following_bytes: [u8; 8] = *output[byte_count..].first_chunk().expect("8 bytes follow");
+    let (destination, width) = (output.as_mut_ptr(), width as u32);
+    // SAFETY: each offset is at most `byte_count`, and 8 more bytes follow.
     let store = move |offset: usize, word: u64| unsafe {
         destination.add(offset).cast::<u64>().write_unaligned(word.to_le())
     };
-    vectorize! {
-        let (mask, width, store, values) = (mask, width, store, values);
-        let get_delta = move |&row: &u32| values[row as usize].to_word().wrapping_sub(base) as u64;
-        // Each word waits for the one before it, so narrow values share words.
-        match width {
-            64 => rows.iter().map(get_delta).enumerate().for_each(|(index, delta)| store(8 * index, delta)),
-            ..=14 => pack_words::<4>(rows, width, |row| get_delta(row) & mask, store),
-            15..=28 => pack_words::<2>(rows, width, |row| get_delta(row) & mask, store),
-            _ => pack_words::<1>(rows, width, |row| get_delta(row) & mask, store),
-        }
+    // Each word waits for the one before it, so narrow values share words.
+    match MAX_SHIFTED_WIDTH / width.max(1) {
+        4.. => pack_words::<4>(rows, width, get_word, store),
+        3 => pack_words::<3>(rows, width, get_word, store),
+        2 => pack_words::<2>(rows, width, get_word, store),
+        _ => pack_words::<1>(rows, width, get_word, store),
     }
-    // SAFETY: the stores above overlap or adjoin, and the last one covers the final byte.
-    unsafe { output.set_len(output.len() + byte_count) };
+    store(byte_count, u64::from_le_bytes(following_bytes));
 }
 
 /// Packs `COUNT` values at a time, which together have at most [`MAX_SHIFTED_WIDTH`] bits. Each word goes to `store`
@@ -66,51 +64,58 @@ fn pack_words<const COUNT: usize>(
     }
 }
 
-/// Appends `row_count` values of `width` bits from the start of `packed`, each plus `base`.
-pub(crate) fn unpack<T: Integer>(
-    packed: &[u8],
-    row_count: usize,
-    base: i64,
-    width: usize,
-    output: &mut Vec<T>,
-) {
-    match width {
-        0 => output.resize(output.len() + row_count, T::from_word(base)),
-        1..=MAX_VECTOR_WIDTH => {
-            let mut buffer = [0; BLOCK_SIZE];
-            for start in (0..row_count).step_by(BLOCK_SIZE) {
-                let count = BLOCK_SIZE.min(row_count - start);
-                UNPACKERS[width]
-                    .unpack(&packed[start / 8 * width..], &mut buffer[..count.next_multiple_of(GROUP_SIZE)]);
-                extend_from_words(
-                    output,
-                    buffer[..count].iter().map(move |&offset| base.wrapping_add(offset.into())),
-                );
-            }
-        }
-        64 => {
-            let words = packed.as_chunks().0[..row_count].iter();
-            extend_from_words(output, words.map(move |&word| base.wrapping_add(i64::from_le_bytes(word))))
-        }
-        _ => {
-            let (mask, whole_word_count) =
-                (get_bit_mask(width as u32), (packed.len().saturating_sub(8) * 8 / width).min(row_count));
-            let read_word = move |row: usize| {
-                // SAFETY: rows below `whole_word_count` start 8 bytes or more before the end.
-                let word = unsafe { packed.as_ptr().add(row * width / 8).cast::<u64>().read_unaligned() };
-                u64::from_le(word) >> (row * width % 8) & mask
-            };
-            let add_base = move |offset: u64| base.wrapping_add(offset as i64);
-            extend_from_words(output, (0..whole_word_count).map(read_word).map(add_base));
-            let tail = (whole_word_count..row_count).map(|row| read_bits(packed, row * width, width));
-            output.extend(tail.map(add_base).map(T::from_word));
-        }
+/// Fills `words` with values of `width` bits from the start of `packed`. The bits above `width` are arbitrary.
+#[inline(always)]
+pub(crate) fn unpack(packed: &[u8], width: usize, words: &mut [u64]) {
+    if width == 64 {
+        let sources = &packed.as_chunks().0[..words.len()];
+        return words.iter_mut().zip(sources).for_each(|(word, &bytes)| *word = u64::from_le_bytes(bytes));
     }
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512vbmi") {
+        // SAFETY: every processor with VBMI has the other features too.
+        return unsafe { unpack_with_vbmi(packed, width, words) };
+    }
+    unpack_with_shifts(packed, width, words)
 }
 
-/// By width.
-static UNPACKERS: LazyLock<[Unpacker; MAX_VECTOR_WIDTH + 1]> =
-    LazyLock::new(|| std::array::from_fn(Unpacker::new));
+/// Unpacks a group with one permutation and one shift.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx512f,avx512bw,avx512vbmi,bmi2")]
+fn unpack_with_vbmi(mut packed: &[u8], width: usize, words: &mut [u64]) {
+    use std::arch::x86_64::*;
+
+    let bit_offsets =
+        _mm512_mul_epu32(_mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7), _mm512_set1_epi64(width as i64));
+    let first_bytes = _mm512_multishift_epi64_epi8(_mm512_set1_epi8(3), bit_offsets);
+    let indexes = _mm512_add_epi8(first_bytes, _mm512_set1_epi64(0x0706_0504_0302_0100));
+    let shifts = _mm512_and_si512(bit_offsets, _mm512_set1_epi64(7));
+    let mut unpack_group = |group: &mut [u64]| {
+        let bytes = packed.split_off(..(group.len() * width).div_ceil(8)).expect("the input has all values");
+        let get_mask = |length: usize| _bzhi_u64(u64::MAX, length as u32);
+        // SAFETY: the masks confine the accesses to `bytes` and `group`.
+        unsafe {
+            let input = _mm512_maskz_loadu_epi8(get_mask(bytes.len()), bytes.as_ptr().cast());
+            let values = _mm512_srlv_epi64(_mm512_permutexvar_epi8(indexes, input), shifts);
+            _mm512_mask_storeu_epi64(group.as_mut_ptr().cast(), get_mask(group.len()) as u8, values);
+        }
+    };
+    let (groups, tail) = words.as_chunks_mut::<GROUP_SIZE>();
+    groups.iter_mut().for_each(|group| unpack_group(group));
+    unpack_group(tail);
+}
+
+fn unpack_with_shifts(packed: &[u8], width: usize, words: &mut [u64]) {
+    let readable_bits = packed.len().saturating_sub(8) * 8;
+    let count = if words.len() * width <= readable_bits { words.len() } else { readable_bits / width };
+    let (words, tail) = words.split_at_mut(count);
+    for (row, word) in words.iter_mut().enumerate() {
+        // SAFETY: rows below `count` start 8 bytes or more before the end.
+        let bytes = unsafe { packed.as_ptr().add(row * width / 8).cast::<[u8; 8]>().read() };
+        *word = u64::from_le_bytes(bytes) >> (row * width % 8);
+    }
+    tail.iter_mut().zip(count..).for_each(|(word, row)| *word = read_bits(packed, row * width, width));
+}
 
 /// Returns `bit_width` bits, at most 64, that start at `bit_offset`. Bits past the end of `input` are zero.
 #[inline]
@@ -205,6 +210,30 @@ mod avx2 {
                 (input, count) = (&input[bit_width..], count + GROUP_SIZE);
             }
             (count, bytemuck::cast::<_, [u32; GROUP_SIZE]>(maxima).into_iter().fold(0, u32::max))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::get_bit_mask;
+
+    #[test]
+    fn every_kernel_unpacks_the_same_bits() {
+        for (width, count) in (1..=56).flat_map(|width| (1..40).map(move |count| (width, count))) {
+            let packed = Vec::from_iter(
+                (0..usize::div_ceil(width * count, 8)).map(|index| crate::mix(index as u64 + 1) as u8),
+            );
+            for kernel in [unpack, unpack_with_shifts] {
+                let mut words = vec![0; count];
+                kernel(&packed, width, &mut words);
+                let expected = (0..count).map(|row| read_bits(&packed, row * width, width));
+                assert!(
+                    words.iter().map(|word| word & get_bit_mask(width as u32)).eq(expected),
+                    "{count} of {width} bits"
+                );
+            }
         }
     }
 }

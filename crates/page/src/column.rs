@@ -11,6 +11,7 @@ use arrow::array::{
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType, Float32Type, Float64Type, IntervalMonthDayNanoType};
 
+use crate::simd::SINGLE_BITS;
 use crate::vectorize;
 
 /// The longest string that an Arrow view holds inline.
@@ -253,7 +254,7 @@ impl Column {
         let nulls = self.nulls.as_ref();
         let (min, max) = match_values!(&self.values,
             integers => compute_bounds(integers, nulls),
-            strings => compute_bounds(&strings.iterate_lengths().map(|length| length as i32).collect::<Vec<_>>(), nulls),
+            strings => compute_bounds(&strings.list_lengths(), nulls),
         );
         ValueRange { min, max, has_nulls: nulls.is_some() }
     }
@@ -273,37 +274,25 @@ fn compute_bounds<T: Integer>(values: &[T], nulls: Option<&NullBuffer>) -> (i128
     fold_bounds(values, nulls, |value| value)
 }
 
-fn fold_bounds<T: Integer, Key: Integer>(
+pub(crate) fn fold_bounds<T: Integer, Key: Integer>(
     values: &[T],
     nulls: Option<&NullBuffer>,
     get_key: impl Fn(T) -> Key + Copy,
 ) -> (i128, i128) {
-    // A few NULLs need not be masked if none of them holds a bound.
-    if let Some(nulls) = nulls.filter(|nulls| nulls.null_count() < nulls.len() / 32) {
-        let (min, max) = fold_bounds(values, None, get_key);
-        if (!nulls.inner())
-            .set_indices()
-            .all(|row| (min.saturating_add(1)..max).contains(&get_key(values[row]).into()))
-        {
-            return (min, max);
-        }
-    }
-    let (min, max) = vectorize! {
-        let include = |(min, max): (Key, Key), (low, high): (Key, Key)| (min.min(low), max.max(high));
-        let empty = (Key::MAX, Key::MIN);
-        match nulls {
-            None => values.iter().map(|&value| (get_key(value), get_key(value))).fold(empty, include),
-            Some(nulls) => {
-                let mut bounds = [[Key::MAX; 64], [Key::MIN; 64]];
-                for (values, word) in values.chunks(64).zip(nulls.inner().bit_chunks().iter_padded()) {
-                    for (index, &value) in values.iter().take(64).enumerate() {
-                        let pair = if word >> index & 1 != 0 { (get_key(value), get_key(value)) } else { empty };
-                        (bounds[0][index], bounds[1][index]) = include((bounds[0][index], bounds[1][index]), pair);
-                    }
-                }
-                bounds[0].into_iter().zip(bounds[1]).fold(empty, include)
+    let empty = (Key::MAX, Key::MIN);
+    let include = |(min, max): (Key, Key), key: Key| (min.min(key), max.max(key));
+    let (min, max) = match nulls.map(|nulls| (nulls, nulls.valid_indices().next())) {
+        None => vectorize!(values.iter().map(move |&value| get_key(value)).fold(empty, include)),
+        Some((_, None)) => empty,
+        Some((nulls, Some(valid_row))) => vectorize! {
+            let (get_key, mut bounds) = (get_key, empty);
+            let substitute = get_key(values[valid_row]);
+            for (values, word) in values.chunks(64).zip(nulls.inner().bit_chunks().iter_padded()) {
+                let select_key = |(&value, bit)| select_unpredictable(word & bit != 0, get_key(value), substitute);
+                bounds = values.iter().zip(&SINGLE_BITS).map(select_key).fold(bounds, include);
             }
-        }
+            bounds
+        },
     };
     if min > max { (i128::MAX, i128::MIN) } else { (min.into(), max.into()) }
 }
@@ -400,48 +389,42 @@ impl Strings {
         vectorize!(self.get_view_words().iter().fold(0, |max, words| words[LENGTH_WORD].max(max))) as usize
     }
 
+    pub(crate) fn list_lengths(&self) -> Vec<i32> {
+        let mut lengths = Vec::with_capacity(self.0.len());
+        vectorize!(lengths.extend(self.get_view_words().iter().map(|words| words[LENGTH_WORD] as i32)));
+        lengths
+    }
+
     /// Loops over these vectorize, as those over 128-bit integers do not.
     #[inline(always)]
     fn get_view_words(&self) -> &[[u32; 4]] {
         bytemuck::cast_slice(self.get_views())
     }
 
-    /// Appends the first `lengths[row]` bytes of each of `rows`.
-    pub(crate) fn copy_prefixes(&self, rows: &[u32], lengths: &[i32], output: &mut Vec<u8>) {
-        let (views, buffers) = (&self.0.views()[..], self.0.data_buffers());
-        let mut end = output.len();
-        output.resize(
-            end + rows.iter().map(|&row| lengths[row as usize] as usize).sum::<usize>() + STRING_COPY_BYTES,
-            0,
-        );
-        for row in rows.iter().map(|&row| row as usize) {
-            let (view, length, target) = (views[row], lengths[row] as usize, &mut output[end..]);
-            if length <= MAX_INLINE_LENGTH && view as u32 as usize <= MAX_INLINE_LENGTH {
-                target[..16].copy_from_slice(&(view >> 32).to_le_bytes());
-            } else {
-                let source = &buffers[(view >> 64) as u32 as usize][(view >> 96) as usize..];
-                let mut copied_bytes = 0;
-                if let Some(block) = source.first_chunk::<STRING_COPY_BYTES>() {
-                    target[..STRING_COPY_BYTES].copy_from_slice(block);
-                    copied_bytes = STRING_COPY_BYTES;
-                }
-                if length > copied_bytes {
-                    target[copied_bytes..length].copy_from_slice(&source[copied_bytes..length]);
-                }
-            }
-            end += length;
-        }
-        output.truncate(end);
+    /// Returns the data buffers, followed by that of the views.
+    pub(crate) fn list_buffers(&self) -> Vec<Buffer> {
+        self.0.data_buffers().iter().chain([self.0.views().inner()]).cloned().collect()
     }
 
-    fn into_array(self, data_type: &DataType, nulls: Option<NullBuffer>) -> ArrayRef {
+    fn attach_nulls(self, nulls: Option<NullBuffer>) -> BinaryViewArray {
         let (views, buffers, _) = self.0.into_parts();
         assert!(
             nulls.as_ref().is_none_or(|nulls| nulls.len() == views.len()),
             "nulls and views differ in length"
         );
         // SAFETY: the views and buffers come from one valid array, and the length of `nulls` matches.
-        let array = unsafe { BinaryViewArray::new_unchecked(views, buffers, nulls) };
+        unsafe { BinaryViewArray::new_unchecked(views, buffers, nulls) }
+    }
+
+    /// # Safety
+    /// Every string must be valid UTF-8.
+    pub(crate) unsafe fn into_text_unchecked(self, nulls: Option<NullBuffer>) -> ArrayRef {
+        // SAFETY: the caller guarantees it.
+        Arc::new(unsafe { self.attach_nulls(nulls).to_string_view_unchecked() })
+    }
+
+    pub(crate) fn into_array(self, data_type: &DataType, nulls: Option<NullBuffer>) -> ArrayRef {
+        let array = self.attach_nulls(nulls);
         if data_type == &DataType::BinaryView {
             return Arc::new(array);
         }
@@ -464,7 +447,7 @@ impl Strings {
 
 /// Returns the view of `bytes[..length]`, which if it is long is also at `offset` in buffer 0.
 #[inline(always)]
-fn build_view(bytes: &[u8], length: usize, offset: usize) -> u128 {
+pub(crate) fn build_view(bytes: &[u8], length: usize, offset: usize) -> u128 {
     let head = bytes.first_chunk().copied().unwrap_or_else(|| {
         let mut padded = [0; 16];
         padded[..bytes.len()].copy_from_slice(bytes);
@@ -478,8 +461,9 @@ fn build_view(bytes: &[u8], length: usize, offset: usize) -> u128 {
 
 /// Builds [`Strings`] by copying each value.
 pub struct StringsBuilder {
-    views: Vec<u128>,
-    data: Vec<u8>,
+    /// Each comes from [`build_view`], for bytes that are in `data` if they are not inline.
+    pub(crate) views: Vec<u128>,
+    pub(crate) data: Vec<u8>,
 }
 
 impl StringsBuilder {
@@ -515,36 +499,19 @@ impl StringsBuilder {
         self.views.push(build_view(bytes, length, offset));
     }
 
-    /// Appends the consecutive strings of `lengths` at the start of `bytes`, with one copy.
-    pub(crate) fn push_consecutive(&mut self, bytes: &[u8], lengths: &[i32]) {
-        let (data_start, mut start) = (self.data.len(), 0);
-        self.views.extend(lengths.iter().map(|&length| {
-            let (offset, length) = (start, length as u32 as usize);
-            start += length;
-            build_view(&bytes[offset..], length, data_start + offset)
-        }));
-        let content = &bytes[..start];
-        if lengths.iter().fold(0, |max, &length| max.max(length)) > MAX_INLINE_LENGTH as i32 {
-            self.data.extend_from_slice(content);
-        }
-    }
-
-    /// Appends, for each of `indexes`, one of the strings that [`Self::push_consecutive`] would append.
-    pub(crate) fn push_indexed(&mut self, bytes: &[u8], lengths: &[i32], indexes: &[i32]) {
-        self.push_consecutive(bytes, lengths);
-        let entries = self.views.split_off(self.views.len() - lengths.len());
-        self.views.extend(indexes.iter().map(|&index| entries[index as usize]));
-    }
-
     /// # Panics
     /// If the strings total 2 GiB or more.
-    pub fn finish(mut self) -> Values {
+    pub fn finish(self) -> Values {
+        Values::Strings(self.into_strings())
+    }
+
+    pub(crate) fn into_strings(mut self) -> Strings {
         assert!(i32::try_from(self.data.len()).is_ok(), "strings of one batch exceed 2 GiB");
         self.data.shrink_to_fit();
         // SAFETY: `build_view` gives each view its length, its zero-padded content or its prefix, and an
         // offset into buffer 0, which the assertion above keeps within 32 bits.
         let array =
             unsafe { BinaryViewArray::new_unchecked(self.views.into(), [Buffer::from_vec(self.data)], None) };
-        Values::Strings(Strings(array))
+        Strings(array)
     }
 }

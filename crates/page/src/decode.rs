@@ -1,23 +1,23 @@
 //! Pages to batches. Malformed input gives an error, and never allocates more than its headers declare.
 
-use arrow::array::{ArrayRef, BooleanBufferBuilder};
-use arrow::buffer::NullBuffer;
 use arrow::datatypes::DataType;
 use plimsoll_protocol::{Result, bail, error};
 
 use crate::bit_packing::unpack;
-use crate::format::{HAS_NULLS_TAG, HEADER_BYTES, MAX_SHIFTED_WIDTH, PageHeader, WIDE_TAG};
-use crate::strings::{Alphabet, DICTIONARY_ENCODING, NIBBLE_ENCODING, PLAIN_ENCODING, SYMBOL_COUNT};
-use crate::{
-    Batch, Column, Integer, MAX_BATCH_BYTES, MAX_BATCH_ROWS, StringsBuilder, Values, get_decoded_width,
-    match_physical_type,
-};
+use crate::coding::Form;
+use crate::column_decoder::{Block, ColumnDecoder};
+use crate::format::{HEADER_BYTES, PageHeader, PageReader, iterate_plane_widths};
+use crate::strings::Content;
+use crate::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Strings, get_decoded_width};
+
+/// Small pages are unpacked until their rows have this size, and then decoded from the first-level cache.
+const BLOCK_BYTES: usize = 16 << 10;
 
 /// Decodes the leading pages of `input` that fit in one batch, and advances `input` past them.
 pub fn decode_batch(types: &[DataType], input: &mut &[u8]) -> Result<Batch> {
     let fixed_row_bytes: usize = types.iter().map(get_decoded_width).sum();
-    let mut pages = Vec::new();
-    let (mut row_count, mut decoded_bytes) = (0, 0);
+    let mut pages = *input;
+    let (mut row_count, mut max_page_rows, mut decoded_bytes) = (0, 0, 0);
     while !input.is_empty() {
         let header = PageHeader::parse(input)?;
         let is_full = row_count + header.row_count > MAX_BATCH_ROWS
@@ -29,22 +29,43 @@ pub fn decode_batch(types: &[DataType], input: &mut &[u8]) -> Result<Batch> {
             bail!(DataCorrupted, "{header:?} is too small for rows of {fixed_row_bytes} bytes");
         }
         (row_count, decoded_bytes) = (row_count + header.row_count, decoded_bytes + header.decoded_bytes);
-        pages.push(PageReader {
-            bytes: &input[HEADER_BYTES..],
-            remaining_bytes: header.encoded_bytes - HEADER_BYTES,
-            remaining_string_bytes: header.decoded_bytes - header.row_count * fixed_row_bytes,
-            row_count: header.row_count,
-        });
+        max_page_rows = header.row_count.max(max_page_rows);
         *input = &input[header.encoded_bytes..];
     }
-    let columns = types
-        .iter()
-        .map(|data_type| decode_column(data_type, &mut pages, row_count))
-        .collect::<Result<_>>()?;
-    if let Some(page) = pages.iter().find(|page| page.remaining_bytes > 0) {
-        bail!(DataCorrupted, "page has {} bytes after its last column", page.remaining_bytes);
+
+    let mut string_bytes = decoded_bytes - row_count * fixed_row_bytes;
+    let string_column_count = types.iter().filter(|data_type| Strings::is_string_type(data_type)).count();
+    let expected_string_bytes =
+        if row_count > max_page_rows { string_bytes / string_column_count.max(1) } else { 0 };
+    let create_column = |data_type| ColumnDecoder::new(data_type, row_count, expected_string_bytes);
+    let max_block_rows = (BLOCK_BYTES / fixed_row_bytes.max(8)).clamp(max_page_rows, row_count);
+    let mut decoder = BatchDecoder {
+        types,
+        columns: types.iter().map(create_column).collect(),
+        block: Block { planes: vec![vec![0; max_block_rows]], rows: 0..0 },
+        codings: None,
+        row_bits: 0,
+        content_columns: Vec::new(),
+        remaining_string_bytes: string_bytes,
+    };
+    while pages.len() > input.len() {
+        let header = PageHeader::parse(pages)?;
+        if decoder.block.rows.len() + header.row_count > max_block_rows {
+            decoder.decode_block()?;
+        }
+        let page = PageReader {
+            bytes: &pages[HEADER_BYTES..],
+            remaining_bytes: header.encoded_bytes - HEADER_BYTES,
+        };
+        decoder.read_page(page, header.row_count)?;
+        pages = &pages[header.encoded_bytes..];
     }
-    Ok(Batch::new(columns, row_count))
+    decoder.decode_block()?;
+    let columns = decoder.columns.into_iter().zip(types).map(|(column, data_type)| {
+        let (array, total_length) = column.finish(data_type);
+        subtract_string_bytes(&mut string_bytes, total_length).map(|()| array)
+    });
+    Ok(Batch::new(columns.collect::<Result<_>>()?, row_count))
 }
 
 /// Decodes all pages of `input`, one batch at a time.
@@ -57,147 +78,72 @@ pub fn decode_batches<'a>(
     })
 }
 
-fn decode_column(data_type: &DataType, pages: &mut [PageReader], row_count: usize) -> Result<ArrayRef> {
-    let mut validity = Validity { bits: BooleanBufferBuilder::new(0), row_count: 0 };
-    let values = match_physical_type!(data_type,
-        Native => decode_integers::<Native>(pages, row_count, &mut validity)?,
-        _ => decode_strings(data_type, pages, row_count, &mut validity)?,
-    );
-    Ok(Column { values, nulls: validity.finish() }.into_array(data_type))
-}
-
-fn decode_integers<T: Integer>(
-    pages: &mut [PageReader],
-    row_count: usize,
-    validity: &mut Validity,
-) -> Result<Values> {
-    let mut values = Vec::<T>::with_capacity(row_count);
-    for page in pages {
-        page.read_values(validity, &mut values)?;
-    }
-    Ok(T::wrap_values(values))
-}
-
-fn decode_strings(
-    data_type: &DataType,
-    pages: &mut [PageReader],
-    row_count: usize,
-    validity: &mut Validity,
-) -> Result<Values> {
-    let mut builder = StringsBuilder::with_capacity(row_count);
-    let (mut values, mut entry_lengths, mut unpacked) = (Vec::<i32>::new(), Vec::new(), Vec::new());
-    for page in pages {
-        values.clear();
-        page.read_values(validity, &mut values)?;
-        let encoding = page.read_bytes(1)?[0];
-        let lengths = if encoding == DICTIONARY_ENCODING {
-            let entry_count = page.read_bytes(1)?[0];
-            entry_lengths.clear();
-            entry_lengths
-                .extend(page.read_bytes(entry_count.into())?.iter().map(|&length| i32::from(length)));
-            // An index without an entry counts as a string that no header allows.
-            let get_length = |&index: &i32| *entry_lengths.get(index as usize).unwrap_or(&-1) as u32 as usize;
-            page.count_strings(values.iter().map(get_length).sum())?;
-            &entry_lengths
-        } else {
-            &values
-        };
-        let (mut bytes, length) = (page.bytes, lengths.iter().map(|&length| length as u32 as usize).sum());
-        match encoding {
-            DICTIONARY_ENCODING => _ = page.read_bytes(length)?,
-            PLAIN_ENCODING => _ = page.count_strings(length).and_then(|()| page.read_bytes(length))?,
-            NIBBLE_ENCODING => {
-                page.count_strings(length)?;
-                let alphabet = Alphabet(bytemuck::pod_read_unaligned(page.read_bytes(SYMBOL_COUNT)?));
-                alphabet.unpack(page.read_bytes(length.div_ceil(2))?, &mut unpacked);
-                bytes = &unpacked;
-            }
-            _ => bail!(DataCorrupted, "page has invalid string encoding {encoding}"),
-        }
-        let mut content = &bytes[..length];
-        if data_type == &DataType::Utf8View && !content.is_ascii() {
-            let mut strings = lengths.iter().filter_map(|&length| content.split_off(..length as usize));
-            if strings.any(|string| str::from_utf8(string).is_err()) {
-                bail!(DataCorrupted, "page holds text that is not valid UTF-8");
-            }
-        }
-        match encoding {
-            DICTIONARY_ENCODING => builder.push_indexed(bytes, lengths, &values),
-            _ => builder.push_consecutive(bytes, lengths),
-        }
-    }
-    Ok(builder.finish())
-}
-
-/// A validity bitmap that stays empty until a page has one.
-struct Validity {
-    bits: BooleanBufferBuilder,
-    row_count: usize,
-}
-
-impl Validity {
-    fn append(&mut self, bitmap: Option<&[u8]>, row_count: usize) {
-        if let Some(bitmap) = bitmap {
-            self.bits.append_n(self.row_count - self.bits.len(), true);
-            self.bits.append_packed_range(0..row_count, bitmap);
-        }
-        self.row_count += row_count;
-    }
-
-    fn finish(mut self) -> Option<NullBuffer> {
-        if self.bits.is_empty() {
-            return None;
-        }
-        self.bits.append_n(self.row_count - self.bits.len(), true);
-        Some(NullBuffer::new(self.bits.finish())).filter(|nulls| nulls.null_count() > 0)
-    }
-}
-
-struct PageReader<'a> {
-    /// The unread input. It continues past the page, which lets kernels read whole words.
-    bytes: &'a [u8],
-    remaining_bytes: usize,
-    /// The decoded length of the unread strings, as the header declares it.
+struct BatchDecoder<'a> {
+    types: &'a [DataType],
+    columns: Vec<ColumnDecoder>,
+    block: Block,
+    /// The encoded codings of the last page, and what follows from them.
+    codings: Option<&'a [u8]>,
+    row_bits: usize,
+    content_columns: Vec<usize>,
+    /// What the headers declare, less the contents so far.
     remaining_string_bytes: usize,
-    row_count: usize,
 }
 
-impl<'a> PageReader<'a> {
-    fn read_bytes(&mut self, length: usize) -> Result<&'a [u8]> {
-        self.remaining_bytes = (self.remaining_bytes.checked_sub(length))
-            .ok_or_else(|| error!(DataCorrupted, "page ends within a field of {length} bytes"))?;
-        let (field, rest) = self.bytes.split_at(length);
-        self.bytes = rest;
-        Ok(field)
-    }
-
-    /// Checks that the header declares `length` more bytes of strings.
-    fn count_strings(&mut self, length: usize) -> Result<()> {
-        self.remaining_string_bytes = (self.remaining_string_bytes.checked_sub(length)).ok_or_else(|| {
-            error!(DataCorrupted, "strings of {length} bytes exceed their page's decoded size")
-        })?;
-        Ok(())
-    }
-
-    fn read_values<T: Integer>(&mut self, validity: &mut Validity, output: &mut Vec<T>) -> Result<()> {
-        let row_count = self.row_count;
-        let tag = self.read_bytes(1)?[0];
-        let bitmap =
-            (tag & HAS_NULLS_TAG != 0).then(|| self.read_bytes(row_count.div_ceil(8))).transpose()?;
-        validity.append(bitmap, row_count);
-        let width = u32::from(tag & !HAS_NULLS_TAG);
-        if width == u32::from(WIDE_TAG) && size_of::<T>() == 16 {
-            output.extend(
-                self.read_bytes(16 * row_count)?.chunks_exact(16).map(bytemuck::pod_read_unaligned::<T>),
-            );
-        } else if width <= MAX_SHIFTED_WIDTH || width == 64 {
-            let base = i64::from_le_bytes(bytemuck::pod_read_unaligned(self.read_bytes(8)?));
-            let packed = self.bytes;
-            self.read_bytes((row_count * width as usize).div_ceil(8))?;
-            unpack(packed, row_count, base, width as usize, output);
-        } else {
-            bail!(DataCorrupted, "page has invalid column tag {tag:#x}");
+impl<'a> BatchDecoder<'a> {
+    fn read_codings(&mut self, page: &mut PageReader<'a>) -> Result<()> {
+        let start = page.bytes;
+        if let Some(codings) = self.codings.filter(|codings| start.starts_with(codings)) {
+            return page.read_bytes(codings.len()).map(drop);
+        }
+        self.row_bits = 0;
+        self.content_columns.clear();
+        for (index, (column, data_type)) in self.columns.iter_mut().zip(self.types).enumerate() {
+            let coding = column.read_coding(page, self.row_bits, &self.block)?;
+            self.row_bits = coding.get_end();
+            if coding.form != Form::Dictionary && Strings::is_string_type(data_type) {
+                self.content_columns.push(index);
+            }
+        }
+        self.codings = Some(&start[..start.len() - page.bytes.len()]);
+        let planes = &mut self.block.planes;
+        while 64 * planes.len() < self.row_bits {
+            planes.push(vec![0; planes[0].len()]);
         }
         Ok(())
     }
+
+    /// Appends the rows of a page to the block.
+    fn read_page(&mut self, mut page: PageReader<'a>, row_count: usize) -> Result<()> {
+        self.read_codings(&mut page)?;
+        let Block { planes, rows } = &mut self.block;
+        for (words, width) in planes.iter_mut().zip(iterate_plane_widths(self.row_bits)) {
+            let packed = page.bytes;
+            page.read_bytes((row_count * width).div_ceil(8))?;
+            unpack(packed, width, &mut words[rows.len()..][..row_count]);
+        }
+        rows.end += row_count;
+        for &index in &self.content_columns {
+            let content = Content::parse(&mut page)?;
+            subtract_string_bytes(&mut self.remaining_string_bytes, content.length)?;
+            self.columns[index].append_content(&content);
+        }
+        if page.remaining_bytes > 0 {
+            bail!(DataCorrupted, "page has {} bytes after its last column", page.remaining_bytes);
+        }
+        Ok(())
+    }
+
+    fn decode_block(&mut self) -> Result<()> {
+        self.columns.iter_mut().try_for_each(|column| column.decode_rows(&self.block))?;
+        self.block.rows.start = self.block.rows.end;
+        Ok(())
+    }
+}
+
+/// Checks that the headers declare `length` more bytes of strings.
+fn subtract_string_bytes(remaining_bytes: &mut usize, length: usize) -> Result<()> {
+    *remaining_bytes = (remaining_bytes.checked_sub(length))
+        .ok_or_else(|| error!(DataCorrupted, "strings of {length} bytes exceed their pages' decoded size"))?;
+    Ok(())
 }

@@ -1,9 +1,12 @@
 //! Batches to pages.
 
+use arrow::buffer::ScalarBuffer;
+
 use crate::bit_packing::pack;
-use crate::format::{HAS_NULLS_TAG, HEADER_BYTES, MAX_PAGE_BYTES, MAX_SHIFTED_WIDTH, PageHeader, WIDE_TAG};
-use crate::strings::{Alphabet, DICTIONARY_ENCODING, Dictionary, NIBBLE_ENCODING, PLAIN_ENCODING};
-use crate::{Batch, Column, MAX_BATCH_ROWS, Partitioning, ValueRange, Values, match_values, vectorize};
+use crate::column_encoder::{ColumnEncoder, SourceColumn};
+use crate::format::{HEADER_BYTES, MAX_PAGE_BYTES, PageHeader, iterate_plane_widths};
+use crate::strings::{BLOCK_BYTES, CONTENT_PREFIX_BYTES};
+use crate::{Batch, MAX_BATCH_ROWS, Partitioning, ValueRange, vectorize};
 
 /// Zero or more whole pages.
 #[derive(Clone, Copy, Default)]
@@ -46,135 +49,116 @@ pub fn encode_batch(batch: &Batch) -> EncodedPages {
 }
 
 pub fn encode_partitions(batch: &Batch, partitioning: &Partitioning) -> EncodedPages {
-    let columns: Vec<_> =
-        batch.columns.iter().map(|array| ColumnEncoder::new(Column::from_array(array))).collect();
-    let fixed_row_bytes = batch.get_fixed_row_bytes();
-    // The lengths omit whatever text a NULL row still refers to, as the pages do.
-    let row_bytes = columns.iter().any(|column| !column.lengths.is_empty()).then(|| {
-        let mut sizes = vec![fixed_row_bytes; batch.row_count];
-        for column in &columns {
-            sizes.iter_mut().zip(&column.lengths).for_each(|(size, &length)| *size += length as usize);
-        }
-        sizes
-    });
-    let partition_count = partitioning.get_partition_count();
+    let sources: Vec<_> = batch.columns.iter().map(|array| SourceColumn::new(array)).collect();
+    let sizes = RowSizes::new(batch, &sources);
+    let mut pages = sizes.cut_pages(partitioning);
+    let mean_page_rows = partitioning.get_all_rows().len() / pages.len().max(1);
 
-    let header_bytes = partition_count.min(batch.row_count) * (HEADER_BYTES + 11 * columns.len());
-    let mut bytes = Vec::with_capacity(batch.get_decoded_bytes() + header_bytes);
-    let mut offsets = Vec::with_capacity(partition_count + 1);
-    let mut string_bytes = vec![0; partition_count];
-    for (partition, string_bytes) in string_bytes.iter_mut().enumerate() {
-        let range = partitioning.get_range(partition);
-        offsets.push((bytes.len(), range.start));
-        let mut rows = &partitioning.get_all_rows()[range];
-        while !rows.is_empty() {
-            let (row_count, decoded_bytes) = match &row_bytes {
-                Some(sizes) => {
-                    Batch::count_fitting_rows(rows.iter().map(|&row| sizes[row as usize]), MAX_PAGE_BYTES)
-                }
-                None => {
-                    let row_count =
-                        (MAX_PAGE_BYTES / fixed_row_bytes.max(1)).clamp(1, MAX_BATCH_ROWS).min(rows.len());
-                    (row_count, row_count * fixed_row_bytes)
-                }
-            };
-            *string_bytes += decoded_bytes - row_count * fixed_row_bytes;
-            let start = bytes.len();
-            bytes.extend_from_slice(&[0; HEADER_BYTES]);
-            columns.iter().for_each(|column| column.encode(&rows[..row_count], &mut bytes));
-            let header = PageHeader { encoded_bytes: bytes.len() - start, row_count, decoded_bytes };
-            bytes[start..][..HEADER_BYTES].copy_from_slice(&header.to_bytes());
-            rows = &rows[row_count..];
+    let (mut codings, mut row_bits) = (Vec::with_capacity(10 * sources.len()), 0);
+    let create_encoder = |source| ColumnEncoder::new(source, mean_page_rows, &mut row_bits, &mut codings);
+    let columns: Vec<_> = sources.into_iter().map(create_encoder).collect();
+    let contents: Vec<_> = columns.iter().filter_map(|column| column.content.as_ref()).collect();
+
+    let packed_row_bits: usize = iterate_plane_widths(row_bits).sum();
+    let get_plane_bytes = |page: &Page| (page.rows.len() * packed_row_bits).div_ceil(8);
+    let page_overhead_bytes = HEADER_BYTES + codings.len() + CONTENT_PREFIX_BYTES * contents.len();
+    let bound_page_bytes = |page: &Page| {
+        page_overhead_bytes + get_plane_bytes(page) + if contents.is_empty() { 0 } else { page.string_bytes }
+    };
+    let mut bytes = Vec::with_capacity(pages.iter().map(bound_page_bytes).sum::<usize>() + BLOCK_BYTES);
+    let mut offsets = vec![(0, 0); partitioning.get_partition_count() + 1];
+    let mut string_bytes = vec![0; partitioning.get_partition_count()];
+    for page in &mut pages {
+        let (start, row_count) = (bytes.len(), page.rows.len());
+        bytes.extend_from_slice(&[0; HEADER_BYTES]);
+        bytes.extend_from_slice(&codings);
+        page.plane_offset = bytes.len();
+        bytes.resize(bytes.len() + get_plane_bytes(page), 0);
+        contents.iter().for_each(|content| content.write_content(page.rows, page.string_bytes, &mut bytes));
+        let decoded_bytes = row_count * sizes.fixed_bytes + page.string_bytes;
+        let header = PageHeader { encoded_bytes: bytes.len() - start, row_count, decoded_bytes };
+        bytes[start..][..HEADER_BYTES].copy_from_slice(&header.to_bytes());
+        offsets[page.partition + 1] = (bytes.len(), partitioning.get_range(page.partition).end);
+        string_bytes[page.partition] += page.string_bytes;
+    }
+    // An empty partition ends where the one before it does.
+    offsets.iter_mut().fold((0, 0), |previous, offset| {
+        *offset = (offset.0.max(previous.0), offset.1.max(previous.1));
+        *offset
+    });
+
+    // One plane at a time is built for the whole batch, and then distributed among the pages.
+    assert!(partitioning.get_input_row_count() <= batch.row_count, "the partitioning has too many rows");
+    let (mut words, end) = (Vec::new(), bytes.len());
+    bytes.resize(end + size_of::<u64>(), 0);
+    for (plane, width) in iterate_plane_widths(row_bits).enumerate() {
+        words.clear();
+        words.resize(batch.row_count, 0);
+        columns.iter().for_each(|column| column.insert_codes(plane, &mut words));
+        for &Page { rows, plane_offset, .. } in &pages {
+            // SAFETY: the rows are the partitioning's, and `words` has at least its input row count.
+            unsafe { pack(&words, rows, width, &mut bytes[plane_offset + 8 * plane * rows.len()..]) };
         }
     }
-    offsets.push((bytes.len(), partitioning.get_all_rows().len()));
-    let max_row_bytes = row_bytes.map_or(fixed_row_bytes, |sizes| {
-        vectorize!(sizes.iter().fold(fixed_row_bytes, |max, &size| max.max(size)))
-    });
-    EncodedPages {
-        bytes,
-        offsets,
-        string_bytes,
-        ranges: columns.iter().map(|column| column.range).collect(),
-        max_row_bytes,
+    bytes.truncate(end);
+    let ranges = columns.iter().map(|column| column.range).collect();
+    EncodedPages { bytes, offsets, string_bytes, ranges, max_row_bytes: sizes.max_bytes }
+}
+
+struct Page<'a> {
+    partition: usize,
+    rows: &'a [u32],
+    string_bytes: usize,
+    /// The position of its first plane in the output.
+    plane_offset: usize,
+}
+
+/// The decoded sizes of a batch's rows.
+struct RowSizes {
+    fixed_bytes: usize,
+    /// By row, unless no column has strings. It omits whatever text a NULL row still refers to, as the pages do.
+    string_bytes: Option<ScalarBuffer<i32>>,
+    max_bytes: usize,
+}
+
+impl RowSizes {
+    fn new(batch: &Batch, columns: &[SourceColumn]) -> Self {
+        let string_bytes = columns.iter().filter_map(SourceColumn::get_lengths).reduce(|sums, lengths| {
+            sums.iter().zip(&lengths).map(|(sum, length)| sum.saturating_add(*length)).collect()
+        });
+        let max_string_bytes = string_bytes
+            .as_deref()
+            .map_or(0, |sizes| vectorize!(sizes.iter().fold(0, |max, &size| size.max(max))));
+        let fixed_bytes = batch.get_fixed_row_bytes();
+        Self { fixed_bytes, string_bytes, max_bytes: fixed_bytes + max_string_bytes as usize }
     }
-}
 
-struct ColumnEncoder {
-    column: Column,
-    range: ValueRange,
-    /// The base and bit width, or `None` for the wide encoding.
-    packing: Option<(i64, u32)>,
-    /// For a string column, each row's length, with 0 for NULL.
-    lengths: Vec<i32>,
-    /// If the column has NULLs, 1 for each valid row and 0 for the others.
-    validity: Vec<u8>,
-    dictionary: Option<Dictionary>,
-    alphabet: Option<Alphabet>,
-}
-
-impl ColumnEncoder {
-    fn new(column: Column) -> Self {
-        let mut range = column.compute_range();
-        let (mut lengths, mut dictionary, mut alphabet) = (Vec::new(), None, None);
-        if let Values::Strings(strings) = &column.values {
-            lengths.extend(strings.iterate_lengths().map(|length| length as i32));
-            if let Some(nulls) = &column.nulls {
-                (!nulls.inner()).set_indices().for_each(|row| lengths[row] = 0);
-                range.include(&ValueRange { min: 0, max: 0, has_nulls: true });
+    fn cut_pages<'a>(&self, partitioning: &'a Partitioning) -> Vec<Page<'a>> {
+        let (partition_count, all_rows) = (partitioning.get_partition_count(), partitioning.get_all_rows());
+        let min_row_count = (MAX_PAGE_BYTES / self.max_bytes.max(1)).clamp(1, MAX_BATCH_ROWS);
+        let mut pages = Vec::with_capacity(partition_count.min(all_rows.len()));
+        for partition in 0..partition_count {
+            let mut rows = &all_rows[partitioning.get_range(partition)];
+            while !rows.is_empty() {
+                let (row_count, string_bytes) = self.fill_page(rows, min_row_count.min(rows.len()));
+                pages.push(Page { partition, rows: &rows[..row_count], string_bytes, plane_offset: 0 });
+                rows = &rows[row_count..];
             }
-            dictionary = Dictionary::try_build(strings, &lengths);
-            alphabet = Alphabet::try_guess(strings, &lengths);
         }
-        let packing = range
-            .get_base_and_width()
-            .map(|(base, width)| (base, if width > MAX_SHIFTED_WIDTH { 64 } else { width }));
-        let mut validity = Vec::new();
-        if let Some(nulls) = &column.nulls {
-            validity.resize(nulls.len(), 1);
-            (!nulls.inner()).set_indices().for_each(|row| validity[row] = 0);
-        }
-        Self { column, range, packing, lengths, validity, dictionary, alphabet }
+        pages
     }
 
-    fn encode(&self, rows: &[u32], output: &mut Vec<u8>) {
-        let dictionary =
-            self.dictionary.as_ref().filter(|dictionary| rows.len() > dictionary.min_row_count.max(1));
-        let packing = dictionary.map(|dictionary| (0, dictionary.index_width)).or(self.packing);
-        let tag = packing.map_or(WIDE_TAG, |(_, width)| width as u8);
-        output.push(tag | if self.column.nulls.is_some() { HAS_NULLS_TAG } else { 0 });
-        if !self.validity.is_empty() {
-            let get_byte = |rows: &[u32]| {
-                rows.iter().rev().fold(0, |byte, &row| byte << 1 | self.validity[row as usize])
-            };
-            let (groups, tail) = rows.as_chunks::<8>();
-            output.extend(groups.iter().map(|group| get_byte(group)));
-            output.extend((!tail.is_empty()).then(|| get_byte(tail)));
+    /// Returns the count and string bytes of the leading `rows` that fit in a page, given that `row_count` do.
+    fn fill_page(&self, rows: &[u32], mut row_count: usize) -> (usize, usize) {
+        let Some(sizes) = self.string_bytes.as_deref() else { return (row_count, 0) };
+        let get_size = |&row: &u32| sizes[row as usize] as usize;
+        let mut string_bytes = rows[..row_count].iter().map(get_size).sum();
+        for size in rows[row_count..rows.len().min(MAX_BATCH_ROWS)].iter().map(get_size) {
+            if (row_count + 1) * self.fixed_bytes + string_bytes + size > MAX_PAGE_BYTES {
+                break;
+            }
+            (row_count, string_bytes) = (row_count + 1, string_bytes + size);
         }
-        let Some((base, width)) = packing else {
-            let Values::I128(values) = &self.column.values else { unreachable!("only i128 exceeds 64 bits") };
-            return rows
-                .iter()
-                .for_each(|&row| output.extend_from_slice(&values[row as usize].to_le_bytes()));
-        };
-        output.extend_from_slice(&base.to_le_bytes());
-        if let Some(dictionary) = dictionary {
-            pack(&dictionary.indexes, rows, base, width, output);
-            output.push(DICTIONARY_ENCODING);
-            return output.extend_from_slice(&dictionary.bytes);
-        }
-        match_values!(&self.column.values,
-            integers => pack(integers, rows, base, width, output),
-            strings => {
-                pack(&self.lengths, rows, base, width, output);
-                output.push(PLAIN_ENCODING);
-                let start = output.len();
-                strings.copy_prefixes(rows, &self.lengths, output);
-                // Scratch for a single row, which may be of any size, is sized by its encoded bytes.
-                if rows.len() > 1 && self.alphabet.as_ref().is_some_and(|alphabet| alphabet.try_pack(output, start)) {
-                    output[start - 1] = NIBBLE_ENCODING;
-                }
-            },
-        )
+        (row_count, string_bytes)
     }
 }

@@ -8,9 +8,9 @@ use arrow::array::ArrayRef;
 use plimsoll_protocol::partition_map::PartitionMap;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Column, Integer, Values, match_values, vectorize};
+use crate::{Column, Integer, MAX_INLINE_LENGTH, Values, match_values, vectorize};
 
-const MULTIPLIER: u64 = 0xD6E8_FEB8_6659_FD93;
+pub(crate) const MULTIPLIER: u64 = 0xD6E8_FEB8_6659_FD93;
 const INVERSE_MULTIPLIER: u64 = 0xCFEE_444D_8B59_A89B;
 pub(crate) const GOLDEN_RATIO: u64 = 0x9E37_79B9_7F4A_7C15;
 const NULL_WORD: u64 = 0x5851_F42D_4C95_7F2D;
@@ -39,8 +39,13 @@ pub fn get_destination(hash: u64, destination_count: u32) -> u32 {
 }
 
 #[inline(always)]
+fn fold_halves(low: u64, high: u64) -> u64 {
+    low ^ mix(high)
+}
+
+#[inline(always)]
 fn fold_wide(value: u128) -> u64 {
-    value as u64 ^ mix((value >> 64) as u64)
+    fold_halves(value as u64, (value >> 64) as u64)
 }
 
 /// Hashes the rows of `keys`. With no keys, every hash is 0.
@@ -60,8 +65,9 @@ pub fn hash_rows<'a>(keys: impl IntoIterator<Item = &'a ArrayRef>, row_count: us
             })
             .collect();
         match &column.values {
-            Values::I128(values) => {
-                combine_words(&mut hashes, values.iter().map(|&value| fold_wide(value as u128)))
+            Values::I128(values) => combine_wide_values(&mut hashes, bytemuck::cast_slice(values)),
+            Values::Strings(strings) if strings.get_max_length() <= MAX_INLINE_LENGTH => {
+                combine_wide_values(&mut hashes, strings.get_views())
             }
             values => match_values!(values,
                 integers => combine_words(&mut hashes, integers.iter().map(|value| value.to_word() as u64)),
@@ -81,6 +87,13 @@ pub fn hash_rows<'a>(keys: impl IntoIterator<Item = &'a ArrayRef>, row_count: us
 #[inline(always)]
 fn combine(hash: u64, word: u64) -> u64 {
     mix(hash.rotate_left(23) ^ word)
+}
+
+fn combine_wide_values(hashes: &mut Vec<u64>, values: &[u128]) {
+    // Loops over 128-bit integers do not vectorize.
+    const LOW_HALF: usize = cfg!(target_endian = "big") as usize;
+    let halves = bytemuck::cast_slice::<_, [u64; 2]>(values).iter();
+    combine_words(hashes, halves.map(|halves| fold_halves(halves[LOW_HALF], halves[1 - LOW_HALF])))
 }
 
 fn combine_words(hashes: &mut Vec<u64>, words: impl Iterator<Item = u64>) {

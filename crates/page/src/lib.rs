@@ -5,8 +5,12 @@
 
 mod batch;
 pub mod bit_packing;
+mod coding;
 mod column;
+mod column_decoder;
+mod column_encoder;
 mod decode;
+mod dictionary;
 mod encode;
 pub mod format;
 mod hash;
@@ -22,6 +26,7 @@ pub use column::{
     ValueRange, Values, extend_from_words,
 };
 pub use decode::{decode_batch, decode_batches};
+pub use dictionary::Dictionary;
 pub use encode::{EncodedPages, Pages, encode_batch, encode_partitions};
 pub use hash::{assign_partitions, get_destination, hash_rows, mix, unmix};
 #[doc(hidden)]

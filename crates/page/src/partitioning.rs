@@ -8,6 +8,9 @@ use crate::vectorize;
 const MIN_PARTITION_BYTES: usize = 3 << 20;
 pub const MIN_PARTITION_COUNT: usize = 16;
 const MAX_PARTITION_COUNT: usize = 256;
+/// Up to this many partitions, a vector pass for each is faster than a counting sort.
+#[cfg(target_arch = "x86_64")]
+const MAX_FILTERED_PARTITION_COUNT: usize = 48;
 
 /// Returns the most hash partitions that an operator creates at one level, which is a power of two.
 pub fn get_max_partition_count(pool_bytes: usize) -> usize {
@@ -18,20 +21,27 @@ pub struct Partitioning {
     rows: Vec<u32>,
     /// The start of each partition in `rows`, followed by the end of the last one.
     offsets: Vec<u32>,
+    /// Omitted rows included. Every index in `rows` is smaller.
+    input_row_count: usize,
 }
 
 impl Partitioning {
     /// Groups the rows by `partitions[row]`, keeping their order within each partition.
     /// A row whose partition is `partition_count` is omitted.
     pub fn new(partitions: &[u32], partition_count: usize) -> Self {
-        // Interleaving independent stripes of the input hides the latency of updating the same counter.
-        const STRIPE_COUNT: usize = 4;
-        let (row_count, stripe_length) = (partitions.len(), partitions.len() / STRIPE_COUNT);
         let max_partition = vectorize!(partitions.iter().fold(0, |max, &partition| max.max(partition)));
         assert!(
             max_partition as usize <= partition_count,
             "partition {max_partition} exceeds {partition_count}"
         );
+        #[cfg(target_arch = "x86_64")]
+        if partition_count <= MAX_FILTERED_PARTITION_COUNT && is_x86_feature_detected!("avx512vbmi2") {
+            // SAFETY: every processor with VBMI2 has the other features too.
+            return unsafe { Self::filter_rows(partitions, partition_count) };
+        }
+        // Interleaving independent stripes of the input hides the latency of updating the same counter.
+        const STRIPE_COUNT: usize = 4;
+        let (row_count, stripe_length) = (partitions.len(), partitions.len() / STRIPE_COUNT);
         let mut cursors = vec![[0u32; STRIPE_COUNT]; partition_count + 1];
         /// Calls `visit` with each row and the cursor of its partition and stripe.
         #[inline(always)]
@@ -63,7 +73,46 @@ impl Partitioning {
             // SAFETY: each cursor advances as often as it was counted, so it stays below the total.
             unsafe { *output.get_unchecked_mut(position as usize) = row as u32 };
         });
-        Self { rows, offsets }
+        Self { rows, offsets, input_row_count: partitions.len() }
+    }
+
+    /// Selects the rows of one partition after another, 64 rows at a time.
+    #[cfg(target_arch = "x86_64")]
+    #[target_feature(enable = "avx512f,avx512bw,avx512vbmi2,popcnt")]
+    fn filter_rows(partitions: &[u32], partition_count: usize) -> Self {
+        use std::arch::x86_64::*;
+
+        let mut bytes = vec![u8::MAX; partitions.len().next_multiple_of(64)];
+        bytes.iter_mut().zip(partitions).for_each(|(byte, &partition)| *byte = partition as u8);
+        // SAFETY: a vector has 64 bytes.
+        let load = |bytes: &[u8; 64]| unsafe { _mm512_loadu_si512(bytes.as_ptr().cast()) };
+        let lanes = load(&std::array::from_fn(|lane| lane as u8));
+        let mut rows = Vec::<u32>::with_capacity(partitions.len() + 16);
+        let (mut offsets, mut end) = (vec![0; partition_count + 1], 0);
+        for (partition, offset) in offsets[1..].iter_mut().enumerate() {
+            let (partition, mut first_row) = (_mm512_set1_epi8(partition as i8), _mm512_setzero_si512());
+            for group in bytes.as_chunks::<64>().0 {
+                let mask = _mm512_cmpeq_epi8_mask(load(group), partition);
+                let (mut selected, mut position) = (_mm512_mask_compress_epi8(lanes, mask, lanes), end);
+                end += mask.count_ones() as usize;
+                loop {
+                    let values =
+                        _mm512_add_epi32(_mm512_cvtepu8_epi32(_mm512_castsi512_si128(selected)), first_row);
+                    // SAFETY: no row is selected twice, so `position` is at most the row count, and 16 more fit.
+                    unsafe { _mm512_storeu_si512(rows.as_mut_ptr().add(position).cast(), values) };
+                    position += 16;
+                    if position >= end {
+                        break;
+                    }
+                    selected = _mm512_alignr_epi32::<4>(selected, selected);
+                }
+                first_row = _mm512_add_epi32(first_row, _mm512_set1_epi32(64));
+            }
+            *offset = end as u32;
+        }
+        // SAFETY: the stores covered every position below `end`.
+        unsafe { rows.set_len(end) };
+        Self { rows, offsets, input_row_count: partitions.len() }
     }
 
     /// Groups the rows by a function of their hashes.
@@ -75,7 +124,11 @@ impl Partitioning {
 
     /// Puts all rows in one partition.
     pub fn create_single(row_count: usize) -> Self {
-        Self { rows: (0..row_count as u32).collect(), offsets: vec![0, row_count as u32] }
+        Self {
+            rows: (0..row_count as u32).collect(),
+            offsets: vec![0, row_count as u32],
+            input_row_count: row_count,
+        }
     }
 
     /// Makes one partition of each of `ranges`, which must be contiguous and include all partitions that have rows.
@@ -87,6 +140,10 @@ impl Partitioning {
         }
         assert_eq!(offsets.last(), self.offsets.last(), "rows follow the last range of partitions");
         Self { offsets, ..self }
+    }
+
+    pub(crate) fn get_input_row_count(&self) -> usize {
+        self.input_row_count
     }
 
     pub fn get_partition_count(&self) -> usize {

@@ -28,3 +28,13 @@ pub fn prefetch<T>(address: *const T) {
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
 }
+
+/// Testing a word against these takes fewer vector instructions than shifting it.
+pub(crate) static SINGLE_BITS: [u64; 64] = {
+    let (mut bits, mut index) = ([0; _], 0);
+    while index < bits.len() {
+        bits[index] = 1 << index;
+        index += 1;
+    }
+    bits
+};

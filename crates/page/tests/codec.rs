@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayData, ArrayRef, BinaryViewArray, BooleanArray, NullArray, StringViewArray, make_array,
+    Array, ArrayData, ArrayRef, BinaryViewArray, BooleanArray, Int64Array, NullArray, StringViewArray,
+    make_array,
 };
 use arrow::buffer::{MutableBuffer, NullBuffer};
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use plimsoll_page::format::{HEADER_BYTES, MAX_PAGE_BYTES, PageHeader};
 use plimsoll_page::{
-    Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Partitioning, decode_batches, encode_batch, encode_partitions,
+    Batch, Dictionary, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Partitioning, Strings, decode_batches, encode_batch,
+    encode_partitions,
 };
 use plimsoll_protocol::{ErrorKind, Result};
 use rand::rngs::StdRng;
@@ -31,12 +33,14 @@ fn list_types() -> Vec<DataType> {
         .concat()
 }
 
-/// Returns random bit patterns that span a range of `bit_width` bits, including both of its ends.
+/// Returns random bit patterns that span a range of `bit_width` bits, including both of its ends,
+/// unless `transform_offset` changes them.
 fn generate_primitives(
     random: &mut StdRng,
     data_type: &DataType,
     row_count: usize,
     bit_width: u32,
+    transform_offset: impl Fn(usize, u128) -> u128,
 ) -> ArrayRef {
     let byte_width = data_type.primitive_width().unwrap();
     let mask = u128::MAX.unbounded_shr(128 - bit_width);
@@ -46,7 +50,8 @@ fn generate_primitives(
     let mut buffer = MutableBuffer::new(0);
     for row in 0..row_count {
         let offset = [0, mask].get(row).copied().unwrap_or_else(|| random.random::<u128>() & mask);
-        buffer.extend_from_slice(&base.wrapping_add(offset).to_le_bytes()[..byte_width]);
+        buffer
+            .extend_from_slice(&base.wrapping_add(transform_offset(row, offset)).to_le_bytes()[..byte_width]);
     }
     make_array(
         ArrayData::builder(data_type.clone()).len(row_count).add_buffer(buffer.into()).build().unwrap(),
@@ -75,7 +80,16 @@ fn generate_column(random: &mut StdRng, data_type: &DataType, row_count: usize) 
         }
         _ => {
             let bit_width = random.random_range(0..=8 * data_type.primitive_width().unwrap() as u32);
-            generate_primitives(random, data_type, row_count, bit_width)
+            let divisor = *[1, 1, 7, 1 << 20, 1_000_000, (1 << 62) + 1].choose(random).unwrap();
+            let cleared_bit_count = bit_width.saturating_sub(*[2, 4, 8, 128, 128].choose(random).unwrap());
+            // One row may break the pattern, where no sample finds it.
+            let outlier_row = random.random_range(0..2 * row_count);
+            generate_primitives(random, data_type, row_count, bit_width, |row, offset| {
+                match row == outlier_row {
+                    true => offset,
+                    false => (offset >> cleared_bit_count << cleared_bit_count) / divisor * divisor,
+                }
+            })
         }
     };
     // NULL rows keep their arbitrary values, as they do after a kernel.
@@ -119,7 +133,9 @@ fn every_bit_width_of_every_primitive_type_round_trips() {
         for bit_width in 0..=8 * data_type.primitive_width().unwrap() as u32 {
             for row_count in [1, 2, 7, 8, 9, 63, 64, 65, 1000] {
                 let batch = Batch::new(
-                    vec![generate_primitives(&mut random, data_type, row_count, bit_width)],
+                    vec![generate_primitives(&mut random, data_type, row_count, bit_width, |_, offset| {
+                        offset
+                    })],
                     row_count,
                 );
                 let context = format!("{row_count} values of {bit_width} bits");
@@ -136,7 +152,7 @@ fn partitions_hold_exactly_their_rows_in_order() {
         let (types, max_row_count) =
             (generate_types(&mut random), *[3, 100, MAX_BATCH_ROWS].choose(&mut random).unwrap());
         let batch = generate_batch(&mut random, &types, max_row_count);
-        let partition_count = *[1, 2, 8, 50].choose(&mut random).unwrap();
+        let partition_count = *[1, 2, 8, 50, 1000].choose(&mut random).unwrap();
         // The value `partition_count` omits the row.
         let partitions: Vec<u32> =
             (0..batch.row_count).map(|_| random.random_range(0..=partition_count)).collect();
@@ -198,6 +214,65 @@ fn repeated_and_numeric_strings_are_packed() {
         assert_decodes_to(encoded.get_all().bytes, &batch, &create_text(0));
         assert!(encoded.get_all().bytes.len() < max_row_bytes * MAX_BATCH_ROWS, "{}", create_text(0));
         assert_eq!(encoded.string_bytes, [text_bytes]);
+    }
+}
+
+type GetValue = fn(i64) -> Option<i64>;
+
+/// Integer columns as functions of a random word, each with the bits that its codes need.
+const PATTERNED_COLUMNS: [(GetValue, usize); 7] = [
+    (|word| Some(1_700_000_000_000_123 + word.rem_euclid(86_400) * 1_000_000), 17),
+    (|word| (word % 3 != 0).then_some(word % 500 * 100), 10),
+    (|word| Some(!1i64.unbounded_shl(word.rem_euclid(900) as u32 + 40)), 5),
+    (|word| [Some(i64::MIN), Some(i64::MAX), Some(5), None][word as usize % 4], 3),
+    (|word| (word % 3 != 0).then_some(word.rem_euclid(254)), 8),
+    (|word| (word % 3 != 0).then_some(word.rem_euclid(256)), 9),
+    (
+        |word| [Some(i64::MIN), Some(i64::MAX), None].get(word as usize % 64).map_or(Some(word), |&end| end),
+        65,
+    ),
+];
+
+fn create_patterned_batch(get_value: GetValue) -> Batch {
+    let values = (0..MAX_BATCH_ROWS as u64).map(|row| get_value(plimsoll_page::mix(row) as i64));
+    Batch::new(vec![Arc::new(Int64Array::from_iter(values))], MAX_BATCH_ROWS)
+}
+
+#[test]
+fn divisors_dictionaries_and_nulls_take_only_the_bits_that_they_need() {
+    for (get_value, expected_bits) in PATTERNED_COLUMNS {
+        let batch = create_patterned_batch(get_value);
+        let encoded = encode_batch(&batch);
+        assert_decodes_to(encoded.get_all().bytes, &batch, &format!("{expected_bits} bits"));
+        assert_eq!(8 * encoded.get_all().bytes.len() / MAX_BATCH_ROWS, expected_bits);
+    }
+}
+
+#[test]
+fn damaged_codings_give_an_error_or_valid_arrays() {
+    let pages = PATTERNED_COLUMNS.map(|(get_value, _)| encode_batch(&create_patterned_batch(get_value)));
+    for seed in 0..5000 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut bytes = pages.choose(&mut random).unwrap().get_all().bytes.to_vec();
+        bytes[HEADER_BYTES + random.random_range(0..14)] ^= 1 << random.random_range(0..8);
+        for result in decode_batches(&[list_types().choose(&mut random).unwrap().clone()], &bytes) {
+            match result {
+                Ok(batch) => batch.columns[0].to_data().validate_full().unwrap(),
+                Err(error) => assert_eq!(error.kind, ErrorKind::DataCorrupted, "seed {seed}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn dictionary_gives_equal_strings_one_code_wherever_they_are_stored() {
+    for (prefix, entry_count) in [("", 1), ("", 255), ("a string that is not inline ", 200)] {
+        let texts = (0..3000).map(|row| format!("{prefix}{}", row % entry_count));
+        let strings = Strings::try_from_array(&StringViewArray::from_iter_values(texts)).unwrap();
+        let dictionary = Dictionary::try_from_strings(&strings, entry_count as u8).unwrap();
+        assert!(dictionary.codes.into_iter().eq((0..3000).map(|row| (row % entry_count) as u8)));
+        assert!(dictionary.first_rows.into_iter().eq(0..entry_count));
+        assert!(Dictionary::try_from_strings(&strings, entry_count as u8 - 1).is_none());
     }
 }
 
