@@ -44,7 +44,43 @@ fn main() -> Result<()> {
     let quote = |text: &str| Expr::Literal(Scalar::Text(text.into()), DataType::Utf8);
     let [integer, timestamp, price, sum, short_text, long_text, float] = &std::array::from_fn(Expr::Column);
     let month = binder.cast(quote("1 month"), &DataType::Interval(IntervalUnit::MonthDayNano))?;
+    let build_list = |value: &Expr, elements: &mut dyn Iterator<Item = String>| {
+        binder.bind_call("in", [value.clone()].into_iter().chain(elements.map(|text| quote(&text))).collect())
+    };
+    let (is_small, null) =
+        (call("<", &[integer, &quote("300")])?, Expr::Literal(Scalar::Null, DataType::Null));
+    let is_late = call(">", &[timestamp, &call("+", &[timestamp, &quote("3 days")])?])?;
+    let discounted = call("*", &[price, &call("-", &[&quote("1"), price])?])?;
     let cases = [
+        ("decimal < literal", call("<", &[price, &quote("500")])),
+        ("integer IN 40 dense", build_list(integer, &mut (0..40).map(|index| (15 * index).to_string()))),
+        ("integer IN 40 sparse", build_list(integer, &mut (0..40i32).map(|index| index.pow(4).to_string()))),
+        (
+            "short text IN 3",
+            build_list(short_text, &mut ["sorted", "departed", "arrived"].map(String::from).into_iter()),
+        ),
+        ("AND with timestamp + interval", call("and", &[&is_small, &is_late])),
+        ("CASE with NULL", call("case", &[&is_small, price, &null])),
+        ("CASE of integers", call("case", &[&is_small, integer, &quote("0")])),
+        ("CASE of text", call("case", &[&is_small, long_text, &quote("other")])),
+        ("decimal * (1 - decimal)", Ok(discounted)),
+        ("decimal / literal", call("/", &[price, &quote("3600.0")])),
+        ("decimal / quotient", call("/", &[price, &call("/", &[price, &quote("1000.0")])?])),
+        ("integer to decimal", binder.cast(integer.clone(), &DataType::Decimal128(18, 2))),
+        ("decimal to integer", binder.cast(price.clone(), &DataType::Int32)),
+        (
+            "date_trunc week to date",
+            binder.cast(call("date_trunc", &[&quote("week"), timestamp])?, &DataType::Date32),
+        ),
+        (
+            "extract hour to integer",
+            binder.cast(call("extract", &[&quote("hour"), timestamp])?, &DataType::Int32),
+        ),
+        (
+            "extract epoch of difference",
+            call("extract", &[&quote("epoch"), &call("-", &[timestamp, &quote("2026-01-01")])?]),
+        ),
+        ("substring of a group", call("substring", &[long_text, &quote("1([^7]*)7")])),
         ("integer <> literal", call("<>", &[integer, &quote("7")])),
         ("timestamp BETWEEN", call("between", &[timestamp, &quote("2026-03-01"), &quote("2026-09-01")])),
         ("float < literal", call("<", &[float, &quote("0.5")])),
@@ -78,6 +114,20 @@ fn main() -> Result<()> {
         let compiled = CompiledExpr::compile(&expr?, &types)?;
         compiled.evaluate(&batch)?;
         println!("{:7.2} ns  {name}", measure_nanoseconds(|| drop(black_box(compiled.evaluate(&batch)))));
+    }
+    for (percent, columns) in
+        [10, 50, 85].into_iter().flat_map(|percent| [(percent, [0, 1, 6]), (percent, [2, 3, 4])])
+    {
+        let predicate = call("<", &[integer, &quote(&(6 * percent).to_string())])?;
+        let (mask, batch) = (
+            CompiledExpr::compile(&predicate, &types)?.evaluate_predicate(&batch)?,
+            batch.select_columns(&columns),
+        );
+        println!(
+            "{:7.2} ns  keeping {percent}% of rows of {} bytes",
+            measure_nanoseconds(|| drop(black_box(batch.filter_rows(&mask)))),
+            batch.get_fixed_row_bytes()
+        );
     }
     let (terms, mut total) =
         (Vec::from_iter(rand::random_iter::<f64>().take(MAX_BATCH_ROWS)), ExactSum::default());

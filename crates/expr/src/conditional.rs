@@ -2,17 +2,21 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, BooleanArray, BooleanBufferBuilder, new_null_array};
-use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::compute::{FilterBuilder, interleave};
+use arrow::array::{
+    Array, ArrayData, ArrayRef, BooleanArray, BooleanBufferBuilder, make_array, new_null_array,
+};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use arrow::compute::interleave;
 use arrow::datatypes::DataType;
-use plimsoll_page::{Column, Integer, match_physical_type};
+use plimsoll_page::{RowFilter, Strings, vectorize};
 use plimsoll_protocol::expr::{Expr, Function};
 use plimsoll_protocol::{Result, bail};
 
+use crate::element::{Halves, Word, match_width};
 use crate::evaluator::{Input, Node, count_peak_row_bytes};
-use crate::operand::Operand;
-use crate::properties::is_cheap_and_infallible;
+use crate::operand::{Operand, wrap_buffer};
+use crate::properties::{is_cheap, is_infallible};
+use crate::text_writer::count_buffer_bytes;
 
 pub(crate) struct Conditional {
     function: Function,
@@ -21,8 +25,11 @@ pub(crate) struct Conditional {
 
 struct Branch {
     node: Node,
-    /// The columns that `node` reads, or `None` if evaluating every row is faster than selecting rows.
-    selected_columns: Option<Vec<usize>>,
+    /// The columns that `node` reads.
+    columns: Vec<usize>,
+    /// Whether evaluating every row is faster than selecting rows. They are then selected only after an error.
+    is_eager: bool,
+    is_fallible: bool,
 }
 
 /// The values of a branch for the set bits of `rows`.
@@ -47,19 +54,37 @@ impl Conditional {
         for (index, argument) in arguments.iter().enumerate() {
             let is_condition = function == &Function::Case && index % 2 == 0 && index + 1 < arguments.len();
             let node = Node::compile(argument, input_types)?;
-            let is_eager = is_cheap_and_infallible(argument, input_types);
             branches.push(Branch {
                 node: node.convert(if is_condition { &DataType::Boolean } else { data_type })?,
-                selected_columns: (!is_eager).then(|| list_columns(argument)),
+                columns: list_columns(argument),
+                is_eager: is_cheap(argument, input_types),
+                is_fallible: !is_infallible(argument, input_types),
             });
         }
         Ok(Self { function: function.clone(), branches })
     }
 
+    /// Returns `coalesce(first, second)`, where `second` is the compiled form of `second_expr`.
+    pub fn from_fallback(first: Node, second: Node, second_expr: &Expr) -> Self {
+        let branches = [first, second].map(|node| Branch {
+            node,
+            columns: list_columns(second_expr),
+            is_eager: false,
+            is_fallible: false,
+        });
+        Self { function: Function::Coalesce, branches: branches.into() }
+    }
+
     pub fn count_peak_row_bytes(&self) -> usize {
-        let selected_columns = self.branches.iter().filter_map(|branch| branch.selected_columns.as_ref());
-        let selection_bytes = size_of::<i128>() * selected_columns.map(Vec::len).max().unwrap_or(0);
-        selection_bytes + count_peak_row_bytes(self.branches.iter().map(|branch| &branch.node))
+        let selected = self.branches.iter().filter(|branch| !branch.is_eager || branch.is_fallible);
+        let selection_bytes =
+            size_of::<i128>() * selected.map(|branch| branch.columns.len()).max().unwrap_or(0);
+        let nodes = self.branches.iter().map(|branch| &branch.node);
+        selection_bytes
+            + match self.function {
+                Function::And | Function::Or => nodes.map(|node| node.peak_row_bytes).max().unwrap_or(0),
+                _ => count_peak_row_bytes(nodes),
+            }
     }
 
     pub fn evaluate(&self, input: &Input, data_type: &DataType) -> Result<ArrayRef> {
@@ -131,17 +156,16 @@ impl Branch {
         if row_count == 0 {
             return Ok(None);
         }
-        let Some(indexes) = self.selected_columns.as_ref().filter(|_| row_count < input.row_count) else {
-            return Ok(Some(Selection {
-                operand: self.node.evaluate(input)?,
-                rows: rows.clone(),
-                is_compact: false,
-            }));
-        };
-        let predicate = FilterBuilder::new(&BooleanArray::new(rows.clone(), None)).build();
+        if self.is_eager || row_count == input.row_count {
+            let result = self.node.evaluate(input);
+            if result.is_ok() || row_count == input.row_count {
+                return Ok(Some(Selection { operand: result?, rows: rows.clone(), is_compact: false }));
+            }
+        }
+        let filter = RowFilter::new(&BooleanArray::new(rows.clone(), None), 1);
         let mut columns = input.columns.to_vec();
-        for &index in indexes {
-            columns[index] = predicate.filter(&columns[index])?;
+        for &index in &self.columns {
+            columns[index] = filter.filter_array(&columns[index])?;
         }
         let operand = self.node.evaluate(&Input { columns: &columns, row_count, budget: input.budget })?;
         Ok(Some(Selection { is_compact: !operand.is_scalar, operand, rows: rows.clone() }))
@@ -213,34 +237,57 @@ fn merge_selections(
             Some(unite_rows(&selections, Selection::find_valid).into()),
         )));
     }
-    match_physical_type!(data_type,
-        Native => {
-            let nulls = NullBuffer::new(unite_rows(&selections, Selection::find_valid));
-            let values = Native::wrap_values(scatter_values(&selections, row_count));
-            Ok(Column { values, nulls: Some(nulls) }.into_array(data_type))
-        },
-        _ => {
-            let mut indexes = vec![(0, 0); row_count];
-            for (source, selection) in selections.iter().enumerate() {
-                selection.visit_rows(|row, index| indexes[row] = (source, index));
-            }
-            let arrays: Vec<_> = selections.iter().map(|selection| selection.operand.array.as_ref()).collect();
-            Ok(interleave(&arrays, &indexes)?)
-        },
-    )
+    let nulls = Some(NullBuffer::new(unite_rows(&selections, Selection::find_valid)));
+    if !Strings::is_string_type(data_type) {
+        selections.retain(|selection| selection.operand.array.null_count() < selection.operand.array.len());
+        let values = match &selections[..] {
+            [only] if !only.is_compact && !only.operand.is_scalar => only.operand.get_buffer().clone(),
+            _ => match_width!(data_type, Native => merge_values::<Native>(&selections, row_count)),
+        };
+        return Ok(wrap_buffer(row_count, values, nulls, data_type));
+    }
+    let arrays: Vec<_> = selections.iter().map(|selection| selection.operand.array.as_ref()).collect();
+    let mut owners = arrays.iter().filter(|array| count_buffer_bytes(**array) > 0);
+    if let (owner, None) = (owners.next().unwrap_or(&arrays[0]), owners.next()) {
+        let mut buffers = owner.to_data().buffers().to_vec();
+        buffers[0] = merge_values::<Halves>(&selections, row_count);
+        let builder = ArrayData::builder(data_type.clone()).len(row_count).nulls(nulls).buffers(buffers);
+        // SAFETY: each view is either inline, or that of a row of `owner`, whose data buffers are kept.
+        return Ok(make_array(unsafe { builder.build_unchecked() }));
+    }
+    let mut indexes = vec![(0, 0); row_count];
+    for (source, selection) in selections.iter().enumerate() {
+        selection.visit_rows(|row, index| indexes[row] = (source, index));
+    }
+    Ok(interleave(&arrays, &indexes)?)
 }
 
 fn unite_rows(selections: &[Selection], find_rows: impl Fn(&Selection) -> BooleanBuffer) -> BooleanBuffer {
     selections.iter().map(find_rows).reduce(|left, right| &left | &right).expect("there is a selection")
 }
 
-fn scatter_values<T: Integer>(selections: &[Selection], row_count: usize) -> Vec<T> {
-    let mut merged = vec![T::default(); row_count];
-    for selection in selections {
-        if selection.operand.array.null_count() < selection.operand.array.len() {
-            let values = selection.operand.get_values::<T>();
+fn merge_values<T: Word>(selections: &[Selection], row_count: usize) -> Buffer {
+    let base = selections.first().filter(|first| !first.is_compact).map(|first| &first.operand);
+    let mut merged = match base {
+        Some(base) if base.is_scalar => vec![base.get_values::<T>()[0]; row_count],
+        Some(base) => base.get_values().to_vec(),
+        None => vec![T::default(); row_count],
+    };
+    for selection in &selections[usize::from(base.is_some())..] {
+        let values = selection.operand.get_values::<T>();
+        if selection.is_compact {
             selection.visit_rows(|row, index| merged[row] = values[index]);
+            continue;
+        }
+        let repeated = [values[0]; 64];
+        vectorize! {
+            for (index, (merged, mask)) in merged.chunks_mut(64).zip(selection.rows.bit_chunks().iter_padded()).enumerate() {
+                let values = if selection.operand.is_scalar { &repeated } else { &values[64 * index..] };
+                for (bit, (merged, &value)) in merged.iter_mut().zip(values).enumerate() {
+                    *merged = T::select_value(mask >> bit & 1 != 0, value, *merged);
+                }
+            }
         }
     }
-    merged
+    T::build_buffer(merged)
 }

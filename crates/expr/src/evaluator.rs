@@ -7,7 +7,7 @@ use plimsoll_protocol::expr::{Expr, Function};
 use plimsoll_protocol::{Result, bail};
 
 use crate::conditional::Conditional;
-use crate::kernels::{Plan, cast, plan_call};
+use crate::kernels::{Plan, cast, plan_call, row_list};
 use crate::operand::{Call, Kernel, Operand};
 use crate::properties::is_volatile_function;
 use crate::scalar::build_array;
@@ -52,29 +52,39 @@ impl Node {
                 data_type,
             } => {
                 let conditional = Conditional::compile(function, arguments, data_type, input_types)?;
-                let peak_row_bytes = conditional.count_peak_row_bytes() + get_decoded_width(data_type);
-                Ok(Self {
-                    kind: NodeKind::Conditional(conditional),
-                    data_type: data_type.clone(),
-                    peak_row_bytes,
-                })
+                let node = Self::from_conditional(conditional, data_type);
+                let Some(lookup) = row_list::plan_lookup(function, arguments, input_types)? else {
+                    return Ok(node);
+                };
+                let lookup = Self::from_plan(lookup, data_type, false, input_types)?;
+                Ok(Self::from_conditional(Conditional::from_fallback(lookup, node, expr), data_type))
             }
             Expr::Call { function, arguments, data_type } => {
-                let Plan { kernel, arguments } = plan_call(function, arguments, data_type, input_types)?;
-                let mut nodes = Vec::with_capacity(arguments.len());
-                for (argument, argument_type) in arguments {
-                    nodes.push(Self::compile(argument, input_types)?.convert(&argument_type)?);
-                }
-                match kernel {
-                    Some(kernel) => {
-                        Ok(Self::from_call(kernel, nodes, data_type, is_volatile_function(function)))
-                    }
-                    None => {
-                        Ok(nodes.pop().unwrap_or_else(|| Self::from_literal(new_null_array(data_type, 1))))
-                    }
-                }
+                let plan = plan_call(function, arguments, data_type, input_types)?;
+                Self::from_plan(plan, data_type, is_volatile_function(function), input_types)
             }
         }
+    }
+
+    fn from_plan(
+        plan: Plan,
+        data_type: &DataType,
+        is_volatile: bool,
+        input_types: &[DataType],
+    ) -> Result<Self> {
+        let mut nodes = Vec::with_capacity(plan.arguments.len());
+        for (argument, argument_type) in plan.arguments {
+            nodes.push(Self::compile(argument, input_types)?.convert(&argument_type)?);
+        }
+        Ok(match plan.kernel {
+            Some(kernel) => Self::from_call(kernel, nodes, data_type, is_volatile),
+            None => nodes.pop().unwrap_or_else(|| Self::from_literal(new_null_array(data_type, 1))),
+        })
+    }
+
+    fn from_conditional(conditional: Conditional, data_type: &DataType) -> Self {
+        let peak_row_bytes = conditional.count_peak_row_bytes() + get_decoded_width(data_type);
+        Self { kind: NodeKind::Conditional(conditional), data_type: data_type.clone(), peak_row_bytes }
     }
 
     /// Adds a cast to `data_type`, if the node has another type.

@@ -7,6 +7,7 @@
 
 mod bind;
 mod conditional;
+mod element;
 mod evaluator;
 mod exact_sum;
 pub mod format;
@@ -26,6 +27,7 @@ pub use bind::{Binder, build_equality_key, list_function_names};
 pub use exact_sum::ExactSum;
 pub use functions::clear_pattern_cache;
 pub use functions::numeric_cast::{relax_operand_cast, relax_rounded_cast};
+pub use kernels::bits::{pack_bits, retain_rows};
 pub use projection::{CompiledExpr, Projection, RequireScratch, evaluate_constant};
 pub use properties::{is_deterministic, is_infallible, is_volatile_name};
 pub use ranking::{find_tile, interpolate_percentile};

@@ -4,13 +4,14 @@
 //! arbitrary values of NULL rows, and must not panic on them. It returns its result and whether that result
 //! is exact. If any is not, the *exact* function computes the non-NULL rows again and reports any error.
 
-use arrow::array::{Array, ArrayData, ArrayRef, AsArray, UInt32Array, make_array};
-use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, UInt32Array, downcast_primitive_array, make_array};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::compute::{concat, take};
-use arrow::datatypes::{ArrowNativeType, DataType};
+use arrow::datatypes::DataType;
 use plimsoll_page::vectorize;
 use plimsoll_protocol::Result;
 
+use crate::element::{Element, match_width};
 use crate::text_writer::TextBudget;
 
 /// The values of an expression for the rows of a batch.
@@ -47,9 +48,21 @@ impl Operand {
         if self.is_scalar { 0 } else { row }
     }
 
-    pub fn get_values<T: ArrowNativeType>(&self) -> ScalarBuffer<T> {
-        let data = self.array.to_data();
-        ScalarBuffer::new(data.buffers()[0].clone(), data.offset(), data.len())
+    /// Returns the values of a primitive array, or the views of a string array.
+    pub fn get_values<T: Element>(&self) -> &[T] {
+        // SAFETY: every bit pattern is a valid `Element`.
+        let (prefix, values, _) = unsafe { self.get_buffer().align_to() };
+        assert!(prefix.is_empty() && values.len() == self.array.len(), "the values have another width");
+        values
+    }
+
+    pub fn get_buffer(&self) -> &Buffer {
+        let array = self.array.as_ref();
+        downcast_primitive_array!(
+            array => array.values().inner(),
+            DataType::Utf8View => array.as_string_view().views().inner(),
+            _ => array.as_binary_view().views().inner()
+        )
     }
 
     pub fn get_nulls(&self, row_count: usize) -> Option<NullBuffer> {
@@ -79,6 +92,12 @@ impl Operand {
         if !self.is_scalar || row_count == 1 {
             return Ok(self.array);
         }
+        if self.get_type().is_primitive() {
+            let nulls = self.get_nulls(row_count);
+            return Ok(match_width!(self.get_type(),
+                Native => build_primitive_array(vec![self.get_values::<Native>()[0]; row_count], nulls, self.get_type())
+            ));
+        }
         Ok(take(&self.array, &UInt32Array::from(vec![0; row_count]), None)?)
     }
 }
@@ -93,31 +112,34 @@ impl Call<'_> {
 
     /// Maps the last argument with a fast and an exact function.
     #[inline]
-    pub fn map_unary<A: ArrowNativeType, O: ArrowNativeType>(
+    pub fn map_unary<A: Element, O: Element>(
         &self,
         fast: impl Fn(A) -> (O, bool),
         exact: impl Fn(A) -> Result<O>,
     ) -> Result<ArrayRef> {
+        self.try_map_unary(fast).map_or_else(|| self.map_unary_exact(exact), Ok)
+    }
+
+    /// Maps the last argument with a fast function. Returns `None` if any result is not exact.
+    #[inline]
+    pub fn try_map_unary<A: Element, O: Element>(&self, fast: impl Fn(A) -> (O, bool)) -> Option<ArrayRef> {
         let inputs = self.arguments[self.arguments.len() - 1].get_values::<A>();
-        let values = vectorize!(collect_if_exact(
+        let (values, inexact_count) = vectorize!(collect_results(
             inputs.iter(),
             #[inline(always)]
-            |&input| fast(input)
+            move |&input| fast(input)
         ));
-        self.finish_values(values, |row| exact(inputs[row]))
+        (inexact_count == 0).then(|| self.wrap_values(values))
     }
 
     /// Maps the last argument with a function that cannot fail.
     #[inline]
-    pub fn map_total<A: ArrowNativeType, O: ArrowNativeType>(
-        &self,
-        function: impl Fn(A) -> O + Copy,
-    ) -> Result<ArrayRef> {
-        self.map_unary(
+    pub fn map_total<A: Element, O: Element>(&self, function: impl Fn(A) -> O + Copy) -> Result<ArrayRef> {
+        let array = self.try_map_unary(
             #[inline(always)]
-            |input| (function(input), true),
-            |input| Ok(function(input)),
-        )
+            move |input| (function(input), true),
+        );
+        Ok(array.expect("every result is exact"))
     }
 
     /// Applies `kernel` to `array` alone, in place of the arguments.
@@ -127,62 +149,82 @@ impl Call<'_> {
 
     /// Maps the two arguments with a fast and an exact function.
     #[inline]
-    pub fn map_binary<A: ArrowNativeType, B: ArrowNativeType, O: ArrowNativeType>(
+    pub fn map_binary<A: Element, B: Element, O: Element>(
         &self,
         fast: impl Fn(A, B) -> (O, bool),
         exact: impl Fn(A, B) -> Result<O>,
     ) -> Result<ArrayRef> {
+        self.try_map_binary(fast).map_or_else(|| self.map_binary_exact(exact), Ok)
+    }
+
+    /// Maps the two arguments with a fast function. Returns `None` if the result of a non-NULL row is not exact.
+    #[inline]
+    pub fn try_map_binary<A: Element, B: Element, O: Element>(
+        &self,
+        fast: impl Fn(A, B) -> (O, bool),
+    ) -> Option<ArrayRef> {
         let (left, right) = (self.arguments[0].get_values::<A>(), self.arguments[1].get_values::<B>());
         let (first_left, first_right) = (left[0], right[0]);
-        let values = vectorize!(match (self.arguments[0].is_scalar, self.arguments[1].is_scalar) {
-            (_, true) => collect_if_exact(
-                left.iter(),
-                #[inline(always)]
-                |&left| fast(left, first_right)
-            ),
-            (true, _) => collect_if_exact(
-                right.iter(),
-                #[inline(always)]
-                |&right| fast(first_left, right)
-            ),
-            _ => collect_if_exact(
-                left.iter().zip(right.iter()),
-                #[inline(always)]
-                |(&left, &right)| fast(left, right)
-            ),
-        });
-        values.map_or_else(|| self.map_binary_exact(exact), |values| Ok(self.wrap_values(values)))
+        let is_exact: &dyn Fn(usize) -> bool =
+            &|row| fast(left[self.arguments[0].get_index(row)], right[self.arguments[1].get_index(row)]).1;
+        if self.is_first_row_inexact(is_exact) {
+            return None;
+        }
+        let (values, inexact_count) =
+            vectorize!(match (self.arguments[0].is_scalar, self.arguments[1].is_scalar) {
+                (_, true) => collect_results(
+                    left.iter(),
+                    #[inline(always)]
+                    |&left| fast(left, first_right)
+                ),
+                (true, _) => collect_results(
+                    right.iter(),
+                    #[inline(always)]
+                    |&right| fast(first_left, right)
+                ),
+                _ => collect_results(
+                    left.iter().zip(right.iter()),
+                    #[inline(always)]
+                    |(&left, &right)| fast(left, right)
+                ),
+            });
+        (inexact_count == 0 || inexact_count == self.count_inexact_nulls(is_exact))
+            .then(|| self.wrap_values(values))
+    }
+
+    #[inline(never)]
+    fn is_first_row_inexact(&self, is_exact: &dyn Fn(usize) -> bool) -> bool {
+        !is_exact(0) && self.arguments.iter().all(|argument| argument.array.is_valid(0))
+    }
+
+    /// A NULL divisor, for example, usually holds 0, for which no result is exact.
+    #[inline(never)]
+    fn count_inexact_nulls(&self, is_exact: &dyn Fn(usize) -> bool) -> u32 {
+        let count_rows =
+            |nulls: NullBuffer| (!nulls.inner()).set_indices().filter(|&row| !is_exact(row)).count();
+        self.combine_nulls().map_or(0, count_rows) as u32
     }
 
     /// Maps the two arguments with an exact function only.
-    pub fn map_binary_exact<A: ArrowNativeType, B: ArrowNativeType, O: ArrowNativeType>(
+    pub fn map_binary_exact<A: Element, B: Element, O: Element>(
         &self,
         exact: impl Fn(A, B) -> Result<O>,
     ) -> Result<ArrayRef> {
         let (left, right) = (&self.arguments[0], &self.arguments[1]);
         let (left_values, right_values) = (left.get_values::<A>(), right.get_values::<B>());
-        self.finish_values(None, |row| {
-            exact(left_values[left.get_index(row)], right_values[right.get_index(row)])
-        })
+        self.map_valid_rows(|row| exact(left_values[left.get_index(row)], right_values[right.get_index(row)]))
     }
 
     /// Maps the last argument with an exact function only.
-    pub fn map_unary_exact<A: ArrowNativeType, O: ArrowNativeType>(
+    pub fn map_unary_exact<A: Element, O: Element>(
         &self,
         exact: impl Fn(A) -> Result<O>,
     ) -> Result<ArrayRef> {
         let inputs = self.arguments[self.arguments.len() - 1].get_values::<A>();
-        self.finish_values(None, |row| exact(inputs[row]))
+        self.map_valid_rows(|row| exact(inputs[row]))
     }
 
-    fn finish_values<O: ArrowNativeType>(
-        &self,
-        fast_values: Option<Vec<O>>,
-        compute_row: impl Fn(usize) -> Result<O>,
-    ) -> Result<ArrayRef> {
-        if let Some(values) = fast_values {
-            return Ok(self.wrap_values(values));
-        }
+    fn map_valid_rows<O: Element>(&self, compute_row: impl Fn(usize) -> Result<O>) -> Result<ArrayRef> {
         let nulls = self.combine_nulls();
         let mut values = vec![O::default(); self.row_count];
         for (row, value) in values.iter_mut().enumerate() {
@@ -193,38 +235,48 @@ impl Call<'_> {
         Ok(build_primitive_array(values, nulls, self.data_type))
     }
 
-    fn wrap_values<O: ArrowNativeType>(&self, values: Vec<O>) -> ArrayRef {
+    fn wrap_values<O: Element>(&self, values: Vec<O>) -> ArrayRef {
         build_primitive_array(values, self.combine_nulls(), self.data_type)
     }
 }
 
+/// Returns the results, and the number of them that are not exact.
 #[inline(always)]
-fn collect_if_exact<I, O>(
+fn collect_results<I, O>(
     inputs: impl ExactSizeIterator<Item = I>,
     fast: impl Fn(I) -> (O, bool),
-) -> Option<Vec<O>> {
+) -> (Vec<O>, u32) {
     let mut values = Vec::with_capacity(inputs.len());
-    let (mut written_count, mut is_exact) = (0, true);
+    let (mut written_count, mut inexact_count) = (0, 0);
     for (slot, input) in values.spare_capacity_mut().iter_mut().zip(inputs) {
         let (value, is_value_exact) = fast(input);
         slot.write(value);
         written_count += 1;
-        is_exact &= is_value_exact;
+        inexact_count += u32::from(!is_value_exact);
     }
     // SAFETY: the loop initialized the first `written_count` slots.
     unsafe { values.set_len(written_count) };
-    is_exact.then_some(values)
+    (values, inexact_count)
 }
 
 /// # Panics
 /// If `data_type` is wider than `T`.
-pub(crate) fn build_primitive_array<T: ArrowNativeType>(
+pub(crate) fn build_primitive_array<T: Element>(
     values: Vec<T>,
     nulls: Option<NullBuffer>,
     data_type: &DataType,
 ) -> ArrayRef {
-    let builder = ArrayData::builder(data_type.clone()).len(values.len()).nulls(nulls);
-    make_array(builder.add_buffer(Buffer::from_vec(values)).build().expect("the values fit data_type"))
+    wrap_buffer(values.len(), T::build_buffer(values), nulls, data_type)
+}
+
+pub(crate) fn wrap_buffer(
+    row_count: usize,
+    values: Buffer,
+    nulls: Option<NullBuffer>,
+    data_type: &DataType,
+) -> ArrayRef {
+    let builder = ArrayData::builder(data_type.clone()).len(row_count).nulls(nulls);
+    make_array(builder.add_buffer(values).build().expect("the values fit data_type"))
 }
 
 /// Concatenates one or more arrays of one type.

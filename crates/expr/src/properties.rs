@@ -1,6 +1,7 @@
 //! What an optimizer may assume about an expression.
 
 use arrow::datatypes::DataType;
+use plimsoll_page::Strings;
 use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar};
 
 use crate::functions::like::MAX_UNCHECKED_PATTERN_BYTES;
@@ -19,11 +20,30 @@ pub fn is_deterministic<C: ColumnReference>(expr: &Expr<C>) -> bool {
     check_calls(expr, &|function, _, _| !is_volatile_function(function))
 }
 
-/// Returns whether `expr` is infallible, and costs about as little as selecting its input rows would.
-pub(crate) fn is_cheap_and_infallible<C: ColumnReference>(expr: &Expr<C>, input_types: &[DataType]) -> bool {
+/// Returns whether evaluating `expr` costs about as little as selecting its input rows would. It then computes no string.
+pub(crate) fn is_cheap(expr: &Expr, input_types: &[DataType]) -> bool {
+    const MAX_CALL_COUNT: usize = 16;
+    let call_count = std::cell::Cell::new(0);
     check_calls(expr, &|function, arguments, data_type| {
-        !matches!(function, Function::Named(_))
-            && is_infallible_call(function, arguments, data_type, input_types)
+        call_count.update(|count| count + 1);
+        call_count.get() <= MAX_CALL_COUNT
+            && match function {
+                Function::Named(name) => {
+                    matches!(name.as_str(), "extract" | "date_trunc")
+                        && matches!(arguments, [Expr::Literal(..), _])
+                }
+                Function::Cast => {
+                    let source = arguments[0].get_type(input_types);
+                    !source.is_floating()
+                        && !Strings::is_string_type(&source)
+                        && !Strings::is_string_type(data_type)
+                }
+                Function::Divide | Function::Remainder => {
+                    !matches!(data_type, DataType::Decimal128(..))
+                        && matches!(arguments[1], Expr::Literal(..))
+                }
+                _ => true,
+            }
     })
 }
 

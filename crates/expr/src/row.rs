@@ -1,15 +1,17 @@
 //! Kernels for the functions that are written for one row: strings, transcendentals and calendar rules.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, StringViewArray};
-use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, StringViewArray, UInt32Array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::compute::take;
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
 use num_traits::NumCast;
-use plimsoll_page::match_physical_type;
+use plimsoll_page::{hash_rows, match_physical_type};
 use plimsoll_protocol::{Result, error};
 
+use crate::functions::TokenCache;
 use crate::operand::{Call, Kernel, Operand, build_primitive_array};
 use crate::text_writer::TextWriter;
 use crate::types::{get_scale, get_type_name};
@@ -32,13 +34,13 @@ pub(crate) enum RowFunction {
 
 enum Values<'a> {
     Boolean(&'a BooleanArray),
-    I16(ScalarBuffer<i16>),
-    I32(ScalarBuffer<i32>),
-    I64(ScalarBuffer<i64>),
-    Decimal(ScalarBuffer<i128>, i8),
-    F32(ScalarBuffer<f32>),
-    F64(ScalarBuffer<f64>),
-    Interval(ScalarBuffer<IntervalMonthDayNano>),
+    I16(&'a [i16]),
+    I32(&'a [i32]),
+    I64(&'a [i64]),
+    Decimal(&'a [i128], i8),
+    F32(&'a [f32]),
+    F64(&'a [f64]),
+    Interval(&'a [IntervalMonthDayNano]),
     Text(&'a StringViewArray),
     Binary(&'a BinaryViewArray),
 }
@@ -50,6 +52,7 @@ pub(crate) struct Row<'a> {
     pub result_type: &'a DataType,
     is_result_null: Cell<bool>,
     last_zone: Cell<Option<(&'a str, Zone)>>,
+    pub token_cache: RefCell<TokenCache<'a>>,
 }
 
 macro_rules! define_getter {
@@ -86,6 +89,7 @@ impl<'a> Row<'a> {
             result_type: call.data_type,
             is_result_null: Cell::new(false),
             last_zone: Cell::new(None),
+            token_cache: RefCell::default(),
         }
     }
 
@@ -145,22 +149,48 @@ impl<'a> Row<'a> {
     }
 }
 
+/// The rows of a call that a function sees.
+struct Rows<'a> {
+    skipped: Option<NullBuffer>,
+    /// The row of each result, if the results are not in the order of the rows.
+    order: Option<&'a [u32]>,
+}
+
 impl RowFunction {
     /// With `is_strict`, a row with a NULL argument gives NULL, and the function does not see it.
     pub fn build_kernel(self, is_strict: bool) -> Kernel {
-        Box::new(move |call| self.evaluate(call, if is_strict { call.combine_nulls() } else { None }))
+        Box::new(move |call| {
+            self.evaluate(call, Rows { skipped: call.combine_nulls().filter(|_| is_strict), order: None })
+        })
     }
 
-    fn evaluate(self, call: &Call, skipped: Option<NullBuffer>) -> Result<ArrayRef> {
+    /// Like a strict [`Self::build_kernel`], but rows that agree on `argument` are evaluated consecutively.
+    pub fn build_grouping_kernel(self, argument: usize) -> Kernel {
+        Box::new(move |call| {
+            if call.arguments[argument].is_scalar {
+                return self.evaluate(call, Rows { skipped: call.combine_nulls(), order: None });
+            }
+            let hashes = hash_rows([&call.arguments[argument].array], call.row_count);
+            let mut order = Vec::from_iter(0..call.row_count as u32);
+            order.sort_unstable_by_key(|&row| hashes[row as usize]);
+            drop(hashes);
+            let results = self.evaluate(call, Rows { skipped: call.combine_nulls(), order: Some(&order) })?;
+            let mut positions = vec![0; call.row_count];
+            order.iter().zip(0..).for_each(|(&row, position)| positions[row as usize] = position);
+            Ok(take(&results, &UInt32Array::from(positions), None)?)
+        })
+    }
+
+    fn evaluate(self, call: &Call, rows: Rows) -> Result<ArrayRef> {
         macro_rules! build_values {
             ($compute:expr) => {{
-                let (values, nulls) = collect_rows(call, skipped, $compute)?;
+                let (values, nulls) = collect_rows(call, rows, $compute)?;
                 Ok(build_primitive_array(values, nulls, call.data_type))
             }};
         }
         match self {
             Self::Boolean(function) => {
-                let (values, nulls) = collect_rows(call, skipped, function)?;
+                let (values, nulls) = collect_rows(call, rows, function)?;
                 let bits = BooleanBuffer::collect_bool(values.len(), |row| values[row]);
                 Ok(Arc::new(BooleanArray::new(bits, nulls)))
             }
@@ -181,7 +211,7 @@ impl RowFunction {
             Self::Interval(function) => build_values!(|row| function(row)?.to_arrow()),
             Self::Text(function) => {
                 let mut writer = TextWriter::new(call.row_count, call.budget);
-                let nulls = visit_rows(call, skipped, |row| {
+                let nulls = visit_rows(call, rows, |row| {
                     row.map_or(Ok(()), |row| function(row, &mut writer))?;
                     writer.finish_value();
                     Ok(())
@@ -201,11 +231,11 @@ pub(crate) fn build_range_error(data_type: &DataType) -> plimsoll_protocol::Erro
 
 fn collect_rows<T: Default>(
     call: &Call,
-    skipped: Option<NullBuffer>,
+    rows: Rows,
     compute: impl Fn(&Row) -> Result<T>,
 ) -> Result<(Vec<T>, Option<NullBuffer>)> {
     let mut values = Vec::with_capacity(call.row_count);
-    let nulls = visit_rows(call, skipped, |row| {
+    let nulls = visit_rows(call, rows, |row| {
         values.push(row.map_or(Ok(T::default()), &compute)?);
         Ok(())
     })?;
@@ -215,13 +245,16 @@ fn collect_rows<T: Default>(
 /// Calls `visit` for each row, with `None` for a skipped row. Returns the rows whose result is NULL.
 fn visit_rows(
     call: &Call,
-    skipped: Option<NullBuffer>,
+    Rows { mut skipped, order }: Rows,
     mut visit: impl FnMut(Option<&Row>) -> Result<()>,
 ) -> Result<Option<NullBuffer>> {
+    if let (Some(nulls), Some(order)) = (&mut skipped, order) {
+        *nulls = order.iter().map(|&row| nulls.is_valid(row as usize)).collect();
+    }
     let mut row = Row::new(call);
     let mut validity: Option<Vec<bool>> = None;
     for index in 0..call.row_count {
-        row.index = index;
+        row.index = order.map_or(index, |order| order[index] as usize);
         visit(skipped.as_ref().is_none_or(|skipped| skipped.is_valid(index)).then_some(&row))?;
         if row.is_result_null.take() {
             validity.get_or_insert_with(|| vec![true; call.row_count])[index] = false;

@@ -101,7 +101,20 @@ impl<'a> TextWriter<'a> {
     #[inline]
     pub fn push_str(&mut self, text: &str) -> Result<()> {
         self.reserve(text.len())?;
-        self.data.extend_from_slice(text.as_bytes());
+        match text.as_bytes() {
+            &[byte] => self.data.push(byte),
+            bytes => self.data.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    /// Appends the last `COUNT` decimal digits of `number`.
+    #[inline(always)]
+    pub fn push_digits<const COUNT: usize>(&mut self, number: u32) -> Result<()> {
+        self.reserve(COUNT)?;
+        let digits: [u8; COUNT] =
+            std::array::from_fn(|index| b'0' + (number / 10u32.pow((COUNT - 1 - index) as u32) % 10) as u8);
+        self.data.extend_from_slice(&digits);
         Ok(())
     }
 

@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array};
-use arrow::compute::{FilterBuilder, concat, take};
+use arrow::compute::{concat, take};
 use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
 
-use crate::Strings;
+use crate::{RowFilter, Strings};
 
 /// The most rows that an operator emits in one batch.
 pub const MAX_BATCH_ROWS: usize = 8192;
@@ -70,10 +70,9 @@ impl Batch {
 
     /// Keeps the rows for which `mask` is true.
     pub fn filter_rows(&self, mask: &BooleanArray) -> Result<Self> {
-        let builder = FilterBuilder::new(mask);
-        let predicate = if self.columns.len() > 1 { builder.optimize() } else { builder }.build();
-        let columns = self.columns.iter().map(|column| predicate.filter(column));
-        Ok(Self::new(columns.collect::<Result<_, _>>()?, predicate.count()))
+        let filter = RowFilter::new(mask, self.columns.len());
+        let columns = self.columns.iter().map(|column| filter.filter_array(column));
+        Ok(Self::new(columns.collect::<Result<_>>()?, filter.get_row_count()))
     }
 
     /// Copies the strings that the batch refers to, so that it no longer keeps larger buffers alive.

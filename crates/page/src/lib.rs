@@ -12,6 +12,7 @@ mod column_encoder;
 mod decode;
 mod dictionary;
 mod encode;
+mod filter;
 pub mod format;
 mod hash;
 mod partitioning;
@@ -28,6 +29,7 @@ pub use column::{
 pub use decode::{decode_batch, decode_batches};
 pub use dictionary::Dictionary;
 pub use encode::{EncodedPages, Pages, encode_batch, encode_partitions};
+pub use filter::RowFilter;
 pub use hash::{assign_partitions, get_destination, hash_rows, mix, unmix};
 #[doc(hidden)]
 pub use multiversion::multiversion;

@@ -11,6 +11,7 @@ use super::Type::{Bigint, Boolean, Bytes, Float, Interval as IntervalType, Numer
 use super::{
     Overload, define_decimal, define_float, define_integer, define_interval, define_text, define_vectorized,
 };
+use crate::element::Halves;
 use crate::exact_sum::{ExactSum, SumValue, UNIT_EXPONENT, round_ratio};
 use crate::kernels::arithmetic::check_float;
 use crate::operand::Call;
@@ -55,10 +56,10 @@ pub(super) const OVERLOADS: &[Overload] = &[
     .with_result(Bytes),
     // An unscaled decimal is `(high << 64) + low`. Both words are signed, so a small value has no high word.
     define_vectorized("get_high_word", &[Numeric], Bigint, |call| {
-        call.map_total(|value: i128| ((value >> 64) as i64).wrapping_sub(value as i64 >> 63))
+        call.map_total(|value: Halves| value.high.wrapping_sub(value.low >> 63))
     })
     .mark_infallible(),
-    define_vectorized("get_low_word", &[Numeric], Bigint, |call| call.map_total(|value: i128| value as i64))
+    define_vectorized("get_low_word", &[Numeric], Bigint, |call| call.map_total(|value: Halves| value.low))
         .mark_infallible(),
     define_vectorized("join_word_sums", &[Numeric, Numeric], Numeric, |call| {
         call.map_binary_exact(|high: i128, low: i128| {

@@ -110,9 +110,37 @@ struct Keyword<'a> {
     ordinal: Option<&'a str>,
 }
 
+#[derive(Clone, Copy)]
 enum Token<'a> {
     Keyword(Keyword<'a>),
     Literal(&'a str),
+}
+
+/// The leading tokens of the last template that a call used.
+#[derive(Default)]
+pub(crate) struct TokenCache<'a> {
+    template: &'a str,
+    tokens: Vec<Token<'a>>,
+    /// The template after `tokens`.
+    rest: &'a str,
+}
+
+impl<'a> TokenCache<'a> {
+    const MAX_TOKEN_COUNT: usize = 64;
+
+    #[inline]
+    fn iterate_tokens(&mut self, template: &'a str) -> impl Iterator<Item = Token<'a>> {
+        if !std::ptr::eq(self.template, template) {
+            (self.template, self.rest) = (template, template);
+            self.tokens.clear();
+            self.tokens.extend(std::iter::from_fn(|| read_token(&mut self.rest)).take(Self::MAX_TOKEN_COUNT));
+        }
+        let mut rest = self.rest;
+        self.tokens
+            .iter()
+            .copied()
+            .chain(std::iter::from_fn(move || if rest.is_empty() { None } else { read_token(&mut rest) }))
+    }
 }
 
 fn strip_keyword<'a>(text: &'a str, keyword: &str) -> Option<(&'a str, &'a str)> {
@@ -193,7 +221,16 @@ impl Keyword<'_> {
         output.push_repeated(" ", if self.is_unpadded { 0 } else { self.width.saturating_sub(name.len()) })
     }
 
+    #[inline(always)]
     fn write_number(&self, number: i64, output: &mut TextWriter) -> Result<()> {
+        match (self.width, number, self.is_unpadded || self.ordinal.is_some()) {
+            (2, 0..100, false) => output.push_digits::<2>(number as u32),
+            (4, 0..10_000, false) => output.push_digits::<4>(number as u32),
+            _ => self.write_any_number(number, output),
+        }
+    }
+
+    fn write_any_number(&self, number: i64, output: &mut TextWriter) -> Result<()> {
         let width = if self.is_unpadded && self.field != Field::Fraction { 1 } else { self.width };
         // Only in the days of an interval does the sign take the place of a digit.
         let width = width - usize::from(number < 0 && self.field == Field::Day);
@@ -225,12 +262,12 @@ impl Moment {
 
     /// The last argument of `row` is the template.
     fn write(&self, row: &Row, output: &mut TextWriter) -> Result<()> {
-        let mut template = row.get_text(row.get_argument_count() - 1);
+        let template = row.get_text(row.get_argument_count() - 1);
         if template.is_empty() {
             return row.return_null();
         }
         let get_offset = || self.zone.map_or(0, |(zone, instant)| zone.get_offset_seconds(instant));
-        while let Some(token) = read_token(&mut template) {
+        for token in row.token_cache.borrow_mut().iterate_tokens(template) {
             let keyword = match token {
                 Token::Keyword(keyword) => keyword,
                 Token::Literal(text) => {

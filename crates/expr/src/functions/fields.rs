@@ -6,6 +6,7 @@ use plimsoll_protocol::{Error, Result, error};
 
 use super::Type::{self, Date, Numeric, Text, Time, Timestamp, TimestampTz};
 use super::{Overload, define_vectorized};
+use crate::element::{Halves, Word};
 use crate::operand::{Call, Operand, concatenate_arrays};
 use crate::types::{get_scale, get_type_name};
 use crate::values::calendar::{
@@ -103,7 +104,9 @@ fn map_field<A: ArrowNativeType, F: ArrowNativeType + Into<i64>>(
     let factor = get_scale_factor(call, unit)?;
     let narrow_type = if size_of::<F>() == 4 { DataType::Int32 } else { DataType::Int64 };
     let fields = Call { data_type: &narrow_type, ..*call }.map_total(get_field)?;
-    call.map_array(fields, |call| call.map_total(|field: F| i128::from(field.into().wrapping_mul(factor))))
+    call.map_array(fields, |call| {
+        call.map_total(move |field: F| Halves::from_word(field.into().wrapping_mul(factor)))
+    })
 }
 
 /// The last argument of `call` holds dates.
@@ -151,11 +154,20 @@ fn extract_from_dates(call: &Call, unit: Unit) -> Result<ArrayRef> {
     }
 }
 
+/// Returns the minutes since midnight. A minute is a multiple of 2^8 microseconds, so the shifted time divides in 32 bits.
+#[inline(always)]
+fn get_minutes(timestamp: i64) -> i32 {
+    ((split_timestamp(timestamp).1 >> 8) as u32 / (MICROSECONDS_PER_MINUTE >> 8) as u32) as i32
+}
+
+#[inline(always)]
+fn truncate_minutes<const STEP: i32>(timestamp: i64) -> i64 {
+    let minutes = 1440 * i64::from(convert_timestamp_to_date(timestamp))
+        + i64::from(get_minutes(timestamp) / STEP * STEP);
+    minutes.wrapping_mul(MICROSECONDS_PER_MINUTE)
+}
+
 fn extract_from_timestamps(call: &Call, unit: Unit) -> Result<ArrayRef> {
-    // A minute is a multiple of 2^8 microseconds, so the shifted time divides in 32 bits.
-    let get_minutes = |timestamp| {
-        ((split_timestamp(timestamp).1 >> 8) as u32 / (MICROSECONDS_PER_MINUTE >> 8) as u32) as i32
-    };
     match unit {
         Unit::Microsecond | Unit::Millisecond | Unit::Second => {
             map_field(call, unit, |timestamp: i64| timestamp.rem_euclid(MICROSECONDS_PER_MINUTE))
@@ -183,6 +195,14 @@ fn extract_from_timestamps(call: &Call, unit: Unit) -> Result<ArrayRef> {
 
 fn extract_from_intervals(call: &Call, unit: Unit) -> Result<ArrayRef> {
     let factor = i128::from(get_scale_factor(call, unit)?);
+    let get_length = |interval: IntervalMonthDayNano| {
+        (Interval::from(interval).get_total_microseconds(), interval.months == 0)
+    };
+    if (unit, factor) == (Unit::Epoch, 1)
+        && let Some(lengths) = call.try_map_unary(get_length)
+    {
+        return Ok(lengths);
+    }
     call.map_unary_exact(|interval: IntervalMonthDayNano| {
         let [months, days, microseconds] = Interval::from(interval).get_wide_fields();
         let (minute, day) = (i128::from(MICROSECONDS_PER_MINUTE), i128::from(MICROSECONDS_PER_DAY));
@@ -218,8 +238,8 @@ fn truncate_timestamps(call: &Call, unit: Unit) -> Result<ArrayRef> {
         };
     }
     match (unit, unit.get_length().ok_or_else(|| build_unit_error(call, unit))?) {
-        (Unit::Minute, _) => call.map_total(|timestamp| truncate(timestamp, MICROSECONDS_PER_MINUTE)),
-        (Unit::Hour, _) => call.map_total(|timestamp| truncate(timestamp, MICROSECONDS_PER_HOUR)),
+        (Unit::Minute, _) => call.map_total(truncate_minutes::<1>),
+        (Unit::Hour, _) => call.map_total(truncate_minutes::<60>),
         (_, [0, 0, step]) => call.map_total(|timestamp| truncate(timestamp, step)),
         (Unit::Day, _) => map_dates!(date => date),
         (Unit::Week, _) => map_dates!(date => date - count_days_since_monday(date)),

@@ -17,6 +17,7 @@ use std::sync::LazyLock;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
+pub(crate) use datetime_template::TokenCache;
 use hashbrown::HashMap;
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::{Result, error};
@@ -289,6 +290,9 @@ pub(crate) fn plan_call<'a>(
 ) -> Result<Plan<'a>> {
     let (overload, types) = select_overload(name, argument_types, false)?;
     let kernel = match overload.implementation {
+        Implementation::Row(function) if regex::compiles_pattern(overload) => {
+            function.build_grouping_kernel(1)
+        }
         Implementation::Row(function) => function.build_kernel(!overload.is_variadic),
         Implementation::Vector(function) => Box::new(function),
     };

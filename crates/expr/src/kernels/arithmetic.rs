@@ -6,11 +6,14 @@ use num_traits::{CheckedRem, Float, PrimInt, Signed, WrappingAdd, WrappingMul, W
 use plimsoll_protocol::expr::Function::{self, Add, Divide, Multiply, Negate, Remainder, Subtract};
 use plimsoll_protocol::{Error, Result, bail, error};
 
+use super::decimal::compute_decimals;
+use crate::element::{Word, convert_to_float, round_to_word};
 use crate::operand::{Call, Kernel};
 use crate::row::{RowFunction, build_range_error};
-use crate::types::{INTERVAL, TIME, build_decimal_type, get_engine_type, get_exact_digits, get_scale};
-use crate::values::calendar::{MICROSECONDS_PER_DAY, check_date, check_timestamp, is_valid_timestamp};
-use crate::values::decimal::{Decimal, get_power_of_ten};
+use crate::types::{INTERVAL, TIME, build_decimal_type, get_engine_type, get_exact_digits};
+use crate::values::calendar::{
+    MICROSECONDS_PER_DAY, check_date, check_timestamp, is_valid_date, is_valid_timestamp,
+};
 use crate::values::interval::Interval;
 
 pub(crate) fn build_division_error() -> Error {
@@ -50,23 +53,20 @@ pub(crate) fn build_kernel(
 
 fn compute_integers<T>(function: &Function, call: &Call) -> Result<ArrayRef>
 where
-    T: ArrowNativeType + PrimInt + Signed + WrappingAdd + WrappingSub + WrappingMul + CheckedRem,
+    T: Word + PrimInt + Signed + WrappingAdd + WrappingSub + WrappingMul + CheckedRem,
 {
     let check = |result: Option<T>| result.ok_or_else(|| build_range_error(call.data_type));
     let zero = T::zero();
+    // An exact test for overflow does not vectorize.
+    let are_small =
+        |left: T, right: T| (left.min(right) > T::min_value() >> 1) & (left.max(right) < T::max_value() >> 1);
     match function {
         Add => call.map_binary(
-            |left: T, right: T| {
-                let sum = left.wrapping_add(&right);
-                (sum, (left ^ sum) & (right ^ sum) >= zero)
-            },
+            |left: T, right: T| (left.wrapping_add(&right), are_small(left, right)),
             |left, right| check(left.checked_add(&right)),
         ),
         Subtract => call.map_binary(
-            |left: T, right: T| {
-                let difference = left.wrapping_sub(&right);
-                (difference, (left ^ right) & (left ^ difference) >= zero)
-            },
+            |left: T, right: T| (left.wrapping_sub(&right), are_small(left, right)),
             |left, right| check(left.checked_sub(&right)),
         ),
         Multiply => call.map_binary(
@@ -78,19 +78,35 @@ where
             },
             |left, right| check(left.checked_mul(&right)),
         ),
-        Divide => call.map_binary_exact(|left: T, right: T| match right == zero {
+        Divide => call.map_binary(divide_in_floats, |left: T, right: T| match right == zero {
             true => Err(build_division_error()),
             false => check(left.checked_div(&right)),
         }),
-        Remainder => call.map_binary_exact(|left: T, right: T| match right == zero {
-            true => Err(build_division_error()),
-            false => Ok(left.checked_rem(&right).unwrap_or(zero)),
-        }),
+        Remainder => call.map_binary(
+            #[inline(always)]
+            |left: T, right: T| {
+                let (quotient, is_exact) = divide_in_floats(left, right);
+                (left.wrapping_sub(&quotient.wrapping_mul(&right)), is_exact)
+            },
+            |left, right| match right == zero {
+                true => Err(build_division_error()),
+                false => Ok(left.checked_rem(&right).unwrap_or(zero)),
+            },
+        ),
         _ => call.map_unary(
             |value: T| (zero.wrapping_sub(&value), value != T::min_value()),
             |value| check(zero.checked_sub(&value)),
         ),
     }
+}
+
+/// Vector units cannot divide integers. A float quotient of operands below 2^51 never rounds across an integer.
+#[inline(always)]
+pub(super) fn divide_in_floats<T: Word>(dividend: T, divisor: T) -> (T, bool) {
+    let (dividend, divisor) = (dividend.to_word().0, divisor.to_word().0);
+    let quotient = round_to_word((convert_to_float(dividend) / convert_to_float(divisor)).trunc());
+    let is_small = (dividend.unsigned_abs() | divisor.unsigned_abs()) >> 51 == 0;
+    (T::from_word(quotient), is_small & (divisor != 0) & (divisor != -1))
 }
 
 /// Refuses an infinite or zero `result`, unless the operands make that the true result.
@@ -137,53 +153,6 @@ fn compute_floats<T: ArrowNativeType + Float>(function: &Function, call: &Call) 
     }
 }
 
-/// Returns the low word of `value`, and whether it holds the whole value.
-#[inline(always)]
-pub(crate) fn narrow_to_word(value: i128) -> (i64, bool) {
-    (value as i64, (value >> 64) as i64 == value as i64 >> 63)
-}
-
-fn compute_decimals(function: &Function, call: &Call) -> Result<ArrayRef> {
-    let scale = get_scale(call.data_type);
-    let left_scale = get_scale(call.arguments[0].get_type());
-    if function == &Negate {
-        return call.map_unary_exact(|value: i128| Decimal::new(value, left_scale).negate().rescale(scale));
-    }
-    let right_scale = get_scale(call.arguments[1].get_type());
-    let operation = match function {
-        Add => Decimal::add,
-        Subtract => Decimal::subtract,
-        Multiply => Decimal::multiply,
-        Divide => Decimal::divide,
-        _ => Decimal::compute_remainder,
-    };
-    let exact =
-        |left, right| operation(Decimal::new(left, left_scale), Decimal::new(right, right_scale), scale);
-    let get_factor = |from_scale: i8| get_power_of_ten((scale - from_scale).into())?.try_into().ok();
-    match (function, get_factor(left_scale), get_factor(right_scale)) {
-        // A product of two words has at most 38 digits, and so has a sum of two words scaled by 10^18.
-        (Multiply, ..) if scale == left_scale + right_scale => call.map_binary(
-            |left, right| {
-                let (left, right) = (narrow_to_word(left), narrow_to_word(right));
-                (i128::from(left.0) * i128::from(right.0), left.1 & right.1)
-            },
-            exact,
-        ),
-        (Add | Subtract, Some::<i64>(left_factor), Some::<i64>(right_factor)) => {
-            let right_factor = if function == &Add { right_factor } else { -right_factor };
-            let scale_word = |word: i64, factor: i64| i128::from(word) * i128::from(factor);
-            call.map_binary(
-                |left, right| {
-                    let (left, right) = (narrow_to_word(left), narrow_to_word(right));
-                    (scale_word(left.0, left_factor) + scale_word(right.0, right_factor), left.1 & right.1)
-                },
-                exact,
-            )
-        }
-        _ => call.map_binary_exact(exact),
-    }
-}
-
 fn build_temporal_kernel(function: &Function, mut types: Vec<DataType>) -> Result<(Kernel, Vec<DataType>)> {
     use DataType::{Date32, Float64, Int16, Int32, Int64, Time64, Timestamp};
     let sign = if function == &Subtract { -1 } else { 1 };
@@ -191,7 +160,10 @@ fn build_temporal_kernel(function: &Function, mut types: Vec<DataType>) -> Resul
         (Add | Subtract, [Date32, Int16 | Int32 | Int64]) => {
             types[1] = Int64;
             Box::new(move |call| {
-                call.map_binary_exact(|date: i32, days: i64| {
+                call.map_binary(move |date: i32, days: i64| {
+                    let sum = i64::from(date).wrapping_add(days.wrapping_mul(sign));
+                    (sum as i32, is_valid_date(sum))
+                }, |date, days| {
                     Ok(check_date(days.saturating_mul(sign).saturating_add(date.into()))? as i32)
                 })
             })
@@ -206,11 +178,18 @@ fn build_temporal_kernel(function: &Function, mut types: Vec<DataType>) -> Resul
             })
         }),
         (Subtract, [Timestamp(..), Timestamp(..)]) => Box::new(|call| {
-            call.map_binary_exact(|left: i64, right: i64| {
-                let difference = left.checked_sub(right).ok_or_else(|| build_range_error(&INTERVAL))?;
-                let days = (difference / MICROSECONDS_PER_DAY) as i32;
-                Interval::new(0, days, difference % MICROSECONDS_PER_DAY).to_arrow()
-            })
+            call.map_binary(
+                |left: i64, right: i64| {
+                    let (difference, has_overflowed) = left.overflowing_sub(right);
+                    let (days, time) = (difference / MICROSECONDS_PER_DAY, difference % MICROSECONDS_PER_DAY);
+                    (IntervalMonthDayNano::new(0, days as i32, 1000 * time), !has_overflowed)
+                },
+                |left, right| {
+                    let difference = left.checked_sub(right).ok_or_else(|| build_range_error(&INTERVAL))?;
+                    let days = (difference / MICROSECONDS_PER_DAY) as i32;
+                    Interval::new(0, days, difference % MICROSECONDS_PER_DAY).to_arrow()
+                },
+            )
         }),
         (Add, [Date32, Time64(_)]) => Box::new(|call| {
             call.map_binary_exact(|date: i32, time: i64| {
@@ -259,7 +238,8 @@ fn build_temporal_kernel(function: &Function, mut types: Vec<DataType>) -> Resul
 
 fn add_intervals(call: &Call, sign: i64) -> Result<ArrayRef> {
     call.map_binary(
-        |timestamp: i64, interval: IntervalMonthDayNano| {
+        #[inline(always)]
+        move |timestamp: i64, interval: IntervalMonthDayNano| {
             let days = i64::from(interval.days);
             let offset = days.wrapping_mul(MICROSECONDS_PER_DAY).wrapping_add(interval.nanoseconds / 1000);
             let sum = timestamp.wrapping_add(offset.wrapping_mul(sign));

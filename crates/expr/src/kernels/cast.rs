@@ -9,7 +9,8 @@ use arrow::datatypes::{ArrowNativeType, TimeUnit};
 use num_traits::{AsPrimitive, Bounded};
 use plimsoll_protocol::{Result, bail};
 
-use super::arithmetic::{check_float, narrow_to_word};
+use super::arithmetic::{check_float, divide_in_floats};
+use crate::element::{Halves, Word};
 use crate::format;
 use crate::operand::{Call, Kernel};
 use crate::row::{RowFunction, build_range_error};
@@ -80,7 +81,7 @@ fn select_numeric_cast(source: &DataType, target: &DataType) -> Option<Convert> 
         Int32 => select_by_target!(cast_exact_to_integer, cast_exact_to_decimal, cast_exact_to_float, i32),
         Int64 => select_by_target!(cast_exact_to_integer, cast_exact_to_decimal, cast_exact_to_float, i64),
         Decimal128(..) => {
-            select_by_target!(cast_exact_to_integer, cast_exact_to_decimal, cast_exact_to_float, i128)
+            select_by_target!(cast_exact_to_integer, cast_exact_to_decimal, cast_exact_to_float, Halves)
         }
         Float32 => select_by_target!(cast_float_to_integer, cast_float_to_decimal, cast_float_to_float, f32),
         Float64 => select_by_target!(cast_float_to_integer, cast_float_to_decimal, cast_float_to_float, f64),
@@ -92,63 +93,80 @@ fn get_source_scale(call: &Call) -> i8 {
     get_scale(call.arguments[0].get_type())
 }
 
-fn cast_exact_to_integer<S, T>(call: &Call) -> Result<ArrayRef>
-where
-    S: ArrowNativeType + Into<i128>,
-    T: ArrowNativeType + Into<i64> + TryFrom<i128>,
-    i64: AsPrimitive<T>,
-{
+fn cast_exact_to_integer<S: Word, T: Word + TryFrom<i128>>(call: &Call) -> Result<ArrayRef> {
     let scale = get_source_scale(call);
-    let exact = |value: S| {
-        T::try_from(Decimal::new(value.into(), scale).rescale(0)?)
-            .map_err(|_| build_range_error(call.data_type))
-    };
     if scale != 0 {
-        return call.map_unary_exact(exact);
+        let rounded = cast_exact_to_decimal::<Halves>(&Call { data_type: &Decimal128(38, 0), ..*call })?;
+        return call.map_array(rounded, cast_exact_to_integer::<Halves, T>);
     }
     let fast = |value: S| {
-        let (word, fits) = narrow_to_word(value.into());
-        let result: T = word.as_();
-        (result, fits & (result.into() == word))
+        let (word, is_whole) = value.to_word();
+        (T::from_word(word), is_whole & (T::from_word(word).to_word().0 == word))
     };
-    call.map_unary(fast, exact)
+    call.map_unary(fast, |value| T::try_from(value.to_wide()).map_err(|_| build_range_error(call.data_type)))
 }
 
-fn cast_exact_to_decimal<S: ArrowNativeType + Into<i128>>(call: &Call) -> Result<ArrayRef> {
-    let (source_scale, scale) = (get_source_scale(call), get_scale(call.data_type));
-    let exact = |value: S| Decimal::new(value.into(), source_scale).fit_type(call.data_type);
-    let (Decimal128(precision, _), Some(factor)) =
-        (call.data_type, get_power_of_ten((scale - source_scale).into()))
-    else {
-        return call.map_unary_exact(exact);
+fn cast_exact_to_decimal<S: Word>(call: &Call) -> Result<ArrayRef> {
+    let &Decimal128(precision, scale) = call.data_type else {
+        bail!(Internal, "{} is not a decimal", call.data_type)
     };
-    let max_source = (get_power_of_ten((*precision).into()).unwrap_or(i128::MAX) - 1) / factor;
-    let max_word = u64::try_from(max_source).unwrap_or(u64::MAX);
-    let fits = |value: S| {
-        let (word, is_whole) = narrow_to_word(value.into());
-        is_whole & (word.unsigned_abs() <= max_word)
+    let source_scale = get_source_scale(call);
+    let exact = |value: S| Decimal::new(value.to_wide(), source_scale).fit_type(call.data_type);
+    let [limit, factor] = [precision, scale.abs_diff(source_scale)]
+        .map(|exponent| get_power_of_ten(exponent.into()).expect("a decimal has at most 38 digits"));
+    let max_source = (limit as u128 - 1) / factor as u128;
+    let words = if scale < source_scale {
+        try_round_words(call, factor, limit)
+    } else {
+        let max_word = max_source.min(i64::MAX as u128 / factor as u128) as u64;
+        call.try_map_unary(move |value: S| {
+            let (word, is_whole) = value.to_word();
+            (
+                Halves::from_word(word.wrapping_mul(factor as i64)),
+                is_whole & (word.unsigned_abs() <= max_word),
+            )
+        })
     };
-    match factor {
-        1 => call.map_unary(|value: S| (value.into(), fits(value)), exact),
-        _ => call.map_unary(|value: S| (value.into().wrapping_mul(factor), fits(value)), exact),
+    let scale_up =
+        move |value: S| (value.to_wide().wrapping_mul(factor), value.to_wide().unsigned_abs() <= max_source);
+    match words {
+        Some(array) => Ok(array),
+        None if scale < source_scale => call.map_unary_exact(exact),
+        None => call.map_unary(scale_up, exact),
     }
 }
 
-fn cast_exact_to_float<S, T>(call: &Call) -> Result<ArrayRef>
+/// Divides decimals by `divisor` and rounds them, if they are small and their results are below `limit`.
+fn try_round_words(call: &Call, divisor: i128, limit: i128) -> Option<ArrayRef> {
+    let (divisor, limit) = (i64::try_from(divisor).ok()?, u64::try_from(limit).unwrap_or(u64::MAX));
+    call.try_map_unary(
+        #[inline(always)]
+        move |value: Halves| {
+            let (word, is_whole) = value.to_word();
+            let half = i64::select_value(word < 0, -divisor / 2, divisor / 2);
+            let (quotient, is_exact) = divide_in_floats(word.wrapping_add(half), divisor);
+            (Halves::from_word(quotient), is_whole & is_exact & (quotient.unsigned_abs() < limit))
+        },
+    )
+}
+
+fn cast_exact_to_float<S: Word, T: ArrowNativeType>(call: &Call) -> Result<ArrayRef>
 where
-    S: ArrowNativeType + Into<i128>,
-    T: ArrowNativeType,
     f64: AsPrimitive<T>,
 {
     let scale = get_source_scale(call);
+    let exact = |value: S| Ok(Decimal::new(value.to_wide(), scale).to_float().as_());
+    if size_of::<S>() <= size_of::<i64>() {
+        return call.map_unary(|value: S| ((value.to_word().0 as f64).as_(), true), exact);
+    }
     // A quotient of two exactly represented numbers is correctly rounded.
     let divisor = get_power_of_ten(scale.into()).filter(|_| scale <= 22).map(|power| power as f64);
-    let fast = |value: S| {
-        let (word, fits) = narrow_to_word(value.into());
+    let fast = move |value: S| {
+        let (word, fits) = value.to_word();
         let is_exact = fits & divisor.is_some() & ((scale == 0) | (word.unsigned_abs() < 1 << 53));
         ((word as f64 / divisor.unwrap_or(1.0)).as_(), is_exact)
     };
-    call.map_unary(fast, |value| Ok(Decimal::new(value.into(), scale).to_float().as_()))
+    call.map_unary(fast, exact)
 }
 
 fn cast_float_to_integer<S, T>(call: &Call) -> Result<ArrayRef>

@@ -3,14 +3,16 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, Datum};
-use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use arrow::array::{ArrayRef, BooleanArray, Datum};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp;
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
-use plimsoll_page::{Integer, match_physical_type, vectorize};
+use plimsoll_page::{MAX_INLINE_LENGTH, Strings, vectorize};
 use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::{Result, bail};
 
+use super::bits::{pack_bits, retain_rows};
+use crate::element::{Halves, Word, match_width};
 use crate::operand::{Call, Kernel, Operand};
 use crate::text_writer::TextBudget;
 use crate::values::interval::Interval;
@@ -59,26 +61,36 @@ pub(crate) fn compare_operands(relation: Relation, left: &Operand, right: &Opera
     if left.get_type() == &DataType::Boolean {
         return compare_with_arrow();
     }
-    let (left, right) = (convert_to_keys(left)?, convert_to_keys(right)?);
-    match_physical_type!(left.get_type(),
-        Native => Ok(match relation {
-            Relation::Equal => compare_values::<Native>(&left, &right, |left, right| left == right),
-            Relation::Less => compare_values::<Native>(&left, &right, |left, right| left < right),
-        }),
-        _ => match (relation, get_inline_view(&right), left.array.as_string_view_opt()) {
-            (Relation::Equal, Some(expected), Some(strings)) => {
-                let views = strings.views();
-                Ok(vectorize!(pack_bits(views, views, |view, _| view == expected)))
-            }
+    if Strings::is_string_type(left.get_type()) {
+        return match relation {
+            Relation::Equal if right.is_scalar => Ok(find_equal_strings(left, right)),
             _ => compare_with_arrow(),
-        },
-    )
+        };
+    }
+    let (left, right) = (convert_to_keys(left)?, convert_to_keys(right)?);
+    Ok(match_width!(left.get_type(), Native => match relation {
+        Relation::Equal => compare_values(&left, &right, Native::is_equal),
+        Relation::Less => compare_values(&left, &right, Native::is_less),
+    }))
 }
 
-/// Returns the view of a text scalar that is short enough for the view to identify it.
-fn get_inline_view(operand: &Operand) -> Option<u128> {
-    let view = *operand.array.as_string_view_opt().filter(|_| operand.is_scalar)?.views().first()?;
-    (view as u32 <= 12).then_some(view)
+/// The view of a short string identifies it. That of a long one starts with its length and prefix.
+fn find_equal_strings(operand: &Operand, scalar: &Operand) -> BooleanBuffer {
+    let (views, head) = (operand.get_values::<Halves>(), scalar.get_values::<Halves>()[0].low);
+    if head as u32 as usize <= MAX_INLINE_LENGTH {
+        return compare_values(operand, scalar, Halves::is_equal);
+    }
+    let candidates = vectorize!(pack_bits(views, views, move |view, _| view.low == head));
+    let [strings, expected] = [operand, scalar]
+        .map(|operand| Strings::try_from_array(&operand.array).expect("the type is a string type"));
+    // The rows of one dictionary entry have the same view.
+    let mut matching_location = None;
+    retain_rows(&candidates, |row| {
+        if matching_location != Some(views[row].high) && strings.get_bytes(row) == expected.get_bytes(0) {
+            matching_location = Some(views[row].high);
+        }
+        matching_location == Some(views[row].high)
+    })
 }
 
 /// Replaces floats and intervals by integers that have the same order and equality.
@@ -106,40 +118,16 @@ pub(crate) fn get_float_key(value: f64) -> i64 {
     if value.is_nan() { i64::MAX } else { bits ^ ((bits >> 63) & i64::MAX) }
 }
 
-#[inline(always)]
-fn compare_values<T: Integer>(
+fn compare_values<T: Word>(
     left: &Operand,
     right: &Operand,
-    compare: impl Fn(T, T) -> bool,
+    compare: impl Fn(T, T) -> bool + Copy,
 ) -> BooleanBuffer {
-    let (left_values, right_values): (ScalarBuffer<T>, ScalarBuffer<T>) =
-        (left.get_values(), right.get_values());
+    let (left_values, right_values) = (left.get_values::<T>(), right.get_values::<T>());
     let (first_left, first_right) = (left_values[0], right_values[0]);
     vectorize!(match (left.is_scalar, right.is_scalar) {
-        (_, true) => pack_bits(&left_values, &left_values, |left, _| compare(left, first_right)),
-        (true, _) => pack_bits(&right_values, &right_values, |right, _| compare(first_left, right)),
-        _ => pack_bits(&left_values, &right_values, compare),
+        (_, true) => pack_bits(left_values, left_values, move |left, _| compare(left, first_right)),
+        (true, _) => pack_bits(right_values, right_values, move |right, _| compare(first_left, right)),
+        _ => pack_bits(left_values, right_values, compare),
     })
-}
-
-/// Applies `test` to each pair of values, 64 rows at a time so that the comparisons vectorize.
-#[inline(always)]
-pub(crate) fn pack_bits<T: Copy>(left: &[T], right: &[T], test: impl Fn(T, T) -> bool) -> BooleanBuffer {
-    let ((left_chunks, left_tail), (right_chunks, right_tail)) =
-        (left.as_chunks::<64>(), right.as_chunks::<64>());
-    let mut words = vec![0u64; left_chunks.len() + 1];
-    for ((word, left), right) in words.iter_mut().zip(left_chunks).zip(right_chunks) {
-        let mut flags = [0u8; 64];
-        for index in 0..64 {
-            flags[index] = u8::from(test(left[index], right[index]));
-        }
-        for (index, flags) in flags.as_chunks::<8>().0.iter().enumerate() {
-            // The product gathers the low bit of each byte in its top byte.
-            *word |= u64::from_le_bytes(*flags).wrapping_mul(0x0102_0408_1020_4080) >> 56 << (8 * index);
-        }
-    }
-    for (index, (&left, &right)) in left_tail.iter().zip(right_tail).enumerate() {
-        words[left_chunks.len()] |= u64::from(test(left, right)) << index;
-    }
-    BooleanBuffer::new(words.into(), 0, left.len())
 }

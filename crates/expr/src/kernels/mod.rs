@@ -1,9 +1,13 @@
 //! Vectorized kernels for operators and casts.
 
 pub(crate) mod arithmetic;
+pub(crate) mod bits;
 pub(crate) mod cast;
 pub(crate) mod comparison;
+mod decimal;
+mod division;
 mod membership;
+pub(crate) mod row_list;
 
 use std::sync::Arc;
 

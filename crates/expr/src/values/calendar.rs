@@ -4,6 +4,8 @@
 
 use plimsoll_protocol::{Result, bail};
 
+use crate::element::{convert_to_float, round_to_word};
+
 pub(crate) const MICROSECONDS_PER_SECOND: i64 = 1_000_000;
 pub(crate) const MICROSECONDS_PER_MINUTE: i64 = 60 * MICROSECONDS_PER_SECOND;
 pub(crate) const MICROSECONDS_PER_HOUR: i64 = 60 * MICROSECONDS_PER_MINUTE;
@@ -71,10 +73,7 @@ pub(crate) fn build_timestamp(date: i64, time: i64) -> Result<i64> {
 #[inline(always)]
 pub(crate) fn convert_timestamp_to_date(timestamp: i64) -> i32 {
     const ODD_FACTOR: f64 = (MICROSECONDS_PER_DAY >> 13) as f64;
-    /// The low bits of `BIAS + x` hold the integer nearest to `x`.
-    const BIAS: f64 = (3u64 << 51) as f64;
-    let shifted = f64::from_bits(BIAS.to_bits().wrapping_add((timestamp >> 13) as u64)) - BIAS;
-    ((shifted + (0.5 - ODD_FACTOR / 2.0)) * (1.0 / ODD_FACTOR) + BIAS).to_bits() as i32
+    round_to_word((convert_to_float(timestamp >> 13) + (0.5 - ODD_FACTOR / 2.0)) * (1.0 / ODD_FACTOR)) as i32
 }
 
 /// Returns the date and the microseconds since midnight.

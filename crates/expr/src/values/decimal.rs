@@ -11,9 +11,9 @@ use crate::kernels::arithmetic::build_division_error;
 use crate::types::MAX_PRECISION;
 
 /// A product or quotient that would be rounded to fewer digits is an error.
-const MIN_SIGNIFICANT_DIGITS: usize = 4;
+pub(crate) const MIN_SIGNIFICANT_DIGITS: usize = 4;
 
-const POWERS_OF_TEN: [i128; 39] = {
+pub(crate) const POWERS_OF_TEN: [i128; 39] = {
     let mut powers = [1; 39];
     let mut exponent = 1;
     while exponent < powers.len() {
@@ -114,6 +114,17 @@ fn build_underflow_error(operation: fmt::Arguments, scale: i8) -> Error {
     )
 }
 
+/// `groups` are the results of [`Decimal::get_leading_group`] for the dividend and the divisor.
+#[inline(always)]
+pub(crate) fn choose_quotient_scale<Group: PartialOrd>(
+    groups: [(i32, Group); 2],
+    min_scale: i8,
+    max_scale: i8,
+) -> i32 {
+    let weight = groups[0].0 - groups[1].0 - i32::from(groups[0].1 <= groups[1].1);
+    (16 - 4 * weight).max(min_scale.into()).min(max_scale.into())
+}
+
 impl Decimal {
     #[inline]
     pub fn new(unscaled: i128, scale: i8) -> Self {
@@ -185,9 +196,8 @@ impl Decimal {
         if divisor.unscaled == 0 {
             return Err(build_division_error());
         }
-        let (dividend_group, divisor_group) = (self.get_leading_group(), divisor.get_leading_group());
-        let weight = dividend_group.0 - divisor_group.0 - i32::from(dividend_group.1 <= divisor_group.1);
-        let rounding_scale = (16 - 4 * weight).max(self.scale.max(divisor.scale).into()).min(scale.into());
+        let groups = [self.get_leading_group(), divisor.get_leading_group()];
+        let rounding_scale = choose_quotient_scale(groups, self.scale.max(divisor.scale), scale);
         let exponent = rounding_scale - i32::from(self.scale) + i32::from(divisor.scale);
         let quotient = divide_scaled(i256::from_i128(self.unscaled), divisor.unscaled, exponent);
         if quotient.as_ref().is_ok_and(|&rounded| {
@@ -205,15 +215,21 @@ impl Decimal {
     }
 
     /// Returns the exponent and value of the leading digit in base 10,000.
-    fn get_leading_group(self) -> (i32, u128) {
+    #[inline(always)]
+    pub fn get_leading_group(self) -> (i32, u128) {
+        let get_power =
+            |exponent: i32| POWERS_OF_TEN[exponent.clamp(0, MAX_PRECISION.into()) as usize] as u128;
         let magnitude = self.unscaled.unsigned_abs();
-        let exponent =
-            u64::try_from(magnitude).map_or_else(|_| magnitude.checked_ilog10(), u64::checked_ilog10);
-        let Some(exponent) = exponent else { return (0, 0) };
-        let weight = (exponent as i32 - i32::from(self.scale)).div_euclid(4);
+        // 1233 / 4096 is just below log10(2).
+        let estimate = (128 - magnitude.leading_zeros() as i32) * 1233 / 4096;
+        let exponent = estimate - i32::from(magnitude < get_power(estimate));
+        let weight = ((exponent - i32::from(self.scale)) >> 2) * i32::from(magnitude != 0);
         let shift = 4 * weight + i32::from(self.scale);
-        let power = POWERS_OF_TEN[shift.unsigned_abs() as usize] as u128;
-        (weight, if shift >= 0 { divide_unsigned(magnitude, power) } else { magnitude * power })
+        let group = match u64::try_from(magnitude) {
+            Ok(word) => (word * get_power(-shift) as u64 / (get_power(shift) as u64).max(1)).into(),
+            Err(_) => magnitude / get_power(shift),
+        };
+        (weight, group)
     }
 
     pub fn compute_remainder(self, divisor: Self, scale: i8) -> Result<i128> {

@@ -1,6 +1,7 @@
 //! Regular expressions. `syntax` translates PostgreSQL's patterns, and `pattern` selects the match that it would.
 //!
 //! Each thread keeps its last few compiled patterns, so their memory does not grow with queries or calls.
+//! The rows of a batch are grouped by pattern, so that each is compiled at most once for the batch.
 
 mod pattern;
 mod syntax;
@@ -71,6 +72,12 @@ pub(super) const OVERLOADS: &[Overload] = &[
     }),
     define_text("similar_to_escape", &[Text, Text], translate_similar).with_optional(1),
 ];
+
+/// Returns whether the overload's second argument is a regular expression.
+pub(super) fn compiles_pattern(overload: &Overload) -> bool {
+    overload.name != "similar_to_escape"
+        && OVERLOADS.iter().any(|own| (own.name, own.parameters) == (overload.name, overload.parameters))
+}
 
 struct CachedPattern {
     pattern: String,

@@ -16,6 +16,7 @@ use regex_automata::util::captures::Captures;
 use regex_automata::{Anchored, Input, MatchKind};
 use regex_syntax::ast::parse::ParserBuilder;
 use regex_syntax::ast::{Ast, Repetition, RepetitionKind, RepetitionRange};
+use regex_syntax::hir::{Hir, HirKind};
 
 use super::syntax::{MAX_GROUP_COUNT, MAX_NESTING_DEPTH, translate_pattern};
 use crate::values::text::quote_input;
@@ -57,6 +58,8 @@ pub struct Pattern {
     regex: Regex,
     captures: RefCell<Captures>,
     pub group_count: usize,
+    /// The bytes of a match before and after the only group, if they are the same in every match.
+    group_margins: Option<(usize, usize)>,
     /// See [`super::syntax::Translation`].
     pub letter_blocks: Option<u64>,
     /// `None` if backtracking order gives PostgreSQL's answers.
@@ -98,6 +101,9 @@ impl Pattern {
         Ok(Self {
             captures: RefCell::new(regex.create_captures()),
             group_count: regex.captures_len() - 1,
+            group_margins: (regex.captures_len() == 2)
+                .then(|| measure_group_margins(&source, &syntax))
+                .flatten(),
             regex,
             letter_blocks: translation.letter_blocks,
             root,
@@ -124,10 +130,19 @@ impl Pattern {
 
     /// Returns a group of the match `found`, which is itself group 0.
     pub fn find_group(&self, text: &str, found: Range<usize>, group: usize) -> Result<Option<Range<usize>>> {
-        Ok(if group == 0 { Some(found) } else { self.find_groups(text, found)?[group].take() })
+        Ok(match (group, self.group_margins) {
+            (0, _) => Some(found),
+            (1, Some((before, after))) => Some(found.start + before..found.end - after),
+            _ => self.find_groups(text, found)?[group].take(),
+        })
     }
 
     pub fn find_groups(&self, text: &str, found: Range<usize>) -> Result<Groups> {
+        if self.group_margins.is_some() {
+            let mut groups = Groups::default();
+            (groups[0], groups[1]) = (Some(found.clone()), self.find_group(text, found, 1)?);
+            return Ok(groups);
+        }
         let Some(root) = &self.root else {
             let mut captures = self.captures.borrow_mut();
             self.regex.captures(Input::new(text).range(found).anchored(Anchored::Yes), &mut captures);
@@ -272,6 +287,20 @@ impl Pattern {
         }
         Ok(())
     }
+}
+
+fn measure_group_margins(
+    source: &str,
+    syntax: &regex_automata::util::syntax::Config,
+) -> Option<(usize, usize)> {
+    let root = regex_automata::util::syntax::parse_with(source, syntax).ok()?;
+    let parts = if let HirKind::Concat(parts) = root.kind() { parts } else { std::slice::from_ref(&root) };
+    let index = parts.iter().position(|part| matches!(part.kind(), HirKind::Capture(_)))?;
+    let get_length = |part: &Hir| {
+        part.properties().minimum_len().filter(|&min| part.properties().maximum_len() == Some(min))
+    };
+    let sum_lengths = |parts: &[Hir]| parts.iter().map(get_length).sum::<Option<usize>>();
+    sum_lengths(&parts[..index]).zip(sum_lengths(&parts[index + 1..]))
 }
 
 fn build_program(
