@@ -33,6 +33,9 @@ const HEADROOM_DIVISOR: usize = 16;
 /// Memory counts as spare while more than `1 / SPARE_DIVISOR` of the pool is uncontested.
 const SPARE_DIVISOR: usize = 6;
 
+/// All [`PoolShare`]s together have `1 / SHARE_DIVISOR` of the pool.
+const SHARE_DIVISOR: usize = 10;
+
 thread_local! {
     static IS_REVOKING: Cell<bool> = const { Cell::new(false) };
 }
@@ -112,6 +115,8 @@ pub struct MemoryPool {
     released: Notify,
     /// Notifies the revoking task that a waiter is queued.
     pressured: Notify,
+    /// Each [`PoolShare`] holds a clone.
+    share_count: Arc<()>,
 }
 
 impl MemoryPool {
@@ -121,6 +126,7 @@ impl MemoryPool {
             ledger: Mutex::default(),
             released: Notify::new(),
             pressured: Notify::new(),
+            share_count: Arc::default(),
         })
     }
 
@@ -241,6 +247,19 @@ impl MemoryPool {
     }
 }
 
+/// An equal part of the memory that operators may spend on state of doubtful use, even while memory is not spare.
+/// It reserves nothing.
+pub struct PoolShare {
+    share_count: Arc<()>,
+    total_bytes: usize,
+}
+
+impl PoolShare {
+    pub fn get_bytes(&self) -> usize {
+        self.total_bytes / (Arc::strong_count(&self.share_count) - 1)
+    }
+}
+
 struct AccountHandle {
     pool: Arc<MemoryPool>,
     id: u64,
@@ -341,6 +360,11 @@ impl QueryMemory {
     /// Whether a good share of the pool is free.
     pub fn has_spare_memory(&self) -> bool {
         self.get_uncontested_bytes() > self.get_pool_capacity_bytes() / SPARE_DIVISOR
+    }
+
+    pub fn claim_pool_share(&self) -> PoolShare {
+        let pool = &self.handle.pool;
+        PoolShare { share_count: pool.share_count.clone(), total_bytes: pool.capacity_bytes / SHARE_DIVISOR }
     }
 
     pub(crate) fn draw_refusal(&self) -> bool {

@@ -356,7 +356,7 @@ impl Strings {
         self.0.value(row)
     }
 
-    pub(crate) fn get_views(&self) -> &[u128] {
+    pub fn get_views(&self) -> &[u128] {
         self.0.views()
     }
 

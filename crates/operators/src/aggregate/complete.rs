@@ -98,7 +98,7 @@ impl CompleteAggregate {
         let create_table = |_| Mutex::new(GroupTable::new(&grouping, &context.reservation, limits));
         context.register_holder(Self {
             context: context.clone(),
-            merging: Arc::new(Grouping::new(spec.build_merge_spec(), grouping.output_types.clone())),
+            merging: Arc::new(grouping.build_merge_grouping()),
             radix,
             tables: (0..radix.get_partition_count()).map(create_table).collect(),
             grouping,
@@ -365,12 +365,6 @@ impl Revocable for CompleteAggregate {
     }
 
     fn revoke(&self, bytes: usize) {
-        revoke_tables(
-            &self.context,
-            bytes,
-            &self.tables,
-            |table| table,
-            |partition, table| self.flush_table(partition, table),
-        );
+        revoke_tables(&self.context, bytes, &self.tables, &self.pages);
     }
 }

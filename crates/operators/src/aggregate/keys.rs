@@ -3,9 +3,6 @@
 //! Bit 0 of the first word is always set, which tells a group from an empty slot. Each column has a NULL bit
 //! and a value, and narrow fields share words. A short string is its inline view, and a long one is its length
 //! and interned offset. The value of a NULL is zero.
-//!
-//! A *narrow* codec keeps only as many low bits of each integer as tell the values of a range apart, in one word.
-//! That range may later move, as a date does during a scan, without changing any key.
 
 use std::ops::Range;
 
@@ -14,7 +11,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
 use plimsoll_page::format::get_bit_mask;
 use plimsoll_page::{
-    Column, Integer, MAX_INLINE_LENGTH, Strings, StringsBuilder, ValueRange, Values, get_decoded_width,
+    Column, Integer, MAX_INLINE_LENGTH, Strings, StringsBuilder, Values, get_decoded_width,
     match_physical_type, match_values, vectorize,
 };
 
@@ -50,11 +47,8 @@ impl Field {
 
 struct KeyColumn {
     data_type: DataType,
-    /// Its width is 0 if a narrow codec expects no NULL.
     is_null: Field,
     value: Field,
-    /// A lower bound on the values, from which their high bits follow.
-    base: i64,
 }
 
 pub struct KeyCodec {
@@ -70,45 +64,8 @@ impl KeyCodec {
             data_type: data_type.clone(),
             is_null: Field::allocate(&mut used_bits, 1),
             value: Field::allocate(&mut used_bits, 8 * get_decoded_width(data_type) as u32),
-            base: 0,
         });
         Self { columns: columns.collect(), word_count: used_bits.len(), interner: Interner::default() }
-    }
-
-    /// Returns the bits above bit 0 that a narrow key within `ranges` takes, unless that is more than a word has.
-    pub fn count_narrow_bits(ranges: &[ValueRange]) -> Option<u32> {
-        let widths =
-            ranges.iter().map(|range| Some(range.get_base_and_width()?.1 + u32::from(range.has_nulls)));
-        widths.sum::<Option<u32>>().filter(|&bit_count| bit_count < 64)
-    }
-
-    /// [`Self::count_narrow_bits`] must accept `ranges`, and no key may be a string.
-    pub fn new_narrow(key_types: &[DataType], ranges: &[ValueRange]) -> Self {
-        let (mut codec, mut used_bits) = (Self { word_count: 1, ..Self::new(key_types) }, vec![1]);
-        let get_window = |range: &ValueRange| range.get_base_and_width().expect("the range is narrow");
-        // The widest column gets the lowest bits, so that the keys of one batch are close together.
-        let mut columns: Vec<_> = codec.columns.iter_mut().zip(ranges).collect();
-        columns.sort_by_key(|(_, range)| std::cmp::Reverse(get_window(range).1));
-        for (column, range) in columns {
-            let (base, width) = get_window(range);
-            column.base = base;
-            column.value = Field::allocate(&mut used_bits, width);
-            column.is_null = Field::allocate(&mut used_bits, range.has_nulls.into());
-        }
-        codec
-    }
-
-    /// Makes a narrow codec cover `ranges`, which must include every key that will be decoded.
-    /// Returns false, and changes nothing, if they need more bits.
-    pub fn try_move_ranges(&mut self, ranges: &[ValueRange]) -> bool {
-        let bases = self.columns.iter().zip(ranges).map(|(column, range)| {
-            let (base, width) = range.get_base_and_width()?;
-            (width <= column.value.width && u32::from(range.has_nulls) <= column.is_null.width)
-                .then_some(base)
-        });
-        let Some(bases) = bases.collect::<Option<Vec<_>>>() else { return false };
-        self.columns.iter_mut().zip(bases).for_each(|(column, base)| column.base = base);
-        true
     }
 
     pub fn get_word_count(&self) -> usize {
@@ -177,22 +134,18 @@ impl KeyCodec {
 
     /// Decodes the keys that start at the given offsets of `words`.
     pub fn decode(&self, words: &[u64], offsets: &[u32]) -> Vec<ArrayRef> {
-        let decode_column = |&KeyColumn { ref data_type, is_null, value: field, base }: &KeyColumn| {
+        let decode_column = |&KeyColumn { ref data_type, is_null, value: field }: &KeyColumn| {
             let keys = offsets.iter().map(|&offset| &words[offset as usize..]);
             let values = match_physical_type!(data_type,
                 Native => match field.width {
                     128 => i128::wrap_values(keys.map(|key| field.read_wide(key) as i128).collect()),
-                    width => Native::wrap_values(keys.map(|key| {
-                        let offset = (key[field.word] >> field.shift).wrapping_sub(base as u64) & get_bit_mask(width);
-                        Native::from_word(base.wrapping_add(offset as i64))
-                    }).collect()),
+                    _ => Native::wrap_values(keys.map(|key| Native::from_word((key[field.word] >> field.shift) as i64)).collect()),
                 },
                 _ => self.decode_strings(keys.map(|key| field.read_wide(key))),
             );
             let is_valid =
                 |index: usize| words[offsets[index] as usize + is_null.word] >> is_null.shift & 1 == 0;
-            let nulls = (is_null.width > 0)
-                .then(|| NullBuffer::new(BooleanBuffer::collect_bool(offsets.len(), is_valid)))
+            let nulls = Some(NullBuffer::new(BooleanBuffer::collect_bool(offsets.len(), is_valid)))
                 .filter(|nulls| nulls.null_count() > 0);
             Column { values, nulls }.into_array(data_type)
         };

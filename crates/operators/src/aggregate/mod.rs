@@ -14,20 +14,23 @@ mod partial;
 mod slots;
 mod table;
 
+use std::collections::VecDeque;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use arrow::array::Array;
 use arrow::datatypes::DataType;
 pub use complete::CompleteAggregate;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 pub use partial::PartialAggregate;
-use plimsoll_page::{Batch, Column, Strings};
-use plimsoll_protocol::Result;
+use plimsoll_memory::QueryMemory;
+use plimsoll_page::{Batch, Column, Integer, Partitioning, Strings};
 use plimsoll_protocol::plan::{AggregateFunction, AggregateSpec};
 
 use self::accumulator::Argument;
 use self::table::GroupTable;
 use crate::Context;
+use crate::partitioner::PartitionedPages;
 
 /// An aggregation and the types that it reads and writes.
 struct Grouping {
@@ -56,6 +59,11 @@ impl Grouping {
             .map(|column| (column, AtomicUsize::new(0)))
             .collect();
         Self { output_types: spec.get_output_types(&input_types), max_string_lengths, spec, input_types }
+    }
+
+    /// Returns the aggregation of this one's state rows.
+    fn build_merge_grouping(&self) -> Self {
+        Self::new(self.spec.build_merge_spec(), self.output_types.clone())
     }
 
     fn record_string_lengths(&self, batch: &Batch) {
@@ -88,6 +96,7 @@ impl Grouping {
             let array = &batch.columns[aggregate.column?];
             let column = match aggregate.function {
                 AggregateFunction::Min | AggregateFunction::Max => Column::from_key_array(array),
+                AggregateFunction::Count => get_validity_column(array),
                 _ => Column::from_array(array),
             };
             let range = (aggregate.function == AggregateFunction::Sum).then(|| column.compute_range());
@@ -101,24 +110,56 @@ impl Grouping {
     }
 }
 
-/// Serves a revocation of `bytes` by calling `flush` on the `owners` of tables that are not locked.
-fn revoke_tables<T>(
+/// Returns a column that has the NULLs of `array`, and no values.
+fn get_validity_column(array: &dyn Array) -> Column {
+    Column {
+        values: i8::wrap_values(Vec::new()),
+        nulls: array.logical_nulls().filter(|nulls| nulls.null_count() > 0),
+    }
+}
+
+/// Returns the most bytes for one kind of table in a partial aggregation.
+fn get_max_partial_bytes(memory: &QueryMemory) -> usize {
+    memory.get_pool_capacity_bytes() / 3
+}
+
+/// Locks each of `tables` for which `partitioning` has rows, starting with those that are free. Each guard must be
+/// dropped before the next one is taken.
+fn lock_partitions<'a, T>(
+    tables: &'a [Mutex<T>],
+    partitioning: &Partitioning,
+) -> impl Iterator<Item = (usize, MutexGuard<'a, T>)> {
+    let mut remaining: VecDeque<_> =
+        (0..tables.len()).filter(|&partition| !partitioning.get_range(partition).is_empty()).collect();
+    std::iter::from_fn(move || {
+        for _ in 1..remaining.len() {
+            if let Some(guard) = tables[remaining[0]].try_lock() {
+                return Some((remaining.pop_front()?, guard));
+            }
+            remaining.rotate_left(1);
+        }
+        remaining.pop_front().map(|partition| (partition, tables[partition].lock()))
+    })
+}
+
+/// Serves a revocation of `bytes` by flushing `tables` that are not locked to the partitions of `pages` that have
+/// their indexes. Returns the bytes released.
+fn revoke_tables(
     context: &Context,
     bytes: usize,
-    owners: &[Mutex<T>],
-    get_table: impl Fn(&mut T) -> &mut GroupTable,
-    flush: impl Fn(usize, &mut T) -> Result<()>,
-) {
-    let mut victims = owners.iter().enumerate().filter_map(|(index, owner)| {
-        let mut owner = owner.try_lock()?;
-        let reserved_bytes = get_table(&mut owner).get_reserved_bytes();
-        (reserved_bytes > 0).then_some((index, owner, reserved_bytes))
-    });
-    context.revoke_until(bytes, || {
-        let Some((index, mut owner, reserved_bytes)) = victims.next() else { return Ok(0) };
-        context.move_revoked_rows(|| flush(index, &mut owner));
-        Ok(reserved_bytes)
-    });
+    tables: &[Mutex<GroupTable>],
+    pages: &PartitionedPages,
+) -> usize {
+    let mut released_bytes = 0;
+    for (partition, table) in tables.iter().enumerate() {
+        if let Some(mut table) =
+            table.try_lock().filter(|table| released_bytes < bytes && table.get_reserved_bytes() > 0)
+        {
+            released_bytes += table.get_reserved_bytes();
+            context.move_revoked_rows(|| table.flush(|batch| pages.append_batch(partition, &batch)));
+        }
+    }
+    released_bytes
 }
 
 /// Returns the bytes that `vector` newly allocates if it reserves `additional` more elements.

@@ -2,8 +2,6 @@
 //!
 //! Cache misses dominate aggregation, and this layout needs one for each row, which is prefetched. A group is
 //! identified by the word offset of its slot. An empty slot is all zero, which is also every initial state.
-//!
-//! A *direct* table has a slot for every possible key, so it neither hashes nor compares.
 
 use std::hash::{BuildHasher, RandomState};
 use std::hint::select_unpredictable;
@@ -26,8 +24,6 @@ pub struct Slots {
     group_count: usize,
     /// Tables emit in hash order, which would make one long cluster in a table with the same hash function.
     seed: u64,
-    /// `Some` for a direct table: the number of possible keys, which are one word with bit 0 set.
-    pub direct_slot_count: Option<usize>,
 }
 
 /// Returns the slots that hold `group_count` groups at the highest allowed load.
@@ -50,7 +46,6 @@ impl Slots {
             slot_count: 0,
             group_count: 0,
             seed,
-            direct_slot_count: None,
         }
     }
 
@@ -70,11 +65,7 @@ impl Slots {
     pub fn rebuild(&mut self, slot_count: usize, stride: usize) {
         let mut words = vec![0; slot_count * stride];
         for old_slot in self.words.chunks_exact(self.stride).filter(|slot| slot[0] != 0) {
-            let mut offset = stride
-                * match self.direct_slot_count {
-                    Some(_) => old_slot[0] as usize / 2,
-                    None => locate_key(&old_slot[..self.key_word_count], self.seed, slot_count),
-                };
+            let mut offset = stride * locate_key(&old_slot[..self.key_word_count], self.seed, slot_count);
             while words[offset] != 0 {
                 offset = if offset + stride == words.len() { 0 } else { offset + stride };
             }
@@ -103,9 +94,6 @@ impl Slots {
 
     /// Writes the group of each key to `groups`. There must be room for every key to be new.
     pub fn find_or_insert(&mut self, keys: &[u64], groups: &mut [u32]) {
-        if self.direct_slot_count.is_some() {
-            return self.index_directly(keys, groups);
-        }
         assert!(
             count_slots(self.group_count + groups.len()) <= self.slot_count && groups.len() <= BLOCK_ROWS,
             "rows exceed the capacity"
@@ -118,16 +106,6 @@ impl Slots {
             5 => self.look_up::<5>(keys, groups),
             _ => self.look_up::<0>(keys, groups),
         }
-    }
-
-    fn index_directly(&mut self, keys: &[u64], groups: &mut [u32]) {
-        let (words, stride) = (&mut self.words[..], self.stride as u32);
-        self.group_count += vectorize! {
-            let (words, groups, stride) = (words, groups, stride);
-            groups.iter_mut().zip(keys).for_each(|(group, &key)| *group = key as u32 / 2 * stride);
-            prefetch_slots(words, groups, stride as usize);
-            groups.iter().zip(keys).filter(|&(&group, &key)| std::mem::replace(&mut words[group as usize], key) == 0).count()
-        };
     }
 
     /// `WORD_COUNT` is the key's word count, or 0 to read it at run time.

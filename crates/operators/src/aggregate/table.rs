@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use plimsoll_memory::{Reservation, get_allocation_bytes};
-use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Strings, ValueRange, get_decoded_width};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Strings, get_decoded_width};
 use plimsoll_protocol::Result;
 
 use super::accumulator::{Accumulator, WordUpdates};
@@ -50,20 +50,13 @@ pub struct GroupTable {
     /// The words of a slot that are in use.
     word_count: usize,
     slots: Slots,
+    row_count: usize,
     reservation: Reservation,
 }
 
 impl GroupTable {
     pub fn new(grouping: &Arc<Grouping>, reservation: &Reservation, limits: GrowthLimits) -> Self {
-        Self::with_codec(grouping, reservation, limits, KeyCodec::new(grouping.get_key_types()))
-    }
-
-    fn with_codec(
-        grouping: &Arc<Grouping>,
-        reservation: &Reservation,
-        limits: GrowthLimits,
-        codec: KeyCodec,
-    ) -> Self {
+        let codec = KeyCodec::new(grouping.get_key_types());
         let mut word_count = codec.get_word_count();
         let accumulators = grouping
             .spec
@@ -83,34 +76,19 @@ impl GroupTable {
             accumulators,
             word_count,
             slots,
+            row_count: 0,
             reservation: reservation.create_sibling(),
         }
     }
 
-    /// Returns the slots and their bytes that a direct table for keys within `ranges` needs.
-    pub fn measure_direct_slots(&self, ranges: &[ValueRange]) -> Option<(usize, usize)> {
-        let slot_count = 1usize << KeyCodec::count_narrow_bits(ranges)?;
-        let stride = choose_stride(self.word_count + 1 - self.codec.get_word_count());
-        let word_count = slot_count.checked_mul(stride).filter(|&count| count <= MAX_WORD_COUNT / 4)?;
-        Some((slot_count, 8 * word_count))
+    /// Returns a table with the groups and the memory of this one, which is then empty.
+    pub fn take_groups(&mut self) -> Self {
+        std::mem::replace(self, Self::new(&self.grouping, &self.reservation, self.limits))
     }
 
-    /// Gives the empty table a slot for each key within `ranges`, until it is next flushed.
-    pub fn make_direct(&mut self, ranges: &[ValueRange]) {
-        assert_eq!(self.get_group_count(), 0, "the table has groups");
-        let (slot_count, _) = self.measure_direct_slots(ranges).expect("the ranges are narrow");
-        let codec = KeyCodec::new_narrow(self.grouping.get_key_types(), ranges);
-        *self = Self::with_codec(&self.grouping, &self.reservation, self.limits, codec);
-        self.slots.direct_slot_count = Some(slot_count);
-    }
-
-    pub fn get_direct_slot_count(&self) -> Option<usize> {
-        self.slots.direct_slot_count
-    }
-
-    /// Returns whether the table is direct and can take keys within `ranges`, which must include its groups' keys.
-    pub fn try_move_ranges(&mut self, ranges: &[ValueRange]) -> bool {
-        self.slots.direct_slot_count.is_some() && self.codec.try_move_ranges(ranges)
+    /// Returns the rows that the groups have come from.
+    pub fn get_row_count(&self) -> usize {
+        self.row_count
     }
 
     pub fn get_group_count(&self) -> usize {
@@ -152,33 +130,34 @@ impl GroupTable {
                 accumulator.update(pending, &mut self.slots.words, groups, block.start, argument.as_ref())?;
             }
             pending.apply(&mut self.slots.words, groups);
+            self.row_count += block.len();
             rows.start = block.end;
         }
         Ok(())
     }
 
     /// Emits every group as a state row, and leaves the table empty with nothing reserved.
-    pub fn flush(&mut self, emit: impl FnMut(Batch) -> Result<()>) -> Result<()> {
-        let limits = self.limits;
-        std::mem::replace(self, Self::new(&self.grouping, &self.reservation, limits)).emit_groups(emit)
+    pub fn flush(&mut self, mut emit: impl FnMut(Batch) -> Result<()>) -> Result<()> {
+        self.take_groups().emit_groups(&mut emit)
     }
 
     /// Like [`Self::flush`], but keeps the slots if they are about as large as they may get.
-    pub fn recycle(&mut self, emit: impl FnMut(Batch) -> Result<()>) -> Result<()> {
+    pub fn recycle(&mut self, mut emit: impl FnMut(Batch) -> Result<()>) -> Result<()> {
         let max_bytes = self.limits.max_slot_bytes;
         let is_full_size = (max_bytes - max_bytes / 8..=max_bytes).contains(&self.get_slot_bytes());
-        if !is_full_size && self.slots.direct_slot_count.is_none() {
+        if !is_full_size {
             return self.flush(emit);
         }
-        let result = self.emit_groups(emit);
+        let result = self.emit_groups(&mut emit);
         self.slots.clear();
+        self.row_count = 0;
         self.codec.interner = Default::default();
         self.accumulators.iter_mut().for_each(Accumulator::clear);
         self.reservation.shrink_to(self.get_allocated_bytes());
         result
     }
 
-    fn emit_groups(&self, mut emit: impl FnMut(Batch) -> Result<()>) -> Result<()> {
+    fn emit_groups(&self, emit: &mut dyn FnMut(Batch) -> Result<()>) -> Result<()> {
         let (types, words) = (&self.grouping.output_types, &self.slots.words);
         let fixed_bytes: usize = types.iter().map(get_decoded_width).sum();
         let max_count = (MAX_BATCH_BYTES / fixed_bytes.max(1))
@@ -231,8 +210,7 @@ impl GroupTable {
             heap_growth_bytes += accumulator.bound_heap_growth_bytes(argument.as_ref(), rows.clone());
         }
         let stride = choose_stride(word_count);
-        let needed_slot_count =
-            self.slots.direct_slot_count.unwrap_or(count_slots(self.get_group_count() + rows.len()));
+        let needed_slot_count = count_slots(self.get_group_count() + rows.len());
         if needed_slot_count > self.slots.get_slot_count() || stride != self.slots.get_stride() {
             if !self.try_rebuild(needed_slot_count, stride, heap_growth_bytes) {
                 return false;
@@ -261,10 +239,7 @@ impl GroupTable {
 
     fn try_rebuild(&mut self, needed_slot_count: usize, stride: usize, heap_growth_bytes: usize) -> bool {
         let old_slot_count = self.slots.get_slot_count();
-        let max_slot_count = self
-            .slots
-            .direct_slot_count
-            .unwrap_or((self.limits.max_slot_bytes / 8).min(MAX_WORD_COUNT) / stride);
+        let max_slot_count = (self.limits.max_slot_bytes / 8).min(MAX_WORD_COUNT) / stride;
         if needed_slot_count > max_slot_count && self.get_group_count() > 0 {
             return false;
         }

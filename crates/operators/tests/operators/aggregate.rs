@@ -22,10 +22,10 @@ use crate::tables::{
     Row, TYPES, assert_same_rows, build_batches, create_value, draw_value, list_rows, normalize_value,
 };
 
-struct Case {
-    types: Vec<DataType>,
-    rows: Vec<Row>,
-    spec: AggregateSpec,
+pub struct Case {
+    pub types: Vec<DataType>,
+    pub rows: Vec<Row>,
+    pub spec: AggregateSpec,
 }
 
 fn compare_values(left: &Scalar, right: &Scalar) -> Ordering {
@@ -59,7 +59,7 @@ fn compute_aggregate(function: AggregateFunction, values: Vec<Scalar>) -> Scalar
 
 impl Case {
     /// Groups by `key_types`, and applies every applicable function to each of `argument_types`.
-    fn draw(
+    pub fn draw(
         random: &mut StdRng,
         key_types: &[DataType],
         argument_types: &[DataType],
@@ -139,7 +139,7 @@ impl Case {
         harness.drain_source(&*complete)
     }
 
-    fn check(&self, mode: Mode, has_partial_phase: bool, seed: u64) -> NodeMetrics {
+    pub fn check(&self, mode: Mode, has_partial_phase: bool, seed: u64) -> NodeMetrics {
         let harness = Harness::new(mode, 256 << 10, seed);
         let mut rows = list_rows(&self.run(&harness, has_partial_phase, seed).unwrap());
         for row in &mut rows {

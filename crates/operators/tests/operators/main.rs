@@ -5,6 +5,7 @@ mod extent_index;
 mod harness;
 mod join;
 mod ordering;
+mod partial_aggregate;
 mod sort;
 mod tables;
 mod window;

@@ -47,7 +47,9 @@ fn bound_table_bytes(node: &Node, shape: &ClusterShape) -> usize {
             // Each partition has build pages, probe pages and a table.
             3 * partition_count * PARTITION_BYTES + 4 * COLUMN_BYTES * (build.types.len() + probe.types.len())
         }
-        NodeKind::Aggregate { spec, .. } if spec.is_partial => lane_count * (PARTITION_BYTES + column_bytes),
+        NodeKind::Aggregate { spec, .. } if spec.is_partial => {
+            lane_count * (4 * PARTITION_BYTES + 2 * column_bytes)
+        }
         NodeKind::Aggregate { spec, .. } if spec.keys.is_empty() => {
             MIN_PARTITION_COUNT * (PARTITION_BYTES + column_bytes)
         }

@@ -121,8 +121,7 @@ impl Accumulator {
     /// Appends the aggregate's state to slots of `*word_count` words.
     pub fn new(function: AggregateFunction, input_type: &DataType, word_count: &mut usize) -> Self {
         let states: Box<dyn States> = match function {
-            AggregateFunction::Count => Box::new(Counts { adds_argument: false }),
-            AggregateFunction::SumCounts => Box::new(Counts { adds_argument: true }),
+            AggregateFunction::Count | AggregateFunction::SumCounts => Box::new(Counts),
             AggregateFunction::Sum => Box::new(Sums),
             AggregateFunction::ExactFloatSum => Box::new(FloatSums::default()),
             AggregateFunction::Min => create_extremes::<false>(input_type),

@@ -10,16 +10,14 @@ use super::words::WordOperation::WrappingAdd;
 use super::{Position, States, Update, get_strings, list_states};
 use crate::aggregate::bound_growth_bytes;
 
-pub struct Counts {
-    pub adds_argument: bool,
-}
+/// Adds an `Int64` argument, which holds counts. Counts the rows of an argument that has only validity.
+pub struct Counts;
 
 impl States for Counts {
     fn update(&mut self, mut update: Update, position: Position, argument: Option<&Values>) -> Result<()> {
-        match argument.filter(|_| self.adds_argument) {
-            None => update.queue(position.state, WrappingAdd, update.groups.iter().map(|_| 1)),
-            Some(Values::I64(values)) => _ = Sums::add(update, position, values),
-            Some(_) => bail!(Internal, "SumCounts needs an Int64 argument"),
+        match argument {
+            Some(Values::I64(counts)) => _ = Sums::add(update, position, counts),
+            _ => update.queue(position.state, WrappingAdd, update.groups.iter().map(|_| 1)),
         }
         Ok(())
     }

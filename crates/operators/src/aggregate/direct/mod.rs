@@ -1,0 +1,231 @@
+//! Partial aggregation without hashing, for keys that have few values in each column.
+//!
+//! A *direct* table computes a group's slot from its [key](keys), so it neither stores nor compares keys. Its
+//! [slots](states) are bit-packed, and are allocated in [segments] where the groups are dense. Its memory therefore
+//! follows the number of groups, whatever their order.
+//!
+//! While the table is small, each lane has its own. After that all lanes share one. If that fails too, the rows go
+//! to hash tables for a while.
+
+mod dictionary;
+mod keys;
+mod segments;
+mod states;
+mod table;
+mod terms;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use arrow::array::ArrayRef;
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::DataType;
+use plimsoll_page::{Batch, Column, Integer, Strings, ValueRange, extend_from_words, match_physical_type};
+use plimsoll_protocol::Result;
+use plimsoll_protocol::plan::{Aggregate, AggregateFunction};
+
+use self::table::{DirectTable, MAX_SPARSE_SEGMENT_COUNT, TableConfig};
+use super::{Grouping, get_validity_column};
+use crate::Context;
+
+const MAX_KEY_COUNT: usize = 8;
+/// A lane's own table may have a segment for every this many bytes of its share of the pool.
+const POOL_BYTES_PER_LANE_SEGMENT: usize = 2 << 20;
+/// The shared table's directory may have an entry for every this many bytes of the pool.
+const POOL_BYTES_PER_DIRECTORY_ENTRY: usize = 1 << 10;
+const MAX_DIRECTORY_ENTRY_COUNT: usize = 1 << 18;
+const MIN_PAUSE_ROWS: usize = 1 << 17;
+
+/// An aggregation whose states can be packed.
+struct DirectSchema {
+    context: Arc<Context>,
+    grouping: Arc<Grouping>,
+    /// Their columns are indexes of `arguments`.
+    aggregates: Vec<Aggregate>,
+    /// The distinct input columns of the aggregates, and whether their values are read as well as their validity.
+    arguments: Vec<(usize, bool)>,
+}
+
+struct RangedColumn {
+    column: Column,
+    /// For strings, only `has_nulls` is set.
+    range: ValueRange,
+}
+
+impl RangedColumn {
+    fn new(column: Column) -> Self {
+        let range = plimsoll_page::match_values!(&column.values,
+            integers => (!integers.is_empty()).then(|| column.compute_range()),
+            _ => None,
+        );
+        Self {
+            range: range.unwrap_or(ValueRange { has_nulls: column.nulls.is_some(), ..ValueRange::EMPTY }),
+            column,
+        }
+    }
+}
+
+/// The columns of one batch that a direct table reads.
+struct DirectInput {
+    keys: Vec<RangedColumn>,
+    arguments: Vec<RangedColumn>,
+    row_count: usize,
+}
+
+impl DirectSchema {
+    fn try_new(context: &Arc<Context>, grouping: &Arc<Grouping>) -> Option<Self> {
+        let (mut aggregates, mut arguments) = (Vec::new(), Vec::<(usize, bool)>::new());
+        for aggregate in &grouping.spec.aggregates {
+            let reads_values = aggregate.function != AggregateFunction::Count;
+            let data_type = aggregate.column.map_or(&DataType::Null, |column| &grouping.input_types[column]);
+            let is_signed_integer = !(data_type.is_floating()
+                || data_type.is_unsigned_integer()
+                || Strings::is_string_type(data_type)
+                || matches!(data_type, DataType::Interval(_)));
+            if reads_values && (!is_signed_integer || aggregate.function == AggregateFunction::ExactFloatSum)
+            {
+                return None;
+            }
+            aggregates.push(aggregate.map_column(|column| {
+                let index =
+                    arguments.iter().position(|&(other, _)| other == column).unwrap_or(arguments.len());
+                arguments.resize(arguments.len().max(index + 1), (column, false));
+                arguments[index].1 |= reads_values;
+                index
+            }));
+        }
+        (grouping.spec.keys.len() <= MAX_KEY_COUNT).then(|| Self {
+            context: context.clone(),
+            grouping: grouping.clone(),
+            aggregates,
+            arguments,
+        })
+    }
+
+    fn prepare_input(&self, batch: &Batch) -> DirectInput {
+        let keys =
+            self.grouping.spec.keys.iter().map(|&column| Column::from_key_array(&batch.columns[column]));
+        let arguments = self.arguments.iter().map(|&(column, reads_values)| match reads_values {
+            true => Column::from_array(&batch.columns[column]),
+            false => get_validity_column(&batch.columns[column]),
+        });
+        DirectInput {
+            keys: keys.map(RangedColumn::new).collect(),
+            arguments: arguments.map(RangedColumn::new).collect(),
+            row_count: batch.row_count,
+        }
+    }
+}
+
+fn build_integer_array(words: Vec<i64>, nulls: Option<NullBuffer>, data_type: &DataType) -> ArrayRef {
+    let values = match_physical_type!(data_type,
+        Native => {
+            let mut values = Vec::new();
+            extend_from_words(&mut values, words.iter().copied());
+            Native::wrap_values(values)
+        },
+        _ => unreachable!("{data_type} is not an integer type"),
+    );
+    Column { values, nulls: nulls.filter(|nulls| nulls.null_count() > 0) }.into_array(data_type)
+}
+
+pub struct DirectTables {
+    schema: Arc<DirectSchema>,
+    lane_tables: Vec<DirectTable>,
+    shared_table: DirectTable,
+    is_shared: AtomicBool,
+    row_count: AtomicUsize,
+    /// No table is tried until `row_count` reaches this.
+    resume_row_count: AtomicUsize,
+}
+
+impl DirectTables {
+    /// Returns `None` if a state of `grouping` cannot be packed.
+    pub fn try_new(context: &Arc<Context>, grouping: &Arc<Grouping>) -> Option<Self> {
+        let schema = Arc::new(DirectSchema::try_new(context, grouping)?);
+        let (lane_count, pool_bytes) = (context.lane_count, context.memory.get_pool_capacity_bytes());
+        let create_lane_table = |_| {
+            let segment_count = pool_bytes / lane_count / POOL_BYTES_PER_LANE_SEGMENT;
+            let config = TableConfig {
+                shard_bits: 0,
+                max_segment_count: segment_count
+                    .clamp(MAX_SPARSE_SEGMENT_COUNT / 2, MAX_SPARSE_SEGMENT_COUNT),
+                headroom_bits: 19,
+                max_replica_bits: 3,
+                is_shared: false,
+            };
+            DirectTable::new(&schema, config)
+        };
+        let shared_config = TableConfig {
+            // Two lanes wait less for one lock than it would take to partition their rows.
+            shard_bits: if lane_count <= 2 { 0 } else { lane_count.next_power_of_two().ilog2().min(5) },
+            max_segment_count: (pool_bytes / POOL_BYTES_PER_DIRECTORY_ENTRY).min(MAX_DIRECTORY_ENTRY_COUNT),
+            headroom_bits: 11,
+            max_replica_bits: 0,
+            is_shared: true,
+        };
+        Some(Self {
+            lane_tables: (0..lane_count).map(create_lane_table).collect(),
+            shared_table: DirectTable::new(&schema, shared_config),
+            schema,
+            is_shared: AtomicBool::new(false),
+            row_count: AtomicUsize::new(0),
+            resume_row_count: AtomicUsize::new(0),
+        })
+    }
+
+    /// Aggregates `batch`, and returns the rows that found no slot. Returns `None` if no table suits the batch.
+    pub fn push(
+        &self,
+        batch: &Batch,
+        lane: usize,
+        emit: &mut dyn FnMut(Batch) -> Result<()>,
+    ) -> Result<Option<Vec<u32>>> {
+        let row_count = self.row_count.fetch_add(batch.row_count, Relaxed);
+        if row_count < self.resume_row_count.load(Relaxed) {
+            return Ok(None);
+        }
+        let (input, lane_table) = (self.schema.prepare_input(batch), &self.lane_tables[lane]);
+        let (mut missed_rows, mut removed) = (None, Vec::new());
+        if self.is_shared.load(Relaxed) {
+            lane_table.remove_all_groups(&mut removed);
+        } else {
+            missed_rows = lane_table.update(&input, &mut removed);
+        }
+        if missed_rows.is_none() {
+            missed_rows = self.shared_table.update(&input, &mut removed);
+            self.is_shared.store(missed_rows.is_some(), Relaxed);
+        }
+        if missed_rows.is_none() {
+            self.resume_row_count.store(row_count + MIN_PAUSE_ROWS.max(row_count / 8), Relaxed);
+        }
+        removed.into_iter().try_for_each(|groups| groups.emit_state_rows(&self.schema, emit))?;
+        Ok(missed_rows)
+    }
+
+    pub fn flush_lane_table(&self, lane: usize, emit: &mut dyn FnMut(Batch) -> Result<()>) -> Result<()> {
+        let mut removed = Vec::new();
+        self.lane_tables[lane].remove_all_groups(&mut removed);
+        removed.into_iter().try_for_each(|groups| groups.emit_state_rows(&self.schema, emit))
+    }
+
+    /// Returns once the shared table is empty. Concurrent calls divide its groups.
+    pub fn flush_shared_table(&self, emit: &mut dyn FnMut(Batch) -> Result<()>) -> Result<()> {
+        std::iter::from_fn(|| self.shared_table.remove_some_groups())
+            .try_for_each(|groups| groups.emit_state_rows(&self.schema, emit))
+    }
+
+    fn list_tables(&self) -> impl Iterator<Item = &DirectTable> {
+        [&self.shared_table].into_iter().chain(&self.lane_tables)
+    }
+
+    pub fn get_revocable_bytes(&self) -> usize {
+        self.list_tables().map(DirectTable::get_revocable_bytes).sum()
+    }
+
+    /// Calls `store` under the lock of the revoked groups, until `*bytes` are released.
+    pub fn revoke(&self, bytes: &mut usize, store: &mut dyn FnMut(Batch) -> Result<()>) {
+        self.list_tables().for_each(|table| table.revoke(bytes, store));
+    }
+}

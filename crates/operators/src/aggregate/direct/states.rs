@@ -1,0 +1,342 @@
+//! The counts, sums and extremes of one group, packed into a few words by the ranges of their arguments.
+//!
+//! A row becomes an *operand* with the same layout, and one vector operation combines it with a slot. Every field
+//! is unsigned, and 0 in an empty slot. A count or sum is narrower than its worst case, and its top bit is a
+//! *guard*, which no operand has. A slot whose guards are clear therefore cannot overflow in one update, and a slot
+//! with a set guard is still exact: the table emits it and starts the group again.
+
+use std::ops::Range;
+
+use arrow::array::ArrayRef;
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::datatypes::DataType;
+use plimsoll_page::format::get_bit_mask;
+use plimsoll_page::{Column, Integer, ValueRange, match_values, vectorize};
+use plimsoll_protocol::plan::{Aggregate, AggregateFunction};
+
+use super::terms::add_terms;
+use super::{DirectInput, build_integer_array};
+
+/// The slot sizes for which the update kernel is compiled.
+const WORD_COUNTS: [usize; 6] = [1, 2, 3, 4, 6, MAX_WORD_COUNT];
+const MAX_WORD_COUNT: usize = 8;
+/// Arguments may grow by this many bits before a sum needs a new layout.
+const SUM_SLACK_BITS: u32 = 3;
+/// An extreme's field covers at least this power of two times the observed range.
+const EXTREME_SLACK_BITS: u32 = 2;
+/// Keeps every decoded sum within `i64`.
+const MAX_FIELD_BITS: u32 = 62;
+const MIN_HEADROOM_BITS: u32 = 8;
+/// The rows whose operands are packed within the first-level cache.
+const BLOCK_ROWS: usize = 512;
+
+/// Evaluates an expression with `$constant` naming `$word_count`, which is one of [`WORD_COUNTS`].
+macro_rules! match_word_count {
+    ($word_count:expr, $constant:ident => $body:expr) => {
+        match_word_count!(@arms $word_count, $constant, $body, 1 2 3 4 6 8)
+    };
+    (@arms $word_count:expr, $constant:ident, $body:expr, $($value:literal)*) => {
+        match $word_count {
+            $($value => {
+                const $constant: usize = $value;
+                $body
+            })*
+            other => unreachable!("slots of {other} words are not supported"),
+        }
+    };
+}
+pub(super) use match_word_count;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FieldKind {
+    /// Counts the rows whose argument is not NULL.
+    Count,
+    /// Whether there was such a row.
+    Flag,
+    /// Adds `value - base` for each such row.
+    Sum,
+    /// The greatest `value - base`, which is positive.
+    Max,
+    /// The greatest `base - value`, which is positive.
+    Min,
+}
+
+#[derive(Clone, Copy)]
+struct Field {
+    kind: FieldKind,
+    /// An index of [`DirectInput::arguments`], or `None` to take every row.
+    argument: Option<usize>,
+    base: i64,
+    word: usize,
+    shift: u32,
+    width: u32,
+}
+
+impl Field {
+    fn is_extreme(&self) -> bool {
+        matches!(self.kind, FieldKind::Max | FieldKind::Min)
+    }
+}
+
+/// The fields from which one aggregate is decoded, as indexes of [`StateLayout::fields`].
+#[derive(Clone)]
+struct AggregateFields {
+    value: usize,
+    /// For a sum, a field that is 0 if the sum is NULL. It is a count if the sum has a base.
+    presence: Option<usize>,
+}
+
+/// For each word of a slot, the bits that each operation applies to.
+#[derive(Clone, Default)]
+pub struct WordMasks {
+    pub sums: [u64; MAX_WORD_COUNT],
+    pub flags: [u64; MAX_WORD_COUNT],
+    /// At most one field, which is above all others.
+    pub extremes: [u64; MAX_WORD_COUNT],
+    pub guards: [u64; MAX_WORD_COUNT],
+}
+
+#[derive(Clone)]
+pub struct StateLayout {
+    fields: Vec<Field>,
+    aggregates: Vec<AggregateFields>,
+    /// By argument, the values of the batches that this layout and its predecessors were planned for.
+    ranges: Vec<ValueRange>,
+    headroom_bits: u32,
+    pub word_count: usize,
+    pub masks: WordMasks,
+}
+
+fn count_bits(value: i128) -> u32 {
+    128 - value.max(0).leading_zeros()
+}
+
+impl StateLayout {
+    /// Returns a layout in which a slot takes at least `2^headroom_bits` rows like those of `input`, if that is
+    /// possible. The columns of `aggregates` are indexes of [`DirectInput::arguments`].
+    pub fn plan(
+        aggregates: &[Aggregate],
+        input: &DirectInput,
+        previous: Option<&Self>,
+        headroom_bits: u32,
+    ) -> Option<Self> {
+        let mut ranges: Vec<_> = input.arguments.iter().map(|argument| argument.range).collect();
+        for (range, previous) in ranges.iter_mut().zip(previous.iter().flat_map(|layout| &layout.ranges)) {
+            range.include(previous);
+        }
+        let (fields, masks) = (Vec::new(), WordMasks::default());
+        let mut layout = Self { fields, aggregates: Vec::new(), ranges, headroom_bits, word_count: 0, masks };
+        for aggregate in aggregates {
+            let fields = layout.add_aggregate(aggregate)?;
+            layout.aggregates.push(fields);
+        }
+        // An occupied slot must differ from an empty one.
+        if layout.fields.iter().all(|field| field.argument.is_some()) {
+            layout.add_field(FieldKind::Flag, None)?;
+        }
+        layout.word_count =
+            WORD_COUNTS.into_iter().find(|&word_count| layout.try_assign_words(word_count))?;
+        (0..layout.word_count).for_each(|word| layout.assign_bits(word));
+        layout.covers_arguments(input).then_some(layout)
+    }
+
+    fn add_aggregate(&mut self, &Aggregate { function, column }: &Aggregate) -> Option<AggregateFields> {
+        let nullable_argument = column.filter(|&argument| self.ranges[argument].has_nulls);
+        let value = match function {
+            AggregateFunction::Count => self.add_field(FieldKind::Count, nullable_argument),
+            AggregateFunction::Max => self.add_field(FieldKind::Max, column),
+            AggregateFunction::Min => self.add_field(FieldKind::Min, column),
+            _ => self.add_field(FieldKind::Sum, column),
+        }?;
+        let presence = match self.fields[value] {
+            Field { kind: FieldKind::Sum, base: ..0, .. } => {
+                Some(self.add_field(FieldKind::Count, nullable_argument)?)
+            }
+            Field { kind: FieldKind::Sum, .. } if nullable_argument.is_some() => {
+                Some(self.add_field(FieldKind::Flag, nullable_argument)?)
+            }
+            _ => None,
+        };
+        Some(AggregateFields { value, presence })
+    }
+
+    /// Returns the index of the field, which is added with its least width unless it exists.
+    fn add_field(&mut self, kind: FieldKind, argument: Option<usize>) -> Option<usize> {
+        if let Some(index) =
+            self.fields.iter().position(|field| (field.kind, field.argument) == (kind, argument))
+        {
+            return Some(index);
+        }
+        let range = argument.map_or(ValueRange::EMPTY, |argument| self.ranges[argument]);
+        let (base, width) = match kind {
+            FieldKind::Count => (0, self.headroom_bits + 1),
+            FieldKind::Flag => (0, 1),
+            FieldKind::Sum => {
+                let base = range.get_base_and_width()?.0.min(0).checked_mul(2)?;
+                let operand_bits = count_bits(range.max.max(0) - i128::from(base));
+                (base, (operand_bits + self.headroom_bits + 1).min(MAX_FIELD_BITS))
+            }
+            FieldKind::Max | FieldKind::Min => {
+                (0, (range.get_base_and_width()?.1 + EXTREME_SLACK_BITS).min(MAX_FIELD_BITS))
+            }
+        };
+        self.fields.push(Field { kind, argument, base, word: 0, shift: 0, width });
+        (self.fields.len() <= 8 * MAX_WORD_COUNT).then_some(self.fields.len() - 1)
+    }
+
+    /// Puts each extreme in a word of its own, and then each other field, widest first, in the emptiest word.
+    fn try_assign_words(&mut self, word_count: usize) -> bool {
+        let mut fields: Vec<_> = self.fields.iter_mut().collect();
+        fields.sort_by_key(|field| std::cmp::Reverse((field.is_extreme(), field.width)));
+        let mut used_bits = vec![0; word_count];
+        fields.into_iter().enumerate().all(|(index, field)| {
+            field.word = (0..word_count).min_by_key(|&word| used_bits[word]).expect("word_count is positive");
+            used_bits[field.word] += field.width;
+            used_bits[field.word] <= 64 && (index < word_count || !field.is_extreme())
+        })
+    }
+
+    /// Positions the fields of one word, and divides its spare bits among them.
+    fn assign_bits(&mut self, word: usize) {
+        let (extremes, others): (Vec<_>, Vec<_>) =
+            self.fields.iter_mut().filter(|field| field.word == word).partition(|field| field.is_extreme());
+        let fields: Vec<_> = others.into_iter().chain(extremes).collect();
+        let mut spare_bits = 64 - fields.iter().map(|field| field.width).sum::<u32>();
+        let mut remaining_count = fields.iter().filter(|field| field.kind != FieldKind::Flag).count() as u32;
+        let mut shift = 0;
+        for field in fields {
+            if field.kind != FieldKind::Flag {
+                let added_bits = (spare_bits / remaining_count).min(MAX_FIELD_BITS - field.width);
+                (field.width, spare_bits, remaining_count) =
+                    (field.width + added_bits, spare_bits - added_bits, remaining_count - 1);
+            }
+            (field.shift, shift) = (shift, shift + field.width);
+            let mask = get_bit_mask(field.width) << field.shift;
+            match field.kind {
+                FieldKind::Flag => self.masks.flags[word] |= mask,
+                FieldKind::Count | FieldKind::Sum => {
+                    self.masks.sums[word] |= mask;
+                    self.masks.guards[word] |= 1 << (shift - 1);
+                }
+                FieldKind::Max | FieldKind::Min => {
+                    self.masks.extremes[word] |= mask;
+                    let range = self.ranges[field.argument.expect("an extreme has an argument")];
+                    let (center, radius) = (range.min.midpoint(range.max) as i64, 1 << (field.width - 1));
+                    field.base =
+                        center.saturating_add(if field.kind == FieldKind::Max { -radius } else { radius });
+                }
+            }
+        }
+    }
+
+    pub fn covers_arguments(&self, input: &DirectInput) -> bool {
+        let covers_field = |field: &Field| {
+            let range = field.argument.map_or(ValueRange::EMPTY, |argument| input.arguments[argument].range);
+            let [min, max] = [range.min, range.max].map(|bound| bound.saturating_sub(field.base.into()));
+            let min_headroom_bits = match field.width {
+                MAX_FIELD_BITS => MIN_HEADROOM_BITS,
+                _ => self.headroom_bits - SUM_SLACK_BITS,
+            };
+            range.min > range.max
+                || match field.kind {
+                    FieldKind::Count | FieldKind::Flag => true,
+                    FieldKind::Sum => min >= 0 && count_bits(max) + min_headroom_bits < field.width,
+                    FieldKind::Max => min > 0 && count_bits(max) <= field.width,
+                    FieldKind::Min => max < 0 && count_bits(min.saturating_neg()) <= field.width,
+                }
+        };
+        let mut arguments = input.arguments.iter().zip(&self.ranges);
+        arguments.all(|(argument, range)| range.has_nulls || !argument.range.has_nulls)
+            && self.fields.iter().all(covers_field)
+    }
+
+    /// Returns the operands of all rows, which the layout must cover.
+    pub fn encode_operands(&self, input: &DirectInput) -> Vec<u64> {
+        match_word_count!(self.word_count, WORD_COUNT => self.interleave_operands::<WORD_COUNT>(input))
+    }
+
+    fn interleave_operands<const WORD_COUNT: usize>(&self, input: &DirectInput) -> Vec<u64> {
+        let (mut operands, mut columns) =
+            (Vec::with_capacity(input.row_count), [[0; BLOCK_ROWS]; WORD_COUNT]);
+        for start in (0..input.row_count).step_by(BLOCK_ROWS) {
+            let row_count = BLOCK_ROWS.min(input.row_count - start);
+            for (word, column) in columns.iter_mut().enumerate() {
+                self.write_operand_words(input, start..start + row_count, word, &mut column[..row_count]);
+            }
+            vectorize! {
+                let columns = &columns;
+                let get_operand = move |row: usize| std::array::from_fn::<_, WORD_COUNT, _>(|word| columns[word][row]);
+                operands.extend((0..row_count.min(BLOCK_ROWS)).map(get_operand));
+            }
+        }
+        operands.into_flattened()
+    }
+
+    /// Writes the word with index `word` of the operand of each of `rows` to `words`.
+    fn write_operand_words(&self, input: &DirectInput, rows: Range<usize>, word: usize, words: &mut [u64]) {
+        let fields = self.fields.iter().filter(|field| field.word == word);
+        let get_column = |field: &Field| field.argument.map(|argument| &input.arguments[argument].column);
+        let is_constant = |field: &&Field| {
+            matches!(field.kind, FieldKind::Count | FieldKind::Flag)
+                && get_column(field).is_none_or(|column| column.nulls.is_none())
+        };
+        let constant = fields.clone().filter(is_constant).map(|field| 1 << field.shift).sum();
+        vectorize!(words.fill(constant));
+        for field @ &Field { kind, base, shift, .. } in fields.filter(|field| !is_constant(field)) {
+            let column = get_column(field).expect("a field without an argument is constant");
+            let nulls = column.nulls.as_ref();
+            if matches!(kind, FieldKind::Count | FieldKind::Flag) {
+                add_terms(words, (&vec![(); rows.end], nulls), rows.start, 0, move |()| 1 << shift);
+                continue;
+            }
+            // `base - value` equals `!value - !base`.
+            let inversion = -i64::from(kind == FieldKind::Min);
+            let get_term =
+                move |value: i64| ((value ^ inversion).wrapping_sub(base ^ inversion) as u64) << shift;
+            match_values!(&column.values,
+                integers => add_terms(words, (integers, nulls), rows.start, 0, move |value| get_term(value.to_word())),
+                _ => unreachable!("a packed state has no string argument"),
+            );
+        }
+    }
+
+    /// Returns the state columns of `slots`, which are consecutive and occupied.
+    pub fn decode_states(
+        &self,
+        slots: &[u64],
+        aggregates: &[Aggregate],
+        types: &[DataType],
+    ) -> Vec<ArrayRef> {
+        let read_field = |index: usize| -> Vec<i64> {
+            let Field { word, shift, width, .. } = self.fields[index];
+            let mask = get_bit_mask(width);
+            slots.chunks_exact(self.word_count).map(|slot| (slot[word] >> shift & mask) as i64).collect()
+        };
+        let find_nulls = |values: &[i64]| {
+            NullBuffer::new(BooleanBuffer::collect_bool(values.len(), |row| values[row] != 0))
+        };
+        let decode_column = |((fields, aggregate), data_type): ((&AggregateFields, &Aggregate), _)| {
+            let (field @ Field { base, .. }, mut values) =
+                (self.fields[fields.value], read_field(fields.value));
+            let presence = fields.presence.map(read_field);
+            let is_nullable = aggregate.function.get_merge_function() != AggregateFunction::SumCounts
+                && aggregate.column.is_some_and(|argument| self.ranges[argument].has_nulls);
+            let nulls = is_nullable.then(|| find_nulls(presence.as_ref().unwrap_or(&values)));
+            if field.is_extreme() {
+                let sign = if field.kind == FieldKind::Max { 1 } else { -1 };
+                values.iter_mut().for_each(|value| *value = base.wrapping_add(sign * *value));
+            } else if let Some(counts) = presence.filter(|_| base != 0) {
+                let sums = values.iter().zip(counts);
+                let sums = sums.map(|(&sum, count)| i128::from(sum) + i128::from(count) * i128::from(base));
+                return Column { values: i128::wrap_values(sums.collect()), nulls }.into_array(data_type);
+            }
+            build_integer_array(values, nulls, data_type)
+        };
+        self.aggregates.iter().zip(aggregates).zip(types).map(decode_column).collect()
+    }
+
+    pub fn get_allocated_bytes(&self) -> usize {
+        2 * (size_of_val(&self.fields[..]) + size_of_val(&self.aggregates[..]))
+            + size_of_val(&self.ranges[..])
+    }
+}

@@ -1,0 +1,363 @@
+//! One direct table, which any number of lanes can update.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
+use plimsoll_memory::{PoolShare, Reservation};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Partitioning, get_decoded_width, vectorize};
+use plimsoll_protocol::Result;
+
+use super::keys::KeyLayout;
+use super::segments::{
+    EncodedRows, PackedGroups, SEGMENT_BITS, SEGMENT_SLOT_COUNT, Segment, Shard, Tick, get_segment_bytes,
+    get_shard_index,
+};
+use super::states::StateLayout;
+use super::{DirectInput, DirectSchema};
+use crate::aggregate::{get_max_partial_bytes, lock_partitions};
+
+const TICK_ROWS: usize = 1 << 14;
+/// A segment is idle after this many ticks, or after one row for every two slots of the table if that is later.
+const MIN_IDLE_TICKS: usize = 16;
+/// The same, once memory has been refused.
+const MIN_IDLE_TICKS_AFTER_REFUSAL: usize = 2;
+/// A larger table evicts idle segments even while memory is spare.
+const MAX_UNSWEPT_BYTES: usize = 64 << 20;
+/// The segments that a table allocates however few groups they have.
+pub const MAX_SPARSE_SEGMENT_COUNT: usize = 64;
+/// The slots of a batch are prefetched if they are spread over more than this.
+const MAX_CACHED_BYTES: usize = 256 << 10;
+/// The rows after which a layout is judged.
+const MIN_TRIAL_ROWS: usize = 1 << 17;
+
+pub struct TableConfig {
+    pub shard_bits: u32,
+    pub max_segment_count: usize,
+    /// See [`StateLayout::plan`].
+    pub headroom_bits: u32,
+    pub max_replica_bits: u32,
+    /// A lane's own table is given up when it is nearly full. The shared one gets a new layout.
+    pub is_shared: bool,
+}
+
+struct Layout {
+    keys: KeyLayout,
+    states: StateLayout,
+    /// Covers the layout and its shards' directories.
+    reservation: Reservation,
+}
+
+/// Groups that have left a table, to be emitted while it is unlocked.
+pub struct RemovedGroups {
+    layout: Arc<Layout>,
+    groups: PackedGroups,
+    segments: Vec<Segment>,
+    reservation: Reservation,
+}
+
+impl RemovedGroups {
+    fn from_segments(layout: &Arc<Layout>, (segments, reservation): (Vec<Segment>, Reservation)) -> Self {
+        Self { layout: layout.clone(), groups: PackedGroups::default(), segments, reservation }
+    }
+
+    pub fn emit_state_rows(
+        self,
+        schema: &DirectSchema,
+        emit: &mut dyn FnMut(Batch) -> Result<()>,
+    ) -> Result<()> {
+        let Self { layout, mut groups, segments, mut reservation } = self;
+        let (Layout { keys, states, .. }, types) = (&*layout, &schema.grouping.output_types);
+        let (key_types, state_types) = types.split_at(schema.grouping.spec.keys.len());
+        let row_bytes = types.iter().map(get_decoded_width).sum::<usize>() + keys.bound_string_bytes();
+        let max_row_count = (MAX_BATCH_BYTES / (row_bytes + 8 * states.word_count)).clamp(1, MAX_BATCH_ROWS);
+        let mut segments = segments.into_iter();
+        loop {
+            let mut freed_bytes = 0;
+            while groups.slot_numbers.len() < max_row_count
+                && let Some(segment) = segments.next()
+            {
+                groups.append_segment(&segment);
+                freed_bytes += size_of_val(&segment.1[..]);
+            }
+            reservation.shrink_to(reservation.get_bytes() - freed_bytes);
+            let row_count @ 1.. = groups.slot_numbers.len().min(max_row_count) else { return Ok(()) };
+            let mut columns = keys.decode_keys(groups.slot_numbers.drain(..row_count).as_slice(), key_types);
+            let slots = groups.slots.drain(..row_count * states.word_count);
+            columns.extend(states.decode_states(slots.as_slice(), &schema.aggregates, state_types));
+            emit(Batch::new(columns, row_count))?;
+        }
+    }
+}
+
+/// The groups of one layout and its extensions.
+struct Generation {
+    layout: Arc<Layout>,
+    shards: Vec<Mutex<Shard>>,
+    /// The rows that were offered, and those of them that found no segment.
+    row_count: AtomicUsize,
+    missed_row_count: AtomicUsize,
+}
+
+impl Generation {
+    fn encode_keys(&self, input: &DirectInput) -> Option<Vec<u32>> {
+        self.layout.states.covers_arguments(input).then(|| self.layout.keys.encode_keys(input))?
+    }
+
+    /// Whether most rows still miss after every dense segment could have been allocated.
+    fn is_ineffective(&self) -> bool {
+        let warmup_row_count = MIN_TRIAL_ROWS + self.layout.keys.segment_count * SEGMENT_SLOT_COUNT / 4;
+        self.missed_row_count.load(Relaxed) > warmup_row_count.max(self.row_count.load(Relaxed) / 3 * 2)
+    }
+
+    fn evict_shard(&self, shard: &mut Shard, max_segment_count: usize) -> RemovedGroups {
+        RemovedGroups::from_segments(&self.layout, shard.evict_segments(0, 0, max_segment_count))
+    }
+
+    fn remove_groups(self, removed: &mut Vec<RemovedGroups>) {
+        removed.extend(self.shards.iter().map(|shard| self.evict_shard(&mut shard.lock(), usize::MAX)));
+    }
+}
+
+/// Estimates, from how often sampled rows share a segment, whether the slots of a batch exceed the cache.
+fn are_slots_scattered(slot_numbers: &[u32], word_count: usize) -> bool {
+    let sample = &slot_numbers[..slot_numbers.len().min(1024)];
+    let shared_count: u32 = vectorize! {
+        sample.iter().zip(&sample[1..]).map(|(left, right)| u32::from((left ^ right) >> SEGMENT_BITS == 0)).sum()
+    };
+    sample.len() * get_segment_bytes(word_count) > shared_count as usize * MAX_CACHED_BYTES
+}
+
+pub struct DirectTable {
+    schema: Arc<DirectSchema>,
+    config: TableConfig,
+    generation: RwLock<Option<Generation>>,
+    /// The bytes up to which the table keeps idle segments. It is claimed once the table is no longer small.
+    pool_share: OnceLock<PoolShare>,
+}
+
+impl DirectTable {
+    pub fn new(schema: &Arc<DirectSchema>, config: TableConfig) -> Self {
+        Self { schema: schema.clone(), config, generation: RwLock::default(), pool_share: OnceLock::new() }
+    }
+
+    /// Aggregates `input`, and returns the rows that it has no slot for. Returns `None`, with the table empty and no
+    /// row taken, if such input does not suit the table.
+    pub fn update(&self, input: &DirectInput, removed: &mut Vec<RemovedGroups>) -> Option<Vec<u32>> {
+        let encode_keys = |generation: &Option<Generation>| {
+            generation.as_ref().filter(|generation| !generation.is_ineffective())?.encode_keys(input)
+        };
+        let mut guard = self.generation.read();
+        let mut slot_numbers = encode_keys(&guard);
+        if slot_numbers.is_none() {
+            drop(guard);
+            let mut generation = self.generation.write();
+            slot_numbers = encode_keys(&generation).or_else(|| {
+                *generation = self.adapt_layout(generation.take(), input, removed);
+                Some(generation.as_ref()?.encode_keys(input).expect("the layout was made for this input"))
+            });
+            guard = RwLockWriteGuard::downgrade(generation);
+        }
+        let (slot_numbers, generation) = (slot_numbers?, guard.as_ref()?);
+        let partitioning = self.partition_rows(&slot_numbers);
+        let tick = (generation.row_count.fetch_add(input.row_count, Relaxed) / TICK_ROWS) as Tick;
+        let states = &generation.layout.states;
+        let is_scattered = are_slots_scattered(&slot_numbers, states.word_count);
+        let encoded =
+            EncodedRows { slot_numbers, operands: states.encode_operands(input), tick, is_scattered };
+        let mut missed_rows = Vec::new();
+        for (partition, mut shard) in lock_partitions(&generation.shards, &partitioning) {
+            let rows = &partitioning.get_all_rows()[partitioning.get_range(partition)];
+            missed_rows.extend(self.update_shard(&generation.layout, &mut shard, &encoded, rows, removed));
+        }
+        generation.missed_row_count.fetch_add(missed_rows.len(), Relaxed);
+        Some(missed_rows)
+    }
+
+    fn partition_rows(&self, slot_numbers: &[u32]) -> Partitioning {
+        let shard_bits @ 1.. = self.config.shard_bits else {
+            return Partitioning::create_single(slot_numbers.len());
+        };
+        let mut shard_indexes = Vec::with_capacity(slot_numbers.len());
+        vectorize!(shard_indexes.extend(
+            slot_numbers.iter().map(move |number| get_shard_index(number >> SEGMENT_BITS, shard_bits))
+        ));
+        Partitioning::new(&shard_indexes, 1 << shard_bits)
+    }
+
+    /// Aggregates `rows`, allocating the segments that they justify. Returns the rows that remain.
+    fn update_shard(
+        &self,
+        layout: &Arc<Layout>,
+        shard: &mut Shard,
+        encoded: &EncodedRows,
+        rows: &[u32],
+        removed: &mut Vec<RemovedGroups>,
+    ) -> Vec<u32> {
+        let (masks, mut groups) = (&layout.states.masks, PackedGroups::default());
+        let mut missed_rows = shard.update_slots(encoded, rows, masks, &mut groups);
+        if !missed_rows.is_empty() && self.try_grow_shard(layout, shard, encoded, &missed_rows, removed) {
+            missed_rows = shard.update_slots(encoded, &missed_rows, masks, &mut groups);
+        }
+        if !groups.slots.is_empty() {
+            let no_segments = (Vec::new(), shard.reservation.create_sibling());
+            removed.push(RemovedGroups { groups, ..RemovedGroups::from_segments(layout, no_segments) });
+        }
+        missed_rows
+    }
+
+    /// Returns whether it allocated a segment for `missed_rows`.
+    ///
+    /// An idle segment may save nothing, so a table that outgrows its share while memory is short evicts those. A
+    /// segment in use saves more for each byte than a join's table does, so it may cause a revocation.
+    fn try_grow_shard(
+        &self,
+        layout: &Arc<Layout>,
+        shard: &mut Shard,
+        encoded: &EncodedRows,
+        missed_rows: &[u32],
+        removed: &mut Vec<RemovedGroups>,
+    ) -> bool {
+        let (memory, shard_bits) = (&self.schema.context.memory, self.config.shard_bits);
+        let table_bytes = shard.reservation.get_bytes() << shard_bits;
+        let segment_count = table_bytes / get_segment_bytes(layout.states.word_count);
+        let max_sparse_count = MAX_SPARSE_SEGMENT_COUNT.saturating_sub(segment_count) >> shard_bits;
+        let indexes = shard.select_entries(encoded, missed_rows, max_sparse_count);
+        if indexes.is_empty() {
+            return false;
+        }
+        let is_granted = table_bytes <= get_max_partial_bytes(memory) && shard.try_allocate(&indexes);
+        let min_idle_ticks = match is_granted {
+            true => MIN_IDLE_TICKS.max(segment_count * SEGMENT_SLOT_COUNT / 2 / TICK_ROWS),
+            false => MIN_IDLE_TICKS_AFTER_REFUSAL,
+        };
+        let sweep_interval_ticks = (min_idle_ticks / 4).max(4 * layout.keys.segment_count / TICK_ROWS);
+        let exceeds_share = segment_count > MAX_SPARSE_SEGMENT_COUNT
+            && table_bytes > self.pool_share.get_or_init(|| memory.claim_pool_share()).get_bytes();
+        if usize::from(encoded.tick.wrapping_sub(shard.last_sweep)) > sweep_interval_ticks
+            && (!is_granted || table_bytes > MAX_UNSWEPT_BYTES || exceeds_share && !memory.has_spare_memory())
+        {
+            shard.last_sweep = encoded.tick;
+            let segments = shard.evict_segments(encoded.tick, min_idle_ticks, usize::MAX);
+            removed.push(RemovedGroups::from_segments(layout, segments));
+        }
+        is_granted
+    }
+
+    /// Returns a generation that covers `input`: `previous` with an extended layout, or else an empty one.
+    fn adapt_layout(
+        &self,
+        previous: Option<Generation>,
+        input: &DirectInput,
+        removed: &mut Vec<RemovedGroups>,
+    ) -> Option<Generation> {
+        let TableConfig { max_segment_count, headroom_bits, max_replica_bits, .. } = self.config;
+        let key_types = self.schema.grouping.get_key_types();
+        let plan_keys =
+            |previous| KeyLayout::plan(key_types, input, previous, max_segment_count, max_replica_bits);
+        let plan_states =
+            |previous| StateLayout::plan(&self.schema.aggregates, input, previous, headroom_bits);
+        let Some(mut previous) = previous else {
+            return self.try_create_generation(plan_keys(None)?, plan_states(None)?, None);
+        };
+        let (layout, row_count) = (previous.layout.clone(), *previous.row_count.get_mut());
+        let is_effective = !previous.is_ineffective();
+        // A layout that was planned from far fewer rows than `input` has is not worth keeping.
+        if is_effective
+            && 4 * row_count >= input.row_count
+            && layout.states.covers_arguments(input)
+            && let Some(keys) = layout.keys.try_extend(input, max_segment_count)
+            && let Some(generation) =
+                self.try_create_generation(keys, layout.states.clone(), Some(&mut previous))
+        {
+            return Some(generation);
+        }
+        let segment_count = previous.shards[0].get_mut().reservation.get_bytes()
+            / get_segment_bytes(layout.states.word_count);
+        previous.remove_groups(removed);
+        if !is_effective || !self.config.is_shared && segment_count > max_segment_count / 2 {
+            return None;
+        }
+        // The keys may have left their earlier ranges.
+        let may_move = self.config.is_shared && row_count >= MIN_TRIAL_ROWS;
+        let keys = plan_keys(Some(&layout.keys)).or_else(|| may_move.then(|| plan_keys(None))?)?;
+        self.try_create_generation(keys, plan_states(Some(&layout.states))?, None)
+    }
+
+    /// If the memory is granted, moves the groups of `original`, whose layout `keys` and `states` extend.
+    fn try_create_generation(
+        &self,
+        keys: KeyLayout,
+        states: StateLayout,
+        original: Option<&mut Generation>,
+    ) -> Option<Generation> {
+        let (shard_bits, mut reservation) =
+            (self.config.shard_bits, self.schema.context.reservation.create_sibling());
+        let layout_bytes =
+            2 * size_of::<Layout>() + keys.get_allocated_bytes() + states.get_allocated_bytes();
+        if !reservation
+            .try_grow_revoking(layout_bytes + Shard::measure_directory(shard_bits, keys.segment_count))
+        {
+            return None;
+        }
+        let create_shard = |index| {
+            Shard::new(index, shard_bits, keys.segment_count, states.word_count, reservation.create_sibling())
+        };
+        let mut shards: Vec<_> = (0..1 << shard_bits).map(create_shard).collect();
+        let [row_count, missed_row_count] = original.map_or_else(Default::default, |original| {
+            for shard in &mut original.shards {
+                shard
+                    .get_mut()
+                    .move_entries(&mut shards, |number| keys.renumber_segment(&original.layout.keys, number));
+            }
+            [&mut original.row_count, &mut original.missed_row_count].map(std::mem::take)
+        });
+        let (layout, shards) =
+            (Arc::new(Layout { keys, states, reservation }), shards.into_iter().map(Mutex::new));
+        Some(Generation { layout, shards: shards.collect(), row_count, missed_row_count })
+    }
+
+    /// Empties the table.
+    pub fn remove_all_groups(&self, removed: &mut Vec<RemovedGroups>) {
+        self.generation.write().take().into_iter().for_each(|generation| generation.remove_groups(removed));
+    }
+
+    /// Removes a part of the groups that is small enough to balance lanes. Returns `None` if the table is empty.
+    pub fn remove_some_groups(&self) -> Option<RemovedGroups> {
+        let guard = self.generation.read();
+        let generation = guard.as_ref()?;
+        let mut shard =
+            generation.shards.iter().map(Mutex::lock).find(|shard| shard.reservation.get_bytes() > 0)?;
+        Some(generation.evict_shard(&mut shard, (generation.layout.keys.segment_count / 256).max(128)))
+    }
+
+    pub fn get_revocable_bytes(&self) -> usize {
+        let guard = self.generation.try_read();
+        guard.as_deref().and_then(Option::as_ref).map_or(0, |Generation { layout, shards, .. }| {
+            let shard_bytes =
+                shards.iter().filter_map(Mutex::try_lock).map(|shard| shard.reservation.get_bytes());
+            layout.reservation.get_bytes() + shard_bytes.sum::<usize>()
+        })
+    }
+
+    /// Passes the groups of shards that are not locked to `store`, until `*bytes` are released.
+    pub fn revoke(&self, bytes: &mut usize, store: &mut dyn FnMut(Batch) -> Result<()>) {
+        if let Some(Some(generation)) = self.generation.try_read().as_deref() {
+            for mut shard in generation.shards.iter().filter_map(Mutex::try_lock) {
+                if *bytes == 0 {
+                    return;
+                }
+                *bytes = bytes.saturating_sub(shard.reservation.get_bytes());
+                self.schema.context.move_revoked_rows(|| {
+                    generation.evict_shard(&mut shard, usize::MAX).emit_state_rows(&self.schema, store)
+                });
+            }
+        }
+        if let Some(mut generation) = self.generation.try_write().filter(|_| *bytes > 0) {
+            generation.take_if(|generation| {
+                generation.shards.iter_mut().all(|shard| shard.get_mut().reservation.get_bytes() == 0)
+            });
+        }
+    }
+}

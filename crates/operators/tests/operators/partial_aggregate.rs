@@ -1,0 +1,192 @@
+//! Partial aggregation of keys and arguments whose ranges change, and how many rows and bytes it needs.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Int64Array};
+use arrow::datatypes::{DataType, Int64Type};
+use plimsoll_operators::aggregate::PartialAggregate;
+use plimsoll_page::{Batch, mix};
+use plimsoll_protocol::expr::Scalar;
+use plimsoll_protocol::plan::{Aggregate, AggregateFunction, AggregateSpec};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::aggregate::Case;
+use crate::harness::{Harness, MODES, Mode};
+use crate::tables::{TYPES, create_value};
+
+const INTEGER_TYPES: [DataType; 5] =
+    [DataType::Int16, DataType::Int32, DataType::Int64, DataType::Decimal128(38, 2), DataType::Date32];
+
+/// Returns a column of about `distinct_count` values at a time. Its range may drift, jump and gain NULLs.
+fn draw_changing_column(
+    random: &mut StdRng,
+    data_type: &DataType,
+    distinct_count: u32,
+    row_count: usize,
+) -> Vec<Scalar> {
+    let origins =
+        [0, 0, 0, -50, 20_000, 1 << 40, -1 << 60, i64::MIN.into(), i128::from(i64::MAX) - 9, 1 << 90];
+    let origin = *origins.choose(random).unwrap();
+    let step = *[1, 1, 1, 7, 1 << 20].choose(random).unwrap();
+    let drift = *[0, 0, 1, -1, 40, -40].choose(random).unwrap();
+    let jump = *[0, 0, 300, -1 << 14, 1 << 50].choose(random).unwrap();
+    let null_probability = *[0.0, 0.0, 0.01, 0.5, 1.0].choose(random).unwrap();
+    let (jump_row, null_row, are_nulls_early) =
+        (random.random_range(0..row_count), random.random_range(0..row_count), random.random_bool(0.5));
+    let draw_value = |row: usize| {
+        let index = random.random_range(0..distinct_count);
+        let value = origin
+            + step * (i128::from(index) + drift * (row / 1000) as i128)
+            + i128::from(row > jump_row) * jump;
+        match data_type {
+            _ if (row < null_row) == are_nulls_early && random.random_bool(null_probability) => Scalar::Null,
+            DataType::Int16 => Scalar::Integer((value as i16).into()),
+            DataType::Int32 | DataType::Date32 => Scalar::Integer((value as i32).into()),
+            DataType::Int64 => Scalar::Integer((value as i64).into()),
+            DataType::Decimal128(..) => Scalar::Integer(value),
+            _ => create_value(data_type, index + (row / 4000) as u32),
+        }
+    };
+    (0..row_count).map(draw_value).collect()
+}
+
+fn check_changing_ranges(seed: u64) {
+    const ROW_COUNT: usize = 20_000;
+    let random = &mut StdRng::seed_from_u64(seed);
+    let key_choices = [&TYPES[..], &INTEGER_TYPES].concat();
+    let key_types: Vec<_> = (0..seed % 4).map(|_| key_choices.choose(random).unwrap().clone()).collect();
+    let argument_types: Vec<_> =
+        (0..seed % 3).map(|_| INTEGER_TYPES.choose(random).unwrap().clone()).collect();
+    let mut case = Case::draw(random, &key_types, &argument_types, ROW_COUNT, 1);
+    case.spec.aggregates.retain(|_| key_types.is_empty() || random.random_bool(0.6));
+    for (column, data_type) in case.types.iter().enumerate() {
+        let distinct_count = *[1, 3, 3, 20, 20, 200, 3000].choose(random).unwrap();
+        let values = draw_changing_column(random, data_type, distinct_count, ROW_COUNT);
+        case.rows.iter_mut().zip(values).for_each(|(row, value)| row[column] = value);
+    }
+    case.check(*MODES.get(seed as usize % 7).unwrap_or(&Mode::LargePool), true, seed);
+}
+
+#[test]
+fn aggregates_keys_and_arguments_whose_ranges_change() {
+    std::thread::scope(|scope| {
+        for first_seed in 0..4 {
+            scope
+                .spawn(move || (0..60).for_each(|index| check_changing_ranges(first_seed * 100_000 + index)));
+        }
+    });
+}
+
+/// The count and the sum fill one word, and the hot group has many times the rows that its slot holds.
+#[test]
+fn keeps_counts_and_sums_exact_when_packed_fields_overflow() {
+    for (sign, seed) in [(1, 700), (-1, 701)] {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut case = Case::draw(random, &[DataType::Int32], &[DataType::Int64], 150_000, 1);
+        case.spec
+            .aggregates
+            .retain(|aggregate| aggregate.column.is_none() || aggregate.function == AggregateFunction::Sum);
+        for row in &mut case.rows {
+            let key = if random.random() { 7 } else { random.random_range(0..30_000) };
+            *row = vec![Scalar::Integer(key), Scalar::Integer(sign * random.random_range(0..1 << 38))];
+        }
+        case.check(Mode::LargePool, true, seed);
+    }
+}
+
+/// Rows of two keys, whose groups are counted.
+struct CountedKeys {
+    batches: Vec<Batch>,
+    row_count: usize,
+    group_count: usize,
+}
+
+impl CountedKeys {
+    fn generate(row_count: usize, get_keys: impl Fn(u64) -> [u64; 2]) -> Self {
+        let keys: Vec<_> = (0..row_count as u64).map(get_keys).collect();
+        let build_column = |index: usize| {
+            Arc::new(Int64Array::from_iter_values(keys.iter().map(|key| key[index] as i64))) as ArrayRef
+        };
+        let batches = Batch::new(vec![build_column(0), build_column(1)], row_count).split_to_limits();
+        Self { batches, row_count, group_count: HashSet::<_>::from_iter(keys).len() }
+    }
+
+    fn create_aggregate(harness: &Harness) -> Arc<PartialAggregate> {
+        let aggregates = vec![Aggregate { function: AggregateFunction::Count, column: None }];
+        let spec = AggregateSpec { keys: vec![0, 1], aggregates, is_partial: true };
+        PartialAggregate::new(&harness.context, &spec, &[DataType::Int64, DataType::Int64])
+    }
+
+    /// Checks that `output` counts every row, and returns its rows for each group.
+    fn measure_duplication(&self, output: &[Batch]) -> f64 {
+        let counts = output.iter().flat_map(|batch| batch.columns[2].as_primitive::<Int64Type>().values());
+        assert_eq!(counts.clone().sum::<i64>(), self.row_count as i64);
+        counts.count() as f64 / self.group_count as f64
+    }
+
+    /// Returns the output rows and the peak bytes for each group.
+    fn measure_aggregation(&self) -> (f64, f64) {
+        let harness = Harness::new(Mode::LargePool, 0, 0);
+        let aggregate = Self::create_aggregate(&harness);
+        let output = [
+            harness.push_batches(&*aggregate, &self.batches).unwrap(),
+            harness.drain_source(&*aggregate).unwrap(),
+        ];
+        drop(aggregate);
+        (
+            self.measure_duplication(&output.concat()),
+            harness.finish().peak_memory_bytes as f64 / self.group_count as f64,
+        )
+    }
+}
+
+#[test]
+fn shares_dense_groups_between_lanes_in_any_input_order() {
+    for get_day in [|row| row / 20_000, |row: u64| mix(!row) % 100] {
+        let input = CountedKeys::generate(2_000_000, |row| [mix(row) % 2000, get_day(row)]);
+        let (duplication, group_bytes) = input.measure_aggregation();
+        assert!(
+            duplication < 1.3 && group_bytes < 12.0,
+            "{duplication} rows and {group_bytes} bytes a group"
+        );
+    }
+}
+
+#[test]
+fn codes_a_few_integers_of_a_wide_range_by_a_dictionary() {
+    let input = CountedKeys::generate(1_000_000, |row| [mix(row) % 20_000, mix(mix(!row) % 5)]);
+    let (duplication, group_bytes) = input.measure_aggregation();
+    assert!(duplication < 1.3 && group_bytes < 12.0, "{duplication} rows and {group_bytes} bytes a group");
+}
+
+#[test]
+fn shares_sparse_groups_between_lanes() {
+    for (group_count, max_duplication) in [(5000, 1.0), (200_000, 2.0)] {
+        let input = CountedKeys::generate(2_000_000, |row| [mix(mix(row) % group_count), 0]);
+        let (duplication, _) = input.measure_aggregation();
+        assert!(duplication <= max_duplication, "{duplication} rows for each of {group_count} groups");
+    }
+}
+
+/// The groups of all aggregations take five times the pool, but those of one day fit.
+#[test]
+fn keeps_aggregating_sorted_input_while_many_tables_compete_for_memory() {
+    let input = CountedKeys::generate(2_000_000, |row| [mix(row) % 4000, row / 40_000]);
+    let harness = Harness::new(Mode::SmallPool, 5 << 20, 0);
+    let mut aggregates: Vec<_> =
+        (0..16).map(|_| (CountedKeys::create_aggregate(&harness), Vec::new())).collect();
+    for batches in input.batches.chunks(4) {
+        for (aggregate, output) in &mut aggregates {
+            output.extend(harness.push_batches(&**aggregate, batches).unwrap());
+        }
+    }
+    for (aggregate, output) in aggregates {
+        let duplication =
+            input.measure_duplication(&[output, harness.drain_source(&*aggregate).unwrap()].concat());
+        assert!(duplication < 2.5, "{duplication} rows a group, of 10 in the input");
+    }
+    harness.finish();
+}
