@@ -131,6 +131,18 @@ fn allocation_past_the_limit_fails_and_leaves_the_heap_usable() {
     assert!(black_box(&mut bytes).try_reserve(LIMIT_BYTES / 16 * 15).is_ok());
 }
 
+fn the_runs_that_cpus_have_cached_do_not_fail_an_allocation() {
+    let find_max_bytes = || {
+        let mut sizes = (0..LIMIT_BYTES).step_by(64 << 10).rev();
+        sizes.find(|&size| black_box(&mut Vec::<u8>::new()).try_reserve_exact(size).is_ok()).unwrap()
+    };
+    // Reading the statistics empties the caches.
+    BoundedHeap.get_statistics();
+    let max_bytes = find_max_bytes();
+    drop(black_box((0..15).map(|_| vec![1u8; 32 << 10]).collect::<Vec<_>>()));
+    assert!(find_max_bytes() >= max_bytes - (128 << 10));
+}
+
 fn allocation_bytes_match_the_heap() {
     for size in [1, 100, 1024, 1025, 2049, 5000, 65_536, 70_000] {
         let count = (8 << 20) / size.max(100);
@@ -192,6 +204,7 @@ fn main() {
     random_operations_keep_contents_and_never_fail();
     scattered_buffers_give_way_to_one_table();
     allocation_past_the_limit_fails_and_leaves_the_heap_usable();
+    the_runs_that_cpus_have_cached_do_not_fail_an_allocation();
     allocation_bytes_match_the_heap();
     batch_buffers_are_reused_without_page_faults();
     exiting_threads_return_their_caches();

@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use super::free_list::{FreeRuns, State, Tag};
 use super::mapping::{ARENA_PAGE_COUNT, HUGE_PAGE_COUNT, Mapping, PAGE_BYTES, reserve_addresses};
+use super::run_cache::flush_caches;
 
 const PAGE_TABLE_ENTRY_BYTES: usize = 8;
 const METADATA_BYTES_PER_PAGE: usize = size_of::<Tag>() + PAGE_TABLE_ENTRY_BYTES;
@@ -129,14 +130,20 @@ impl Arena {
         true
     }
 
+    /// Like [`Self::resize`], for the run of `page_count` pages at `address`.
+    pub fn resize_at(&mut self, address: *mut u8, page_count: usize, new_page_count: usize) -> bool {
+        let start = self.mapping.get_page(address);
+        self.resize(start..start + page_count, new_page_count)
+    }
+
     /// Marks at least `page_count` pages of `zone` as used. Returns them, and whether they are zero.
     fn take_run(&mut self, zone: Zone, page_count: usize) -> Option<(Range<usize>, bool)> {
-        if let Some(start) = self.cached_runs[zone as usize].find_fit(self.tags, page_count) {
-            self.take_pages(start, start..start + page_count);
-            return Some((start..start + page_count, false));
-        }
-        // Purging changes the runs, so the choice is repeated until it needs no more room.
+        // Flushing and purging change the runs, so the choice is repeated until it needs no more room.
         loop {
+            if let Some(start) = self.cached_runs[zone as usize].find_fit(self.tags, page_count) {
+                self.take_pages(start, start..start + page_count);
+                return Some((start..start + page_count, false));
+            }
             let (run_start, clean_pages, cached_count) = match zone {
                 Zone::Small => self.choose_small_pages(page_count)?,
                 Zone::Large => self.choose_large_pages(page_count)?,
@@ -144,7 +151,7 @@ impl Arena {
             let cost_bytes = self.compute_cost_bytes(&clean_pages);
             let excess_bytes = self.get_excess_bytes(cost_bytes);
             if excess_bytes > 0 {
-                (excess_bytes <= self.statistics.cached_bytes && self.purge_for(zone, cost_bytes))
+                (flush_caches(self) || excess_bytes <= self.statistics.cached_bytes && self.purge_for(zone, cost_bytes))
                     .then_some(())?;
                 continue;
             }

@@ -3,6 +3,7 @@
 //! ```text
 //! thread_cache   a few free small objects of each class, without locking
 //! slabs          objects of up to 2 KiB, in slabs of one page
+//! run_cache      a few free runs of pages for each CPU
 //! arena          runs of pages: used, cached (free and resident) or clean (free and not resident)
 //! ```
 //!
@@ -16,6 +17,7 @@ mod arena;
 pub mod c_interface;
 mod free_list;
 mod mapping;
+mod run_cache;
 mod slabs;
 mod thread_cache;
 
@@ -42,6 +44,12 @@ fn lock_heap() -> MutexGuard<'static, Heap> {
     HEAP.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
+fn lock_flushed_heap() -> MutexGuard<'static, Heap> {
+    let mut heap = lock_heap();
+    run_cache::flush_caches(&mut heap.arena);
+    heap
+}
+
 /// Returns the resident bytes that the heap spends on an allocation of `size` bytes.
 pub fn get_allocation_bytes(size: usize) -> usize {
     match SizeClass::find(size, 1) {
@@ -57,11 +65,12 @@ pub struct BoundedHeap;
 impl BoundedHeap {
     /// Sets the limit on resident bytes, the heap's metadata and page tables included. There is none at first.
     pub fn set_limit(&self, limit_bytes: usize) {
-        lock_heap().arena.set_limit(limit_bytes);
+        run_cache::set_heap_limit(limit_bytes);
+        lock_flushed_heap().arena.set_limit(limit_bytes);
     }
 
     pub fn get_statistics(&self) -> HeapStatistics {
-        lock_heap().arena.get_statistics()
+        lock_flushed_heap().arena.get_statistics()
     }
 }
 
@@ -70,6 +79,11 @@ impl BoundedHeap {
 fn allocate_pages(layout: Layout) -> (*mut u8, bool) {
     let page_count = layout.size().div_ceil(PAGE_BYTES);
     let alignment = layout.align().div_ceil(PAGE_BYTES);
+    if alignment == 1
+        && let Some(address) = run_cache::take_run(page_count)
+    {
+        return (address, false);
+    }
     let mut heap = lock_heap();
     let Some(grant) = heap.arena.allocate(page_count + alignment - 1) else { return (null_mut(), false) };
     if !grant.huge_pages.is_empty() || grant.is_zero {
@@ -90,9 +104,8 @@ fn allocate_pages(layout: Layout) -> (*mut u8, bool) {
 /// Changes the size of a run of pages without moving it. Returns false if it cannot grow there.
 #[inline(never)]
 fn resize_pages(pointer: *mut u8, size: usize, new_size: usize) -> bool {
-    let arena = &mut lock_heap().arena;
-    let start = arena.mapping.get_page(pointer);
-    arena.resize(start..start + size.div_ceil(PAGE_BYTES), new_size.div_ceil(PAGE_BYTES))
+    let [page_count, new_page_count] = [size, new_size].map(|size| size.div_ceil(PAGE_BYTES));
+    page_count == new_page_count || lock_heap().arena.resize_at(pointer, page_count, new_page_count)
 }
 
 // SAFETY: the arena and the slabs hand out each byte to one owner at a time. Runs are aligned on request,
@@ -128,7 +141,8 @@ unsafe impl GlobalAlloc for BoundedHeap {
         match SizeClass::find(layout.size(), layout.align()) {
             // SAFETY: the caller gives up an object of this layout, and so of this class.
             Some(class) => unsafe { thread_cache::free(class, pointer) },
-            None => _ = resize_pages(pointer, layout.size(), 0),
+            // SAFETY: the caller gives up an allocation of this layout, and so a run of this length.
+            None => unsafe { run_cache::free_run(pointer, layout.size().div_ceil(PAGE_BYTES)) },
         }
     }
 
