@@ -151,8 +151,9 @@ impl Arena {
             let cost_bytes = self.compute_cost_bytes(&clean_pages);
             let excess_bytes = self.get_excess_bytes(cost_bytes);
             if excess_bytes > 0 {
-                (flush_caches(self) || excess_bytes <= self.statistics.cached_bytes && self.purge_for(zone, cost_bytes))
-                    .then_some(())?;
+                (flush_caches(self)
+                    || excess_bytes <= self.statistics.cached_bytes && self.purge_for(zone, cost_bytes))
+                .then_some(())?;
                 continue;
             }
             let added_bytes = cost_bytes - clean_pages.len() * PAGE_BYTES;

@@ -44,7 +44,8 @@ impl RunCache {
         Self { run_count: 0, total_page_count: 0, page_counts: [0; _], addresses: [std::ptr::null_mut(); _] };
 
     fn remove_runs(&mut self, indexes: Range<usize>) {
-        self.total_page_count -= self.page_counts[indexes.clone()].iter().map(|&count| usize::from(count)).sum::<usize>();
+        self.total_page_count -=
+            self.page_counts[indexes.clone()].iter().map(|&count| usize::from(count)).sum::<usize>();
         self.page_counts.copy_within(indexes.end..self.run_count, indexes.start);
         self.addresses.copy_within(indexes.end..self.run_count, indexes.start);
         self.run_count -= indexes.len();
@@ -76,7 +77,8 @@ pub fn set_heap_limit(limit_bytes: usize) {
 /// Returns a run of exactly `page_count` pages.
 pub fn take_run(page_count: usize) -> Option<*mut u8> {
     let mut cache = lock_cache(find_cache(page_count)?);
-    let index = cache.page_counts[..cache.run_count].iter().rposition(|&count| usize::from(count) == page_count)?;
+    let index =
+        cache.page_counts[..cache.run_count].iter().rposition(|&count| usize::from(count) == page_count)?;
     let address = cache.addresses[index];
     cache.remove_runs(index..index + 1);
     Some(address)

@@ -8,15 +8,18 @@
 //! Scans and drains alternate every few milliseconds. Waking another thread for that would leave a core idle
 //! each time, so a yielding scan runs the drain on its own thread.
 //!
-//! Scratch comes from a static budget that operators cannot borrow, or else from free pool memory. A task
-//! that needs more than the static budget can ever give queues for the pool, which revokes to make room.
+//! Scratch comes from a static budget that operators cannot borrow, or else from free pool memory. If both lack
+//! it, [`limits`] decides whether the task *claims* it: it queues for the pool, which revokes to make room.
+//!
+//! Every thread takes the scheduler's lock about once a millisecond, so its holder reads no CPU clock and wakes no
+//! compute thread.
 
 mod cpu_time;
+mod limits;
 mod queue;
 mod shares;
 
 use std::cell::{Cell, RefCell};
-use std::convert::Infallible;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,7 +27,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use plimsoll_memory::audit::Owner;
 use plimsoll_memory::{MemoryPool, QueryMemory, ScratchRequest};
 use plimsoll_protocol::execution::{Priority, QueryClass};
@@ -33,7 +36,8 @@ use plimsoll_protocol::{Result, bail, error};
 use tokio::sync::oneshot;
 
 pub use self::cpu_time::{CpuCounters, read_thread_cpu_time};
-use self::queue::{DRAIN_SCRATCH_BYTES, Queue, Scratch, Waiter};
+use self::limits::{Scratch, StartRequest};
+use self::queue::{Queue, Waiter};
 
 /// The time that a task runs before it considers yielding, which amortizes the switch and the cold caches.
 const TIME_SLICE: Duration = Duration::from_millis(1);
@@ -44,6 +48,8 @@ const POOL_SCRATCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How long a short query's task waits for scratch before other queries spill for it.
 const SHORT_SCRATCH_TIMEOUT: Duration = Duration::from_millis(200);
+/// A short query that has used more CPU time on a worker was underestimated. Its coordinator demotes it only later.
+const MAX_SHORT_CPU_TIME: Duration = Duration::from_millis(100);
 
 thread_local! {
     static CURRENT_TASK: RefCell<Option<Rc<Task>>> = const { RefCell::new(None) };
@@ -89,6 +95,10 @@ impl TaskGroup {
         Duration::from_nanos(self.cpu_nanoseconds.load(Relaxed))
     }
 
+    fn is_short(&self) -> bool {
+        self.get_cpu_time() <= MAX_SHORT_CPU_TIME && self.get_priority().class == QueryClass::Short
+    }
+
     fn is_cancelled(&self) -> bool {
         self.is_cancelled.load(Relaxed)
     }
@@ -118,7 +128,33 @@ type Launch = (Job, Task, Scratch);
 
 enum Action {
     Start(Job),
-    Resume(mpsc::Sender<()>),
+    Resume(Arc<Resumption>),
+}
+
+/// What a task does after it has offered its CPU.
+enum Turn {
+    Own,
+    Nested(Box<Launch>),
+    Queued,
+}
+
+/// Wakes a suspended task.
+#[derive(Default)]
+struct Resumption {
+    is_signalled: Mutex<bool>,
+    condition: Condvar,
+}
+
+impl Resumption {
+    fn send_signal(&self) {
+        *self.is_signalled.lock() = true;
+        self.condition.notify_one();
+    }
+
+    fn wait_for_signal(&self) {
+        self.condition
+            .wait_while(&mut self.is_signalled.lock(), |is_signalled| !std::mem::take(is_signalled));
+    }
 }
 
 struct State {
@@ -131,7 +167,6 @@ struct State {
 pub struct TaskScheduler {
     state: Mutex<State>,
     pool: Arc<MemoryPool>,
-    max_static_scratch_bytes: usize,
     next_sequence: AtomicU64,
 }
 
@@ -144,7 +179,6 @@ impl TaskScheduler {
                 cpu_counters: CpuCounters::default(),
             }),
             pool,
-            max_static_scratch_bytes: scratch_bytes.saturating_sub(DRAIN_SCRATCH_BYTES),
             next_sequence: 0.into(),
         })
     }
@@ -152,23 +186,17 @@ impl TaskScheduler {
     /// Runs `work` as a task. Dropping the future does not stop the task: cancelling its group does.
     pub async fn run<T: Send + 'static>(
         self: &Arc<Self>,
-        mut spec: TaskSpec,
+        spec: TaskSpec,
         work: impl FnOnce(&Task) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (owner, scratch_bytes) = (spec.task_group.memory.get_owner(), spec.scratch_bytes);
         let work = move |task: &Task| owner.run_task(scratch_bytes, || work(task));
-        let mut pool_scratch = None;
-        if spec.scratch_bytes > self.max_static_scratch_bytes {
-            pool_scratch = Some(claim_pool_scratch(&spec.task_group.memory, spec.scratch_bytes).await?);
-            spec.scratch_bytes = 0;
-        }
-        let task_group = spec.task_group.clone();
-        let may_revoke = spec.scratch_bytes > 0 && task_group.get_priority().class == QueryClass::Short;
+        let (start_signal, started) = oneshot::channel::<()>();
         let (sender, receiver) = oneshot::channel();
         let job: Job = Box::new(move |task| {
+            drop(start_signal);
             let outcome =
                 catch_unwind(AssertUnwindSafe(|| task.check_cancellation().and_then(|()| work(task))));
-            drop(pool_scratch);
             let result = outcome.unwrap_or_else(|panic| {
                 let message =
                     panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
@@ -177,37 +205,45 @@ impl TaskScheduler {
             Box::new(move || drop(sender.send(result)))
         });
         let (is_boosted, sequence) = (spec.kind == TaskKind::Drain, self.next_sequence.fetch_add(1, Relaxed));
+        let (spec, request) = (Arc::new(spec), StartRequest::default());
+        let claim_signal = request.claim_signal.clone();
+        let (start, action) = (Some(request), Action::Start(job));
         {
             let mut state = self.state.lock();
-            state.queue.push(Waiter {
-                spec: Arc::new(spec),
-                sequence,
-                is_started: false,
-                is_boosted,
-                action: Action::Start(job),
-            });
+            state.queue.push(Waiter { spec: spec.clone(), sequence, start, is_boosted, action });
             self.dispatch_tasks(state);
         }
+        let claim_until_started = async {
+            claim_signal.notified().await;
+            tokio::select! {
+                _ = started => Ok(()),
+                outcome = self.claim_for_waiter(&spec, sequence) => outcome,
+            }
+        };
         tokio::select! {
             result = receiver => result.expect("every task reports its result"),
-            never = self.revoke_while_queued(&task_group, sequence, scratch_bytes), if may_revoke => match never {},
+            Err(error) = claim_until_started => Err(error),
         }
     }
 
-    /// Frees pool memory for a task that stays queued, because other tasks may hold the static scratch for seconds.
-    async fn revoke_while_queued(
-        self: &Arc<Self>,
-        task_group: &TaskGroup,
-        sequence: u64,
-        bytes: usize,
-    ) -> Infallible {
-        loop {
+    /// Gives a queued task its scratch from the pool. An oversize task that cannot get it leaves the queue and fails.
+    async fn claim_for_waiter(self: &Arc<Self>, spec: &TaskSpec, sequence: u64) -> Result<()> {
+        let is_oversize = self.state.lock().queue.limits.is_oversize(spec);
+        if !is_oversize {
             tokio::time::sleep(SHORT_SCRATCH_TIMEOUT).await;
-            if self.state.lock().queue.lacks_scratch(sequence) {
-                drop(claim_pool_scratch(&task_group.memory, bytes).await);
-                self.dispatch_tasks(self.state.lock());
-            }
         }
+        let claim = claim_pool_scratch(&spec.task_group.memory, spec.scratch_bytes).await;
+        let mut state = self.state.lock();
+        let Some(waiter) = state.queue.remove(sequence) else { return Ok(()) };
+        if is_oversize && let Err(error) = claim {
+            state.queue.limits.leave_reserve(sequence);
+            self.dispatch_tasks(state);
+            return Err(error);
+        }
+        let start = Some(StartRequest { claim: claim.ok(), ..StartRequest::default() });
+        state.queue.push(Waiter { start, ..waiter });
+        self.dispatch_tasks(state);
+        Ok(())
     }
 
     pub fn get_cpu_counters(&self) -> CpuCounters {
@@ -220,27 +256,30 @@ impl TaskScheduler {
         self.dispatch_tasks(self.state.lock());
     }
 
-    fn dispatch_tasks(self: &Arc<Self>, mut state: MutexGuard<State>) {
-        while let Some((waiter, scratch)) = state.queue.pop(Instant::now()) {
-            self.launch_task(&mut state, waiter, scratch);
-        }
+    fn dispatch_tasks(self: &Arc<Self>, state: MutexGuard<State>) {
+        self.launch_tasks(state, None);
     }
 
-    fn launch_task(self: &Arc<Self>, state: &mut State, waiter: Waiter<Action>, scratch: Option<Scratch>) {
-        match waiter.action {
-            Action::Resume(signal) => signal.send(()).expect("a suspended task waits for its signal"),
-            Action::Start(job) => {
-                let launch = (
-                    job,
-                    Task::new(self, waiter.spec, waiter.sequence, false),
-                    scratch.expect("a new task gets scratch"),
-                );
-                state
-                    .idle_threads
-                    .pop()
-                    .unwrap_or_else(|| Owner::WORKER.run(spawn_thread))
-                    .send(launch)
-                    .expect("compute threads never exit");
+    /// Launches `popped`, and every other task that can get a CPU.
+    fn launch_tasks(
+        self: &Arc<Self>,
+        mut state: MutexGuard<State>,
+        popped: Option<(Waiter<Action>, Option<Scratch>)>,
+    ) {
+        let (State { queue, idle_threads, .. }, now) = (&mut *state, Instant::now());
+        let launches: Vec<_> = (popped.into_iter().chain(std::iter::from_fn(|| queue.pop(now))))
+            .map(|(waiter, scratch)| (waiter, scratch.map(|scratch| (scratch, idle_threads.pop()))))
+            .collect();
+        drop(state);
+        for (Waiter { spec, sequence, action, .. }, resources) in launches {
+            match action {
+                Action::Resume(resumption) => resumption.send_signal(),
+                Action::Start(job) => {
+                    let (scratch, thread) = resources.expect("a new task gets scratch");
+                    let thread = thread.unwrap_or_else(|| Owner::WORKER.run(spawn_thread));
+                    let launch = (job, Task::new(self, spec, sequence, false), scratch);
+                    thread.send(launch).expect("compute threads never exit");
+                }
             }
         }
     }
@@ -272,9 +311,8 @@ fn run_task<T>(
     task.slice_start_cpu_time.set(read_thread_cpu_time());
     let notify = job(&task);
     CURRENT_TASK.set(outer_task);
-    let mut state = task.scheduler.state.lock();
-    task.end_slice(&mut state);
-    state.queue.finish_task(&task.spec, scratch);
+    let mut state = task.end_slice();
+    state.queue.limits.finish_task(&task.spec, task.sequence, scratch);
     let result = continue_with(&task.scheduler, state);
     notify();
     result
@@ -310,6 +348,7 @@ pub struct Task {
     /// The thread's CPU time when it began to run the current slice.
     slice_start_cpu_time: Cell<Duration>,
     completed_time: Cell<Duration>,
+    resumption: Arc<Resumption>,
 }
 
 impl Task {
@@ -323,6 +362,7 @@ impl Task {
             slice_start,
             slice_start_cpu_time: Cell::default(),
             completed_time: Cell::default(),
+            resumption: Arc::default(),
         }
     }
 
@@ -346,44 +386,40 @@ impl Task {
     /// Returns holding a CPU, after any better task has had its turn.
     pub fn yield_cpu(&self) -> Result<()> {
         if self.slice_start.get().is_none_or(|start| start.elapsed() >= TIME_SLICE) {
-            let (signal, resumed) = mpsc::channel();
-            let mut nested = self.requeue(self.scheduler.state.lock(), &signal);
-            while let Some(launch) = nested {
-                nested = run_task(launch, |_, state| self.requeue(state, &signal));
+            let had_cpu = self.slice_start.get().is_some();
+            let mut turn = self.requeue(self.end_slice());
+            let is_uninterrupted = had_cpu && matches!(turn, Turn::Own);
+            while let Turn::Nested(launch) = turn {
+                turn = run_task(*launch, |_, state| self.requeue(state));
             }
-            resumed.recv().expect("the scheduler resumes every suspended task");
+            if matches!(turn, Turn::Queued) {
+                self.resumption.wait_for_signal();
+            }
             self.slice_start.set(Some(Instant::now()));
-            self.slice_start_cpu_time.set(read_thread_cpu_time());
+            if !is_uninterrupted {
+                self.slice_start_cpu_time.set(read_thread_cpu_time());
+            }
         }
         self.check_cancellation()
     }
 
-    /// Queues for a CPU. If that goes to a task that may run nested, leaves the queue and returns that task.
-    fn requeue(&self, mut state: MutexGuard<State>, signal: &mpsc::Sender<()>) -> Option<Launch> {
-        self.end_slice(&mut state);
+    /// Queues for a CPU. If that goes to a task that may run nested, leaves the queue again.
+    fn requeue(&self, mut state: MutexGuard<State>) -> Turn {
         let is_boosted = self.spec.kind == TaskKind::Drain && self.get_cpu_time() < MAX_BOOST_TIME;
-        let action = Action::Resume(signal.clone());
-        state.queue.push(Waiter {
-            spec: self.spec.clone(),
-            sequence: self.sequence,
-            is_started: true,
-            is_boosted,
-            action,
-        });
-        let nested = match state.queue.pop(Instant::now())? {
-            (Waiter { action: Action::Start(job), spec, sequence, .. }, Some(scratch))
+        let (spec, action) = (self.spec.clone(), Action::Resume(self.resumption.clone()));
+        state.queue.push(Waiter { spec, sequence: self.sequence, start: None, is_boosted, action });
+        let (turn, popped) = match state.queue.pop(Instant::now()) {
+            Some((waiter, _)) if waiter.sequence == self.sequence => (Turn::Own, None),
+            Some((Waiter { action: Action::Start(job), spec, sequence, .. }, Some(scratch)))
                 if self.can_nest(&spec) =>
             {
                 state.queue.remove(self.sequence);
-                Some((job, Task::new(&self.scheduler, spec, sequence, true), scratch))
+                (Turn::Nested((job, Task::new(&self.scheduler, spec, sequence, true), scratch).into()), None)
             }
-            (waiter, scratch) => {
-                self.scheduler.launch_task(&mut state, waiter, scratch);
-                None
-            }
+            popped => (Turn::Queued, popped),
         };
-        self.scheduler.dispatch_tasks(state);
-        nested
+        self.scheduler.launch_tasks(state, popped);
+        turn
     }
 
     /// Whether this task may wait for all of another. No drain depends on a scan, so the wait ends.
@@ -394,20 +430,23 @@ impl Task {
 
     pub fn release_cpu(&self) {
         if self.slice_start.get().is_some() {
-            let mut state = self.scheduler.state.lock();
-            self.end_slice(&mut state);
-            self.scheduler.dispatch_tasks(state);
+            self.scheduler.dispatch_tasks(self.end_slice());
         }
     }
 
-    fn end_slice(&self, state: &mut State) {
-        if let Some(elapsed) = self.slice_start.take().map(|start| start.elapsed()) {
-            self.completed_time.set(self.completed_time.get() + elapsed);
-            let cpu_time = read_thread_cpu_time() - self.slice_start_cpu_time.get();
-            self.spec.task_group.cpu_nanoseconds.fetch_add(cpu_time.as_nanos() as u64, Relaxed);
-            state.cpu_counters.held_time += elapsed;
-            state.cpu_counters.cpu_time += cpu_time;
-            state.queue.release_cpu(self.spec.task_group.get_priority().class, elapsed);
-        }
+    /// Locks the scheduler, and returns the task's CPU if it holds one.
+    fn end_slice(&self) -> MutexGuard<'_, State> {
+        let Some(elapsed) = self.slice_start.take().map(|start| start.elapsed()) else {
+            return self.scheduler.state.lock();
+        };
+        self.completed_time.set(self.completed_time.get() + elapsed);
+        let (task_group, end_cpu_time) = (&self.spec.task_group, read_thread_cpu_time());
+        let cpu_time = end_cpu_time - self.slice_start_cpu_time.replace(end_cpu_time);
+        task_group.cpu_nanoseconds.fetch_add(cpu_time.as_nanos() as u64, Relaxed);
+        let (class, mut state) = (task_group.get_priority().class, self.scheduler.state.lock());
+        state.cpu_counters.held_time += elapsed;
+        state.cpu_counters.cpu_time += cpu_time;
+        state.queue.release_cpu(class, elapsed);
+        state
     }
 }
