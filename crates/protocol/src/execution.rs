@@ -75,7 +75,7 @@ pub struct ExecutionSpec {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StageCommand {
     Start(StageId),
-    /// Answers one [`StageEvent::SplitRequested`]. `None` means that the scan has no more splits.
+    /// Answers one [`StageEvent::SplitRequested`], possibly before it is sent. `None` means that the scan has no more splits.
     AssignSplit {
         scan: ScanId,
         split: Option<Split>,
@@ -102,21 +102,14 @@ pub enum StageCommand {
 /// From a worker to the coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StageEvent {
-    SplitRequested(ScanId),
+    /// One of the `lane_count` lanes that run the scan on this partition needs its next split.
+    SplitRequested { scan: ScanId, lane_count: u32 },
     /// This partition now drains the exchange that `producer` fills.
-    InputOpened {
-        producer: StageId,
-    },
+    InputOpened { producer: StageId },
     /// This partition needs no more rows from `producer`. It may come without an `InputOpened`.
-    InputClosed {
-        producer: StageId,
-    },
+    InputClosed { producer: StageId },
     /// Sort keys, comparable as bytes, drawn uniformly from this partition's `row_count` output rows.
-    Sampled {
-        stage: StageId,
-        row_count: u64,
-        keys: Vec<Bytes>,
-    },
+    Sampled { stage: StageId, row_count: u64, keys: Vec<Bytes> },
     /// `sent_row_counts` is by destination partition, and is empty unless the stage fills an exchange.
     Finished {
         stage: StageId,
@@ -127,10 +120,7 @@ pub enum StageEvent {
         parts: Vec<ResultPart>,
     },
     /// `peer` is the worker that could not be reached, if that is the cause.
-    Failed {
-        error: Error,
-        peer: Option<WorkerId>,
-    },
+    Failed { error: Error, peer: Option<WorkerId> },
 }
 
 /// The exchange frames that one partition of a stage sent to other workers, and their payload.

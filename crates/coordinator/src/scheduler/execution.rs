@@ -37,12 +37,6 @@ impl Scheduler {
         self.drive_stages(execution_id, now, |driver| driver.end_spreading(scan));
     }
 
-    pub(super) fn tick_executions(&mut self, now: Duration) {
-        for execution_id in Vec::from_iter(self.query_ids.keys().copied()) {
-            self.drive_stages(execution_id, now, StageDriver::handle_tick);
-        }
-    }
-
     /// Starts a query whose slots have all been granted.
     pub(super) fn start_execution(&mut self, query_id: QueryId, now: Duration) {
         let query = self.queries.get_mut(&query_id).expect("a requesting query exists");

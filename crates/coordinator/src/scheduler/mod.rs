@@ -206,7 +206,6 @@ impl Scheduler {
             self.effects.push(Effect::Send(self.membership.list_connections(), heartbeat));
         }
         self.client_activity.advance_tick(self.queries.values().flat_map(Query::list_busy_clients).collect());
-        self.tick_executions(now);
         self.detect_stragglers();
         self.expire_unplaceable(now);
         self.refresh_queued_phases();

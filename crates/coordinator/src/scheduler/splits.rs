@@ -3,6 +3,9 @@
 //! A partition asks for several splits at once, so the first to ask would take all of a small scan. For
 //! [`SPREAD_DURATION`] after the first request, no partition therefore gets more than an equal share. The
 //! limit must expire, because a partition may be slow or may never reach the scan.
+//!
+//! While more splits remain than all lanes can take at once, each lane's next request is answered before it is made.
+//! The lane then waits for no round trip, and its worker can read ahead. The last splits go to the lanes that are free.
 
 use std::time::Duration;
 
@@ -14,7 +17,8 @@ use super::affinity::{SplitReassignments, UnassignedSplits};
 pub const SPREAD_DURATION: Duration = Duration::from_millis(10);
 /// Splits are listed this many at a time, and only while fewer than this many are unassigned...
 pub const SPLIT_BATCH_LENGTH: usize = 2048;
-/// ...or fewer than this many for each partition, so that each finds a split that it has cached.
+/// ...or fewer than this many for each partition, so that each finds a split that it has cached, or than
+/// two for each lane.
 const MIN_SPLITS_PER_PARTITION: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,12 +32,16 @@ pub struct SplitQueue {
     unassigned: UnassignedSplits,
     listed_count: usize,
     listing: Listing,
-    /// By partition.
+    /// By partition, as are `request_counts` and `lane_counts`.
     assigned_counts: Vec<usize>,
-    /// The partition of each unanswered request.
-    requests: Vec<u32>,
-    has_had_request: bool,
+    request_counts: Vec<usize>,
+    lane_counts: Vec<usize>,
+    /// The partition of each pending request, and whether it was answered in advance.
+    requests: Vec<(u32, bool)>,
+    /// An estimate of the lanes of all partitions. It is 0 until the first request.
+    round_length: usize,
     is_spreading: bool,
+    is_timer_running: bool,
 }
 
 impl SplitQueue {
@@ -47,20 +55,40 @@ impl SplitQueue {
             listed_count: 0,
             listing: Listing::Idle,
             assigned_counts: vec![0; width],
+            request_counts: vec![0; width],
+            lane_counts: vec![0; width],
             requests: Vec::new(),
-            has_had_request: false,
+            round_length: 0,
             is_spreading: width > 1,
+            is_timer_running: false,
         }
     }
 
-    /// Returns whether to call [`Self::end_spreading`] after [`SPREAD_DURATION`].
-    pub fn add_request(&mut self, partition: u32) -> bool {
-        self.requests.push(partition);
-        !std::mem::replace(&mut self.has_had_request, true) && self.is_spreading
+    /// The partition reads `lane_count` splits at once.
+    pub fn add_request(&mut self, partition: u32, lane_count: usize, now: Duration) {
+        let index = partition as usize;
+        if self.round_length == 0 {
+            self.unassigned.start_clocks(now);
+        }
+        self.lane_counts[index] = lane_count;
+        self.round_length = self.round_length.max(lane_count * self.lane_counts.len());
+        self.request_counts[index] += 1;
+        if self.request_counts[index] > lane_count {
+            self.unassigned.record_finished_split(index, now);
+        }
+        let is_answered = self.assigned_counts[index] >= self.request_counts[index];
+        self.requests.push((partition, is_answered));
     }
 
-    pub fn end_spreading(&mut self) {
-        self.is_spreading = false;
+    /// Returns whether to call [`Self::handle_timer`] after [`SPREAD_DURATION`].
+    pub fn begin_timer(&mut self) -> bool {
+        let is_needed = self.is_spreading && self.round_length > 0
+            || !self.requests.is_empty() && self.unassigned.get_length() > 0;
+        is_needed && !std::mem::replace(&mut self.is_timer_running, true)
+    }
+
+    pub fn handle_timer(&mut self) {
+        (self.is_spreading, self.is_timer_running) = (false, false);
     }
 
     /// Returns whether to list the next batch and pass it to [`Self::add_splits`].
@@ -73,7 +101,9 @@ impl SplitQueue {
     }
 
     fn is_listing_needed(&self) -> bool {
-        let max_length = SPLIT_BATCH_LENGTH.max(MIN_SPLITS_PER_PARTITION * self.assigned_counts.len());
+        let max_length = SPLIT_BATCH_LENGTH
+            .max(MIN_SPLITS_PER_PARTITION * self.assigned_counts.len())
+            .max(2 * self.round_length);
         self.listing == Listing::Idle && self.unassigned.get_length() < max_length
     }
 
@@ -82,6 +112,9 @@ impl SplitQueue {
         self.listing = if splits.is_empty() { Listing::Complete } else { Listing::Idle };
         self.listed_count += splits.len();
         splits.into_iter().for_each(|split| self.unassigned.push(split, now));
+        if self.listing == Listing::Complete {
+            self.unassigned.balance_queues(now);
+        }
     }
 
     /// Passes each request that can be answered now to `answer`. `None` means that no split remains.
@@ -90,25 +123,43 @@ impl SplitQueue {
         let share = self.listed_count.div_ceil(self.assigned_counts.len());
         // Listing has paused, so a partition that waited for a split of its own would wait for the slowest.
         let is_urgent = self.listing == Listing::Idle && !self.is_listing_needed();
-        let mut may_steal = true;
-        self.requests.retain(|&partition| {
+        let (mut may_steal, mut served_partitions) = (true, Vec::new());
+        self.requests.retain(|&(partition, is_answered)| {
             let (index, unassigned) = (partition as usize, &mut self.unassigned);
-            if unassigned.get_length() == 0 || (self.is_spreading && self.assigned_counts[index] >= share) {
-                return true;
+            if !is_answered {
+                if unassigned.get_length() == 0 || (self.is_spreading && self.assigned_counts[index] >= share)
+                {
+                    return true;
+                }
+                let split = unassigned
+                    .pop(index, now)
+                    .or_else(|| may_steal.then(|| unassigned.steal_split(index, is_urgent, now))?);
+                let Some(split) = split else {
+                    may_steal = false;
+                    return true;
+                };
+                self.assigned_counts[index] += 1;
+                answer(partition, Some(split));
             }
-            let split = unassigned
-                .pop(index, now)
-                .or_else(|| may_steal.then(|| unassigned.steal_split(index, is_urgent, now))?);
-            let Some(split) = split else {
-                may_steal = false;
-                return true;
-            };
-            self.assigned_counts[index] += 1;
-            answer(partition, Some(split));
+            served_partitions.push(partition);
             false
         });
+        for partition in served_partitions {
+            let index = partition as usize;
+            // The partitions that have not asked yet need a first round too.
+            while self.unassigned.get_length() > self.round_length
+                && self.listed_count > 2 * self.round_length
+                && let Some(advance_count) =
+                    self.assigned_counts[index].checked_sub(self.request_counts[index])
+                && advance_count < self.lane_counts[index]
+                && let Some(split) = self.unassigned.pop(index, now)
+            {
+                self.assigned_counts[index] += 1;
+                answer(partition, Some(split));
+            }
+        }
         if self.is_exhausted() {
-            self.requests.drain(..).for_each(|partition| answer(partition, None));
+            self.requests.drain(..).for_each(|(partition, _)| answer(partition, None));
         }
     }
 
@@ -124,15 +175,18 @@ impl SplitQueue {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashMap;
+    use std::collections::{HashMap, VecDeque};
 
     use plimsoll_protocol::scan::RowGroup;
 
     use super::*;
 
+    /// So many that no request follows a finished split, or is answered in advance.
+    const MANY_LANES: usize = 1000;
+
     /// Returns each answer's partition, and whether it has a split.
     fn request_splits(queue: &mut SplitQueue, partitions: &[u32]) -> Vec<(u32, bool)> {
-        partitions.iter().for_each(|partition| _ = queue.add_request(*partition));
+        partitions.iter().for_each(|&partition| queue.add_request(partition, MANY_LANES, Duration::ZERO));
         let mut answers = Vec::new();
         queue.answer_requests(Duration::ZERO, |partition, split| answers.push((partition, split.is_some())));
         answers
@@ -156,7 +210,7 @@ mod tests {
     fn the_share_of_a_partition_that_does_not_ask_goes_to_another() {
         let mut queue = create_queue(2, 2);
         assert_eq!(request_splits(&mut queue, &[0, 0]), [(0, true)]);
-        queue.end_spreading();
+        queue.handle_timer();
         assert_eq!(request_splits(&mut queue, &[]), [(0, true)]);
     }
 
@@ -173,7 +227,7 @@ mod tests {
         let mut queue = SplitQueue::new(worker_ids.len(), worker_ids, reassignments.clone());
         queue.add_splits((0..split_count).map(create_split).collect(), Duration::ZERO);
         queue.add_splits(Vec::new(), Duration::ZERO);
-        queue.end_spreading();
+        queue.handle_timer();
         queue
     }
 
@@ -184,12 +238,12 @@ mod tests {
         (0..worker_ids.len() as u32)
             .cycle()
             .take(1000)
-            .for_each(|partition| _ = queue.add_request(partition));
+            .for_each(|partition| queue.add_request(partition, MANY_LANES, Duration::ZERO));
         queue.answer_requests(Duration::ZERO, |partition, split| {
             workers.extend(split.map(|split| (split.row_groups[0].rows.end, worker_ids[partition as usize])));
         });
         assert_eq!(workers.len(), 400);
-        assert!(queue.assigned_counts.iter().all(|count| *count <= 400 / worker_ids.len() + 2));
+        assert!(queue.assigned_counts.iter().all(|count| *count <= 400_usize.div_ceil(worker_ids.len())));
         workers
     }
 
@@ -230,14 +284,73 @@ mod tests {
         assert_eq!(count_own_splits(&worker_ids[1..], 0) + count_own_splits(&worker_ids[1..], 1), 30);
     }
 
+    /// Runs a scan whose partitions have one lane and these split times. Returns its duration, in milliseconds too.
+    fn simulate_scan(mut queue: SplitQueue, split_times: &[u64], round_trip_time: u64) -> u64 {
+        let mut request_times = vec![Some(0); split_times.len()];
+        let mut answers = vec![VecDeque::new(); split_times.len()];
+        let (mut running_count, mut read_count) = (split_times.len(), 0);
+        for time in 0..100_000 {
+            let now = Duration::from_millis(time);
+            for (request_time, partition) in request_times.iter_mut().zip(0..) {
+                if request_time.take_if(|request_time| *request_time == time).is_some() {
+                    queue.add_request(partition, 1, now);
+                }
+            }
+            queue.answer_requests(now, |partition, split| {
+                answers[partition as usize].push_back((time + round_trip_time, split.is_some()))
+            });
+            for (index, request_time) in request_times.iter_mut().enumerate() {
+                match answers[index]
+                    .pop_front_if(|(arrival_time, _)| request_time.is_none() && *arrival_time <= time)
+                {
+                    Some((_, true)) => {
+                        (*request_time, read_count) = (Some(time + split_times[index]), read_count + 1)
+                    }
+                    Some((_, false)) => running_count -= 1,
+                    None => {}
+                }
+            }
+            if running_count == 0 {
+                assert_eq!(read_count, queue.listed_count);
+                return time;
+            }
+        }
+        panic!("the scan does not end");
+    }
+
+    #[test]
+    fn only_the_first_and_last_splits_wait_for_a_round_trip() {
+        let mut queue = create_queue(4, 400);
+        queue.handle_timer();
+        assert_eq!(simulate_scan(queue, &[10; 4], 5), 100 * 10 + 3 * 5);
+    }
+
+    #[test]
+    fn a_slow_partition_gets_no_split_in_advance_near_the_end() {
+        let mut queue = create_queue(4, 8);
+        queue.handle_timer();
+        assert_eq!(simulate_scan(queue, &[100, 10, 10, 10], 0), 100);
+    }
+
+    #[test]
+    fn remote_splits_are_stolen_by_their_observed_times() {
+        let (worker_ids, reassignments) = ([1, 2, 3, 4].map(WorkerId), SplitReassignments::default());
+        let create_queue = || create_remote_queue(&worker_ids, 40, &reassignments);
+        assert_eq!(simulate_scan(create_queue(), &[55, 50, 50, 50], 0), 550);
+        assert!(reassignments.lock().is_empty());
+        // The slow partition's own splits take 1,500 ms.
+        assert_eq!(simulate_scan(create_queue(), &[150, 50, 50, 50], 0), 900);
+    }
+
     #[test]
     fn listing_pauses_while_a_batch_is_unassigned() {
         let mut queue = SplitQueue::new(1, &[], SplitReassignments::default());
         assert!(queue.begin_listing() && !queue.begin_listing());
-        assert_eq!(request_splits(&mut queue, &[0]), []);
+        queue.add_request(0, 1, Duration::ZERO);
+        assert_eq!(request_splits(&mut queue, &[]), []);
         queue.add_splits(vec![Split::default(); SPLIT_BATCH_LENGTH], Duration::ZERO);
         assert!(!queue.begin_listing());
-        assert_eq!(request_splits(&mut queue, &[]), [(0, true)]);
+        assert_eq!(request_splits(&mut queue, &[]), [(0, true); 2]);
         assert!(queue.begin_listing());
     }
 }

@@ -136,14 +136,6 @@ impl StageDriver {
         self.now = now;
     }
 
-    /// Assigns the splits that have waited too long for their own partitions.
-    pub fn handle_tick(&mut self) {
-        let started_stages =
-            self.stages.iter().filter(|stage| stage.is_started && stage.unfinished_count > 0);
-        let scans: Vec<_> = started_stages.flat_map(|stage| stage.scans.clone()).collect();
-        scans.into_iter().for_each(|scan| self.assign_splits(scan));
-    }
-
     pub fn take_actions(&mut self) -> Vec<StageAction> {
         std::mem::take(&mut self.actions)
     }
@@ -175,10 +167,8 @@ impl StageDriver {
     /// Handles any event but [`StageEvent::Failed`], which ends the execution instead.
     pub fn handle_event(&mut self, partition: u32, event: StageEvent) {
         match event {
-            StageEvent::SplitRequested(scan) => {
-                if self.scans[scan].add_request(partition) {
-                    self.actions.push(StageAction::StartSpreadTimer(scan));
-                }
+            StageEvent::SplitRequested { scan, lane_count } => {
+                self.scans[scan].add_request(partition, lane_count as usize, self.now);
                 self.assign_splits(scan);
             }
             StageEvent::InputOpened { producer } => self.advance_input(producer, partition, InputState::Open),
@@ -201,7 +191,7 @@ impl StageDriver {
     }
 
     pub fn end_spreading(&mut self, scan: ScanId) {
-        self.scans[scan].end_spreading();
+        self.scans[scan].handle_timer();
         self.assign_splits(scan);
     }
 
@@ -214,6 +204,9 @@ impl StageDriver {
             let command = StageCommand::AssignSplit { scan, split };
             self.actions.push(StageAction::Send(partition..partition + 1, command));
         });
+        if queue.begin_timer() {
+            self.actions.push(StageAction::StartSpreadTimer(scan));
+        }
         if queue.begin_listing() {
             self.actions.push(StageAction::ListSplits(scan));
         }

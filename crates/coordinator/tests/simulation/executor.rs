@@ -164,10 +164,10 @@ impl Execution {
             Step::RequestSplit(_) | Step::AwaitSplit(_) if self.is_suspended => {
                 partition.steps.push_front(step)
             }
-            Step::RequestSplit(scan) => event = Some(StageEvent::SplitRequested(scan)),
+            Step::RequestSplit(scan) => event = Some(StageEvent::SplitRequested { scan, lane_count: 1 }),
             Step::AwaitSplit(scan) => match self.splits.entry(scan).or_default().pop_front() {
                 Some(Some(split_rows)) => {
-                    (rows, event) = (split_rows, Some(StageEvent::SplitRequested(scan)));
+                    (rows, event) = (split_rows, Some(StageEvent::SplitRequested { scan, lane_count: 1 }));
                     partition.steps.push_front(step);
                 }
                 Some(None) => {}

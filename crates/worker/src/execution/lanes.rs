@@ -147,7 +147,10 @@ impl Lanes {
                     .expect("the execution holds the sender");
             }
             self.wait_for_credit().await?;
-            (execution.report)(StageEvent::SplitRequested(scan));
+            (execution.report)(StageEvent::SplitRequested {
+                scan,
+                lane_count: execution.config.thread_count as u32,
+            });
             let assignment = self.wait_unless_stopped(execution.splits[scan].1.recv()).await?;
             let Some(split) = assignment.expect("the execution holds the sender") else { return Ok(()) };
             let mut outcome = ScanOutcome::NeedsScratch(scanner.estimate_scratch_bytes(&split));
