@@ -10,6 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use plimsoll_protocol::scan::RowGroup;
 use plimsoll_spill::{Extent, SpillDirectory, SpillSpace};
+use tokio::sync::Semaphore;
 
 /// An upper bound on the heap that one block takes in [`Index`], whose containers may be half empty.
 pub const CACHE_INDEX_BYTES_PER_BLOCK: usize = 160;
@@ -26,6 +27,7 @@ pub struct InputCache {
     max_block_count: usize,
     hashers: [RandomState; 2],
     index: Mutex<Index>,
+    read_permits: Arc<Semaphore>,
 }
 
 #[derive(Default)]
@@ -38,14 +40,21 @@ struct Index {
 }
 
 impl InputCache {
-    /// `directory` must have no other user, and its query quota must be `quota_bytes`.
-    pub fn new(directory: &Arc<SpillDirectory>, quota_bytes: u64, max_block_count: usize) -> Self {
+    /// `directory` must have no other user, and its query quota must be `quota_bytes`. Reads take up to
+    /// `max_read_count` of the runtime's blocking threads.
+    pub fn new(
+        directory: &Arc<SpillDirectory>,
+        quota_bytes: u64,
+        max_block_count: usize,
+        max_read_count: usize,
+    ) -> Self {
         Self {
             space: directory.create_space(),
             capacity_bytes: quota_bytes - quota_bytes / SLACK_DIVISOR,
             max_block_count,
             hashers: Default::default(),
             index: Mutex::default(),
+            read_permits: Semaphore::new(max_read_count).into(),
         }
     }
 
@@ -53,14 +62,18 @@ impl InputCache {
         self.hashers.each_ref().map(|hasher| hasher.hash_one((&row_group.url, &row_group.version, range)))
     }
 
-    pub(super) fn contains_block(&self, key: BlockKey) -> bool {
+    fn contains_block(&self, key: BlockKey) -> bool {
         self.index.lock().extents.get(&key).is_some_and(Option::is_some)
     }
 
-    /// Blocks on the disk.
-    pub(super) fn read_block(&self, key: BlockKey) -> Option<Vec<u8>> {
+    pub(super) async fn read_block(&self, key: BlockKey) -> Option<Vec<u8>> {
         let extent = self.index.lock().extents.get(&key)?.clone()?;
-        let result = extent.read().inspect_err(|error| {
+        let permit = self.read_permits.clone().acquire_owned().await;
+        let reading = tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            extent.read()
+        });
+        let result = reading.await.ok()?.inspect_err(|error| {
             tracing::warn!(%error, "cannot read a block of the input cache");
             self.index.lock().extents.entry(key).and_modify(|extent| *extent = None);
         });

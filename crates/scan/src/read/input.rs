@@ -11,7 +11,7 @@ use plimsoll_storage::{is_local, open_version};
 use rustix::fs::{FsWord, fstatfs};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
-use super::prefetch::Prefetcher;
+use super::prefetch::{Prefetcher, Streams};
 use super::scratch::Scratch;
 use crate::TableStorage;
 
@@ -35,13 +35,18 @@ pub struct LocalFile<'a> {
 }
 
 impl<'a> Input<'a> {
-    pub fn open(storage: &'a TableStorage, row_group: &'a RowGroup, scratch: &'a Scratch) -> Result<Self> {
+    pub fn open(
+        storage: &'a TableStorage,
+        row_group: &'a RowGroup,
+        scratch: &'a Scratch,
+        streams: Option<Streams>,
+    ) -> Result<Self> {
         if row_group.list_chunks().next().is_none() {
             return Ok(Self::Unused);
         }
         if !is_local(&row_group.url) {
             let location = storage.resolve_url(&row_group.url)?;
-            return Ok(Self::Remote(Prefetcher::start(storage, location, row_group, scratch)?));
+            return Ok(Self::Remote(Prefetcher::start(storage, location, row_group, scratch, streams)?));
         }
         let _access = storage.start_access();
         let (file, metadata) = open_version(&row_group.url, &row_group.version)?;

@@ -6,7 +6,7 @@
 //! column         evaluates predicates on dictionaries, and copies selected rows (values, convert, temporal)
 //! decoder        expands levels and indexes, and locates values (rle, transcode)
 //! page           walks page headers, and decompresses (header, codec, snappy)
-//! input          reads one version of a file (prefetch, cache)
+//! input          reads one version of a file (prefetch, read_ahead, cache)
 //! ```
 //!
 //! Every buffer is charged to a [`Scratch`] before it is allocated. A refused charge unwinds the whole scan, which
@@ -24,6 +24,7 @@ mod input;
 mod mask;
 mod page;
 mod prefetch;
+mod read_ahead;
 mod rle;
 mod row_group;
 mod scratch;
@@ -49,7 +50,8 @@ use self::column_groups::WindowReader;
 pub(crate) use self::fetcher::{Fetcher, fetch_range};
 use self::input::Input;
 use self::page::{ChunkContext, MAX_WHOLE_PAGE_BYTES};
-use self::prefetch::compute_prefetch_bytes;
+use self::prefetch::{Streams, compute_prefetch_bytes};
+pub use self::read_ahead::ReadAhead;
 use self::row_group::{RowGroupReader, compute_batch_scratch_bytes};
 use self::scratch::{Refusal, Scratch};
 use self::values::Values;
@@ -73,12 +75,13 @@ pub enum ScanOutcome {
 }
 
 /// The first row of a split that is not yet emitted or filtered out.
-#[derive(Clone, Debug, Default)]
+#[derive(Default)]
 pub struct SplitProgress {
     row_group_index: usize,
     row: u64,
     /// Whether that row group's columns turned out not to fit together.
     is_too_wide: bool,
+    read_ahead: ReadAhead,
 }
 
 pub struct Scanner {
@@ -213,7 +216,8 @@ impl Scanner {
         scratch: &Scratch,
         emit: &mut dyn FnMut(Batch) -> Result<()>,
     ) -> Result<ScanOutcome> {
-        let mut inputs = VecDeque::new();
+        let (mut inputs, ReadAhead(mut started)) =
+            (VecDeque::new(), std::mem::take(&mut progress.read_ahead));
         while let unread @ [row_group, ..] = &split.row_groups[progress.row_group_index..] {
             progress.is_too_wide |= self.is_estimated_too_wide(row_group);
             if let Some(space) = self.spill_space.as_ref().filter(|_| progress.is_too_wide) {
@@ -227,7 +231,7 @@ impl Scanner {
             } else {
                 let open_count = self.count_open_row_groups(unread);
                 for next in &unread[inputs.len().min(open_count)..open_count] {
-                    inputs.push_back(self.open_input(next, scratch)?);
+                    inputs.push_back(self.open_input(next, scratch, started.pop_front())?);
                 }
                 let input = inputs.pop_front().expect("the first row group is open");
                 self.read_row_group(row_group, &input, scratch, None, &mut progress.row, emit)?;
@@ -237,8 +241,14 @@ impl Scanner {
         Ok(ScanOutcome::Finished)
     }
 
-    fn open_input<'a>(&'a self, row_group: &'a RowGroup, scratch: &'a Scratch) -> Result<Input<'a>> {
-        Input::open(&self.storage, row_group, scratch).map_err(|error| name_file(&row_group.url, error))
+    fn open_input<'a>(
+        &'a self,
+        row_group: &'a RowGroup,
+        scratch: &'a Scratch,
+        streams: Option<Streams>,
+    ) -> Result<Input<'a>> {
+        Input::open(&self.storage, row_group, scratch, streams)
+            .map_err(|error| name_file(&row_group.url, error))
     }
 
     /// `matches` is the filter's result for [`RowGroup::rows`], if that is known.

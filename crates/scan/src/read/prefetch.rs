@@ -2,7 +2,7 @@
 //!
 //! Chunks that lie close together and are small share one request. A large chunk is a *stream* of blocks, and
 //! the streams divide `prefetch_bytes` in proportion to their sizes, so that they all advance at one rate.
-//! A block that is in the [`InputCache`] is not requested, and is read from the disk when the decoder reaches it.
+//! A block that is in the [`InputCache`] is read from the disk instead, equally far ahead.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -14,9 +14,8 @@ use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::Location;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::cache::BlockKey;
 use super::scratch::{Charge, Scratch};
-use crate::{InputCache, TableStorage};
+use crate::TableStorage;
 
 const MAX_BLOCK_BYTES: u64 = 1 << 20;
 const MIN_BLOCK_BYTES: u64 = 64 << 10;
@@ -34,9 +33,12 @@ pub struct Prefetcher<'a> {
     storage: &'a TableStorage,
     location: Location,
     row_group: &'a RowGroup,
-    streams: Vec<RefCell<Stream>>,
+    streams: RefCell<Streams>,
     _charge: Charge<'a>,
 }
+
+/// The blocks of one row group that are requested or received.
+pub struct Streams(Vec<Stream>);
 
 struct Stream {
     range: Range<u64>,
@@ -49,7 +51,6 @@ struct Stream {
 enum Block {
     Requested(AbortOnDropHandle<Result<Vec<u8>>>),
     Received(Vec<u8>),
-    Cached,
 }
 
 /// Returns the scratch that a [`Prefetcher`] of `row_group` holds.
@@ -95,34 +96,76 @@ fn plan_streams(row_group: &RowGroup, storage: &TableStorage) -> Vec<Stream> {
     ranges.into_iter().map(create_stream).collect()
 }
 
+/// Requests the first blocks of each stream.
+pub fn start_streams(storage: &TableStorage, location: &Location, row_group: &RowGroup) -> Streams {
+    let mut streams = plan_streams(row_group, storage);
+    for stream in &mut streams {
+        stream.advance_to(stream.range.start, |range| request_block(storage, location, row_group, range));
+    }
+    Streams(streams)
+}
+
+fn request_block(
+    storage: &TableStorage,
+    location: &Location,
+    row_group: &RowGroup,
+    range: Range<u64>,
+) -> Block {
+    let cached = storage.input_cache.clone().map(|cache| (cache.compute_key(row_group, &range), cache));
+    let request = storage.fetcher.clone().fetch_block(location.clone(), row_group.version.clone(), range);
+    Block::Requested(AbortOnDropHandle::new(storage.get_runtime().spawn(async move {
+        if let Some((key, cache)) = cached
+            && let Some(bytes) = cache.read_block(key).await
+        {
+            return Ok(bytes);
+        }
+        request.await
+    })))
+}
+
+impl Stream {
+    /// Makes the first block contain `offset`, and requests the blocks that follow it.
+    fn advance_to(&mut self, offset: u64, request_block: impl Fn(Range<u64>) -> Block) {
+        while self.blocks.pop_front_if(|(range, _)| !range.contains(&offset)).is_some() {}
+        while self.blocks.len() < self.block_count {
+            let first_start = offset - (offset - self.range.start) % self.block_bytes;
+            let start = self.blocks.back().map_or(first_start, |(range, _)| range.end);
+            let range = start..self.range.end.min(start + self.block_bytes);
+            if range.is_empty() {
+                break;
+            }
+            self.blocks.push_back((range.clone(), request_block(range)));
+        }
+    }
+}
+
 impl<'a> Prefetcher<'a> {
+    /// `streams` is given if [`start_streams`] was already called for the row group.
     pub fn start(
         storage: &'a TableStorage,
         location: Location,
         row_group: &'a RowGroup,
         scratch: &'a Scratch,
+        streams: Option<Streams>,
     ) -> Result<Self> {
         let mut charge = scratch.create_charge();
         charge.grow_to(compute_prefetch_bytes(row_group, storage))?;
-        let streams = plan_streams(row_group, storage).into_iter().map(RefCell::new).collect();
-        let prefetcher = Self { storage, location, row_group, streams, _charge: charge };
-        for stream in &prefetcher.streams {
-            let start = stream.borrow().range.start;
-            prefetcher.advance_stream(&mut stream.borrow_mut(), start);
-        }
-        Ok(prefetcher)
+        let streams = streams.unwrap_or_else(|| start_streams(storage, &location, row_group)).into();
+        Ok(Self { storage, location, row_group, streams, _charge: charge })
     }
 
     /// Reads bytes of one column chunk. It is efficient if the offsets within each chunk ascend.
     pub fn read_at(&self, mut offset: u64, mut output: &mut [u8]) -> Result<()> {
         let end = offset + output.len() as u64;
         let is_within = |range: &Range<u64>| range.start <= offset && end <= range.end;
-        let Some(stream) = self.streams.iter().find(|stream| is_within(&stream.borrow().range)) else {
+        let streams = &mut self.streams.borrow_mut().0;
+        let Some(stream) = streams.iter_mut().find(|stream| is_within(&stream.range)) else {
             bail!(Internal, "bytes {offset}..{end} are outside the column chunks")
         };
-        let stream = &mut *stream.borrow_mut();
         while !output.is_empty() {
-            self.advance_stream(stream, offset);
+            stream.advance_to(offset, |range| {
+                request_block(self.storage, &self.location, self.row_group, range)
+            });
             let (range, block) = &mut stream.blocks[0];
             let mut available = &self.wait_for_block(range, block)?[(offset - range.start) as usize..];
             available = &available[..available.len().min(output.len())];
@@ -142,45 +185,13 @@ impl<'a> Prefetcher<'a> {
                     // The task keeps its CPU if the block has arrived.
                     let result = request.now_or_never().unwrap_or_else(|| self.storage.block_on(request));
                     let bytes = result.map_err(|source| error!(Io, "{source}"))??;
-                    if let Some((cache, key)) = self.locate_in_cache(range) {
-                        cache.write_block(key, &bytes);
+                    if let Some(cache) = &self.storage.input_cache {
+                        cache.write_block(cache.compute_key(self.row_group, range), &bytes);
                     }
                     *block = Block::Received(bytes);
                 }
-                Block::Cached => {
-                    let bytes = self.locate_in_cache(range).and_then(|(cache, key)| cache.read_block(key));
-                    *block = bytes.map_or_else(|| self.request_block(range), Block::Received);
-                }
             }
         }
-    }
-
-    /// Makes the first block contain `offset`, and requests the blocks that follow it.
-    fn advance_stream(&self, stream: &mut Stream, offset: u64) {
-        while stream.blocks.pop_front_if(|(range, _)| !range.contains(&offset)).is_some() {}
-        while stream.blocks.len() < stream.block_count {
-            let first_start = offset - (offset - stream.range.start) % stream.block_bytes;
-            let start = stream.blocks.back().map_or(first_start, |(range, _)| range.end);
-            let range = start..stream.range.end.min(start + stream.block_bytes);
-            if range.is_empty() {
-                break;
-            }
-            let is_cached =
-                self.locate_in_cache(&range).is_some_and(|(cache, key)| cache.contains_block(key));
-            let block = if is_cached { Block::Cached } else { self.request_block(&range) };
-            stream.blocks.push_back((range, block));
-        }
-    }
-
-    fn request_block(&self, range: &Range<u64>) -> Block {
-        let (location, version) = (self.location.clone(), self.row_group.version.clone());
-        let request = self.storage.fetcher.clone().fetch_block(location, version, range.clone());
-        Block::Requested(AbortOnDropHandle::new(self.storage.get_runtime().spawn(request)))
-    }
-
-    fn locate_in_cache(&self, range: &Range<u64>) -> Option<(&InputCache, BlockKey)> {
-        let cache = self.storage.input_cache.as_deref()?;
-        Some((cache, cache.compute_key(self.row_group, range)))
     }
 }
 
@@ -197,6 +208,7 @@ mod tests {
     use plimsoll_spill::{DiskBuffers, SpillConfig, SpillDirectory};
 
     use super::*;
+    use crate::InputCache;
 
     const CHUNK_BYTES: u64 = 1_000_000;
     const CHUNK_COUNT: u64 = 6;
@@ -246,7 +258,7 @@ mod tests {
                 before_io: || (),
             };
             let directory = SpillDirectory::open(config).unwrap();
-            let cache = InputCache::new(&directory, quota_bytes, max_block_count);
+            let cache = InputCache::new(&directory, quota_bytes, max_block_count, 2);
             let storage = TableStorage::new(runtime.handle().clone(), || ()).with_input_cache(Some(cache));
             Self { runtime, storage, store: Arc::new(InMemory::new()), path, directory }
         }
@@ -271,7 +283,8 @@ mod tests {
             let scratch = Scratch::new(usize::MAX);
             let mut bytes = vec![0; (CHUNK_BYTES - skipped_bytes) as usize];
             let offset = chunks.start * CHUNK_BYTES + skipped_bytes;
-            Prefetcher::start(&self.storage, location, &row_group, &scratch)?.read_at(offset, &mut bytes)?;
+            Prefetcher::start(&self.storage, location, &row_group, &scratch, None)?
+                .read_at(offset, &mut bytes)?;
             assert!(bytes == object.1[offset as usize..][..bytes.len()]);
             Ok(())
         }

@@ -132,7 +132,12 @@ impl Worker {
         let quota_bytes = self.config.input_cache_size.as_u64();
         let index_bytes = self.budget.unreserved_bytes / CACHE_INDEX_DIVISOR;
         (quota_bytes > 0).then(|| {
-            InputCache::new(&self.cache_directory, quota_bytes, index_bytes / CACHE_INDEX_BYTES_PER_BLOCK)
+            InputCache::new(
+                &self.cache_directory,
+                quota_bytes,
+                index_bytes / CACHE_INDEX_BYTES_PER_BLOCK,
+                self.config.get_thread_count() + 1,
+            )
         })
     }
 

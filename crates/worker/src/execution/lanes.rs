@@ -19,12 +19,13 @@ use plimsoll_page::{OVERSIZE_ROW_COPIES, decode_batches};
 use plimsoll_protocol::execution::StageEvent;
 use plimsoll_protocol::plan::{ScanId, StageId};
 use plimsoll_protocol::{ErrorKind, Result, error};
-use plimsoll_scan::{ScanOutcome, Scanner, SplitProgress};
+use plimsoll_scan::{ScanOutcome, Scanner};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use super::ExecutionState;
 use super::pipeline::{Lane, Pipeline, build_closed_error, has_failed, ignore_closed_output};
+use super::queued_split::QueuedSplit;
 use crate::scheduler::{TaskKind, TaskSpec};
 
 /// The operators of all lanes of a pipeline together take at most this fraction of the pool as scratch...
@@ -129,7 +130,17 @@ impl Lanes {
         let scanner = Scanner::new(&execution.spec.plan.scans[scan], config.storage.clone())?;
         let scanner =
             Arc::new(scanner.with_spilling(self.source_context.spill_space.clone(), max_scan_bytes));
-        self.run_lanes(config.thread_count, |lane| self.run_scan_lane(lane, scan, &scanner)).await
+        let (sender, splits) = async_channel::unbounded();
+        let queue_splits = async {
+            while let Ok(split) = execution.splits[scan].1.recv().await {
+                let split = split.map(|split| QueuedSplit::new(split, &scanner, &self.source_context));
+                sender.try_send(split).expect("`splits` is the receiver");
+            }
+        };
+        tokio::select! {
+            result = self.run_lanes(config.thread_count, |lane| self.run_scan_lane(lane, scan, &scanner, &splits)) => result,
+            () = queue_splits => unreachable!("the execution holds the sender"),
+        }
     }
 
     async fn run_scan_lane(
@@ -137,6 +148,7 @@ impl Lanes {
         lane: usize,
         scan: ScanId,
         scanner: &Arc<Scanner>,
+        splits: &async_channel::Receiver<Option<Arc<QueuedSplit>>>,
     ) -> Result<()> {
         let execution = &self.execution;
         loop {
@@ -151,17 +163,20 @@ impl Lanes {
                 scan,
                 lane_count: execution.config.thread_count as u32,
             });
-            let assignment = self.wait_unless_stopped(execution.splits[scan].1.recv()).await?;
-            let Some(split) = assignment.expect("the execution holds the sender") else { return Ok(()) };
-            let mut outcome = ScanOutcome::NeedsScratch(scanner.estimate_scratch_bytes(&split));
-            let url = split.row_groups.first().map(|row_group| row_group.url.clone());
-            let (split, mut progress) = (Arc::new(split), SplitProgress::default());
+            let assignment = self.wait_unless_stopped(splits.recv()).await?;
+            let Some(queued) = assignment.expect("the scan holds the sender") else { return Ok(()) };
+            let mut outcome = ScanOutcome::NeedsScratch(scanner.estimate_scratch_bytes(&queued.split));
+            let url = queued.split.row_groups.first().map(|row_group| row_group.url.clone());
+            let mut progress = None;
             while let ScanOutcome::NeedsScratch(scan_bytes) = outcome {
-                let (scanner, split) = (scanner.clone(), split.clone());
+                let (scanner, queued) = (scanner.clone(), queued.clone());
                 let produce = move |_: &Lane, output: &mut dyn Output| {
-                    let outcome = scanner
-                        .read_split(&split, &mut progress, scan_bytes, &mut |batch| output.emit(batch))?;
-                    Ok((outcome, progress))
+                    let mut progress = progress.unwrap_or_else(|| queued.start_reading());
+                    let outcome =
+                        scanner.read_split(&queued.split, &mut progress, scan_bytes, &mut |batch| {
+                            output.emit(batch)
+                        })?;
+                    Ok((outcome, Some(progress)))
                 };
                 let kind = TaskKind::Scan(execution.task_group.get_priority().class);
                 let result = self.run_pipeline(lane, kind, scan_bytes, 0, produce).await;

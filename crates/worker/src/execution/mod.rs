@@ -8,6 +8,7 @@ mod coalescer;
 mod early_rows;
 mod lanes;
 mod pipeline;
+mod queued_split;
 mod sinks;
 mod stage;
 
