@@ -3,6 +3,8 @@
 //! - Spool stages run one at a time in index order, and then the last stage.
 //! - An exchange stage starts when every partition of its consumer has opened or closed the exchange, and at
 //!   least one still has it open. If all close it first, it never starts, and so neither do its producers.
+//! - A stage that begins by receiving emits nothing until its own producer starts. If its consumer begins by receiving
+//!   from it, it starts *early*, with that consumer, and its producer waits for both exchanges instead.
 //! - When all partitions of an exchange stage have finished, each consumer that is still open learns how many
 //!   rows it must have received.
 //! - The execution is complete when the last stage, and every other stage that started, has finished.
@@ -42,6 +44,8 @@ enum InputState {
 #[derive(Default)]
 struct StageState {
     is_started: bool,
+    /// If the stage started early, its first producer.
+    deferred_producer: Option<StageId>,
     unfinished_count: u32,
     /// By consumer partition, as is `sent_row_counts`.
     inputs: Vec<InputState>,
@@ -128,6 +132,8 @@ impl StageDriver {
             recorder,
         };
         driver.start_next_root();
+        // Each scan's first splits are listed while the stages before it run.
+        ScanId::iterate_ids().take(driver.scans.len()).for_each(|scan| driver.assign_splits(scan));
         driver
     }
 
@@ -234,6 +240,34 @@ impl StageDriver {
         for scan in self.stages[stage].scans.clone() {
             self.assign_splits(scan);
         }
+        if let Some(producer) = find_first_producer(&self.plan.stages[stage].root)
+            && let first_producer @ Some(_) = find_first_producer(&self.plan.stages[producer].root)
+        {
+            self.stages[producer].deferred_producer = first_producer;
+            self.start_stage(producer);
+        }
+    }
+
+    /// Starts `stage`, or the producer that it has deferred, if every exchange after it in its chain is drained.
+    fn start_if_drained(&mut self, mut stage: StageId) {
+        while let Some(producer) = self.stages[stage].deferred_producer {
+            stage = producer;
+        }
+        let get_early_consumer = |&stage: &StageId| match self.plan.stages[stage].output {
+            Output::Exchange { consumer, .. } if self.stages[consumer].deferred_producer == Some(stage) => {
+                Some(consumer)
+            }
+            _ => None,
+        };
+        let is_drained = |state: &StageState| {
+            state.reached_count == state.inputs.len() && state.closed_count < state.inputs.len()
+        };
+        if !self.stages[stage].is_started
+            && std::iter::successors(Some(stage), get_early_consumer)
+                .all(|stage| is_drained(&self.stages[stage]))
+        {
+            self.start_stage(stage);
+        }
     }
 
     fn advance_input(&mut self, producer: StageId, partition: u32, new_state: InputState) {
@@ -249,8 +283,8 @@ impl StageDriver {
             if state.is_started && state.unfinished_count > 0 {
                 self.send_to_stage(producer, StageCommand::CloseOutput(producer));
             }
-        } else if state.reached_count == state.inputs.len() && !state.is_started {
-            self.start_stage(producer);
+        } else {
+            self.start_if_drained(producer);
         }
     }
 
@@ -293,6 +327,15 @@ impl StageDriver {
         if state.inputs.is_empty() {
             self.start_next_root();
         }
+    }
+}
+
+/// Returns the stage whose exchange `node` drains before it does anything else. A limit may skip its input.
+fn find_first_producer(node: &Node) -> Option<StageId> {
+    match node.kind {
+        NodeKind::Receive(producer) => Some(producer),
+        NodeKind::Limit { .. } => None,
+        _ => find_first_producer(node.get_inputs().first()?),
     }
 }
 

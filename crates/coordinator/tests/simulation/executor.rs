@@ -91,6 +91,15 @@ impl Execution {
         }
     }
 
+    /// Checks that every exchange between `stage` and its root has been reached.
+    fn check_consumers(&self, stage: StageId, exchanges: &Exchanges) {
+        let is_reached = |index| exchanges.reached.contains(&(self.start.execution_id, stage, index));
+        assert!((0..self.get_destination_count(stage)).all(is_reached), "stage {stage} precedes a consumer");
+        if let Output::Exchange { consumer, .. } = self.plan.stages[stage].output {
+            self.check_consumers(consumer, exchanges);
+        }
+    }
+
     pub fn handle_command(&mut self, command: StageCommand, exchanges: &Exchanges, random: &mut StdRng) {
         match command {
             StageCommand::Start(id) => {
@@ -99,13 +108,12 @@ impl Execution {
                     self.started.insert(id) && self.partition < stage.width,
                     "invalid start of stage {id}"
                 );
-                let is_reached = |index| exchanges.reached.contains(&(self.start.execution_id, id, index));
-                assert!(
-                    (0..self.get_destination_count(id)).all(is_reached),
-                    "stage {id} precedes a consumer"
-                );
                 let mut steps = VecDeque::new();
                 add_steps(&stage.root, false, &mut steps, random);
+                // A stage that first waits for an exchange is checked when the producer of that exchange starts.
+                if !matches!(steps.make_contiguous(), [Step::Open(_), Step::AwaitInput(_), ..]) {
+                    self.check_consumers(id, exchanges);
+                }
                 if matches!(stage.output, Output::Exchange { distribution: Distribution::Range(_), .. }) {
                     steps.extend([Step::Sample, Step::AwaitBoundaries]);
                 }
