@@ -28,7 +28,6 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 pub(crate) const READ_CONCURRENCY: usize = 128;
 /// The most keys that S3 deletes in one request.
 const DELETION_BATCH_LENGTH: usize = 1000;
-const MAX_PART_READ_COUNT: usize = 16;
 
 #[derive(Clone)]
 pub struct Store {
@@ -68,7 +67,7 @@ impl Store {
             objects: Arc::new(PrefixStore::new(objects, prefix)),
             url: url.into(),
             upload_permit: Arc::new(Semaphore::new(1)),
-            part_read_permits: Arc::new(Semaphore::new(MAX_PART_READ_COUNT)),
+            part_read_permits: Arc::new(Semaphore::new(crate::reader::READ_PERMIT_COUNT)),
             catalog: Arc::default(),
             catalog_error: Arc::default(),
             checkpoint_version: Arc::default(),

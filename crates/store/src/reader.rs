@@ -20,7 +20,11 @@ use crate::catalog::Definition;
 use crate::part_file::{get_attempt_prefix, get_part_key, get_part_name};
 use crate::{Manifest, Outcome, Store};
 
-const VERIFY_CONCURRENCY: usize = 8;
+/// A read takes one of a store's permits for each of this many bytes, so that more small parts are read at once.
+const READ_PERMIT_BYTES: u64 = 2 << 20;
+pub(crate) const READ_PERMIT_COUNT: usize = 64;
+/// The permits that the verification of one result uses.
+const VERIFY_PERMIT_COUNT: u32 = READ_PERMIT_COUNT as u32 / 2;
 const VERIFY_RANGE_BYTES: u64 = 8 << 20;
 
 /// Random access to the parts of a verified result. A part that was evicted is read and verified again.
@@ -161,7 +165,7 @@ impl Store {
         let is_cached = manifest.get_byte_count() <= pool.get_max_bytes() as u64;
         let verifications =
             stream::iter(0..manifest.parts.len()).map(|index| reader.verify_part(manifest, index, is_cached));
-        verifications.buffered(VERIFY_CONCURRENCY).try_collect::<()>().await?;
+        verifications.buffer_unordered(compute_verify_concurrency(manifest)).try_collect::<()>().await?;
         Ok(reader)
     }
 
@@ -169,7 +173,7 @@ impl Store {
     pub async fn verify_table(&self, manifest: &Manifest) -> Result<Definition> {
         let verifications =
             stream::iter(0..manifest.parts.len()).map(|index| self.verify_file(manifest, index));
-        verifications.buffer_unordered(VERIFY_CONCURRENCY).try_collect::<()>().await?;
+        verifications.buffer_unordered(compute_verify_concurrency(manifest)).try_collect::<()>().await?;
         let file_sizes = manifest
             .parts
             .iter()
@@ -186,7 +190,7 @@ impl Store {
         let content = match &part.inline_content {
             Some(content) => content.clone(),
             None => {
-                let _permit = self.part_read_permits.acquire().await;
+                let _permit = self.part_read_permits.acquire_many(count_read_permits(part.byte_count)).await;
                 self.read_object(&key)
                     .await?
                     .ok_or_else(|| error!(DataCorrupted, "result part {key} is missing"))?
@@ -201,12 +205,21 @@ impl Store {
         let (path, mut digest) = (Path::from(key.as_str()), Digest::new(CrcAlgorithm::Crc64Nvme));
         let file_bytes = self.run_request(&key, self.objects.head(&path)).await?.size;
         for start in (0..file_bytes).step_by(VERIFY_RANGE_BYTES as usize) {
-            let _permit = self.part_read_permits.acquire().await;
+            let _permit = self.part_read_permits.acquire_many(count_read_permits(file_bytes - start)).await;
             let range = start..start + VERIFY_RANGE_BYTES;
             digest.update(&self.run_request(&key, self.objects.get_range(&path, range)).await?);
         }
         check_part(part, &key, digest.get_amount(), digest.finalize())
     }
+}
+
+fn count_read_permits(byte_count: u64) -> u32 {
+    byte_count.clamp(1, VERIFY_RANGE_BYTES).div_ceil(READ_PERMIT_BYTES) as u32
+}
+
+fn compute_verify_concurrency(manifest: &Manifest) -> usize {
+    let mean_bytes = manifest.get_byte_count() / manifest.parts.len().max(1) as u64;
+    (VERIFY_PERMIT_COUNT / count_read_permits(mean_bytes)) as usize
 }
 
 fn check_part(part: &ResultPart, key: &str, byte_count: u64, checksum: u64) -> Result<()> {

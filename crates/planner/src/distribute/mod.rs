@@ -9,6 +9,7 @@ mod limits;
 mod order;
 mod relays;
 mod resources;
+mod result;
 mod window;
 
 use std::sync::Arc;
@@ -53,6 +54,7 @@ pub fn distribute_query(
     };
     let fragment = distributor.lower_relation(&query.root, &required);
     let fragment = distributor.sort_result(fragment, &query.order).select(&query.output, &distributor.types);
+    let fragment = if query.order.is_empty() { distributor.narrow_result(fragment) } else { fragment };
     distributor.add_stage(fragment, Output::Result);
     distributor.route_exchanges();
     let plan = QueryPlan {
