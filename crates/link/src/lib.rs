@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use aws_lc_rs::hmac;
 use plimsoll_protocol::{Result, bail, error};
+use rustix::process::{Resource, getrlimit, setrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
@@ -41,6 +42,15 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(300);
 
 /// An authenticated byte stream. With TLS, written bytes are sent only once the stream is flushed.
 pub type Connection = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+/// Raises the process's soft limit on open files and sockets to its hard limit, and returns that.
+pub fn raise_file_limit() -> Result<usize> {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    setrlimit(Resource::Nofile, limit)
+        .map_err(|source| error!(Io, "cannot raise the limit on open files: {source}"))?;
+    Ok(limit.maximum.map_or(usize::MAX, |count| count as usize))
+}
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct LinkConfig {

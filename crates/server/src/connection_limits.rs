@@ -1,7 +1,6 @@
 //! The division of the process's file descriptors, so that clients cannot take those of the store and the workers.
 
 use plimsoll_protocol::{Error, Result, bail, error};
-use rustix::process::{Resource, getrlimit, setrlimit};
 
 const MIN_FILE_COUNT: usize = 256;
 const MAX_LOGIN_COUNT: usize = 2048;
@@ -23,11 +22,7 @@ pub struct ConnectionLimits {
 impl ConnectionLimits {
     /// Raises the soft limit on open files to the hard limit, and divides that.
     pub fn raise_and_divide(max_connections: usize) -> Result<Self> {
-        let mut file_limit = getrlimit(Resource::Nofile);
-        file_limit.current = file_limit.maximum;
-        setrlimit(Resource::Nofile, file_limit)
-            .map_err(|source| error!(Io, "cannot raise the limit on open files: {source}"))?;
-        let file_count = file_limit.maximum.map_or(usize::MAX, |count| count as usize);
+        let file_count = plimsoll_link::raise_file_limit()?;
         if file_count < MIN_FILE_COUNT {
             bail!(
                 InsufficientResources,

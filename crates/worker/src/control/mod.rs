@@ -15,7 +15,6 @@ pub use config::WorkerConfig;
 use plimsoll_memory::{BoundedHeap, CapBudget};
 use plimsoll_protocol::control::TICK_INTERVAL;
 use plimsoll_protocol::{Result, error};
-use rustix::process::{Resource, getrlimit, setrlimit};
 use speed_meter::SpeedMeter;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::MissedTickBehavior;
@@ -35,9 +34,7 @@ pub fn run_worker(config: WorkerConfig) -> Result<()> {
         budget.enable_audit(tolerance.as_u64() as usize);
     }
     // Each peer takes a socket, and each spill segment a file.
-    let mut file_limit = getrlimit(Resource::Nofile);
-    file_limit.current = file_limit.maximum;
-    setrlimit(Resource::Nofile, file_limit).map_err(|errno| convert_error(errno.into()))?;
+    plimsoll_link::raise_file_limit()?;
 
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .thread_name("network")
