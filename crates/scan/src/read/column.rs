@@ -14,7 +14,7 @@ use super::header::PageHeader;
 use super::mask::Mask;
 use super::page::ChunkContext;
 use super::scratch::Charge;
-use super::selection::{Selection, is_sparse};
+use super::selection::{Selection, ValueSelection, is_sparse};
 use super::values::Values;
 use crate::conjunct::Conjunct;
 use crate::table::{Domain, ValueSet};
@@ -44,6 +44,8 @@ enum MatchingEntries {
     /// An equality, or a range of sorted values, needs a comparison of each index and no lookup.
     Inside(Range<u32>),
     Outside(Range<u32>),
+    /// One bit for each entry of a small dictionary, which needs a shift and no lookup.
+    Word(u32),
     Table(Vec<bool>),
 }
 
@@ -145,7 +147,10 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
         };
         let entries = (find_range(&matches).map(MatchingEntries::Inside))
             .or_else(|| find_range(&!&matches).map(MatchingEntries::Outside))
-            .unwrap_or_else(|| MatchingEntries::Table(matches.iter().collect()));
+            .unwrap_or_else(|| match entry_count <= u32::BITS as usize {
+                true => MatchingEntries::Word(matches.set_indices().map(|index| 1 << index).sum()),
+                false => MatchingEntries::Table(matches.iter().collect()),
+            });
         let matches_null =
             conjunct.evaluate(vec![new_null_array(data_type, 1)], 1, require_scratch)?.value(0);
         Ok(DictionaryFilter { entries, matches_null })
@@ -173,6 +178,9 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
         let matches = match &filter.entries {
             MatchingEntries::Inside(range) => find_within(range),
             MatchingEntries::Outside(range) => find_within(range).invert(),
+            &MatchingEntries::Word(word) => {
+                vectorize!(Mask::test_values(indexes, |index| word.wrapping_shr(index) & 1 == 1))
+            }
             MatchingEntries::Table(table) => Mask::test_values(indexes, |index| table[index as usize]),
         };
         let mut matches = match segment.validity {
@@ -248,39 +256,30 @@ impl ColumnBuilder {
         segment: &ColumnSegment,
         rows: &Selection,
     ) -> Result<()> {
-        let Some(validity) = segment.validity else {
-            self.validity.push_repeated(true, rows.get_count());
-            return self.append_values(format, &segment.values, rows);
-        };
-        let (start, selected_validity) = (self.values.get_count(), rows.select_bits(validity));
-        self.validity.push_mask(&selected_validity);
-        match (&segment.values, &self.values) {
-            (SegmentValues::Empty, _) => self.values.append_zeros(rows.get_count()),
-            // A string as a placeholder would take space in every later operator.
-            (values, Values::Strings { .. }) => {
-                self.append_values(format, values, &rows.locate_values(validity))?;
-                self.values.insert_empty_strings(start, &selected_validity);
-            }
-            (values, _) => {
-                self.append_values(format, values, &rows.locate_values_with_placeholders(validity))?
-            }
-        }
-        Ok(())
-    }
-
-    fn append_values(
-        &mut self,
-        format: &ColumnFormat,
-        values: &SegmentValues,
-        selection: &Selection,
-    ) -> Result<()> {
-        match values {
-            SegmentValues::Empty => {}
+        let (start, selection) =
+            (self.values.get_count(), ValueSelection { rows, validity: segment.validity });
+        match &segment.values {
+            SegmentValues::Empty => self.values.append_zeros(rows.get_count()),
             SegmentValues::Plain(plain) => self.values.append_plain(format, plain, selection, 1)?,
             SegmentValues::Entries(entries) => {
                 self.has_entries = true;
                 self.values.append_entries(entries, selection);
             }
+        }
+        let Some(validity) = segment.validity.map(|validity| rows.select_bits(validity)) else {
+            self.validity.push_repeated(true, rows.get_count());
+            return Ok(());
+        };
+        self.validity.push_mask(&validity);
+        // A string as a placeholder would take space in every later operator.
+        match (&segment.values, &self.values) {
+            (SegmentValues::Plain(_), Values::Strings { .. }) => {
+                self.values.insert_empty_strings(start, &validity)
+            }
+            (SegmentValues::Entries(_), Values::Strings { .. }) => {
+                self.values.clear_strings(start, &validity)
+            }
+            _ => {}
         }
         Ok(())
     }

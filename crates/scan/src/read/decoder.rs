@@ -17,7 +17,7 @@ use super::mask::Mask;
 use super::page::{ChunkContext, Page, PageReader, create_truncation_error};
 use super::rle::{LevelDecoder, RleDecoder};
 use super::scratch::{Charge, ScratchBuffer};
-use super::selection::{Selection, is_sparse};
+use super::selection::{Selection, ValueSelection, is_sparse};
 use super::transcode::Transcoder;
 use super::values::{Dictionary, Entries, PlainValues, Values};
 
@@ -179,7 +179,12 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
         while values.get_count() < entry_count {
             let count = step_count.min(entry_count - values.get_count());
             self.locate_plain(count)?;
-            values.append_plain(&self.chunk.format, &self.get_plain(), &Selection::select_all(count), 0)?;
+            values.append_plain(
+                &self.chunk.format,
+                &self.get_plain(),
+                ValueSelection { rows: &Selection::select_all(count), validity: None },
+                0,
+            )?;
         }
         self.pages.release_buffer();
         let data = match &mut values {

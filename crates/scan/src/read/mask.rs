@@ -5,8 +5,11 @@
 use std::ops::Range;
 
 use arrow::buffer::BooleanBuffer;
+use arrow::util::bit_iterator::BitSliceIterator;
 use plimsoll_page::bit_packing::read_bits;
 use plimsoll_page::vectorize;
+
+use super::compress::{deposit_bits, extract_bits};
 
 /// The bits past `length` are zero.
 #[derive(Clone, Default)]
@@ -53,6 +56,15 @@ impl Mask {
 
     pub fn get_bytes(&self) -> &[u8] {
         bytemuck::cast_slice(&self.words)
+    }
+
+    pub fn get_words(&self) -> &[u64] {
+        &self.words
+    }
+
+    /// Returns the runs of set bits.
+    pub fn iterate_ranges(&self) -> impl Iterator<Item = Range<usize>> {
+        BitSliceIterator::new(self.get_bytes(), 0, self.length).map(|(start, end)| start..end)
     }
 
     pub fn count_set(&self) -> usize {
@@ -117,12 +129,28 @@ impl Mask {
 
     /// Moves bit `n` to the position of the `n`th set bit of `positions`.
     pub fn scatter(&self, positions: &Self) -> Self {
-        let (mut scattered, targets) = (Self::fill(false, positions.length), positions.list_indexes(true));
-        for index in self.list_indexes(true) {
-            let target = targets[index as usize] as usize;
-            scattered.words[target / 64] |= 1 << (target % 64);
-        }
+        let (mut scattered, mut offset) = (positions.clone(), 0);
+        vectorize! {
+            for word in &mut scattered.words {
+                let count = word.count_ones() as usize;
+                *word = deposit_bits(read_bits(self.get_bytes(), offset, count), *word);
+                offset += count;
+            }
+        };
         scattered
+    }
+
+    /// Returns the bits at the set bits of `positions`.
+    pub fn select(&self, positions: &Self) -> Self {
+        let mut selected = Self::with_capacity(self.length);
+        vectorize! {
+            for (&word, &mask) in self.words.iter().zip(&positions.words) {
+                if mask != 0 {
+                    selected.push_word(extract_bits(word, mask), mask.count_ones() as usize);
+                }
+            }
+        };
+        selected
     }
 
     /// Appends the `count` bits of `bits`, where `count` is 1 to 64 and the higher bits are zero.

@@ -3,7 +3,7 @@
 //! ```text
 //! column_groups  spills a row group that is too wide, a few columns at a time
 //! row_group      filters segments and assembles batches
-//! column         evaluates predicates on dictionaries, and copies selected rows (values, convert, temporal)
+//! column         evaluates predicates on dictionaries, and copies selected rows (selection, compress, values, convert, temporal)
 //! decoder        expands levels and indexes, and locates values (rle, transcode)
 //! page           walks page headers, and decompresses (header, codec, snappy)
 //! input          reads one version of a file (prefetch, read_ahead, cache)
@@ -16,6 +16,7 @@ mod cache;
 mod codec;
 mod column;
 mod column_groups;
+mod compress;
 mod convert;
 mod decoder;
 mod fetcher;

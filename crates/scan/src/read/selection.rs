@@ -1,24 +1,24 @@
 //! The rows of a segment that pass a filter, in the form that is cheapest to copy.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
+use bytemuck::Pod;
 use plimsoll_page::vectorize;
 
+use super::compress::compress_values;
 use super::mask::Mask;
 
-/// Copying ranges beats copying rows if at most one row in this many interrupts a range.
-const MIN_MEAN_RANGE_LENGTH: usize = 32;
 /// Reading one bit-packed value costs about as much as unpacking this many.
 const MIN_SPARSE_ROW_DISTANCE: usize = 32;
 
 #[derive(Clone)]
 pub enum Selection {
-    Ranges(Vec<Range<usize>>),
+    /// All of this many rows.
+    All(usize),
+    Mask(Mask),
+    /// Ascending, and [sparse](is_sparse).
     Indexes(Vec<u32>),
-}
-
-fn is_dense(mask: &Mask) -> bool {
-    (mask.get_length() - mask.count_set()) * MIN_MEAN_RANGE_LENGTH <= mask.get_length()
 }
 
 /// Returns whether to read `selected_count` of `row_count` dictionary indexes one by one instead of unpacking all.
@@ -28,44 +28,30 @@ pub fn is_sparse(selected_count: usize, row_count: usize) -> bool {
 
 impl Selection {
     pub fn select_all(row_count: usize) -> Self {
-        Self::Ranges(std::iter::once(0..row_count).collect())
+        Self::All(row_count)
     }
 
     pub fn from_mask(mask: &Mask) -> Self {
-        if !is_dense(mask) {
-            return Self::Indexes(mask.list_indexes(true));
+        match mask.count_set() {
+            count if count == mask.get_length() => Self::All(count),
+            count if is_sparse(count, mask.get_length()) => Self::Indexes(mask.list_indexes(true)),
+            _ => Self::Mask(mask.clone()),
         }
-        let mut start = 0;
-        let ends = mask.list_indexes(false).into_iter().map(|end| end as usize).chain([mask.get_length()]);
-        Self::Ranges(ends.map(|end| std::mem::replace(&mut start, end + 1)..end).collect())
     }
 
     pub fn get_count(&self) -> usize {
         match self {
-            Self::Ranges(ranges) => ranges.iter().map(Range::len).sum(),
+            Self::All(count) => *count,
+            Self::Mask(mask) => mask.count_set(),
             Self::Indexes(indexes) => indexes.len(),
-        }
-    }
-
-    /// Appends `convert(item)` for each selected item.
-    #[inline(always)]
-    pub fn gather<I, T>(&self, items: &[I], output: &mut Vec<T>, convert: impl Fn(&I) -> T + Copy) {
-        match self {
-            Self::Ranges(ranges) => {
-                for range in ranges {
-                    output.extend(items[range.clone()].iter().map(convert));
-                }
-            }
-            Self::Indexes(indexes) => {
-                output.extend(indexes.iter().map(|&index| convert(&items[index as usize])))
-            }
         }
     }
 
     #[inline(always)]
     pub fn visit_ranges(&self, mut visit: impl FnMut(Range<usize>)) {
         match self {
-            Self::Ranges(ranges) => ranges.iter().cloned().for_each(visit),
+            Self::All(count) => visit(0..*count),
+            Self::Mask(mask) => mask.iterate_ranges().for_each(visit),
             Self::Indexes(indexes) => {
                 indexes.iter().for_each(|&index| visit(index as usize..index as usize + 1))
             }
@@ -75,70 +61,78 @@ impl Selection {
     /// Returns the selected bits of `mask`.
     pub fn select_bits(&self, mask: &Mask) -> Mask {
         match self {
-            Self::Ranges(ranges) => {
-                let mut selected = Mask::with_capacity(mask.get_length());
-                ranges.iter().for_each(|range| selected.push_bits(mask.get_bytes(), range.clone()));
-                selected
-            }
+            Self::All(_) => mask.clone(),
+            Self::Mask(rows) => mask.select(rows),
             Self::Indexes(indexes) => Mask::test_values(indexes, |index| mask.get_bit(index as usize)),
         }
     }
 
     /// Translates rows to positions among the values of the set rows of `validity`, leaving out NULL rows.
     pub fn locate_values(&self, validity: &Mask) -> Self {
-        vectorize! {
-            let rank = validity.build_rank();
-            match self {
-                Self::Ranges(ranges) => Self::Ranges(ranges.iter().map(|range| rank(range.start)..rank(range.end)).collect()),
-                Self::Indexes(rows) => {
-                    let valid_rows = rows.iter().map(|&row| row as usize).filter(|&row| validity.get_bit(row));
-                    Self::Indexes(valid_rows.map(|row| rank(row) as u32).collect())
-                }
+        match self {
+            Self::All(_) => Self::All(validity.count_set()),
+            Self::Mask(rows) => Self::Mask(rows.select(validity)),
+            Self::Indexes(rows) => vectorize! {
+                let rank = validity.build_rank();
+                let valid_rows = rows.iter().map(|&row| row as usize).filter(|&row| validity.get_bit(row));
+                Self::Indexes(valid_rows.map(|row| rank(row) as u32).collect())
+            },
+        }
+    }
+}
+
+/// Selects one value for each of `rows`, from the values of the set rows of `validity`, of which there is at least
+/// one. A NULL row gets the first value, so that one copy puts every value at its row.
+#[derive(Clone, Copy)]
+pub struct ValueSelection<'a> {
+    pub rows: &'a Selection,
+    pub validity: Option<&'a Mask>,
+}
+
+impl ValueSelection<'_> {
+    fn is_identity(self) -> bool {
+        matches!(self, Self { rows: Selection::All(_), validity: None })
+    }
+
+    /// Appends the selected values of `bytes`, each of which has 4 or 8 bytes.
+    pub fn copy_values<T: Pod>(self, bytes: &[u8], output: &mut Vec<T>) {
+        let read_value = |index: usize| {
+            bytemuck::pod_read_unaligned::<T>(&bytes[index * size_of::<T>()..][..size_of::<T>()])
+        };
+        match (self.rows, self.validity) {
+            (Selection::All(count), None) => vectorize! {
+                let values = bytes[..count * size_of::<T>()].chunks_exact(size_of::<T>());
+                output.extend(values.map(bytemuck::pod_read_unaligned::<T>))
+            },
+            (Selection::All(count), validity) => {
+                compress_values(bytes, validity, &Mask::fill(true, *count), output)
             }
+            (Selection::Mask(rows), validity) => compress_values(bytes, validity, rows, output),
+            (Selection::Indexes(rows), None) => {
+                output.extend(rows.iter().map(|&row| read_value(row as usize)))
+            }
+            (Selection::Indexes(rows), Some(validity)) => vectorize! {
+                let rank = validity.build_rank();
+                for row in rows.iter().map(|&row| row as usize) {
+                    output.push(read_value(if validity.get_bit(row) { rank(row) } else { 0 }));
+                }
+            },
         }
     }
 
-    /// Like [`Self::locate_values`], but a NULL row gets a neighbouring value, so that one copy puts every value
-    /// at its row. At least one row is not NULL.
-    pub fn locate_values_with_placeholders(&self, validity: &Mask) -> Self {
-        vectorize! {
-            let rank = validity.build_rank();
-            let last = rank(validity.get_length()) - 1;
-            let Self::Ranges(ranges) = self else {
-                let mut positions = Vec::with_capacity(self.get_count());
-                self.visit_ranges(#[inline(always)] |row| positions.push(rank(row.start).min(last) as u32));
-                return Self::Indexes(positions);
-            };
-            if !is_dense(validity) {
-                let mut positions = vec![0; self.get_count()];
-                let mut unwritten = &mut positions[..];
-                for range in ranges {
-                    let targets = unwritten.split_off_mut(..range.len()).expect("the ranges sum to the count");
-                    for (position, row) in targets.iter_mut().zip(range.clone()) {
-                        *position = rank(row).min(last) as u32;
-                    }
-                }
-                return Self::Indexes(positions);
-            }
-            let null_rows = validity.list_indexes(false);
-            let mut positions = Vec::with_capacity(ranges.len() + null_rows.len() + 1);
-            let mut null_count = 0;
-            for &Range { mut start, end } in ranges {
-                while let Some(row) = null_rows.get(null_count).map(|&row| row as usize).filter(|&row| row < end) {
-                    if row >= start {
-                        let (first, placeholder) = (start - null_count, row - null_count);
-                        if placeholder <= last {
-                            positions.push(first..placeholder + 1);
-                        } else {
-                            positions.extend([first..placeholder, 0..1]);
-                        }
-                        start = row + 1;
-                    }
-                    null_count += 1;
-                }
-                positions.push(start - null_count..end - null_count);
-            }
-            Self::Ranges(positions)
+    pub fn select_indexes(self, indexes: &[u32]) -> Cow<'_, [u32]> {
+        if self.is_identity() {
+            return indexes.into();
         }
+        // A constant capacity lets the heap reuse the buffer.
+        let mut selected = Vec::with_capacity(self.rows.get_count().next_power_of_two());
+        self.copy_values(bytemuck::cast_slice(indexes), &mut selected);
+        selected.into()
+    }
+
+    /// Returns the position of each selected value, or `None` if all of the `value_count` values are selected in order.
+    pub fn list_positions(self, value_count: usize) -> Option<Vec<u32>> {
+        (!self.is_identity())
+            .then(|| self.select_indexes(&Vec::from_iter(0..value_count as u32)).into_owned())
     }
 }

@@ -11,7 +11,7 @@ use plimsoll_protocol::{Result, bail};
 
 use super::mask::Mask;
 use super::rle::{RleDecoder, are_below};
-use super::selection::Selection;
+use super::selection::ValueSelection;
 use crate::types::advise_declaration;
 
 const JULIAN_DAY_OF_EPOCH: i64 = 2_440_588;
@@ -128,6 +128,12 @@ impl Values {
         }
     }
 
+    /// Empties the strings from `start` on that are at the clear bits of `validity`.
+    pub fn clear_strings(&mut self, start: usize, validity: &Mask) {
+        let Self::Strings { views, .. } = self else { unreachable!("the column holds strings") };
+        validity.list_indexes(false).into_iter().for_each(|row| views[start + row as usize] = 0);
+    }
+
     pub fn copy_range(&self, range: Range<usize>) -> Self {
         match self {
             Self::Narrow(values) => Self::Narrow(values[range].to_vec()),
@@ -137,14 +143,14 @@ impl Values {
         }
     }
 
-    pub fn append_entries(&mut self, entries: &Entries, selection: &Selection) {
+    pub fn append_entries(&mut self, entries: &Entries, selection: ValueSelection) {
+        let indexes = selection.select_indexes(entries.indexes);
         macro_rules! append {
             ($output:ident, $dictionary:ident) => {{
                 let dictionary = &$dictionary[..];
-                // SAFETY: `Entries::check` checked the indexes against this dictionary.
-                selection.gather(entries.indexes, $output, |&index| unsafe {
-                    *dictionary.get_unchecked(index as usize)
-                })
+                // SAFETY: each of `indexes` is one of those that `Entries::check` checked against this dictionary.
+                let look_up = |&index: &u32| unsafe { *dictionary.get_unchecked(index as usize) };
+                $output.extend(indexes.iter().map(look_up))
             }};
         }
         match (self, entries.dictionary) {
@@ -159,20 +165,21 @@ impl Values {
     }
 
     /// Appends the selected values. Strings that are not inline get views into buffer `buffer_index`.
+    /// A NULL row gets no string.
     pub fn append_plain(
         &mut self,
         format: &ColumnFormat,
         plain: &PlainValues,
-        selection: &Selection,
+        selection: ValueSelection,
         buffer_index: u32,
     ) -> Result<()> {
         let bytes = plain.bytes;
         match (self, format.physical_type) {
-            (Self::Narrow(output), _) => append_fixed(output, bytes, selection, i32::from_le_bytes),
+            (Self::Narrow(output), _) => selection.copy_values(bytes, output),
             (Self::Decimals(output), PhysicalType::Int96) => {
                 append_fixed(output, bytes, selection, convert_int96)
             }
-            (Self::Wide(output), _) => append_fixed(output, bytes, selection, i64::from_le_bytes),
+            (Self::Wide(output), _) => selection.copy_values(bytes, output),
             (Self::Decimals(output), PhysicalType::FixedByteArray(width)) => {
                 macro_rules! match_width {
                     ($($width:literal)*) => {
@@ -210,10 +217,16 @@ impl Values {
 fn append_fixed<T, const WIDTH: usize>(
     output: &mut Vec<T>,
     bytes: &[u8],
-    selection: &Selection,
+    selection: ValueSelection,
     convert: impl Fn([u8; WIDTH]) -> T + Copy,
 ) {
-    vectorize!(selection.gather(bytes.as_chunks().0, output, move |&value| convert(value)))
+    let values = bytes.as_chunks().0;
+    match selection.list_positions(values.len()) {
+        None => vectorize!(output.extend(values.iter().map(move |&value| convert(value)))),
+        Some(positions) => {
+            output.extend(positions.iter().map(|&position| convert(values[position as usize])))
+        }
+    }
 }
 
 /// An INT96 is the nanoseconds of a day, and then a Julian day. Spark relies on wrapping at the extremes.
@@ -245,12 +258,13 @@ fn append_strings(
     views: &mut Vec<u128>,
     data: &mut Vec<u8>,
     bytes: &[u8],
-    selection: &Selection,
+    selection: ValueSelection,
     buffer_index: u32,
     length_bytes: usize,
     get_offset: impl Fn(usize) -> usize,
 ) {
-    selection.visit_ranges(|indexes| {
+    let located = selection.validity.map(|validity| selection.rows.locate_values(validity));
+    located.as_ref().unwrap_or(selection.rows).visit_ranges(|indexes| {
         let copied = get_offset(indexes.start)..get_offset(indexes.end);
         let shift = data.len().wrapping_sub(copied.start);
         let mut max_length = 0;
