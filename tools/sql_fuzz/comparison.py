@@ -54,6 +54,7 @@ def compare_query(endpoint: Endpoint, query: Query, expected: list[Row] | None) 
         with endpoint.connect() as connection:
             connection.execute(f"SET force_distribution = {query.distribution}")
             connection.execute(f"SET force_routing = {query.routing}")
+            connection.execute(f"SET force_runtime_filters = {query.runtime_filters}")
             rows = connection.execute(query.sql).fetchall()
         assert_same_rows(rows, expected, ordered=query.is_ordered)
     except psycopg.errors.FeatureNotSupported:
@@ -77,6 +78,6 @@ def compare_queries(
             if outcome in (Outcome.EQUAL, Outcome.EMPTY):
                 report.feature_counts.update(query.features)
             elif outcome == Outcome.DIFFERENT:
-                settings = f"{query.distribution}, {query.routing}"
+                settings = f"{query.distribution}, {query.routing}, {query.runtime_filters}"
                 report.differences.append(f"seed {seed}, {settings}: {query.sql}\n{difference}")
     return report

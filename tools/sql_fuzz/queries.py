@@ -40,6 +40,11 @@ class Query:
     """The value of `force_routing`."""
     features: set[str]
 
+    @property
+    def runtime_filters(self) -> str:
+        """The value of `force_runtime_filters`."""
+        return "always" if len(self.sql) % 3 else "off"
+
 
 def generate_queries(seed: int) -> Iterator[Query]:
     random = Random(seed)

@@ -9,6 +9,7 @@ use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::execution::{ExecutionId, NodeMetrics, QueryId};
+use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::plan::{QueryPlan, ScanId};
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::{Result, error};
@@ -19,12 +20,15 @@ use crate::cluster::Shared;
 use crate::scheduler::{Completion, Directive, SPLIT_BATCH_LENGTH, SPREAD_DURATION, Submission};
 use crate::{Cluster, QueryHandle};
 
+/// Lists a scan's splits, without those in which the predicate cannot be true.
+type ListSplits = Box<dyn Fn(ScanId, Option<Expr>) -> BoxStream<'static, Result<Split>> + Send + Sync>;
+
 /// What the coordinator needs from the planner, which it does not depend on.
 pub struct ExecutablePlan {
     pub plan: Arc<QueryPlan>,
     /// The names and engine types of the result's columns.
     pub schema: SchemaRef,
-    pub list_splits: Box<dyn Fn(ScanId) -> BoxStream<'static, Result<Split>> + Send + Sync>,
+    pub list_splits: ListSplits,
     pub format_plan: fn(&QueryPlan, Option<&[Vec<NodeMetrics>]>) -> String,
 }
 
@@ -104,7 +108,7 @@ impl Execution<'_> {
                 Some(progress) = operations.next() => self.report_progress(progress)?,
                 Some(directive) = directives.recv() => operations.push(match directive {
                     Directive::Plan(shape) => replan(shape).map(Progress::Planned).boxed(),
-                    Directive::ListSplits(execution_id, scan) => self.list_splits(execution_id, scan),
+                    Directive::ListSplits(execution_id, scan, predicate) => self.list_splits(execution_id, scan, predicate),
                     Directive::StartSpreadTimer(execution_id, scan) => tokio::time::sleep(SPREAD_DURATION)
                         .map(move |()| Progress::SpreadTimerExpired(execution_id, scan))
                         .boxed(),
@@ -114,10 +118,15 @@ impl Execution<'_> {
         }
     }
 
-    fn list_splits(&mut self, execution_id: ExecutionId, scan: ScanId) -> BoxFuture<'static, Progress> {
+    fn list_splits(
+        &mut self,
+        execution_id: ExecutionId,
+        scan: ScanId,
+        predicate: Option<Expr>,
+    ) -> BoxFuture<'static, Progress> {
         let planned = self.planned.as_ref().expect("a running query has a plan");
         let mut batches = self.listings.remove(&(execution_id, scan)).unwrap_or_else(|| {
-            let splits = (planned.list_splits)(scan);
+            let splits = (planned.list_splits)(scan, predicate);
             splits.ready_chunks(SPLIT_BATCH_LENGTH).boxed()
         });
         Box::pin(async move {

@@ -7,6 +7,7 @@ pub mod hot_keys;
 pub mod join;
 mod partitioner;
 pub mod pipeline;
+pub mod runtime_filter;
 pub mod sort;
 pub mod spool;
 pub mod streaming;

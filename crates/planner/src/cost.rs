@@ -7,13 +7,13 @@ use crate::traffic::ExchangeRouting;
 /// A thread is worth starting for about this much work.
 const MIN_THREAD_COST: f64 = 1e6;
 /// Of starting one more stage, and waiting for it.
-const STAGE_COST: f64 = 2e6;
+pub const STAGE_COST: f64 = 2e6;
 /// Of each sender and receiver of an exchange, however few rows pass between them.
-const PAIR_COST: f64 = 1e5;
+pub const PAIR_COST: f64 = 1e5;
 /// One operator is planned to use at most this part of a worker's pool, which other queries share.
 const POOL_FRACTION: f64 = 0.25;
 /// A larger hash table does not stay in a core's cache.
-const CACHE_BYTES: f64 = (1 << 20) as f64;
+pub const CACHE_BYTES: f64 = (1 << 20) as f64;
 
 /// The estimated size of a relation, with rows bit-packed as in pages and hash tables.
 #[derive(Clone, Copy, Debug)]
@@ -46,6 +46,11 @@ impl Size {
         self.get_cost(8.0, 2.0)
     }
 
+    /// Returns the cost of looking these rows up in a hash table of `build`.
+    pub fn get_probe_cost(self, build: Size) -> f64 {
+        self.row_count * if build.get_state_bytes() <= CACHE_BYTES { 3.0 } else { 8.0 }
+    }
+
     pub fn get_sort_cost(self) -> f64 {
         self.get_cost(40.0, 2.0)
     }
@@ -66,12 +71,20 @@ pub enum JoinDistribution {
     Partitioned,
 }
 
+/// Whether to add run-time filters wherever they are correct, or nowhere.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FilterChoice {
+    Always,
+    Never,
+}
+
 pub struct CostModel {
     pub shape: ClusterShape,
     /// Runs every stage on all workers, and every join that can be in this way, whatever their sizes.
     pub forced_distribution: Option<JoinDistribution>,
     /// Applies to every exchange by hash or broadcast that has several destinations.
     pub forced_routing: Option<ExchangeRouting>,
+    pub forced_filters: Option<FilterChoice>,
 }
 
 impl CostModel {
@@ -113,14 +126,13 @@ impl CostModel {
     ) -> f64 {
         let (table_bytes, copy_count) = (build.get_state_bytes() / share, width / share);
         let match_cost = match has_keys {
-            true if table_bytes <= CACHE_BYTES => 3.0,
-            true => 8.0,
-            false => build.row_count * 2.0,
+            true => probe.get_probe_cost(Size { row_count: build.row_count / share, ..build }),
+            false => probe.row_count * build.row_count * 2.0,
         };
         let spilled_fraction = (1.0 - self.get_operator_bytes() / table_bytes).max(0.0);
         let spill_cost =
             spilled_fraction * (build.get_exchange_cost() * copy_count + probe.get_exchange_cost());
-        build.get_build_cost() * copy_count + probe.row_count * match_cost + spill_cost
+        build.get_build_cost() * copy_count + match_cost + spill_cost
     }
 
     /// Whether broadcasting `keys` to keep `fraction` of `target` costs clearly less than processing all of it.

@@ -6,9 +6,11 @@ use bytesize::ByteSize;
 use plimsoll_protocol::execution::NodeMetrics;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::{
-    AggregateSpec, Distribution, JoinColumn, JoinSpec, Node, NodeKind, Output, QueryPlan, RowOutput, SortKey,
+    AggregateSpec, Distribution, JoinColumn, JoinSpec, Node, NodeKind, Output, QueryPlan, RowOutput, ScanId,
+    SortKey,
 };
 use plimsoll_protocol::routing::Hop;
+use plimsoll_protocol::runtime_filter::{FilterId, FilterStep, KeyTarget};
 use plimsoll_protocol::scan::ScanSpec;
 
 use crate::expression::get_call;
@@ -73,6 +75,36 @@ impl Formatter<'_> {
         names
     }
 
+    fn describe_filter_step(&self, filter: FilterId, step: &FilterStep, names: &[String]) -> String {
+        let list_names = |scan: ScanId| {
+            let ScanSpec { table_name, columns, .. } = &self.plan.scans[scan];
+            Vec::from_iter(columns.iter().map(|column| format!("{table_name}.{}", column.name)))
+        };
+        let format_targets = |targets: &[KeyTarget]| {
+            let keys = targets.iter().map(|target| select_names(&target.columns, &list_names(target.scan)));
+            String::from_iter(keys.map(|keys| format!(", for [{}]", keys.join(", "))))
+        };
+        match step {
+            FilterStep::Summarize { operand, targets, .. } => {
+                let targets =
+                    targets.iter().map(|target| format_expr(&target.operand, &list_names(target.scan)));
+                format!(
+                    "Summarize {}, to prune by {}",
+                    format_expr(operand, names),
+                    Vec::from_iter(targets).join(", ")
+                )
+            }
+            FilterStep::Build { keys, targets, .. } => {
+                let keys = select_names(keys, names).join(", ");
+                format!("Build Bloom filter {filter} of [{keys}]{}", format_targets(targets))
+            }
+            FilterStep::Send => format!("Read Bloom filter {filter}"),
+            FilterStep::Merge { targets, .. } => {
+                format!("Merge Bloom filter {filter}{}", format_targets(targets))
+            }
+        }
+    }
+
     fn describe_node(&self, node: &Node, mut inputs: Vec<Vec<String>>) -> (String, Vec<String>) {
         let names = inputs.pop().unwrap_or_default();
         let format_exprs =
@@ -100,6 +132,9 @@ impl Formatter<'_> {
                 format!("Limit {} offset {offset}", count.map_or("all".into(), |count| count.to_string())),
                 names,
             ),
+            NodeKind::RuntimeFilter { filter, step, .. } => {
+                (self.describe_filter_step(*filter, step, &names), names)
+            }
             NodeKind::Union(_) => ("Union".into(), names),
             NodeKind::Join { spec, .. } => describe_join(spec, &inputs[0], &names),
             NodeKind::Aggregate { spec, .. } => describe_aggregate(spec, &names),

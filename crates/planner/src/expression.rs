@@ -165,7 +165,7 @@ pub fn resolve_columns(expr: &Expr, positions: &HashMap<ColumnId, usize>) -> Pos
     expr.replace_columns(&|column| PositionalExpr::Column(positions[&column]))
 }
 
-pub fn count_nodes(expr: &Expr) -> usize {
+pub fn count_nodes<C>(expr: &expr::Expr<C>) -> usize {
     1 + get_call(expr).map_or(0, |(_, arguments)| arguments.iter().map(count_nodes).sum())
 }
 

@@ -6,6 +6,7 @@
 
 mod analyze;
 mod bind;
+mod bloom_cost;
 mod cost;
 mod distribute;
 mod error;
@@ -78,6 +79,15 @@ pub fn set_forced_routing(state: &mut SessionState, value: &str) {
     }
 }
 
+/// Applies the `force_runtime_filters` setting, whose `value` is `off`, `always` or `never`.
+pub fn set_forced_filters(state: &mut SessionState, value: &str) {
+    match value {
+        "always" => state.config_mut().set_extension(Arc::new(cost::FilterChoice::Always)),
+        "never" => state.config_mut().set_extension(Arc::new(cost::FilterChoice::Never)),
+        _ => {}
+    }
+}
+
 /// Returns the [`PlannedQuery::schema`] that [`plan_query`] would return.
 pub async fn get_result_schema(state: &Arc<SessionState>, plan: &Arc<LogicalPlan>) -> Result<SchemaRef> {
     let plan = plan.clone();
@@ -104,7 +114,8 @@ pub async fn plan_query(
 ) -> Result<PlannedQuery> {
     let forced_distribution = state.config().get_extension().as_deref().copied();
     let forced_routing = state.config().get_extension().as_deref().copied();
-    let cost_model = cost::CostModel { shape: *shape, forced_distribution, forced_routing };
+    let forced_filters = state.config().get_extension().as_deref().copied();
+    let cost_model = cost::CostModel { shape: *shape, forced_distribution, forced_routing, forced_filters };
     let planning = run_planning_task(state, move |state, runtime| {
         let plan = analyze::analyze_plan(state, Arc::unwrap_or_clone(plan))?;
         let mut query = bind::bind_query(state, runtime, &plan)?;

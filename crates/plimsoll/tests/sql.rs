@@ -168,12 +168,14 @@ impl Cluster {
         Self { url, connection, _process: process, _state_directory: state_directory }
     }
 
-    async fn check_test_files(&self, distribution: &str) {
+    async fn check_test_files(&self, distribution: &str, runtime_filters: &str) {
         let connect = || async {
             let connection = Connection::open(&self.url).await?;
             connection
                 .0
-                .batch_execute(&format!("SET force_distribution = {distribution}"))
+                .batch_execute(&format!(
+                    "SET force_distribution = {distribution}; SET force_runtime_filters = {runtime_filters}"
+                ))
                 .await
                 .map_err(SqlState)?;
             Ok(connection)
@@ -198,22 +200,24 @@ impl Cluster {
 #[tokio::test]
 async fn files_pass_in_memory() {
     let cluster = Cluster::start(1, 0.0).await;
-    cluster.check_test_files("off").await;
+    cluster.check_test_files("off", "off").await;
     assert_eq!(cluster.count_spilled_queries().await, 0);
 }
 
 #[tokio::test]
 async fn files_pass_with_forced_spilling() {
     let cluster = Cluster::start(1, 1.0).await;
-    cluster.check_test_files("off").await;
+    cluster.check_test_files("off", "off").await;
     assert!(cluster.count_spilled_queries().await >= 20);
 }
 
 #[tokio::test]
 async fn files_pass_on_several_workers() {
     let cluster = Cluster::start(4, 0.3).await;
-    cluster.check_test_files("hash").await;
-    cluster.check_test_files("broadcast").await;
+    for runtime_filters in ["off", "always"] {
+        cluster.check_test_files("hash", runtime_filters).await;
+        cluster.check_test_files("broadcast", runtime_filters).await;
+    }
 }
 
 #[tokio::test]

@@ -6,9 +6,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+use crate::expr::Expr;
 use crate::partition_map::Weight;
 use crate::plan::{QueryPlan, ScanId, StageId};
 use crate::result::{ResultPart, ResultSpec};
+use crate::runtime_filter::{FilterId, ValueSummary};
 use crate::scan::Split;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -80,6 +82,11 @@ pub enum StageCommand {
         scan: ScanId,
         split: Option<Split>,
     },
+    /// The scan may skip rows for which `predicate`, over its columns, is not true. It precedes the first split.
+    RestrictScan {
+        scan: ScanId,
+        predicate: Expr,
+    },
     /// Every partition of `producer` has finished, having sent `row_count` rows to this worker in all.
     CompleteInput {
         producer: StageId,
@@ -110,6 +117,8 @@ pub enum StageEvent {
     InputClosed { producer: StageId },
     /// Sort keys, comparable as bytes, drawn uniformly from this partition's `row_count` output rows.
     Sampled { stage: StageId, row_count: u64, keys: Vec<Bytes> },
+    /// This partition's part of a [run-time filter](crate::runtime_filter).
+    Summarized { filter: FilterId, summary: ValueSummary },
     /// `sent_row_counts` is by destination partition, and is empty unless the stage fills an exchange.
     Finished {
         stage: StageId,

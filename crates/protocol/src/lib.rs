@@ -13,6 +13,7 @@ pub mod partition_map;
 pub mod plan;
 pub mod result;
 pub mod routing;
+pub mod runtime_filter;
 pub mod scan;
 pub mod speed;
 mod validation;

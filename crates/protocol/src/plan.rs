@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::define_id;
 use crate::expr::{ColumnReference, Expr, Scalar};
 use crate::routing::Hop;
+use crate::runtime_filter::{FilterId, FilterStep, KeyEstimate};
 use crate::scan::ScanSpec;
 use crate::window::WindowSpec;
 
@@ -139,6 +140,11 @@ pub enum NodeKind {
         input: Box<Node>,
         spec: WindowSpec,
     },
+    RuntimeFilter {
+        input: Option<Box<Node>>,
+        filter: FilterId,
+        step: FilterStep,
+    },
 }
 
 impl Node {
@@ -153,6 +159,7 @@ impl Node {
             | NodeKind::Window { input, .. }
             | NodeKind::Sort { input, .. } => vec![input],
             NodeKind::Union(inputs) => inputs.iter().collect(),
+            NodeKind::RuntimeFilter { input, .. } => Vec::from_iter(input.as_deref()),
             NodeKind::Join { build, probe, .. } => vec![build, probe],
         }
     }
@@ -168,6 +175,7 @@ impl Node {
             | NodeKind::Window { input, .. }
             | NodeKind::Sort { input, .. } => vec![input],
             NodeKind::Union(inputs) => inputs.iter_mut().collect(),
+            NodeKind::RuntimeFilter { input, .. } => Vec::from_iter(input.as_deref_mut()),
             NodeKind::Join { build, probe, .. } => vec![build, probe],
         }
     }
@@ -206,6 +214,9 @@ pub struct JoinSpec {
     pub probe_rows: RowOutput,
     pub build_rows: RowOutput,
     pub output: Vec<JoinColumn>,
+    /// For all keys together and then, if there are several, for each. Only the planner has them, and only optionally.
+    #[serde(skip)]
+    pub estimates: Vec<KeyEstimate>,
 }
 
 /// An equality between two columns of the same type.

@@ -101,6 +101,10 @@ impl<'a> Validator<'a> {
                     .iter()
                     .all(|key| build.types[key.build_column] == probe.types[key.probe_column]);
                 require(has_equal_types, "joins keys of different types, which hash differently")?;
+                let mut build = build;
+                while let NodeKind::RuntimeFilter { input: Some(input), .. } = &build.kind {
+                    build = input;
+                }
                 let is_broadcast = matches!(build.kind, NodeKind::Receive(producer)
                     if matches!(self.get_stage(producer).output, Output::Exchange { distribution: Distribution::Broadcast, .. }));
                 require(

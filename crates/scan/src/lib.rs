@@ -14,6 +14,8 @@ mod types;
 mod varint;
 mod writer;
 
-pub use read::{CACHE_INDEX_BYTES_PER_BLOCK, InputCache, ReadAhead, ScanOutcome, Scanner, SplitProgress};
+pub use read::{
+    CACHE_INDEX_BYTES_PER_BLOCK, InputCache, ReadAhead, RuntimeFilters, ScanOutcome, Scanner, SplitProgress,
+};
 pub use table::{ColumnStatistics, File, FileList, NameUsage, ScanEstimate, Table, list_tables};
 pub use table_storage::TableStorage;

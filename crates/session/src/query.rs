@@ -6,7 +6,6 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::TableReference;
 use datafusion::logical_expr::LogicalPlan;
-use futures::StreamExt;
 use plimsoll_coordinator::{ExecutablePlan, QueryHandle, QueryOutcome, Submission};
 use plimsoll_pgformat::Parameter;
 use plimsoll_planner::{PlannedQuery, format_plan, get_result_schema, plan_query, run_planning_task};
@@ -126,7 +125,9 @@ fn build_executable_plan(PlannedQuery { plan, tables, schema }: PlannedQuery) ->
     ExecutablePlan {
         plan: plan.clone(),
         schema,
-        list_splits: Box::new(move |scan| tables[scan].list_splits(&plan.scans[scan]).boxed()),
+        list_splits: Box::new(move |scan, predicate| {
+            tables[scan].list_splits_within(&plan.scans[scan], predicate)
+        }),
         format_plan,
     }
 }

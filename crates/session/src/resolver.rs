@@ -19,7 +19,7 @@ use plimsoll_pgformat::Parameter;
 use plimsoll_planner::{
     ListingObserver, ParquetTable, compute_result_schema, convert_error, create_logical_plan,
     get_planning_budget, get_result_schema, observe_listing, run_planning_task, set_forced_distribution,
-    set_forced_routing,
+    set_forced_filters, set_forced_routing,
 };
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
@@ -63,6 +63,7 @@ impl<'a> Resolver<'a> {
             Some(session.get_settings().get_time_zone_name().into());
         set_forced_distribution(&mut state, session.get_settings().get_entry("force_distribution")?.1);
         set_forced_routing(&mut state, session.get_settings().get_entry("force_routing")?.1);
+        set_forced_filters(&mut state, session.get_settings().get_entry("force_runtime_filters")?.1);
         state.config_mut().set_extension(Arc::new(PlanningBudget::new(&session.service.memory.statements)));
         state.mark_start_execution();
         Ok(Self { session, purpose, state: Arc::new(state), namespace: OnceCell::new(), schemas })

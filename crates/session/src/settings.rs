@@ -54,6 +54,7 @@ const DEFINITIONS: &[Definition] = &[
     define("extra_float_digits", "1", Kind::Choice(&["1", "2", "3"]), false),
     define("force_distribution", "off", Kind::Choice(&["off", "broadcast", "hash"]), false),
     define("force_routing", "off", Kind::Choice(&["off", "direct", "relay"]), false),
+    define("force_runtime_filters", "off", Kind::Choice(&["off", "always", "never"]), false),
     define("idle_in_transaction_session_timeout", "0", Kind::Fixed(&["0"]), false),
     define("in_hot_standby", "off", Kind::ReadOnly, true),
     define("integer_datetimes", "on", Kind::ReadOnly, true),

@@ -147,8 +147,8 @@ impl Scheduler {
                 placement.connections[partitions.start as usize..partitions.end as usize].to_vec(),
                 CoordinatorMessage::Command(execution_id, command),
             ),
-            StageAction::ListSplits(scan) => {
-                Effect::Direct(query_id, Directive::ListSplits(execution_id, scan))
+            StageAction::ListSplits(scan, predicate) => {
+                Effect::Direct(query_id, Directive::ListSplits(execution_id, scan, predicate))
             }
             StageAction::StartSpreadTimer(scan) => {
                 Effect::Direct(query_id, Directive::StartSpreadTimer(execution_id, scan))

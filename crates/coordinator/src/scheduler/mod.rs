@@ -24,6 +24,7 @@ mod priority;
 mod query;
 mod queue;
 mod restart;
+mod scan_bounds;
 mod speed;
 mod splits;
 mod stages;
@@ -42,6 +43,7 @@ use plimsoll_protocol::control::{
     ClusterShape, ConnectionId, CoordinatorMessage, Registration, WorkerMessage, WorkerStatus,
 };
 use plimsoll_protocol::execution::{ExecutionId, QueryId};
+use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::plan::ScanId;
 use plimsoll_protocol::{Error, Result, error};
 pub use plimsoll_store::QueryStatistics;
@@ -67,7 +69,7 @@ pub enum Directive {
     /// Plan the query, and call [`Scheduler::submit_plan`].
     Plan(ClusterShape),
     /// List the scan's next splits, and call [`Scheduler::add_splits`]. Each execution lists from the start.
-    ListSplits(ExecutionId, ScanId),
+    ListSplits(ExecutionId, ScanId, Option<Expr>),
     /// Call [`Scheduler::end_spreading`] after [`SPREAD_DURATION`].
     StartSpreadTimer(ExecutionId, ScanId),
     /// The scheduler has released and forgotten the query.

@@ -7,6 +7,7 @@
 //!   from it, it starts *early*, with that consumer, and its producer waits for both exchanges instead.
 //! - When all partitions of an exchange stage have finished, each consumer that is still open learns how many
 //!   rows it must have received.
+//! - A scan is listed once the summaries that can prune it have arrived, or once a partition asks for a split.
 //! - The execution is complete when the last stage, and every other stage that started, has finished.
 
 use std::ops::Range;
@@ -15,12 +16,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use plimsoll_protocol::execution::{NodeMetrics, StageCommand, StageEvent, WorkerId};
+use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::partition_map::Weight;
 use plimsoll_protocol::plan::{Node, NodeKind, Output, QueryPlan, ScanId, StageId};
 use plimsoll_protocol::result::ResultPart;
 use plimsoll_protocol::scan::Split;
 
 use super::affinity::SplitReassignments;
+use super::scan_bounds::ScanBounds;
 use super::splits::SplitQueue;
 use super::timeline::StageRecorder;
 
@@ -29,7 +32,8 @@ const SCAN_PROGRESS_SHARE: f64 = 0.9;
 
 pub enum StageAction {
     Send(Range<u32>, StageCommand),
-    ListSplits(ScanId),
+    /// The first one of a scan may have a predicate for pruning.
+    ListSplits(ScanId, Option<Expr>),
     StartSpreadTimer(ScanId),
 }
 
@@ -77,6 +81,7 @@ pub struct StageDriver {
     plan: Arc<QueryPlan>,
     stages: Vec<StageState>,
     scans: Vec<SplitQueue>,
+    bounds: ScanBounds,
     /// By scan.
     scan_stages: Vec<StageId>,
     /// By partition.
@@ -120,6 +125,7 @@ impl StageDriver {
             .map(|width| SplitQueue::new(width, caching_workers, reassignments.clone()))
             .collect();
         let mut driver = Self {
+            bounds: ScanBounds::new(&plan),
             plan,
             stages,
             scans,
@@ -175,12 +181,14 @@ impl StageDriver {
         match event {
             StageEvent::SplitRequested { scan, lane_count } => {
                 self.scans[scan].add_request(partition, lane_count as usize, self.now);
+                self.bounds.abandon_missing_summaries(scan);
                 self.assign_splits(scan);
             }
             StageEvent::InputOpened { producer } => self.advance_input(producer, partition, InputState::Open),
             StageEvent::InputClosed { producer } => {
                 self.advance_input(producer, partition, InputState::Closed);
             }
+            StageEvent::Summarized { filter, summary } => self.bounds.add_summary(filter, summary),
             StageEvent::Sampled { stage, row_count, keys } => self.add_sample(stage, row_count, keys),
             StageEvent::Finished { stage, sent_row_counts, traffic, nodes, parts } => {
                 self.recorder.record_finish(stage, partition, traffic, self.now);
@@ -213,8 +221,12 @@ impl StageDriver {
         if queue.begin_timer() {
             self.actions.push(StageAction::StartSpreadTimer(scan));
         }
-        if queue.begin_listing() {
-            self.actions.push(StageAction::ListSplits(scan));
+        if !self.bounds.is_summary_missing(scan) && queue.begin_listing() {
+            let predicates = self.bounds.take_predicates(scan);
+            if let Some(predicate) = predicates.for_workers {
+                self.send_to_stage(self.scan_stages[scan], StageCommand::RestrictScan { scan, predicate });
+            }
+            self.actions.push(StageAction::ListSplits(scan, predicates.for_listing));
         }
         if self.scans.iter().all(SplitQueue::is_exhausted) && std::mem::take(&mut self.is_reading) {
             self.actions.push(StageAction::Send(0..self.weights.len() as u32, StageCommand::FinishReading));

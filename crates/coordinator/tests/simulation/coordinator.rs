@@ -178,7 +178,7 @@ impl Coordinator {
             Directive::Plan(shape) => {
                 self.scheduler.submit_plan(query_id, Arc::new(statement.build_plan(shape.worker_count)), now);
             }
-            Directive::ListSplits(execution_id, scan) => {
+            Directive::ListSplits(execution_id, scan, _) => {
                 let splits = self
                     .listings
                     .entry((execution_id, scan))

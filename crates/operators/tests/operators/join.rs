@@ -91,6 +91,7 @@ impl Case {
             DataType::Boolean,
         );
         JoinSpec {
+            estimates: vec![],
             keys: columns.skip(FIRST_KEY).map(create_key).collect(),
             residual: self.has_residual.then_some(residual),
             emits_pairs,

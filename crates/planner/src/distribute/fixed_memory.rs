@@ -4,6 +4,7 @@
 use plimsoll_page::MIN_PARTITION_COUNT;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::{Node, NodeKind, Stage};
+use plimsoll_protocol::runtime_filter::{FilterStep, MAX_SUMMARY_TEXT_BYTES, MAX_SUMMARY_VALUES};
 use plimsoll_protocol::scan::ScanSpec;
 
 use crate::ClusterShape;
@@ -77,6 +78,16 @@ fn bound_node_bytes(node: &Node) -> usize {
             // Each key becomes a comparison of two columns, within a conjunction.
             4 * EXPRESSION_BYTES * spec.keys.len() + bound_expression_bytes(&spec.residual)
         }
+        NodeKind::RuntimeFilter { step: FilterStep::Summarize { operand, targets, .. }, .. } => {
+            // Each target's operand is also in the two comparisons that the coordinator sends.
+            MAX_SUMMARY_VALUES * (size_of::<Scalar>() + MAX_SUMMARY_TEXT_BYTES)
+                + bound_expression_bytes([operand])
+                + 3 * bound_expression_bytes(targets.iter().map(|target| &target.operand))
+        }
+        NodeKind::RuntimeFilter {
+            step: FilterStep::Build { targets, .. } | FilterStep::Merge { targets, .. },
+            ..
+        } => targets.iter().map(|target| EXPRESSION_BYTES * target.columns.len()).sum(),
         _ => 0,
     };
     let input_bytes: usize = node.get_inputs().into_iter().map(bound_node_bytes).sum();

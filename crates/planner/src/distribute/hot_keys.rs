@@ -129,6 +129,7 @@ impl Distributor<'_> {
                 kind: join.kind,
                 nulls_match: join.nulls_match.clone(),
                 residual: join.residual.clone(),
+                estimates: vec![],
             }
         });
         let first = join.build_fragment(required, row_count, &self.types);
@@ -162,6 +163,7 @@ impl Distributor<'_> {
             kind: JoinKind::Semi,
             nulls_match: nulls_match.to_vec(),
             residual: vec![],
+            estimates: vec![],
         };
         let rows = semi_join.build_fragment(&columns, 0.0, &self.types);
         Side {

@@ -3,6 +3,7 @@
 use arrow::datatypes::DataType;
 use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::plan::{Distribution, JoinColumn, JoinKey, JoinSpec, NodeKind, RowOutput};
+use plimsoll_protocol::runtime_filter::KeyEstimate;
 
 use super::Distributor;
 use super::fragment::{Fragment, Layout};
@@ -87,7 +88,10 @@ impl Distributor<'_> {
         let width = self.cost_model.choose_width(cost, build_size.get_state_bytes());
         let is_broadcast = method.distribution == JoinDistribution::Broadcast;
         self.add_cost(cost, build_size.get_state_bytes(), if is_broadcast { 1 } else { width });
-        let mut join = Join { build, probe, kind, nulls_match, residual };
+        let estimates = self
+            .estimator
+            .estimate_keys([&probe.keys, &build.keys], [probe_size.row_count, build_size.row_count]);
+        let mut join = Join { build, probe, kind, nulls_match, residual, estimates };
         [join.build, join.probe] = if is_broadcast {
             self.broadcast_build(join.build, join.probe, width)
         } else if self.needs_hot_key_join(&join, width) {
@@ -182,6 +186,7 @@ pub struct Join {
     pub kind: JoinKind,
     pub nulls_match: Vec<bool>,
     pub residual: Vec<Expr>,
+    pub estimates: Vec<KeyEstimate>,
 }
 
 impl Join {
@@ -214,6 +219,7 @@ impl Join {
             probe_rows: self.probe.rows,
             build_rows: self.build.rows,
             output,
+            estimates: self.estimates,
         };
         let (build, probe) = (self.build.fragment, self.probe.fragment);
         let kind = NodeKind::Join { build: Box::new(build.node), probe: Box::new(probe.node), spec };

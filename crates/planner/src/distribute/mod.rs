@@ -10,6 +10,7 @@ mod order;
 mod relays;
 mod resources;
 mod result;
+mod runtime_filters;
 mod window;
 
 use std::sync::Arc;
@@ -57,6 +58,7 @@ pub fn distribute_query(
     let fragment = if query.order.is_empty() { distributor.narrow_result(fragment) } else { fragment };
     distributor.add_stage(fragment, Output::Result);
     distributor.route_exchanges();
+    distributor.add_runtime_filters();
     let plan = QueryPlan {
         minimum_reservation_bytes: resources::compute_minimum_reservation(&distributor.stages),
         fixed_memory_bytes: fixed_memory::bound_fixed_bytes(

@@ -113,7 +113,7 @@ fn find_merge<'a>(node: &'a Node, producer: StageId, partial: &Node) -> Option<(
     }
 }
 
-fn renumber_sources(node: &mut Node, exchange_indexes: &[StageId], spool_indexes: &[StageId]) {
+pub(super) fn renumber_sources(node: &mut Node, exchange_indexes: &[StageId], spool_indexes: &[StageId]) {
     match &mut node.kind {
         NodeKind::Receive(stage) => *stage = exchange_indexes[*stage],
         NodeKind::ReadSpool(stage) => *stage = spool_indexes[*stage],

@@ -5,7 +5,7 @@ mod sampling;
 mod scan;
 mod selectivity;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::{DataType, TimeUnit};
 use plimsoll_page::get_decoded_width;
@@ -42,6 +42,8 @@ pub struct Estimator {
     runtime: Handle,
     columns: HashMap<ColumnId, ColumnEstimate>,
     shared_row_counts: Vec<f64>,
+    /// The address of the table, and the name, of each column whose row groups have narrow ranges.
+    clustered_columns: HashSet<(usize, String)>,
     policy: SamplingPolicy,
     samples: Samples,
     /// Of the scanned columns that no predicate has restricted yet.
@@ -107,8 +109,8 @@ impl ColumnEstimate {
 
 impl Estimator {
     pub fn new(runtime: Handle) -> Self {
-        let (columns, shared_row_counts, policy, samples) = Default::default();
-        Self { runtime, columns, shared_row_counts, policy, samples, histograms: HashMap::new() }
+        let (columns, shared_row_counts, clustered_columns, policy, samples, histograms) = Default::default();
+        Self { runtime, columns, shared_row_counts, clustered_columns, policy, samples, histograms }
     }
 
     /// Chooses the columns to sample, for the relations of `query`.

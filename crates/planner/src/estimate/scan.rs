@@ -1,7 +1,10 @@
 //! The rows and columns of a scan: from the footers of the row groups that it reads, and from a sample of its rows.
 
+use std::sync::Arc;
+
 use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
+use plimsoll_scan::Table;
 
 use super::histogram::Histogram;
 use super::sampling::ValueCounts;
@@ -71,6 +74,11 @@ fn collect_computed_operands<'a>(predicate: &'a Expr, operands: &mut Vec<&'a Exp
 }
 
 impl Estimator {
+    /// Whether bounds on the column `name` can exclude row groups of `table`.
+    pub fn is_clustered(&self, table: &Arc<Table>, name: &str) -> bool {
+        self.clustered_columns.contains(&(Arc::as_ptr(table).addr(), name.to_owned()))
+    }
+
     pub(super) fn estimate_scan(&mut self, scan: &mut Scan, types: &[DataType]) -> Result<f64> {
         let columns = Vec::from_iter(scan.columns.iter().map(|(column, _)| *column));
         let spec = scan.build_spec(&columns.iter().copied().collect());
@@ -86,6 +94,10 @@ impl Estimator {
             self.samples.remove_column(column);
         }
         self.draw_time_samples(&scan.predicates, types);
+        let clustered =
+            spec.columns.iter().zip(&estimate.columns).filter(|(_, statistics)| statistics.is_clustered);
+        self.clustered_columns
+            .extend(clustered.map(|(column, _)| (Arc::as_ptr(&scan.table).addr(), column.name.clone())));
         let filter_columns = collect_columns(&scan.predicates);
         let indexes = self.choose_sampled_columns(&columns, &filter_columns, row_count);
         let sampling = async { Ok(scan.table.sample_columns(&spec, &estimate, &indexes).await) };

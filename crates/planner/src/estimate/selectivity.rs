@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use arrow::buffer::BooleanBuffer;
 use plimsoll_protocol::expr::{Function, Scalar};
+use plimsoll_protocol::runtime_filter::KeyEstimate;
 
 use super::{ColumnEstimate, Estimator, MAX_ROW_COUNT, convert_to_number, multiply_distinct_counts};
-use crate::expression::{collect_columns, get_call, split_key};
+use crate::expression::{build_comparison, collect_columns, get_call, split_key};
 use crate::relation::{ColumnId, Expr, JoinKind};
 
 const DEFAULT_SELECTIVITY: f64 = 0.3;
@@ -110,6 +111,50 @@ impl Estimator {
             Function::IsNotNull => 1.0 - null_fraction(),
             Function::Named(_) => 0.1,
             _ => DEFAULT_SELECTIVITY,
+        }
+    }
+
+    /// Returns [`JoinSpec::estimates`](plimsoll_protocol::plan::JoinSpec). The arguments start with the probe input's.
+    pub fn estimate_keys(&self, keys: [&[ColumnId]; 2], row_counts: [f64; 2]) -> Vec<KeyEstimate> {
+        let pairs = keys[0].iter().zip(keys[1]);
+        let conditions =
+            Vec::from_iter(pairs.map(|(&probe, &build)| build_comparison(Function::Equal, probe, build)));
+        let single_keys = conditions.chunks(1).filter(|_| conditions.len() > 1);
+        let key_sets = conditions.chunks(usize::MAX).chain(single_keys);
+        key_sets
+            .map(|conditions| {
+                self.estimate_matches(conditions, row_counts, &|column| keys[0].contains(&column))
+            })
+            .collect()
+    }
+
+    /// Describes the keys among `conditions`. `row_counts` starts with the probe input's.
+    pub fn estimate_matches(
+        &self,
+        conditions: &[Expr],
+        row_counts: [f64; 2],
+        is_probe: &impl Fn(ColumnId) -> bool,
+    ) -> KeyEstimate {
+        let keys =
+            Vec::from_iter(conditions.iter().filter(|term| split_key(term, is_probe).is_some()).cloned());
+        let build_columns =
+            Vec::from_iter(collect_columns(&keys).into_iter().filter(|&column| !is_probe(column)));
+        let estimate_fraction =
+            |kind| (self.estimate_join(kind, &keys, row_counts, is_probe) / row_counts[0]).min(1.0);
+        // Footers cannot tell a unique key from a foreign key with too many values for a dictionary.
+        let get_source_size = |column: &ColumnId| self.get_column(*column).source_row_count;
+        let build_source_size = build_columns.iter().map(get_source_size).fold(0.0, f64::max);
+        let probe_columns =
+            Vec::from_iter(collect_columns(&keys).into_iter().filter(|&column| is_probe(column)));
+        let may_be_foreign_key = self.estimate_group_count(&probe_columns, MAX_ROW_COUNT) > build_source_size;
+        KeyEstimate {
+            build_key_count: self.estimate_group_count(&build_columns, row_counts[1]) as f32,
+            matched_fraction: estimate_fraction(if may_be_foreign_key {
+                JoinKind::Inner
+            } else {
+                JoinKind::Semi
+            }) as f32,
+            min_matched_fraction: estimate_fraction(JoinKind::Semi) as f32,
         }
     }
 

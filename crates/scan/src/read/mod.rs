@@ -28,6 +28,7 @@ mod prefetch;
 mod read_ahead;
 mod rle;
 mod row_group;
+mod runtime_filters;
 mod scratch;
 mod selection;
 mod snappy;
@@ -54,6 +55,7 @@ use self::page::{ChunkContext, MAX_WHOLE_PAGE_BYTES};
 use self::prefetch::{Streams, compute_prefetch_bytes};
 pub use self::read_ahead::ReadAhead;
 use self::row_group::{RowGroupReader, compute_batch_scratch_bytes};
+pub use self::runtime_filters::RuntimeFilters;
 use self::scratch::{Refusal, Scratch};
 use self::values::Values;
 use crate::TableStorage;
@@ -89,6 +91,7 @@ pub struct Scanner {
     spec: ScanSpec,
     types: Vec<DataType>,
     conjuncts: Vec<Conjunct>,
+    runtime_filters: RuntimeFilters,
     distinct_output: Vec<usize>,
     /// By column, the result of [`list_compared_literals`].
     compared_literals: Vec<Option<Vec<i128>>>,
@@ -112,6 +115,7 @@ impl Scanner {
             spec: spec.clone(),
             types: spec.columns.iter().map(|column| column.data_type.clone()).collect(),
             conjuncts,
+            runtime_filters: RuntimeFilters::default(),
             distinct_output,
             compared_literals: list_compared_literals(spec),
             is_for_filter: false,
@@ -125,6 +129,10 @@ impl Scanner {
     /// Makes the scan spill a row group whose columns need more than `max_scratch_bytes` together.
     pub fn with_spilling(self, space: SpillSpace, max_scratch_bytes: usize) -> Self {
         Self { spill_space: Some(space), max_scratch_bytes, ..self }
+    }
+
+    pub fn with_runtime_filters(self, runtime_filters: RuntimeFilters) -> Self {
+        Self { runtime_filters, ..self }
     }
 
     /// Returns an unfiltered scan of `columns`.

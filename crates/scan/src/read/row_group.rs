@@ -17,6 +17,7 @@ use super::column::{ColumnReader, DictionaryFilter};
 use super::convert::get_formatted_bytes;
 use super::mask::Mask;
 use super::page::ChunkContext;
+use super::runtime_filters::KEY_FILTER_BYTES;
 use super::scratch::Charge;
 use super::selection::Selection;
 use super::values::Values;
@@ -54,6 +55,9 @@ pub struct RowGroupReader<'a, 'b> {
     conjuncts: Vec<ConjunctState<'b>>,
     /// By column, the values that its current page may hold.
     page_domains: Vec<Domain>,
+    /// Whether the run-time bounds exclude the current pages.
+    is_out_of_bounds: bool,
+    tests_keys: bool,
     fixed_row_bytes: usize,
     end_row: u64,
     /// If the filter is already evaluated, its result for the rows up to `end_row`.
@@ -92,7 +96,9 @@ pub fn compute_batch_scratch_bytes(scanner: &Scanner, row_group: &RowGroup) -> u
     let get_conjunct_bytes = |&index: &usize| {
         FILTER_BYTES + if scanner.conjuncts[index].computes_values { INTERMEDIATE_BYTES } else { 0 }
     };
-    let filter_bytes = row_group.conjuncts.iter().map(get_conjunct_bytes).max().unwrap_or(0);
+    let key_bytes =
+        scanner.runtime_filters.can_test_keys(row_group).then_some(FILTER_BYTES + KEY_FILTER_BYTES);
+    let filter_bytes = row_group.conjuncts.iter().map(get_conjunct_bytes).chain(key_bytes).max().unwrap_or(0);
     count_batch_rows(row_bytes).max(256) * (2 * row_bytes + DECODER_ROW_BYTES * columns.len()) + filter_bytes
 }
 
@@ -127,6 +133,8 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
             columns: specs.iter().enumerate().map(open_column).collect::<Result<_>>()?,
             conjuncts: row_group.conjuncts.iter().map(create_state).collect(),
             page_domains: vec![Domain::UNKNOWN; specs.len()],
+            is_out_of_bounds: false,
+            tests_keys: scanner.runtime_filters.can_test_keys(row_group),
             fixed_row_bytes: get_fixed_row_bytes(specs, row_group),
             end_row: row_group.rows.end,
             matches,
@@ -161,12 +169,17 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
                 break;
             }
             self.apply_page_statistics();
-            if self.conjuncts.iter().any(|state| state.proven_value == Some(false)) {
+            if self.is_out_of_bounds || self.conjuncts.iter().any(|state| state.proven_value == Some(false)) {
                 self.advance(row_count);
                 continue;
             }
             let row_count = row_count.min(capacity - output_count);
-            let selection = self.filter_segment(row_count)?;
+            let mut selection = self.filter_segment(row_count)?;
+            if self.tests_keys {
+                let filters = &self.scanner.runtime_filters;
+                selection =
+                    filters.test_keys(selection, |index, rows| self.read_column(index, row_count, rows))?;
+            }
             let selected_count = selection.get_count();
             for &index in self.scanner.distinct_output.iter().filter(|_| selected_count > 0) {
                 if let Column::Stored(reader) = &mut self.columns[index] {
@@ -181,7 +194,7 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
 
     fn apply_page_statistics(&mut self) {
         let mut has_changed = false;
-        for &index in self.conjuncts.iter().flat_map(|state| &state.conjunct.columns) {
+        let mut update_domain = |index: usize| {
             if let Column::Stored(reader) = &mut self.columns[index]
                 && let Some(header) = reader.decoder.take_new_header()
             {
@@ -189,8 +202,14 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
                 has_changed |= domain != self.page_domains[index];
                 self.page_domains[index] = domain;
             }
-        }
+        };
+        self.conjuncts.iter().flat_map(|state| &state.conjunct.columns).copied().for_each(&mut update_domain);
+        let bounds = self.scanner.runtime_filters.bounds.get();
+        bounds.inspect(|bounds| bounds.visit_columns(&mut update_domain));
         let pruner = Pruner { types: &self.scanner.types, domains: &self.page_domains };
+        if let Some(bounds) = bounds.filter(|_| has_changed) {
+            self.is_out_of_bounds = !pruner.bound_predicate(bounds).may_be_true;
+        }
         for state in self.conjuncts.iter_mut().filter(|state| has_changed && state.conjunct.is_pure) {
             let outcomes = pruner.bound_conjunct(state.conjunct);
             state.proven_value =

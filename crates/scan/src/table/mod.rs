@@ -31,6 +31,7 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::scan::{RowGroup, ScanSpec, Split};
 use plimsoll_protocol::{Result, bail};
 use tokio::sync::OnceCell;
@@ -168,7 +169,7 @@ impl Table {
     async fn load_snapshot(&self, scans: &[ScanSpec], row_limit: Option<u64>) -> Result<&Snapshot> {
         let create_snapshot = || async {
             let selectors: Vec<_> =
-                scans.iter().map(|spec| self.create_selector(spec)).collect::<Result<_>>()?;
+                scans.iter().map(|spec| self.create_selector(spec, None)).collect::<Result<_>>()?;
             let is_selected = |directory: &Directory| {
                 selectors.iter().try_fold(false, |is_selected, selector| {
                     Ok(is_selected || selector.select_directory(directory)?)
@@ -219,12 +220,12 @@ impl Table {
 
     /// Returns the snapshot's files in the partitions that `spec` selects.
     pub async fn list_files(&self, spec: &ScanSpec) -> Result<FileList> {
-        Ok(self.prepare_scan(spec).await?.1)
+        Ok(self.prepare_scan(spec, None).await?.1)
     }
 
     /// Fails if `spec` uses an unreadable column.
     pub async fn estimate(&self, spec: &ScanSpec) -> Result<ScanEstimate> {
-        let (selector, files) = self.prepare_scan(spec).await?;
+        let (selector, files) = self.prepare_scan(spec, None).await?;
         estimate::estimate_scan(&self.storage, &files, &selector, spec.columns.len()).await
     }
 
@@ -245,14 +246,25 @@ impl Table {
 
     /// Lists the splits that may hold matching rows, in file order.
     pub fn list_splits(self: &Arc<Self>, spec: &ScanSpec) -> BoxStream<'static, Result<Split>> {
-        group_into_splits(stream::once(self.clone().list_row_groups(spec.clone())).try_flatten().boxed())
+        self.list_splits_within(spec, None)
+    }
+
+    /// Like [`Self::list_splits`], without the row groups in which `runtime_predicate` cannot be true.
+    pub fn list_splits_within(
+        self: &Arc<Self>,
+        spec: &ScanSpec,
+        runtime_predicate: Option<Expr>,
+    ) -> BoxStream<'static, Result<Split>> {
+        let row_groups = self.clone().list_row_groups(spec.clone(), runtime_predicate);
+        group_into_splits(stream::once(row_groups).try_flatten().boxed())
     }
 
     async fn list_row_groups(
         self: Arc<Self>,
         spec: ScanSpec,
+        runtime_predicate: Option<Expr>,
     ) -> Result<BoxStream<'static, Result<RowGroup>>> {
-        let (selector, files) = self.prepare_scan(&spec).await?;
+        let (selector, files) = self.prepare_scan(&spec, runtime_predicate).await?;
         // A query that reads every known column may have asked for `*`.
         let reads_all_columns = spec.columns.len() == self.schema.fields().len();
         let row_groups = load_footers(&self.storage, files.iterate_files()).map(move |loaded| {
@@ -273,15 +285,19 @@ impl Table {
         Ok(row_groups.try_flatten().boxed())
     }
 
-    async fn prepare_scan(&self, spec: &ScanSpec) -> Result<(Selector, FileList)> {
-        let selector = self.create_selector(spec)?;
+    async fn prepare_scan(
+        &self,
+        spec: &ScanSpec,
+        runtime_predicate: Option<Expr>,
+    ) -> Result<(Selector, FileList)> {
+        let selector = self.create_selector(spec, runtime_predicate)?;
         let snapshot = self.load_snapshot(std::slice::from_ref(spec), None).await?;
         let files =
             snapshot.select_files(&self.storage, &|directory| selector.select_directory(directory)).await?;
         Ok((selector, files))
     }
 
-    fn create_selector(&self, spec: &ScanSpec) -> Result<Selector> {
-        Selector::new(spec, self.declared_names.clone())
+    fn create_selector(&self, spec: &ScanSpec, runtime_predicate: Option<Expr>) -> Result<Selector> {
+        Selector::new(spec, runtime_predicate, self.declared_names.clone())
     }
 }

@@ -133,7 +133,7 @@ impl Pruner<'_> {
         })?
     }
 
-    fn bound_predicate(&self, expr: &Expr) -> Outcomes {
+    pub fn bound_predicate(&self, expr: &Expr) -> Outcomes {
         let Expr::Call { function, arguments, .. } = expr else {
             let truth = Domain::from_constant(&Scalar::Boolean(true));
             return compare_domains(&self.bound_value(expr), &truth, Ordering::is_eq);

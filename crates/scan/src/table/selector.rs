@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
-use plimsoll_protocol::expr::Scalar;
+use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::scan::{ColumnFormat, ColumnSource, RowGroup, ScanColumn, ScanSpec};
 use plimsoll_storage::name_file;
 
@@ -24,6 +24,8 @@ pub struct Selector {
     spec: ScanSpec,
     types: Vec<DataType>,
     conjuncts: Vec<Conjunct>,
+    /// It excludes directories and row groups, and is not applied to rows.
+    runtime_predicate: Option<Expr>,
     filter_columns: BTreeSet<usize>,
     declared_names: Arc<[String]>,
     /// The conjunct that last excluded a directory or a row group, or `usize::MAX`.
@@ -78,14 +80,23 @@ impl SelectedColumn<'_> {
 }
 
 impl Selector {
-    pub fn new(spec: &ScanSpec, declared_names: Arc<[String]>) -> Result<Self> {
+    pub fn new(
+        spec: &ScanSpec,
+        runtime_predicate: Option<Expr>,
+        declared_names: Arc<[String]>,
+    ) -> Result<Self> {
         let conjuncts = Conjunct::split_filter(spec)?;
-        let filter_columns = conjuncts.iter().flat_map(|conjunct| conjunct.columns.iter().copied()).collect();
+        let mut filter_columns =
+            BTreeSet::from_iter(conjuncts.iter().flat_map(|conjunct| conjunct.columns.clone()));
+        runtime_predicate
+            .iter()
+            .for_each(|expr| expr.visit_columns(&mut |index| _ = filter_columns.insert(index)));
         let types = spec.columns.iter().map(|column| column.data_type.clone()).collect();
         Ok(Self {
             spec: spec.clone(),
             types,
             conjuncts,
+            runtime_predicate,
             filter_columns,
             declared_names,
             last_failed_index: usize::MAX.into(),
@@ -111,6 +122,9 @@ impl Selector {
     /// Returns `None` if no row can match.
     fn list_unproven_conjuncts(&self, domains: &[Domain]) -> Option<Vec<usize>> {
         let pruner = Pruner { types: &self.types, domains };
+        if self.runtime_predicate.as_ref().is_some_and(|expr| !pruner.bound_predicate(expr).may_be_true) {
+            return None;
+        }
         let mut unproven = Vec::new();
         for (index, conjunct) in self.conjuncts.iter().enumerate() {
             match pruner.bound_conjunct(conjunct) {

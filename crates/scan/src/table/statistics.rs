@@ -5,6 +5,8 @@ use plimsoll_protocol::expr::Scalar;
 use super::prune::compare_scalars;
 use super::selector::SelectedColumn;
 
+const MAX_CLUSTERED_COVERAGE: f64 = 0.75;
+
 #[derive(Clone, Debug, Default)]
 pub struct ColumnStatistics {
     /// The approximate minimum and maximum.
@@ -15,6 +17,8 @@ pub struct ColumnStatistics {
     pub distinct_count: u64,
     /// The mean length of a string, or 0 for other types.
     pub mean_length: f64,
+    /// Whether a typical row group lacks a good part of the range.
+    pub is_clustered: bool,
 }
 
 /// One row group of a sample, which stands for `weight` row groups.
@@ -51,7 +55,13 @@ pub fn combine_chunks(chunks: &[SampledChunk]) -> ColumnStatistics {
         };
         length * (chunk.row_count - count_nulls(chunk))
     });
+    let covered_row_count = sum(&|chunk| {
+        let coverage =
+            chunk.column.get_bounds().zip(bounds).map(|(part, whole)| measure_coverage(part, whole));
+        chunk.row_count * coverage.unwrap_or(1.0)
+    });
     ColumnStatistics {
+        is_clustered: covered_row_count < MAX_CLUSTERED_COVERAGE * row_count,
         bounds: bounds.map(|(min, max)| (min.clone(), max.clone())),
         ranges: list_ranges(chunks, row_count),
         null_count: null_count.round() as u64,

@@ -127,7 +127,9 @@ impl Lanes {
         let config = &execution.config;
         // Two scans that do not spill fit at once.
         let max_scan_bytes = (config.pool.get_capacity_bytes() + config.scratch_bytes) * 2 / 5;
-        let scanner = Scanner::new(&execution.spec.plan.scans[scan], config.storage.clone())?;
+        let filters = execution.runtime_filters.lock().get_scan_filters(scan).take_filters();
+        let scanner = Scanner::new(&execution.spec.plan.scans[scan], config.storage.clone())?
+            .with_runtime_filters(filters);
         let scanner =
             Arc::new(scanner.with_spilling(self.source_context.spill_space.clone(), max_scan_bytes));
         let (sender, splits) = async_channel::unbounded();

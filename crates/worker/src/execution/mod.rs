@@ -36,7 +36,7 @@ use tokio::sync::{SetOnce, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::stage::StageRunner;
+use self::stage::{FilterRegistry, StageRunner};
 use crate::scheduler::{CpuCounters, TaskGroup, TaskScheduler};
 
 /// How often a revocation is repeated while what it needs is locked or in use.
@@ -96,6 +96,7 @@ impl Executor {
             splits: spec.plan.scans.iter().map(|_| async_channel::unbounded()).collect(),
             is_suspended: watch::Sender::new(false),
             spools: Mutex::default(),
+            runtime_filters: Mutex::default(),
             plan_reservation: Mutex::default(),
             spec,
         });
@@ -142,6 +143,9 @@ impl Execution {
             }
             StageCommand::AssignSplit { scan, split } => {
                 state.splits[scan].0.try_send(split).expect("the execution holds the receiver");
+            }
+            StageCommand::RestrictScan { scan, predicate } => {
+                drop(state.runtime_filters.lock().get_scan_filters(scan).bounds.set(predicate))
             }
             StageCommand::CompleteInput { producer, row_count } => {
                 if let Some(inbox) = &*state.get_stage(producer).inbox.lock() {
@@ -205,6 +209,7 @@ struct ExecutionState {
     splits: Vec<SplitChannel>,
     is_suspended: watch::Sender<bool>,
     spools: Mutex<HashMap<StageId, Arc<Spool>>>,
+    runtime_filters: Mutex<FilterRegistry>,
     plan_reservation: Mutex<Option<Reservation>>,
 }
 

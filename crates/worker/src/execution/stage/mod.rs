@@ -2,6 +2,7 @@
 //! [`output`] sends the root node's rows to an exchange or to the store.
 
 mod output;
+mod runtime_filters;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,6 +23,7 @@ use plimsoll_protocol::execution::{StageEvent, Traffic};
 use plimsoll_protocol::plan::{JoinSpec, Node, NodeKind, Output, Stage, StageId};
 use plimsoll_protocol::{Result, error};
 
+pub use self::runtime_filters::FilterRegistry;
 use super::ExecutionState;
 use super::lanes::Lanes;
 use super::pipeline::{Pipeline, PipelineNode, ignore_closed_output};
@@ -55,6 +57,7 @@ fn get_operator_name(node: &Node) -> &'static str {
         NodeKind::Aggregate { .. } => "Aggregate",
         NodeKind::Sort { .. } => "Sort",
         NodeKind::Window { .. } => "Window",
+        NodeKind::RuntimeFilter { .. } => "RuntimeFilter",
     }
 }
 
@@ -210,6 +213,9 @@ impl<'a> StageRunner<'a> {
                         self.run_node(input, output).await?;
                     }
                     Ok(())
+                }
+                NodeKind::RuntimeFilter { filter, step, .. } => {
+                    self.run_filter_step(run, *filter, step, output).await
                 }
                 NodeKind::Join { spec, .. } => self.run_join(run, spec, output).await,
                 NodeKind::Aggregate { input, spec } if spec.is_partial => {
