@@ -18,6 +18,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, MissedTickBehavior, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::execution::MergeablePlan;
 use crate::registry::Registry;
 use crate::scheduler::{
     Directive, Effect, QueueLimits, Scheduler, WORKER_WAIT_TIMEOUT, WorkerInfo, build_no_worker_error,
@@ -35,6 +36,8 @@ pub(crate) struct State {
     pub registry: Registry,
     /// The task of each query that the scheduler knows.
     pub directives: HashMap<QueryId, mpsc::UnboundedSender<Directive>>,
+    /// The latest plan of each of those queries that may share a pass.
+    pub mergeable_plans: HashMap<QueryId, Arc<dyn MergeablePlan>>,
     /// Removing an entry closes its connection.
     connections: HashMap<ConnectionId, (mpsc::UnboundedSender<Bytes>, DropGuard)>,
 }
@@ -99,6 +102,7 @@ impl Cluster {
             scheduler: Scheduler::new(config.limits),
             registry: Registry::default(),
             directives: HashMap::new(),
+            mergeable_plans: HashMap::new(),
             connections: HashMap::new(),
         };
         let shared = Arc::new(Shared {

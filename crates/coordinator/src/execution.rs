@@ -1,6 +1,7 @@
-//! The task of one query: it plans and lists splits as the scheduler directs, and publishes the result.
+//! The task of one query or group: it plans and lists splits as the scheduler directs, and publishes a query's result.
 
-use std::collections::HashMap;
+use std::any::Any;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
@@ -12,12 +13,15 @@ use plimsoll_protocol::execution::{ExecutionId, NodeMetrics, QueryId};
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::plan::{QueryPlan, ScanId};
 use plimsoll_protocol::scan::Split;
+use plimsoll_protocol::sharing::MergeOptions;
 use plimsoll_protocol::{Result, error};
 use plimsoll_store::{Manifest, SpanKind};
 use tokio::sync::mpsc;
 
 use crate::cluster::Shared;
-use crate::scheduler::{Completion, Directive, SPLIT_BATCH_LENGTH, SPREAD_DURATION, Submission};
+use crate::scheduler::{
+    Completion, Directive, MergeChoice, MergeRequest, SPLIT_BATCH_LENGTH, SPREAD_DURATION, Submission,
+};
 use crate::{Cluster, QueryHandle};
 
 /// Lists a scan's splits, without those in which the predicate cannot be true.
@@ -29,14 +33,36 @@ pub struct ExecutablePlan {
     /// The names and engine types of the result's columns.
     pub schema: SchemaRef,
     pub list_splits: ListSplits,
-    pub format_plan: fn(&QueryPlan, Option<&[Vec<NodeMetrics>]>) -> String,
+    pub format_plan: FormatPlan,
+    pub mergeable: Option<Arc<dyn MergeablePlan>>,
+}
+
+/// Formats a plan for the member with the given index.
+type FormatPlan = fn(&QueryPlan, usize, Option<&[Vec<NodeMetrics>]>) -> String;
+
+/// What the planner keeps of a query in order to merge it with others.
+pub trait MergeablePlan: Any + Send + Sync {
+    fn get_sharing_keys(&self) -> BTreeSet<u64>;
+
+    /// Chooses among `units`, each of which lists its queries.
+    fn merge_units(
+        &self,
+        units: Vec<Vec<Arc<dyn MergeablePlan>>>,
+        shape: ClusterShape,
+        options: MergeOptions,
+    ) -> BoxFuture<'static, Result<MergedPlan>>;
+}
+
+/// As [`MergeChoice`].
+pub struct MergedPlan {
+    pub unit_indexes: Vec<usize>,
+    pub plan: Option<ExecutablePlan>,
 }
 
 pub struct QueryOutcome {
     pub manifest: Arc<Manifest>,
-    pub plan: Arc<QueryPlan>,
-    /// By stage, over all partitions.
-    pub node_metrics: Vec<Vec<NodeMetrics>>,
+    /// The plan that ran, with its metrics.
+    pub plan_text: Arc<str>,
 }
 
 type SplitBatches = BoxStream<'static, Vec<Result<Split>>>;
@@ -44,6 +70,7 @@ type SplitBatches = BoxStream<'static, Vec<Result<Split>>>;
 /// The outcome of an operation that a directive started.
 enum Progress {
     Planned(Result<ExecutablePlan>),
+    Merged(MergeRequest, Result<MergedPlan>),
     Listed(ExecutionId, ScanId, Vec<Result<Split>>, SplitBatches),
     SpreadTimerExpired(ExecutionId, ScanId),
 }
@@ -54,7 +81,8 @@ struct Execution<'a> {
     query_id: QueryId,
     planned: Option<ExecutablePlan>,
     listings: HashMap<(ExecutionId, ScanId), SplitBatches>,
-    is_published: bool,
+    /// Whether a result may exist that has not been published.
+    needs_tombstone: bool,
 }
 
 impl Cluster {
@@ -78,21 +106,41 @@ impl Cluster {
             }
         })?;
         let (shared, listings) = (&self.shared, HashMap::new());
-        let mut execution = Execution { shared, query_id, planned: None, listings, is_published: false };
-        let Completion { attempt_id, parts, node_metrics } =
+        let mut execution = Execution { shared, query_id, planned: None, listings, needs_tombstone: false };
+        let Completion { attempt_id, parts, plan, member_index, node_metrics } =
             execution.execute_directives(directives, replan).await?;
 
         handle.begin_span(SpanKind::Publication);
         let planned = execution.planned.as_ref().expect("a completed query has a plan");
-        let (plan, schema) = (planned.plan.clone(), planned.schema.clone());
-        execution.set_plan_text(Some(&node_metrics));
+        let schema = planned.schema.clone();
+        let plan_text =
+            execution.set_plan_text((planned.format_plan)(&plan, member_index, Some(&node_metrics)));
         let manifest = shared
             .store
             .publish(attempt_id, &submission.user_name, &submission.result, schema, parts)
             .await?;
-        execution.is_published = true;
-        Ok(QueryOutcome { manifest, plan, node_metrics })
+        execution.needs_tombstone = false;
+        Ok(QueryOutcome { manifest, plan_text })
     }
+}
+
+fn spawn_group_task(
+    shared: Arc<Shared>,
+    query_id: QueryId,
+    planned: Option<ExecutablePlan>,
+    directives: mpsc::UnboundedReceiver<Directive>,
+) {
+    tokio::spawn(async move {
+        let mut execution = Execution {
+            shared: &shared,
+            query_id,
+            planned,
+            listings: HashMap::new(),
+            needs_tombstone: false,
+        };
+        let replan = |_| std::future::ready(Err(error!(Internal, "a group is never planned again")));
+        _ = execution.execute_directives(directives, replan).await;
+    });
 }
 
 impl Execution<'_> {
@@ -108,6 +156,7 @@ impl Execution<'_> {
                 Some(progress) = operations.next() => self.report_progress(progress)?,
                 Some(directive) = directives.recv() => operations.push(match directive {
                     Directive::Plan(shape) => replan(shape).map(Progress::Planned).boxed(),
+                    Directive::Merge(request) => self.merge_units(request),
                     Directive::ListSplits(execution_id, scan, predicate) => self.list_splits(execution_id, scan, predicate),
                     Directive::StartSpreadTimer(execution_id, scan) => tokio::time::sleep(SPREAD_DURATION)
                         .map(move |()| Progress::SpreadTimerExpired(execution_id, scan))
@@ -116,6 +165,24 @@ impl Execution<'_> {
                 }),
             }
         }
+    }
+
+    /// A query that has ended since the request is left out of it.
+    fn merge_units(&self, mut request: MergeRequest) -> BoxFuture<'static, Progress> {
+        let plans: Vec<Vec<_>> = self.shared.update_state(|state, _| {
+            let plans = &state.mergeable_plans;
+            request.units.iter_mut().for_each(|(_, members)| members.retain(|id| plans.contains_key(id)));
+            request
+                .units
+                .iter()
+                .map(|(_, members)| members.iter().map(|id| plans[id].clone()).collect())
+                .collect()
+        });
+        let merging = match plans[0].first().cloned() {
+            Some(leader) => leader.merge_units(plans, request.shape, request.options),
+            None => std::future::pending().boxed(),
+        };
+        merging.map(|merged| Progress::Merged(request, merged)).boxed()
     }
 
     fn list_splits(
@@ -138,9 +205,32 @@ impl Execution<'_> {
     fn report_progress(&mut self, progress: Progress) -> Result<()> {
         match progress {
             Progress::Planned(planned) => {
-                let plan = self.planned.insert(planned?).plan.clone();
-                self.shared.update_state(|state, now| state.scheduler.submit_plan(self.query_id, plan, now));
-                self.set_plan_text(None);
+                let planned = planned?;
+                self.needs_tombstone = true;
+                let keys = planned.mergeable.iter().flat_map(|plan| plan.get_sharing_keys()).collect();
+                self.shared.update_state(|state, now| {
+                    state.mergeable_plans.extend(planned.mergeable.clone().map(|plan| (self.query_id, plan)));
+                    state.scheduler.submit_plan(self.query_id, planned.plan.clone(), keys, now)
+                });
+                self.set_plan_text((planned.format_plan)(&planned.plan, 0, None));
+                self.planned = Some(planned);
+            }
+            Progress::Merged(request, merged) => {
+                let MergedPlan { unit_indexes, plan: planned } = merged.unwrap_or_else(|error| {
+                    tracing::warn!(query_id = %self.query_id, %error, "cannot merge queries");
+                    MergedPlan { unit_indexes: vec![0], plan: None }
+                });
+                let choice =
+                    MergeChoice { unit_indexes, plan: planned.as_ref().map(|planned| planned.plan.clone()) };
+                let (sender, directives) = mpsc::unbounded_channel();
+                let is_created = self.shared.update_state(|state, now| {
+                    let is_created = state.scheduler.submit_merge(&request, choice, now);
+                    state.directives.extend(is_created.then_some((request.group_id, sender)));
+                    is_created
+                });
+                if is_created {
+                    spawn_group_task(self.shared.clone(), request.group_id, planned, directives);
+                }
             }
             Progress::Listed(execution_id, scan, batch, batches) => {
                 self.listings.insert((execution_id, scan), batches);
@@ -155,10 +245,10 @@ impl Execution<'_> {
         Ok(())
     }
 
-    fn set_plan_text(&self, metrics: Option<&[Vec<NodeMetrics>]>) {
-        let planned = self.planned.as_ref().expect("the query has a plan");
-        let text = (planned.format_plan)(&planned.plan, metrics).into();
-        self.shared.update_state(|state, _| state.registry.set_plan_text(self.query_id, text));
+    fn set_plan_text(&self, text: String) -> Arc<str> {
+        let text = Arc::<str>::from(text);
+        self.shared.update_state(|state, _| state.registry.set_plan_text(self.query_id, text.clone()));
+        text
     }
 }
 
@@ -167,9 +257,10 @@ impl Drop for Execution<'_> {
         let query_id = self.query_id;
         self.shared.update_state(|state, now| {
             state.directives.remove(&query_id);
+            state.mergeable_plans.remove(&query_id);
             state.scheduler.abort_query(query_id, error!(Cancelled, "the query was abandoned"), now);
         });
-        if !self.is_published && self.planned.is_some() {
+        if self.needs_tombstone {
             let store = self.shared.store.clone();
             tokio::spawn(async move {
                 if let Err(error) = store.write_tombstone(query_id).await {

@@ -6,6 +6,6 @@ mod registry;
 pub mod scheduler;
 
 pub use cluster::{Cluster, ClusterConfig};
-pub use execution::{ExecutablePlan, QueryOutcome};
+pub use execution::{ExecutablePlan, MergeablePlan, MergedPlan, QueryOutcome};
 pub use registry::{MAX_ENDED_COUNT, QueryHandle, QueryInfo, QueryState};
-pub use scheduler::{QueryStatistics, QueueLimits, Submission, WorkerInfo, WorkerState};
+pub use scheduler::{QueryStatistics, QueueLimits, SharingMode, Submission, WorkerInfo, WorkerState};

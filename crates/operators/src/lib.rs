@@ -5,6 +5,7 @@ mod context;
 pub mod evaluation;
 pub mod hot_keys;
 pub mod join;
+pub mod masks;
 mod partitioner;
 pub mod pipeline;
 pub mod runtime_filter;

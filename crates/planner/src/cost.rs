@@ -78,6 +78,7 @@ pub enum FilterChoice {
     Never,
 }
 
+#[derive(Clone, Copy)]
 pub struct CostModel {
     pub shape: ClusterShape,
     /// Runs every stage on all workers, and every join that can be in this way, whatever their sizes.

@@ -12,19 +12,27 @@ use plimsoll_protocol::plan::{
 use plimsoll_protocol::routing::Hop;
 use plimsoll_protocol::runtime_filter::{FilterId, FilterStep, KeyTarget};
 use plimsoll_protocol::scan::ScanSpec;
+use plimsoll_protocol::sharing::Subscription;
 
 use crate::expression::get_call;
 
 /// A larger expression is shown under its column position, so that names cannot grow exponentially.
 const MAX_NAME_BYTES: usize = 80;
 
-/// Returns one line for each stage and node, the last stage first.
+/// Returns one line for each stage and node of the member `member_index`, the last stage first. A stage that other
+/// members share shows only its kinds of operators, since its columns and expressions are also theirs.
 ///
 /// `metrics` is indexed by stage, and then as in `StageEvent::Finished`, with the partitions combined.
-pub fn format_plan(plan: &QueryPlan, metrics: Option<&[Vec<NodeMetrics>]>) -> String {
-    let mut formatter = Formatter { plan, stage_names: vec![], lines: vec![] };
+pub fn format_plan(plan: &QueryPlan, member_index: usize, metrics: Option<&[Vec<NodeMetrics>]>) -> String {
+    let mut formatter = Formatter { plan, stage_names: vec![], lines: vec![], is_shared: false };
+    let stage_members = plan.list_stage_members();
     let mut sections = Vec::new();
     for (index, stage) in plan.stages.iter().enumerate() {
+        if stage_members[index] >> member_index & 1 == 0 {
+            formatter.stage_names.push(Vec::new());
+            continue;
+        }
+        formatter.is_shared = !stage_members[index].is_power_of_two();
         let names = formatter.format_node(&stage.root, 1);
         let plural = if stage.width == 1 { "" } else { "s" };
         let output = format_output(&stage.output, &names);
@@ -45,6 +53,10 @@ pub fn format_plan(plan: &QueryPlan, metrics: Option<&[Vec<NodeMetrics>]>) -> St
         ByteSize(plan.estimated_memory_bytes),
         plan.estimated_cpu_ms
     ));
+    if let other_count @ 1.. = plan.list_result_stages().len() - 1 {
+        let noun = if other_count == 1 { "query" } else { "queries" };
+        sections.push(format!("Shared a pass with {other_count} other {noun}. The estimates are for all."));
+    }
     sections.reverse();
     sections.join("\n")
 }
@@ -54,6 +66,7 @@ struct Formatter<'a> {
     /// The names of each earlier stage's output columns.
     stage_names: Vec<Vec<String>>,
     lines: Vec<String>,
+    is_shared: bool,
 }
 
 impl Formatter<'_> {
@@ -63,7 +76,10 @@ impl Formatter<'_> {
         self.lines.push(String::new());
         let inputs: Vec<_> =
             node.get_inputs().iter().map(|input| self.format_node(input, depth + 1)).collect();
-        let (text, mut names) = self.describe_node(node, inputs);
+        let (mut text, mut names) = self.describe_node(node, inputs);
+        if self.is_shared {
+            text = format!("{}, shared", node.get_operator_name());
+        }
         self.lines[line_index] =
             format!("{}{text}  (estimated rows: {})", "  ".repeat(depth), node.estimated_row_count);
         names.resize(node.types.len(), String::new());
@@ -115,6 +131,9 @@ impl Formatter<'_> {
             NodeKind::Receive(stage) => (format!("Receive stage {stage}"), self.stage_names[*stage].clone()),
             NodeKind::ReadSpool(stage) => {
                 (format!("Read spool of stage {stage}"), self.stage_names[*stage].clone())
+            }
+            NodeKind::Subscribe(Subscription { stage, columns, .. }) => {
+                (format!("Subscribe to stage {stage}"), select_names(columns, &self.stage_names[*stage]))
             }
             NodeKind::Filter { predicate, .. } => {
                 (format!("Filter {}", format_expr(predicate, &names)), names)
@@ -219,6 +238,7 @@ fn format_output(output: &Output, names: &[String]) -> String {
     };
     match output {
         Output::Result => "save the result".into(),
+        Output::FanOut => "fan out".into(),
         Output::Spool => "spool".into(),
         Output::Exchange { consumer, distribution, hop } => {
             (match distribution {

@@ -2,7 +2,7 @@
 //!
 //! `sql` parses a query and resolves its names. `bind` turns its DataFusion logical plan into the algebra of
 //! `relation`, with no subqueries left. `optimize` moves predicates and orders joins, and `distribute` cuts
-//! the result into stages.
+//! the result into stages. `merge` lets several optimized queries share some.
 
 mod analyze;
 mod bind;
@@ -15,6 +15,7 @@ mod explain;
 mod expression;
 mod function_types;
 mod guard;
+mod merge;
 mod optimize;
 mod projection;
 mod relation;
@@ -32,6 +33,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
 pub use error::convert_error;
 pub use explain::format_plan;
+pub use merge::{MergeableQuery, merge_queries};
 use plimsoll_budget::{PLANNING_STACK_BYTES, PlanningBudget};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::control::ClusterShape;
@@ -42,13 +44,13 @@ pub use sql::{MAX_SQL_BYTES, build_number, convert_to_flow, create_logical_plan,
 pub use table::{ListingObserver, ParquetTable, observe_listing};
 use tokio::runtime::Handle;
 
-#[derive(Clone, Debug)]
 pub struct PlannedQuery {
     pub plan: QueryPlan,
     /// By `ScanId`.
     pub tables: Vec<Arc<Table>>,
     /// The names and engine types of the result's columns.
     pub schema: SchemaRef,
+    pub mergeable: Option<Arc<MergeableQuery>>,
 }
 
 /// Returns a state with PostgreSQL's dialect, functions and types. The caller adds the catalog.
@@ -120,8 +122,9 @@ pub async fn plan_query(
         let plan = analyze::analyze_plan(state, Arc::unwrap_or_clone(plan))?;
         let mut query = bind::bind_query(state, runtime, &plan)?;
         let estimator = optimize::optimize_query(state, &mut query, &cost_model, runtime)?;
-        let (stages, tables) = distribute::distribute_query(query, estimator, &cost_model)?;
-        Ok(PlannedQuery { plan: stages, tables, schema: convert_schema(&plan)? })
+        let (stages, tables) = distribute::distribute_query(query.clone(), estimator.clone(), &cost_model)?;
+        let mergeable = MergeableQuery::new(query, estimator, cost_model, &stages).map(Arc::new);
+        Ok(PlannedQuery { plan: stages, tables, schema: convert_schema(&plan)?, mergeable })
     });
     planning.await.inspect(|_| get_planning_budget(state).release_unused_bytes())
 }

@@ -43,6 +43,7 @@ pub type PositionalExpr = expr::Expr<usize>;
 pub type ColumnSet = BTreeSet<ColumnId>;
 pub type ColumnMap = HashMap<ColumnId, ColumnId>;
 
+#[derive(Clone)]
 pub struct Query {
     pub root: Relation,
     pub output: Vec<ColumnId>,
@@ -61,7 +62,7 @@ impl Query {
 }
 
 /// The type of each column, by [`ColumnId`].
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct ColumnTypes(Vec<DataType>);
 
 impl ColumnTypes {

@@ -48,13 +48,13 @@ pub struct SlotRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExecutionStart {
     pub execution_id: ExecutionId,
-    pub attempt_id: AttemptId,
     /// The encoded [`crate::plan::QueryPlan`], which the worker decodes once it has reserved the memory.
     pub plan: Bytes,
     pub peers: Arc<[Peer]>,
     pub weights: Vec<Weight>,
     pub priority: Priority,
-    pub result: ResultSpec,
+    /// By member, unless it has left.
+    pub results: Vec<Option<(AttemptId, ResultSpec)>>,
 }
 
 /// The coordinator's first message.

@@ -61,7 +61,6 @@ impl QueryClass {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExecutionSpec {
     pub execution_id: ExecutionId,
-    pub attempt_id: AttemptId,
     pub plan: Arc<QueryPlan>,
     /// The query's workers, by partition.
     pub peers: Arc<[Peer]>,
@@ -70,7 +69,8 @@ pub struct ExecutionSpec {
     /// This worker's index in `peers`.
     pub partition: u32,
     pub priority: Priority,
-    pub result: ResultSpec,
+    /// By member, unless it has left.
+    pub results: Vec<Option<(AttemptId, ResultSpec)>>,
 }
 
 /// From the coordinator to a worker.
@@ -99,6 +99,8 @@ pub enum StageCommand {
         stage: StageId,
         boundaries: Vec<Bytes>,
     },
+    /// No remaining member needs these stages. They stop, release what they hold, and need not report anything.
+    DropStages(Vec<StageId>),
     SetPriority(Priority),
     /// Every split is assigned, so the execution is not expected to need more memory.
     FinishReading,
@@ -128,8 +130,9 @@ pub enum StageEvent {
         /// Empty unless this is the last stage.
         parts: Vec<ResultPart>,
     },
-    /// `peer` is the worker that could not be reached, if that is the cause.
-    Failed { error: Error, peer: Option<WorkerId> },
+    /// `peer` is the worker that could not be reached, if that is the cause. With a `stage`, the stages that do not
+    /// depend on it can go on.
+    Failed { error: Error, stage: Option<StageId>, peer: Option<WorkerId> },
 }
 
 /// The exchange frames that one partition of a stage sent to other workers, and their payload.

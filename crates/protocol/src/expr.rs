@@ -66,6 +66,8 @@ pub enum Function {
     /// Takes (condition, value) pairs and then the ELSE value. Only the chosen value is evaluated.
     Case,
     Coalesce,
+    /// Takes booleans, and returns a [mask](crate::sharing) in which bit `i` tells whether argument `i` is true.
+    BuildMask,
     /// A function from the allowlist of the `expr` crate.
     Named(String),
 }

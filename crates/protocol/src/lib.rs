@@ -15,6 +15,7 @@ pub mod result;
 pub mod routing;
 pub mod runtime_filter;
 pub mod scan;
+pub mod sharing;
 pub mod speed;
 mod validation;
 pub mod window;

@@ -6,6 +6,8 @@
 //! Execution is demand-driven. The coordinator runs each [`Output::Spool`] stage to completion in index
 //! order, and then starts the last stage. An [`Output::Exchange`] stage starts once every partition of its
 //! consumer has reached the matching [`NodeKind::Receive`], so its rows can always be drained.
+//!
+//! A plan may serve [several queries](crate::sharing), each with a result stage of its own.
 
 use arrow_schema::DataType;
 use serde::{Deserialize, Serialize};
@@ -15,6 +17,7 @@ use crate::expr::{ColumnReference, Expr, Scalar};
 use crate::routing::Hop;
 use crate::runtime_filter::{FilterId, FilterStep, KeyEstimate};
 use crate::scan::ScanSpec;
+use crate::sharing::Subscription;
 use crate::window::WindowSpec;
 
 define_id! {
@@ -33,7 +36,7 @@ define_id! {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct QueryPlan {
-    /// Producers come before their consumers. The last stage, and no other, has [`Output::Result`].
+    /// Producers come before their consumers. The last stage has [`Output::Result`].
     pub stages: Vec<Stage>,
     pub scans: Vec<ScanSpec>,
     /// The reservation on each worker with which the query can finish.
@@ -59,6 +62,8 @@ pub enum Output {
     Exchange { consumer: StageId, distribution: Distribution, hop: Hop },
     /// Rows stay on the worker that produced them, for any number of [`NodeKind::ReadSpool`] nodes.
     Spool,
+    /// Rows go, on the worker that produced them, to every [`NodeKind::Subscribe`] of this stage.
+    FanOut,
     /// Rows are saved in the store. The result is the partitions' output in partition order.
     Result,
 }
@@ -96,6 +101,8 @@ pub enum NodeKind {
     Receive(StageId),
     /// Reads this worker's partition of a spool stage of the same width.
     ReadSpool(StageId),
+    /// Takes rows from this worker's partition of a fan-out stage of the same width, while that produces them.
+    Subscribe(Subscription),
     Filter {
         input: Box<Node>,
         predicate: Expr,
@@ -148,9 +155,34 @@ pub enum NodeKind {
 }
 
 impl Node {
+    pub fn get_operator_name(&self) -> &'static str {
+        match &self.kind {
+            NodeKind::Scan(_) => "Scan",
+            NodeKind::Values(_) => "Values",
+            NodeKind::Receive(_) => "Receive",
+            NodeKind::ReadSpool(_) => "ReadSpool",
+            NodeKind::Subscribe(_) => "Subscribe",
+            NodeKind::Filter { .. } => "Filter",
+            NodeKind::Project { .. } => "Project",
+            NodeKind::Expand { .. } => "Expand",
+            NodeKind::Limit { .. } => "Limit",
+            NodeKind::Union(_) => "Union",
+            NodeKind::Join { .. } => "Join",
+            NodeKind::Aggregate { spec, .. } if spec.is_partial => "PartialAggregate",
+            NodeKind::Aggregate { .. } => "Aggregate",
+            NodeKind::Sort { .. } => "Sort",
+            NodeKind::Window { .. } => "Window",
+            NodeKind::RuntimeFilter { .. } => "RuntimeFilter",
+        }
+    }
+
     pub fn get_inputs(&self) -> Vec<&Node> {
         match &self.kind {
-            NodeKind::Scan(_) | NodeKind::Values(_) | NodeKind::Receive(_) | NodeKind::ReadSpool(_) => vec![],
+            NodeKind::Scan(_)
+            | NodeKind::Values(_)
+            | NodeKind::Receive(_)
+            | NodeKind::ReadSpool(_)
+            | NodeKind::Subscribe(_) => vec![],
             NodeKind::Filter { input, .. }
             | NodeKind::Project { input, .. }
             | NodeKind::Expand { input, .. }
@@ -166,7 +198,11 @@ impl Node {
 
     pub fn get_inputs_mut(&mut self) -> Vec<&mut Node> {
         match &mut self.kind {
-            NodeKind::Scan(_) | NodeKind::Values(_) | NodeKind::Receive(_) | NodeKind::ReadSpool(_) => vec![],
+            NodeKind::Scan(_)
+            | NodeKind::Values(_)
+            | NodeKind::Receive(_)
+            | NodeKind::ReadSpool(_)
+            | NodeKind::Subscribe(_) => vec![],
             NodeKind::Filter { input, .. }
             | NodeKind::Project { input, .. }
             | NodeKind::Expand { input, .. }

@@ -31,9 +31,9 @@ impl QueryPlan {
         for (stage, id) in self.stages.iter().zip(StageId::iterate_ids()) {
             let is_last = id.to_index() + 1 == self.stages.len();
             require_condition(
-                (stage.output == Output::Result) == is_last,
+                stage.output == Output::Result || !is_last,
                 id,
-                "must write the result if and only if it is the last",
+                "is the last, but writes no result",
             )?;
             if !matches!(stage.output, Output::Exchange { .. }) {
                 validator.check_stage(id)?;
@@ -53,6 +53,16 @@ impl<'a> Validator<'a> {
         let stage = self.get_stage(id);
         require_condition(stage.width > 0, id, "has no partition")?;
         self.check_node(&stage.root, id)?;
+        let subscriptions = stage.root.list_subscriptions(&self.plan.stages);
+        if !subscriptions.is_empty() {
+            let awaited = stage.root.find_awaited_fan_out(&self.plan.stages);
+            require_condition(
+                !matches!(stage.output, Output::Exchange { .. })
+                    && awaited.iter().chain(&subscriptions).is_sorted_by(|earlier, later| earlier < later),
+                id,
+                "might never reach a fan-out stage that waits for it",
+            )?;
+        }
         require_condition(!std::mem::replace(&mut self.is_complete[id], true), id, "has two receivers")
     }
 
@@ -94,6 +104,15 @@ impl<'a> Validator<'a> {
                     "reads a spool before it is complete",
                 )?;
                 require(self.get_stage(*spool).width == stage.width, "differs in width from its spool")
+            }
+            NodeKind::Subscribe(subscription) => {
+                require(subscription.stage < id, "precedes its fan-out stage")?;
+                let source = self.get_stage(subscription.stage);
+                let types = subscription.columns.iter().map(|&column| &source.root.types[column]);
+                require(
+                    source.output == Output::FanOut && source.width == stage.width && types.eq(&node.types),
+                    "differs from its fan-out stage",
+                )
             }
             NodeKind::Join { build, probe, spec } => {
                 let has_equal_types = spec

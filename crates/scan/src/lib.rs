@@ -17,5 +17,7 @@ mod writer;
 pub use read::{
     CACHE_INDEX_BYTES_PER_BLOCK, InputCache, ReadAhead, RuntimeFilters, ScanOutcome, Scanner, SplitProgress,
 };
-pub use table::{ColumnStatistics, File, FileList, NameUsage, ScanEstimate, Table, list_tables};
+pub use table::{
+    ColumnStatistics, CombinedScans, File, FileList, NameUsage, ScanEstimate, ScanFiles, Table, list_tables,
+};
 pub use table_storage::TableStorage;

@@ -17,6 +17,7 @@ mod namespace;
 mod parameter_types;
 mod parser;
 mod pg_catalog;
+mod plans;
 mod query;
 mod relations;
 mod resolver;

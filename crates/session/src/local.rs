@@ -100,12 +100,11 @@ impl LocalExecutor {
         let spec = ExecutionSpec {
             execution_id: ExecutionId(0),
             weights: Vec::new(),
-            attempt_id,
             plan: Arc::new(plan),
             peers: Arc::new([]),
             partition: 0,
             priority,
-            result,
+            results: vec![Some((attempt_id, result))],
         };
         let (sender, mut events) = mpsc::unbounded_channel();
         let execution = self.executor.start_execution(spec, memory, move |event| _ = sender.send(event));

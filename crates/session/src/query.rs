@@ -6,9 +6,9 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::TableReference;
 use datafusion::logical_expr::LogicalPlan;
-use plimsoll_coordinator::{ExecutablePlan, QueryHandle, QueryOutcome, Submission};
+use plimsoll_coordinator::{QueryHandle, QueryOutcome, Submission};
 use plimsoll_pgformat::Parameter;
-use plimsoll_planner::{PlannedQuery, format_plan, get_result_schema, plan_query, run_planning_task};
+use plimsoll_planner::{format_plan, get_planning_budget, get_result_schema, plan_query, run_planning_task};
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::SpanKind;
@@ -18,6 +18,7 @@ use crate::command::{Command, Query, Statement};
 use crate::interrupt::run_with_observer;
 use crate::local::LOCAL_SHAPE;
 use crate::namespace::SYSTEM_SCHEMA;
+use crate::plans::build_executable_plan;
 use crate::resolver::{Purpose, Resolver};
 use crate::timeline::format_timeline;
 use crate::{Interrupt, Notice, Response, RowStream, Session, pg_catalog};
@@ -120,18 +121,6 @@ impl Session {
     }
 }
 
-fn build_executable_plan(PlannedQuery { plan, tables, schema }: PlannedQuery) -> ExecutablePlan {
-    let plan = Arc::new(plan);
-    ExecutablePlan {
-        plan: plan.clone(),
-        schema,
-        list_splits: Box::new(move |scan, predicate| {
-            tables[scan].list_splits_within(&plan.scans[scan], predicate)
-        }),
-        format_plan,
-    }
-}
-
 fn build_response(command: &Command, rows: RowStream) -> Response {
     match command {
         Command::CopyToClient { format, .. } => Response::Copy { rows, format: format.clone() },
@@ -189,13 +178,21 @@ impl Execution<'_> {
 
     pub async fn run_plan(&self, plan: &Arc<LogicalPlan>, spec: ResultSpec) -> Result<QueryOutcome> {
         let state = &self.resolver.state;
-        let replan =
-            |shape| async move { plan_query(state, plan.clone(), &shape).await.map(build_executable_plan) };
+        let replan = |shape| async move {
+            let (planned, budget) =
+                (plan_query(state, plan.clone(), &shape).await?, get_planning_budget(state));
+            Ok(build_executable_plan(
+                planned,
+                &self.session.service.memory.statements,
+                Arc::unwrap_or_clone(budget),
+            ))
+        };
         let submission = Submission {
             user_name: self.session.identity.user_name.clone(),
             session_id: self.session.id,
             user_priority: self.session.get_settings().get_priority(),
             result: spec,
+            sharing: self.session.get_settings().get_sharing_mode(),
         };
         self.session.service.cluster.run_query(self.handle, replan, submission).await
     }
@@ -210,7 +207,7 @@ impl Execution<'_> {
         if !is_analyzed {
             let planning = async {
                 let planned = plan_query(&self.resolver.state, plan, &cluster.get_shape().await?).await?;
-                run_planning_task(&self.resolver.state, move |_, _| Ok(format_plan(&planned.plan, None)))
+                run_planning_task(&self.resolver.state, move |_, _| Ok(format_plan(&planned.plan, 0, None)))
                     .await
             };
             return self.run_cancellable(planning).await;
@@ -221,7 +218,7 @@ impl Execution<'_> {
         };
         Ok(format!(
             "{}\n{}\nResult: {} rows, {}\nExecution Time: {} ms, of which {} ms queued; attempts: {}",
-            format_plan(&outcome.plan, Some(&outcome.node_metrics)).trim_end(),
+            outcome.plan_text.trim_end(),
             format_timeline(&info.record.timeline),
             outcome.manifest.get_row_count(),
             bytesize::ByteSize(outcome.manifest.get_byte_count()),

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use plimsoll_coordinator::SharingMode;
 use plimsoll_pgformat::Zone;
 use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Result, bail, error};
@@ -20,6 +21,7 @@ enum Kind {
     Fixed(&'static [&'static str]),
     Choice(&'static [&'static str]),
     Boolean,
+    Count,
     Duration,
     TimeZone,
     SearchPath,
@@ -53,6 +55,7 @@ const DEFINITIONS: &[Definition] = &[
     define("default_transaction_read_only", "off", Kind::Boolean, true),
     define("extra_float_digits", "1", Kind::Choice(&["1", "2", "3"]), false),
     define("force_distribution", "off", Kind::Choice(&["off", "broadcast", "hash"]), false),
+    define("force_group_size", "0", Kind::Count, false),
     define("force_routing", "off", Kind::Choice(&["off", "direct", "relay"]), false),
     define("force_runtime_filters", "off", Kind::Choice(&["off", "always", "never"]), false),
     define("idle_in_transaction_session_timeout", "0", Kind::Fixed(&["0"]), false),
@@ -69,6 +72,7 @@ const DEFINITIONS: &[Definition] = &[
     define("server_encoding", "UTF8", Kind::ReadOnly, true),
     define("server_version", SERVER_VERSION, Kind::ReadOnly, true),
     define("server_version_num", "150000", Kind::ReadOnly, false),
+    define("sharing", "on", Kind::Boolean, false),
     define("standard_conforming_strings", "on", Kind::Fixed(&["on", "true"]), true),
     define("statement_timeout", "0", Kind::Duration, false),
     define("TimeZone", "UTC", Kind::TimeZone, true),
@@ -157,6 +161,14 @@ impl Settings {
         self.user_priority.min(priority.unwrap_or(self.user_priority))
     }
 
+    pub fn get_sharing_mode(&self) -> SharingMode {
+        match self.values.get("force_group_size").and_then(|value| value.parse().ok()) {
+            _ if self.values.get("sharing").is_some_and(|value| value == "off") => SharingMode::Off,
+            Some(member_count @ 1..) => SharingMode::Forced(member_count),
+            _ => SharingMode::On,
+        }
+    }
+
     pub fn are_notices_enabled(&self) -> bool {
         !matches!(self.values.get("client_min_messages").map(String::as_str), Some("warning" | "error"))
     }
@@ -192,6 +204,7 @@ impl Definition {
                 Some(value.to_lowercase()).filter(|value| choices.contains(&value.as_str()))
             }
             Kind::Boolean => Some(if parse_boolean(name, value)? { "on" } else { "off" }.into()),
+            Kind::Count => value.parse::<u8>().ok().map(|count| count.to_string()),
             Kind::Duration => parse_duration(value).map(format_duration),
             Kind::TimeZone => normalize_time_zone(value),
             Kind::SearchPath => match letters.as_str() {

@@ -105,6 +105,7 @@ fn list_query_columns(entries: &[QueryInfo]) -> Columns {
         ("wait_reason", build_text(queries, |query| query.statistics.wait_reason.clone())),
         ("retry_reason", build_text(queries, |query| query.statistics.retry_reason.clone())),
         ("timeline", build_text(queries, |query| serde_json::to_string(&query.timeline).ok())),
+        ("shared_with_count", build_integers(queries, |query| query.statistics.shared_with_count.into())),
     ]
 }
 

@@ -29,6 +29,8 @@ pub struct QueryStatistics {
     pub peak_memory_bytes: u64,
     /// Summed over all workers.
     pub spilled_bytes: u64,
+    /// The other queries in the latest attempt's execution. Each has an equal share of its CPU time and spilled bytes.
+    pub shared_with_count: u32,
     /// The estimated fraction of the current attempt that is done.
     pub progress: f64,
     /// Why the query is not running.

@@ -1,5 +1,6 @@
 //! A query's way from submission to the start of an execution.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use plimsoll_protocol::execution::{ExecutionId, Peer, Priority, QueryClass, Quer
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::{Result, bail, error};
 
+use super::merging::SharingMode;
 use super::priority::{PriorityState, identify_clients};
 use super::query::{Phase, Placement, Plan, Query, Submission};
 use super::{Directive, Effect, Scheduler};
@@ -35,41 +37,58 @@ impl Query {
 }
 
 impl Scheduler {
-    /// Answers [`Directive::Plan`].
-    pub fn submit_plan(&mut self, query_id: QueryId, plan: Arc<QueryPlan>, now: Duration) {
-        if let Err(error) = self.accept_plan(query_id, plan, now) {
+    /// Answers [`Directive::Plan`]. Queries are merged only if they have one of their `sharing_keys` in common.
+    pub fn submit_plan(
+        &mut self,
+        query_id: QueryId,
+        plan: Arc<QueryPlan>,
+        sharing_keys: BTreeSet<u64>,
+        now: Duration,
+    ) {
+        if let Err(error) = self.accept_plan(query_id, plan, sharing_keys, now) {
             self.end_query(query_id, Err(error), now);
         }
         self.dispatch_queued(now);
     }
 
-    fn accept_plan(&mut self, query_id: QueryId, plan: Arc<QueryPlan>, now: Duration) -> Result<()> {
+    fn accept_plan(
+        &mut self,
+        query_id: QueryId,
+        plan: Arc<QueryPlan>,
+        sharing_keys: BTreeSet<u64>,
+        now: Duration,
+    ) -> Result<()> {
         let shape = self.get_shape();
         let Some(query) = self.queries.get_mut(&query_id) else { return Ok(()) };
-        let encoded = plimsoll_link::encode_message(&*plan);
-        let estimated_cpu_time = Duration::from_millis(plan.estimated_cpu_ms.min(u32::MAX.into()));
         let client_ids = identify_clients(&query.submission, &plan);
-        let width = plan.stages.iter().map(|stage| stage.width as usize).max().unwrap_or(1);
         let Phase::Planning { worker_count } = query.phase else {
             unreachable!("a plan answers a directive")
         };
-        query.plan = Some(Plan { decoded: plan, encoded, width, worker_count });
+        let estimated_cpu_time =
+            query.plan.insert(Plan::new(plan, worker_count, sharing_keys)).get_estimated_cpu_time();
+        self.arrival_count += 1;
         if query.priority_state.is_some() {
             self.place_query(query_id, now);
             return Ok(());
         }
-        let Submission { ref user_name, user_priority, .. } = query.submission;
+        let Submission { ref user_name, user_priority, sharing, .. } = query.submission;
         let thread_count = shape.map_or(1, |shape| shape.worker_count * shape.thread_count);
         let is_interactive = client_ids.iter().all(|id| self.client_activity.is_interactive(*id));
-        let state = PriorityState::new(estimated_cpu_time, thread_count, user_priority, is_interactive);
+        let state = match sharing {
+            SharingMode::Forced(_) => {
+                PriorityState::new_long(estimated_cpu_time, thread_count, user_priority)
+            }
+            _ => PriorityState::new(estimated_cpu_time, thread_count, user_priority, is_interactive),
+        };
         self.queue.push(user_name, state.class, query.submitted_at, state.get_delay(), query_id)?;
         (query.priority_state, query.client_ids) = (Some(state), Some(client_ids));
         self.set_queued_phase(query_id);
         Ok(())
     }
 
-    /// Lets the next queries of each class ask for their slots.
+    /// Starts the queries that have their slots, and lets the next of each class ask for theirs.
     pub(super) fn dispatch_queued(&mut self, now: Duration) {
+        while self.start_next_granted(now) {}
         for class in QueryClass::ALL {
             while let Some((query_id, origin)) = self.queue.pop(class, now, |deadline| {
                 let priority =
@@ -115,7 +134,7 @@ impl Scheduler {
             return;
         }
         for query_id in
-            self.find_queries(|query| !query.is_running() && now >= query.submitted_at + WORKER_WAIT_TIMEOUT)
+            self.find_queries(|query| query.is_waiting() && now >= query.submitted_at + WORKER_WAIT_TIMEOUT)
         {
             let mut error = build_no_worker_error();
             if let Some(retry) = &self.queries[&query_id].restart.pending {
@@ -132,6 +151,10 @@ impl Scheduler {
         let is_rejoin_expected = query.restart.pending.as_ref().is_some_and(|restart| {
             now < restart.failed_at + REJOIN_WAIT_TIMEOUT && usable.len() * 2 < restart.failed_width
         });
+        if query.is_group() && query.plan.as_ref().is_some_and(|plan| !plan.suits_workers(usable.len())) {
+            self.arrival_count += 1;
+            return self.list_members(query_id).into_iter().for_each(|member| self.place_query(member, now));
+        }
         let Some(shape) = self.membership.get_shape(&usable).filter(|_| !is_rejoin_expected && !is_delayed)
         else {
             let placement = query.placement.take();
@@ -199,14 +222,13 @@ impl Scheduler {
         value: bool,
         now: Duration,
     ) {
-        let Some((query_id, query, partition)) = self.find_partition(execution_id, from) else { return };
+        let Some((_, query, partition)) = self.find_partition(execution_id, from) else { return };
         let Phase::Requesting { is_granted, granted_count } = &mut query.phase else { return };
         *granted_count -= usize::from(std::mem::replace(&mut is_granted[partition as usize], value));
         *granted_count += usize::from(value);
         if !value {
             self.effects.push(Effect::Send(vec![from], CoordinatorMessage::Yield(execution_id)));
         } else if *granted_count == is_granted.len() {
-            self.start_execution(query_id, now);
             self.dispatch_queued(now);
         }
     }
@@ -223,6 +245,10 @@ impl Scheduler {
                 "waiting to retry alone, after three crashed workers".into()
             }
             Phase::AwaitingRetry => "waiting to retry".into(),
+            Phase::Requesting { .. } if query.has_all_grants() => {
+                "waiting to share a pass with other queries".into()
+            }
+            Phase::Grouped { is_running: false, .. } => "waiting for the turn of a shared pass".into(),
             Phase::Requesting { is_granted, granted_count } => {
                 format!(
                     "waiting for worker memory on {} of {} workers",
@@ -230,7 +256,7 @@ impl Scheduler {
                     is_granted.len()
                 )
             }
-            Phase::Running { .. } => return None,
+            Phase::Running { .. } | Phase::Grouped { is_running: true, .. } => return None,
         })
     }
 }

@@ -6,9 +6,10 @@ use plimsoll_protocol::Result;
 use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, ExecutionStart};
 use plimsoll_protocol::execution::{AttemptId, ExecutionId, ExecutionMetrics, QueryId, StageEvent};
 use plimsoll_protocol::plan::ScanId;
+use plimsoll_protocol::result::ResultSpec;
 use plimsoll_protocol::scan::Split;
 
-use super::query::{Completion, Execution, Phase, Placement};
+use super::query::{Completion, Execution, Phase, Placement, Query};
 use super::stages::{StageAction, StageDriver};
 use super::timeline::StageRecorder;
 use super::{Directive, Effect, Scheduler};
@@ -25,8 +26,13 @@ impl Scheduler {
         match splits {
             Ok(splits) => self.drive_stages(execution_id, now, |driver| driver.add_splits(scan, splits)),
             Err(error) => {
-                let Some((query_id, _)) = self.find_live_query(execution_id) else { return };
-                self.fail_execution(query_id, error, now);
+                let Some((query_id, Query { phase: Phase::Running(execution), .. })) =
+                    self.find_live_query(execution_id)
+                else {
+                    return;
+                };
+                let stage = execution.driver.get_scan_stage(scan);
+                self.fail_execution(query_id, Some(stage), error, now);
                 self.revisit_waiting(now);
             }
         }
@@ -37,8 +43,15 @@ impl Scheduler {
         self.drive_stages(execution_id, now, |driver| driver.end_spreading(scan));
     }
 
+    pub(super) fn tick_executions(&mut self, now: Duration) {
+        for execution_id in Vec::from_iter(self.query_ids.keys().copied()) {
+            self.drive_stages(execution_id, now, StageDriver::handle_tick);
+        }
+    }
+
     /// Starts a query whose slots have all been granted.
     pub(super) fn start_execution(&mut self, query_id: QueryId, now: Duration) {
+        let results = self.begin_attempts(query_id, now);
         let query = self.queries.get_mut(&query_id).expect("a requesting query exists");
         let (Some(placement), Some(plan), Some(priority)) =
             (&query.placement, &query.plan, query.get_priority())
@@ -48,7 +61,6 @@ impl Scheduler {
         let Placement { execution_id, ref connections, .. } = *placement;
         let start = ExecutionStart {
             execution_id,
-            attempt_id: AttemptId { query_id, attempt: query.placement_count },
             plan: plan.encoded.clone(),
             peers: connections
                 .iter()
@@ -56,7 +68,7 @@ impl Scheduler {
                 .collect(),
             weights: connections.iter().map(|connection| self.membership.get_weight(*connection)).collect(),
             priority,
-            result: query.submission.result.clone(),
+            results,
         };
         let has_caches =
             self.membership.find_minimum(connections, |worker| worker.has_input_cache.into()) == Some(1);
@@ -76,11 +88,36 @@ impl Scheduler {
             stragglers: Default::default(),
         };
         self.effects.push(Effect::Send(connections.clone(), CoordinatorMessage::Start(start)));
-        query.statistics = query.build_statistics(now);
-        query.statistics.attempt_count += 1;
-        query.restart.pending = None;
+        let absent = query.members.iter().enumerate().filter(|(_, member)| member.is_none());
+        let absent_members = absent.map(|(index, _)| 1 << index).sum();
         self.set_phase(query_id, Phase::Running(Box::new(execution)));
-        self.drive_stages(execution_id, now, |_| {});
+        self.drive_stages(execution_id, now, |driver| driver.remove_members(absent_members));
+    }
+
+    /// Counts an attempt for each member of a unit, and returns where its result goes.
+    fn begin_attempts(&mut self, unit_id: QueryId, now: Duration) -> Vec<Option<(AttemptId, ResultSpec)>> {
+        let (members, mut results) =
+            (self.list_members(unit_id), vec![None; self.queries[&unit_id].members.len().max(1)]);
+        for &query_id in &members {
+            let member_index = self.find_unit(&self.queries[&query_id]).1;
+            let query = self.queries.get_mut(&query_id).expect("a member exists");
+            query.statistics = query.build_statistics(now);
+            query.statistics.attempt_count += 1;
+            query.statistics.shared_with_count = members.len() as u32 - 1;
+            query.restart.pending = None;
+            query.placement_count += u32::from(query_id != unit_id);
+            results[member_index] = Some((
+                AttemptId { query_id, attempt: query.placement_count },
+                query.submission.result.clone(),
+            ));
+            if query_id != unit_id {
+                self.record_phase(
+                    query_id,
+                    Phase::Grouped { group_id: unit_id, member_index, is_running: true },
+                );
+            }
+        }
+        results
     }
 
     pub(super) fn handle_event(
@@ -92,8 +129,8 @@ impl Scheduler {
     ) {
         let Some((query_id, _, partition)) = self.find_partition(execution_id, from) else { return };
         match event {
-            StageEvent::Failed { error, peer } => {
-                self.handle_failure(query_id, from, error, peer, now);
+            StageEvent::Failed { error, stage, peer } => {
+                self.handle_failure(query_id, from, stage, error, peer, now);
                 self.revisit_waiting(now);
             }
             event => self.drive_stages(execution_id, now, |driver| driver.handle_event(partition, event)),
@@ -130,18 +167,42 @@ impl Scheduler {
         };
         let driver = &mut execution.driver;
         driver.set_time(now);
+        let was_reading = driver.is_reading();
         update(driver);
-        if driver.is_complete() {
-            let (parts, node_metrics) = driver.take_output();
-            let attempt_id = AttemptId { query_id, attempt: query.placement_count };
-            let was_isolated = query.needs_isolated_retry();
-            if placement.connections.len() > 1 {
-                self.failure_streak = None;
+        let has_finished_reading = was_reading && !driver.is_reading();
+        let is_wide = placement.connections.len() > 1;
+        let completed = Vec::from_iter(std::iter::from_fn(|| {
+            Some((driver.take_complete_member()?, driver.list_node_metrics()))
+        }));
+        if completed.is_empty() {
+            self.apply_stage_actions(query_id);
+            if has_finished_reading {
+                self.dispatch_queued(now);
             }
-
-            self.end_query(query_id, Ok(Completion { attempt_id, parts, node_metrics }), now);
-            return if was_isolated { self.revisit_waiting(now) } else { self.dispatch_queued(now) };
+            return;
         }
+        let plan = query.plan.as_ref().expect("a running query has a plan").decoded.clone();
+        let was_isolated = query.needs_isolated_retry();
+        self.failure_streak.take_if(|_| is_wide);
+        for ((member_index, parts), node_metrics) in completed {
+            let member = self.select_members(query_id, 1 << member_index)[0];
+            let attempt_id = AttemptId { query_id: member, attempt: self.queries[&member].placement_count };
+            self.end_query(
+                member,
+                Ok(Completion { attempt_id, parts, plan: plan.clone(), member_index, node_metrics }),
+                now,
+            );
+        }
+        if was_isolated { self.revisit_waiting(now) } else { self.dispatch_queued(now) }
+    }
+
+    pub(super) fn apply_stage_actions(&mut self, query_id: QueryId) {
+        let Some(Query { phase: Phase::Running(execution), placement: Some(placement), .. }) =
+            self.queries.get_mut(&query_id)
+        else {
+            return;
+        };
+        let (driver, execution_id) = (&mut execution.driver, placement.execution_id);
         let effects = Vec::from_iter(driver.take_actions().into_iter().map(|action| match action {
             StageAction::Send(partitions, command) => Effect::Send(
                 placement.connections[partitions.start as usize..partitions.end as usize].to_vec(),

@@ -9,6 +9,8 @@
 //!        └───── the usable workers change ─────┴── restart ─┘
 //! ```
 //!
+//! A query that is queued, requesting or running may also be [merged](merging) into a [group](groups).
+//!
 //! Only a running query holds anything on the workers. A query that goes back keeps its priority, skips the queue,
 //! and is planned again if the number of usable workers requires it. Invariants:
 //!
@@ -19,11 +21,14 @@
 mod admission;
 mod affinity;
 mod execution;
+mod groups;
 mod membership;
+mod merging;
 mod priority;
 mod query;
 mod queue;
 mod restart;
+mod roots;
 mod scan_bounds;
 mod speed;
 mod splits;
@@ -38,6 +43,7 @@ use std::time::Duration;
 pub(crate) use admission::{WORKER_WAIT_TIMEOUT, build_no_worker_error};
 use membership::Membership;
 pub use membership::{WorkerInfo, WorkerState};
+pub use merging::{MergeChoice, MergeRequest, SharingMode};
 use plimsoll_protocol::clock::ClusterClock;
 use plimsoll_protocol::control::{
     ClusterShape, ConnectionId, CoordinatorMessage, Registration, WorkerMessage, WorkerStatus,
@@ -48,8 +54,8 @@ use plimsoll_protocol::plan::ScanId;
 use plimsoll_protocol::{Error, Result, error};
 pub use plimsoll_store::QueryStatistics;
 use priority::ClientActivity;
-use query::Query;
 pub use query::{Completion, Submission};
+use query::{Phase, Query};
 use queue::FairQueue;
 pub use queue::QueueLimits;
 pub use splits::{SPLIT_BATCH_LENGTH, SPREAD_DURATION};
@@ -68,6 +74,8 @@ pub enum Effect {
 pub enum Directive {
     /// Plan the query, and call [`Scheduler::submit_plan`].
     Plan(ClusterShape),
+    /// Choose the queries that run together next, and call [`Scheduler::submit_merge`].
+    Merge(MergeRequest),
     /// List the scan's next splits, and call [`Scheduler::add_splits`]. Each execution lists from the start.
     ListSplits(ExecutionId, ScanId, Option<Expr>),
     /// Call [`Scheduler::end_spreading`] after [`SPREAD_DURATION`].
@@ -92,6 +100,9 @@ pub struct Scheduler {
     failure_streak: Option<Range<Duration>>,
     clock: ClusterClock,
     client_activity: ClientActivity,
+    /// How often a query has become available for merging.
+    arrival_count: u64,
+    merge_count: u64,
     effects: Vec<Effect>,
 }
 
@@ -109,6 +120,8 @@ impl Scheduler {
             failure_streak: None,
             clock: ClusterClock::default(),
             client_activity: ClientActivity::default(),
+            arrival_count: 0,
+            merge_count: 0,
             effects: Vec::new(),
         }
     }
@@ -128,7 +141,12 @@ impl Scheduler {
 
     pub fn get_statistics(&self, query_id: QueryId, now: Duration) -> Option<QueryStatistics> {
         let query = self.queries.get(&query_id)?;
-        Some(QueryStatistics { wait_reason: self.describe_wait(query), ..query.build_statistics(now) })
+        let mut statistics =
+            QueryStatistics { wait_reason: self.describe_wait(query), ..query.build_statistics(now) };
+        if let Phase::Grouped { group_id, .. } = &query.phase {
+            self.queries[group_id].add_share(&mut statistics);
+        }
+        Some(statistics)
     }
 
     pub fn submit_query(&mut self, query_id: QueryId, submission: Submission, now: Duration) {
@@ -208,8 +226,10 @@ impl Scheduler {
             self.effects.push(Effect::Send(self.membership.list_connections(), heartbeat));
         }
         self.client_activity.advance_tick(self.queries.values().flat_map(Query::list_busy_clients).collect());
+        self.tick_executions(now);
         self.detect_stragglers();
         self.expire_unplaceable(now);
+        self.expire_merges(now);
         self.refresh_queued_phases();
         self.revisit_waiting(now);
     }
@@ -264,14 +284,27 @@ impl Scheduler {
         matches.into_iter().map(|(query_id, _)| *query_id).collect()
     }
 
-    /// The caller then calls [`Self::dispatch_queued`].
+    /// The members of a group go on alone. The caller then calls [`Self::dispatch_queued`].
     fn end_query(&mut self, query_id: QueryId, outcome: Result<Completion>, now: Duration) {
+        let Some(query) = self.queries.get(&query_id) else { return };
+        if query.is_group() {
+            return self.separate_members(self.list_members(query_id), now);
+        }
         self.report_attempt_end(query_id);
-        let Some(mut query) = self.queries.remove(&query_id) else { return };
+        self.leave_group(query_id);
+        let mut statistics = self.queries[&query_id].build_statistics(now);
+        if outcome.is_ok() {
+            statistics.progress = 1.0;
+        }
+        self.remove_query(query_id, outcome, statistics);
+    }
+
+    fn remove_query(&mut self, query_id: QueryId, outcome: Result<Completion>, statistics: QueryStatistics) {
+        let mut query = self.queries.remove(&query_id).expect("an ending query exists");
         self.release_slots(query.placement.take());
-        if query.priority_state.is_some() {
+        if query.priority_state.is_some() && !query.is_group() {
             self.queue.remove(&query.submission.user_name, query_id);
         }
-        self.effects.push(Effect::Direct(query_id, Directive::End(outcome, query.build_statistics(now))));
+        self.effects.push(Effect::Direct(query_id, Directive::End(outcome, statistics)));
     }
 }

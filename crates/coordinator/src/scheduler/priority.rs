@@ -58,9 +58,26 @@ impl PriorityState {
         } else if duration < MEDIUM_DURATION && user_priority >= min_priority {
             (QueryClass::Medium, MAX_MEDIUM_DURATION)
         } else {
-            (QueryClass::Long, duration_limit.max(MIN_LONG_OVERRUN_DURATION))
+            return Self::new_long(estimated_cpu_time, thread_count, user_priority);
         };
         Self { class, origin: None, user_priority, thread_count, duration, duration_limit }
+    }
+
+    /// Like [`Self::new`], for work that is long whatever it costs.
+    pub fn new_long(estimated_cpu_time: Duration, thread_count: u32, user_priority: UserPriority) -> Self {
+        let duration = estimated_cpu_time / thread_count;
+        let duration_limit = (duration * OVERRUN_FACTOR).max(MIN_LONG_OVERRUN_DURATION);
+        Self { class: QueryClass::Long, origin: None, user_priority, thread_count, duration, duration_limit }
+    }
+
+    pub fn get_duration(&self) -> Duration {
+        self.duration
+    }
+
+    /// Moves the origin so that the deadline is no later than `deadline`.
+    pub fn limit_deadline(&mut self, deadline: u64) {
+        let origin = Duration::from_micros(deadline).saturating_sub(self.get_delay());
+        self.origin = Some(self.origin.map_or(origin, |own| own.min(origin)));
     }
 
     /// Returns the time from the origin to the deadline.

@@ -1,18 +1,19 @@
-//! What the scheduler knows about one query.
+//! What the scheduler knows about one query, or one [group](super::groups).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use plimsoll_protocol::control::ConnectionId;
 use plimsoll_protocol::execution::{
-    AttemptId, ExecutionId, ExecutionMetrics, NodeMetrics, Priority, UserPriority,
+    AttemptId, ExecutionId, ExecutionMetrics, NodeMetrics, Priority, QueryId, UserPriority,
 };
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::result::{ResultPart, ResultSpec};
 use plimsoll_store::QueryStatistics;
 
+use super::merging::{MergeState, SharingMode};
 use super::priority::PriorityState;
 use super::restart::RestartState;
 use super::stages::StageDriver;
@@ -25,6 +26,7 @@ pub struct Submission {
     pub session_id: u64,
     pub user_priority: UserPriority,
     pub result: ResultSpec,
+    pub sharing: SharingMode,
 }
 
 /// The output of the attempt that completed.
@@ -32,6 +34,9 @@ pub struct Submission {
 pub struct Completion {
     pub attempt_id: AttemptId,
     pub parts: Vec<ResultPart>,
+    /// The plan that ran, and the query's index among its members.
+    pub plan: Arc<QueryPlan>,
+    pub member_index: usize,
     /// By stage, over all partitions.
     pub node_metrics: Vec<Vec<NodeMetrics>>,
 }
@@ -43,9 +48,26 @@ pub(super) struct Plan {
     pub width: usize,
     /// The number of workers that it was planned for.
     pub worker_count: usize,
+    /// Queries can share a pass only if they have one of these in common.
+    pub sharing_keys: BTreeSet<u64>,
 }
 
 impl Plan {
+    pub fn new(plan: Arc<QueryPlan>, worker_count: usize, sharing_keys: BTreeSet<u64>) -> Self {
+        let width = plan.stages.iter().map(|stage| stage.width as usize).max().unwrap_or(1);
+        Self {
+            encoded: plimsoll_link::encode_message(&*plan),
+            decoded: plan,
+            width,
+            worker_count,
+            sharing_keys,
+        }
+    }
+
+    pub fn get_estimated_cpu_time(&self) -> Duration {
+        Duration::from_millis(self.decoded.estimated_cpu_ms.min(u32::MAX.into()))
+    }
+
     /// Whether the plan fits on `worker_count` workers, and a new one would not use more of them.
     pub fn suits_workers(&self, worker_count: usize) -> bool {
         self.width == worker_count || self.width < worker_count.min(self.worker_count)
@@ -77,6 +99,7 @@ pub(super) enum Phase {
     AwaitingRetry,
     Requesting { is_granted: Vec<bool>, granted_count: usize },
     Running(Box<Execution>),
+    Grouped { group_id: QueryId, member_index: usize, is_running: bool },
 }
 
 pub(super) struct Query {
@@ -93,6 +116,9 @@ pub(super) struct Query {
     pub placement: Option<Placement>,
     pub placement_count: u32,
     pub restart: RestartState,
+    pub merging: MergeState,
+    /// By member index, until each leaves. It is empty unless this is a group.
+    pub members: Vec<Option<QueryId>>,
     pub statistics: QueryStatistics,
 }
 
@@ -108,6 +134,8 @@ impl Query {
             placement: None,
             placement_count: 0,
             restart: RestartState::default(),
+            merging: MergeState::default(),
+            members: Vec::new(),
             statistics: QueryStatistics::default(),
         }
     }
@@ -120,7 +148,7 @@ impl Query {
     /// Time in the queue counts only for the session. Otherwise, once the queries of a popular dashboard had been
     /// long, one of them would always be waiting.
     pub fn list_busy_clients(&self) -> impl Iterator<Item = u64> {
-        self.client_ids.into_iter().flatten().take(1 + usize::from(self.is_running()))
+        self.client_ids.into_iter().flatten().take(1 + usize::from(!self.is_waiting()))
     }
 
     /// Returns the placement that is requesting or running.
@@ -131,6 +159,19 @@ impl Query {
 
     pub fn is_running(&self) -> bool {
         matches!(self.phase, Phase::Running(_))
+    }
+
+    /// Whether this is a client's query that is running neither alone nor in a group.
+    pub fn is_waiting(&self) -> bool {
+        !self.is_group() && !matches!(self.phase, Phase::Running(_) | Phase::Grouped { is_running: true, .. })
+    }
+
+    pub fn is_group(&self) -> bool {
+        !self.members.is_empty()
+    }
+
+    pub fn has_all_grants(&self) -> bool {
+        matches!(&self.phase, Phase::Requesting { is_granted, granted_count } if *granted_count == is_granted.len())
     }
 
     pub fn is_running_on(&self, connection: ConnectionId) -> bool {

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use plimsoll_protocol::control::ConnectionId;
 use plimsoll_protocol::execution::{QueryId, WorkerId};
+use plimsoll_protocol::plan::StageId;
+use plimsoll_protocol::sharing::MemberSet;
 use plimsoll_protocol::{Error, ErrorKind};
 
 use super::Scheduler;
@@ -16,6 +18,8 @@ use super::query::{Phase, Query};
 
 /// Bounds the harm that a query does if it is what makes workers fail.
 const MAX_CHARGE_COUNT: u32 = 4;
+/// A query runs alone after this many charges, which another member of its group may have caused.
+const MAX_SHARED_CHARGE_COUNT: u32 = 2;
 /// Ends a query that takes longer than the time between faults.
 const MAX_ATTEMPT_COUNT: u32 = 16;
 /// How long a last attempt waits to run without the last attempts of other queries. It then starts regardless.
@@ -59,11 +63,16 @@ impl Scheduler {
         &mut self,
         query_id: QueryId,
         reporter: ConnectionId,
+        stage: Option<StageId>,
         error: Error,
         peer: Option<WorkerId>,
         now: Duration,
     ) {
         let query = self.queries.get_mut(&query_id).expect("a running query exists");
+        if matches!((&query.phase, stage), (Phase::Running(execution), Some(stage)) if execution.driver.is_dropped(stage))
+        {
+            return;
+        }
         if matches!(error.kind, ErrorKind::SpillFailure | ErrorKind::DiskFull) {
             self.membership.record_fault(reporter, reporter, now);
         } else if error.kind == ErrorKind::ConnectionFailure
@@ -72,32 +81,56 @@ impl Scheduler {
         {
             self.membership.record_fault(reporter, peer, now);
             self.new_link_failures.insert([reporter, peer], error.clone());
-            query.restart.unreachable = Some((peer, execution.last_active_time));
+            let unreachable = Some((peer, execution.last_active_time));
+            for member in self.list_members(query_id) {
+                self.queries.entry(member).and_modify(|member| member.restart.unreachable = unreachable);
+            }
         }
-        self.fail_execution(query_id, error, now);
+        self.fail_execution(query_id, stage, error, now);
     }
 
-    /// Restarts a running query, or ends it if another execution would fail in the same way.
-    pub(super) fn fail_execution(&mut self, query_id: QueryId, error: Error, now: Duration) {
-        match error.kind {
-            ErrorKind::ConnectionFailure => {}
-            ErrorKind::SpillFailure | ErrorKind::DiskFull | ErrorKind::Io => {
-                self.charge_query(query_id, &error, now)
+    /// Restarts the members that need `stage`, or ends them if another execution would fail in the same way.
+    pub(super) fn fail_execution(
+        &mut self,
+        query_id: QueryId,
+        stage: Option<StageId>,
+        error: Error,
+        now: Duration,
+    ) {
+        let query = &self.queries[&query_id];
+        let is_worker_fault = matches!(
+            error.kind,
+            ErrorKind::ConnectionFailure | ErrorKind::SpillFailure | ErrorKind::DiskFull
+        );
+        let owners = match (&query.phase, stage) {
+            (Phase::Running(execution), Some(stage)) if !is_worker_fault => {
+                execution.driver.get_members(stage)
             }
-            _ => return self.end_query(query_id, Err(error), now),
+            _ => MemberSet::MAX,
+        };
+        let members = self.select_members(query_id, owners);
+        if is_worker_fault || error.kind == ErrorKind::Io {
+            let charged = members.iter().filter(|_| error.kind != ErrorKind::ConnectionFailure);
+            charged.for_each(|&member| self.charge_query(member, &error, now));
+            self.restart_members(members, &error, now);
+        } else if !query.is_group() || owners.is_power_of_two() && error.kind.is_data_exception() {
+            members.into_iter().for_each(|member| self.end_query(member, Err(error.clone()), now));
+        } else {
+            self.separate_members(members, now);
         }
-        self.restart_query(query_id, error, now);
     }
 
     /// Charges the crash of a worker to the queries that may have caused it.
     pub(super) fn charge_crash(&mut self, worker: ConnectionId, error: &Error, now: Duration) {
-        let find_last_use = |query: &Query| match &query.phase {
-            Phase::Running(execution) if query.is_running_on(worker) => Some(execution.last_active_time),
+        let find_last_use = |query: &Query| match self.find_unit(query).0 {
+            unit @ Query { phase: Phase::Running(execution), .. } if unit.is_running_on(worker) => {
+                Some(execution.last_active_time)
+            }
             _ => query.restart.unreachable.filter(|(peer, _)| *peer == worker).map(|(_, time)| time),
         };
-        for query_id in
-            self.find_queries(|query| find_last_use(query).is_some_and(|time| now < time + CRASH_WINDOW))
-        {
+        for query_id in self.find_queries(|query| {
+            !query.is_group() && find_last_use(query).is_some_and(|time| now < time + CRASH_WINDOW)
+        }) {
             self.charge_query(query_id, error, now);
         }
     }
@@ -120,8 +153,22 @@ impl Scheduler {
             for query_id in
                 self.find_queries(|query| workers.iter().all(|worker| query.is_running_on(*worker)))
             {
-                self.restart_query(query_id, cause.clone(), now);
+                self.restart_members(self.list_members(query_id), cause, now);
             }
+        }
+    }
+
+    /// Each fault after a query's first halves the groups that it joins, so that one fits between two faults.
+    fn restart_members(&mut self, members: Vec<QueryId>, cause: &Error, now: Duration) {
+        self.arrival_count += 1;
+        for &query_id in &members {
+            let Some(query) = self.queries.get_mut(&query_id) else { continue };
+            if query.restart.charge_count >= MAX_SHARED_CHARGE_COUNT {
+                query.merging.max_member_count = 1;
+            } else if query.statistics.attempt_count > 1 {
+                query.merging.max_member_count = members.len().div_ceil(2);
+            }
+            self.restart_query(query_id, cause.clone(), now);
         }
     }
 
@@ -141,7 +188,7 @@ impl Scheduler {
                 cause.message +=
                     &format!("; no query has completed in {MAX_STREAK_DURATION:?} of repeated faults");
                 let is_waiting = |query: &Query| {
-                    !query.is_running()
+                    query.is_waiting()
                         && query.submitted_at + MAX_STREAK_DURATION <= now
                         && query.plan.as_ref().is_some_and(|plan| plan.width > 1)
                 };

@@ -1,6 +1,6 @@
 //! Drives the stages of one execution, from the events of its partitions.
 //!
-//! - Spool stages run one at a time in index order, and then the last stage.
+//! - [`RootQueue`] starts the stages that fill no exchange.
 //! - An exchange stage starts when every partition of its consumer has opened or closed the exchange, and at
 //!   least one still has it open. If all close it first, it never starts, and so neither do its producers.
 //! - A stage that begins by receiving emits nothing until its own producer starts. If its consumer begins by receiving
@@ -8,7 +8,8 @@
 //! - When all partitions of an exchange stage have finished, each consumer that is still open learns how many
 //!   rows it must have received.
 //! - A scan is listed once the summaries that can prune it have arrived, or once a partition asks for a split.
-//! - The execution is complete when the last stage, and every other stage that started, has finished.
+//! - A member is complete when its result stage, and each of its other stages that started, has finished.
+//! - A stage is dropped when its last member is complete or has left.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,8 +22,10 @@ use plimsoll_protocol::partition_map::Weight;
 use plimsoll_protocol::plan::{Node, NodeKind, Output, QueryPlan, ScanId, StageId};
 use plimsoll_protocol::result::ResultPart;
 use plimsoll_protocol::scan::Split;
+use plimsoll_protocol::sharing::MemberSet;
 
 use super::affinity::SplitReassignments;
+use super::roots::RootQueue;
 use super::scan_bounds::ScanBounds;
 use super::splits::SplitQueue;
 use super::timeline::StageRecorder;
@@ -47,6 +50,7 @@ enum InputState {
 
 #[derive(Default)]
 struct StageState {
+    members: MemberSet,
     is_started: bool,
     /// If the stage started early, its first producer.
     deferred_producer: Option<StageId>,
@@ -64,6 +68,7 @@ struct StageState {
     /// The estimated rows of all nodes, which is the stage's weight in the execution's progress.
     weight: f64,
     metrics: Vec<NodeMetrics>,
+    parts: Vec<ResultPart>,
 }
 
 impl StageState {
@@ -87,7 +92,11 @@ pub struct StageDriver {
     /// By partition.
     weights: Vec<Weight>,
     is_reading: bool,
-    parts: Vec<ResultPart>,
+    roots: RootQueue,
+    /// The members that are neither complete nor gone.
+    live_members: MemberSet,
+    /// Those of their result stages that have finished.
+    finished_results: Vec<StageId>,
     actions: Vec<StageAction>,
     now: Duration,
     pub recorder: StageRecorder,
@@ -104,12 +113,15 @@ impl StageDriver {
     ) -> Self {
         let mut stages = Vec::new();
         let mut scan_stages = vec![StageId(0); plan.scans.len()];
-        for (stage_id, stage) in StageId::iterate_ids().zip(&plan.stages) {
+        for ((stage_id, stage), members) in
+            StageId::iterate_ids().zip(&plan.stages).zip(plan.list_stage_members())
+        {
             let consumer_width = match stage.output {
                 Output::Exchange { consumer, .. } => plan.stages[consumer].width as usize,
-                Output::Spool | Output::Result => 0,
+                Output::Spool | Output::FanOut | Output::Result => 0,
             };
             let mut state = StageState {
+                members,
                 unfinished_count: stage.width,
                 inputs: vec![InputState::Unreached; consumer_width],
                 sent_row_counts: vec![0; consumer_width],
@@ -126,18 +138,20 @@ impl StageDriver {
             .collect();
         let mut driver = Self {
             bounds: ScanBounds::new(&plan),
+            roots: RootQueue::new(&plan),
+            live_members: stages.iter().fold(0, |members, stage| members | stage.members),
             plan,
             stages,
             scans,
             scan_stages,
             weights,
             is_reading: true,
-            parts: Vec::new(),
+            finished_results: Vec::new(),
             actions: Vec::new(),
             now: recorder.get_start_time(),
             recorder,
         };
-        driver.start_next_root();
+        driver.start_roots();
         // Each scan's first splits are listed while the stages before it run.
         ScanId::iterate_ids().take(driver.scans.len()).for_each(|scan| driver.assign_splits(scan));
         driver
@@ -148,26 +162,68 @@ impl StageDriver {
         self.now = now;
     }
 
+    pub fn handle_tick(&mut self) {
+        self.roots.advance_tick();
+        self.start_roots();
+    }
+
     pub fn take_actions(&mut self) -> Vec<StageAction> {
         std::mem::take(&mut self.actions)
     }
 
-    pub fn is_complete(&self) -> bool {
-        self.stages.last().is_some_and(|stage| stage.is_started)
-            && self.stages.iter().all(|stage| !stage.is_started || stage.unfinished_count == 0)
+    /// Whether some split is still unassigned.
+    pub fn is_reading(&self) -> bool {
+        self.is_reading
     }
 
-    /// Returns the result's parts, and each stage's metrics over all its partitions.
-    pub fn take_output(&mut self) -> (Vec<ResultPart>, Vec<Vec<NodeMetrics>>) {
-        let metrics = self.stages.iter_mut().map(|stage| std::mem::take(&mut stage.metrics)).collect();
-        (std::mem::take(&mut self.parts), metrics)
+    pub fn get_scan_stage(&self, scan: ScanId) -> StageId {
+        self.scan_stages[scan]
+    }
+
+    /// Returns all members that own `stage`, also those that are no longer live.
+    pub fn get_members(&self, stage: StageId) -> MemberSet {
+        self.stages[stage].members
+    }
+
+    pub fn is_dropped(&self, stage: StageId) -> bool {
+        self.get_members(stage) & self.live_members == 0
+    }
+
+    /// Returns a member that has become complete, with its result's parts.
+    pub fn take_complete_member(&mut self) -> Option<(usize, Vec<ResultPart>)> {
+        let running = self.stages.iter().filter(|stage| stage.is_started && stage.unfinished_count > 0);
+        let is_complete = |&result: &StageId| {
+            !self.is_dropped(result)
+                && running.clone().all(|stage| stage.members & self.get_members(result) == 0)
+        };
+        let index = self.finished_results.iter().position(is_complete)?;
+        let state = &mut self.stages[self.finished_results.remove(index)];
+        Some((state.members.ilog2() as usize, std::mem::take(&mut state.parts)))
+    }
+
+    /// Returns each stage's metrics over all its partitions.
+    pub fn list_node_metrics(&self) -> Vec<Vec<NodeMetrics>> {
+        self.stages.iter().map(|stage| stage.metrics.clone()).collect()
+    }
+
+    /// Drops the stages that only `members` still need.
+    pub fn remove_members(&mut self, members: MemberSet) {
+        let mut stages = Vec::from_iter(
+            StageId::iterate_ids().take(self.stages.len()).filter(|&stage| !self.is_dropped(stage)),
+        );
+        self.live_members &= !members;
+        stages.retain(|&stage| self.is_dropped(stage));
+        if !stages.is_empty() {
+            stages.iter().for_each(|&stage| self.roots.remove_stage(stage));
+            self.actions
+                .push(StageAction::Send(0..self.weights.len() as u32, StageCommand::DropStages(stages)));
+            self.detect_end_of_reading();
+            self.start_roots();
+        }
     }
 
     /// Estimates the fraction of the work that is done.
     pub fn get_progress(&self) -> f64 {
-        if self.is_complete() {
-            return 1.0;
-        }
         let done_weights = self.stages.iter().zip(&self.plan.stages).map(|(state, stage)| {
             let finished = 1.0 - f64::from(state.unfinished_count) / f64::from(stage.width);
             let scanned: f64 = state.scans.iter().map(|&scan| self.scans[scan].get_progress()).sum();
@@ -190,9 +246,10 @@ impl StageDriver {
             }
             StageEvent::Summarized { filter, summary } => self.bounds.add_summary(filter, summary),
             StageEvent::Sampled { stage, row_count, keys } => self.add_sample(stage, row_count, keys),
+            StageEvent::Finished { stage, .. } if self.is_dropped(stage) => {}
             StageEvent::Finished { stage, sent_row_counts, traffic, nodes, parts } => {
                 self.recorder.record_finish(stage, partition, traffic, self.now);
-                self.parts.extend(parts);
+                self.stages[stage].parts.extend(parts);
                 self.finish_partition(stage, partition, &sent_row_counts, &nodes);
             }
             StageEvent::Failed { .. } => unreachable!("the scheduler handles failures"),
@@ -210,6 +267,9 @@ impl StageDriver {
     }
 
     fn assign_splits(&mut self, scan: ScanId) {
+        if self.is_dropped(self.scan_stages[scan]) {
+            return;
+        }
         let queue = &mut self.scans[scan];
         queue.answer_requests(self.now, |partition, split| {
             if split.is_some() {
@@ -228,7 +288,14 @@ impl StageDriver {
             }
             self.actions.push(StageAction::ListSplits(scan, predicates.for_listing));
         }
-        if self.scans.iter().all(SplitQueue::is_exhausted) && std::mem::take(&mut self.is_reading) {
+        self.detect_end_of_reading();
+    }
+
+    fn detect_end_of_reading(&mut self) {
+        let mut scans = self.scans.iter().zip(&self.scan_stages);
+        if scans.all(|(queue, &stage)| queue.is_exhausted() || self.is_dropped(stage))
+            && std::mem::take(&mut self.is_reading)
+        {
             self.actions.push(StageAction::Send(0..self.weights.len() as u32, StageCommand::FinishReading));
         }
     }
@@ -237,11 +304,9 @@ impl StageDriver {
         self.actions.push(StageAction::Send(0..self.plan.stages[stage].width, command));
     }
 
-    /// Starts the first stage that is waiting and that no consumer will ask for.
-    fn start_next_root(&mut self) {
-        if let Some(index) = self.stages.iter().position(|stage| !stage.is_started && stage.inputs.is_empty())
-        {
-            self.start_stage(StageId::from_index(index));
+    fn start_roots(&mut self) {
+        while let Some(stage) = self.roots.take_next() {
+            self.start_stage(stage);
         }
     }
 
@@ -283,9 +348,10 @@ impl StageDriver {
     }
 
     fn advance_input(&mut self, producer: StageId, partition: u32, new_state: InputState) {
+        let is_dropped = self.is_dropped(producer);
         let state = &mut self.stages[producer];
         let input = &mut state.inputs[partition as usize];
-        if new_state <= *input {
+        if new_state <= *input || is_dropped {
             return;
         }
         state.reached_count += usize::from(*input == InputState::Unreached);
@@ -336,9 +402,11 @@ impl StageDriver {
                 self.actions.push(StageAction::Send(destination..destination + 1, command));
             }
         }
-        if state.inputs.is_empty() {
-            self.start_next_root();
+        if self.plan.stages[stage].output == Output::Result {
+            self.finished_results.push(stage);
         }
+        self.roots.remove_stage(stage);
+        self.start_roots();
     }
 }
 

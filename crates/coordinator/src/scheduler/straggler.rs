@@ -23,6 +23,10 @@ pub struct StragglerMonitor {
 }
 
 impl StragglerMonitor {
+    pub fn is_occupying(&self) -> bool {
+        !self.occupied.is_empty()
+    }
+
     /// At the end of each window, returns the CPU microseconds of each partition in it.
     fn advance_tick(&mut self, metrics: &[ExecutionMetrics]) -> Option<Vec<u64>> {
         self.tick_count += 1;

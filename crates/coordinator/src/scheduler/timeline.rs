@@ -20,17 +20,28 @@ pub enum TimelineEvent {
 impl Scheduler {
     /// Returns the started stages of a running query, with times since the start of its execution.
     pub fn list_stages(&self, query_id: QueryId) -> Option<Vec<StageSpan>> {
-        let Phase::Running(execution) = &self.queries.get(&query_id)?.phase else { return None };
-        Some(execution.driver.recorder.stages.values().cloned().collect())
+        let (unit, member_index) = self.find_unit(self.queries.get(&query_id)?);
+        let Phase::Running(execution) = &unit.phase else { return None };
+        let stages = execution.driver.recorder.stages.iter();
+        let own = stages.filter(|(stage, _)| execution.driver.get_members(**stage) >> member_index & 1 == 1);
+        Some(own.map(|(_, span)| span.clone()).collect())
     }
 
     pub(super) fn set_phase(&mut self, query_id: QueryId, phase: Phase) {
         self.report_attempt_end(query_id);
+        self.leave_group(query_id);
+        self.record_phase(query_id, phase);
+    }
+
+    /// Like [`Self::set_phase`], for a query that is not running, and stays in its group if it has one.
+    pub(super) fn record_phase(&mut self, query_id: QueryId, phase: Phase) {
         self.queries.get_mut(&query_id).expect("a query with a phase exists").phase = phase;
         let query = &self.queries[&query_id];
         let (kind, reason) = match query.phase {
             Phase::Planning { .. } => (SpanKind::Planning, None),
-            Phase::Running(_) => (SpanKind::Attempt, query.statistics.retry_reason.clone()),
+            Phase::Running(_) | Phase::Grouped { is_running: true, .. } => {
+                (SpanKind::Attempt, query.statistics.retry_reason.clone())
+            }
             _ => (SpanKind::Queueing, self.describe_wait(query)),
         };
         self.effects.push(Effect::Record(query_id, TimelineEvent::SpanBegan { kind, reason }));

@@ -6,18 +6,18 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use plimsoll_coordinator::scheduler::{Completion, Directive, Effect, Scheduler};
-use plimsoll_coordinator::{QueryStatistics, QueueLimits, Submission};
+use plimsoll_coordinator::scheduler::{Completion, Directive, Effect, MergeChoice, Scheduler};
+use plimsoll_coordinator::{QueryStatistics, QueueLimits, SharingMode, Submission};
 use plimsoll_protocol::control::{CoordinatorMessage, TICK_INTERVAL};
-use plimsoll_protocol::execution::{ExecutionId, Priority, QueryId, UserPriority};
-use plimsoll_protocol::plan::ScanId;
+use plimsoll_protocol::execution::{AttemptId, ExecutionId, Priority, QueryId, UserPriority};
+use plimsoll_protocol::plan::{QueryPlan, ScanId};
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::{Result, error};
 use rand::Rng;
 
 use crate::environment::{Environment, Upstream};
-use crate::plans::{Rows, Statement};
+use crate::plans::{Rows, Statement, build_plan};
 use crate::store::{Outcome, Store};
 
 /// What a client has observed of one query.
@@ -28,6 +28,7 @@ pub struct QueryRecord {
     pub starts: Vec<(Duration, Vec<usize>)>,
     /// The priority with which each execution started.
     pub priorities: Vec<Priority>,
+    pub attempt_ids: BTreeSet<AttemptId>,
     /// When the scheduler ended the query, or its coordinator crashed.
     pub ended_at: Option<Duration>,
     pub statistics: QueryStatistics,
@@ -48,6 +49,8 @@ pub struct Coordinator {
     /// The queries without a response.
     pub live: BTreeSet<QueryId>,
     directives: VecDeque<(QueryId, Directive)>,
+    /// By query or group, and then by scan.
+    splits: BTreeMap<QueryId, Vec<Vec<Split>>>,
     listings: BTreeMap<(ExecutionId, ScanId), VecDeque<Split>>,
     /// The manifest or tombstone that each query is proposing.
     commits: BTreeMap<QueryId, LocalBoxFuture<'static, Result<Outcome>>>,
@@ -63,6 +66,7 @@ impl Coordinator {
             store,
             live: BTreeSet::new(),
             directives: VecDeque::new(),
+            splits: BTreeMap::new(),
             listings: BTreeMap::new(),
             commits: BTreeMap::new(),
             next_tick_time: Duration::ZERO,
@@ -91,7 +95,13 @@ impl Coordinator {
         // Each user has one session, and the name says what priority an administrator has set.
         let session_id = user_name.bytes().fold(0, |id, byte| id << 8 | u64::from(byte));
         let user_priority = if user_name == "high" { UserPriority::High } else { UserPriority::Normal };
-        let submission = Submission { user_name: user_name.into(), session_id, user_priority, result };
+        let submission = Submission {
+            user_name: user_name.into(),
+            session_id,
+            user_priority,
+            result,
+            sharing: SharingMode::On,
+        };
         self.scheduler.submit_query(query_id, submission, self.read_clock(now));
     }
 
@@ -140,10 +150,17 @@ impl Coordinator {
             match effect {
                 Effect::Send(ids, message) => {
                     if let CoordinatorMessage::Start(start) = &message {
-                        let workers = ids.iter().map(|id| environment.get_connection(*id).worker).collect();
-                        let record = records.get_mut(&start.attempt_id.query_id).unwrap();
-                        record.starts.push((environment.now, workers));
-                        record.priorities.push(start.priority);
+                        let workers =
+                            Vec::from_iter(ids.iter().map(|id| environment.get_connection(*id).worker));
+                        for (attempt_id, _) in start.results.iter().flatten() {
+                            let record = records.get_mut(&attempt_id.query_id).unwrap();
+                            assert!(
+                                record.attempt_ids.insert(*attempt_id),
+                                "two executions write the same parts"
+                            );
+                            record.starts.push((environment.now, workers.clone()));
+                            record.priorities.push(start.priority);
+                        }
                     }
                     ids.into_iter().for_each(|id| environment.send_downstream(id, &message));
                 }
@@ -152,7 +169,8 @@ impl Coordinator {
                     environment.accepted[self.index].retain(|accepted| *accepted != id);
                 }
                 Effect::Direct(query_id, Directive::End(outcome, statistics)) => {
-                    let record = records.get_mut(&query_id).unwrap();
+                    // A group has no record.
+                    let Some(record) = records.get_mut(&query_id) else { continue };
                     assert_eq!(record.ended_at.replace(environment.now), None, "a query ended twice");
                     record.statistics = statistics;
                     match outcome {
@@ -173,16 +191,35 @@ impl Coordinator {
         environment: &mut Environment,
         records: &Records,
     ) {
-        let (statement, now) = (records[&query_id].statement, self.read_clock(environment.now));
+        let now = self.read_clock(environment.now);
         match directive {
             Directive::Plan(shape) => {
-                self.scheduler.submit_plan(query_id, Arc::new(statement.build_plan(shape.worker_count)), now);
+                let statement = records[&query_id].statement;
+                let plan = self.plan_statements(query_id, &[statement], shape.worker_count);
+                self.scheduler.submit_plan(
+                    query_id,
+                    plan,
+                    statement.table.map(u64::from).into_iter().collect(),
+                    now,
+                );
+            }
+            Directive::Merge(request) => {
+                let is_chosen = |&index: &usize| {
+                    index == 0 && !request.options.may_omit_leader || environment.random.random_bool(0.8)
+                };
+                let unit_indexes = Vec::from_iter((0..request.units.len()).filter(is_chosen));
+                let unit_indexes = if unit_indexes.is_empty() { vec![0] } else { unit_indexes };
+                let members = unit_indexes.iter().flat_map(|&index| &request.units[index].1);
+                let statements = Vec::from_iter(members.map(|member| records[member].statement));
+                let plan = (unit_indexes.len() > 1)
+                    .then(|| self.plan_statements(request.group_id, &statements, request.shape.worker_count));
+                self.scheduler.submit_merge(&request, MergeChoice { unit_indexes, plan }, now);
             }
             Directive::ListSplits(execution_id, scan, _) => {
                 let splits = self
                     .listings
                     .entry((execution_id, scan))
-                    .or_insert_with(|| statement.list_splits(scan).into());
+                    .or_insert_with(|| self.splits[&query_id][scan].clone().into());
                 let batch =
                     splits.drain(..environment.random.random_range(1..10).min(splits.len())).collect();
                 self.scheduler.add_splits(execution_id, scan, Ok(batch), now);
@@ -192,6 +229,17 @@ impl Coordinator {
             }
             Directive::End(..) => unreachable!("an end is handled at once"),
         }
+    }
+
+    fn plan_statements(
+        &mut self,
+        unit_id: QueryId,
+        statements: &[Statement],
+        worker_count: u32,
+    ) -> Arc<QueryPlan> {
+        let (plan, splits) = build_plan(statements, worker_count);
+        self.splits.insert(unit_id, splits);
+        Arc::new(plan)
     }
 
     fn publish_result(&mut self, query_id: QueryId, completion: Completion) {

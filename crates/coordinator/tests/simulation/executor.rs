@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use plimsoll_link::decode_message;
 use plimsoll_protocol::control::{ConnectionId, ExecutionStart};
-use plimsoll_protocol::execution::{ExecutionId, ExecutionMetrics, StageCommand, StageEvent, WorkerId};
+use plimsoll_protocol::execution::{
+    ExecutionId, ExecutionMetrics, QueryId, StageCommand, StageEvent, WorkerId,
+};
 use plimsoll_protocol::plan::{Distribution, Node, NodeKind, Output, QueryPlan, ScanId, StageId};
 use plimsoll_protocol::result::ResultPart;
 use rand::Rng;
@@ -28,6 +30,8 @@ enum Step {
     AwaitInput(StageId),
     Close(StageId),
     ReadSpool(StageId),
+    Subscribe(StageId),
+    AwaitSubscribers,
     /// The rows that the next steps read are discarded until as many `EndLimit`s have followed.
     BeginLimit,
     EndLimit,
@@ -54,6 +58,8 @@ pub struct Execution {
     started: BTreeSet<StageId>,
     closed: BTreeSet<StageId>,
     bounded: BTreeSet<StageId>,
+    /// The stages that have subscribed, or have been dropped.
+    settled: BTreeSet<StageId>,
     splits: BTreeMap<ScanId, VecDeque<Option<Rows>>>,
     completed_inputs: BTreeMap<StageId, u64>,
     spools: BTreeMap<StageId, Rows>,
@@ -78,10 +84,15 @@ impl Execution {
             started: BTreeSet::new(),
             closed: BTreeSet::new(),
             bounded: BTreeSet::new(),
+            settled: BTreeSet::new(),
             splits: BTreeMap::new(),
             completed_inputs: BTreeMap::new(),
             spools: BTreeMap::new(),
         }
+    }
+
+    pub fn list_members(&self) -> Vec<QueryId> {
+        self.start.results.iter().flatten().map(|(attempt_id, _)| attempt_id.query_id).collect()
     }
 
     fn get_destination_count(&self, stage: StageId) -> u32 {
@@ -108,7 +119,8 @@ impl Execution {
                     self.started.insert(id) && self.partition < stage.width,
                     "invalid start of stage {id}"
                 );
-                let mut steps = VecDeque::new();
+                let mut steps =
+                    VecDeque::from_iter((stage.output == Output::FanOut).then_some(Step::AwaitSubscribers));
                 add_steps(&stage.root, false, &mut steps, random);
                 // A stage that first waits for an exchange is checked when the producer of that exchange starts.
                 if !matches!(steps.make_contiguous(), [Step::Open(_), Step::AwaitInput(_), ..]) {
@@ -120,10 +132,7 @@ impl Execution {
                 self.running.insert(id, Partition { steps, ..Partition::default() });
             }
             StageCommand::AssignSplit { scan, split } => {
-                self.splits
-                    .entry(scan)
-                    .or_default()
-                    .push_back(split.map(|split| Rows::from_split(scan, &split)));
+                self.splits.entry(scan).or_default().push_back(split.as_ref().map(Rows::from_split));
             }
             StageCommand::CompleteInput { producer, row_count } => {
                 assert_eq!(
@@ -137,7 +146,13 @@ impl Execution {
                 assert_eq!(boundaries.len() as u32 + 1, self.get_destination_count(stage));
                 assert!(boundaries.is_sorted() && self.bounded.insert(stage));
             }
-            StageCommand::SetPriority(_) => {}
+            StageCommand::DropStages(stages) => {
+                self.running.retain(|stage, _| !stages.contains(stage));
+                self.spools.retain(|stage, _| !stages.contains(stage));
+                self.started.extend(&stages);
+                self.settled.extend(stages);
+            }
+            StageCommand::SetPriority(_) | StageCommand::RestrictScan { .. } => {}
             StageCommand::SetSuspended(value) => self.is_suspended = value,
             StageCommand::FinishReading => self.metrics.has_read_input = true,
         }
@@ -199,6 +214,21 @@ impl Execution {
             Step::ReadSpool(spool) => {
                 rows = *self.spools.get(&spool).expect("a spool is read before it is full")
             }
+            Step::Subscribe(source) => {
+                self.settled.insert(stage);
+                match self.spools.get(&source) {
+                    Some(shared_rows) => rows = *shared_rows,
+                    None => partition.steps.push_front(step),
+                }
+            }
+            Step::AwaitSubscribers => {
+                let stages = &self.plan.stages;
+                let mut others =
+                    StageId::iterate_ids().zip(stages).filter(|(id, _)| !self.settled.contains(id));
+                if others.any(|(_, other)| other.root.list_subscriptions(stages).contains(&stage)) {
+                    partition.steps.push_front(step);
+                }
+            }
             Step::BeginLimit => partition.limit_depth += 1,
             Step::EndLimit => partition.limit_depth -= 1,
             Step::Sample => {
@@ -236,7 +266,7 @@ impl Execution {
                 let received = exchanges.rows.entry((execution_id, id, destination as u32)).or_default();
                 *received = received.add(rows);
             }
-            Output::Spool => _ = self.spools.insert(id, rows),
+            Output::Spool | Output::FanOut => _ = self.spools.insert(id, rows),
             Output::Result => parts.push(ResultPart {
                 partition,
                 sequence: 0,
@@ -268,6 +298,7 @@ fn add_steps(node: &Node, is_limited: bool, steps: &mut VecDeque<Step>, random: 
             steps.extend(is_limited.then_some(Step::Close(producer)));
         }
         NodeKind::ReadSpool(spool) => steps.push_back(Step::ReadSpool(spool)),
+        NodeKind::Subscribe(ref subscription) => steps.push_back(Step::Subscribe(subscription.stage)),
         NodeKind::Limit { ref input, .. } => {
             steps.push_back(Step::BeginLimit);
             add_steps(input, true, steps, random);

@@ -25,16 +25,20 @@ use crate::plans::Statement;
 use crate::world::{World, parse_limits};
 
 const FAULT_PHASE_STEP_COUNT: u32 = 6000;
+/// From this seed on, queries can share passes.
+const FIRST_SHARING_SEED: u64 = 1 << 32;
 const MAX_FAULT_MS: u64 = 40_000;
 
-fn draw_statement(random: &mut StdRng) -> Statement {
+fn draw_statement(random: &mut StdRng, may_share: bool) -> Statement {
+    let seed: u64 = random.random();
     Statement {
-        seed: random.random(),
+        seed,
         minimum_bytes: [1 << 20, 5 << 20, 20 << 20, 50 << 20][random.random_range(0..4)],
         estimated_cpu_ms: [1, 1000, 100_000][random.random_range(0..3)],
         estimated_memory_bytes: [0, 0, 30 << 20, 1 << 30][random.random_range(0..4)],
         straggling_duration: Duration::from_secs(if random.random_ratio(1, 30) { 6 } else { 0 }),
         width: random.random_range(1..10),
+        table: may_share.then_some(seed as u8 % 2),
     }
 }
 
@@ -62,6 +66,7 @@ fn draw_fault(random: &mut StdRng, (coordinator_count, worker_count): (usize, us
 /// Runs a minute of queries and faults, and then a burst that must succeed. Returns the clients' history.
 fn simulate(seed: u64, bug: Option<PlantedBug>) -> String {
     let random = &mut StdRng::seed_from_u64(seed);
+    let may_share = seed >= FIRST_SHARING_SEED;
     let size = (random.random_range(1..=3), random.random_range(1..=6));
     let (fault_rate, query_rate) = (random.random_range(0.0..0.005), random.random_range(0.002..0.03));
     let mut world = World::start(seed, size, parse_limits(&[]), bug);
@@ -72,7 +77,7 @@ fn simulate(seed: u64, bug: Option<PlantedBug>) -> String {
         }
         if random.random_bool(query_rate) {
             let user_name = ["ann", "bob"][random.random_range(0..2)];
-            world.submit_query(random.random_range(0..size.0), user_name, draw_statement(random));
+            world.submit_query(random.random_range(0..size.0), user_name, draw_statement(random, may_share));
         }
         if random.random_bool(query_rate / 4.0) {
             world.abandon_random_query(random.random_range(0..size.0));
@@ -81,12 +86,16 @@ fn simulate(seed: u64, bug: Option<PlantedBug>) -> String {
     }
     world.run_for(Duration::from_millis(MAX_FAULT_MS) + Duration::from_secs(15));
 
-    let burst: Vec<_> =
-        (0..12).map(|index| world.submit_query(index % size.0, "cy", draw_statement(random))).collect();
+    let burst: Vec<_> = (0..12)
+        .map(|index| world.submit_query(index % size.0, "cy", draw_statement(random, may_share)))
+        .collect();
     world.check_final_state();
     for query_id in burst {
         let record = &world.records[&query_id.unwrap()];
-        assert_eq!((&record.response, record.starts.len()), (&Some(Ok(())), 1), "a healthy cluster fails");
+        // A restart for a merge is a start, but not an attempt.
+        let start_count =
+            if may_share { record.statistics.attempt_count as usize } else { record.starts.len() };
+        assert_eq!((&record.response, start_count), (&Some(Ok(())), 1), "a healthy cluster fails");
     }
     format!("{:?}", world.records)
 }
@@ -110,6 +119,16 @@ fn promises_hold_under_random_faults() {
     for seed in get_seeds() {
         run_seed(seed, None).unwrap_or_else(|message| panic!("seed {seed}: {message}"));
     }
+}
+
+#[test]
+fn promises_hold_for_groups_under_random_faults() {
+    let has_group = |seed: &u64| {
+        let history = run_seed(*seed, None).unwrap_or_else(|message| panic!("seed {seed}: {message}"));
+        history.contains("shared_with_count: 2")
+    };
+    let seeds = get_seeds().map(|seed| seed + FIRST_SHARING_SEED);
+    assert!(seeds.filter(has_group).count() >= get_seeds().count() / 2);
 }
 
 #[test]

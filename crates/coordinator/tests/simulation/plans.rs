@@ -9,6 +9,7 @@ use std::time::Duration;
 use plimsoll_protocol::plan::{Distribution, Node, NodeKind, Output, QueryPlan, ScanId, Stage, StageId};
 use plimsoll_protocol::routing::Hop;
 use plimsoll_protocol::scan::{RowGroup, ScanSpec, Split};
+use plimsoll_protocol::sharing::Subscription;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -21,9 +22,9 @@ pub struct Rows {
 }
 
 impl Rows {
-    pub fn from_split(scan: ScanId, split: &Split) -> Self {
+    pub fn from_split(split: &Split) -> Self {
         let mut hasher = DefaultHasher::new();
-        (scan, split.row_groups[0].rows.start).hash(&mut hasher);
+        split.row_groups[0].rows.start.hash(&mut hasher);
         Self { count: 1, sum: hasher.finish() }
     }
 
@@ -43,55 +44,87 @@ pub struct Statement {
     pub straggling_duration: Duration,
     /// The width of the last stage, if the cluster has that many workers.
     pub width: u32,
+    /// Statements with an equal table also read its splits, and can share that scan.
+    pub table: Option<u8>,
+}
+
+/// Returns the plan whose members are `statements`, and the splits of each of its scans.
+pub fn build_plan(statements: &[Statement], worker_count: u32) -> (QueryPlan, Vec<Vec<Split>>) {
+    let find_maximum = |get: fn(&Statement) -> u64| statements.iter().map(get).max().unwrap();
+    let plan = QueryPlan {
+        stages: Vec::new(),
+        scans: Vec::new(),
+        minimum_reservation_bytes: find_maximum(|statement| statement.minimum_bytes)
+            + statements.len() as u64
+            - 1,
+        fixed_memory_bytes: 0,
+        estimated_memory_bytes: find_maximum(|statement| statement.estimated_memory_bytes),
+        estimated_cpu_ms: find_maximum(|statement| statement.estimated_cpu_ms),
+    };
+    let max_width = worker_count.min(find_maximum(|statement| statement.width.into()) as u32);
+    let mut builder = PlanBuilder {
+        plan,
+        splits: Vec::new(),
+        seed: 0,
+        scan_count: 0,
+        random: StdRng::seed_from_u64(0),
+        max_width,
+    };
+    let mut table = statements[0].table.map(|table| builder.add_scan(table.into(), 0));
+    if let Some(scan) = table.take_if(|_| statements.len() > 1) {
+        let stage = builder.push_stage(create_node(scan), Output::FanOut, max_width);
+        table = Some(NodeKind::Subscribe(Subscription {
+            stage,
+            columns: vec![],
+            required: vec![],
+            excluded: vec![],
+        }));
+    }
+    for statement in statements {
+        (builder.seed, builder.scan_count, builder.random) =
+            (statement.seed, 0, StdRng::seed_from_u64(statement.seed));
+        let mut root = builder.build_node(max_width, 0);
+        if let Some(table) = table.clone() {
+            root = create_node(NodeKind::Union(vec![root, create_node(table)]));
+            let spool = create_node(NodeKind::ReadSpool(builder.push_stage(root, Output::Spool, max_width)));
+            root = create_node(NodeKind::Union(vec![spool, builder.build_node(max_width, 2)]));
+        }
+        builder.push_stage(root, Output::Result, max_width);
+    }
+    builder.plan.validate().unwrap();
+    (builder.plan, builder.splits)
+}
+
+fn create_node(kind: NodeKind) -> Node {
+    Node { kind, types: Vec::new(), estimated_row_count: 1 }
 }
 
 impl Statement {
-    pub fn list_splits(&self, scan: ScanId) -> Vec<Split> {
-        let split_count = StdRng::seed_from_u64(self.seed ^ u64::from(scan.0)).random_range(0..12);
-        let build_split = |index| {
-            let (url, version, columns, conjuncts) = Default::default();
-            Split { row_groups: vec![RowGroup { url, version, rows: index..index + 1, columns, conjuncts }] }
-        };
-        (0..split_count).map(build_split).collect()
-    }
-
-    pub fn build_plan(&self, worker_count: u32) -> QueryPlan {
-        let plan = QueryPlan {
-            stages: Vec::new(),
-            scans: Vec::new(),
-            minimum_reservation_bytes: self.minimum_bytes,
-            fixed_memory_bytes: 0,
-            estimated_memory_bytes: self.estimated_memory_bytes,
-            estimated_cpu_ms: self.estimated_cpu_ms,
-        };
-        let max_width = self.width.min(worker_count);
-        let mut builder = PlanBuilder { plan, random: StdRng::seed_from_u64(self.seed), max_width };
-        builder.add_stage(Output::Result, max_width, 0);
-        builder.plan
-    }
-
     pub fn compute_expected_rows(&self) -> Rows {
-        let plan = self.build_plan(1);
-        self.evaluate_node(&plan, &plan.stages.last().unwrap().root)
+        let (plan, splits) = build_plan(&[*self], 1);
+        evaluate_node(&plan, &splits, &plan.stages.last().unwrap().root)
     }
+}
 
-    fn evaluate_node(&self, plan: &QueryPlan, node: &Node) -> Rows {
-        let rows: Vec<_> = match &node.kind {
-            NodeKind::Scan(scan) => {
-                self.list_splits(*scan).iter().map(|split| Rows::from_split(*scan, split)).collect()
-            }
-            NodeKind::Receive(stage) | NodeKind::ReadSpool(stage) => {
-                vec![self.evaluate_node(plan, &plan.stages[*stage].root)]
-            }
-            NodeKind::Union(inputs) => inputs.iter().map(|input| self.evaluate_node(plan, input)).collect(),
-            _ => Vec::new(),
-        };
-        rows.into_iter().fold(Rows::default(), Rows::add)
-    }
+fn evaluate_node(plan: &QueryPlan, splits: &[Vec<Split>], node: &Node) -> Rows {
+    let rows: Vec<_> = match &node.kind {
+        NodeKind::Scan(scan) => splits[*scan].iter().map(Rows::from_split).collect(),
+        NodeKind::Receive(stage) | NodeKind::ReadSpool(stage) => {
+            vec![evaluate_node(plan, splits, &plan.stages[*stage].root)]
+        }
+        NodeKind::Union(inputs) => inputs.iter().map(|input| evaluate_node(plan, splits, input)).collect(),
+        _ => Vec::new(),
+    };
+    rows.into_iter().fold(Rows::default(), Rows::add)
 }
 
 struct PlanBuilder {
     plan: QueryPlan,
+    /// By scan.
+    splits: Vec<Vec<Split>>,
+    /// Of the statement that is being added, as is `scan_count`.
+    seed: u64,
+    scan_count: u64,
     random: StdRng,
     max_width: u32,
 }
@@ -99,6 +132,26 @@ struct PlanBuilder {
 impl PlanBuilder {
     fn add_stage(&mut self, output: Output, width: u32, depth: u32) -> StageId {
         let root = self.build_node(width, depth);
+        self.push_stage(root, output, width)
+    }
+
+    fn add_scan(&mut self, seed: u64, first_row: u64) -> NodeKind {
+        let split_count = StdRng::seed_from_u64(seed).random_range(0..12);
+        let build_split = |index| {
+            let (url, version, columns, conjuncts) = Default::default();
+            Split { row_groups: vec![RowGroup { url, version, rows: index..index + 1, columns, conjuncts }] }
+        };
+        self.splits.push((first_row..first_row + split_count).map(build_split).collect());
+        self.plan.scans.push(ScanSpec {
+            table_name: String::new(),
+            columns: vec![],
+            filter: None,
+            output: vec![],
+        });
+        NodeKind::Scan(ScanId::from_index(self.plan.scans.len() - 1))
+    }
+
+    fn push_stage(&mut self, root: Node, output: Output, width: u32) -> StageId {
         let id = StageId::from_index(self.plan.stages.len());
         self.set_consumer(&root, id);
         self.plan.stages.push(Stage { root, output, width });
@@ -117,10 +170,11 @@ impl PlanBuilder {
     fn build_node(&mut self, width: u32, depth: u32) -> Node {
         let kind = match if depth == MAX_DEPTH { 0 } else { self.random.random_range(0..10) } {
             0 => {
-                let scan =
-                    ScanSpec { table_name: String::new(), columns: vec![], filter: None, output: vec![] };
-                self.plan.scans.push(scan);
-                NodeKind::Scan(ScanId::from_index(self.plan.scans.len() - 1))
+                self.scan_count += 1;
+                self.add_scan(
+                    self.seed ^ (self.scan_count - 1),
+                    (self.seed >> 16 << 14) + (self.scan_count << 4),
+                )
             }
             1 => NodeKind::ReadSpool(self.add_stage(Output::Spool, width, depth + 1)),
             2 => {
@@ -137,6 +191,6 @@ impl PlanBuilder {
                 ))
             }
         };
-        Node { kind, types: Vec::new(), estimated_row_count: 1 }
+        create_node(kind)
     }
 }

@@ -19,6 +19,7 @@ pub const WIDE: Statement = Statement {
     estimated_memory_bytes: 0,
     straggling_duration: Duration::ZERO,
     width: u32::MAX,
+    table: None,
 };
 
 pub fn start_world(coordinator_count: usize, worker_count: usize) -> World {

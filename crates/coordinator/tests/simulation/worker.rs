@@ -177,7 +177,7 @@ impl Worker {
         };
         let cuts: Vec<_> = environment.faults.keys().filter_map(find_cut).collect();
         for (execution_id, execution) in &mut self.executions {
-            let statement = environment.statements[&execution.start.attempt_id.query_id];
+            let statement = environment.statements[&execution.list_members()[0]];
             execution.metrics.memory_bytes = statement.estimated_memory_bytes.min(POOL_BYTES);
             if execution.partition == 0
                 && u128::from(execution.metrics.cpu_microseconds) < statement.straggling_duration.as_micros()
@@ -192,8 +192,11 @@ impl Worker {
             let events = if !environment.random.random_bool(0.5) {
                 Vec::new()
             } else if let Some((cut, peer)) = cut {
-                let failure =
-                    StageEvent::Failed { error: error!(ConnectionFailure, "no reply"), peer: Some(peer) };
+                let failure = StageEvent::Failed {
+                    error: error!(ConnectionFailure, "no reply"),
+                    stage: None,
+                    peer: Some(peer),
+                };
                 let is_noticed = environment.has_lasted(cut, CUT_DETECTION_DURATION)
                     && environment.now >= self.next_cut_report_time;
                 if is_noticed {
@@ -201,9 +204,13 @@ impl Worker {
                 }
                 Vec::from_iter(is_noticed.then_some(failure))
             } else if environment.has_fault(Fault::FillDisk(self.index)) {
-                vec![StageEvent::Failed { error: error!(DiskFull, "the disk is full"), peer: None }]
+                vec![StageEvent::Failed {
+                    error: error!(DiskFull, "the disk is full"),
+                    stage: None,
+                    peer: None,
+                }]
             } else if environment.has_fault(Fault::StoreOutage) && environment.random.random_bool(0.02) {
-                vec![StageEvent::Failed { error: error!(Io, "the store is down"), peer: None }]
+                vec![StageEvent::Failed { error: error!(Io, "the store is down"), stage: None, peer: None }]
             } else {
                 execution.advance(&mut environment.exchanges, &mut environment.random)
             };

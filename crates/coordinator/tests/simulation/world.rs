@@ -95,6 +95,7 @@ impl World {
             statement,
             starts: Vec::new(),
             priorities: Vec::new(),
+            attempt_ids: Default::default(),
             ended_at: None,
             statistics: Default::default(),
             response: None,
@@ -164,7 +165,10 @@ impl World {
 
     fn check_release(&self) {
         for execution in self.workers.iter().flatten().flat_map(|worker| worker.executions.values()) {
-            let Some(ended_at) = self.records[&execution.start.attempt_id.query_id].ended_at else {
+            let mut end_times =
+                execution.list_members().into_iter().map(|query_id| self.records[&query_id].ended_at);
+            let Some(ended_at) = end_times.try_fold(Duration::ZERO, |last, time| Some(last.max(time?)))
+            else {
                 continue;
             };
             let deadline = ended_at.max(self.last_pause_time) + RELEASE_TIMEOUT;

@@ -6,6 +6,7 @@ pub(crate) mod cast;
 pub(crate) mod comparison;
 mod decimal;
 mod division;
+mod mask;
 mod membership;
 pub(crate) mod row_list;
 
@@ -56,6 +57,9 @@ pub(crate) fn plan_call<'a>(
                 Ok(Arc::new(BooleanArray::new(if is_negated { !&validity } else { validity }, None)))
             });
             Ok(Plan::new(kernel, arguments, types))
+        }
+        (Function::BuildMask, _) => {
+            Ok(Plan::new(Box::new(mask::build_mask), arguments, std::iter::repeat(DataType::Boolean)))
         }
         (Function::Not, [_]) => {
             let kernel: Kernel =

@@ -21,7 +21,8 @@ impl Distributor<'_> {
         let key_positions = BTreeSet::from_iter(layout.list_positions(keys));
         let mut columns: Vec<_> =
             key_positions.iter().map(|&position| layout.columns[position].clone()).collect();
-        let keys: Vec<_> = columns.iter().filter_map(|columns| columns.first().copied()).collect();
+        let keys = columns.iter().filter(|columns| columns.is_disjoint(&self.mask_keys));
+        let keys: Vec<_> = keys.filter_map(|columns| columns.first().copied()).collect();
         columns.extend(aggregates.iter().map(|(column, _)| ColumnSet::from([*column])));
         let resolve =
             |(_, aggregate): &(_, Aggregate)| aggregate.map_column(|column| layout.get_position(column));

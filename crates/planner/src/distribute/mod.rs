@@ -1,6 +1,7 @@
 //! Cuts an optimized [`Query`] into stages, and chooses their exchanges and widths.
 
 mod aggregate;
+mod fan_out;
 mod fixed_memory;
 mod fragment;
 mod hot_keys;
@@ -21,10 +22,12 @@ use plimsoll_protocol::routing::Hop;
 use plimsoll_protocol::scan::ScanSpec;
 use plimsoll_scan::Table;
 
+pub use self::fan_out::distribute_pass;
 use self::fragment::{Fragment, Layout};
 use crate::cost::{CostModel, Size};
 use crate::estimate::Estimator;
 use crate::guard::build_filter_predicate;
+use crate::merge::Subscription;
 use crate::relation::{
     ColumnId, ColumnSet, ColumnTypes, Expr, Operator, PositionalExpr, Query, Relation, Scan,
 };
@@ -35,49 +38,9 @@ pub fn distribute_query(
     estimator: Estimator,
     cost_model: &CostModel,
 ) -> Result<(QueryPlan, Vec<Arc<Table>>)> {
-    let required = query.collect_result_columns();
-    let mut distributor = Distributor {
-        types: query.types,
-        estimator,
-        cost_model,
-        stages: vec![],
-        output_sizes: vec![],
-        scans: vec![],
-        tables: vec![],
-        shared: query
-            .shared
-            .into_iter()
-            .zip(query.shared_columns)
-            .map(|(body, columns)| Shared::Pending(body, columns))
-            .collect(),
-        total_cost: 0.0,
-        state_bytes: 0.0,
-    };
-    let fragment = distributor.lower_relation(&query.root, &required);
-    let fragment = distributor.sort_result(fragment, &query.order).select(&query.output, &distributor.types);
-    let fragment = if query.order.is_empty() { distributor.narrow_result(fragment) } else { fragment };
-    distributor.add_stage(fragment, Output::Result);
-    distributor.route_exchanges();
-    distributor.add_runtime_filters();
-    let plan = QueryPlan {
-        minimum_reservation_bytes: resources::compute_minimum_reservation(&distributor.stages),
-        fixed_memory_bytes: fixed_memory::bound_fixed_bytes(
-            &distributor.stages,
-            &distributor.scans,
-            &cost_model.shape,
-        ),
-        estimated_memory_bytes: resources::estimate_memory_bytes(
-            distributor.state_bytes,
-            distributor.total_cost,
-            &cost_model.shape,
-        ),
-        estimated_cpu_ms: (distributor.total_cost / 1e6).ceil() as u64,
-        stages: distributor.stages,
-        scans: distributor.scans,
-    };
-    limits::check_plan(&plan)?;
-    plan.validate()?;
-    Ok((plan, distributor.tables))
+    let mut distributor = Distributor::new(estimator, cost_model);
+    distributor.add_query(query, Vec::new());
+    distributor.finish_plan()
 }
 
 #[derive(Clone)]
@@ -85,6 +48,7 @@ enum Shared {
     /// The relation, and the columns that are read from it.
     Pending(Relation, ColumnSet),
     Spooled(StageId, Layout),
+    Subscribed(Subscription),
 }
 
 struct Distributor<'a> {
@@ -97,12 +61,69 @@ struct Distributor<'a> {
     scans: Vec<ScanSpec>,
     tables: Vec<Arc<Table>>,
     shared: Vec<Shared>,
+    /// The stage of each source of a pass, and its layout in the pass's columns.
+    sources: Vec<Option<(StageId, Layout)>>,
+    /// Grouping keys that rows are not partitioned by, so that each member can merge its groups in place.
+    mask_keys: ColumnSet,
     total_cost: f64,
     /// The state of all operators on one worker.
     state_bytes: f64,
 }
 
-impl Distributor<'_> {
+impl<'a> Distributor<'a> {
+    fn new(estimator: Estimator, cost_model: &'a CostModel) -> Self {
+        Self {
+            types: ColumnTypes::default(),
+            estimator,
+            cost_model,
+            stages: vec![],
+            output_sizes: vec![],
+            scans: vec![],
+            tables: vec![],
+            shared: vec![],
+            sources: vec![],
+            mask_keys: ColumnSet::new(),
+            total_cost: 0.0,
+            state_bytes: 0.0,
+        }
+    }
+
+    /// Adds the stages of `query`, whose columns `self.estimator` describes. `sources` follow its shared relations.
+    fn add_query(&mut self, query: Query, sources: Vec<Shared>) {
+        let required = query.collect_result_columns();
+        let own = query.shared.into_iter().zip(query.shared_columns);
+        self.shared = own.map(|(body, columns)| Shared::Pending(body, columns)).chain(sources).collect();
+        self.types = query.types;
+        let fragment = self.lower_relation(&query.root, &required);
+        let fragment = self.sort_result(fragment, &query.order).select(&query.output, &self.types);
+        let fragment = if query.order.is_empty() { self.narrow_result(fragment) } else { fragment };
+        self.add_stage(fragment, Output::Result);
+    }
+
+    fn finish_plan(mut self) -> Result<(QueryPlan, Vec<Arc<Table>>)> {
+        self.route_exchanges();
+        self.add_runtime_filters();
+        let plan = QueryPlan {
+            minimum_reservation_bytes: resources::compute_minimum_reservation(&self.stages),
+            fixed_memory_bytes: fixed_memory::bound_fixed_bytes(
+                &self.stages,
+                &self.scans,
+                &self.cost_model.shape,
+            ),
+            estimated_memory_bytes: resources::estimate_memory_bytes(
+                self.state_bytes,
+                self.total_cost,
+                &self.cost_model.shape,
+            ),
+            estimated_cpu_ms: (self.total_cost / 1e6).ceil() as u64,
+            stages: self.stages,
+            scans: self.scans,
+        };
+        limits::check_plan(&plan)?;
+        plan.validate()?;
+        Ok((plan, self.tables))
+    }
+
     /// Returns a fragment that emits those columns of `relation` that are in `required`.
     fn lower_relation(&mut self, relation: &Relation, required: &ColumnSet) -> Fragment {
         plimsoll_budget::check_budget();
@@ -154,7 +175,8 @@ impl Distributor<'_> {
         self.state_bytes += state_bytes / f64::from(width);
     }
 
-    fn add_stage(&mut self, fragment: Fragment, output: Output) -> StageId {
+    fn add_stage(&mut self, mut fragment: Fragment, output: Output) -> StageId {
+        self.order_subscriptions(&mut fragment);
         let stage = StageId::from_index(self.stages.len());
         self.output_sizes.push(self.get_size(&fragment));
         for producer in fragment.producers {
@@ -168,6 +190,7 @@ impl Distributor<'_> {
 
     /// Ends the stage of `fragment`, and starts one of `width` that receives its rows.
     fn exchange(&mut self, fragment: Fragment, distribution: Distribution, width: u32) -> Fragment {
+        let fragment = self.end_branch(fragment);
         let size = self.get_size(&fragment);
         let copy_count = if distribution == Distribution::Broadcast { f64::from(width) } else { 1.0 };
         self.total_cost += size.get_exchange_cost() * copy_count;
@@ -234,6 +257,9 @@ impl Distributor<'_> {
 
     fn read_shared(&mut self, index: usize, columns: &[(ColumnId, ColumnId)], row_count: f64) -> Fragment {
         let (stage, mut layout) = match self.shared[index].clone() {
+            Shared::Subscribed(subscription) => {
+                return self.subscribe_fragment(&subscription, columns, row_count);
+            }
             Shared::Spooled(stage, layout) => (stage, layout),
             Shared::Pending(body, required) => {
                 let fragment = self.lower_relation(&body, &required);
@@ -301,19 +327,25 @@ impl Distributor<'_> {
     ) -> Fragment {
         let width = inputs.iter().map(|input| input.layout.width).max().unwrap_or(1);
         let mut layout = Layout::new(columns.iter().map(|(column, _)| *column), width);
-        let (mut nodes, mut producers) = (Vec::new(), Vec::new());
+        let (mut nodes, mut producers, mut partitionings) = (Vec::new(), Vec::new(), Vec::new());
         for (index, input) in inputs.into_iter().enumerate() {
-            let mut input =
-                input.select(&Vec::from_iter(columns.iter().map(|(_, sources)| sources[index])), &self.types);
+            let sources = Vec::from_iter(columns.iter().map(|(_, sources)| sources[index]));
+            let mut input = input.select(&sources, &self.types);
             if input.layout.is_width_fixed && input.layout.width != width {
                 input = self.exchange(input, Distribution::Any, width);
             }
             layout.is_width_fixed |= input.layout.is_width_fixed;
+            partitionings.push(input.layout.match_partitioning(&sources));
             producers.extend(input.producers);
             match input.node.kind {
                 NodeKind::Union(nested) => nodes.extend(nested),
                 _ => nodes.push(input.node),
             }
+        }
+        partitionings.dedup();
+        if let [Some(positions)] = &partitionings[..] {
+            layout.partitioning =
+                positions.iter().map(|&position| layout.columns[position].clone()).collect();
         }
         Fragment { producers, ..Fragment::new(NodeKind::Union(nodes), layout, row_count, &self.types) }
     }

@@ -4,6 +4,7 @@
 
 use plimsoll_protocol::plan::{AggregateSpec, Distribution, Node, NodeKind, Output, Stage, StageId};
 use plimsoll_protocol::routing::Hop;
+use plimsoll_protocol::sharing::Subscription;
 
 use super::{Distributor, resources};
 use crate::cost::Size;
@@ -47,7 +48,9 @@ impl Distributor<'_> {
         let stage = &self.stages[producer];
         let Output::Exchange { consumer, distribution, .. } = &stage.output else { return None };
         let width = self.stages[*consumer].width;
-        let merge = find_merge(&self.stages[*consumer].root, producer, &stage.root);
+        let origin =
+            if let NodeKind::ReadSpool(spool) = stage.root.kind { &self.stages[spool] } else { stage };
+        let merge = find_merge(&self.stages[*consumer].root, producer, &origin.root);
         let group_size = Hop::FromRelay.get_max_route_count(width as usize) as f64;
         let relayed_row_count =
             merge.map_or(size.row_count, |(_, group_count)| size.row_count.min(group_count * group_size));
@@ -116,7 +119,9 @@ fn find_merge<'a>(node: &'a Node, producer: StageId, partial: &Node) -> Option<(
 pub(super) fn renumber_sources(node: &mut Node, exchange_indexes: &[StageId], spool_indexes: &[StageId]) {
     match &mut node.kind {
         NodeKind::Receive(stage) => *stage = exchange_indexes[*stage],
-        NodeKind::ReadSpool(stage) => *stage = spool_indexes[*stage],
+        NodeKind::ReadSpool(stage) | NodeKind::Subscribe(Subscription { stage, .. }) => {
+            *stage = spool_indexes[*stage]
+        }
         _ => {}
     }
     node.get_inputs_mut()

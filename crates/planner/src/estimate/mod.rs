@@ -19,7 +19,7 @@ use self::histogram::Histogram;
 use self::sampling::{Samples, ValueCounts};
 use self::scan::SamplingPolicy;
 use crate::expression::{collect_columns, get_call};
-use crate::relation::{Aggregate, ColumnId, Expr, Operator, Query, Relation};
+use crate::relation::{Aggregate, ColumnId, ColumnSet, Expr, Operator, Query, Relation};
 
 /// Keeps products of row counts finite.
 const MAX_ROW_COUNT: f64 = 1e24;
@@ -38,6 +38,7 @@ struct ColumnEstimate {
     source_row_count: f64,
 }
 
+#[derive(Clone)]
 pub struct Estimator {
     runtime: Handle,
     columns: HashMap<ColumnId, ColumnEstimate>,
@@ -116,6 +117,10 @@ impl Estimator {
     /// Chooses the columns to sample, for the relations of `query`.
     pub fn plan_sampling(&mut self, query: &Query) {
         self.policy = SamplingPolicy::new(query);
+    }
+
+    pub fn add_sampled_columns(&mut self, columns: ColumnSet) {
+        self.policy.columns.extend(columns);
     }
 
     pub fn add_shared_relation(&mut self, row_count: f64) {
@@ -280,6 +285,12 @@ impl Estimator {
             let values = self.get_histogram(column)?.draw_values(&types[column])?;
             ValueCounts::from_expr(expr, vec![values]).filter(ValueCounts::has_collisions)
         })
+    }
+
+    pub fn define_mask(&mut self, column: ColumnId, bit_count: usize, row_count: f64) {
+        let mut estimate = ColumnEstimate::build_unknown(&DataType::Int64, row_count);
+        estimate.set_bounds(Some((1.0, (bit_count as f64).exp2())), &DataType::Int64);
+        self.columns.insert(column, estimate);
     }
 
     /// Describes a column that takes its value from one of `exprs`.

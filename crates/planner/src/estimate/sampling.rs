@@ -19,7 +19,7 @@ const MAX_EVALUATED_PREDICATES: usize = 256;
 const MAX_COUNTED_VALUES: usize = 4096;
 
 /// Sampled values by column. The columns of one *source* have values from the same rows.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Samples {
     columns: HashMap<ColumnId, (usize, ArrayRef)>,
     source_count: usize,

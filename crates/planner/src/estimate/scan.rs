@@ -20,7 +20,7 @@ const MAX_SAMPLED_COLUMNS: usize = 64;
 const MIN_FILTERED_ROWS: usize = 64;
 
 /// Which samples are worth reading for a query.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct SamplingPolicy {
     has_join: bool,
     /// The columns that grouping keys and predicates above the scans depend on.

@@ -94,6 +94,10 @@ impl FileList {
         Self(directories.into_iter().filter(|directory| !directory.get_files().is_empty()).collect())
     }
 
+    pub(super) fn get_directories(&self) -> &[Arc<Directory>] {
+        &self.0
+    }
+
     pub fn get_file_count(&self) -> usize {
         self.0.iter().map(|directory| directory.get_files().len()).sum()
     }

@@ -4,6 +4,7 @@
 //! predicates are known, [`Table::freeze`] lists the partitions that they select. Every estimate and every attempt
 //! then uses that snapshot.
 
+mod combination;
 mod commit_markers;
 mod directory;
 mod estimate;
@@ -36,6 +37,7 @@ use plimsoll_protocol::scan::{RowGroup, ScanSpec, Split};
 use plimsoll_protocol::{Result, bail};
 use tokio::sync::OnceCell;
 
+pub use self::combination::{CombinedScans, ScanFiles};
 use self::directory::Directory;
 pub(crate) use self::directory::SharedEntries;
 pub use self::directory::list_tables;

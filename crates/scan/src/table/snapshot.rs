@@ -22,9 +22,15 @@ pub struct Snapshot {
     pub root: Arc<Directory>,
     /// The URL of the last directory in scan order that the statement needs, if it needs only the first rows.
     last_url: Option<String>,
+    /// If set, these listed directories replace the tree below `root`.
+    directories: Option<Vec<Arc<Directory>>>,
 }
 
 impl Snapshot {
+    pub fn from_directories(root: Arc<Directory>, directories: Vec<Arc<Directory>>) -> Self {
+        Self { root, last_url: None, directories: Some(directories) }
+    }
+
     /// Covers the directories that pass `filter`, or only enough of them for the first `row_limit` rows.
     pub async fn create(
         storage: &TableStorage,
@@ -39,10 +45,10 @@ impl Snapshot {
                 list_consistently(storage, root, &|directory| Ok(directory.compare_url(&last_url).is_le()))
                     .await?;
             if find_last_url(storage, &root, row_count).await?.as_ref() == Some(&last_url) {
-                return Ok(Self { root, last_url: Some(last_url) });
+                return Ok(Self { root, last_url: Some(last_url), directories: None });
             }
         }
-        Ok(Self { root: list_consistently(storage, root, filter).await?, last_url: None })
+        Ok(Self { root: list_consistently(storage, root, filter).await?, last_url: None, directories: None })
     }
 
     /// `filter` passes no directory that the snapshot's filter rejected, so this makes no request.
@@ -51,6 +57,12 @@ impl Snapshot {
         storage: &TableStorage,
         filter: DirectoryFilter<'_>,
     ) -> Result<FileList> {
+        if let Some(directories) = &self.directories {
+            let select = |directory: &Arc<Directory>| {
+                filter(directory).map(|is_selected| is_selected.then(|| directory.clone())).transpose()
+            };
+            return directories.iter().filter_map(select).collect::<Result<_>>().map(FileList::new);
+        }
         let is_selected = |directory: &Directory| {
             Ok(self.last_url.as_ref().is_none_or(|url| directory.compare_url(url).is_le())
                 && filter(directory)?)

@@ -133,8 +133,10 @@ impl ControlState {
         for slot in self.slots.list_slots().filter(|slot| status.is_storage_stalled && slot.is_running()) {
             let error =
                 error!(SpillFailure, "a worker's spill disk, store or table storage does not respond");
-            let event =
-                WorkerMessage::Event(slot.request.execution_id, StageEvent::Failed { error, peer: None });
+            let event = WorkerMessage::Event(
+                slot.request.execution_id,
+                StageEvent::Failed { error, stage: None, peer: None },
+            );
             self.effects.push(Effect::Send(slot.connection, event));
         }
         self.update_slots();

@@ -6,6 +6,7 @@
 
 mod coalescer;
 mod early_rows;
+mod fan_out;
 mod lanes;
 mod pipeline;
 mod queued_split;
@@ -14,8 +15,8 @@ mod stage;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,16 +27,18 @@ use plimsoll_memory::{MemoryPool, QueryMemory, Reservation};
 use plimsoll_operators::pipeline::REVOCATION_SCRATCH_BYTES;
 use plimsoll_operators::spool::Spool;
 use plimsoll_protocol::execution::{ExecutionMetrics, ExecutionSpec, StageCommand, StageEvent};
-use plimsoll_protocol::plan::{Output, StageId};
+use plimsoll_protocol::plan::{NodeKind, Output, StageId};
 use plimsoll_protocol::scan::Split;
+use plimsoll_protocol::sharing::MemberSet;
 use plimsoll_protocol::{Error, Result};
 use plimsoll_scan::TableStorage;
 use plimsoll_spill::{SpillDirectory, SpillSpace};
 use plimsoll_store::Store;
-use tokio::sync::{SetOnce, watch};
+use tokio::sync::{SetOnce, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::fan_out::Branch;
 use self::stage::{FilterRegistry, StageRunner};
 use crate::scheduler::{CpuCounters, TaskGroup, TaskScheduler};
 
@@ -94,6 +97,7 @@ impl Executor {
             report: Box::new(report),
             stages: spec.plan.stages.iter().map(|_| StageState::default()).collect(),
             splits: spec.plan.scans.iter().map(|_| async_channel::unbounded()).collect(),
+            stage_members: spec.plan.list_stage_members(),
             is_suspended: watch::Sender::new(false),
             spools: Mutex::default(),
             runtime_filters: Mutex::default(),
@@ -103,8 +107,10 @@ impl Executor {
         if let Err(error) =
             state.task_group.memory.get_owner().create_sibling("Output").run(|| state.open_exchanges())
         {
-            state.report_failure(error);
+            state.report_failure(error, None);
         }
+        state.open_subscriptions();
+        state.count_spool_readers();
         Execution { state, runners: Mutex::default(), has_read_input: false.into() }
     }
 }
@@ -156,6 +162,7 @@ impl Execution {
             StageCommand::SetBoundaries { stage, boundaries } => {
                 drop(state.get_stage(stage).boundaries.set(boundaries))
             }
+            StageCommand::DropStages(stages) => stages.into_iter().for_each(|stage| state.drop_stage(stage)),
             StageCommand::SetPriority(priority) => {
                 state.task_group.set_priority(priority);
                 if let Some(transport) = &state.config.transport {
@@ -193,7 +200,14 @@ struct StageState {
     outbox: Mutex<Option<Arc<Outbox>>>,
     /// Fires when no consumer needs more of the stage's rows.
     closed: CancellationToken,
+    dropped: CancellationToken,
     boundaries: SetOnce<Vec<Bytes>>,
+    /// The nodes that have yet to open the stage's spool.
+    spool_reader_count: AtomicUsize,
+    /// By fan-out stage, until this stage has subscribed to it or never will.
+    branch_senders: Mutex<HashMap<StageId, oneshot::Sender<Branch>>>,
+    /// Those of a fan-out stage, each with its subscriber.
+    branch_receivers: Mutex<Vec<(StageId, oneshot::Receiver<Branch>)>>,
 }
 
 type SplitChannel = (async_channel::Sender<Option<Split>>, async_channel::Receiver<Option<Split>>);
@@ -206,6 +220,7 @@ struct ExecutionState {
     spill_space: SpillSpace,
     report: Box<dyn Fn(StageEvent) + Send + Sync>,
     stages: Vec<StageState>,
+    stage_members: Vec<MemberSet>,
     splits: Vec<SplitChannel>,
     is_suspended: watch::Sender<bool>,
     spools: Mutex<HashMap<StageId, Arc<Spool>>>,
@@ -250,11 +265,41 @@ impl ExecutionState {
         Ok(())
     }
 
-    fn report_failure(&self, error: Error) {
+    fn count_spool_readers(&self) {
+        let mut nodes = Vec::from_iter(self.spec.plan.stages.iter().map(|stage| &stage.root));
+        while let Some(node) = nodes.pop() {
+            if let NodeKind::ReadSpool(stage) = node.kind {
+                self.stages[stage].spool_reader_count.fetch_add(1, Relaxed);
+            }
+            nodes.extend(node.get_inputs());
+        }
+    }
+
+    /// Returns the spool of `stage`, which is released with its last reader.
+    fn open_spool(&self, stage: StageId) -> Option<Arc<Spool>> {
+        let mut spools = self.spools.lock();
+        match self.stages[stage].spool_reader_count.fetch_sub(1, Relaxed) {
+            1 => spools.remove(&stage),
+            _ => spools.get(&stage).cloned(),
+        }
+    }
+
+    fn drop_stage(&self, stage: StageId) {
+        let state = self.get_stage(stage);
+        state.dropped.cancel();
+        state.closed.cancel();
+        state.branch_senders.lock().clear();
+        state.branch_receivers.lock().clear();
+        *state.inbox.lock() = None;
+        *state.outbox.lock() = None;
+        self.spools.lock().remove(&stage);
+    }
+
+    fn report_failure(&self, error: Error, stage: Option<StageId>) {
         let peer = self.stages.iter().find_map(|stage| {
             let inbox_peer = stage.inbox.lock().as_ref().and_then(|inbox| inbox.get_failed_peer());
             inbox_peer.or_else(|| stage.outbox.lock().as_ref().and_then(|outbox| outbox.get_failed_peer()))
         });
-        (self.report)(StageEvent::Failed { error, peer });
+        (self.report)(StageEvent::Failed { error, stage, peer });
     }
 }

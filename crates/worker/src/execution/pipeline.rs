@@ -1,4 +1,4 @@
-//! A chain of operators, and its execution within one task.
+//! A chain of operators, which may end in several branches, and its execution within one task.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use arrow::datatypes::DataType;
 use plimsoll_exchange::Outbox;
 use plimsoll_operators::Context;
+use plimsoll_operators::masks::MaskedBatch;
 use plimsoll_operators::pipeline::{OPERATOR_SCRATCH_BYTES, Operator, Output, Source};
 use plimsoll_operators::spool::Spool;
 use plimsoll_page::format::MAX_PAGE_BYTES;
@@ -16,6 +17,7 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use super::coalescer::Coalescer;
+use super::fan_out::{Branch, Subscriber};
 use crate::scheduler::Task;
 
 /// How long a task waits for credit while it keeps another from starting. After that it spills its output.
@@ -37,8 +39,14 @@ pub fn ignore_closed_output(result: Result<()>) -> Result<()> {
 }
 
 #[derive(Clone)]
+enum Consumer {
+    Operator(Arc<dyn Operator>),
+    FanOut(Arc<[Branch]>),
+}
+
+#[derive(Clone)]
 pub struct PipelineNode {
-    pub operator: Arc<dyn Operator>,
+    consumer: Consumer,
     pub context: Arc<Context>,
     /// Smaller batches are combined before they reach the operator.
     pub min_batch_rows: usize,
@@ -47,11 +55,32 @@ pub struct PipelineNode {
 impl PipelineNode {
     /// Wraps an operator whose cost for each batch is worth amortizing.
     pub fn new(operator: Arc<dyn Operator>, context: &Arc<Context>) -> Self {
-        Self { operator, context: context.clone(), min_batch_rows: MAX_BATCH_ROWS / 2 }
+        Self {
+            consumer: Consumer::Operator(operator),
+            context: context.clone(),
+            min_batch_rows: MAX_BATCH_ROWS / 2,
+        }
     }
 
     pub fn new_streaming(operator: impl Operator + 'static, context: &Arc<Context>) -> Self {
-        Self { operator: Arc::new(operator), context: context.clone(), min_batch_rows: 0 }
+        Self { min_batch_rows: 0, ..Self::new(Arc::new(operator), context) }
+    }
+
+    pub fn new_fan_out(branches: Vec<Branch>, context: &Arc<Context>) -> Self {
+        Self {
+            consumer: Consumer::FanOut(branches.into()),
+            context: context.clone(),
+            min_batch_rows: MAX_BATCH_ROWS / 2,
+        }
+    }
+
+    fn get_operator(&self) -> Option<&Arc<dyn Operator>> {
+        if let Consumer::Operator(operator) = &self.consumer { Some(operator) } else { None }
+    }
+
+    fn iterate_open_branches(&self) -> impl Iterator<Item = &Branch> {
+        let branches = if let Consumer::FanOut(branches) = &self.consumer { &branches[..] } else { &[] };
+        branches.iter().filter(|branch| !branch.subscriber.is_abandoned())
     }
 }
 
@@ -111,14 +140,25 @@ impl Pipeline {
     }
 
     pub fn prepare_task(&self, lane: usize) {
-        self.nodes.iter().for_each(|node| node.operator.prepare_task(lane));
+        for node in &self.nodes {
+            node.get_operator().inspect(|operator| operator.prepare_task(lane));
+            node.iterate_open_branches().for_each(|branch| branch.pipeline.prepare_task(lane));
+        }
     }
 
     /// Removes the earliest rows that an operator has deferred on `lane`, which are those of the last such operator.
     /// Returns them with the pipeline that starts at that operator.
     pub fn take_deferred_rows(&self, lane: usize) -> Option<(Arc<dyn Source>, Self)> {
         self.nodes.iter().enumerate().rev().find_map(|(index, node)| {
-            let rows = node.operator.clone().take_deferred_rows(lane)?;
+            let Some(operator) = node.get_operator() else {
+                return node.iterate_open_branches().find_map(|branch| {
+                    let (rows, pipeline) = branch.pipeline.take_deferred_rows(lane)?;
+                    let branch =
+                        Branch { subscription: None, pipeline, subscriber: branch.subscriber.clone() };
+                    Some((rows, Self::new(PipelineNode::new_fan_out(vec![branch], &node.context), None)))
+                });
+            };
+            let rows = operator.clone().take_deferred_rows(lane)?;
             Some((
                 rows,
                 Self {
@@ -146,6 +186,7 @@ impl Pipeline {
             lane,
             outbox: self.outbox.as_deref(),
             waits_for_credit: true,
+            subscriber: None,
             charged_time: lane.task.get_cpu_time(),
         };
         let mut output = ChainOutput {
@@ -178,11 +219,15 @@ impl Pipeline {
 }
 
 fn compute_scratch_bytes(nodes: &[PipelineNode], source_row_bytes: usize) -> usize {
-    let row_bytes =
-        source_row_bytes + nodes.iter().map(|node| node.operator.get_max_row_bytes()).sum::<usize>();
-    let oversize_bytes = OVERSIZE_ROW_COPIES * row_bytes.saturating_sub(MAX_PAGE_BYTES);
+    let operators = nodes.iter().filter_map(PipelineNode::get_operator);
+    let row_bytes = source_row_bytes + operators.map(|operator| operator.get_max_row_bytes()).sum::<usize>();
+    // Branches run one at a time, and each counts the copies of an oversize row.
+    let branches = nodes.iter().flat_map(PipelineNode::iterate_open_branches);
+    let oversize_bytes = branches
+        .map(|branch| branch.pipeline.get_scratch_bytes(row_bytes))
+        .fold(OVERSIZE_ROW_COPIES * row_bytes.saturating_sub(MAX_PAGE_BYTES), usize::max);
     let operator_bytes = nodes.iter().map(|node| {
-        node.operator.get_extra_scratch_bytes()
+        node.get_operator().map_or(0, |operator| operator.get_extra_scratch_bytes())
             + if node.min_batch_rows > 0 { OPERATOR_SCRATCH_BYTES } else { OPERATOR_SCRATCH_BYTES / 2 }
     });
     oversize_bytes + operator_bytes.sum::<usize>()
@@ -201,6 +246,8 @@ struct TaskState<'a> {
     lane: &'a Lane<'a>,
     outbox: Option<&'a Outbox>,
     waits_for_credit: bool,
+    /// That of the innermost branch that is running.
+    subscriber: Option<&'a Subscriber>,
     /// The task's CPU time that has been attributed to nodes.
     charged_time: Duration,
 }
@@ -208,7 +255,9 @@ struct TaskState<'a> {
 impl TaskState<'_> {
     fn charge_cpu_time(&mut self, context: &Context) {
         let time = self.lane.task.get_cpu_time();
-        context.counters.cpu_nanoseconds.fetch_add((time - self.charged_time).as_nanos() as u64, Relaxed);
+        let nanoseconds = (time - self.charged_time).as_nanos() as u64;
+        context.counters.cpu_nanoseconds.fetch_add(nanoseconds, Relaxed);
+        self.subscriber.inspect(|subscriber| subscriber.add_cpu_time(nanoseconds));
         self.charged_time = time;
     }
 
@@ -237,24 +286,56 @@ impl TaskState<'_> {
 
 struct ChainOutput<'a, 'task> {
     producer: &'a Context,
-    nodes: &'a [PipelineNode],
+    nodes: &'task [PipelineNode],
+    /// Empty within a branch, where they would take scratch for every branch at once.
     coalescers: &'a mut [Coalescer],
     is_source: bool,
     state: &'a mut TaskState<'task>,
 }
 
-fn push_batch(
-    node: &PipelineNode,
-    nodes: &[PipelineNode],
-    coalescers: &mut [Coalescer],
-    state: &mut TaskState,
+/// Fails only if the task is cancelled, or once no branch needs further rows.
+fn push_to_branches<'task>(
+    branches: &'task [Branch],
+    state: &mut TaskState<'task>,
     batch: Batch,
 ) -> Result<()> {
+    let (mut masked, mut is_needed) = (MaskedBatch::new(batch.clone()), false);
+    for Branch { subscription, pipeline, subscriber } in branches {
+        let rows = match subscription {
+            Some(_) if subscriber.is_closed() => continue,
+            Some(subscription) => masked.select_rows(subscription)?,
+            None => Some(batch.clone()),
+        };
+        is_needed = true;
+        let Some(rows) = rows else { continue };
+        let outer_subscriber = state.subscriber.replace(subscriber);
+        let (producer, nodes) = (&*subscriber.context, &pipeline.nodes[..]);
+        let result = ChainOutput { producer, nodes, coalescers: &mut [], is_source: false, state }.emit(rows);
+        state.subscriber = outer_subscriber;
+        if let Err(error) = result {
+            subscriber.close_branch(error);
+            state.lane.task.check_cancellation()?;
+        }
+    }
+    if is_needed { Ok(()) } else { Err(build_closed_error()) }
+}
+
+fn push_batch<'task>(
+    node: &'task PipelineNode,
+    nodes: &'task [PipelineNode],
+    coalescers: &mut [Coalescer],
+    state: &mut TaskState<'task>,
+    batch: Batch,
+) -> Result<()> {
+    let operator = match &node.consumer {
+        Consumer::Operator(operator) => operator,
+        Consumer::FanOut(branches) => return push_to_branches(branches, state, batch),
+    };
     if nodes.is_empty() {
         state.wait_for_credit(&node.context)?;
     }
     let mut output = ChainOutput { producer: &node.context, nodes, coalescers, is_source: false, state };
-    let result = node.context.owner.run(|| node.operator.push(batch, &mut output));
+    let result = node.context.owner.run(|| operator.push(batch, &mut output));
     state.charge_cpu_time(&node.context);
     result
 }
@@ -268,7 +349,9 @@ impl Output for ChainOutput<'_, '_> {
             return Ok(());
         }
         let (node, nodes) = self.nodes.split_first().expect("a sink emits nothing");
-        let (coalescer, coalescers) = self.coalescers.split_first_mut().expect("each node has a coalescer");
+        let Some((coalescer, coalescers)) = self.coalescers.split_first_mut() else {
+            return push_batch(node, nodes, &mut [], self.state, batch);
+        };
         let batches = coalescer.push(batch, node.min_batch_rows)?;
         batches
             .into_iter()
@@ -281,7 +364,9 @@ impl Output for ChainOutput<'_, '_> {
         if self.is_source && self.state.lane.stopped.is_cancelled() {
             return Err(build_closed_error());
         }
-        self.state.lane.task.yield_cpu()
+        let task = self.state.lane.task;
+        self.state.subscriber.map_or(Ok(()), |subscriber| subscriber.check_progress())?;
+        task.yield_cpu()
     }
 
     fn get_lane(&self) -> usize {

@@ -41,26 +41,6 @@ impl<'a> NodeRun<'a> {
     }
 }
 
-fn get_operator_name(node: &Node) -> &'static str {
-    match &node.kind {
-        NodeKind::Scan(_) => "Scan",
-        NodeKind::Values(_) => "Values",
-        NodeKind::Receive(_) => "Receive",
-        NodeKind::ReadSpool(_) => "ReadSpool",
-        NodeKind::Filter { .. } => "Filter",
-        NodeKind::Project { .. } => "Project",
-        NodeKind::Expand { .. } => "Expand",
-        NodeKind::Limit { .. } => "Limit",
-        NodeKind::Union(_) => "Union",
-        NodeKind::Join { .. } => "Join",
-        NodeKind::Aggregate { spec, .. } if spec.is_partial => "PartialAggregate",
-        NodeKind::Aggregate { .. } => "Aggregate",
-        NodeKind::Sort { .. } => "Sort",
-        NodeKind::Window { .. } => "Window",
-        NodeKind::RuntimeFilter { .. } => "RuntimeFilter",
-    }
-}
-
 pub struct StageRunner<'a> {
     execution: &'a Arc<ExecutionState>,
     id: StageId,
@@ -72,10 +52,12 @@ impl<'a> StageRunner<'a> {
     pub async fn run_stage(execution: Arc<ExecutionState>, id: StageId) {
         let runner = StageRunner { execution: &execution, id, stage: &execution.spec.plan.stages[id] };
         let run = execution.task_group.memory.get_owner().run_future(runner.run().boxed());
-        let outcome = std::panic::AssertUnwindSafe(run).catch_unwind().await;
+        let (run, state) = (std::panic::AssertUnwindSafe(run).catch_unwind(), execution.get_stage(id));
+        let Some(outcome) = state.dropped.run_until_cancelled(run).await else { return };
+        state.branch_senders.lock().clear();
         match outcome.unwrap_or_else(|_| Err(error!(Internal, "stage {id} panicked"))) {
             Ok(event) => (execution.report)(event),
-            Err(error) => execution.report_failure(error),
+            Err(error) => execution.report_failure(error, Some(id)),
         }
     }
 
@@ -83,6 +65,7 @@ impl<'a> StageRunner<'a> {
         let (root, context) =
             (self.create_node_run(&self.stage.root), self.create_context("Output", Usage::State));
         let (mut sent_row_counts, mut traffic, mut parts) = (Vec::new(), Traffic::default(), Vec::new());
+        let mut subscribers = Vec::new();
         match &self.stage.output {
             Output::Exchange { consumer, distribution, hop } => {
                 let destination_count = self.execution.spec.plan.stages[*consumer].width as usize;
@@ -95,6 +78,15 @@ impl<'a> StageRunner<'a> {
                 self.run_into(&root, spool.clone(), &context).await?;
                 self.execution.spools.lock().insert(self.id, spool);
             }
+            Output::FanOut => {
+                let branches = self.execution.collect_branches(self.id).await;
+                subscribers.extend(branches.iter().map(|branch| branch.subscriber.clone()));
+                if !branches.is_empty() {
+                    let pipeline = Pipeline::new(PipelineNode::new_fan_out(branches, &context), None);
+                    ignore_closed_output(self.run_node(&root, &pipeline).await)?;
+                }
+                self.close_inputs(&root);
+            }
             Output::Result => parts = self.write_result(&root, &context).await?,
         }
         context.counters.output_row_count.store(root.context.get_metrics().output_row_count, Relaxed);
@@ -102,6 +94,7 @@ impl<'a> StageRunner<'a> {
             root.list_pre_order().into_iter().map(|run| &run.context).chain([&context]).collect();
         contexts.iter().try_for_each(|context| context.check_revocations())?;
         context.memory.check_revocations()?;
+        subscribers.iter().for_each(|subscriber| subscriber.finish_input());
         let nodes = contexts.iter().map(|context| context.get_metrics()).collect();
         Ok(StageEvent::Finished { stage: self.id, sent_row_counts, traffic, nodes, parts })
     }
@@ -119,7 +112,7 @@ impl<'a> StageRunner<'a> {
     fn create_node_run(&self, node: &'a Node) -> NodeRun<'a> {
         let is_stream = matches!(&node.kind, NodeKind::Aggregate { spec, .. } if spec.is_partial);
         let context = self
-            .create_context(get_operator_name(node), if is_stream { Usage::Stream } else { Usage::State });
+            .create_context(node.get_operator_name(), if is_stream { Usage::Stream } else { Usage::State });
         NodeRun {
             node,
             context,
@@ -135,9 +128,12 @@ impl<'a> StageRunner<'a> {
         node.estimated_row_count / u64::from(self.stage.width)
     }
 
-    /// Tells the coordinator that the exchanges below `run` that are still open are not needed.
+    /// Gives up the exchanges below `run` that are still open, and the subscriptions that it has not reached.
     fn close_inputs(&self, run: &NodeRun) {
         for run in run.list_pre_order() {
+            if let NodeKind::Subscribe(subscription) = &run.node.kind {
+                self.execution.get_stage(self.id).branch_senders.lock().remove(&subscription.stage);
+            }
             if let NodeKind::Receive(producer) = run.node.kind
                 && self.execution.get_stage(producer).inbox.lock().take().is_some()
             {
@@ -169,13 +165,16 @@ impl<'a> StageRunner<'a> {
                 NodeKind::Values(rows) => run_source(Arc::new(Values::new(rows, types)?)).await,
                 NodeKind::Receive(producer) => self.receive(run, *producer, output).await,
                 NodeKind::ReadSpool(stage) => {
-                    let spool = self.execution.spools.lock().get(stage).cloned();
+                    let spool = self.execution.open_spool(*stage);
                     match (spool, &self.execution.spec.plan.stages[*stage].output) {
                         (Some(spool), _) => run_source(spool.create_reader()).await,
                         // An exchange that every consumer closed before it started has kept no hot rows.
                         (None, Output::Exchange { .. }) => Ok(()),
                         (None, _) => Err(error!(Internal, "spool {stage} is missing")),
                     }
+                }
+                NodeKind::Subscribe(subscription) => {
+                    self.execution.subscribe_pipeline(self.id, subscription, context, output).await
                 }
                 NodeKind::Filter { input, predicate } => {
                     run_input(PipelineNode::new_streaming(

@@ -122,11 +122,14 @@ impl<'a> StageRunner<'a> {
     ) -> Result<Vec<ResultPart>> {
         let ExecutionState { config, spec, task_group, scheduler, .. } = &**self.execution;
         let staging_directory = config.spill_directory.get_path();
+        let result = spec.results[self.execution.stage_members[self.id].ilog2() as usize].as_ref();
+        let (attempt_id, result) =
+            result.ok_or_else(|| error!(Cancelled, "the query has left the execution"))?;
         let writer = ResultWriter::new(
             config.store.clone(),
-            spec.attempt_id,
+            *attempt_id,
             spec.partition,
-            &spec.result,
+            result,
             &root.node.types,
             &task_group.memory,
             staging_directory,

@@ -1,0 +1,326 @@
+//! Chooses the shape of the next pass, and the units in it.
+//!
+//! For each shape, the units that fit are ordered so that each adds the least cost to those before it, and that
+//! order is cut into *batches* that minimize the sum of all completion times. The best shape's first batch runs next.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use plimsoll_protocol::Result;
+use plimsoll_protocol::sharing::{MAX_MASK_BIT_COUNT, MergeOptions};
+use plimsoll_scan::CombinedScans;
+use tokio::runtime::Handle;
+
+use super::MergeableQuery;
+use super::pass::estimate_input_rows;
+use super::shape::{Shape, Usage};
+use crate::cost::{CostModel, Size};
+use crate::expression::collect_columns;
+
+/// A group's minimum reservation is at most about this part of the pool, of which admission grants half.
+const MAX_MINIMUM_FRACTION: f64 = 0.375;
+/// The part of a member's own minimum that it keeps in a group. The rest is for what it shares.
+const KEPT_MINIMUM_FRACTION: f64 = 0.4;
+/// For each query that waits now, this many more are assumed to arrive before the last has finished.
+const FUTURE_QUERY_FACTOR: f64 = 1.0;
+const MAX_SHAPE_COUNT: usize = 8;
+/// Of one member's predicates and mask test, for each row of the pass.
+const MASK_COST: f64 = 0.3;
+/// Of whatever a member does with each of its rows, at least, and of each join that it defers.
+const MEMBER_ROW_COST: f64 = 8.0;
+
+pub struct Batch<'a> {
+    pub shape: Shape,
+    pub unit_indexes: Vec<usize>,
+    pub usages: Vec<Usage<'a>>,
+}
+
+/// What a set of members reads from one side.
+#[derive(Clone, Default)]
+struct InputDemand {
+    /// Of the rows that all offered queries together read. Members are taken to be independent.
+    row_fraction: f64,
+    /// By index in the table's schema.
+    column_bytes: BTreeMap<usize, f64>,
+    filter_count: f64,
+}
+
+/// What a set of members needs from a pass.
+#[derive(Clone, Default)]
+struct Demand {
+    inputs: [InputDemand; 2],
+    join_inputs: [InputDemand; 2],
+    /// Of what the members do not share.
+    own_cost: f64,
+    minimum_bytes: f64,
+    member_count: usize,
+}
+
+impl Demand {
+    fn combine_with(&self, other: &Self) -> Self {
+        let mut sum = self.clone();
+        for (input, other) in sum
+            .inputs
+            .iter_mut()
+            .chain(&mut sum.join_inputs)
+            .zip(other.inputs.iter().chain(&other.join_inputs))
+        {
+            input.row_fraction += (1.0 - input.row_fraction) * other.row_fraction;
+            input.column_bytes.extend(&other.column_bytes);
+            input.filter_count += other.filter_count;
+        }
+        sum.own_cost += other.own_cost;
+        sum.minimum_bytes += other.minimum_bytes;
+        sum.member_count += other.member_count;
+        sum
+    }
+}
+
+struct PassModel<'a> {
+    cost_model: &'a CostModel,
+    is_partitioned: bool,
+    /// By side, the rows that all offered queries together read.
+    row_counts: [f64; 2],
+}
+
+impl PassModel<'_> {
+    fn describe_usage(&self, usage: &Usage) -> Demand {
+        let (member, columns) = (usage.member, usage.build_remainder().columns);
+        let mut demand = Demand {
+            minimum_bytes: member.minimum_bytes as f64 * KEPT_MINIMUM_FRACTION,
+            member_count: 1,
+            ..Demand::default()
+        };
+        for (side, site) in usage.iterate_scans() {
+            let keys = usage.join.into_iter().flat_map(|join| {
+                let input = usize::from(member.sites.scans[join.scans[0]].path != site.path);
+                join.keys.iter().map(move |key| &key[input])
+            });
+            let indexes = collect_columns(columns[side].values().chain(keys));
+            let used = site.scan.columns.iter().filter(|(_, index)| indexes.contains(index));
+            demand.inputs[side] = InputDemand {
+                row_fraction: (site.row_count / self.row_counts[side]).min(1.0),
+                column_bytes: used
+                    .map(|&(column, index)| (index, member.lock_estimator().get_row_bytes([column])))
+                    .collect(),
+                filter_count: f64::from(!site.scan.predicates.is_empty()),
+            };
+        }
+        let (row_count, deferred_count) = match usage.join {
+            Some(join) => (join.row_count, join.deferred_join_count as f64),
+            None => (usage.iterate_scans().map(|(_, site)| site.row_count).sum(), 0.0),
+        };
+        if usage.join.is_some() {
+            demand.join_inputs = demand.inputs.clone();
+        }
+        let step_cost = row_count * MEMBER_ROW_COST;
+        demand.own_cost =
+            (member.cost - self.compute_cost(&demand)).max(step_cost) + step_cost * deferred_count;
+        demand
+    }
+
+    fn compute_cost(&self, demand: &Demand) -> f64 {
+        let get_sizes = |inputs: &[InputDemand; 2]| {
+            [0, 1].map(|side| Size {
+                row_count: self.row_counts[side] * inputs[side].row_fraction,
+                row_bytes: inputs[side].column_bytes.values().sum::<f64>() + inputs[side].filter_count / 8.0,
+            })
+        };
+        let input_costs = get_sizes(&demand.inputs).into_iter().zip(&demand.inputs).map(|(size, input)| {
+            size.get_scan_cost()
+                + size.row_count * input.filter_count * MASK_COST
+                + f64::from(self.is_partitioned) * size.get_exchange_cost()
+        });
+        let ([left, right], width) =
+            (get_sizes(&demand.join_inputs), f64::from(self.cost_model.shape.worker_count));
+        let get_join_cost =
+            |build, probe| self.cost_model.get_local_join_cost(true, build, probe, width, width);
+        let output = Size {
+            row_count: left.row_count.max(right.row_count),
+            row_bytes: left.row_bytes + right.row_bytes,
+        };
+        demand.own_cost
+            + input_costs.sum::<f64>()
+            + get_join_cost(left, right).min(get_join_cost(right, left))
+            + self.cost_model.get_output_cost(output)
+    }
+
+    fn is_admissible(&self, demand: &Demand) -> bool {
+        demand.minimum_bytes <= self.cost_model.shape.pool_bytes as f64 * MAX_MINIMUM_FRACTION
+            && demand.member_count <= MAX_MASK_BIT_COUNT
+    }
+}
+
+struct Candidate<'a> {
+    unit_index: usize,
+    usages: Vec<Usage<'a>>,
+    demand: Demand,
+    /// Its cost without further members.
+    cost: f64,
+}
+
+pub fn choose_batch<'a>(
+    units: &'a [Vec<Arc<MergeableQuery>>],
+    cost_model: &CostModel,
+    options: MergeOptions,
+    runtime: &Handle,
+) -> Result<Batch<'a>> {
+    let mut shapes = Vec::<Shape>::new();
+    for shape in units.iter().flatten().flat_map(|member| member.list_shapes()) {
+        if shapes.len() < MAX_SHAPE_COUNT
+            && shapes.iter().all(|known| known.0 != shape.0)
+            && find_usages(&units[0], &shape, options).is_some()
+        {
+            shapes.push(shape);
+        }
+    }
+    let mut best =
+        (f64::INFINITY, Batch { shape: Shape(Vec::new()), unit_indexes: vec![0], usages: Vec::new() });
+    for shape in shapes {
+        let fitting = list_fitting_units(units, &shape, options, runtime)?;
+        if fitting.len() < 2 {
+            continue;
+        }
+        let usages = Vec::from_iter(fitting.iter().flat_map(|(_, usages)| usages.clone()));
+        let model = PassModel {
+            cost_model,
+            is_partitioned: !shape.0[0].keys.is_empty(),
+            row_counts: estimate_input_rows(&shape, &usages, runtime)?,
+        };
+        let others = units
+            .iter()
+            .enumerate()
+            .filter(|(index, _)| fitting.iter().all(|(fitting_index, _)| fitting_index != index));
+        let other_costs = Vec::from_iter(others.flat_map(|(_, unit)| unit).map(|member| member.cost));
+        let mut candidates = order_candidates(fitting, &model, options);
+        let (score, length) = match options.is_forced {
+            true => score_forced_batch(&candidates, &model),
+            false => cut_into_batches(&candidates, &other_costs, &model),
+        };
+        if score < best.0 {
+            candidates.truncate(length);
+            // Members finish in this order.
+            candidates.sort_by(|left, right| left.cost.total_cmp(&right.cost));
+            let unit_indexes = candidates.iter().map(|candidate| candidate.unit_index).collect();
+            best = (
+                score,
+                Batch {
+                    shape,
+                    unit_indexes,
+                    usages: candidates.into_iter().flat_map(|candidate| candidate.usages).collect(),
+                },
+            );
+        }
+    }
+    Ok(best.1)
+}
+
+fn find_usages<'a>(
+    unit: &'a [Arc<MergeableQuery>],
+    shape: &Shape,
+    options: MergeOptions,
+) -> Option<Vec<Usage<'a>>> {
+    let is_suitable =
+        |usage: &Usage| options.is_forced || usage.iterate_scans().all(|(_, site)| !site.feeds_limit);
+    unit.iter()
+        .map(|member| member.find_usage(shape).filter(is_suitable))
+        .collect::<Option<_>>()
+        .filter(|_| !unit.is_empty())
+}
+
+/// Returns the units that can use `shape`, and whose snapshots agree with those of the earlier ones. The first is the
+/// leader, or there are none.
+fn list_fitting_units<'a>(
+    units: &'a [Vec<Arc<MergeableQuery>>],
+    shape: &Shape,
+    options: MergeOptions,
+    runtime: &Handle,
+) -> Result<Vec<(usize, Vec<Usage<'a>>)>> {
+    let (mut fitting, mut combined) = (Vec::new(), [(); 2].map(|()| CombinedScans::default()));
+    for (index, unit) in units.iter().enumerate() {
+        plimsoll_budget::check_budget();
+        let Some(usages) = find_usages(unit, shape, options) else { continue };
+        let mut is_compatible = true;
+        for (side, site) in usages.iter().flat_map(Usage::iterate_scans) {
+            let files = site.load_files(runtime)?;
+            is_compatible &= combined[side].is_compatible(files);
+            if is_compatible {
+                combined[side].add_scan(files);
+            }
+        }
+        match is_compatible {
+            true => fitting.push((index, usages)),
+            false if index == 0 => break,
+            false => {}
+        }
+    }
+    Ok(fitting)
+}
+
+fn order_candidates<'a>(
+    fitting: Vec<(usize, Vec<Usage<'a>>)>,
+    model: &PassModel,
+    options: MergeOptions,
+) -> Vec<Candidate<'a>> {
+    let mut candidates = Vec::from_iter(fitting.into_iter().map(|(unit_index, usages)| {
+        let demand = usages
+            .iter()
+            .fold(Demand::default(), |sum, usage| sum.combine_with(&model.describe_usage(usage)));
+        let cost = if let [only] = &usages[..] { only.member.cost } else { model.compute_cost(&demand) };
+        Candidate { unit_index, usages, demand, cost }
+    }));
+    let mut total = Demand::default();
+    for index in 0..candidates.len() {
+        if index > 0 || options.may_omit_leader && !options.is_forced {
+            let total_cost = model.compute_cost(&total);
+            candidates[index..].sort_by_cached_key(|Candidate { demand, .. }| {
+                ((model.compute_cost(&total.combine_with(demand)) - total_cost) / demand.member_count as f64)
+                    as u64
+            });
+        }
+        total = total.combine_with(&candidates[index].demand);
+    }
+    candidates
+}
+
+/// Returns the demand of each prefix of `candidates` that can run as one batch.
+fn iterate_prefixes(candidates: &[Candidate], model: &PassModel) -> impl Iterator<Item = (usize, Demand)> {
+    let sums = candidates.iter().scan(Demand::default(), |sum, candidate| {
+        *sum = sum.combine_with(&candidate.demand);
+        Some(sum.clone())
+    });
+    (1..).zip(sums).take_while(|(length, demand)| *length == 1 || model.is_admissible(demand))
+}
+
+/// Returns the least sum of completion times, and the length of the first batch that gives it. Queries with
+/// `other_costs` run alone afterwards.
+fn cut_into_batches(candidates: &[Candidate], other_costs: &[f64], model: &PassModel) -> (f64, usize) {
+    let member_count =
+        other_costs.len() + candidates.iter().map(|candidate| candidate.demand.member_count).sum::<usize>();
+    let mut waiting_count = member_count as f64 * FUTURE_QUERY_FACTOR;
+    let other_score =
+        other_costs.iter().sum::<f64>() * (waiting_count + (other_costs.len() + 1) as f64 / 2.0);
+    waiting_count += other_costs.len() as f64;
+    let mut best = vec![(other_score, 0); candidates.len() + 1];
+    for (start, first) in candidates.iter().enumerate().rev() {
+        waiting_count += first.demand.member_count as f64;
+        let choices = iterate_prefixes(&candidates[start..], model).map(|(length, demand)| {
+            let cost = if length == 1 { first.cost } else { model.compute_cost(&demand) };
+            (cost * waiting_count + best[start + length].0, length)
+        });
+        best[start] = choices.min_by(|left, right| left.0.total_cmp(&right.0)).expect("one unit is a batch");
+    }
+    best[0]
+}
+
+/// Prefers the shape that saves the most scans, shuffles and joins, whatever their sizes.
+fn score_forced_batch(candidates: &[Candidate], model: &PassModel) -> (f64, usize) {
+    let length = iterate_prefixes(candidates, model).count();
+    let usages = candidates[..length].iter().flat_map(|candidate| &candidate.usages);
+    (
+        -usages
+            .map(|usage| 1.0 + f64::from(model.is_partitioned) + f64::from(usage.join.is_some()))
+            .sum::<f64>(),
+        length,
+    )
+}

@@ -1,0 +1,60 @@
+//! Hands the planner's plans to the coordinator, which does not depend on the planner.
+
+use std::any::Any;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use plimsoll_budget::{PlanningBudget, Pool};
+use plimsoll_coordinator::{ExecutablePlan, MergeablePlan, MergedPlan};
+use plimsoll_planner::{MergeableQuery, PlannedQuery, format_plan, merge_queries};
+use plimsoll_protocol::Result;
+use plimsoll_protocol::control::ClusterShape;
+use plimsoll_protocol::sharing::MergeOptions;
+
+struct Mergeable {
+    query: Arc<MergeableQuery>,
+    pool: Pool,
+}
+
+/// Merges take their memory from `pool`. The plan holds `budget`, which has paid for it.
+pub fn build_executable_plan(planned: PlannedQuery, pool: &Pool, budget: PlanningBudget) -> ExecutablePlan {
+    let PlannedQuery { plan, tables, schema, mergeable } = planned;
+    let plan = Arc::new(plan);
+    ExecutablePlan {
+        plan: plan.clone(),
+        schema,
+        list_splits: Box::new(move |scan, predicate| {
+            let _budget = &budget;
+            tables[scan].list_splits_within(&plan.scans[scan], predicate)
+        }),
+        format_plan,
+        mergeable: mergeable.map(|query| Arc::new(Mergeable { query, pool: pool.clone() }) as _),
+    }
+}
+
+impl MergeablePlan for Mergeable {
+    fn get_sharing_keys(&self) -> BTreeSet<u64> {
+        self.query.get_sharing_keys()
+    }
+
+    fn merge_units(
+        &self,
+        units: Vec<Vec<Arc<dyn MergeablePlan>>>,
+        shape: ClusterShape,
+        options: MergeOptions,
+    ) -> BoxFuture<'static, Result<MergedPlan>> {
+        let get_query = |plan: Arc<dyn MergeablePlan>| {
+            (&*plan as &dyn Any).downcast_ref::<Self>().expect("only sessions submit plans").query.clone()
+        };
+        let units = units.into_iter().map(|unit| unit.into_iter().map(get_query).collect()).collect();
+        let (pool, budget) = (self.pool.clone(), PlanningBudget::new(&self.pool));
+        Box::pin(async move {
+            let (unit_indexes, planned) = merge_queries(units, shape, options, &budget).await?;
+            Ok(MergedPlan {
+                unit_indexes,
+                plan: planned.map(|planned| build_executable_plan(planned, &pool, budget)),
+            })
+        })
+    }
+}

@@ -1,0 +1,123 @@
+"""Concurrent queries share a pass, and none of them can tell from its outcome."""
+
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.process import wait_until
+from harness.reference import assert_same_rows
+from harness.session import run_in_background
+from harness.variants import draw_variant
+from sharing_fuzz.comparison import MODE_PATTERNS, compare_groups, fetch_outcome
+from sharing_fuzz.queries import Behavior
+
+JOIN = "FROM scan_events e JOIN parcels p USING (parcel_id)"
+
+
+def run_together(cluster, statements, options=""):
+    """Return the outcome of each statement, which a user of its own submits."""
+    options += f" -cforce_group_size={len(statements)}"
+
+    def run_statement(index):
+        with cluster.connect(f"user{index}", options=options) as connection:
+            return fetch_outcome(connection, statements[index])
+
+    with ThreadPoolExecutor(len(statements)) as executor:
+        return list(executor.map(run_statement, range(len(statements))))
+
+
+def fetch_counts(cluster, statements):
+    """Return the attempts of each statement's latest run, and the queries that shared the last one."""
+    rows = cluster.fetch_rows(
+        "SELECT sql, attempt_count, shared_with_count FROM system.queries ORDER BY submitted_at"
+    )
+    counts = {sql: (attempt_count, shared_count) for sql, attempt_count, shared_count in rows}
+    return [counts.get(sql) for sql in statements]
+
+
+def test_random_groups_equal_their_references(tmp_path):
+    reports = [
+        compare_groups(tmp_path / "resident", range(25), 4, 0),
+        compare_groups(tmp_path / "refused", range(25, 70), 4, 0.9),
+    ]
+    assert [difference for report in reports for difference in report.differences] == []
+    shared_counts = reports[0].shared_counts + reports[1].shared_counts
+    labels = [*MODE_PATTERNS, *(behavior.value for behavior in Behavior), "a file arrives", "22012"]
+    assert [label for label in labels if not shared_counts[label]] == []
+
+
+def test_variants_share_one_join(freight_cluster, freight_reference):
+    rng = random.Random(5)
+    statements = [draw_variant(rng).format_sql() for _ in range(20)]
+    for sql, rows in zip(statements, run_together(freight_cluster, statements), strict=True):
+        assert_same_rows(rows, freight_reference.execute(sql).fetchall())
+    assert fetch_counts(freight_cluster, statements) == [(1, 19)] * 20
+
+
+def test_a_plan_shows_nothing_of_the_other_members(freight_cluster):
+    statements = [
+        f"EXPLAIN ANALYZE SELECT route_id, count(*) {JOIN} WHERE depot_id <> 123 GROUP BY 1",
+        f"EXPLAIN ANALYZE SELECT route_id, max(price) {JOIN} WHERE event_type <> 'secret' GROUP BY 1",
+        f"EXPLAIN ANALYZE SELECT min(tracking_number) {JOIN} JOIN customers USING (customer_id)",
+    ]
+    first, *others = (
+        "\n".join(line for (line,) in rows) for rows in run_together(freight_cluster, statements)
+    )
+    assert "Shared a pass with 2 other queries" in first and "Join, shared" in first
+    for word in ["price", "event_type", "secret", "tracking_number", "customer"]:
+        assert word not in first
+    assert "price" in others[0] and "customers" in others[1]
+
+
+def test_sharing_can_be_switched_off(freight_cluster):
+    statements = [f"SELECT count(*) {JOIN} WHERE depot_id <> {index}" for index in range(3)]
+    run_together(freight_cluster, statements, "-csharing=off")
+    assert fetch_counts(freight_cluster, statements) == [(1, 0)] * 3
+
+
+def test_an_error_costs_the_other_members_no_attempt(freight_cluster, freight_reference):
+    statements = [f"SELECT sum(weight_grams) {JOIN}", f"SELECT sum(weight_grams / (depot_id - 1)) {JOIN}"]
+    assert run_together(freight_cluster, statements) == [
+        freight_reference.execute(statements[0]).fetchall(),
+        "22012",
+    ]
+    assert fetch_counts(freight_cluster, statements) == [(1, 1)] * 2
+
+
+@pytest.mark.parametrize(
+    "runaway",
+    [
+        "SELECT count(*) FROM scan_events WHERE md5(repeat(event_type || dwell_seconds, 20000)) = ''",
+        "SELECT count(*) FROM scan_events WHERE event_type > "
+        "(SELECT min(md5(repeat(name || value, 20000))) FROM customers, generate_series(1, 100) s(value))",
+    ],
+    ids=["in the pass", "before the pass"],
+)
+def test_a_runaway_member_is_evicted(freight_cluster, freight_reference, runaway):
+    sql, options = "SELECT sum(dwell_seconds) FROM scan_events", "-cforce_group_size=2"
+    with (
+        freight_cluster.connect(options=options) as connection,
+        freight_cluster.connect(options=options) as other,
+        run_in_background(other, runaway),
+    ):
+        assert connection.execute(sql).fetchall() == freight_reference.execute(sql).fetchall()
+        assert fetch_counts(freight_cluster, [sql]) == [(1, 1)]
+        wait_until(lambda: fetch_counts(freight_cluster, [runaway]) == [(2, 0)], "the runaway runs alone")
+    freight_cluster.wait_until_released()
+
+
+def test_a_damaged_column_fails_only_its_reader(tmp_path):
+    path = tmp_path / "data" / "t.parquet"
+    path.parent.mkdir()
+    pq.write_table(pa.table({"a": range(1000), "b": range(1000)}), path, write_page_checksum=True)
+    content = bytearray(path.read_bytes())
+    content[pq.read_metadata(path).row_group(0).column(1).data_page_offset + 200] ^= 1
+    path.write_bytes(content)
+    with Cluster(ClusterConfig(data=path.parent), tmp_path / "state") as cluster:
+        statements = ["SELECT sum(a) FROM t", "SELECT sum(b) FROM t"]
+        assert run_together(cluster, statements) == [[(499500,)], "XX001"]
+        assert fetch_counts(cluster, statements) == [(2, 0)] * 2

@@ -1,0 +1,1 @@
+"""A differential test of queries that share a pass."""

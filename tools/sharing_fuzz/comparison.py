@@ -1,0 +1,164 @@
+"""Submits the members of a group together, and compares each with its reference."""
+
+import json
+import random
+import re
+import time
+from collections import Counter
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+from urllib.request import urlopen
+
+import duckdb
+import psycopg
+
+from harness.cluster import Cluster, ClusterConfig, Row
+from harness.process import wait_until
+from harness.reference import assert_same_rows, connect_duckdb, use_postgres_dialect
+from harness.session import watch_query_ids
+from sharing_fuzz.queries import Behavior, GroupGenerator, Member
+from sharing_fuzz.tables import append_facts, write_tables
+
+Outcome = list[Row] | str | None
+"""The rows, or the SQLSTATE of an error."""
+
+MAY_FAIL = (Behavior.DIVISION, Behavior.OVERFLOW, Behavior.QUOTA)
+MODE_PATTERNS = {
+    "shared scan": r"Scan, shared",
+    "shared shuffle": r"fan out.*\n  Receive, shared",
+    "shared aggregation": r"\n +Aggregate, shared",
+    "resident join": r"Join, shared(?!.*spilled)",
+    "spilled join": r"Join, shared.*spilled",
+    "recursive join": r"Join, shared.*recursion depth",
+    "striped join": r"Join, shared.*stripes",
+    "hot keys": r"Join, shared.*\n.*\n +ReadSpool, shared.*\(rows: [1-9]",
+    "relays": r"relay's group.*\n  \w+, shared",
+}
+
+
+@dataclass
+class Report:
+    member_count: int = 0
+    shared_counts: Counter[str] = field(default_factory=Counter)
+    """The members whose last attempt shared a pass, by mode, shape, behavior and SQLSTATE."""
+    differences: list[str] = field(default_factory=list)
+
+
+def fetch_outcome(connection: psycopg.Connection[Row], sql: str) -> Outcome:
+    try:
+        return connection.execute(sql).fetchall()
+    except psycopg.Error as error:
+        return error.sqlstate
+
+
+@dataclass
+class GroupRunner:
+    cluster: Cluster
+    data_directory: Path
+    reference: duckdb.DuckDBPyConnection
+    report: Report = field(default_factory=Report)
+
+    def connect_member(self, member: Member, options: str) -> psycopg.Connection[Row]:
+        return self.cluster.connect(options=f"{options} -cTimeZone={member.time_zone}")
+
+    def describe_query(self, query_id: str) -> Any:
+        with urlopen(
+            f"http://127.0.0.1:{self.cluster.coordinators[0].http_port}/api/queries/{query_id}"
+        ) as response:
+            return json.load(response)
+
+    def compute_expected(self, member: Member, options: str) -> Outcome:
+        """DuckDB has other errors and no quota, so a member that may fail is also run alone instead."""
+        if member.behavior in MAY_FAIL:
+            with self.connect_member(member, f"{options} -csharing=off") as connection:
+                return fetch_outcome(connection, member.sql)
+        cursor = use_postgres_dialect(self.reference.cursor()).execute(f"SET TimeZone = '{member.time_zone}'")
+        return cursor.execute(member.sql).fetchall()
+
+    def run_group(self, seed: int) -> None:
+        rng = random.Random(seed)
+        generator = GroupGenerator(rng)
+        members = [generator.draw_member() for _ in range(rng.choice([2, 3, 6, 12, 24]))]
+        options = f"-cforce_distribution={rng.choice(['off', 'hash', 'hash', 'broadcast'])}"
+        options += f" -cforce_routing={rng.choice(['off', 'off', 'relay'])}"
+        arrival_index = rng.randrange(1, len(members)) if rng.random() < 0.15 else len(members)
+        with ExitStack() as stack:
+            executor = ThreadPoolExecutor(len(members))
+            expected: list[Outcome] = []
+            connections, futures, query_ids = [], [], list[str]()
+            for wave in filter(None, (members[:arrival_index], members[arrival_index:])):
+                if query_ids:
+                    wait_until(
+                        lambda: all(
+                            query["plan"] or query["error"] for query in map(self.describe_query, query_ids)
+                        ),
+                        "all are planned",
+                    )
+                    stack.callback(append_facts(self.data_directory, f"appended-{seed}", rng).unlink)
+                expected += executor.map(lambda member: self.compute_expected(member, options), wave)
+                for member in wave:
+                    connection = self.connect_member(member, f"{options} -cforce_group_size={len(members)}")
+                    connections.append(stack.enter_context(connection))
+                    announced_ids = watch_query_ids(connection)
+                    futures.append(executor.submit(fetch_outcome, connection, member.sql))
+                    query_ids.append(announced_ids.get(timeout=60))
+            for member, connection in zip(members, connections, strict=True):
+                if member.behavior is Behavior.CANCELLATION:
+                    time.sleep(rng.expovariate(20))
+                    connection.cancel_safe()
+            outcomes = [future.result(timeout=120) for future in futures]
+        for member, query_id, outcome, expected_outcome in zip(
+            members, query_ids, outcomes, expected, strict=True
+        ):
+            self.count_member(member, query_id, outcome, arrival_index < len(members))
+            try:
+                if isinstance(outcome, list) and isinstance(expected_outcome, list):
+                    assert_same_rows(outcome, expected_outcome, ordered="ORDER BY 1, 2" in member.sql)
+                elif outcome != expected_outcome and (outcome, member.behavior) != (
+                    "57014",
+                    Behavior.CANCELLATION,
+                ):
+                    error = self.describe_query(query_id)["error"]
+                    raise AssertionError(
+                        f"got {str(outcome)[:99]} ({error}), expected {str(expected_outcome)[:99]}"
+                    )
+            except AssertionError as difference:
+                self.report.differences.append(f"seed {seed} ({options}): {member.sql}\n{difference}")
+
+    def count_member(self, member: Member, query_id: str, outcome: Outcome, has_arrival: bool) -> None:
+        self.report.member_count += 1
+        query = self.describe_query(query_id)
+        labels = ["rerun alone"] if query["attempt_count"] > 1 else []
+        if query["shared_with_count"]:
+            labels += [mode for mode, pattern in MODE_PATTERNS.items() if re.search(pattern, query["plan"])]
+            labels += ["any", member.shape, member.behavior.value, *["a file arrives"] * has_arrival]
+            labels += [outcome] if isinstance(outcome, str) else []
+        self.report.shared_counts.update(labels)
+
+
+def compare_groups(
+    directory: Path, seeds: Iterable[int], worker_count: int, refusal_probability: float
+) -> Report:
+    """Run one group for each of `seeds` on a new cluster in `directory`."""
+    write_tables(directory / "tables", 0)
+    config = ClusterConfig(
+        data=directory / "tables",
+        worker_count=worker_count,
+        coordinator_arguments=["--result-quota=2MB"],
+        worker_arguments=[f"--refusal-probability={refusal_probability}"],
+    )
+    with Cluster(config, directory / "state") as cluster:
+        reference = connect_duckdb(directory / "tables")
+        reference.read_parquet(f"{directory}/tables/fact/*/*.parquet", hive_partitioning=True).create_view(
+            "fact"
+        )
+        runner = GroupRunner(cluster, directory / "tables", reference)
+        for seed in seeds:
+            runner.run_group(seed)
+        cluster.wait_until_released()
+        cluster.check_memory_cap()
+    return runner.report
