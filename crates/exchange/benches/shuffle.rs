@@ -8,12 +8,16 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, Int16Array, Int64Array};
 use arrow::datatypes::DataType;
 use clap::Parser;
-use plimsoll_exchange::{ExchangeId, Inbox, Outbox, Transport, TransportConfig};
+use plimsoll_exchange::{
+    ExchangeId, Inbox, Outbox, Transport, TransportConfig, TransportLimits, get_network_thread_count,
+};
 use plimsoll_link::{Link, LinkConfig};
 use plimsoll_memory::{BoundedHeap, CapBudget, MemoryPool};
 use plimsoll_page::{
@@ -28,8 +32,6 @@ use tokio::task::JoinSet;
 
 plimsoll_memory::install_bounded_heap!();
 
-const CAP_BYTES: usize = 200_000_000;
-const THREAD_COUNT: usize = 2;
 const TYPES: [DataType; 2] = [DataType::Int64, DataType::Int16];
 /// An outbox with this many destinations already builds the smallest frames.
 const MAX_PEER_DESTINATIONS: usize = 100;
@@ -40,6 +42,11 @@ struct Options {
     peers: usize,
     #[arg(long, default_value_t = 1)]
     queries: usize,
+    /// Compute threads of the worker, half of which send
+    #[arg(long, default_value_t = 2)]
+    threads: usize,
+    #[arg(long, default_value_t = 200)]
+    cap_mb: usize,
     /// Rows in each direction, for each query
     #[arg(long, default_value_t = 500_000_000)]
     rows: usize,
@@ -54,6 +61,13 @@ struct Options {
     /// Passed by `cargo bench`
     #[arg(long, hide = true)]
     bench: bool,
+}
+
+impl Options {
+    fn compute_budget(&self) -> CapBudget {
+        let budget = CapBudget::compute(self.cap_mb * 1_000_000, self.threads).unwrap();
+        budget.add_connection_bytes(self.link.get_tls_connection_bytes())
+    }
 }
 
 struct Worker {
@@ -82,10 +96,11 @@ impl Worker {
     }
 }
 
-fn bind_transport(index: usize, options: &Options, socket_bytes: usize) -> Arc<Transport> {
+fn bind_transport(index: usize, options: &Options) -> Arc<Transport> {
     let link = Link::new(&options.link).unwrap();
     let config = TransportConfig::new(WorkerId(index as u64), ([127, 0, 0, 1], 0).into(), link);
-    Transport::bind(TransportConfig { socket_bytes, ..config }).unwrap()
+    let limits = TransportLimits::from_budget(&options.compute_budget(), options.threads);
+    Transport::bind(TransportConfig { limits, ..config }).unwrap()
 }
 
 fn open_directory() -> Arc<SpillDirectory> {
@@ -118,41 +133,65 @@ fn partition_batch(batch: &Batch, destination_count: usize) -> EncodedPages {
     encode_partitions(batch, &Partitioning::from_hashes(&hashes, destination_count, get_partition))
 }
 
+async fn run_lanes<Lane: Future<Output = ()> + Send + 'static>(
+    lane_count: usize,
+    create_lane: impl Fn(usize) -> Lane,
+) {
+    JoinSet::from_iter((0..lane_count).map(create_lane)).join_all().await;
+}
+
 /// Pushes one partition of each batch if `partition` is given, and otherwise all.
 async fn produce(outbox: Outbox, options: Options, pages: Arc<EncodedPages>, partition: Option<usize>) {
-    let batch = (options.with_codec && partition.is_none()).then(create_batch);
-    for index in 0..options.rows / MAX_BATCH_ROWS {
-        match (partition, &batch) {
-            (Some(partition), _) => outbox.send(0, pages.get_partition(partition)),
-            (None, Some(batch)) => outbox.push(&partition_batch(batch, options.peers)),
-            (None, None) => outbox.push(&pages),
+    let (outbox, Options { rows, peers, threads, with_codec, .. }) = (Arc::new(outbox), options);
+    let create_lane = |lane| {
+        let (outbox, pages) = (outbox.clone(), pages.clone());
+        let batch = (with_codec && partition.is_none()).then(create_batch);
+        async move {
+            for (index, _) in (lane..rows / MAX_BATCH_ROWS).step_by(threads / 2).enumerate() {
+                match (partition, &batch) {
+                    (Some(partition), _) => outbox.send(0, pages.get_partition(partition)),
+                    (None, Some(batch)) => outbox.push(&partition_batch(batch, peers)),
+                    (None, None) => outbox.push(&pages),
+                }
+                .unwrap();
+                if outbox.is_congested() {
+                    outbox.wait_until_ready().await.unwrap();
+                } else if index % 64 == 0 {
+                    tokio::task::yield_now().await;
+                }
+            }
         }
-        .unwrap();
-        if outbox.is_congested() {
-            outbox.wait_until_ready().await.unwrap();
-        } else if index % 64 == 0 {
-            tokio::task::yield_now().await;
-        }
-    }
+    };
+    run_lanes(threads / 2, create_lane).await;
     outbox.finish().await.unwrap();
 }
 
-async fn consume(inbox: Inbox, expected_row_count: usize, decodes: bool) {
-    let mut row_count = 0;
-    while row_count < expected_row_count {
-        inbox.wait_for_frame().await.unwrap();
-        let Some(frame) = inbox.try_take(0).unwrap() else { continue };
-        if decodes {
-            row_count += decode_batches(&TYPES, &frame).map(|batch| batch.unwrap().row_count).sum::<usize>();
-            continue;
-        }
-        let mut rest = &frame[..];
-        while let Ok(header) = plimsoll_page::format::PageHeader::parse(rest).map_err(drop) {
-            (rest, row_count) = (&rest[header.encoded_bytes..], row_count + header.row_count);
-        }
+fn count_rows(mut pages: &[u8], decodes: bool) -> usize {
+    if decodes {
+        return decode_batches(&TYPES, pages).map(|batch| batch.unwrap().row_count).sum();
     }
-    inbox.complete(expected_row_count as u64);
-    assert_eq!(inbox.wait_for_frame().await.unwrap(), None);
+    let mut row_count = 0;
+    while let Ok(header) = plimsoll_page::format::PageHeader::parse(pages).map_err(drop) {
+        (pages, row_count) = (&pages[header.encoded_bytes..], row_count + header.row_count);
+    }
+    row_count
+}
+
+async fn consume(inbox: Inbox, lane_count: usize, expected_row_count: usize, decodes: bool) {
+    let state = Arc::new((inbox, AtomicUsize::new(0)));
+    let create_lane = |_| {
+        let state = state.clone();
+        async move {
+            let (inbox, total_row_count) = &*state;
+            while inbox.wait_for_frame().await.unwrap().is_some() {
+                let row_count = inbox.try_take(0).unwrap().map_or(0, |frame| count_rows(&frame, decodes));
+                if total_row_count.fetch_add(row_count, Relaxed) + row_count >= expected_row_count {
+                    inbox.complete(expected_row_count as u64);
+                }
+            }
+        }
+    };
+    run_lanes(lane_count, create_lane).await;
 }
 
 fn create_runtime(thread_count: usize) -> Runtime {
@@ -161,14 +200,17 @@ fn create_runtime(thread_count: usize) -> Runtime {
 
 /// Prints each peer's address, and starts sending at the first line of input.
 fn run_peers(options: Options, worker_address: SocketAddr) {
-    let (network, compute) = (create_runtime(4), create_runtime(4));
+    let (network, compute) = (
+        create_runtime(get_network_thread_count(options.threads).max(4)),
+        create_runtime(options.threads.max(4)),
+    );
     let _context = network.enter();
     let (pages, directory) = (Arc::new(partition_batch(&create_batch(), options.peers)), open_directory());
     let worker = Peer { worker_id: WorkerId(0), exchange_address: worker_address };
     let destinations = vec![worker; options.peers.min(MAX_PEER_DESTINATIONS)];
     let (mut peers, mut queries) = (Vec::new(), Vec::new());
     for partition in 0..options.peers {
-        let transport = bind_transport(partition + 1, &options, 8 << 20);
+        let transport = bind_transport(partition + 1, &options);
         let peer = Worker { transport, pool: MemoryPool::new(1 << 30), directory: directory.clone() };
         queries.extend(
             (0..options.queries).map(|index| (partition, peer.open_query(index, &destinations, 1, 1))),
@@ -182,7 +224,7 @@ fn run_peers(options: Options, worker_address: SocketAddr) {
     for (partition, (outbox, inbox)) in queries {
         let row_count = options.rows / MAX_BATCH_ROWS * pages.get_partition(partition).row_count;
         tasks.spawn_on(produce(outbox, options.clone(), pages.clone(), Some(partition)), compute.handle());
-        tasks.spawn_on(consume(inbox, row_count, false), compute.handle());
+        tasks.spawn_on(consume(inbox, options.threads / 2, row_count, false), compute.handle());
     }
     compute.block_on(tasks.join_all());
     lines.next();
@@ -219,13 +261,12 @@ fn measure_socket_bytes(max_descriptor: usize) -> usize {
 }
 
 fn run_worker(options: Options) {
-    let budget = CapBudget::compute(CAP_BYTES, THREAD_COUNT)
-        .unwrap()
-        .add_connection_bytes(options.link.get_tls_connection_bytes());
+    let budget = options.compute_budget();
     BoundedHeap.set_limit(budget.heap_limit_bytes);
-    let (network, compute) = (create_runtime(1), create_runtime(THREAD_COUNT));
+    let (network, compute) =
+        (create_runtime(get_network_thread_count(options.threads)), create_runtime(options.threads));
     let _context = network.enter();
-    let transport = bind_transport(0, &options, budget.socket_bytes);
+    let transport = bind_transport(0, &options);
     let worker = Worker { transport, pool: MemoryPool::new(budget.pool_bytes), directory: open_directory() };
     let mut child = Command::new(std::env::current_exe().unwrap())
         .args(std::env::args().skip(1))
@@ -248,7 +289,7 @@ fn run_worker(options: Options) {
     let mut tasks = JoinSet::new();
     for (outbox, inbox) in queries {
         tasks.spawn_on(produce(outbox, options.clone(), pages.clone(), None), compute.handle());
-        tasks.spawn_on(consume(inbox, row_count, options.with_codec), compute.handle());
+        tasks.spawn_on(consume(inbox, options.threads / 2, row_count, options.with_codec), compute.handle());
     }
     let (mut socket_bytes, mut spill_bytes) = (0, 0);
     let mut completion = Box::pin(tasks.join_all());

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::io::{self, IoSlice};
 
 use bytes::BufMut;
+use plimsoll_protocol::exchange::MAX_FRAME_BYTES;
 use plimsoll_protocol::{Error, Result, bail, error};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -39,7 +40,7 @@ pub(crate) async fn run_connection<Stream: AsyncRead + AsyncWrite>(
         () = handle.closed.cancelled() => return,
         result = serve => result,
     };
-    tracing::debug!(%error, worker_id = handle.worker_id.0, "exchange connection ended");
+    tracing::debug!(%error, worker_id = handle.id.worker_id.0, "exchange connection ended");
     endpoint.update_state(|endpoint| endpoint.close_connection(handle, &error));
 }
 
@@ -51,6 +52,13 @@ fn check_read(result: io::Result<usize>) -> Result<usize> {
     match result.map_err(convert_error)? {
         0 => bail!(ConnectionFailure, "the peer closed the connection"),
         byte_count => Ok(byte_count),
+    }
+}
+
+/// A reader and its writer share a task. One that never had to wait would keep the other's grants from moving.
+async fn yield_after_large_transfer(byte_count: usize) {
+    if byte_count >= MAX_FRAME_BYTES / 2 {
+        tokio::task::yield_now().await;
     }
 }
 
@@ -79,6 +87,7 @@ async fn read_messages(
             let SegmentSlice { row_count, fragment, .. } = SegmentSlice::parse(&bytes, header.fragment)?;
             let segment = Segment { bytes, row_count, fragment, lease };
             endpoint.update_state(|endpoint| endpoint.finish_frame(handle, &header, segment))?;
+            yield_after_large_transfer(byte_count).await;
         }
         let unread_bytes = input.len();
         buffer.copy_within(length - unread_bytes..length, 0);
@@ -97,8 +106,10 @@ async fn write_messages(
         let has_output = handle.has_output.notified();
         let output = endpoint.update_state(|endpoint| endpoint.take_output(handle))?;
         if !output.is_empty() {
-            has_undelivered_frames |= output.iter().any(|outgoing| !outgoing.segments.is_empty());
+            let byte_count = output.iter().map(Outgoing::get_payload_bytes).sum();
+            has_undelivered_frames |= byte_count > 0;
             write_output(&mut writer, &mut encoder, output).await.map_err(convert_error)?;
+            yield_after_large_transfer(byte_count).await;
             continue;
         }
         tokio::select! {

@@ -46,10 +46,10 @@ impl Inbox {
             memory,
             get_guaranteed_bytes(1),
             bookkeeping_bytes,
-            endpoint.may_borrow,
+            endpoint.limits.may_borrow,
         )?;
         let assembler = Mutex::new(Assembler::new(
-            ExchangeReservation::reserve_minimum(memory, 0, 0, endpoint.may_borrow)?,
+            ExchangeReservation::reserve_minimum(memory, 0, 0, endpoint.limits.may_borrow)?,
             space.clone(),
         ));
         let status = Arc::new(Status { failure: Default::default(), changed: Arc::default() });

@@ -1,7 +1,8 @@
 //! Credit-based exchange between workers.
 //!
 //! An *exchange* carries the pages of one stage from each of its [`Outbox`]es to each of its [`Inbox`]es, in no
-//! particular order. A *channel* is one such pair. All channels between two workers share one connection.
+//! particular order. A *channel* is one such pair. All channels between two workers share one connection. Large
+//! workers with few peers open several, and an outbox then has a channel on each.
 //!
 //! ```text
 //!  push ─> staging ─> channel queue ──Announce──> requests ─┐ reserve
@@ -14,8 +15,8 @@
 //! Invariants:
 //!
 //! - No frame is sent without a grant, and no grant without reserved memory. Readers therefore always drain.
-//! - A channel has at most one message in flight. An announcement is answered by a grant or a close, and a
-//!   grant by one frame, which also announces the remaining backlog. An idle channel costs a receiver nothing.
+//! - Each announcement is answered by a grant or a close, and each grant by one frame. A channel with a backlog has
+//!   at least one of these in flight. An idle channel costs a receiver nothing.
 //! - Each outbox and inbox can move its largest indivisible unit, a *segment*, within its own guaranteed memory.
 //!   Whatever else it holds is revocable, or is on its way through a socket or a consumer.
 //!
@@ -27,6 +28,7 @@ mod connection;
 mod endpoint;
 mod fragments;
 mod inbox;
+mod limits;
 mod network;
 mod outbox;
 mod overflow;
@@ -41,6 +43,7 @@ mod wire;
 
 pub use endpoint::TransportMetrics;
 pub use inbox::{Frame, Inbox};
+pub use limits::{TransportLimits, get_network_thread_count};
 pub use outbox::Outbox;
 use plimsoll_protocol::execution::ExecutionId;
 use plimsoll_protocol::plan::StageId;

@@ -1,6 +1,6 @@
 //! The tasks that drive the endpoint with sockets and a timer.
 //!
-//! A worker that dials sends its own id and the id that it expects, and the other answers with a
+//! A worker that dials sends its own id, the id that it expects and the stripe, and the other answers with a
 //! [`HandshakeResponse`].
 
 use std::net::SocketAddr;
@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::TransportConfig;
 use crate::connection::{DeliveryMonitor, convert_error, run_connection};
-use crate::endpoint::{ConnectionHandle, Endpoint, TIMEOUT_TICK_COUNT};
+use crate::endpoint::{ConnectionHandle, ConnectionId, Endpoint, TIMEOUT_TICK_COUNT};
 use crate::outbox::OutboxCore;
 use crate::shared_endpoint::SharedEndpoint;
 use crate::wire::HandshakeResponse;
@@ -49,17 +49,8 @@ pub(crate) struct Network {
 
 impl Network {
     pub(crate) fn start_listening(config: TransportConfig) -> Result<(Arc<Self>, SocketAddr)> {
-        let TransportConfig {
-            worker_id,
-            listen_address,
-            link,
-            socket_bytes,
-            max_connection_count,
-            peer_timeout,
-            may_borrow,
-        } = config;
-        let link =
-            link.with_socket_buffer_bytes(2 * MAX_FRAME_BYTES as u32).with_handshake_timeout(peer_timeout);
+        let TransportConfig { worker_id, listen_address, link, limits, peer_timeout } = config;
+        let link = link.with_unsent_limit(2 * MAX_FRAME_BYTES as u32).with_handshake_timeout(peer_timeout);
         let listener = link.listen(listen_address)?;
         let address = listener.get_address();
         let network = Arc::new_cyclic(|network: &Weak<Network>| {
@@ -70,13 +61,7 @@ impl Network {
                 }
             });
             Network {
-                endpoint: Arc::new(SharedEndpoint::new(
-                    worker_id,
-                    socket_bytes,
-                    max_connection_count,
-                    may_borrow,
-                    dial,
-                )),
+                endpoint: Arc::new(SharedEndpoint::new(worker_id, limits, dial)),
                 link,
                 peer_timeout,
                 dial_permits: Semaphore::new(MAX_CONCURRENT_DIALS),
@@ -137,10 +122,15 @@ impl Network {
     }
 
     async fn run_accepted_connection(self: Arc<Self>, mut stream: Connection) {
-        let Ok(Ok(ids)) = timeout(self.peer_timeout, stream.read_u128()).await else { return };
+        let mut request = [0; 17];
+        let Ok(Ok(_)) = timeout(self.peer_timeout, stream.read_exact(&mut request)).await else { return };
+        let [ids @ .., stripe] = request;
+        let ids = u128::from_be_bytes(ids);
         let (dialer_id, expected_id) = (WorkerId((ids >> 64) as u64), WorkerId(ids as u64));
         let decision = match expected_id == self.endpoint.worker_id && dialer_id != expected_id {
-            true => self.endpoint.update_state(|endpoint| endpoint.accept_connection(dialer_id)),
+            true => self.endpoint.update_state(|endpoint| {
+                endpoint.accept_connection(ConnectionId { worker_id: dialer_id, stripe })
+            }),
             false => Err(HandshakeResponse::WrongWorker),
         };
         let response = decision.as_ref().err().copied().unwrap_or(HandshakeResponse::Accepted);
@@ -166,7 +156,7 @@ impl Network {
             self.endpoint.update_state(|endpoint| endpoint.begin_dial(handle))?;
             let mut stream =
                 timeout(peer_timeout, self.link.connect(address)).await.map_err(build_timeout_error)??;
-            write_and_flush(&mut stream, &ids.to_be_bytes()).await?;
+            write_and_flush(&mut stream, &[&ids.to_be_bytes()[..], &[handle.id.stripe]].concat()).await?;
             let response = timeout(peer_timeout, stream.read_u8())
                 .await
                 .map_err(build_timeout_error)?

@@ -31,9 +31,8 @@ use crate::shared_endpoint::SharedEndpoint;
 use crate::staging::{Recipients, Sealed, Staging, rotate_indexes};
 use crate::wire::ChannelId;
 
-/// The sealed bytes above which an outbox is congested. It halves along with the frame size.
-const MAX_BACKLOG_BYTES: usize = 4 * MAX_FRAME_BYTES;
-const MAX_BACKLOG_HALVING_COUNT: u32 = 5;
+/// The sealed bytes above which an outbox is congested halve along with the frame size, down to this.
+const MIN_BACKLOG_BYTES: usize = 64 << 10;
 /// Staged pages are first sealed once no frame has filled up for this long, plus `LINGER_PER_DESTINATION`.
 const LINGER: Duration = Duration::from_millis(50);
 const LINGER_PER_DESTINATION: Duration = Duration::from_millis(2);
@@ -79,7 +78,7 @@ impl Outbox {
             memory,
             get_guaranteed_bytes(count),
             count * DESTINATION_STATE_BYTES,
-            endpoint.may_borrow,
+            endpoint.limits.may_borrow,
         )?;
         let status = Arc::new(Status { failure: Default::default(), changed: reservation.changed.clone() });
         let class = memory.get_priority().class;
@@ -189,7 +188,7 @@ impl OutboxCore {
     }
 
     fn get_backlog_limit_bytes(&self) -> usize {
-        MAX_BACKLOG_BYTES >> self.halving_count.load(Relaxed).min(MAX_BACKLOG_HALVING_COUNT)
+        (self.endpoint.limits.window_bytes >> self.halving_count.load(Relaxed)).max(MIN_BACKLOG_BYTES)
     }
 
     fn is_drained(&self) -> bool {
@@ -228,7 +227,7 @@ impl OutboxCore {
         }
         // Other holders spill only for an outbox that its receivers keep up with.
         let refused_bytes = refused.iter().map(|(_, slice)| slice.bytes.len()).sum::<usize>();
-        let has_room = self.get_backlog_bytes() + refused_bytes <= MAX_BACKLOG_BYTES
+        let has_room = self.get_backlog_bytes() + refused_bytes <= self.endpoint.limits.window_bytes
             && self.overflow.is_empty()
             && self.reservation.revoke_others(refused_bytes.max(MAX_FRAME_BYTES));
         self.update_staging(|staging, sealed| {

@@ -5,6 +5,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use plimsoll_protocol::execution::{Peer, WorkerId};
 
+use crate::TransportLimits;
 use crate::endpoint::{ConnectionHandle, Endpoint};
 
 type DialFunction = Box<dyn Fn(Peer, ConnectionHandle) + Send + Sync>;
@@ -12,24 +13,18 @@ type DialFunction = Box<dyn Fn(Peer, ConnectionHandle) + Send + Sync>;
 /// The endpoint behind its lock, shared by outboxes, inboxes and connections.
 pub(crate) struct SharedEndpoint {
     pub(crate) worker_id: WorkerId,
-    pub(crate) may_borrow: bool,
+    pub(crate) limits: TransportLimits,
     endpoint: Mutex<Endpoint>,
     dial: DialFunction,
     start_time: Instant,
 }
 
 impl SharedEndpoint {
-    pub(crate) fn new(
-        worker_id: WorkerId,
-        socket_bytes: usize,
-        max_connection_count: usize,
-        may_borrow: bool,
-        dial: DialFunction,
-    ) -> Self {
+    pub(crate) fn new(worker_id: WorkerId, limits: TransportLimits, dial: DialFunction) -> Self {
         Self {
             worker_id,
-            may_borrow,
-            endpoint: Mutex::new(Endpoint::new(worker_id, socket_bytes, max_connection_count)),
+            limits,
+            endpoint: Mutex::new(Endpoint::new(worker_id, limits)),
             dial,
             start_time: Instant::now(),
         }

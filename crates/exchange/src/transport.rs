@@ -12,19 +12,15 @@ use plimsoll_spill::SpillSpace;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::network::Network;
-use crate::{ExchangeId, Inbox, Outbox, TransportMetrics};
+use crate::{ExchangeId, Inbox, Outbox, TransportLimits, TransportMetrics};
 
 pub struct TransportConfig {
     pub worker_id: WorkerId,
     pub listen_address: SocketAddr,
     pub link: Link,
-    /// The limit on the kernel memory of exchange sockets and the frames in their buffers.
-    pub socket_bytes: usize,
-    pub max_connection_count: usize,
+    pub limits: TransportLimits,
     /// The longest that a peer may take to accept a connection, or stay silent while it owes a reply.
     pub peer_timeout: Duration,
-    /// Tests turn it off to confine every outbox and inbox to its minimum reservation.
-    pub may_borrow: bool,
 }
 
 impl TransportConfig {
@@ -33,10 +29,8 @@ impl TransportConfig {
             worker_id,
             listen_address,
             link,
-            socket_bytes: 8 << 20,
-            max_connection_count: usize::MAX,
+            limits: TransportLimits::default(),
             peer_timeout: Duration::from_secs(10),
-            may_borrow: true,
         }
     }
 }

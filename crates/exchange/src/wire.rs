@@ -41,7 +41,7 @@ pub(crate) struct ChannelId {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// The sender has `backlog_bytes` to ship.
+    /// The sender has one more frame to ship, of `backlog_bytes`.
     Announce {
         channel_id: ChannelId,
         backlog_bytes: u32,
@@ -62,6 +62,10 @@ pub(crate) enum Message {
     Acknowledge {
         cost_bytes: usize,
     },
+    /// The peer may open this many connections to the worker that says so, instead of one.
+    AcceptStripes {
+        stripe_count: u8,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,7 +74,7 @@ pub(crate) struct FrameHeader {
     /// It is 0 if the backlog was spilled or dropped after it was announced.
     pub(crate) byte_count: u32,
     pub(crate) fragment: Option<Fragment>,
-    /// What remains to be shipped. Unless it is 0, it counts as an announcement.
+    /// The size of the next frame. Unless it is 0, it counts as an announcement.
     pub(crate) backlog_bytes: u32,
     pub(crate) requests_acknowledgement: bool,
 }
@@ -79,6 +83,12 @@ pub(crate) struct FrameHeader {
 pub(crate) struct Outgoing {
     pub(crate) message: Message,
     pub(crate) segments: Vec<Arc<Segment>>,
+}
+
+impl Outgoing {
+    pub(crate) fn get_payload_bytes(&self) -> usize {
+        self.segments.iter().map(|segment| segment.bytes.len()).sum()
+    }
 }
 
 impl From<Message> for Outgoing {

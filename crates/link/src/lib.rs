@@ -38,6 +38,8 @@ const MAX_PENDING_HANDSHAKES: usize = 64;
 const LISTEN_BACKLOG: u32 = 4096;
 /// The pause after `accept` fails, which it does repeatedly while the process has no free descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// `SO_SNDBUF` and `SO_RCVBUF`, which the kernel doubles, unless it sizes the buffers itself.
+const SOCKET_BUFFER_BYTES: u32 = 64 << 10;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(300);
 
 /// An authenticated byte stream. With TLS, written bytes are sent only once the stream is flushed.
@@ -83,7 +85,7 @@ impl LinkConfig {
 #[derive(Clone)]
 pub struct Link {
     security: Arc<Security>,
-    socket_buffer_bytes: u32,
+    unsent_limit_bytes: Option<u32>,
     handshake_timeout: Duration,
 }
 
@@ -91,14 +93,15 @@ impl Link {
     pub fn new(config: &LinkConfig) -> Result<Self> {
         Ok(Self {
             security: Arc::new(Security::load(config)?),
-            socket_buffer_bytes: 64 << 10,
+            unsent_limit_bytes: None,
             handshake_timeout: Duration::from_secs(10),
         })
     }
 
-    /// Sets `SO_SNDBUF` and `SO_RCVBUF`, which the kernel doubles and does not grow. The default is 64 KiB.
-    pub fn with_socket_buffer_bytes(self, socket_buffer_bytes: u32) -> Self {
-        Self { socket_buffer_bytes, ..self }
+    /// Lets the kernel size the socket buffers by bandwidth and delay, and bounds only the bytes that wait to be sent.
+    /// The caller must bound the bytes in flight. Fixed buffers would be cut to `net.core.wmem_max`, often 208 KiB.
+    pub fn with_unsent_limit(self, byte_count: u32) -> Self {
+        Self { unsent_limit_bytes: Some(byte_count), ..self }
     }
 
     /// Sets the limit on connecting and authenticating. The default is 10 seconds.
@@ -142,7 +145,7 @@ impl Link {
             let mut connection = self.security.authenticate(stream, role).await?;
             // With its default of 64 KiB, rustls would cut a large write into several, each with a short last packet.
             if let Either::Right(stream) = &mut connection {
-                let limit_bytes = Some(self.socket_buffer_bytes as usize);
+                let limit_bytes = Some(self.unsent_limit_bytes.unwrap_or(SOCKET_BUFFER_BYTES) as usize);
                 match &mut **stream {
                     TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(limit_bytes),
                     TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(limit_bytes),
@@ -169,8 +172,12 @@ impl Link {
     fn create_socket(&self, address: SocketAddr) -> io::Result<TcpSocket> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_nodelay(true)?;
-        socket.set_send_buffer_size(self.socket_buffer_bytes)?;
-        socket.set_recv_buffer_size(self.socket_buffer_bytes)?;
+        if let Some(byte_count) = self.unsent_limit_bytes {
+            SockRef::from(&socket).set_tcp_notsent_lowat(byte_count)?;
+        } else {
+            socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+            socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+        }
         SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL))?;
         Ok(socket)
     }

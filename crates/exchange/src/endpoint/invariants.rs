@@ -1,7 +1,5 @@
 //! The endpoint's invariants, which the simulation checks after every step.
 
-use super::receiving::WINDOW_BYTES;
-use super::sending::Phase;
 use super::{Budget, Connection, Endpoint, MAX_FRAME_BYTES, compute_frame_cost};
 use crate::ExchangeId;
 use crate::segment::Segment;
@@ -24,8 +22,8 @@ impl Endpoint {
         };
         assert_eq!(self.send_budget.used_bytes, sum(|connection| connection.send_budget.used_bytes));
         assert_eq!(self.grant_budget.used_bytes, sum(|connection| connection.grant_budget.used_bytes));
-        self.send_budget.assert_within(self.socket_bytes / 2);
-        self.grant_budget.assert_within(self.socket_bytes / 2);
+        self.send_budget.assert_within(self.limits.socket_bytes / 2);
+        self.grant_budget.assert_within(self.limits.socket_bytes / 2);
         self.connections.values().for_each(|connection| self.check_connection(connection));
         self.outboxes.keys().for_each(|&exchange_id| self.check_outbox(exchange_id));
         self.inboxes.keys().for_each(|&exchange_id| self.check_inbox(exchange_id));
@@ -49,41 +47,36 @@ impl Endpoint {
         let grants = &connection.issued_grants;
         let granted_bytes: usize = grants.iter().map(|grant| compute_frame_cost(grant.byte_count)).sum();
         assert_eq!(connection.grant_budget.used_bytes, granted_bytes);
-        for (index, grant) in grants.iter().enumerate() {
+        for grant in grants {
             let is_reserved =
                 grant.lease.as_ref().is_none_or(|lease| lease.get_bytes() >= grant.byte_count as usize);
             assert!(is_reserved, "a grant exceeds its reservation");
-            assert!(
-                grants[..index].iter().all(|other| other.channel_id != grant.channel_id),
-                "a channel has two grants"
-            );
         }
         let requests = self.inboxes.values().flat_map(|inbox| &inbox.requests);
         let queued_count =
-            requests.filter(|request| request.worker_id == connection.handle.worker_id).count();
+            requests.filter(|request| request.get_connection_id() == connection.handle.id).count();
         assert_eq!(connection.pending_request_count, queued_count + connection.deferred_requests.len());
     }
 
     fn check_outbox(&self, exchange_id: ExchangeId) {
-        for (channel, destination) in self.outboxes[&exchange_id].channels.iter().zip(0..) {
+        let outbox = &self.outboxes[&exchange_id];
+        for (channel, destination) in outbox.channels.iter().zip(outbox.iterate_destinations()) {
             assert_eq!(
                 channel.queued_bytes,
                 channel.queue.iter().map(|segment| segment.bytes.len()).sum::<usize>()
             );
-            let connection = self.connections.get(&channel.peer.worker_id);
-            match channel.phase {
-                Phase::Idle | Phase::Closed => {
-                    let is_local = channel.peer.worker_id == self.worker_id;
-                    assert!(is_local || channel.queue.is_empty(), "a backlog is not announced");
-                }
-                Phase::Announced => assert!(connection.unwrap().open_announcement_count > 0),
-                Phase::Granted => {
-                    let grants =
-                        self.blocked_grants.0.iter().flatten().chain(&connection.unwrap().deferred_grants);
-                    let channel_id = ChannelId { exchange_id, destination };
-                    assert_eq!(grants.filter(|grant| grant.channel_id == channel_id).count(), 1);
-                }
+            let (channel_id, connection_id) =
+                (ChannelId { exchange_id, destination }, channel.get_connection_id());
+            if channel.count_open_frames() == 0 {
+                let is_local = channel.peer.worker_id == self.worker_id;
+                assert!(is_local || channel.queue.is_empty(), "a backlog is not announced");
+                continue;
             }
+            let connection = &self.connections[&connection_id];
+            assert!(connection.open_announcement_count >= channel.announcement_count.into());
+            let grants = (self.blocked_grants.0.iter().flatten().chain(&connection.deferred_grants))
+                .filter(|grant| (grant.channel_id, grant.connection_id) == (channel_id, connection_id));
+            assert_eq!(grants.count(), usize::from(channel.grant_count));
         }
     }
 
@@ -91,7 +84,7 @@ impl Endpoint {
         let inbox = &self.inboxes[&exchange_id];
         let held_bytes = inbox.reservation.get_leased_bytes() + inbox.spilled_bytes;
         assert!(
-            held_bytes < WINDOW_BYTES + Segment::compute_cost(MAX_FRAME_BYTES, 1),
+            held_bytes < self.limits.window_bytes + Segment::compute_cost(MAX_FRAME_BYTES, 1),
             "an inbox exceeds its window"
         );
         if inbox.status.failure.get().is_some() {

@@ -5,6 +5,7 @@
 //!
 //! This file tracks connections. [`sending`] and [`receiving`] hold the two ends of a channel.
 
+mod channel;
 #[cfg(test)]
 mod invariants;
 mod receiving;
@@ -25,9 +26,9 @@ use sending::{OutboxState, ReceivedGrant};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use crate::ExchangeId;
 use crate::reservation::MemoryLease;
 use crate::wire::{HandshakeResponse, Message, Outgoing};
+use crate::{ExchangeId, TransportLimits};
 
 /// The ticks that a peer may stay silent while it owes a reply.
 pub(crate) const TIMEOUT_TICK_COUNT: u32 = 10;
@@ -41,7 +42,8 @@ const IDLE_TICK_COUNT: u32 = 60 * TIMEOUT_TICK_COUNT;
 const FRAME_OVERHEAD_BYTES: usize = 1 << 10;
 /// The kernel memory of an idle socket.
 const SOCKET_OVERHEAD_BYTES: usize = 4 << 10;
-/// Bounds the queues that a faulty peer can fill. A correct peer has one entry for each exchange.
+/// Bounds the queues that a faulty peer can fill. A correct peer has one entry for each exchange, and one for each
+/// frame that its send budget holds.
 const MAX_QUEUE_LENGTH: usize = 1 << 14;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -51,7 +53,7 @@ pub struct TransportMetrics {
     pub sent_payload_bytes: u64,
     pub sent_message_count: u64,
     /// Sums over the large frames received: of their bytes, of the times from grant to arrival, and of their
-    /// bytes multiplied by their bytes per second.
+    /// bytes multiplied by the bytes per second that their connections delivered in those times.
     pub timed_bytes: u64,
     pub transfer_duration: Duration,
     pub weighted_rate_sum: f64,
@@ -82,17 +84,31 @@ impl Status {
     }
 }
 
+/// Two large workers may have several connections, the *stripes*, so that several threads can serve their traffic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ConnectionId {
+    pub(crate) worker_id: WorkerId,
+    pub(crate) stripe: u8,
+}
+
+/// Returns the first stripe.
+impl From<WorkerId> for ConnectionId {
+    fn from(worker_id: WorkerId) -> Self {
+        Self { worker_id, stripe: 0 }
+    }
+}
+
 /// Ties one socket's task to a [`Connection`]. Once `closed` is cancelled, the endpoint ignores the task.
 #[derive(Clone)]
 pub(crate) struct ConnectionHandle {
-    pub(crate) worker_id: WorkerId,
+    pub(crate) id: ConnectionId,
     pub(crate) has_output: Arc<Notify>,
     pub(crate) closed: CancellationToken,
 }
 
 impl ConnectionHandle {
-    fn new(worker_id: WorkerId) -> Self {
-        Self { worker_id, has_output: Arc::default(), closed: CancellationToken::new() }
+    fn new(id: ConnectionId) -> Self {
+        Self { id, has_output: Arc::default(), closed: CancellationToken::new() }
     }
 }
 
@@ -142,9 +158,9 @@ impl Budget {
         self.used_bytes > self.limit_bytes / 2
     }
 
-    /// Returns the share of one peer, so that a paused peer cannot absorb the whole budget.
-    fn create_peer_share(&self) -> Self {
-        Self { used_bytes: 0, limit_bytes: (self.limit_bytes / 4).min(4 * MAX_FRAME_BYTES) }
+    /// Returns the share of one connection, so that a paused peer cannot absorb the whole budget.
+    fn create_share(&self, limits: &TransportLimits) -> Self {
+        Self { used_bytes: 0, limit_bytes: self.limit_bytes / 4 / usize::from(limits.stripe_count) }
     }
 }
 
@@ -163,11 +179,13 @@ enum ConnectionPhase {
 struct Connection {
     handle: ConnectionHandle,
     phase: ConnectionPhase,
-    /// Everything but the frames and announcements of long queries counts as short.
+    /// Everything but the frames of long queries counts as short.
     output: ByClass<VecDeque<Outgoing>>,
     /// The ticks since the last message, and those of them in which the peer has owed a reply.
     idle_tick_count: u32,
     silent_tick_count: u32,
+    /// The connections that the peer accepts from this worker.
+    peer_stripe_count: u8,
 
     /// Announcements that the peer has yet to answer.
     open_announcement_count: usize,
@@ -185,6 +203,7 @@ struct Connection {
     /// Grants that the peer has yet to answer, and their cost.
     issued_grants: Vec<IssuedGrant>,
     grant_budget: Budget,
+    received_payload_bytes: u64,
     /// Announcements from the peer that wait for `grant_budget`.
     deferred_requests: Vec<(ExchangeId, Request)>,
     /// Announcements from the peer that wait for anything.
@@ -237,9 +256,8 @@ impl Connection {
 
 pub(crate) struct Endpoint {
     worker_id: WorkerId,
-    socket_bytes: usize,
-    max_connection_count: usize,
-    connections: BTreeMap<WorkerId, Box<Connection>>,
+    limits: TransportLimits,
+    connections: BTreeMap<ConnectionId, Box<Connection>>,
     outboxes: BTreeMap<ExchangeId, OutboxState>,
     inboxes: BTreeMap<ExchangeId, InboxState>,
     /// The sums of the connections' budgets of the same names.
@@ -255,13 +273,11 @@ pub(crate) struct Endpoint {
 }
 
 impl Endpoint {
-    /// `socket_bytes` bounds the kernel memory of all connections and of the frames in their buffers.
-    pub(crate) fn new(worker_id: WorkerId, socket_bytes: usize, max_connection_count: usize) -> Self {
-        let budget = Budget { used_bytes: 0, limit_bytes: socket_bytes / 2 };
+    pub(crate) fn new(worker_id: WorkerId, limits: TransportLimits) -> Self {
+        let budget = Budget { used_bytes: 0, limit_bytes: limits.socket_bytes / 2 };
         Self {
             worker_id,
-            socket_bytes,
-            max_connection_count,
+            limits,
             connections: BTreeMap::new(),
             outboxes: BTreeMap::new(),
             inboxes: BTreeMap::new(),
@@ -291,15 +307,15 @@ impl Endpoint {
             .for_each(|(_, own_class)| *own_class = class);
     }
 
-    /// Decides on a socket that `worker_id` has dialed. If two workers dial each other, the socket of the
+    /// Decides on a socket that a peer has dialed. If two workers dial each other, the socket of the
     /// smaller id wins. A rejected worker dials again unless the winning socket reaches it first.
     pub(crate) fn accept_connection(
         &mut self,
-        worker_id: WorkerId,
+        connection_id: ConnectionId,
     ) -> Result<ConnectionHandle, HandshakeResponse> {
-        let Some(connection) = self.connections.get_mut(&worker_id) else {
+        let Some(connection) = self.connections.get_mut(&connection_id) else {
             return self
-                .try_add_connection(worker_id, ConnectionPhase::Established)
+                .try_add_connection(connection_id, ConnectionPhase::Established)
                 .ok_or(HandshakeResponse::TooManyPeers);
         };
         match connection.phase {
@@ -308,9 +324,13 @@ impl Endpoint {
                 connection.send_control(Message::Ping, &mut self.effects);
                 Err(HandshakeResponse::Duplicate)
             }
-            ConnectionPhase::Dialing if worker_id > self.worker_id => Err(HandshakeResponse::Duplicate),
+            ConnectionPhase::Dialing if connection_id.worker_id > self.worker_id => {
+                Err(HandshakeResponse::Duplicate)
+            }
             ConnectionPhase::Dialing | ConnectionPhase::Queued => {
-                std::mem::replace(&mut connection.handle, ConnectionHandle::new(worker_id)).closed.cancel();
+                std::mem::replace(&mut connection.handle, ConnectionHandle::new(connection_id))
+                    .closed
+                    .cancel();
                 connection.phase = ConnectionPhase::Established;
                 Ok(connection.handle.clone())
             }
@@ -344,7 +364,7 @@ impl Endpoint {
         }
         let (queue, mut byte_count) = (connection.output.get(QueryClass::Long), 0);
         while let Some(outgoing) = queue.pop_front_if(|next| {
-            byte_count += next.segments.iter().map(|segment| segment.bytes.len()).sum::<usize>();
+            byte_count += next.get_payload_bytes();
             byte_count <= MAX_FRAME_BYTES
         }) {
             output.push(outgoing);
@@ -371,18 +391,19 @@ impl Endpoint {
         if queue_length > MAX_QUEUE_LENGTH {
             bail!(ProtocolViolation, "the peer has more than {MAX_QUEUE_LENGTH} open requests");
         }
-        let worker_id = handle.worker_id;
+        let connection_id = handle.id;
         match message {
             Message::Announce { channel_id, backlog_bytes } => {
-                self.handle_announcement(worker_id, channel_id, backlog_bytes)
+                self.handle_announcement(connection_id, channel_id, backlog_bytes)?
             }
             Message::Grant { channel_id, byte_count } => {
-                self.handle_grant(worker_id, channel_id, byte_count)?
+                self.handle_grant(connection_id, channel_id, byte_count)?
             }
-            Message::Close { channel_id } => self.handle_close(worker_id, channel_id)?,
-            Message::Frame(header) => return self.begin_frame(worker_id, &header).map(Some),
+            Message::Close { channel_id } => self.handle_close(connection_id, channel_id)?,
+            Message::Frame(header) => return self.begin_frame(connection_id, &header).map(Some),
+            Message::AcceptStripes { stripe_count } => connection.peer_stripe_count = stripe_count.max(1),
             Message::Ping => connection.request_acknowledgement(effects),
-            Message::Acknowledge { cost_bytes } => self.handle_acknowledgement(worker_id, cost_bytes)?,
+            Message::Acknowledge { cost_bytes } => self.handle_acknowledgement(connection_id, cost_bytes)?,
         }
         Ok(None)
     }
@@ -394,12 +415,15 @@ impl Endpoint {
             return;
         }
         handle.closed.cancel();
-        let worker_id = handle.worker_id;
-        let connection = self.connections.remove(&worker_id).expect("an open handle has its connection");
-        let error = error!(ConnectionFailure, "exchange with worker {:016x} failed: {cause}", worker_id.0);
+        let connection_id = handle.id;
+        let connection = self.connections.remove(&connection_id).expect("an open handle has its connection");
+        let error = error!(
+            ConnectionFailure,
+            "exchange with worker {:016x} failed: {cause}", connection_id.worker_id.0
+        );
         self.resize_budgets();
-        self.fail_outboxes(worker_id, &connection, &error);
-        self.fail_inboxes(worker_id, *connection, &error);
+        self.fail_outboxes(connection_id, &connection, &error);
+        self.fail_inboxes(connection_id, *connection, &error);
     }
 
     /// Advances the timeouts. They count ticks and not time, so a worker that was paused blames no peer.
@@ -440,43 +464,49 @@ impl Endpoint {
 
     fn try_add_connection(
         &mut self,
-        worker_id: WorkerId,
+        connection_id: ConnectionId,
         phase: ConnectionPhase,
     ) -> Option<ConnectionHandle> {
-        if self.connections.len() >= self.max_connection_count
+        if self.connections.len() >= self.limits.max_connection_count
             && !self.try_close_unused_connection(TIMEOUT_TICK_COUNT)
         {
             return None;
         }
-        let handle = ConnectionHandle::new(worker_id);
-        let connection = Connection {
+        let handle = ConnectionHandle::new(connection_id);
+        let mut connection = Connection {
             handle: handle.clone(),
             phase,
             output: ByClass::default(),
             idle_tick_count: 0,
             silent_tick_count: 0,
+            peer_stripe_count: 1,
             open_announcement_count: 0,
-            send_budget: self.send_budget.create_peer_share(),
+            send_budget: self.send_budget.create_share(&self.limits),
             awaits_acknowledgement: false,
             written_bytes: 0,
             delivered_bytes: 0,
             deferred_grants: Vec::new(),
             issued_grants: Vec::new(),
-            grant_budget: self.grant_budget.create_peer_share(),
+            grant_budget: self.grant_budget.create_share(&self.limits),
+            received_payload_bytes: 0,
             deferred_requests: Vec::new(),
             pending_request_count: 0,
             unacknowledged_bytes: 0,
             is_acknowledgement_due: false,
         };
-        self.connections.insert(worker_id, Box::new(connection));
+        if let (0, stripe_count @ 2..) = (connection_id.stripe, self.limits.stripe_count) {
+            connection.send_control(Message::AcceptStripes { stripe_count }, &mut self.effects);
+        }
+        self.connections.insert(connection_id, Box::new(connection));
         self.resize_budgets();
         Some(handle)
     }
 
     /// Divides what the sockets themselves leave between the two directions.
     fn resize_budgets(&mut self) {
-        let overhead_bytes = (self.connections.len() * SOCKET_OVERHEAD_BYTES).min(self.socket_bytes / 4 * 3);
-        self.send_budget.limit_bytes = (self.socket_bytes - overhead_bytes) / 2;
+        let overhead_bytes =
+            (self.connections.len() * SOCKET_OVERHEAD_BYTES).min(self.limits.socket_bytes / 4 * 3);
+        self.send_budget.limit_bytes = (self.limits.socket_bytes - overhead_bytes) / 2;
         self.grant_budget.limit_bytes = self.send_budget.limit_bytes;
     }
 
@@ -484,14 +514,14 @@ impl Endpoint {
         if handle.closed.is_cancelled() {
             bail!(ConnectionFailure, "the connection is closed");
         }
-        Ok((get_open_connection(&mut self.connections, handle.worker_id), &mut self.effects))
+        Ok((get_open_connection(&mut self.connections, handle.id), &mut self.effects))
     }
 }
 
 /// Closing a connection removes every reference to it from the endpoint's queues.
 fn get_open_connection(
-    connections: &mut BTreeMap<WorkerId, Box<Connection>>,
-    worker_id: WorkerId,
+    connections: &mut BTreeMap<ConnectionId, Box<Connection>>,
+    connection_id: ConnectionId,
 ) -> &mut Connection {
-    connections.get_mut(&worker_id).expect("the connection is open")
+    connections.get_mut(&connection_id).expect("the connection is open")
 }

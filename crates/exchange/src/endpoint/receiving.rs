@@ -9,23 +9,27 @@ use plimsoll_protocol::execution::{QueryClass, WorkerId};
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::{
-    ByClass, Connection, ConnectionHandle, Effects, Endpoint, MAX_FRAME_BYTES, Status, compute_frame_cost,
-    get_open_connection,
+    ByClass, Connection, ConnectionHandle, ConnectionId, Effects, Endpoint, MAX_FRAME_BYTES, Status,
+    compute_frame_cost, get_open_connection,
 };
 use crate::ExchangeId;
 use crate::reservation::{ExchangeReservation, MemoryLease};
 use crate::segment::{Fragment, Payload, Segment};
 use crate::wire::{ChannelId, FrameHeader, Message};
 
-/// An inbox grants no more credit while it holds this much, in memory or on disk.
-pub(super) const WINDOW_BYTES: usize = 4 * MAX_FRAME_BYTES;
-
 /// An announcement that waits for credit.
 #[derive(Clone, Copy)]
 pub(super) struct Request {
-    pub(super) worker_id: WorkerId,
-    destination: u32,
+    worker_id: WorkerId,
+    stripe: u8,
+    destination: u16,
     backlog_bytes: u32,
+}
+
+impl Request {
+    pub(super) fn get_connection_id(&self) -> ConnectionId {
+        ConnectionId { worker_id: self.worker_id, stripe: self.stripe }
+    }
 }
 
 /// The time that a smaller frame takes says little about the link.
@@ -33,6 +37,8 @@ const MIN_TIMED_FRAME_BYTES: u32 = 16 << 10;
 
 pub(super) struct IssuedGrant {
     issued_at: Duration,
+    /// The connection's figure at that time.
+    received_payload_bytes: u64,
     pub(super) channel_id: ChannelId,
     pub(super) byte_count: u32,
     /// `None` while the frame's payload is being read.
@@ -77,9 +83,9 @@ impl InboxState {
     }
 
     /// Reserves memory for the request's next frame. Returns the size to grant, with its lease.
-    fn try_reserve(&self, request: &Request) -> Option<(u32, MemoryLease)> {
+    fn try_reserve(&self, request: &Request, window_bytes: usize) -> Option<(u32, MemoryLease)> {
         let held_bytes = self.reservation.get_leased_bytes() + self.spilled_bytes;
-        if held_bytes >= WINDOW_BYTES {
+        if held_bytes >= window_bytes {
             return None;
         }
         // Even the smaller size covers the sender's next segment, and fits in the guaranteed memory.
@@ -237,13 +243,16 @@ impl Endpoint {
                 }
                 return;
             }
-            let connection = get_open_connection(&mut self.connections, request.worker_id);
+            let connection = get_open_connection(&mut self.connections, request.get_connection_id());
             if connection.grant_budget.has_room(inbox.class) {
-                let Some((byte_count, lease)) = inbox.try_reserve(&request) else { return };
-                let channel_id = ChannelId { exchange_id, destination: request.destination };
+                let Some((byte_count, lease)) = inbox.try_reserve(&request, self.limits.window_bytes) else {
+                    return;
+                };
+                let channel_id = ChannelId { exchange_id, destination: request.destination.into() };
                 connection.pending_request_count -= 1;
                 connection.issued_grants.push(IssuedGrant {
                     issued_at: self.now,
+                    received_payload_bytes: connection.received_payload_bytes,
                     channel_id,
                     byte_count,
                     lease: Some(lease),
@@ -263,23 +272,33 @@ impl Endpoint {
 
     pub(super) fn handle_announcement(
         &mut self,
-        worker_id: WorkerId,
+        connection_id: ConnectionId,
         channel_id: ChannelId,
         backlog_bytes: u32,
-    ) {
-        let ChannelId { exchange_id, destination } = channel_id;
-        get_open_connection(&mut self.connections, worker_id).pending_request_count += 1;
+    ) -> Result<()> {
+        let (exchange_id, ConnectionId { worker_id, stripe }) = (channel_id.exchange_id, connection_id);
+        let Ok(destination) = channel_id.destination.try_into() else {
+            bail!(ProtocolViolation, "the peer announced {channel_id:?}, whose destination is out of range");
+        };
+        get_open_connection(&mut self.connections, connection_id).pending_request_count += 1;
         if let Some(inbox) = self.inboxes.get_mut(&exchange_id) {
             inbox.active_channel_count += 1;
         }
-        self.queue_request(exchange_id, Request { worker_id, destination, backlog_bytes });
+        self.queue_request(exchange_id, Request { worker_id, stripe, destination, backlog_bytes });
+        Ok(())
     }
 
     /// Checks that a frame was granted, and returns the memory for its payload.
-    pub(super) fn begin_frame(&mut self, worker_id: WorkerId, header: &FrameHeader) -> Result<MemoryLease> {
-        let grants = &mut get_open_connection(&mut self.connections, worker_id).issued_grants;
-        let mut lease = (grants.iter_mut().find(|grant| grant.channel_id == header.channel_id))
-            .filter(|grant| header.byte_count <= grant.byte_count)
+    pub(super) fn begin_frame(
+        &mut self,
+        connection_id: ConnectionId,
+        header: &FrameHeader,
+    ) -> Result<MemoryLease> {
+        let grants = &mut get_open_connection(&mut self.connections, connection_id).issued_grants;
+        // Frames may overtake each other. Using the smallest grant that fits leaves one for each of the others.
+        let mut lease = (grants.iter_mut())
+            .filter(|grant| grant.channel_id == header.channel_id && header.byte_count <= grant.byte_count)
+            .min_by_key(|grant| grant.byte_count)
             .and_then(|grant| grant.lease.take())
             .ok_or_else(|| error!(ProtocolViolation, "the peer sent {header:?} without credit"))?;
         lease.shrink_to(Segment::compute_cost(header.byte_count as usize, 1));
@@ -293,13 +312,15 @@ impl Endpoint {
         header: &FrameHeader,
         segment: Segment,
     ) -> Result<()> {
-        let (worker_id, exchange_id) = (handle.worker_id, header.channel_id.exchange_id);
+        let (connection_id, exchange_id) = (handle.id, header.channel_id.exchange_id);
         let (connection, effects) = self.get_connection(handle)?;
         let index = connection.issued_grants.iter().position(|grant| grant.lease.is_none());
-        let grant = connection.issued_grants.swap_remove(index.expect("the frame has begun"));
+        let grant = connection.issued_grants.remove(index.expect("the frame has begun"));
         if connection.issued_grants.is_empty() {
             connection.issued_grants = Vec::new();
         }
+        connection.received_payload_bytes += u64::from(header.byte_count);
+        let delivered_bytes = connection.received_payload_bytes - grant.received_payload_bytes;
         connection.unacknowledged_bytes += compute_frame_cost(header.byte_count);
         if header.requests_acknowledgement {
             connection.request_acknowledgement(effects);
@@ -312,12 +333,14 @@ impl Endpoint {
         if header.byte_count >= MIN_TIMED_FRAME_BYTES && !duration.is_zero() {
             self.metrics.timed_bytes += u64::from(header.byte_count);
             self.metrics.transfer_duration += duration;
-            self.metrics.weighted_rate_sum += f64::from(header.byte_count).powi(2) / duration.as_secs_f64();
+            self.metrics.weighted_rate_sum +=
+                f64::from(header.byte_count) * delivered_bytes as f64 / duration.as_secs_f64();
         }
 
         let segment = Some(segment).filter(|segment| !segment.bytes.is_empty());
         if let Some(inbox) = self.inboxes.get_mut(&exchange_id) {
-            let frame = segment.map(|segment| inbox.record_arrival(worker_id, Arc::new(segment)));
+            let frame =
+                segment.map(|segment| inbox.record_arrival(connection_id.worker_id, Arc::new(segment)));
             inbox.ready_frames.extend(frame);
             inbox.end_request(&mut self.effects);
         }
@@ -327,20 +350,25 @@ impl Endpoint {
             .for_each(|(exchange_id, request)| self.queue_request(exchange_id, request));
         match header.backlog_bytes {
             0 => self.grant_credit(exchange_id),
-            backlog_bytes => self.handle_announcement(worker_id, header.channel_id, backlog_bytes),
+            backlog_bytes => self.handle_announcement(connection_id, header.channel_id, backlog_bytes)?,
         }
         Ok(())
     }
 
-    pub(super) fn fail_inboxes(&mut self, worker_id: WorkerId, connection: Connection, error: &Error) {
+    pub(super) fn fail_inboxes(
+        &mut self,
+        connection_id: ConnectionId,
+        connection: Connection,
+        error: &Error,
+    ) {
         let granted_ids = connection.issued_grants.iter().map(|grant| grant.channel_id.exchange_id);
         let deferred_ids = connection.deferred_requests.iter().map(|(exchange_id, _)| *exchange_id);
         let waiting_ids: Vec<_> = granted_ids.chain(deferred_ids).collect();
         for (exchange_id, inbox) in &mut self.inboxes {
             let request_count = inbox.requests.len();
-            inbox.requests.retain(|request| request.worker_id != worker_id);
+            inbox.requests.retain(|request| request.get_connection_id() != connection_id);
             if inbox.requests.len() < request_count || waiting_ids.contains(exchange_id) {
-                inbox.status.set_failure(error.clone(), Some(worker_id));
+                inbox.status.set_failure(error.clone(), Some(connection_id.worker_id));
             }
         }
         self.grant_budget.used_bytes -= connection.grant_budget.used_bytes;
@@ -353,9 +381,9 @@ impl Endpoint {
             inbox.requests.push_back(request);
             return self.grant_credit(exchange_id);
         }
-        let connection = get_open_connection(&mut self.connections, request.worker_id);
+        let connection = get_open_connection(&mut self.connections, request.get_connection_id());
         connection.pending_request_count -= 1;
-        let channel_id = ChannelId { exchange_id, destination: request.destination };
+        let channel_id = ChannelId { exchange_id, destination: request.destination.into() };
         connection.send_control(Message::Close { channel_id }, &mut self.effects);
     }
 

@@ -6,79 +6,22 @@ use std::sync::{Arc, Weak};
 use plimsoll_protocol::execution::{Peer, QueryClass, Traffic, WorkerId};
 use plimsoll_protocol::{Error, Result, bail, error};
 
+use super::channel::Channel;
 use super::{
-    ByClass, Connection, ConnectionHandle, ConnectionPhase, Effects, Endpoint, MAX_FRAME_BYTES, StagedPages,
-    Status, compute_frame_cost, get_open_connection,
+    ByClass, Connection, ConnectionHandle, ConnectionId, ConnectionPhase, Effects, Endpoint, MAX_FRAME_BYTES,
+    StagedPages, Status, compute_frame_cost, get_open_connection,
 };
 use crate::ExchangeId;
 use crate::segment::Segment;
 use crate::wire::{ChannelId, FrameHeader, Message, Outgoing};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Phase {
-    Idle,
-    /// An announcement awaits its answer.
-    Announced,
-    /// A grant awaits the send budget.
-    Granted,
-    /// The receiver is gone, and segments are discarded.
-    Closed,
-}
-
-pub(super) struct Channel {
-    pub(super) peer: Peer,
-    pub(super) phase: Phase,
-    pub(super) queue: VecDeque<Arc<Segment>>,
-    pub(super) queued_bytes: usize,
-}
-
-impl Channel {
-    fn get_backlog_bytes(&self) -> u32 {
-        self.queued_bytes.try_into().unwrap_or(u32::MAX)
-    }
-
-    pub(super) fn peek_segment(&self) -> Option<&Arc<Segment>> {
-        self.queue.front()
-    }
-
-    pub(super) fn pop_segment(&mut self) -> Option<Arc<Segment>> {
-        let segment = self.queue.pop_front()?;
-        self.queued_bytes -= segment.bytes.len();
-        if self.queue.is_empty() {
-            self.queue = VecDeque::new();
-        }
-        Some(segment)
-    }
-
-    /// Removes the leading segments that fit in `limit_bytes`. A fragment travels alone.
-    fn pop_frame(&mut self, mut limit_bytes: usize) -> Vec<Arc<Segment>> {
-        let mut segments: Vec<Arc<Segment>> = Vec::new();
-        while let Some(next) = self.queue.front()
-            && next.bytes.len() <= limit_bytes
-            && segments.first().is_none_or(|first| first.fragment.is_none() && next.fragment.is_none())
-        {
-            limit_bytes -= next.bytes.len();
-            segments.extend(self.pop_segment());
-        }
-        segments
-    }
-
-    fn take_queue(&mut self) -> VecDeque<Arc<Segment>> {
-        self.queued_bytes = 0;
-        std::mem::take(&mut self.queue)
-    }
-
-    pub(super) fn close(&mut self) {
-        self.phase = Phase::Closed;
-        self.take_queue();
-    }
-}
-
 pub(super) struct OutboxState {
     pub(super) class: QueryClass,
     pub(super) status: Arc<Status>,
+    /// By destination, and then by stripe.
     pub(super) channels: Vec<Channel>,
-    /// The index of this worker's own channel. Its inbox takes segments straight from the queue.
+    stripe_count: u8,
+    /// This worker's own index. Its inbox takes segments straight from the queue.
     local_destination: Option<usize>,
     /// See [`Self::piggyback_announcement`].
     staged_pages: Option<Weak<dyn StagedPages>>,
@@ -87,7 +30,21 @@ pub(super) struct OutboxState {
 
 impl OutboxState {
     pub(super) fn get_local_channel(&mut self) -> Option<&mut Channel> {
-        Some(&mut self.channels[self.local_destination?])
+        Some(&mut self.channels[self.local_destination? * usize::from(self.stripe_count)])
+    }
+
+    /// Returns the destination of each channel.
+    pub(super) fn iterate_destinations(&self) -> impl Iterator<Item = u32> + use<> {
+        let stripe_count = u32::from(self.stripe_count);
+        (0..).map(move |index| index / stripe_count)
+    }
+
+    fn get_stripes(&mut self, destination: u32) -> Option<&mut [Channel]> {
+        self.channels.chunks_exact_mut(self.stripe_count.into()).nth(destination as usize)
+    }
+
+    fn find_channel(&mut self, destination: u32, connection_id: ConnectionId) -> Option<&mut Channel> {
+        self.get_stripes(destination)?.iter_mut().find(|channel| channel.get_connection_id() == connection_id)
     }
 
     /// Accompanies a grant to `worker_id` with an announcement for the opposite direction. The two share a packet,
@@ -96,16 +53,33 @@ impl OutboxState {
         if let Some(staged_pages) = &self.staged_pages
             && let Some(index) = self.channels.iter().position(|channel| channel.peer.worker_id == worker_id)
         {
-            effects.piggybacked_announcements.push((staged_pages.clone(), index as u32));
+            effects
+                .piggybacked_announcements
+                .push((staged_pages.clone(), index as u32 / u32::from(self.stripe_count)));
         }
     }
 }
 
 pub(super) struct ReceivedGrant {
-    worker_id: WorkerId,
+    pub(super) connection_id: ConnectionId,
     pub(super) channel_id: ChannelId,
     class: QueryClass,
     byte_count: u32,
+}
+
+impl Connection {
+    /// Whether a channel may announce more than one frame. The limit is the connection's, so that the memory for
+    /// the peer's requests does not grow with the number of exchanges.
+    fn may_pipeline(&self) -> bool {
+        self.open_announcement_count * MAX_FRAME_BYTES < self.send_budget.limit_bytes
+    }
+
+    fn announce_frames(&mut self, channel_id: ChannelId, channel: &mut Channel, effects: &mut Effects) {
+        while let Some(backlog_bytes) = channel.try_announce_frame(self.may_pipeline()) {
+            self.open_announcement_count += 1;
+            self.send_control(Message::Announce { channel_id, backlog_bytes }, effects);
+        }
+    }
 }
 
 impl Endpoint {
@@ -121,19 +95,21 @@ impl Endpoint {
         if self.outboxes.contains_key(&exchange_id) {
             bail!(Internal, "the outbox of {exchange_id:?} is already open");
         }
-        let channels = destinations.iter().map(|peer| Channel {
-            peer: peer.clone(),
-            phase: Phase::Idle,
-            queue: VecDeque::new(),
-            queued_bytes: 0,
-        });
         let local_destination = destinations.iter().position(|peer| peer.worker_id == self.worker_id);
+        // With enough peers, one connection to each occupies all network threads.
+        let peer_count = destinations.len() - usize::from(local_destination.is_some());
+        let stripe_count = usize::from(self.limits.stripe_count).div_ceil(peer_count.max(1)) as u8;
+        let mut channels = Vec::with_capacity(destinations.len() * usize::from(stripe_count));
+        for peer in destinations {
+            channels.extend((0..stripe_count).map(|stripe| Channel::new(peer.clone(), stripe)));
+        }
         self.outboxes.insert(
             exchange_id,
             OutboxState {
                 class,
                 status,
-                channels: channels.collect(),
+                channels,
+                stripe_count,
                 local_destination,
                 staged_pages: None,
                 traffic: Traffic::default(),
@@ -159,86 +135,103 @@ impl Endpoint {
         self.outboxes.remove(&exchange_id);
     }
 
-    /// Queues `segments` on a channel, and announces them unless the channel has a message in flight.
+    /// Queues `segments` on the destination's least busy stripe, and announces them.
     pub(crate) fn enqueue_segments(
         &mut self,
         channel_id: ChannelId,
         segments: impl IntoIterator<Item = Arc<Segment>>,
     ) {
         let Some(outbox) = self.outboxes.get_mut(&channel_id.exchange_id) else { return };
-        let channel = &mut outbox.channels[channel_id.destination as usize];
-        if channel.phase == Phase::Closed {
+        let stripes = outbox.get_stripes(channel_id.destination).expect("the destination is in range");
+        if stripes.iter().any(|channel| channel.is_closed) {
             return;
         }
+        let get_connection = |channel: &Channel| self.connections.get(&channel.get_connection_id());
+        let stripe_count = get_connection(&stripes[0]).map_or(1, |connection| connection.peer_stripe_count);
+        // Rounding keeps a small exchange from opening further connections.
+        let count_frames = |channel: &&mut Channel| {
+            let sent_bytes =
+                get_connection(channel).map_or(0, |connection| connection.send_budget.used_bytes);
+            (channel.queued_bytes + sent_bytes) / MAX_FRAME_BYTES
+        };
+        let channel =
+            stripes.iter_mut().take(stripe_count.into()).min_by_key(count_frames).expect("there is a stripe");
         for segment in segments {
             channel.queued_bytes += segment.bytes.len();
             channel.queue.push_back(segment);
         }
-        if channel.peer.worker_id == self.worker_id {
-            match self.inboxes.get(&channel_id.exchange_id) {
-                Some(inbox) => inbox.wake_consumer(&mut self.effects),
-                None => channel.close(),
-            }
-        } else if channel.phase == Phase::Idle && !channel.queue.is_empty() {
-            channel.phase = Phase::Announced;
-            let message = Message::Announce { channel_id, backlog_bytes: channel.get_backlog_bytes() };
-            let (peer, class) = (channel.peer.clone(), outbox.class);
-            if !self.connections.contains_key(&peer.worker_id) {
-                let Some(handle) = self.try_add_connection(peer.worker_id, ConnectionPhase::Queued) else {
-                    return self.refuse_channel(channel_id);
-                };
-                self.effects.dials.push((peer.clone(), handle));
-            }
-            let connection = get_open_connection(&mut self.connections, peer.worker_id);
-            connection.open_announcement_count += 1;
-            // The announcement must not overtake the channel's previous frame, so it joins the same queue.
-            connection.send_message(class, message.into(), &mut self.effects);
+        let connection_id = channel.get_connection_id();
+        if connection_id.worker_id != self.worker_id {
+            return self.announce_backlog(channel_id, connection_id);
+        }
+        match self.inboxes.get(&channel_id.exchange_id) {
+            Some(inbox) => inbox.wake_consumer(&mut self.effects),
+            None => channel.close(),
         }
     }
 
-    fn refuse_channel(&mut self, channel_id: ChannelId) {
+    /// Opens the connection if necessary.
+    fn announce_backlog(&mut self, channel_id: ChannelId, connection_id: ConnectionId) {
+        let is_new = !self.connections.contains_key(&connection_id);
+        let handle =
+            is_new.then(|| self.try_add_connection(connection_id, ConnectionPhase::Queued)).flatten();
         let outbox = self.outboxes.get_mut(&channel_id.exchange_id).expect("the outbox is open");
-        let error = error!(
-            OutOfMemory,
-            "a worker's --memory-cap allows connections to only {} other workers", self.max_connection_count
-        );
+        let channel = outbox.find_channel(channel_id.destination, connection_id).expect("the channel exists");
+        self.effects.dials.extend(handle.map(|handle| (channel.peer.clone(), handle)));
+        if let Some(connection) = self.connections.get_mut(&connection_id) {
+            return connection.announce_frames(channel_id, channel, &mut self.effects);
+        }
+        // A producer that sees its memory released must also see the failure.
+        let _segments = channel.take_queue();
+        channel.close();
+        let count = self.limits.max_connection_count;
+        let error =
+            error!(OutOfMemory, "a worker's --memory-cap allows connections to only {count} other workers");
         outbox.status.set_failure(error, None);
-        outbox.channels[channel_id.destination as usize].close();
     }
 
     /// Removes all queued segments of an outbox so that they can be spilled, each with its destination.
     pub(crate) fn retract_segments(&mut self, exchange_id: ExchangeId) -> Vec<(u32, VecDeque<Arc<Segment>>)> {
-        let channels =
-            self.outboxes.get_mut(&exchange_id).into_iter().flat_map(|outbox| &mut outbox.channels);
-        (0..).zip(channels.map(Channel::take_queue)).filter(|(_, queue)| !queue.is_empty()).collect()
+        let Some(outbox) = self.outboxes.get_mut(&exchange_id) else { return Vec::new() };
+        let queues = outbox.iterate_destinations().zip(outbox.channels.iter_mut().map(Channel::take_queue));
+        queues.filter(|(_, queue)| !queue.is_empty()).collect()
     }
 
     pub(super) fn handle_grant(
         &mut self,
-        worker_id: WorkerId,
+        connection_id: ConnectionId,
         channel_id: ChannelId,
         byte_count: u32,
     ) -> Result<()> {
         let class =
-            self.answer_announcement(worker_id, channel_id, |channel| channel.phase = Phase::Granted)?;
-        self.blocked_grants.get(class).push_back(ReceivedGrant { worker_id, channel_id, class, byte_count });
+            self.answer_announcement(connection_id, channel_id, |channel| channel.grant_count += 1)?;
+        self.blocked_grants.get(class).push_back(ReceivedGrant {
+            connection_id,
+            channel_id,
+            class,
+            byte_count,
+        });
         self.send_frames();
         Ok(())
     }
 
-    pub(super) fn handle_close(&mut self, worker_id: WorkerId, channel_id: ChannelId) -> Result<()> {
-        self.answer_announcement(worker_id, channel_id, Channel::close).map(drop)
+    pub(super) fn handle_close(&mut self, connection_id: ConnectionId, channel_id: ChannelId) -> Result<()> {
+        self.answer_announcement(connection_id, channel_id, Channel::close).map(drop)
     }
 
-    pub(super) fn handle_acknowledgement(&mut self, worker_id: WorkerId, cost_bytes: usize) -> Result<()> {
-        let connection = get_open_connection(&mut self.connections, worker_id);
+    pub(super) fn handle_acknowledgement(
+        &mut self,
+        connection_id: ConnectionId,
+        cost_bytes: usize,
+    ) -> Result<()> {
+        let connection = get_open_connection(&mut self.connections, connection_id);
         let unacknowledged_bytes = connection.delivered_bytes + connection.written_bytes;
         if cost_bytes > unacknowledged_bytes {
             bail!(ProtocolViolation, "the peer acknowledged {cost_bytes} of {unacknowledged_bytes} bytes");
         }
         let released_bytes = cost_bytes.saturating_sub(connection.delivered_bytes);
         connection.delivered_bytes -= cost_bytes - released_bytes;
-        self.release_send_budget(worker_id, released_bytes);
+        self.release_send_budget(connection_id, released_bytes);
         Ok(())
     }
 
@@ -248,12 +241,12 @@ impl Endpoint {
         let (connection, _) = self.get_connection(handle)?;
         let released_bytes = connection.written_bytes;
         connection.delivered_bytes += released_bytes;
-        self.release_send_budget(handle.worker_id, released_bytes);
+        self.release_send_budget(handle.id, released_bytes);
         Ok(())
     }
 
-    fn release_send_budget(&mut self, worker_id: WorkerId, cost_bytes: usize) {
-        let connection = get_open_connection(&mut self.connections, worker_id);
+    fn release_send_budget(&mut self, connection_id: ConnectionId, cost_bytes: usize) {
+        let connection = get_open_connection(&mut self.connections, connection_id);
         connection.written_bytes -= cost_bytes;
         connection.send_budget.used_bytes -= cost_bytes;
         connection.awaits_acknowledgement &= connection.send_budget.used_bytes > 0;
@@ -265,51 +258,56 @@ impl Endpoint {
     }
 
     /// A frame that is lost after it has left its queue is missed by the receiver, which holds its grant.
-    pub(super) fn fail_outboxes(&mut self, worker_id: WorkerId, connection: &Connection, error: &Error) {
+    pub(super) fn fail_outboxes(
+        &mut self,
+        connection_id: ConnectionId,
+        connection: &Connection,
+        error: &Error,
+    ) {
         let mut repeated_ids = Vec::new();
         for (&exchange_id, outbox) in &mut self.outboxes {
-            let channels = outbox.channels.iter_mut().zip(0..);
-            for (channel, destination) in channels.filter(|(channel, _)| channel.peer.worker_id == worker_id)
-            {
-                match channel.phase {
-                    Phase::Announced if connection.may_be_stale() => {
-                        channel.phase = Phase::Idle;
-                        repeated_ids.push(ChannelId { exchange_id, destination });
-                    }
-                    Phase::Announced | Phase::Granted => {
-                        outbox.status.set_failure(error.clone(), Some(worker_id));
-                        channel.close();
-                    }
-                    Phase::Idle | Phase::Closed => {}
+            for (destination, channel) in outbox.iterate_destinations().zip(&mut outbox.channels) {
+                if channel.get_connection_id() != connection_id || channel.count_open_frames() == 0 {
+                    continue;
                 }
+                if channel.grant_count == 0 && connection.may_be_stale() {
+                    repeated_ids
+                        .extend(channel.peek_segment().map(|_| ChannelId { exchange_id, destination }));
+                } else if !channel.is_closed {
+                    outbox.status.set_failure(error.clone(), Some(connection_id.worker_id));
+                    channel.close();
+                }
+                (channel.announcement_count, channel.grant_count) = (0, 0);
             }
         }
         self.blocked_grants
             .0
             .iter_mut()
-            .for_each(|grants| grants.retain(|grant| grant.worker_id != worker_id));
+            .for_each(|grants| grants.retain(|grant| grant.connection_id != connection_id));
         self.send_budget.used_bytes -= connection.send_budget.used_bytes;
-        repeated_ids.into_iter().for_each(|channel_id| self.enqueue_segments(channel_id, []));
+        repeated_ids.into_iter().for_each(|channel_id| self.announce_backlog(channel_id, connection_id));
         self.send_frames();
     }
 
     /// Checks that the channel has an open announcement, applies `update` to it, and returns its class.
     fn answer_announcement(
         &mut self,
-        worker_id: WorkerId,
+        connection_id: ConnectionId,
         channel_id: ChannelId,
         update: impl FnOnce(&mut Channel),
     ) -> Result<QueryClass> {
         let create_error =
             || error!(ProtocolViolation, "the peer answered no announcement on {channel_id:?}");
-        let count = &mut get_open_connection(&mut self.connections, worker_id).open_announcement_count;
+        let count = &mut get_open_connection(&mut self.connections, connection_id).open_announcement_count;
         *count = count.checked_sub(1).ok_or_else(create_error)?;
         let Some(outbox) = self.outboxes.get_mut(&channel_id.exchange_id) else {
             return Ok(QueryClass::Short);
         };
-        let channel = (outbox.channels.get_mut(channel_id.destination as usize))
-            .filter(|channel| channel.peer.worker_id == worker_id && channel.phase == Phase::Announced);
-        update(channel.ok_or_else(create_error)?);
+        let channel = (outbox.find_channel(channel_id.destination, connection_id))
+            .filter(|channel| channel.announcement_count > 0)
+            .ok_or_else(create_error)?;
+        channel.announcement_count -= 1;
+        update(channel);
         Ok(outbox.class)
     }
 
@@ -319,7 +317,7 @@ impl Endpoint {
             while self.send_budget.has_room(class)
                 && let Some(grant) = self.blocked_grants.get(class).pop_front()
             {
-                let connection = get_open_connection(&mut self.connections, grant.worker_id);
+                let connection = get_open_connection(&mut self.connections, grant.connection_id);
                 match connection.send_budget.has_room(class) {
                     true => self.send_frame(grant),
                     false => connection.deferred_grants.push(grant),
@@ -329,22 +327,23 @@ impl Endpoint {
     }
 
     fn send_frame(&mut self, grant: ReceivedGrant) {
-        let ReceivedGrant { worker_id, channel_id, class, byte_count: granted_bytes } = grant;
-        let outbox = self.outboxes.get_mut(&channel_id.exchange_id);
-        let frame = outbox.and_then(|OutboxState { channels, traffic, .. }| {
-            let channel = (channels.get_mut(channel_id.destination as usize))
-                .filter(|channel| channel.peer.worker_id == worker_id && channel.phase == Phase::Granted)?;
+        let ReceivedGrant { connection_id, channel_id, class, byte_count: granted_bytes } = grant;
+        let connection = get_open_connection(&mut self.connections, connection_id);
+        let frame = self.outboxes.get_mut(&channel_id.exchange_id).and_then(|outbox| {
+            let channel = outbox.find_channel(channel_id.destination, connection_id)?;
+            channel.grant_count = channel.grant_count.checked_sub(1)?;
             let segments = channel.pop_frame(MAX_FRAME_BYTES.min(granted_bytes as usize));
-            channel.phase = if channel.queue.is_empty() { Phase::Idle } else { Phase::Announced };
+            // A channel's last open frame carries the next announcement. Others need not wait behind frames.
+            let backlog_bytes = channel.try_announce_frame(false);
+            connection.open_announcement_count += usize::from(backlog_bytes.is_some());
+            connection.announce_frames(channel_id, channel, &mut self.effects);
             let byte_count: u32 = segments.iter().map(|segment| segment.bytes.len() as u32).sum();
-            traffic.byte_count += u64::from(byte_count);
-            traffic.frame_count += 1;
-            Some((segments, byte_count, channel.get_backlog_bytes()))
+            outbox.traffic.byte_count += u64::from(byte_count);
+            outbox.traffic.frame_count += 1;
+            Some((segments, byte_count, backlog_bytes.unwrap_or(0)))
         });
         let (segments, byte_count, backlog_bytes) = frame.unwrap_or_default();
 
-        let connection = get_open_connection(&mut self.connections, worker_id);
-        connection.open_announcement_count += usize::from(backlog_bytes > 0);
         connection.send_budget.used_bytes += compute_frame_cost(byte_count);
         self.send_budget.used_bytes += compute_frame_cost(byte_count);
         self.metrics.sent_frame_count += 1;

@@ -34,10 +34,24 @@ fn create_frame(channel_id: ChannelId, byte_count: u32) -> FrameHeader {
 
 impl Fixture {
     fn new() -> Self {
-        let mut endpoint = Endpoint::new(OWN_ID, 8 << 20, 2);
+        Self::with_limits(TransportLimits { max_connection_count: 2, ..TransportLimits::default() })
+    }
+
+    fn create_large(stripe_count: u8) -> Self {
+        let (socket_bytes, window_bytes) = (512 << 20, 16 * MAX_FRAME_BYTES);
+        Self::with_limits(TransportLimits {
+            socket_bytes,
+            window_bytes,
+            stripe_count,
+            ..TransportLimits::default()
+        })
+    }
+
+    fn with_limits(limits: TransportLimits) -> Self {
+        let mut endpoint = Endpoint::new(OWN_ID, limits);
         let memory =
             MemoryPool::new(1 << 30).create_account(Priority { class: QueryClass::Long, deadline: 0 });
-        let handle = endpoint.accept_connection(WorkerId(1)).unwrap();
+        let handle = endpoint.accept_connection(WorkerId(1).into()).unwrap();
         Self {
             endpoint,
             handle,
@@ -127,13 +141,56 @@ fn delivered_frames_request_no_acknowledgement_and_are_released_once() {
 }
 
 #[test]
-fn announcement_follows_the_channels_previous_frame() {
-    let mut fixture = Fixture::new();
-    fixture.open_outbox(0, WorkerId(1), QueryClass::Long, 1);
-    fixture.drain_output();
-    fixture.grant_credit(0);
-    fixture.enqueue_segments(0, 1);
-    assert!(matches!(fixture.drain_output()[..], [Message::Frame(_), Message::Announce { .. }]));
+fn frames_of_one_channel_find_their_grants_in_any_order() {
+    let channel_id = create_channel_id(0);
+    for frame_sizes in [[900, 100, 0], [0, 100, 900], [100, 900, 500], [500, 0, 900]] {
+        let mut fixture = Fixture::new();
+        fixture.open_inbox(0);
+        for backlog_bytes in [900, 100, 500] {
+            fixture.receive_message(Message::Announce { channel_id, backlog_bytes }).unwrap();
+        }
+        for byte_count in frame_sizes {
+            fixture.receive_message(Message::Frame(create_frame(channel_id, byte_count))).unwrap();
+        }
+        assert!(fixture.receive_message(Message::Frame(create_frame(channel_id, 0))).is_err());
+    }
+}
+
+#[test]
+fn full_frames_are_announced_ahead_as_far_as_the_send_budget_goes() {
+    let segments_per_frame = MAX_FRAME_BYTES / SEGMENT_BYTES;
+    let announcement =
+        Message::Announce { channel_id: create_channel_id(0), backlog_bytes: MAX_FRAME_BYTES as u32 };
+    for (mut fixture, expected_count) in [(Fixture::new(), 2), (Fixture::create_large(1), 10)] {
+        fixture.open_outbox(0, WorkerId(1), QueryClass::Long, 10 * segments_per_frame + 1);
+        assert_eq!(fixture.drain_output(), vec![announcement; expected_count]);
+    }
+}
+
+#[test]
+fn one_channel_gets_grants_until_the_window_is_full() {
+    let (mut fixture, channel_id, byte_count) =
+        (Fixture::create_large(1), create_channel_id(0), MAX_FRAME_BYTES as u32);
+    fixture.open_inbox(0);
+    for _ in 0..20 {
+        fixture.receive_message(Message::Announce { channel_id, backlog_bytes: byte_count }).unwrap();
+    }
+    assert_eq!(fixture.drain_output(), [Message::Grant { channel_id, byte_count }; 16]);
+}
+
+#[test]
+fn backlog_opens_as_many_stripes_as_both_workers_allow() {
+    for (stripe_count, segment_count, expected_stripes) in
+        [(1, 100, 1..1), (2, 100, 1..2), (8, 100, 1..4), (8, 4, 1..1)]
+    {
+        let mut fixture = Fixture::create_large(4);
+        assert_eq!(fixture.drain_output(), [Message::AcceptStripes { stripe_count: 4 }]);
+        fixture.receive_message(Message::AcceptStripes { stripe_count }).unwrap();
+        fixture.open_outbox(0, WorkerId(1), QueryClass::Long, 0);
+        (0..segment_count).for_each(|_| fixture.enqueue_segments(0, 1));
+        let dials = fixture.endpoint.take_effects().dials;
+        assert!(dials.iter().map(|(_, handle)| handle.id.stripe).eq(expected_stripes));
+    }
 }
 
 #[test]
@@ -156,7 +213,7 @@ fn announcement_on_a_stale_connection_is_repeated_once() {
             assert!(fixture.endpoint.take_effects().dials.is_empty());
         }
         let outbox = &fixture.endpoint.outboxes[&create_channel_id(0).exchange_id];
-        assert_eq!(outbox.channels[0].phase, sending::Phase::Closed);
+        assert!(outbox.channels[0].is_closed);
     }
 }
 
@@ -172,7 +229,7 @@ fn unused_connection_is_closed() {
 #[test]
 fn connection_past_the_limit_replaces_an_unused_one_or_is_refused() {
     let mut fixture = Fixture::new();
-    let unused_handle = fixture.endpoint.accept_connection(WorkerId(2)).unwrap();
+    let unused_handle = fixture.endpoint.accept_connection(WorkerId(2).into()).unwrap();
     (0..TIMEOUT_TICK_COUNT).for_each(|_| fixture.endpoint.handle_tick());
     for (producer, worker_id) in [(0, 1), (1, 3), (2, 4)] {
         fixture.open_outbox(producer, WorkerId(worker_id), QueryClass::Long, 1);
@@ -184,7 +241,10 @@ fn connection_past_the_limit_replaces_an_unused_one_or_is_refused() {
         .values()
         .map(|outbox| outbox.status.check_failure().map_err(|error| error.kind));
     assert_eq!(Vec::from_iter(results), [Ok(()), Ok(()), Err(ErrorKind::OutOfMemory)]);
-    assert_eq!(fixture.endpoint.accept_connection(WorkerId(6)).err(), Some(HandshakeResponse::TooManyPeers));
+    assert_eq!(
+        fixture.endpoint.accept_connection(WorkerId(6).into()).err(),
+        Some(HandshakeResponse::TooManyPeers)
+    );
     fixture.endpoint.check_invariants();
 }
 
@@ -199,7 +259,7 @@ fn socket_of_the_smaller_id_wins_when_both_workers_dial() {
         if is_dialing {
             fixture.endpoint.begin_dial(&dial_handle).unwrap();
         }
-        let accepted_handle = fixture.endpoint.accept_connection(peer_id);
+        let accepted_handle = fixture.endpoint.accept_connection(peer_id.into());
         assert_eq!((accepted_handle.is_ok(), dial_handle.closed.is_cancelled()), (is_accepted, is_accepted));
         fixture.handle = accepted_handle.unwrap_or(dial_handle);
         assert!(matches!(fixture.drain_output()[..], [Message::Announce { .. }]));

@@ -127,7 +127,7 @@ fn run_simulation(seed: u64, directory: &Arc<SpillDirectory>, defect: Option<Def
     let simulation = Simulation {
         pool_bytes: query_count * compute_minimum_bytes(MAX_EXCHANGE_COUNT, worker_count) + spare_bytes,
         spare_bytes,
-        socket_bytes: world.choose(&[16 << 10, 512 << 10, 8 << 20]).unwrap(),
+        socket_bytes: world.choose(&[16 << 10, 512 << 10, 8 << 20, 128 << 20]).unwrap(),
         running_query_count: Rc::new(Cell::new(query_count)),
         step_count: Cell::new(0),
         world: world.clone(),

@@ -19,8 +19,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::sync::{Notify, oneshot};
 use tokio_util::sync::CancellationToken;
 
+use crate::TransportLimits;
 use crate::connection::DeliveryMonitor;
-use crate::endpoint::{ConnectionHandle, Endpoint, TIMEOUT_TICK_COUNT};
+use crate::endpoint::{ConnectionHandle, ConnectionId, Endpoint, TIMEOUT_TICK_COUNT};
 use crate::shared_endpoint::SharedEndpoint;
 
 pub(super) struct Worker {
@@ -97,8 +98,11 @@ impl World {
         };
         let (sender, dials) = mpsc::channel();
         let dial = Box::new(move |peer, handle| drop(sender.send((peer, handle))));
+        let (window_bytes, stripe_count) = (1 << self.draw(20..24), self.draw(1..=3));
+        let limits =
+            TransportLimits { socket_bytes, window_bytes, stripe_count, ..TransportLimits::default() };
         self.workers.borrow_mut().push(Rc::new(Worker {
-            endpoint: Arc::new(SharedEndpoint::new(peer.worker_id, socket_bytes, usize::MAX, true, dial)),
+            endpoint: Arc::new(SharedEndpoint::new(peer.worker_id, limits, dial)),
             peer,
             pool: MemoryPool::new(pool_bytes),
             crashed: CancellationToken::new(),
@@ -181,7 +185,8 @@ impl World {
             let peer = peer.ok_or_else(|| error!(ConnectionFailure, "connection refused"))?;
             let ((near_end, far_end), (response_sender, response)) =
                 (self.create_connection(), oneshot::channel());
-            let (acceptor, dialer_id) = (peer.clone(), dialer.peer.worker_id);
+            let (acceptor, dialer_id) =
+                (peer.clone(), ConnectionId { worker_id: dialer.peer.worker_id, ..handle.id });
             self.spawn(Some(&peer), async move {
                 if let Ok(handle) =
                     acceptor.endpoint.update_state(|endpoint| endpoint.accept_connection(dialer_id))

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, AsArray, BinaryViewArray, Int64Array};
 use arrow::datatypes::{DataType, Int64Type};
-use plimsoll_exchange::{ExchangeId, Inbox, Outbox, Transport, TransportConfig};
+use plimsoll_exchange::{ExchangeId, Inbox, Outbox, Transport, TransportConfig, TransportLimits};
 use plimsoll_link::{Link, LinkConfig};
 use plimsoll_memory::{MemoryPool, QueryMemory};
 use plimsoll_page::{Batch, EncodedPages, Partitioning, decode_batches, encode_partitions};
@@ -30,13 +30,20 @@ pub struct Worker {
 pub struct WorkerOptions {
     pub pool_bytes: usize,
     pub socket_bytes: usize,
+    pub stripe_count: u8,
     pub peer_timeout: Duration,
     pub has_tls: bool,
 }
 
 impl Default for WorkerOptions {
     fn default() -> Self {
-        Self { pool_bytes: 64 << 20, socket_bytes: 20 << 20, peer_timeout: TEST_TIMEOUT, has_tls: false }
+        Self {
+            pool_bytes: 64 << 20,
+            socket_bytes: 20 << 20,
+            stripe_count: 1,
+            peer_timeout: TEST_TIMEOUT,
+            has_tls: false,
+        }
     }
 }
 
@@ -49,7 +56,11 @@ impl Worker {
             LinkConfig { cluster_secret_file: options.has_tls.then_some(path), allow_plaintext: false };
         let worker_id = WorkerId(index as u64);
         let config = TransportConfig {
-            socket_bytes: options.socket_bytes,
+            limits: TransportLimits {
+                socket_bytes: options.socket_bytes,
+                stripe_count: options.stripe_count,
+                ..TransportLimits::default()
+            },
             peer_timeout: options.peer_timeout,
             ..TransportConfig::new(worker_id, ([127, 0, 0, 1], 0).into(), Link::new(&link_config).unwrap())
         };

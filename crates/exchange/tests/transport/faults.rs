@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use plimsoll_exchange::Outbox;
+use plimsoll_exchange::{Inbox, Outbox};
 use plimsoll_link::{Link, LinkConfig};
 use plimsoll_protocol::ErrorKind;
 use plimsoll_protocol::execution::{Peer, WorkerId};
@@ -141,9 +141,25 @@ async fn stalled_consumer_neither_times_out_nor_blocks_its_connection() {
     transfer_rows(&workers[0], &workers[1], &peers[1], 1, 5000).await;
     tokio::time::sleep(2 * SHORT_TIMEOUT).await;
     assert!(outbox.is_congested());
+    assert_backlog_arrives(&outbox, &inbox).await;
+}
+
+async fn assert_backlog_arrives(outbox: &Outbox, inbox: &Inbox) {
     let finish = async { inbox.complete(outbox.finish().await.unwrap()[0]) };
-    let ((), keys) = run_with_timeout(async { tokio::join!(finish, receive_keys(&inbox, 1000)) }).await;
+    let ((), keys) = run_with_timeout(async { tokio::join!(finish, receive_keys(inbox, 1000)) }).await;
     assert!(keys.unwrap().into_iter().eq(0..5000));
+}
+
+#[tokio::test]
+async fn backlog_of_a_stalled_consumer_spreads_over_all_stripes() {
+    let options =
+        WorkerOptions { socket_bytes: 96 << 20, stripe_count: 3, has_tls: true, ..Default::default() };
+    let (workers, peers) = start_workers(2, &options);
+    transfer_rows(&workers[0], &workers[1], &peers[1], 1, 10).await;
+    let (inbox, outbox) = (workers[1].open_inbox(0, 1), workers[0].open_outbox(0, &peers[1..]));
+    (0..50).for_each(|index| outbox.push(&encode_rows(100 * index..100 * (index + 1), 1000, 1)).unwrap());
+    assert_backlog_arrives(&outbox, &inbox).await;
+    assert!(workers.iter().all(|worker| worker.transport.get_metrics().connection_count == 3));
 }
 
 #[tokio::test]
@@ -182,6 +198,7 @@ async fn malformed_input_costs_only_its_connection() {
     let mut stream =
         Link::new(&LinkConfig::default()).unwrap().connect(peers[0].exchange_address).await.unwrap();
     stream.write_u128(7 << 64).await.unwrap();
+    stream.write_u8(0).await.unwrap();
     assert_eq!(stream.read_u8().await.unwrap(), 0);
     assert_eq!(workers[0].transport.get_metrics().connection_count, 2);
     stream.write_all(&[9; 100]).await.unwrap();

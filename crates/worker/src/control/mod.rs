@@ -20,9 +20,6 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::MissedTickBehavior;
 use worker::Worker;
 
-/// The runtime has one networking thread for this many compute threads.
-const COMPUTE_THREADS_PER_NETWORK_THREAD: usize = 8;
-
 /// Runs a worker until it has drained after SIGTERM. The process must allocate from [`BoundedHeap`].
 pub fn run_worker(config: WorkerConfig) -> Result<()> {
     let convert_error = |source: std::io::Error| error!(Io, "cannot start the worker: {source}");
@@ -38,7 +35,7 @@ pub fn run_worker(config: WorkerConfig) -> Result<()> {
 
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .thread_name("network")
-        .worker_threads(thread_count.div_ceil(COMPUTE_THREADS_PER_NETWORK_THREAD))
+        .worker_threads(plimsoll_exchange::get_network_thread_count(thread_count))
         .max_blocking_threads(2 * thread_count + 2)
         .enable_all()
         .build()

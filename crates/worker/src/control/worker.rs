@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use plimsoll_exchange::{Transport, TransportConfig};
+use plimsoll_exchange::{Transport, TransportConfig, TransportLimits};
 use plimsoll_link::{Link, encode_message};
 use plimsoll_memory::{CapBudget, DISK_BUFFER_BYTES, MemoryPool};
 use plimsoll_protocol::control::{ConnectionId, Registration, WorkerMessage, WorkerStatus};
@@ -65,9 +65,10 @@ impl Worker {
         let link = Link::new(&config.link)?;
         let address = SocketAddr::new(config.listen, config.exchange_port);
         let transport = Transport::bind(TransportConfig {
-            socket_bytes: budget.socket_bytes,
-            max_connection_count: budget.max_peer_count,
-            may_borrow: !config.minimum_credit,
+            limits: TransportLimits {
+                may_borrow: !config.minimum_credit,
+                ..TransportLimits::from_budget(&budget, config.get_thread_count())
+            },
             ..TransportConfig::new(worker_id, address, link.clone())
         })?;
         let buffers = DiskBuffers::new(budget.disk_buffer_bytes / DISK_BUFFER_BYTES)?;

@@ -1,0 +1,66 @@
+//! How much of a worker's memory and how many of its threads the exchange may use.
+
+use plimsoll_memory::CapBudget;
+use plimsoll_protocol::exchange::MAX_FRAME_BYTES;
+
+const COMPUTE_THREADS_PER_NETWORK_THREAD: usize = 4;
+/// A window takes this fraction of the pool, unless it needs more to give each thread a frame.
+const POOL_DIVISOR: usize = 64;
+/// The frames of the smallest window beyond one for each thread.
+const MIN_FRAMES_IN_FLIGHT: usize = 2;
+/// The product of bandwidth and delay that the largest window covers: 200 MB/s a thread, for 20 ms.
+const MAX_WINDOW_BYTES_PER_THREAD: usize = 4 << 20;
+/// This leaves each stripe 4 MiB in each direction. A cap that has it can also afford 1,024 more connections.
+const SOCKET_BYTES_PER_STRIPE: usize = 32 << 20;
+const MAX_STRIPE_COUNT: usize = 8;
+
+/// Returns the threads that a worker with `thread_count` compute threads needs for its sockets and TLS.
+pub fn get_network_thread_count(thread_count: usize) -> usize {
+    thread_count.div_ceil(COMPUTE_THREADS_PER_NETWORK_THREAD)
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct TransportLimits {
+    /// The kernel memory of exchange sockets and the frames in their buffers.
+    pub socket_bytes: usize,
+    pub max_connection_count: usize,
+    /// An outbox with this much backlog is congested. An inbox that holds this much, granted, in memory or on disk,
+    /// grants no more credit.
+    pub window_bytes: usize,
+    /// The connections to one peer.
+    pub stripe_count: u8,
+    /// Tests turn it off to confine every outbox and inbox to its minimum reservation.
+    pub may_borrow: bool,
+}
+
+impl TransportLimits {
+    pub fn from_budget(budget: &CapBudget, thread_count: usize) -> Self {
+        let window_bytes = (budget.pool_bytes / POOL_DIVISOR).min(thread_count * MAX_WINDOW_BYTES_PER_THREAD);
+        let stripe_count =
+            get_network_thread_count(thread_count).min(budget.socket_bytes / SOCKET_BYTES_PER_STRIPE);
+        Self {
+            socket_bytes: budget.socket_bytes,
+            max_connection_count: budget.max_peer_count,
+            window_bytes: window_bytes.max(get_min_window_bytes(thread_count)),
+            stripe_count: stripe_count.clamp(1, MAX_STRIPE_COUNT) as u8,
+            may_borrow: true,
+        }
+    }
+}
+
+/// Those of a small worker, but with any number of peers.
+impl Default for TransportLimits {
+    fn default() -> Self {
+        Self {
+            socket_bytes: 8 << 20,
+            max_connection_count: usize::MAX,
+            window_bytes: get_min_window_bytes(1),
+            stripe_count: 1,
+            may_borrow: true,
+        }
+    }
+}
+
+fn get_min_window_bytes(thread_count: usize) -> usize {
+    (thread_count.max(2) + MIN_FRAMES_IN_FLIGHT) * MAX_FRAME_BYTES
+}
