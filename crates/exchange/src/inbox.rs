@@ -76,10 +76,13 @@ impl Inbox {
         let state = &self.state;
         loop {
             let changed = state.status.changed.notified();
-            match state.endpoint.update_state(|endpoint| endpoint.poll_inbox(state.exchange_id))? {
-                InboxPoll::Ready(row_bytes) => return Ok(Some(row_bytes)),
-                InboxPoll::Ended => return Ok(None),
-                InboxPoll::Pending => changed.await,
+            match state.endpoint.update_state(|endpoint| endpoint.poll_inbox(state.exchange_id)) {
+                Ok(InboxPoll::Ready(row_bytes)) => return Ok(Some(row_bytes)),
+                Ok(InboxPoll::Pending) => changed.await,
+                result @ (Ok(InboxPoll::Ended) | Err(_)) => {
+                    state.status.changed.notify_waiters();
+                    return result.map(|_| None);
+                }
             }
         }
     }

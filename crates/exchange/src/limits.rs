@@ -3,7 +3,7 @@
 use plimsoll_memory::CapBudget;
 use plimsoll_protocol::exchange::MAX_FRAME_BYTES;
 
-const COMPUTE_THREADS_PER_NETWORK_THREAD: usize = 4;
+const COMPUTE_THREADS_PER_NETWORK_THREAD: usize = 2;
 /// A window takes this fraction of the pool, unless it needs more to give each thread a frame.
 const POOL_DIVISOR: usize = 64;
 /// The frames of the smallest window beyond one for each thread.

@@ -7,12 +7,11 @@
 //! Lock order: staging, then the endpoint. No lock is held during disk I/O.
 
 use std::collections::HashMap;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use plimsoll_memory::{QueryMemory, Revocable};
 use plimsoll_page::{EncodedPages, Pages};
 use plimsoll_protocol::exchange::{DESTINATION_STATE_BYTES, MAX_FRAME_BYTES, get_guaranteed_bytes};
@@ -28,7 +27,7 @@ use crate::overflow::Overflow;
 use crate::reservation::ExchangeReservation;
 use crate::segment::{Segment, SegmentSlice};
 use crate::shared_endpoint::SharedEndpoint;
-use crate::staging::{Recipients, Sealed, Staging, rotate_indexes};
+use crate::staging::{Recipients, Sealed, Staging, StagingWriter, rotate_indexes};
 use crate::wire::ChannelId;
 
 /// The sealed bytes above which an outbox is congested halve along with the frame size, down to this.
@@ -37,6 +36,11 @@ const MIN_BACKLOG_BYTES: usize = 64 << 10;
 const LINGER: Duration = Duration::from_millis(50);
 const LINGER_PER_DESTINATION: Duration = Duration::from_millis(2);
 const _: () = assert!(Endpoint::CHANNEL_STATE_BYTES + Staging::SLOT_BYTES <= DESTINATION_STATE_BYTES);
+
+/// Returns the backlog at which producers resume. They then have room for many frames, and are seldom woken.
+fn get_resume_bytes(limit_bytes: usize) -> usize {
+    limit_bytes - (limit_bytes / 4).min(8 * MAX_FRAME_BYTES)
+}
 
 /// Dropping it discards whatever has not been shipped.
 pub struct Outbox {
@@ -49,10 +53,7 @@ pub(crate) struct OutboxCore {
     endpoint: Arc<SharedEndpoint>,
     reservation: Arc<ExchangeReservation>,
     pub(crate) status: Arc<Status>,
-    staging: Mutex<Staging>,
-    /// Copies of the staging's figures that need no lock.
-    staged_bytes: AtomicUsize,
-    halving_count: AtomicU32,
+    staging: Staging,
     overflow: Overflow,
     destination_count: usize,
     next_page_id: AtomicU64,
@@ -80,25 +81,24 @@ impl Outbox {
             count * DESTINATION_STATE_BYTES,
             endpoint.limits.may_borrow,
         )?;
+        reservation.wakeup_backlog_bytes.store(get_resume_bytes(endpoint.limits.window_bytes), SeqCst);
         let status = Arc::new(Status { failure: Default::default(), changed: reservation.changed.clone() });
         let class = memory.get_priority().class;
         endpoint
             .update_state(|endpoint| endpoint.add_outbox(exchange_id, destinations, class, status.clone()))?;
         let state = Arc::new(OutboxCore {
             exchange_id,
-            staging: Mutex::new(Staging::new(
+            staging: Staging::new(
                 reservation.clone(),
                 count,
                 memory.get_pool_capacity_bytes(),
                 endpoint.worker_id.0 as usize,
-            )),
+            ),
             endpoint,
             reservation,
             status,
-            staged_bytes: AtomicUsize::new(0),
             overflow: Overflow::new(space.clone()),
             destination_count: count,
-            halving_count: AtomicU32::new(0),
             next_page_id: AtomicU64::new(0),
             has_sealed_recently: AtomicBool::new(false),
             was_reload_refused: AtomicBool::new(false),
@@ -145,13 +145,19 @@ impl Outbox {
     /// Returns whether the producer should call [`Self::wait_until_ready`] before it pushes more.
     pub fn is_congested(&self) -> bool {
         let state = &self.state;
-        state.get_backlog_bytes() > state.get_backlog_limit_bytes()
+        state.reservation.get_backlog_bytes() > state.get_backlog_limit_bytes()
             || !state.overflow.is_empty()
             || state.status.failure.get().is_some()
     }
 
     pub async fn wait_until_ready(&self) -> Result<()> {
-        self.state.wait_until(|| !self.is_congested()).await
+        if !self.is_congested() {
+            return Ok(());
+        }
+        let state = &self.state;
+        let has_room =
+            || state.reservation.get_backlog_bytes() <= get_resume_bytes(state.get_backlog_limit_bytes());
+        state.wait_until(|| has_room() && state.overflow.is_empty()).await
     }
 
     /// Waits until everything is shipped or discarded, and returns the rows pushed for each destination.
@@ -160,7 +166,7 @@ impl Outbox {
         let state = &self.state;
         state.seal_all();
         state.wait_until(|| state.is_drained()).await?;
-        Ok(state.staging.lock().list_row_counts())
+        Ok(state.staging.list_row_counts())
     }
 
     /// Returns what has been sent to other workers so far.
@@ -182,13 +188,8 @@ impl Drop for Outbox {
 }
 
 impl OutboxCore {
-    /// Returns the memory of the segments that are sealed and not yet shipped.
-    fn get_backlog_bytes(&self) -> usize {
-        self.reservation.get_leased_bytes().saturating_sub(self.staged_bytes.load(SeqCst))
-    }
-
     fn get_backlog_limit_bytes(&self) -> usize {
-        (self.endpoint.limits.window_bytes >> self.halving_count.load(Relaxed)).max(MIN_BACKLOG_BYTES)
+        (self.endpoint.limits.window_bytes >> self.staging.get_halving_count()).max(MIN_BACKLOG_BYTES)
     }
 
     fn is_drained(&self) -> bool {
@@ -227,7 +228,8 @@ impl OutboxCore {
         }
         // Other holders spill only for an outbox that its receivers keep up with.
         let refused_bytes = refused.iter().map(|(_, slice)| slice.bytes.len()).sum::<usize>();
-        let has_room = self.get_backlog_bytes() + refused_bytes <= self.endpoint.limits.window_bytes
+        let has_room = self.reservation.get_backlog_bytes() + refused_bytes
+            <= self.endpoint.limits.window_bytes
             && self.overflow.is_empty()
             && self.reservation.revoke_others(refused_bytes.max(MAX_FRAME_BYTES));
         self.update_staging(|staging, sealed| {
@@ -239,22 +241,15 @@ impl OutboxCore {
         self.spill_records(refused.iter().map(|(recipients, slice)| (recipients, *slice)))
     }
 
-    /// Runs `update` under the staging lock, and queues what it seals.
-    fn update_staging<T>(&self, update: impl FnOnce(&mut Staging, &mut Sealed) -> T) -> T {
+    /// Runs `update` on the staging, and queues what it seals.
+    fn update_staging<T>(&self, update: impl FnOnce(&mut StagingWriter, &mut Sealed) -> T) -> T {
         let mut sealed = Sealed::new();
-        let mut staging = self.staging.lock();
-        let result = update(&mut staging, &mut sealed);
-        let staged_bytes = staging.get_leased_bytes();
-        self.halving_count.store(staging.get_halving_count(), Relaxed);
-        let previous_bytes = self.staged_bytes.swap(staged_bytes, SeqCst);
-        drop(staging);
-        if previous_bytes == 0 && staged_bytes > 0 {
+        let result = update(&mut self.staging.create_writer(), &mut sealed);
+        if self.reservation.staged_bytes.load(SeqCst) > 0 {
             self.has_staged.notify_one();
         }
-        if staged_bytes > previous_bytes {
-            // Until the swap, a waiter counted the new segments as backlog.
-            self.status.changed.notify_waiters();
-        }
+        // Between its lease and its staging, a waiter counts a new segment as backlog.
+        self.reservation.wake_waiters();
         if !sealed.is_empty() {
             self.has_sealed_recently.store(true, SeqCst);
             self.endpoint.update_state(|endpoint| self.enqueue_segments(endpoint, sealed));
@@ -279,7 +274,7 @@ impl OutboxCore {
     }
 
     fn seal_all(&self) {
-        self.update_staging(Staging::seal_all);
+        self.update_staging(|staging, sealed| staging.seal_all(sealed));
     }
 
     /// Pages that were taken out of the queues are lost if the write fails, so that fails the outbox.
@@ -299,7 +294,8 @@ impl OutboxCore {
         }
         let was_refused = self.was_reload_refused.load(SeqCst);
         self.wait_until(|| {
-            self.get_backlog_bytes() <= if was_refused { 0 } else { self.get_backlog_limit_bytes() / 2 }
+            self.reservation.get_backlog_bytes()
+                <= if was_refused { 0 } else { self.get_backlog_limit_bytes() / 2 }
         })
         .await
     }
@@ -327,7 +323,7 @@ impl OutboxCore {
         self.partial_frames_enabled.notified().await;
         let mut period = LINGER + LINGER_PER_DESTINATION * self.destination_count as u32;
         loop {
-            while self.staged_bytes.load(SeqCst) == 0 {
+            while self.reservation.staged_bytes.load(SeqCst) == 0 {
                 self.has_staged.notified().await;
             }
             self.has_sealed_recently.store(false, SeqCst);

@@ -16,7 +16,11 @@ pub(crate) struct ExchangeReservation {
     reservation: Mutex<Reservation>,
     leased_bytes: AtomicUsize,
     _bookkeeping: Reservation,
-    /// Notified whenever a lease ends.
+    /// The leased bytes that are no backlog, because they wait for their frames to fill up.
+    pub(crate) staged_bytes: AtomicUsize,
+    /// No waiter can go on while the backlog is larger.
+    pub(crate) wakeup_backlog_bytes: AtomicUsize,
+    /// Notified when a lease ends, unless the backlog is too large.
     pub(crate) changed: Arc<Notify>,
 }
 
@@ -39,12 +43,25 @@ impl ExchangeReservation {
             _bookkeeping: reservation.split(bookkeeping_bytes),
             reservation: Mutex::new(reservation),
             leased_bytes: AtomicUsize::new(0),
+            staged_bytes: AtomicUsize::new(0),
+            wakeup_backlog_bytes: AtomicUsize::new(0),
             changed: Arc::default(),
         }))
     }
 
     pub(crate) fn get_leased_bytes(&self) -> usize {
         self.leased_bytes.load(SeqCst)
+    }
+
+    /// Returns the memory of the segments that are sealed and not yet shipped.
+    pub(crate) fn get_backlog_bytes(&self) -> usize {
+        self.get_leased_bytes().saturating_sub(self.staged_bytes.load(SeqCst))
+    }
+
+    pub(crate) fn wake_waiters(&self) {
+        if self.get_backlog_bytes() <= self.wakeup_backlog_bytes.load(SeqCst) {
+            self.changed.notify_waiters();
+        }
     }
 
     pub(crate) fn get_borrowed_bytes(&self) -> usize {
@@ -92,6 +109,6 @@ impl MemoryLease {
 impl Drop for MemoryLease {
     fn drop(&mut self) {
         self.shrink_to(0);
-        self.owner.changed.notify_waiters();
+        self.owner.wake_waiters();
     }
 }

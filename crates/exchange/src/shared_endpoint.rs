@@ -41,7 +41,7 @@ impl SharedEndpoint {
         for (staged_pages, destination) in effects.piggybacked_announcements {
             staged_pages.upgrade().inspect(|staged_pages| staged_pages.seal_early(destination));
         }
-        effects.wakeups.iter().for_each(|wakeup| wakeup.notify_waiters());
+        effects.wakeups.iter().for_each(|wakeup| wakeup.notify_one());
         effects.dials.into_iter().for_each(|(peer, handle)| (self.dial)(peer, handle));
         result
     }

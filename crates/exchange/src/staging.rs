@@ -4,7 +4,10 @@
 //! an outbox therefore sends smaller frames, instead of passing large ones through the disk.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 
+use parking_lot::{Mutex, MutexGuard};
 use plimsoll_protocol::exchange::{MAX_FRAME_BYTES, compute_frame_bytes};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +21,7 @@ const MAX_BUFFER_BYTES: usize = 64 << 10;
 const MIN_HALVED_FRAME_BYTES: usize = 768;
 /// The frames for each destination after which one halving is undone.
 const RECOVERY_FRAME_COUNT: usize = 4;
+const MAX_SHARD_COUNT: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Recipients {
@@ -47,16 +51,22 @@ struct Slot {
     row_count: u64,
 }
 
+/// Consecutive slots under one lock, so that several threads can copy pages at once. It has its own cache line.
+#[repr(align(64))]
+struct Shard(Mutex<Vec<Slot>>);
+
 pub(crate) struct Staging {
     reservation: Arc<ExchangeReservation>,
-    /// One for each destination, and a last one for broadcasts.
-    slots: Vec<Slot>,
+    /// One slot for each destination, and a last one for broadcasts.
+    shards: Vec<Shard>,
+    slot_count: usize,
+    /// The logarithm of a shard's slot count.
+    shard_shift: u32,
     seed: usize,
     full_frame_bytes: usize,
-    halving_count: u32,
+    halving_count: AtomicU32,
     /// The frames that have filled up since `halving_count` changed.
-    filled_frame_count: usize,
-    leased_bytes: usize,
+    filled_frame_count: AtomicUsize,
 }
 
 impl Staging {
@@ -69,39 +79,70 @@ impl Staging {
         pool_bytes: usize,
         seed: usize,
     ) -> Self {
-        let full_frame_bytes = compute_frame_bytes(destination_count, pool_bytes);
-        let slots = (0..=destination_count).map(|_| Slot::default()).collect();
-        let mut staging = Self {
-            reservation,
-            slots,
-            seed,
-            full_frame_bytes,
-            halving_count: 0,
-            filled_frame_count: 0,
-            leased_bytes: 0,
+        let slot_count = destination_count + 1;
+        let shard_length = slot_count.div_ceil(MAX_SHARD_COUNT).next_power_of_two();
+        let create_shard = |start| {
+            Shard(Mutex::new((start..slot_count).take(shard_length).map(|_| Slot::default()).collect()))
         };
-        staging.stagger_limits();
+        let staging = Self {
+            reservation,
+            shards: (0..slot_count).step_by(shard_length).map(create_shard).collect(),
+            slot_count,
+            shard_shift: shard_length.ilog2(),
+            seed,
+            full_frame_bytes: compute_frame_bytes(destination_count, pool_bytes),
+            halving_count: AtomicU32::new(0),
+            filled_frame_count: AtomicUsize::new(0),
+        };
+        staging.create_writer().stagger_limits();
         staging
     }
 
-    pub(crate) fn get_leased_bytes(&self) -> usize {
-        self.leased_bytes
+    pub(crate) fn create_writer(&self) -> StagingWriter<'_> {
+        StagingWriter { staging: self, locked_shard: None }
     }
 
     pub(crate) fn get_halving_count(&self) -> u32 {
-        self.halving_count
-    }
-
-    pub(crate) fn count_rows(&mut self, recipients: &Recipients, row_count: usize) {
-        let index =
-            if let Recipients::One(index) = recipients { *index as usize } else { self.slots.len() - 1 };
-        self.slots[index].row_count += row_count as u64;
+        self.halving_count.load(Relaxed)
     }
 
     /// Returns the rows counted for each destination.
     pub(crate) fn list_row_counts(&self) -> Vec<u64> {
-        let (broadcast, slots) = self.slots.split_last().expect("there is a broadcast slot");
-        slots.iter().map(|slot| slot.row_count + broadcast.row_count).collect()
+        let mut writer = self.create_writer();
+        let broadcast_row_count = writer.lock_slot(self.slot_count - 1).row_count;
+        (0..self.slot_count - 1)
+            .map(|index| writer.lock_slot(index).row_count + broadcast_row_count)
+            .collect()
+    }
+
+    fn get_frame_bytes(&self) -> usize {
+        self.full_frame_bytes >> self.get_halving_count()
+    }
+}
+
+/// One thread's access to the staging. It holds the lock of at most one shard.
+pub(crate) struct StagingWriter<'a> {
+    staging: &'a Staging,
+    locked_shard: Option<(usize, MutexGuard<'a, Vec<Slot>>)>,
+}
+
+impl StagingWriter<'_> {
+    #[inline]
+    fn lock_slot(&mut self, index: usize) -> &mut Slot {
+        let Staging { shards, shard_shift, .. } = self.staging;
+        let shard = index >> shard_shift;
+        self.locked_shard.take_if(|(locked_shard, _)| *locked_shard != shard);
+        &mut self.locked_shard.get_or_insert_with(|| (shard, shards[shard].0.lock())).1
+            [index - (shard << shard_shift)]
+    }
+
+    pub(crate) fn count_rows(&mut self, recipients: &Recipients, row_count: usize) {
+        let index = if let Recipients::One(index) = recipients {
+            *index as usize
+        } else {
+            self.staging.slot_count - 1
+        };
+        self.lock_slot(index).row_count += row_count as u64;
     }
 
     /// Copies `slice`, and adds what that completes to `sealed`. Returns false if the memory is refused.
@@ -113,36 +154,39 @@ impl Staging {
         slice: SegmentSlice,
         sealed: &mut Sealed,
     ) -> bool {
-        let (length, destination_count) = (slice.bytes.len(), self.slots.len() - 1);
+        let (length, destination_count) = (slice.bytes.len(), self.staging.slot_count - 1);
         let (index, reference_count) = match recipients {
             Recipients::One(destination) => (*destination as usize, 1),
             Recipients::All => (destination_count, destination_count),
             Recipients::Some(destinations) => {
-                let segment = Segment::try_create(&self.reservation, slice, length, destinations.len());
+                let segment =
+                    Segment::try_create(&self.staging.reservation, slice, length, destinations.len());
                 return segment
                     .map(|segment| sealed.push((recipients.clone(), vec![Arc::new(segment)])))
                     .is_some();
             }
         };
-        if self.slots[index].byte_count as usize + length > self.slots[index].limit_bytes as usize {
+        let slot = self.lock_slot(index);
+        if slot.byte_count as usize + length > slot.limit_bytes as usize {
             self.seal_full_slot(index, sealed);
         }
         let is_added =
-            self.slots[index].open_segment.as_mut().is_some_and(|segment| segment.try_append(slice))
+            self.lock_slot(index).open_segment.as_mut().is_some_and(|segment| segment.try_append(slice))
                 || self.try_open_segment(index, slice, reference_count);
-        self.slots[index].byte_count += if is_added { length as u32 } else { 0 };
+        self.lock_slot(index).byte_count += if is_added { length as u32 } else { 0 };
         is_added
     }
 
     pub(crate) fn seal_all(&mut self, sealed: &mut Sealed) {
-        rotate_indexes(self.slots.len(), self.seed).for_each(|index| self.seal_slot(index, sealed));
+        rotate_indexes(self.staging.slot_count, self.staging.seed)
+            .for_each(|index| self.seal_slot(index, sealed));
     }
 
     /// Seals a slot before it is full. The largest frames are exempt, since their messages are few anyway.
     pub(crate) fn seal_early(&mut self, index: usize, sealed: &mut Sealed) {
-        let slot = &self.slots[index];
-        if self.get_frame_bytes() < MAX_FRAME_BYTES
-            && slot.byte_count as usize > self.get_frame_bytes() / EARLY_FRAME_DIVISOR
+        let frame_bytes = self.staging.get_frame_bytes();
+        if frame_bytes < MAX_FRAME_BYTES
+            && self.lock_slot(index).byte_count as usize > frame_bytes / EARLY_FRAME_DIVISOR
         {
             self.seal_full_slot(index, sealed);
         }
@@ -151,56 +195,60 @@ impl Staging {
     /// Seals everything and halves the frame size.
     pub(crate) fn yield_memory(&mut self, sealed: &mut Sealed) {
         self.seal_all(sealed);
-        self.halving_count += u32::from(self.get_frame_bytes() / 2 >= MIN_HALVED_FRAME_BYTES);
-        self.filled_frame_count = 0;
+        let Staging { full_frame_bytes, halving_count, filled_frame_count, .. } = self.staging;
+        let max_count = (full_frame_bytes / MIN_HALVED_FRAME_BYTES).ilog2();
+        halving_count.store(max_count.min(halving_count.load(Relaxed) + 1), Relaxed);
+        filled_frame_count.store(0, Relaxed);
         self.stagger_limits();
-    }
-
-    fn get_frame_bytes(&self) -> usize {
-        self.full_frame_bytes >> self.halving_count
     }
 
     /// Slots fill at equal rates. Staggering their first frames halves the peak memory, and avoids bursts.
     fn stagger_limits(&mut self) {
-        let (frame_bytes, slot_count) = (self.get_frame_bytes(), self.slots.len());
-        for (index, rank) in rotate_indexes(slot_count, self.seed).zip(1..) {
-            self.slots[index].limit_bytes = (frame_bytes * rank / slot_count) as u32;
+        let (frame_bytes, slot_count) = (self.staging.get_frame_bytes(), self.staging.slot_count);
+        for (index, rank) in rotate_indexes(slot_count, self.staging.seed).zip(1..) {
+            self.lock_slot(index).limit_bytes = (frame_bytes * rank / slot_count) as u32;
         }
     }
 
     fn try_open_segment(&mut self, index: usize, slice: SegmentSlice, reference_count: usize) -> bool {
         // Buffers grow with the slot, and are large enough for several slices like this one.
-        let max_bytes = (self.get_frame_bytes() / 4).next_power_of_two().min(MAX_BUFFER_BYTES);
-        let (slot, length) = (&mut self.slots[index], slice.bytes.len());
+        let max_bytes = (self.staging.get_frame_bytes() / 4).next_power_of_two().min(MAX_BUFFER_BYTES);
+        let (reservation, slot, length) =
+            (&self.staging.reservation, self.lock_slot(index), slice.bytes.len());
         let preferred_bytes =
             (8 * length).max(2 * slot.byte_count as usize).next_power_of_two().min(max_bytes);
         let capacity =
             if slice.fragment.is_none() && length <= preferred_bytes / 2 { preferred_bytes } else { length };
-        let create = |capacity| Segment::try_create(&self.reservation, slice, capacity, reference_count);
+        let create = |capacity| Segment::try_create(reservation, slice, capacity, reference_count);
         let Some(segment) = create(capacity).or_else(|| create(length)) else { return false };
-        self.leased_bytes += segment.lease.get_bytes();
+        reservation.staged_bytes.fetch_add(segment.lease.get_bytes(), SeqCst);
         slot.full_segments.extend(slot.open_segment.replace(segment).map(Arc::new));
         true
     }
 
     fn seal_full_slot(&mut self, index: usize, sealed: &mut Sealed) {
         self.seal_slot(index, sealed);
-        self.filled_frame_count += 1;
-        if self.filled_frame_count >= RECOVERY_FRAME_COUNT * self.slots.len() {
-            (self.halving_count, self.filled_frame_count) = (self.halving_count.saturating_sub(1), 0);
+        let Staging { slot_count, halving_count, filled_frame_count, .. } = self.staging;
+        if filled_frame_count.fetch_add(1, Relaxed) + 1 >= RECOVERY_FRAME_COUNT * slot_count {
+            halving_count.store(halving_count.load(Relaxed).saturating_sub(1), Relaxed);
+            filled_frame_count.store(0, Relaxed);
         }
-        self.slots[index].limit_bytes = self.get_frame_bytes() as u32;
+        self.lock_slot(index).limit_bytes = self.staging.get_frame_bytes() as u32;
     }
 
     fn seal_slot(&mut self, index: usize, sealed: &mut Sealed) {
-        let recipients =
-            if index + 1 == self.slots.len() { Recipients::All } else { Recipients::One(index as u32) };
-        let slot = &mut self.slots[index];
+        let recipients = if index + 1 == self.staging.slot_count {
+            Recipients::All
+        } else {
+            Recipients::One(index as u32)
+        };
+        let slot = self.lock_slot(index);
         let Some(last_segment) = slot.open_segment.take() else { return };
         let mut segments = std::mem::take(&mut slot.full_segments);
         segments.push(Arc::new(last_segment));
         slot.byte_count = 0;
-        self.leased_bytes -= segments.iter().map(|segment| segment.lease.get_bytes()).sum::<usize>();
+        let leased_bytes = segments.iter().map(|segment| segment.lease.get_bytes()).sum();
+        self.staging.reservation.staged_bytes.fetch_sub(leased_bytes, SeqCst);
         sealed.push((recipients, segments));
     }
 }

@@ -121,6 +121,7 @@ pub(crate) trait StagedPages: Send + Sync {
 /// What the driver must do once it has released the endpoint's lock.
 #[derive(Default)]
 pub(crate) struct Effects {
+    /// Each wakes one waiter, since one frame has work for only one consumer.
     pub(crate) wakeups: Vec<Arc<Notify>>,
     pub(crate) dials: Vec<(Peer, ConnectionHandle)>,
     /// The arguments of calls to [`StagedPages::seal_early`].
