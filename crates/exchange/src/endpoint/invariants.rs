@@ -36,6 +36,14 @@ impl Endpoint {
         self.outboxes.is_empty() && self.inboxes.is_empty() && !self.connections.values().any(|c| is_busy(c))
     }
 
+    /// Returns whether a channel has several grants on a connection that is not the first to its peer.
+    pub(crate) fn has_pipelined_stripe(&self) -> bool {
+        let mut stripes = self.connections.values().filter(|connection| connection.handle.id.stripe > 0);
+        stripes.any(|stripe| {
+            stripe.issued_grants.windows(2).any(|pair| pair[0].channel_id == pair[1].channel_id)
+        })
+    }
+
     fn check_connection(&self, connection: &Connection) {
         connection.send_budget.assert_within(connection.send_budget.limit_bytes);
         connection.grant_budget.assert_within(connection.grant_budget.limit_bytes);

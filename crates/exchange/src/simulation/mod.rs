@@ -37,6 +37,7 @@ struct Outcome {
     step_count: u64,
     retry_count: u32,
     spilled_bytes: u64,
+    had_pipelined_stripe: bool,
 }
 
 struct Simulation {
@@ -123,11 +124,12 @@ impl Drop for Simulation {
 fn run_simulation(seed: u64, directory: &Arc<SpillDirectory>, defect: Option<Defect>) -> Outcome {
     let world = World::new(seed);
     let (worker_count, query_count) = (world.draw(1..=5), world.draw(1..=4));
-    let spare_bytes = world.choose(&[0, 0, 200 << 10, 8 << 20]).unwrap();
+    let extra_bytes = if world.is_large { 128 << 20 } else { 0 };
+    let spare_bytes = world.choose(&[0, 0, 200 << 10, 8 << 20]).unwrap() + extra_bytes / 32;
     let simulation = Simulation {
         pool_bytes: query_count * compute_minimum_bytes(MAX_EXCHANGE_COUNT, worker_count) + spare_bytes,
         spare_bytes,
-        socket_bytes: world.choose(&[16 << 10, 512 << 10, 8 << 20, 128 << 20]).unwrap(),
+        socket_bytes: world.choose(&[16 << 10, 512 << 10, 8 << 20]).unwrap() + extra_bytes,
         running_query_count: Rc::new(Cell::new(query_count)),
         step_count: Cell::new(0),
         world: world.clone(),
@@ -164,7 +166,12 @@ fn run_simulation(seed: u64, directory: &Arc<SpillDirectory>, defect: Option<Def
     );
     let retry_count = queries.iter().map(|query| query.attempt_count.get() - 1).sum();
     assert!(has_faults || retry_count == 0, "a query failed without a fault");
-    Outcome { step_count: simulation.step_count.get(), retry_count, spilled_bytes: space.get_written_bytes() }
+    Outcome {
+        step_count: simulation.step_count.get(),
+        retry_count,
+        spilled_bytes: space.get_written_bytes(),
+        had_pipelined_stripe: world.had_pipelined_stripe.get(),
+    }
 }
 
 /// Returns the outcome of each seed, or the message of its violation.
@@ -193,13 +200,14 @@ fn simulate_seeds(
 
 #[test]
 fn queries_finish_exactly_once_faults_stop() {
-    let seeds = std::env::var("PLIMSOLL_SIMULATION_SEEDS").unwrap_or("0..300".into());
+    let seeds = std::env::var("PLIMSOLL_SIMULATION_SEEDS").unwrap_or("0..340".into());
     let (start, end) = seeds.split_once("..").expect("PLIMSOLL_SIMULATION_SEEDS is START..END");
     let outcomes: Vec<_> =
         simulate_seeds(start.parse().unwrap()..end.parse().unwrap(), None).map(Result::unwrap).collect();
     if outcomes.len() >= 100 {
         assert!(outcomes.iter().filter(|outcome| outcome.retry_count > 0).count() > outcomes.len() / 10);
         assert!(outcomes.iter().filter(|outcome| outcome.spilled_bytes > 0).count() > outcomes.len() / 10);
+        assert!(outcomes.iter().filter(|outcome| outcome.had_pipelined_stripe).count() > outcomes.len() / 50);
     }
 }
 

@@ -77,7 +77,7 @@ impl Query {
             space,
             class: if world.draw(0..3) == 0 { QueryClass::Short } else { QueryClass::Long },
             exchange_count: world.draw(1..=MAX_EXCHANGE_COUNT),
-            batch_count: world.draw(0..10),
+            batch_count: world.draw(0..10) * if world.is_large { 8 } else { 1 },
             batch_rows: world.draw(1..40),
             is_broadcast: world.draw(0..4) == 0,
             is_relayed: world.draw(0..2) == 0,

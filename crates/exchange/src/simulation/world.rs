@@ -69,6 +69,9 @@ pub(super) struct World {
     pub(super) wires: RefCell<Vec<Rc<Wire>>>,
     pub(super) tick: Cell<u32>,
     ticked: Notify,
+    /// Whether the workers have the memory, and the queries the rows, for many frames in flight.
+    pub(super) is_large: bool,
+    pub(super) had_pipelined_stripe: Cell<bool>,
 }
 
 impl World {
@@ -80,6 +83,8 @@ impl World {
             wires: RefCell::default(),
             tick: Cell::new(0),
             ticked: Notify::new(),
+            is_large: seed.is_multiple_of(9),
+            had_pipelined_stripe: Cell::new(false),
         })
     }
 
@@ -98,7 +103,8 @@ impl World {
         };
         let (sender, dials) = mpsc::channel();
         let dial = Box::new(move |peer, handle| drop(sender.send((peer, handle))));
-        let (window_bytes, stripe_count) = (1 << self.draw(20..24), self.draw(1..=3));
+        let (window_bytes, stripe_count) =
+            (1 << self.draw(20..24), self.draw(1..=if self.is_large { 8 } else { 2 }));
         let limits =
             TransportLimits { socket_bytes, window_bytes, stripe_count, ..TransportLimits::default() };
         self.workers.borrow_mut().push(Rc::new(Worker {
@@ -142,7 +148,10 @@ impl World {
             drop(task);
         }
         for worker in self.workers.borrow().iter() {
-            worker.endpoint.update_state(|endpoint| endpoint.check_invariants());
+            worker.endpoint.update_state(|endpoint| {
+                endpoint.check_invariants();
+                self.had_pipelined_stripe.update(|had| had || endpoint.has_pipelined_stripe());
+            });
             for (peer, handle) in worker.dials.try_iter() {
                 let dial = self.clone().dial(worker.clone(), peer.worker_id, handle.clone());
                 self.spawn(Some(worker), run_connection(worker.clone(), handle, dial));
