@@ -23,6 +23,7 @@ pub struct Counters {
     pub stripe_count: AtomicU64,
     pub role_reversal_count: AtomicU64,
     pub pair_count: AtomicU64,
+    pub cache_hit_count: AtomicU64,
 }
 
 pub struct Context {
@@ -107,6 +108,7 @@ impl Context {
             recursion_depth: counters.recursion_depth.load(Relaxed),
             stripe_count: counters.stripe_count.load(Relaxed),
             role_reversal_count: counters.role_reversal_count.load(Relaxed),
+            cache_hit_count: counters.cache_hit_count.load(Relaxed),
             pair_count: counters.pair_count.load(Relaxed),
             ..NodeMetrics::default()
         }

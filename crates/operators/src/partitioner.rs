@@ -15,7 +15,7 @@ use plimsoll_page::{
     encode_partitions, get_max_partition_count,
 };
 use plimsoll_protocol::Result;
-use plimsoll_spill::{CHUNK_BYTES, Chunk, PageStore, read_ahead};
+use plimsoll_spill::{CHUNK_BYTES, Chunk, ChunkRead, PageStore, read_ahead};
 
 use crate::Context;
 
@@ -243,6 +243,12 @@ impl PartitionedPages {
         read_ahead(chunks, &self.context.memory).try_for_each(|read| read?.0.decode(types, &mut visit))
     }
 
+    /// Reads the partition's chunks in order, and leaves them in it. Nothing may be appended meanwhile.
+    pub fn read_chunks(&self, partition: usize) -> impl Iterator<Item = Result<ChunkRead>> {
+        let chunks = (0..).map_while(move |index| self.get_chunk(partition, index).transpose());
+        read_ahead(chunks.map(|chunk| Ok((chunk?, ()))), &self.context.memory).map(|read| Ok(read?.0))
+    }
+
     /// Makes the partition cold, and writes all that it has in memory.
     pub fn spill_partition(&self, partition: usize) -> Result<()> {
         self.partitions[partition].is_cold.store(true, Relaxed);
@@ -308,7 +314,7 @@ impl PartitionedPages {
         Ok(released_bytes)
     }
 
-    fn append_pages(&self, partition: usize, pages: Pages, string_bytes: usize) -> Result<()> {
+    pub fn append_pages(&self, partition: usize, pages: Pages, string_bytes: usize) -> Result<()> {
         if pages.row_count == 0 {
             return Ok(());
         }

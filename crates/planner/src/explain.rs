@@ -183,7 +183,8 @@ fn select_names(positions: &[usize], names: &[String]) -> Vec<String> {
 fn describe_scan(scan: &ScanSpec) -> (String, Vec<String>) {
     let names: Vec<_> = scan.columns.iter().map(|column| column.name.clone()).collect();
     let filter = scan.filter.as_ref().map(|filter| format!(" where {}", format_expr(filter, &names)));
-    let output = select_names(&scan.output, &names);
+    let mut output = select_names(&scan.output, &names);
+    output.extend(scan.has_position_column.then(|| "split position".into()));
     (format!("Scan {} [{}]{}", scan.table_name, output.join(", "), filter.unwrap_or_default()), output)
 }
 
@@ -266,12 +267,13 @@ fn format_metrics(metrics: &NodeMetrics, worker_count: u32) -> String {
     let mut text =
         format!("  (rows: {}, CPU: {} ms", metrics.output_row_count, metrics.cpu_microseconds / 1000);
     let format_bytes = |bytes| ByteSize(bytes).to_string();
-    let figures: [(_, _, FormatValue); 6] = [
+    let figures: [(_, _, FormatValue); _] = [
         ("credit wait", metrics.credit_wait_microseconds / 1000, |milliseconds| format!("{milliseconds} ms")),
         ("peak memory", metrics.peak_memory_bytes, format_bytes),
         ("spilled", metrics.spilled_bytes, format_bytes),
         ("recursion depth", metrics.recursion_depth, |count| count.to_string()),
         ("stripes", metrics.stripe_count, |count| count.to_string()),
+        ("cache hits", metrics.cache_hit_count, |count| count.to_string()),
         ("role reversals", metrics.role_reversal_count, |count| count.to_string()),
     ];
     for (label, value, format_value) in figures.into_iter().filter(|(_, value, _)| *value > 0) {

@@ -258,6 +258,7 @@ impl Scan {
             .map(|field| ScanColumn { name: field.name().clone(), data_type: field.data_type().clone() });
         ScanSpec {
             table_name: self.table_name.clone(),
+            has_position_column: false,
             columns: columns.collect(),
             filter: filter.map(|filter| resolve_columns(&filter, &positions)),
             output: (0..self.columns.len())

@@ -154,6 +154,8 @@ pub struct NodeMetrics {
     pub recursion_depth: u64,
     pub stripe_count: u64,
     pub role_reversal_count: u64,
+    /// The probe rows that a join found in its cache of spilled build rows.
+    pub cache_hit_count: u64,
     /// The candidate row pairs that a join enumerated.
     pub pair_count: u64,
     /// The figures of the busiest partition, which only [`Self::merge`] sets.
@@ -175,6 +177,7 @@ impl NodeMetrics {
             recursion_depth: self.recursion_depth.max(other.recursion_depth),
             stripe_count: self.stripe_count + other.stripe_count,
             role_reversal_count: self.role_reversal_count + other.role_reversal_count,
+            cache_hit_count: self.cache_hit_count + other.cache_hit_count,
             pair_count: self.pair_count + other.pair_count,
             max_output_row_count: self.max_output_row_count.max(other.output_row_count),
             max_cpu_microseconds: self.max_cpu_microseconds.max(other.cpu_microseconds),

@@ -253,6 +253,9 @@ pub struct JoinSpec {
     /// For all keys together and then, if there are several, for each. Only the planner has them, and only optionally.
     #[serde(skip)]
     pub estimates: Vec<KeyEstimate>,
+    /// An `Int32` column of the build input that nothing else reads: see [`ScanSpec::has_position_column`]. It affects
+    /// only speed.
+    pub build_position_column: Option<usize>,
 }
 
 /// An equality between two columns of the same type.

@@ -17,6 +17,8 @@ pub struct ScanSpec {
     pub filter: Option<Expr>,
     /// Indexes into `columns`.
     pub output: Vec<usize>,
+    /// Whether `output` is followed by an `Int32` column that holds [`Split::position`].
+    pub has_position_column: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +31,8 @@ pub struct ScanColumn {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Split {
     pub row_groups: Vec<RowGroup>,
+    /// The split's index in its scan, which the scheduler sets. It affects only speed.
+    pub position: i32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -60,7 +60,13 @@ fn build_spec(table: &Table, output: &str, comparisons: &[Comparison]) -> Result
     });
     let filter =
         conjuncts.reduce(|left, right| Expr::build_call(Function::And, vec![left, right], DataType::Boolean));
-    Ok(ScanSpec { table_name: String::new(), output: output.split(' ').map(find).collect(), columns, filter })
+    Ok(ScanSpec {
+        table_name: String::new(),
+        has_position_column: false,
+        output: output.split(' ').map(find).collect(),
+        columns,
+        filter,
+    })
 }
 
 #[derive(Default)]

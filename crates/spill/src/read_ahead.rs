@@ -22,9 +22,14 @@ pub struct ChunkRead {
 impl ChunkRead {
     /// Like [`Chunk::decode`].
     pub fn decode(self, types: &[DataType], mut visit: impl FnMut(Batch) -> Result<()>) -> Result<()> {
-        let Some(pending) = self.pending else { return self.chunk.decode(types, visit) };
+        self.read(|pages| decode_batches(types, pages).try_for_each(|batch| visit(batch?)))
+    }
+
+    /// Like [`Chunk::read`].
+    pub fn read(self, mut visit: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let Some(pending) = self.pending else { return self.chunk.read(visit) };
         let (pages, _reservation) = pending.wait()?;
-        decode_batches(types, &pages).try_for_each(|batch| visit(batch?))
+        visit(&pages)
     }
 }
 

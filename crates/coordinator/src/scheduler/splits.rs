@@ -108,8 +108,9 @@ impl SplitQueue {
     }
 
     /// An empty batch ends the list.
-    pub fn add_splits(&mut self, splits: Vec<Split>, now: Duration) {
+    pub fn add_splits(&mut self, mut splits: Vec<Split>, now: Duration) {
         self.listing = if splits.is_empty() { Listing::Complete } else { Listing::Idle };
+        splits.iter_mut().zip(self.listed_count..).for_each(|(split, index)| split.position = index as i32);
         self.listed_count += splits.len();
         splits.into_iter().for_each(|split| self.unassigned.push(split, now));
         if self.listing == Listing::Complete {
@@ -222,7 +223,10 @@ mod tests {
         let create_split = |index: u64| {
             let (version, columns, conjuncts) = Default::default();
             let url = format!("s3://bucket/{}", index / 4).into();
-            Split { row_groups: vec![RowGroup { url, version, rows: 0..index, columns, conjuncts }] }
+            Split {
+                position: 0,
+                row_groups: vec![RowGroup { url, version, rows: 0..index, columns, conjuncts }],
+            }
         };
         let mut queue = SplitQueue::new(worker_ids.len(), worker_ids, reassignments.clone());
         queue.add_splits((0..split_count).map(create_split).collect(), Duration::ZERO);

@@ -139,11 +139,15 @@ impl PlanBuilder {
         let split_count = StdRng::seed_from_u64(seed).random_range(0..12);
         let build_split = |index| {
             let (url, version, columns, conjuncts) = Default::default();
-            Split { row_groups: vec![RowGroup { url, version, rows: index..index + 1, columns, conjuncts }] }
+            Split {
+                position: 0,
+                row_groups: vec![RowGroup { url, version, rows: index..index + 1, columns, conjuncts }],
+            }
         };
         self.splits.push((first_row..first_row + split_count).map(build_split).collect());
         self.plan.scans.push(ScanSpec {
             table_name: String::new(),
+            has_position_column: false,
             columns: vec![],
             filter: None,
             output: vec![],

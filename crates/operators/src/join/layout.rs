@@ -125,25 +125,25 @@ impl HashSplit {
         Self { partition_bits, bucket_bits, fingerprint_bits }
     }
 
-    /// Returns the bucket and fingerprint bits, at the top of the word.
+    /// Clears the ignored bits.
     #[inline(always)]
-    pub fn get_sort_key(self, hash: u64) -> u64 {
-        (hash << self.partition_bits) & !(u64::MAX >> (self.bucket_bits + self.fingerprint_bits))
+    pub fn truncate_hash(self, hash: u64) -> u64 {
+        hash & !u64::MAX.unbounded_shr(self.partition_bits + self.bucket_bits + self.fingerprint_bits)
     }
 
     #[inline(always)]
-    pub fn get_bucket(self, sort_key: u64) -> usize {
-        (sort_key >> (64 - self.bucket_bits)) as usize
+    pub fn get_bucket(self, hash: u64) -> usize {
+        (hash << self.partition_bits >> (64 - self.bucket_bits)) as usize
     }
 
     #[inline(always)]
-    pub fn get_slot(self, sort_key: u64) -> u32 {
-        (sort_key << self.bucket_bits >> (64 - SLOT_BITS)) as u32
+    pub fn get_slot(self, hash: u64) -> u32 {
+        (hash << (self.partition_bits + self.bucket_bits) >> (64 - SLOT_BITS)) as u32
     }
 
     #[inline(always)]
-    pub fn get_fingerprint(self, sort_key: u64) -> u64 {
-        sort_key << self.bucket_bits >> (64 - self.fingerprint_bits)
+    pub fn get_fingerprint(self, hash: u64) -> u64 {
+        hash << (self.partition_bits + self.bucket_bits) >> (64 - self.fingerprint_bits)
     }
 }
 
@@ -197,12 +197,12 @@ impl RowLayout {
     pub fn write_rows(
         &self,
         rows: &mut [u8],
-        sort_keys: &[u64],
+        hashes: &[u64],
         arrays: &[ArrayRef],
         strings: &mut Vec<Vec<u8>>,
     ) {
         let (stride, split) = (self.stride, self.split);
-        self.fingerprint.write(rows, stride, sort_keys.iter().map(move |&key| split.get_fingerprint(key)));
+        self.fingerprint.write(rows, stride, hashes.iter().map(move |&hash| split.get_fingerprint(hash)));
         // All columns share one buffer, because each allocation is rounded up. It never grows, so it never moves.
         let lengths = self.columns.iter().zip(arrays).filter(|(column, _)| column.has_addresses());
         let lengths =
@@ -212,7 +212,7 @@ impl RowLayout {
         for (layout, array) in self.columns.iter().zip(arrays) {
             let column = Column::from_array(array);
             if let Some(validity) = layout.validity {
-                validity.write(rows, stride, (0..sort_keys.len()).map(|row| column.is_valid(row).into()));
+                validity.write(rows, stride, (0..hashes.len()).map(|row| column.is_valid(row).into()));
             }
             match (&layout.encoding, &column.values) {
                 (Encoding::Hash, _) => {}

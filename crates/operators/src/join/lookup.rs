@@ -259,7 +259,7 @@ impl<'a> Stages<'a, '_> {
             None => block.hashes[..hashes.len()].copy_from_slice(hashes),
         }
         for (bucket, &hash) in block.bucket_addresses.iter_mut().zip(&block.hashes) {
-            let index = self.split.get_bucket(hash << self.split.partition_bits);
+            let index = self.split.get_bucket(hash);
             // SAFETY: every table of the layout has a bucket for each value of the bucket bits.
             *bucket = unsafe { &*self.get_starts(hash).0.add(index) };
         }
@@ -270,11 +270,11 @@ impl<'a> Stages<'a, '_> {
     fn locate_runs<const HAS_RUNS: bool>(self, block: &mut Block<'a>) {
         block.buckets.iter_mut().zip(&block.bucket_addresses).for_each(|(copy, &bucket)| *copy = *bucket);
         for (index, &bucket) in block.buckets.iter().enumerate() {
-            let sort_key = block.hashes[index] << self.split.partition_bits;
-            let slot = self.split.get_slot(sort_key);
+            let hash = block.hashes[index];
+            let slot = self.split.get_slot(hash);
             let is_found = bucket.has_slot(slot);
             block.fingerprints[index] =
-                if is_found { self.split.get_fingerprint(sort_key) } else { NO_FINGERPRINT };
+                if is_found { self.split.get_fingerprint(hash) } else { NO_FINGERPRINT };
             block.runs[index] = if is_found { bucket.get_slot_run(slot) } else { 0 };
         }
         if HAS_RUNS {
@@ -300,22 +300,13 @@ impl<'a> Stages<'a, '_> {
         unsafe { Row::new(self.get_starts(hash).1.get_address().wrapping_add(position * self.stride)) }
     }
 
-    /// Prefetches the ends of what is read of `row_count` consecutive rows.
-    #[inline(always)]
-    fn prefetch_rows(self, first_row: Row, row_count: usize) {
-        prefetch(first_row.get_address());
-        prefetch(
-            first_row.get_address().wrapping_add((row_count - 1) * self.stride + self.stride.max(8) - 1),
-        );
-    }
-
     #[inline(always)]
     fn locate_rows<const HAS_RUNS: bool>(self, block: &mut Block<'a>) {
         for index in 0..BLOCK_ROWS {
             // SAFETY: `locate_runs` chose the run of an occupied slot, or 0.
             block.rows[index] = unsafe { self.get_row::<HAS_RUNS>(block.hashes[index], block.runs[index]) };
         }
-        block.rows.iter().for_each(|&row| self.prefetch_rows(row, 1));
+        block.rows.iter().for_each(|row| row.prefetch_bytes(self.stride));
     }
 
     /// Compares each probe row with the run of its slot, and prefetches the collisions of those that differ.
@@ -339,7 +330,7 @@ impl<'a> Stages<'a, '_> {
             let bucket = block.buckets[index];
             // SAFETY: the bucket has a collision.
             let row = unsafe { self.get_row::<HAS_RUNS>(block.hashes[index], bucket.get_first_collision()) };
-            self.prefetch_rows(row, bucket.get_collision_count() as usize);
+            row.prefetch_bytes(bucket.get_collision_count() as usize * self.stride);
         }
     }
 
@@ -354,7 +345,7 @@ impl<'a> Stages<'a, '_> {
             let (first, count) = (bucket.get_first_collision(), bucket.get_collision_count());
             let mut run = select_unpredictable(is_match(first) | (count == 1), first, first + 1);
             if !is_match(run) & (count > 2) {
-                let bucket = self.split.get_bucket(hash << self.split.partition_bits);
+                let bucket = self.split.get_bucket(hash);
                 run = self
                     .set
                     .get_table(hash)

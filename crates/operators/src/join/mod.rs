@@ -7,12 +7,14 @@
 //! ```
 //!
 //! The worker runs pipelines in turn: into [`HashJoin`], out of [`TablePhase`], through [`ProbePhase`], and out
-//! of each of [`list_final_sources`], which join the cold partitions in [`rounds`] or as [`pairs`].
+//! of each of [`list_final_sources`], which join the cold partitions in [`rounds`] or as [`pairs`]. If much of
+//! the build input is cold, a [`cache`] may take the place of the tables.
 //!
 //! A side whose own rows are emitted (outer, semi, anti, mark) is *tracked*. Its stored rows carry a last
 //! column that tells whether they have matched so far. Match state therefore survives eviction,
 //! repartitioning, role reversal and stripes, and a row is emitted only when it has met all its candidates.
 
+mod cache;
 mod dictionary;
 mod layout;
 mod lookup;
@@ -30,12 +32,14 @@ mod table_builder;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
+pub use cache::CachingProbe;
 use plimsoll_page::{Batch, Partitioning, ValueRange};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::JoinSpec;
 pub use resident::{ProbePhase, TablePhase};
 pub use rounds::list_final_sources;
 
+use self::cache::BuildSampler;
 use self::dictionary::DictionaryCollector;
 use self::layout::{ColumnSummary, HashSplit, RowLayout};
 use self::plan::{BUILD, JoinPlan};
@@ -51,6 +55,8 @@ pub struct HashJoin {
     /// The hash partitions, followed by one for the tracked rows whose NULL key matches nothing.
     build_pages: Arc<PartitionedPages>,
     dictionaries: DictionaryCollector,
+    /// `None` unless the join can use a [`cache`].
+    sampler: Option<BuildSampler>,
 }
 
 impl HashJoin {
@@ -66,6 +72,8 @@ impl HashJoin {
         Ok(Arc::new(Self {
             context: context.clone(),
             dictionaries: DictionaryCollector::new(&context.memory, &plan.sides[BUILD].types),
+            sampler: (spec.build_position_column.filter(|_| !plan.sides[BUILD].is_tracked()))
+                .map(|column| BuildSampler::new(context, column, estimated_build_row_count)),
             plan,
             radix,
             build_pages: PartitionedPages::new(context, radix.get_partition_count() + 1),
@@ -75,6 +83,13 @@ impl HashJoin {
     /// Whether the build input alone shows that the join emits nothing, so that its probe input is not needed.
     pub fn is_output_empty(&self) -> bool {
         self.build_pages.get_statistics().row_count == 0 && !self.plan.emits_unmatched_rows(plan::PROBE)
+    }
+
+    fn list_resident_partitions_first(&self) -> Vec<usize> {
+        let (mut resident, cold): (Vec<_>, Vec<_>) = (0..self.radix.get_partition_count())
+            .partition(|&partition| !self.build_pages.is_cold(partition));
+        resident.extend(cold);
+        resident
     }
 
     /// Lays out tables of about `row_count` rows of `side` within `ranges`, whose hashes share `partition_bits`.
@@ -91,9 +106,17 @@ impl HashJoin {
 
     fn summarize_columns(&self, side: usize, ranges: &[ValueRange]) -> Vec<ColumnSummary<'_>> {
         let plan::Side { types, keys, .. } = &self.plan.sides[side];
+        // Nothing reads the position of a packed row, so it gets no bits.
+        let is_stored = |column| {
+            self.sampler.as_ref().is_none_or(|sampler| (side, column) != (BUILD, sampler.position_column))
+        };
         let summarize_column = |(column, data_type)| ColumnSummary {
             data_type,
-            range: ranges.get::<usize>(column).copied().unwrap_or(ValueRange::EMPTY),
+            range: ranges
+                .get::<usize>(column)
+                .filter(|_| is_stored(column))
+                .copied()
+                .unwrap_or(ValueRange::EMPTY),
             dictionary: (side == BUILD).then(|| self.dictionaries.get_dictionary(column)).flatten(),
             is_in_hash: self.plan.is_last_key_in_hash && keys.last() == Some(&column),
         };
@@ -107,7 +130,9 @@ impl Operator for HashJoin {
         let batch = side.add_match_column(batch);
         self.dictionaries.add_batch(&batch)?;
         let null_partition = self.radix.get_partition_count();
-        let mut partitions = self.radix.list_partitions(&side.hash_keys(&batch));
+        let hashes = side.hash_keys(&batch);
+        self.sampler.iter().try_for_each(|sampler| sampler.add_batch(&batch, &hashes))?;
+        let mut partitions = self.radix.list_partitions(&hashes);
         let null_key_partition =
             if self.plan.emits_unmatched_rows(BUILD) { null_partition } else { null_partition + 1 };
         if let Some(validity) = side.get_key_validity(&batch) {

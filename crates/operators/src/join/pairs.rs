@@ -262,7 +262,7 @@ impl PairJoiner {
             })?;
             *streamed = StreamedRows { pages: rewritten, partition: 0 };
         } else {
-            for chunk in (0..).map_while(|index| pages.get_chunk(*partition, index).transpose()) {
+            for chunk in pages.read_chunks(*partition) {
                 chunk?.decode(&streamed_side.types, |batch| match_batch(batch, output).map(drop))?;
             }
         }

@@ -162,11 +162,34 @@ impl JoinPlan {
 
     /// Emits what the join owes for stored rows of `side` whose match flags are final.
     pub fn emit_rows(&self, side: usize, batch: &Batch, output: &mut dyn Output) -> Result<()> {
+        self.emit_selected_rows(side, batch, None, output)
+    }
+
+    /// Like [`Self::emit_rows`], but only for the rows in `selection`, if it is given.
+    pub fn emit_selected_rows(
+        &self,
+        side: usize,
+        batch: &Batch,
+        selection: Option<&BooleanBuffer>,
+        output: &mut dyn Output,
+    ) -> Result<()> {
         if !self.sides[side].is_tracked() {
             return Ok(());
         }
         let flags = get_match_flags(&batch.columns[batch.columns.len() - 1]);
-        let mask = BooleanBuffer::collect_bool(flags.len(), |row| self.is_row_emitted(side, flags[row] != 0));
+        let [unmatched_bits, matched_bits] =
+            [false, true].map(|flag| u8::MAX * u8::from(self.is_row_emitted(side, flag)));
+        let select_rows = |flags: [i8; 8]| {
+            // The product has the lowest bit of each byte in its top byte.
+            let bits =
+                (u64::from_le_bytes(bytemuck::cast(flags)).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
+            bits & matched_bits | !bits & unmatched_bits
+        };
+        let (groups, tail) = flags.as_chunks();
+        let groups =
+            groups.iter().copied().chain([std::array::from_fn(|row| tail.get(row).copied().unwrap_or(0))]);
+        let mask = BooleanBuffer::new(Vec::from_iter(groups.map(select_rows)).into(), 0, flags.len());
+        let mask = selection.map_or(mask.clone(), |selection| &mask & selection);
         let batch = batch.filter_rows(&BooleanArray::new(mask, None))?;
         // The NULLs of the other side may be much wider than these rows.
         let null_columns = self.output.iter().flatten().filter(|column| column.side != side);

@@ -3,6 +3,8 @@
 //! Those rows would otherwise be written and read back, and their worker would finish long after the others.
 
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::Mutex;
 use plimsoll_memory::Usage;
@@ -24,6 +26,8 @@ pub struct Promotion {
     attempt_count: Mutex<usize>,
     /// The partition that was loaded. It still has the probe rows that were stored until then.
     pub partition: OnceLock<usize>,
+    /// Set while other lanes may still be converting build partitions, whose rows an attempt would remove.
+    pub is_suspended: AtomicBool,
 }
 
 impl ProbePhase {
@@ -34,7 +38,10 @@ impl ProbePhase {
         if *attempt_count == MAX_ATTEMPT_COUNT || self.join.plan.sides[BUILD].is_tracked() {
             return Ok(());
         }
-        let Some(partition) = self.find_hot_partition(is_cold) else { return Ok(()) };
+        let is_suspended = self.promotion.is_suspended.load(SeqCst);
+        let Some(partition) = self.find_hot_partition(is_cold).filter(|_| !is_suspended) else {
+            return Ok(());
+        };
         *attempt_count += 1;
         let Some(cost) = self.is_written_out(partition).then(|| self.compute_table_cost(partition)).flatten()
         else {

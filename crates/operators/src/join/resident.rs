@@ -70,8 +70,7 @@ pub struct TablePhase {
 impl TablePhase {
     pub fn new(join: Arc<HashJoin>) -> Arc<Self> {
         let (context, partition_count) = (&join.context, join.radix.get_partition_count());
-        let mut order: Vec<_> = (0..partition_count).collect();
-        order.sort_by_key(|&partition| join.build_pages.is_cold(partition));
+        let order = join.list_resident_partitions_first();
         // Write buffers are a consumer of their own, so that they can displace tables.
         let reservation = context.memory.create_reservation(Usage::State);
         let probe_pages = PartitionedPages::with_reservation(context, partition_count, reservation);
@@ -235,9 +234,11 @@ impl ProbePhase {
         })
     }
 
-    /// Whether all build rows of a partition that has no resident table are known to be in its pages.
+    /// Whether all build rows of a partition are known to be in its pages.
     pub(super) fn is_written_out(&self, partition: usize) -> bool {
-        self.evicted.try_lock().is_some_and(|evicted| evicted.iter().all(|(other, _)| *other != partition))
+        self.evicted.try_lock().is_some_and(|evicted| {
+            evicted.iter().all(|(other, _)| *other != partition) && self.tables.lock()[partition].is_none()
+        })
     }
 
     /// Returns the table of each partition, or `None` for a cold one.

@@ -45,8 +45,10 @@ pub fn list_final_sources(first_phase: Arc<ProbePhase>) -> impl Iterator<Item = 
         let pairs = Pair::list_partitions(pages, join.radix, u64::MAX).collect();
         Arc::new(PairJoiner::new(join, pairs)) as Arc<dyn Source>
     });
-    let replay =
-        first_phase.promotion.partition.get().map(|_| Arc::new(Replay::new(first_phase.clone())) as _);
+    // A table that was built during the first pass has not met the probe rows that were stored before.
+    let has_stored_rows = (first_phase.list_tables().iter().enumerate())
+        .any(|(partition, table)| table.is_some() && first_phase.probe_pages.get_size(partition).0 > 0);
+    let replay = has_stored_rows.then(|| Arc::new(Replay::new(first_phase.clone())) as _);
     replay.into_iter().chain([first_phase as Arc<dyn Source>]).chain(rounds.flatten()).chain(pairs)
 }
 

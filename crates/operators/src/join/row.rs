@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 
 use arrow::buffer::BooleanBuffer;
 use plimsoll_page::format::{MAX_SHIFTED_WIDTH, get_bit_mask};
-use plimsoll_page::vectorize;
+use plimsoll_page::{prefetch, vectorize};
 
 use super::lookup::{BLOCK_ROWS, list_indexes};
 
@@ -28,6 +28,13 @@ impl Row<'_> {
     #[inline(always)]
     pub fn get_address(self) -> *const u8 {
         self.0
+    }
+
+    /// Prefetches the first and last of `length` bytes, which extend to at least one word.
+    #[inline(always)]
+    pub fn prefetch_bytes(self, length: usize) {
+        prefetch(self.0);
+        prefetch(self.0.wrapping_add(length.max(8) - 1));
     }
 
     /// Copies the row of `stride` bytes to the start of `output`, and up to [`ROW_PADDING_BYTES`] of excess after it.

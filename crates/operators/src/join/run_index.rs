@@ -20,7 +20,8 @@ impl RunIndex {
     /// An upper bound on the memory of [`Self::build`] for each row, not counting `directory` and `run_starts`.
     pub const ROW_BYTES: usize = 12;
 
-    /// Indexes rows by their [sort keys](HashSplit::get_sort_key). Unless `keeps_duplicates`, a run has one row.
+    /// Indexes rows by their `keys`, which are [truncated hashes](HashSplit::truncate_hash).
+    /// Unless `keeps_duplicates`, a run has one row.
     pub fn build(keys: &[u64], split: HashSplit, keeps_duplicates: bool) -> Self {
         let mut directory = vec![Bucket::default(); (1 << split.bucket_bits) + 1];
         let mut collisions = occupy_slots(&mut directory, keys, split);
@@ -48,6 +49,13 @@ impl RunIndex {
             index.add_duplicates(keys, split);
         }
         index
+    }
+
+    /// Returns the indexes of the rows whose run has other rows too.
+    pub fn list_duplicate_rows(&self) -> impl Iterator<Item = &u32> {
+        let runs =
+            self.run_starts.windows(2).map(|bounds| &self.row_order[bounds[0] as usize..bounds[1] as usize]);
+        runs.filter(|rows| rows.len() > 1).flatten()
     }
 
     /// Replaces the one row of each run with all its rows.

@@ -45,10 +45,8 @@ pub struct TableBuilder<'a> {
     layout: &'a RowLayout,
     /// Rows in arrival order, followed by padding.
     rows: Vec<u8>,
-    sort_keys: Vec<u64>,
+    hashes: Vec<u64>,
     strings: Vec<Vec<u8>>,
-    /// The hash of any row, for its partition bits.
-    sample_hash: u64,
 }
 
 impl<'a> TableBuilder<'a> {
@@ -56,9 +54,8 @@ impl<'a> TableBuilder<'a> {
         Self {
             layout,
             rows: Vec::with_capacity(row_count * layout.stride + ROW_PADDING_BYTES),
-            sort_keys: Vec::with_capacity(row_count),
+            hashes: Vec::with_capacity(row_count),
             strings: Vec::new(),
-            sample_hash: 0,
         }
     }
 
@@ -67,7 +64,7 @@ impl<'a> TableBuilder<'a> {
     }
 
     pub fn get_row_count(&self) -> usize {
-        self.sort_keys.len()
+        self.hashes.len()
     }
 
     pub fn get_string_bytes(&self) -> usize {
@@ -75,24 +72,27 @@ impl<'a> TableBuilder<'a> {
     }
 
     pub fn push(&mut self, batch: &Batch, hashes: &[u64]) {
-        let (start, stride, split) = (self.get_row_count(), self.layout.stride, self.layout.split);
-        self.sample_hash = hashes.first().copied().unwrap_or(self.sample_hash);
-        self.sort_keys.extend(hashes.iter().map(|&hash| split.get_sort_key(hash)));
-        self.rows.resize(self.sort_keys.len() * stride + ROW_PADDING_BYTES, 0);
-        self.layout.write_rows(
-            &mut self.rows[start * stride..],
-            &self.sort_keys[start..],
-            &batch.columns,
-            &mut self.strings,
-        );
+        let (start, stride) = (self.get_row_count(), self.layout.stride);
+        self.hashes.extend_from_slice(hashes);
+        self.rows.resize(self.hashes.len() * stride + ROW_PADDING_BYTES, 0);
+        self.layout.write_rows(&mut self.rows[start * stride..], hashes, &batch.columns, &mut self.strings);
     }
 
-    pub fn finish(self, row_use: RowUse) -> Table {
+    /// Returns the padded rows in arrival order, and their hashes. The layout must have no addresses.
+    pub fn into_rows(self) -> (Vec<u8>, Vec<u64>) {
+        (self.rows, self.hashes)
+    }
+
+    pub fn finish(mut self, row_use: RowUse) -> Table {
         let (stride, split) = (self.layout.stride, self.layout.split);
         assert!(self.get_row_count() as u64 <= MAX_TABLE_ROWS, "the rows exceed one table");
+        let first_hash = self.hashes.first().copied().unwrap_or(0);
+        if split.truncate_hash(u64::MAX) != u64::MAX {
+            self.hashes.iter_mut().for_each(|hash| *hash = split.truncate_hash(*hash));
+        }
         let RunIndex { directory, run_starts, row_order } =
-            RunIndex::build(&self.sort_keys, split, row_use != RowUse::Existence);
-        drop(self.sort_keys);
+            RunIndex::build(&self.hashes, split, row_use != RowUse::Existence);
+        drop(self.hashes);
 
         let (mut rows, mut sources) = (vec![0; row_order.len() * stride + ROW_PADDING_BYTES], Vec::new());
         for (block, indexes) in row_order.chunks(BLOCK_ROWS).enumerate() {
@@ -115,7 +115,7 @@ impl<'a> TableBuilder<'a> {
             rows,
             strings: self.strings,
             flags: std::iter::repeat_with(AtomicU8::default).take(flag_bytes).collect(),
-            partition_prefix: self.sample_hash & !(u64::MAX >> split.partition_bits),
+            partition_prefix: first_hash & !(u64::MAX >> split.partition_bits),
         }
     }
 }

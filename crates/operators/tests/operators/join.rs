@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::datatypes::DataType;
-use plimsoll_operators::join::{HashJoin, TablePhase, list_final_sources};
+use plimsoll_operators::join::{CachingProbe, HashJoin, TablePhase, list_final_sources};
 use plimsoll_protocol::execution::NodeMetrics;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::{JoinColumn, JoinKey, JoinSpec, RowOutput};
@@ -98,6 +98,7 @@ impl Case {
             probe_rows,
             build_rows,
             output,
+            build_position_column: None,
         }
     }
 
@@ -189,6 +190,75 @@ impl Case {
     }
 }
 
+impl Case {
+    /// Draws probe rows of which `ordered_share` match build rows near their own position. A few keys are duplicate.
+    fn draw_in_similar_order(random: &mut StdRng, key_types: &[DataType], ordered_share: f64) -> Self {
+        const BUILD_ROW_COUNT: u32 = 6000;
+        let mut case =
+            Self::draw(random, key_types, [5 * BUILD_ROW_COUNT as usize, BUILD_ROW_COUNT as usize], 1);
+        case.types[1] = DataType::Utf8View;
+        let set_values = |row: &mut Row, index: u32| {
+            let keys =
+                row[FIRST_KEY..].iter_mut().zip(key_types).filter(|(value, _)| **value != Scalar::Null);
+            for (value, key_type) in keys {
+                *value = match key_type {
+                    DataType::Utf8View => Scalar::Text(format!("key {index:012}")),
+                    _ => create_value(key_type, index),
+                };
+            }
+            row[1] = Scalar::Text((index % 7).to_string());
+        };
+        for (row, index) in case.build.iter_mut().zip(0..) {
+            set_values(
+                row,
+                if random.random_bool(0.02) { random.random_range(0..BUILD_ROW_COUNT) } else { index },
+            );
+        }
+        for (row, index) in case.probe.iter_mut().zip(0..) {
+            let indexes = if random.random_bool(ordered_share) {
+                index / 5..index / 5 + 200
+            } else {
+                0..BUILD_ROW_COUNT
+            };
+            set_values(row, random.random_range(indexes));
+        }
+        case
+    }
+
+    /// Joins with every build partition cold. Returns whether some probe row hit a cache.
+    fn check_caching(&self, join_type: JoinType, mode: Mode, seed: u64) -> bool {
+        let spec = JoinSpec { build_position_column: Some(self.types.len()), ..self.build_spec(join_type) };
+        let (harness, random) = (Harness::new(mode, 512 << 10, seed), &mut StdRng::seed_from_u64(seed));
+        let build_types = [&self.types[..], &[DataType::Int32]].concat();
+        let add_position = |(row, index): (&Row, i128)| {
+            [&row[..], &[Scalar::Integer(index / [150, 750][seed as usize / 2 % 2] - 3)]].concat()
+        };
+        let build: Vec<_> = self.build.iter().zip(0..).map(add_position).collect();
+        let join = HashJoin::new(&harness.context, &spec, &self.types, &build_types, 0).unwrap();
+        harness.context.memory.set_random_refusals(1.0, seed);
+        harness.push_batches(&*join, &build_batches(random, &build_types, &build)).unwrap();
+        harness
+            .context
+            .memory
+            .set_random_refusals(if mode == Mode::RandomRefusals { 0.1 } else { 0.0 }, seed);
+        let table_phase = TablePhase::new(join);
+        let Some(probe) = CachingProbe::try_new(&table_phase, self.probe.len() as u64) else { return false };
+        let mut batches =
+            harness.push_batches(&*probe, &build_batches(random, &self.types, &self.probe)).unwrap();
+        batches.extend(harness.drain_source(&*probe).unwrap());
+        for source in list_final_sources(table_phase.probe_phase.clone()) {
+            batches.extend(harness.drain_source(&*source).unwrap());
+        }
+        assert_same_rows(
+            &list_rows(&batches),
+            &self.compute_reference(&spec),
+            &format!("seed {seed}, {mode:?}, {spec:?}"),
+        );
+        drop((table_phase, probe));
+        harness.finish().cache_hit_count > 0
+    }
+}
+
 /// Runs `check` with a generator and seed for each join type, with and without a residual.
 fn for_each_join_type(base_seed: u64, check: impl Fn(&mut StdRng, JoinType, bool, u64) + Sync) {
     std::thread::scope(|scope| {
@@ -275,6 +345,29 @@ fn loads_the_cold_partition_of_a_hot_probe_key() {
         drop(table_phase);
         harness.finish();
     }
+}
+
+#[test]
+fn caches_the_build_rows_that_are_probed_together() {
+    for (mode, base_seed) in MODES.into_iter().zip((8000..).step_by(100)) {
+        let cached_count = AtomicUsize::new(0);
+        for_each_join_type(base_seed, |random, join_type, has_residual, seed| {
+            let key_types =
+                [&[DataType::Int64][..], &[DataType::Int32, DataType::Int64], &[DataType::Utf8View]];
+            let case = Case::draw_in_similar_order(random, key_types[seed as usize % 3], 0.95);
+            let case = Case { has_residual, nulls_match: random.random_bool(0.2), ..case };
+            cached_count.fetch_add(case.check_caching(join_type, mode, seed).into(), Relaxed);
+        });
+        assert_eq!(cached_count.into_inner() > 0, mode != Mode::AllRefused, "{mode:?}");
+    }
+}
+
+#[test]
+fn builds_tables_during_the_probe_if_its_order_is_random() {
+    for_each_join_type(8600, |random, join_type, has_residual, seed| {
+        let case = Case { has_residual, ..Case::draw_in_similar_order(random, &[DataType::Int64], 0.0) };
+        assert!(!case.check_caching(join_type, MODES[seed as usize % MODES.len()], seed));
+    });
 }
 
 #[test]

@@ -130,6 +130,7 @@ impl Distributor<'_> {
                 nulls_match: join.nulls_match.clone(),
                 residual: join.residual.clone(),
                 estimates: vec![],
+                build_position: None,
             }
         });
         let first = join.build_fragment(required, row_count, &self.types);
@@ -164,6 +165,7 @@ impl Distributor<'_> {
             nulls_match: nulls_match.to_vec(),
             residual: vec![],
             estimates: vec![],
+            build_position: None,
         };
         let rows = semi_join.build_fragment(&columns, 0.0, &self.types);
         Side {

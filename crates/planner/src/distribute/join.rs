@@ -15,6 +15,9 @@ use crate::relation::{ColumnId, ColumnSet, Expr, JoinKind};
 /// NULL keys all hash to one worker. They are dropped first if they would add this part to its share.
 const MAX_NULL_SKEW: f64 = 0.25;
 
+/// A build input that is estimated below this share of the pool gets no position column.
+const MIN_SPILLING_POOL_SHARE: f64 = 1.0;
+
 /// One input of a join.
 pub struct Side {
     pub fragment: Fragment,
@@ -81,7 +84,7 @@ impl Distributor<'_> {
             sizes,
             [left.is_partitioned(), right.is_partitioned()],
         );
-        let (build, probe) = if method.build_index == 0 { (left, right) } else { (right, left) };
+        let (mut build, probe) = if method.build_index == 0 { (left, right) } else { (right, left) };
         let (build_size, probe_size) = (sizes[method.build_index], sizes[1 - method.build_index]);
         let cost = self.cost_model.get_local_join_cost(has_keys, build_size, probe_size, 1.0, 1.0)
             + self.cost_model.get_output_cost(Size { row_count, ..probe_size });
@@ -91,7 +94,16 @@ impl Distributor<'_> {
         let estimates = self
             .estimator
             .estimate_keys([&probe.keys, &build.keys], [probe_size.row_count, build_size.row_count]);
-        let mut join = Join { build, probe, kind, nulls_match, residual, estimates };
+        let worker_bytes = build_size.get_state_bytes() / f64::from(if is_broadcast { 1 } else { width });
+        let may_spill = worker_bytes > MIN_SPILLING_POOL_SHARE * self.cost_model.shape.pool_bytes as f64
+            || self.cost_model.forced_distribution.is_some();
+        let build_position = (may_spill
+            && has_keys
+            && build.rows == RowOutput::None
+            && probe_size.row_count > build_size.row_count)
+            .then(|| self.add_position_column(&mut build.fragment))
+            .flatten();
+        let mut join = Join { build, probe, kind, nulls_match, residual, estimates, build_position };
         [join.build, join.probe] = if is_broadcast {
             self.broadcast_build(join.build, join.probe, width)
         } else if self.needs_hot_key_join(&join, width) {
@@ -187,6 +199,8 @@ pub struct Join {
     pub nulls_match: Vec<bool>,
     pub residual: Vec<Expr>,
     pub estimates: Vec<KeyEstimate>,
+    /// See [`JoinSpec::build_position_column`].
+    pub build_position: Option<ColumnId>,
 }
 
 impl Join {
@@ -220,6 +234,7 @@ impl Join {
             build_rows: self.build.rows,
             output,
             estimates: self.estimates,
+            build_position_column: self.build_position.map(|column| build.get_position(column)),
         };
         let (build, probe) = (self.build.fragment, self.probe.fragment);
         let kind = NodeKind::Join { build: Box::new(build.node), probe: Box::new(probe.node), spec };

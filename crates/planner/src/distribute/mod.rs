@@ -8,6 +8,7 @@ mod hot_keys;
 mod join;
 mod limits;
 mod order;
+mod position;
 mod relays;
 mod resources;
 mod result;

@@ -37,8 +37,10 @@ mod transcode;
 mod values;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use arrow::array::Int32Array;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use plimsoll_page::{Batch, MAX_BATCH_BYTES};
@@ -139,6 +141,7 @@ impl Scanner {
     fn project_columns(&self, columns: &[usize], is_for_filter: bool) -> Self {
         let spec = ScanSpec {
             table_name: self.spec.table_name.clone(),
+            has_position_column: false,
             columns: columns.iter().map(|&index| self.spec.columns[index].clone()).collect(),
             filter: None,
             output: (0..columns.len()).collect(),
@@ -198,6 +201,13 @@ impl Scanner {
         emit: &mut dyn FnMut(Batch) -> Result<()>,
     ) -> Result<ScanOutcome> {
         let scratch = Scratch::new(scratch_bytes);
+        let emit = &mut |mut batch: Batch| {
+            if !self.spec.has_position_column || batch.row_count == 0 {
+                return emit(batch);
+            }
+            batch.columns.push(Arc::new(Int32Array::from_value(split.position, batch.row_count)));
+            batch.split_to_limits().into_iter().try_for_each(&mut *emit)
+        };
         match self.read_row_groups(split, progress, &scratch, emit) {
             Err(error) if let Some(Refusal { used_bytes, required_bytes }) = scratch.take_refusal(&error) => {
                 // Fewer columns would not help if one page or row needs most of the scratch.

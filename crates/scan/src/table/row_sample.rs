@@ -155,8 +155,15 @@ fn read_chunk_sample(storage: TableStorage, column: ScanColumn, row_group: RowGr
         batches.push(batch.compact());
         Ok(())
     };
-    let spec = ScanSpec { table_name: String::new(), columns: vec![column], filter: None, output: vec![0] };
-    let (scanner, split) = (Scanner::new(&spec, storage)?, Split { row_groups: vec![row_group] });
+    let spec = ScanSpec {
+        table_name: String::new(),
+        has_position_column: false,
+        columns: vec![column],
+        filter: None,
+        output: vec![0],
+    };
+    let (scanner, split) =
+        (Scanner::new(&spec, storage)?, Split { position: 0, row_groups: vec![row_group] });
     let outcome = scanner.read_split(&split, &mut SplitProgress::default(), SCRATCH_BYTES, &mut keep_rows)?;
     if outcome != ScanOutcome::Finished {
         return Err(error!(LimitExceeded, "decoding needs more than {SCRATCH_BYTES} bytes"));

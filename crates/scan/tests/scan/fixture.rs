@@ -130,7 +130,13 @@ pub fn select_all(table: &Table) -> ScanSpec {
     let columns: Vec<_> = fields
         .map(|field| ScanColumn { name: field.name().clone(), data_type: field.data_type().clone() })
         .collect();
-    ScanSpec { table_name: "test".into(), output: (0..columns.len()).collect(), columns, filter: None }
+    ScanSpec {
+        table_name: "test".into(),
+        has_position_column: false,
+        output: (0..columns.len()).collect(),
+        columns,
+        filter: None,
+    }
 }
 
 pub fn build_predicate(function: Function, arguments: Vec<Expr>) -> Expr {

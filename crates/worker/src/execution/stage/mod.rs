@@ -13,7 +13,7 @@ use plimsoll_memory::Usage;
 use plimsoll_operators::Context;
 use plimsoll_operators::aggregate::{CompleteAggregate, PartialAggregate};
 use plimsoll_operators::evaluation::{Evaluation, Expand};
-use plimsoll_operators::join::{HashJoin, TablePhase, list_final_sources};
+use plimsoll_operators::join::{CachingProbe, HashJoin, TablePhase, list_final_sources};
 use plimsoll_operators::pipeline::{Operator, Source};
 use plimsoll_operators::sort::Sort;
 use plimsoll_operators::spool::Spool;
@@ -273,9 +273,18 @@ impl<'a> StageRunner<'a> {
             return Ok(());
         }
         let table_phase = TablePhase::new(join);
-        self.create_lanes(context, &build_pipeline).run_source(table_phase.clone()).await?;
-        let operator = PipelineNode::new(table_phase.probe_phase.clone(), context);
-        self.run_node(probe, &output.prepend(operator, &run.node.types)).await?;
+        let create_pipeline = |operator: Arc<dyn Operator>| {
+            output.prepend(PipelineNode::new(operator, context), &run.node.types)
+        };
+        if let Some(caching_probe) =
+            CachingProbe::try_new(&table_phase, self.estimate_partition_rows(probe.node))
+        {
+            self.run_node(probe, &create_pipeline(caching_probe.clone())).await?;
+            self.create_lanes(context, output).run_source(caching_probe).await?;
+        } else {
+            self.create_lanes(context, &build_pipeline).run_source(table_phase.clone()).await?;
+            self.run_node(probe, &create_pipeline(table_phase.probe_phase.clone())).await?;
+        }
         for source in list_final_sources(table_phase.probe_phase.clone()) {
             self.create_lanes(context, output).run_source(source).await?;
         }

@@ -1,0 +1,176 @@
+//! A second copy of the build rows, grouped by their position in the input and packed as the cache stores them.
+//!
+//! A *record* is a row whose fingerprint is the upper 48 bits of its hash, followed by the lower 16, its *tag*.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::Int32Type;
+use plimsoll_memory::Usage;
+use plimsoll_page::{Pages, Partitioning, ValueRange, get_max_partition_count, vectorize};
+use plimsoll_protocol::Result;
+use plimsoll_spill::CHUNK_BYTES;
+
+use crate::join::HashJoin;
+use crate::join::layout::{HashSplit, RowLayout};
+use crate::join::plan::BUILD;
+use crate::join::row::{ROW_PADDING_BYTES, Row};
+use crate::join::run_index::RunIndex;
+use crate::join::table_builder::{MAX_TABLE_ROWS, TableBuilder};
+use crate::partitioner::PartitionedPages;
+use crate::pipeline::{Output, Source, Step};
+
+pub type Segment = u8;
+pub type Tag = u16;
+
+/// Wider rows would make the appends of [`APPEND_ROW_COUNT`] records large, and leave room for few in the cache.
+const MAX_STRIDE: usize = 256;
+const APPEND_ROW_COUNT: usize = 1024;
+/// Converting a partition takes this much for each row, besides the packed row: its hash, segment and index.
+const CONVERSION_ROW_BYTES: usize = 32;
+
+pub struct Segments {
+    join: Arc<HashJoin>,
+    pub layout: Arc<RowLayout>,
+    pub count: usize,
+    position_column: usize,
+    min_position: i32,
+    /// The segments for each position, in units of 2^-32.
+    segments_per_position: u64,
+    /// One partition for each segment. It holds records instead of pages.
+    records: Arc<PartitionedPages>,
+    /// The build partitions, resident ones first.
+    order: Vec<usize>,
+    next_index: AtomicUsize,
+}
+
+impl Segments {
+    /// Returns `None` unless the build rows have several positions, and can be copied as bytes.
+    pub fn try_new(join: &Arc<HashJoin>) -> Option<Self> {
+        let (position_column, context) = (join.sampler.as_ref()?.position_column, &join.context);
+        let ranges = join.build_pages.get_statistics().ranges;
+        let &ValueRange { min, max, has_nulls } = ranges.get(position_column)?;
+        let split = HashSplit { partition_bits: 0, bucket_bits: 0, fingerprint_bits: 64 - Tag::BITS };
+        let layout = RowLayout::new(&join.summarize_columns(BUILD, &ranges), split);
+        if min >= max || has_nulls || layout.has_addresses() || layout.stride > MAX_STRIDE {
+            return None;
+        }
+        // The write buffers of the segments can use the memory that the cache takes later.
+        let (max_count, position_count) =
+            (2 * get_max_partition_count(context.memory.get_pool_capacity_bytes()), (max - min + 1) as usize);
+        let count = position_count.min(max_count).min(1 << Segment::BITS);
+        let records = PartitionedPages::with_reservation(
+            context,
+            count,
+            context.memory.create_reservation(Usage::State),
+        );
+        records.make_all_cold();
+        Some(Self {
+            join: join.clone(),
+            layout: Arc::new(layout),
+            count,
+            position_column,
+            min_position: min as i32,
+            segments_per_position: ((count as u64) << 32).div_ceil(position_count as u64),
+            records,
+            order: join.list_resident_partitions_first(),
+            next_index: AtomicUsize::new(0),
+        })
+    }
+
+    pub fn assign_segments<'a>(&self, positions: &'a ArrayRef) -> impl Iterator<Item = u32> + use<'a> {
+        let &Self { min_position, segments_per_position, count, .. } = self;
+        positions.as_primitive::<Int32Type>().values().iter().map(move |position| {
+            (((u64::from(position.abs_diff(min_position)) * segments_per_position) >> 32) as u32)
+                .min(count as u32 - 1)
+        })
+    }
+
+    pub fn count_rows(&self, segment: Segment) -> u64 {
+        self.records.get_size(segment.into()).0
+    }
+
+    /// Calls `visit` with all records of `segment`, a few at a time.
+    pub fn read_records(
+        &self,
+        segment: Segment,
+        output: &mut dyn Output,
+        mut visit: impl FnMut(&[u8]),
+    ) -> Result<()> {
+        let slice_bytes = APPEND_ROW_COUNT * (self.layout.stride + size_of::<Tag>());
+        self.records.read_chunks(segment.into()).try_for_each(|chunk| {
+            output.yield_cpu()?;
+            chunk?.read(|records| {
+                records.chunks(slice_bytes).for_each(&mut visit);
+                Ok(())
+            })
+        })
+    }
+
+    /// Writes the records that are still in memory, which the cache and later operators use better.
+    pub fn spill_records(&self) -> Result<()> {
+        (0..self.count).try_for_each(|segment| self.records.spill_partition(segment))
+    }
+
+    /// Appends the rows of a build partition to their segments, unless the memory for that is refused.
+    fn convert_partition(&self, partition: usize, output: &mut dyn Output) -> Result<()> {
+        let HashJoin { context, plan, radix, build_pages, .. } = &*self.join;
+        let (row_count, stride) = (build_pages.get_size(partition).0, self.layout.stride);
+        let mut reservation = context.memory.create_reservation(Usage::Stream);
+        let bytes = row_count as usize * (stride + CONVERSION_ROW_BYTES);
+        if row_count > MAX_TABLE_ROWS || !reservation.try_grow_revoking(bytes + bytes.min(CHUNK_BYTES)) {
+            return Ok(());
+        }
+        let mut builder = TableBuilder::with_capacity(&self.layout, row_count as usize);
+        let mut segments = Vec::with_capacity(row_count as usize);
+        for chunk in build_pages.read_chunks(partition) {
+            chunk?.decode(&plan.sides[BUILD].types, |batch| {
+                builder.push(&batch, &plan.sides[BUILD].hash_keys(&batch));
+                segments.extend(self.assign_segments(&batch.columns[self.position_column]));
+                output.yield_cpu()
+            })?;
+        }
+        let (rows, hashes) = builder.into_rows();
+        (RunIndex::build(&hashes, HashSplit::new(radix.get_used_bits(), row_count, true), true)
+            .list_duplicate_rows())
+        .for_each(|&row| segments[row as usize] = self.count as u32);
+        let (partitioning, record_bytes) =
+            (Partitioning::new(&segments, self.count), stride + size_of::<Tag>());
+        let mut records = vec![0; APPEND_ROW_COUNT * record_bytes + ROW_PADDING_BYTES];
+        for segment in 0..self.count {
+            for indexes in
+                partitioning.get_all_rows()[partitioning.get_range(segment)].chunks(APPEND_ROW_COUNT)
+            {
+                vectorize! {
+                    let (rows, hashes, records, stride) = (&rows[..], &hashes[..], &mut records[..], stride);
+                    for (&index, start) in indexes.iter().zip((0..).step_by(record_bytes)) {
+                        let (index, record) = (index as usize, &mut records[start..]);
+                        // SAFETY: the builder wrote a row of `stride` bytes at each index, and padded the buffer.
+                        unsafe { Row::new(rows.as_ptr().add(index * stride)).copy_to(stride, record) };
+                        record[stride..][..size_of::<Tag>()].copy_from_slice(&(hashes[index] as Tag).to_le_bytes());
+                    }
+                }
+                let pages =
+                    Pages { bytes: &records[..indexes.len() * record_bytes], row_count: indexes.len() };
+                self.records.append_pages(segment, pages, 0)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Converts the build partitions, and spills them. It emits nothing.
+impl Source for Segments {
+    fn step(&self, output: &mut dyn Output) -> Result<Step> {
+        let index = self.next_index.fetch_add(1, Relaxed);
+        let Some(&partition) = self.order.get(index) else { return Ok(Step::Finished) };
+        self.convert_partition(partition, output)?;
+        self.join.build_pages.spill_partition(partition).map(|()| Step::Continue)
+    }
+
+    fn get_max_row_bytes(&self) -> usize {
+        self.join.build_pages.get_max_row_bytes()
+    }
+}
