@@ -1,4 +1,4 @@
-"""On 16 workers, the rows of a hot key take a second branch of the plan, with the same answer."""
+"""The rows of a hot key take a second branch of the plan, with the same answer."""
 
 import re
 
@@ -47,6 +47,14 @@ def connection(tables, tmp_path_factory, request):
         yield connection
 
 
+@pytest.fixture(scope="module")
+def narrow_connection(tables, tmp_path_factory):
+    config = ClusterConfig(data=tables, worker_count=3)
+    with Cluster(config, tmp_path_factory.mktemp("state")) as cluster, cluster.connect() as connection:
+        connection.execute("SET force_distribution = hash")
+        yield connection
+
+
 def explain(connection, command, sql):
     return "\n".join(line for (line,) in connection.execute(f"{command} {sql}"))
 
@@ -74,3 +82,26 @@ def test_join_of_hot_rows_is_exact(connection, tables, name):
 def test_hot_rows_are_merged_or_skipped_exactly(connection, tables, sql):
     assert_same_rows(connection.execute(sql).fetchall(), connect_duckdb(tables).execute(sql).fetchall())
     assert "hot" in explain(connection, "EXPLAIN", sql)
+
+
+@pytest.mark.parametrize("name", [name for name in QUERIES if name != "then grouping"])
+def test_hot_rows_are_spread_on_three_workers(narrow_connection, tables, name):
+    test_join_of_hot_rows_is_exact(narrow_connection, tables, name)
+    assert explain(narrow_connection, "EXPLAIN", QUERIES[name]).count("Scan parcels") == 1
+
+
+def test_broadcast_never_starts_without_a_hot_key(narrow_connection):
+    for key, is_started in [("e.key", True), ("e.id", False)]:
+        sql = f"SELECT count(*), sum(p.weight) FROM events e JOIN parcels p ON {key} = p.key"
+        plan = explain(narrow_connection, "EXPLAIN ANALYZE", sql)
+        [stage] = re.findall(r"Stage (\d+) .*\n *Read hot build rows", plan)
+        assert (f"  stage {stage}:" in plan) == is_started
+
+
+@pytest.mark.parametrize("limit", [1000, 22_000, 28_000])
+def test_hot_rows_are_not_unmatched_when_their_owner_reaches_a_limit(connection, limit):
+    sql = f"""SELECT count(*), count(*) FILTER (WHERE is_hot AND id IS NULL)
+        FROM (SELECT e.key = {HOT_KEY} AS is_hot, p.id FROM events e LEFT JOIN parcels p ON e.key = p.key
+              LIMIT {limit}) s"""
+    assert "Read hot build rows" in explain(connection, "EXPLAIN", sql)
+    assert connection.execute(sql).fetchall() == [(limit, 0)]

@@ -28,6 +28,13 @@ impl Spool {
         })
     }
 
+    /// Like [`Self::new`], but unless memory is spare, it keeps only write buffers, and so displaces no other state.
+    pub fn new_cold(context: &Arc<Context>, types: Vec<DataType>) -> Arc<Self> {
+        let spool = Self::new(context, types);
+        spool.pages.make_all_cold();
+        spool
+    }
+
     /// Returns a source of all rows pushed so far, in no particular order.
     pub fn create_reader(self: &Arc<Self>) -> Arc<dyn Source> {
         Arc::new(SpoolReader {

@@ -135,6 +135,10 @@ impl Formatter<'_> {
             NodeKind::Subscribe(Subscription { stage, columns, .. }) => {
                 (format!("Subscribe to stage {stage}"), select_names(columns, &self.stage_names[*stage]))
             }
+            NodeKind::ReadHotBuildRows(stage) => (
+                format!("Read hot build rows for stage {stage}"),
+                self.stage_names.last().expect("the stage of the build rows precedes this one").clone(),
+            ),
             NodeKind::Filter { predicate, .. } => {
                 (format!("Filter {}", format_expr(predicate, &names)), names)
             }

@@ -101,6 +101,11 @@ pub enum StageCommand {
     },
     /// No remaining member needs these stages. They stop, release what they hold, and need not report anything.
     DropStages(Vec<StageId>),
+    /// The sorted union of the [`StageEvent::HotKeysFound`] of `stage`, once all its partitions have finished.
+    SetHotKeys {
+        stage: StageId,
+        hashes: Vec<u64>,
+    },
     SetPriority(Priority),
     /// Every split is assigned, so the execution is not expected to need more memory.
     FinishReading,
@@ -121,6 +126,8 @@ pub enum StageEvent {
     Sampled { stage: StageId, row_count: u64, keys: Vec<Bytes> },
     /// This partition's part of a [run-time filter](crate::runtime_filter).
     Summarized { filter: FilterId, summary: ValueSummary },
+    /// The key hashes whose rows this partition of `stage` has kept back, or whose build rows it will broadcast.
+    HotKeysFound { stage: StageId, hashes: Vec<u64> },
     /// `sent_row_counts` is by destination partition, and is empty unless the stage fills an exchange.
     Finished {
         stage: StageId,

@@ -56,6 +56,14 @@ pub struct Stage {
     pub width: u32,
 }
 
+impl Stage {
+    /// Whether the stage ends with a [`crate::execution::StageCommand::SetHotKeys`].
+    pub fn reports_hot_keys(&self) -> bool {
+        matches!(self.output, Output::Exchange { distribution: Distribution::HashExceptHotKeys(_), .. })
+            || matches!(self.root.kind, NodeKind::ReadHotBuildRows(_))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Output {
     /// Rows go to the one [`NodeKind::Receive`] of this stage, which is in stage `consumer`.
@@ -103,6 +111,9 @@ pub enum NodeKind {
     ReadSpool(StageId),
     /// Takes rows from this worker's partition of a fan-out stage of the same width, while that produces them.
     Subscribe(Subscription),
+    /// Reads the build rows that this worker's partition of the join with this [`JoinSpec::hot_key_stage`] has saved.
+    /// It is the root of a stage that broadcasts them. A `ReadSpool` of the hot rows must follow their `Receive`.
+    ReadHotBuildRows(StageId),
     Filter {
         input: Box<Node>,
         predicate: Expr,
@@ -160,7 +171,7 @@ impl Node {
             NodeKind::Scan(_) => "Scan",
             NodeKind::Values(_) => "Values",
             NodeKind::Receive(_) => "Receive",
-            NodeKind::ReadSpool(_) => "ReadSpool",
+            NodeKind::ReadSpool(_) | NodeKind::ReadHotBuildRows(_) => "ReadSpool",
             NodeKind::Subscribe(_) => "Subscribe",
             NodeKind::Filter { .. } => "Filter",
             NodeKind::Project { .. } => "Project",
@@ -182,7 +193,8 @@ impl Node {
             | NodeKind::Values(_)
             | NodeKind::Receive(_)
             | NodeKind::ReadSpool(_)
-            | NodeKind::Subscribe(_) => vec![],
+            | NodeKind::Subscribe(_)
+            | NodeKind::ReadHotBuildRows(_) => vec![],
             NodeKind::Filter { input, .. }
             | NodeKind::Project { input, .. }
             | NodeKind::Expand { input, .. }
@@ -202,7 +214,8 @@ impl Node {
             | NodeKind::Values(_)
             | NodeKind::Receive(_)
             | NodeKind::ReadSpool(_)
-            | NodeKind::Subscribe(_) => vec![],
+            | NodeKind::Subscribe(_)
+            | NodeKind::ReadHotBuildRows(_) => vec![],
             NodeKind::Filter { input, .. }
             | NodeKind::Project { input, .. }
             | NodeKind::Expand { input, .. }
@@ -256,6 +269,9 @@ pub struct JoinSpec {
     /// An `Int32` column of the build input that nothing else reads: see [`ScanSpec::has_position_column`]. It affects
     /// only speed.
     pub build_position_column: Option<usize>,
+    /// The stage whose [`Distribution::HashExceptHotKeys`] keeps back some of the probe rows. The join saves the build
+    /// rows of those keys for [`NodeKind::ReadHotBuildRows`].
+    pub hot_key_stage: Option<StageId>,
 }
 
 /// An equality between two columns of the same type.

@@ -16,6 +16,8 @@ struct Validator<'a> {
     plan: &'a QueryPlan,
     /// By stage.
     is_complete: Vec<bool>,
+    /// The [`crate::plan::JoinSpec::hot_key_stage`] of each join so far.
+    hot_key_stages: Vec<StageId>,
     /// By scan.
     is_scanned: Vec<bool>,
 }
@@ -25,6 +27,7 @@ impl QueryPlan {
         let mut validator = Validator {
             plan: self,
             is_complete: vec![false; self.stages.len()],
+            hot_key_stages: Vec::new(),
             is_scanned: vec![false; self.scans.len()],
         };
         require_condition(!self.stages.is_empty(), StageId(0), "is missing")?;
@@ -114,7 +117,14 @@ impl<'a> Validator<'a> {
                     "differs from its fan-out stage",
                 )
             }
+            NodeKind::ReadHotBuildRows(sender) => require(
+                self.hot_key_stages.contains(sender)
+                    && stage.root == *node
+                    && self.get_stage(*sender).width == stage.width,
+                "reads build rows that no join has saved",
+            ),
             NodeKind::Join { build, probe, spec } => {
+                self.hot_key_stages.extend(spec.hot_key_stage);
                 let has_equal_types = spec
                     .keys
                     .iter()

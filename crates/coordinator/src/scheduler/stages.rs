@@ -11,6 +11,7 @@
 //! - A member is complete when its result stage, and each of its other stages that started, has finished.
 //! - A stage is dropped when its last member is complete or has left.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -63,6 +64,7 @@ struct StageState {
     /// Each sampled sort key, with the number of rows that it stands for.
     samples: Vec<(Bytes, f64)>,
     sampled_count: u32,
+    hot_hashes: BTreeSet<u64>,
     producers: Vec<StageId>,
     scans: Vec<ScanId>,
     /// The estimated rows of all nodes, which is the stage's weight in the execution's progress.
@@ -247,6 +249,7 @@ impl StageDriver {
             StageEvent::Summarized { filter, summary } => self.bounds.add_summary(filter, summary),
             StageEvent::Sampled { stage, row_count, keys } => self.add_sample(stage, row_count, keys),
             StageEvent::Finished { stage, .. } if self.is_dropped(stage) => {}
+            StageEvent::HotKeysFound { stage, hashes } => self.stages[stage].hot_hashes.extend(hashes),
             StageEvent::Finished { stage, sent_row_counts, traffic, nodes, parts } => {
                 self.recorder.record_finish(stage, partition, traffic, self.now);
                 self.stages[stage].parts.extend(parts);
@@ -395,6 +398,13 @@ impl StageDriver {
         state.unfinished_count -= 1;
         if state.unfinished_count > 0 {
             return;
+        }
+        if self.plan.stages[stage].reports_hot_keys() {
+            let command = StageCommand::SetHotKeys {
+                stage,
+                hashes: Vec::from_iter(std::mem::take(&mut state.hot_hashes)),
+            };
+            self.actions.push(StageAction::Send(0..self.plan.stages[stage].width, command));
         }
         for ((destination, input), &row_count) in (0..).zip(&state.inputs).zip(&state.sent_row_counts) {
             if *input == InputState::Open {

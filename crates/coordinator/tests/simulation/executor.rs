@@ -152,7 +152,9 @@ impl Execution {
                 self.started.extend(&stages);
                 self.settled.extend(stages);
             }
-            StageCommand::SetPriority(_) | StageCommand::RestrictScan { .. } => {}
+            StageCommand::SetHotKeys { .. }
+            | StageCommand::SetPriority(_)
+            | StageCommand::RestrictScan { .. } => {}
             StageCommand::SetSuspended(value) => self.is_suspended = value,
             StageCommand::FinishReading => self.metrics.has_read_input = true,
         }

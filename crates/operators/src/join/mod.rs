@@ -16,6 +16,7 @@
 
 mod cache;
 mod dictionary;
+mod hot_rows;
 mod layout;
 mod lookup;
 mod matcher;
@@ -33,6 +34,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 pub use cache::CachingProbe;
+pub use hot_rows::HotBuildRows;
 use plimsoll_page::{Batch, Partitioning, ValueRange};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::JoinSpec;

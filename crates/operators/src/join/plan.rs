@@ -63,6 +63,10 @@ impl Side {
         self.rows != RowOutput::None
     }
 
+    pub fn get_input_types(&self) -> &[DataType] {
+        &self.types[..self.types.len() - usize::from(self.is_tracked())]
+    }
+
     pub fn hash_keys(&self, batch: &Batch) -> Vec<u64> {
         hash_rows(self.keys.iter().map(|&column| &batch.columns[column]), batch.row_count)
     }

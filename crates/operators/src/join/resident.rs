@@ -41,7 +41,7 @@ struct EmptyTable {
 /// The tables of the first pass over the probe input, or of one later [round](super::rounds).
 pub struct ProbePhase {
     pub(super) join: Arc<HashJoin>,
-    layout: RowLayout,
+    pub(super) layout: RowLayout,
     max_build_row_bytes: usize,
     /// By partition. `None` for a cold one.
     tables: Mutex<Vec<Option<Arc<ResidentTable>>>>,
@@ -300,12 +300,25 @@ impl ProbePhase {
         Some((Partitioning::new(&partitions, is_cold.len()), is_resident))
     }
 
-    /// Removes any one resident table.
-    fn take_table(&self) -> Result<Option<Arc<ResidentTable>>> {
+    /// Calls `access` with the resident tables, once the rows of all others are in their pages. No probe may be running.
+    fn access_settled_tables<T>(
+        &self,
+        access: impl FnOnce(&mut [Option<Arc<ResidentTable>>]) -> T,
+    ) -> Result<T> {
         let evicted = &mut *self.evicted.lock();
         self.write_evicted_tables(evicted)?;
         assert!(evicted.is_empty(), "a probe outlived the probe input");
-        Ok(self.tables.lock().iter_mut().find_map(Option::take))
+        Ok(access(&mut self.tables.lock()))
+    }
+
+    /// Returns `None` if the partition's build rows are in its pages.
+    pub(super) fn find_table(&self, partition: usize) -> Result<Option<Arc<ResidentTable>>> {
+        self.access_settled_tables(|tables| tables[partition].clone())
+    }
+
+    /// Removes any one resident table.
+    fn take_table(&self) -> Result<Option<Arc<ResidentTable>>> {
+        self.access_settled_tables(|tables| tables.iter_mut().find_map(Option::take))
     }
 }
 

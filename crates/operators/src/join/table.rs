@@ -133,9 +133,34 @@ impl Table {
         select: impl Fn(bool) -> bool,
         mut visit: impl FnMut(Batch) -> Result<()>,
     ) -> Result<()> {
+        self.scan_buckets(layout, side, 0..self.directory.len() - 1, [false, true].map(select), &mut visit)
+    }
+
+    /// Calls `visit` with the stored rows in the bucket of `hash`.
+    pub fn scan_bucket(
+        &self,
+        layout: &RowLayout,
+        side: &Side,
+        hash: u64,
+        mut visit: impl FnMut(Batch) -> Result<()>,
+    ) -> Result<()> {
+        let bucket = layout.split.get_bucket(hash);
+        self.scan_buckets(layout, side, bucket..bucket + 1, [true; 2], &mut visit)
+    }
+
+    /// `selections` is by match flag.
+    fn scan_buckets(
+        &self,
+        layout: &RowLayout,
+        side: &Side,
+        buckets: Range<usize>,
+        selections: [bool; 2],
+        visit: &mut dyn FnMut(Batch) -> Result<()>,
+    ) -> Result<()> {
         let fixed_row_bytes: usize = side.types.iter().map(get_decoded_width).sum();
-        let is_selected = |row| !side.is_tracked() || select(self.has_flag(layout, row, Flag::RowMatched));
-        let mut entries = self.iterate_rows(layout).filter(|(_, row)| is_selected(*row)).peekable();
+        let is_selected =
+            |row| !side.is_tracked() || selections[usize::from(self.has_flag(layout, row, Flag::RowMatched))];
+        let mut entries = self.iterate_rows(layout, buckets).filter(|(_, row)| is_selected(*row)).peekable();
         while entries.peek().is_some() {
             let (mut buckets, mut rows, mut bytes) = (Vec::new(), Vec::new(), 0);
             while let Some((bucket, row)) = entries.next_if(|(_, row)| {
@@ -176,8 +201,13 @@ impl Table {
     }
 
     /// Returns each row with its bucket.
-    fn iterate_rows<'a>(&'a self, layout: &'a RowLayout) -> impl Iterator<Item = (usize, Row<'a>)> {
-        self.directory.windows(2).enumerate().flat_map(move |(bucket, words)| {
+    fn iterate_rows<'a>(
+        &'a self,
+        layout: &'a RowLayout,
+        buckets: Range<usize>,
+    ) -> impl Iterator<Item = (usize, Row<'a>)> {
+        buckets.flat_map(move |bucket| {
+            let words = &self.directory[bucket..];
             let positions =
                 self.get_run_start(words[0].get_first_run())..self.get_run_start(words[1].get_first_run());
             // SAFETY: the runs of a bucket end at or before the row count, and `layout` is this table's.

@@ -5,7 +5,8 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::datatypes::DataType;
-use plimsoll_operators::join::{CachingProbe, HashJoin, TablePhase, list_final_sources};
+use plimsoll_operators::join::{CachingProbe, HashJoin, HotBuildRows, TablePhase, list_final_sources};
+use plimsoll_page::hash_rows;
 use plimsoll_protocol::execution::NodeMetrics;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::{JoinColumn, JoinKey, JoinSpec, RowOutput};
@@ -99,6 +100,7 @@ impl Case {
             build_rows,
             output,
             build_position_column: None,
+            hot_key_stage: None,
         }
     }
 
@@ -368,6 +370,34 @@ fn builds_tables_during_the_probe_if_its_order_is_random() {
         let case = Case { has_residual, ..Case::draw_in_similar_order(random, &[DataType::Int64], 0.0) };
         assert!(!case.check_caching(join_type, MODES[seed as usize % MODES.len()], seed));
     });
+}
+
+#[test]
+fn copies_the_build_rows_of_hot_keys_from_tables_and_pages() {
+    for ((mode, join_type), seed) in
+        MODES.into_iter().flat_map(|mode| [(mode, INNER), (mode, JOIN_TYPES[2])]).zip(8700..)
+    {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let case = Case::draw(random, &[DataType::Utf8View, DataType::Int64], [0, 12_000], 3000);
+        let batches = build_batches(random, &case.types, &case.build);
+        let hashes = batches.iter().flat_map(|batch| hash_rows(&batch.columns[FIRST_KEY..], batch.row_count));
+        let is_hot = |(hash, row): &(u64, Row)| hash % 40 == 0 && !row[FIRST_KEY..].contains(&Scalar::Null);
+        let (mut hashes, expected): (Vec<_>, Vec<_>) = hashes.zip(case.build.clone()).filter(is_hot).unzip();
+        hashes.sort_unstable();
+        hashes.dedup();
+        let harness = Harness::new(mode, 512 << 10, seed);
+        let join = HashJoin::new(&harness.context, &case.build_spec(join_type), &case.types, &case.types, 0)
+            .unwrap();
+        harness.push_batches(&*join, &batches).unwrap();
+        let table_phase = TablePhase::new(join);
+        harness.drain_source(&*table_phase).unwrap();
+        let source = HotBuildRows { phase: table_phase.probe_phase.clone(), hashes };
+        assert_same_rows(
+            &list_rows(&harness.drain_source(&source).unwrap()),
+            &expected,
+            &format!("{mode:?}"),
+        );
+    }
 }
 
 #[test]

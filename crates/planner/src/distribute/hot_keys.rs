@@ -1,42 +1,37 @@
-//! Spreads the rows of keys that would overload one worker of a wide stage.
+//! Spreads the rows of keys that would overload one worker.
 //!
 //! Which keys are hot shows only at run time: `Distribution::HashExceptHotKeys` then leaves their rows in a
-//! spool on the sending worker. These plans add a second branch for those rows, which does no work if there
+//! spool on the sending worker. These plans add a second branch for those rows, whose stages never start if there
 //! are none. A union runs its inputs in order, so the spool is complete before it is read.
 
-use std::collections::BTreeSet;
-
-use plimsoll_protocol::expr::Expr;
-use plimsoll_protocol::plan::{
-    AggregateSpec, Distribution, Node, NodeKind, Output, RowOutput, ScanId, StageId,
-};
+use plimsoll_protocol::plan::{AggregateSpec, Distribution, Node, NodeKind, RowOutput, StageId};
 
 use super::Distributor;
 use super::fragment::{Fragment, Layout};
 use super::join::{Join, Side};
-use crate::relation::{ColumnId, ColumnSet, JoinKind};
+use crate::relation::{ColumnId, ColumnSet};
 
-/// On fewer workers, a key with a few percent of the rows does not even double one worker's share.
-const MIN_WIDTH: u32 = 16;
+/// On fewer workers, a key with a few percent of the rows does not even double one worker's share. That costs less
+/// than partitioning the join's output by the same key again.
+const MIN_REPARTITIONING_WIDTH: u32 = 16;
 /// With fewer rows for each worker, the further stages cost more than the skew.
 const MIN_ROWS_PER_WORKER: f64 = 100_000.0;
 
-/// Rows that stay on the workers of a stage, and can be read more than once.
+/// Rows that stay on the workers of a stage.
 struct Spool {
     stage: StageId,
     layout: Layout,
-    row_count: f64,
 }
 
 impl Distributor<'_> {
     pub(super) fn is_skew_costly(&self, fragment: &Fragment, width: u32) -> bool {
         let is_large = fragment.get_row_count() >= MIN_ROWS_PER_WORKER * f64::from(width);
-        width >= MIN_WIDTH && (is_large || self.cost_model.forced_distribution.is_some())
+        width > 1 && (is_large || self.cost_model.forced_distribution.is_some())
     }
 
     fn read_spool(&self, spool: &Spool) -> Fragment {
         let layout = Layout { is_width_fixed: true, order: vec![], ..spool.layout.clone() };
-        Fragment::new(NodeKind::ReadSpool(spool.stage), layout, spool.row_count, &self.types)
+        Fragment::new(NodeKind::ReadSpool(spool.stage), layout, 0.0, &self.types)
     }
 
     /// Returns the partitioned rows, and the rows of hot keys.
@@ -49,7 +44,7 @@ impl Distributor<'_> {
         let layout = Layout { partitioning: vec![], ..fragment.layout.clone() };
         let received =
             self.exchange(fragment, Distribution::HashExceptHotKeys(layout.list_positions(keys)), width);
-        let spool = Spool { stage: received.producers[0], layout, row_count: 0.0 };
+        let spool = Spool { stage: received.producers[0], layout };
         (received, spool)
     }
 
@@ -75,7 +70,7 @@ impl Distributor<'_> {
     }
 
     /// Whether [`Self::join_with_hot_keys`] is correct for `join`, and worth its stages.
-    pub(super) fn needs_hot_key_join(&self, join: &Join, width: u32) -> bool {
+    pub(super) fn needs_hot_key_join(&self, join: &Join, width: u32, required: &ColumnSet) -> bool {
         let (build, probe) = (&join.build, &join.probe);
         // Only the first branch can emit build rows. It must then see some row of every probe key, which
         // holds if distinct keys have distinct hashes.
@@ -84,7 +79,13 @@ impl Distributor<'_> {
         let is_correct = build.rows == RowOutput::None
             || has_distinct_hashes && join.residual.is_empty() && probe.rows == RowOutput::None;
         let layout = &probe.fragment.layout;
+        let may_reuse_partitioning = probe
+            .keys
+            .iter()
+            .zip(&build.keys)
+            .all(|(left, right)| required.contains(left) || required.contains(right));
         is_correct
+            && (width >= MIN_REPARTITIONING_WIDTH || !may_reuse_partitioning)
             && !probe.keys.is_empty()
             && !probe.is_partitioned()
             && !build.is_partitioned()
@@ -102,105 +103,35 @@ impl Distributor<'_> {
     ) -> Fragment {
         let width = width.max(join.probe.fragment.layout.width);
         join.probe.fragment.layout.width = width;
-        if join.build.rows != RowOutput::None {
-            // NULL shares its hash with one integer.
-            join.probe = join.probe.drop_null_keys();
-        }
         let spool;
         (join.probe.fragment, spool) =
             self.partition_except_hot_keys(join.probe.fragment, &join.probe.keys, width);
-        let mut second_build = None;
-        if join.kind.emits_pairs() || join.probe.rows != RowOutput::None {
-            let [first, second] = self.read_twice(join.build.fragment);
-            (join.build.fragment, second_build) = (first, Some(second));
-        }
         join.build.fragment = self.partition(join.build.fragment, &join.build.keys, width);
-        let second = second_build.map(|fragment| {
-            let build = Side { fragment, keys: join.build.keys.clone(), rows: RowOutput::Matched };
-            let probe = Side {
+        if !join.kind.emits_pairs() && join.probe.rows == RowOutput::None {
+            return join.build_fragment(required, row_count, &self.types);
+        }
+        let layout = Layout { is_width_fixed: true, ..join.build.fragment.layout.clone() };
+        let hot_rows = Fragment::new(NodeKind::ReadHotBuildRows(spool.stage), layout, 0.0, &self.types);
+        let hot_rows = self.exchange(hot_rows, Distribution::Broadcast, width);
+        let second = Join {
+            build: Side { fragment: hot_rows, keys: join.build.keys.clone(), rows: RowOutput::None },
+            probe: Side {
                 fragment: self.read_spool(&spool),
                 keys: join.probe.keys.clone(),
                 rows: join.probe.rows,
-            };
-            let build = self.broadcast_hot_rows(build, &spool, &probe.keys, &join.nulls_match);
-            Join {
-                build,
-                probe,
-                kind: join.kind,
-                nulls_match: join.nulls_match.clone(),
-                residual: join.residual.clone(),
-                estimates: vec![],
-                build_position: None,
-            }
-        });
-        let first = join.build_fragment(required, row_count, &self.types);
-        match second {
-            Some(second) => concatenate(first, second.build_fragment(required, 0.0, &self.types)),
-            None => first,
-        }
-    }
-
-    /// Sends to all workers of `spool` the rows of `side` that match its `keys`.
-    fn broadcast_hot_rows(
-        &mut self,
-        side: Side,
-        spool: &Spool,
-        keys: &[ColumnId],
-        nulls_match: &[bool],
-    ) -> Side {
-        let positions = Vec::from_iter(BTreeSet::from_iter(spool.layout.list_positions(keys)));
-        let columns = positions.iter().map(|&position| spool.layout.columns[position].clone()).collect();
-        let distinct = AggregateSpec { keys: positions, aggregates: vec![], is_partial: true };
-        let mut hot_keys = self.read_merged_groups(spool, distinct).set_columns(columns, &self.types);
-        // If any key is hot, every sender finds it.
-        hot_keys.node.estimated_row_count = spool.layout.width.into();
-        let hot_keys = self.exchange(hot_keys, Distribution::Broadcast, side.fragment.layout.width);
-        let (side_keys, columns) =
-            (side.keys.clone(), ColumnSet::from_iter(side.fragment.layout.list_columns()));
-        let build = Side { fragment: hot_keys, keys: keys.to_vec(), rows: RowOutput::None };
-        let semi_join = Join {
-            build,
-            probe: side,
-            kind: JoinKind::Semi,
-            nulls_match: nulls_match.to_vec(),
-            residual: vec![],
+            },
+            nulls_match: join.nulls_match.clone(),
+            residual: join.residual.clone(),
             estimates: vec![],
             build_position: None,
+            ..join
         };
-        let rows = semi_join.build_fragment(&columns, 0.0, &self.types);
-        Side {
-            fragment: self.exchange(rows, Distribution::Broadcast, spool.layout.width),
-            keys: side_keys,
-            rows: RowOutput::None,
-        }
-    }
-
-    /// Returns two fragments with the rows of `fragment`.
-    fn read_twice(&mut self, fragment: Fragment) -> [Fragment; 2] {
-        let mut node = fragment.node.clone();
-        if self.renumber_scan(&mut node) {
-            return [Fragment { node, layout: fragment.layout.clone(), producers: vec![] }, fragment];
-        }
-        let (layout, row_count) = (fragment.layout.clone(), fragment.get_row_count());
-        let spool = Spool { stage: self.add_stage(fragment, Output::Spool), layout, row_count };
-        [self.read_spool(&spool), self.read_spool(&spool)]
-    }
-
-    /// Gives `node` a scan of its own, if it is a deterministic computation on one scan.
-    fn renumber_scan(&mut self, node: &mut Node) -> bool {
-        let is_deterministic = |exprs: &[Expr]| exprs.iter().all(plimsoll_expr::is_deterministic);
-        match &mut node.kind {
-            NodeKind::Project { input, expressions } => {
-                is_deterministic(expressions) && self.renumber_scan(input)
-            }
-            NodeKind::Scan(scan) => {
-                let original = std::mem::replace(scan, ScanId::from_index(self.scans.len()));
-                self.scans.push(self.scans[original].clone());
-                self.tables.push(self.tables[original].clone());
-                true
-            }
-            _ => false,
-        }
+        let mut first = join.build_fragment(required, row_count, &self.types);
+        let NodeKind::Join { spec, .. } = &mut first.node.kind else {
+            unreachable!("the fragment ends with its join")
+        };
+        spec.hot_key_stage = Some(spool.stage);
+        concatenate(first, second.build_fragment(required, 0.0, &self.types))
     }
 }
 

@@ -31,7 +31,7 @@ impl Side {
     }
 
     /// Drops the rows whose first key is NULL.
-    pub fn drop_null_keys(self) -> Self {
+    fn drop_null_keys(self) -> Self {
         let (predicate, row_count) = (
             build_predicate(Function::IsNotNull, [Expr::Column(self.keys[0])]),
             self.fragment.get_row_count(),
@@ -106,7 +106,7 @@ impl Distributor<'_> {
         let mut join = Join { build, probe, kind, nulls_match, residual, estimates, build_position };
         [join.build, join.probe] = if is_broadcast {
             self.broadcast_build(join.build, join.probe, width)
-        } else if self.needs_hot_key_join(&join, width) {
+        } else if self.needs_hot_key_join(&join, width, required) {
             return self.join_with_hot_keys(join, width, required, row_count);
         } else {
             self.partition_sides([join.build, join.probe], &join.nulls_match, width)
@@ -234,6 +234,7 @@ impl Join {
             build_rows: self.build.rows,
             output,
             estimates: self.estimates,
+            hot_key_stage: None,
             build_position_column: self.build_position.map(|column| build.get_position(column)),
         };
         let (build, probe) = (self.build.fragment, self.probe.fragment);

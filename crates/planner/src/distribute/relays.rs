@@ -2,7 +2,9 @@
 //!
 //! A relay is an ordinary stage, so credit, row counts and failure detection apply to each hop as to any exchange.
 
-use plimsoll_protocol::plan::{AggregateSpec, Distribution, Node, NodeKind, Output, Stage, StageId};
+use plimsoll_protocol::plan::{
+    AggregateSpec, Distribution, JoinSpec, Node, NodeKind, Output, Stage, StageId,
+};
 use plimsoll_protocol::routing::Hop;
 use plimsoll_protocol::sharing::Subscription;
 
@@ -119,7 +121,10 @@ fn find_merge<'a>(node: &'a Node, producer: StageId, partial: &Node) -> Option<(
 pub(super) fn renumber_sources(node: &mut Node, exchange_indexes: &[StageId], spool_indexes: &[StageId]) {
     match &mut node.kind {
         NodeKind::Receive(stage) => *stage = exchange_indexes[*stage],
-        NodeKind::ReadSpool(stage) | NodeKind::Subscribe(Subscription { stage, .. }) => {
+        NodeKind::ReadSpool(stage)
+        | NodeKind::Subscribe(Subscription { stage, .. })
+        | NodeKind::ReadHotBuildRows(stage)
+        | NodeKind::Join { spec: JoinSpec { hot_key_stage: Some(stage), .. }, .. } => {
             *stage = spool_indexes[*stage]
         }
         _ => {}

@@ -163,6 +163,7 @@ impl Execution {
                 drop(state.get_stage(stage).boundaries.set(boundaries))
             }
             StageCommand::DropStages(stages) => stages.into_iter().for_each(|stage| state.drop_stage(stage)),
+            StageCommand::SetHotKeys { stage, hashes } => drop(state.get_stage(stage).hot_hashes.set(hashes)),
             StageCommand::SetPriority(priority) => {
                 state.task_group.set_priority(priority);
                 if let Some(transport) = &state.config.transport {
@@ -208,6 +209,9 @@ struct StageState {
     branch_senders: Mutex<HashMap<StageId, oneshot::Sender<Branch>>>,
     /// Those of a fan-out stage, each with its subscriber.
     branch_receivers: Mutex<Vec<(StageId, oneshot::Receiver<Branch>)>>,
+    hot_hashes: SetOnce<Vec<u64>>,
+    /// What a join has saved for the stage, if that broadcasts the build rows of hot keys.
+    hot_build_rows: Mutex<Option<Arc<Spool>>>,
 }
 
 type SplitChannel = (async_channel::Sender<Option<Split>>, async_channel::Receiver<Option<Split>>);
@@ -292,6 +296,7 @@ impl ExecutionState {
         state.branch_receivers.lock().clear();
         *state.inbox.lock() = None;
         *state.outbox.lock() = None;
+        *state.hot_build_rows.lock() = None;
         self.spools.lock().remove(&stage);
     }
 

@@ -17,7 +17,8 @@ use plimsoll_store::ResultWriter;
 
 pub enum Routing {
     Hash(Vec<usize>, PartitionMap),
-    HashExceptHotKeys(Vec<usize>, Box<HotKeyRouter>, Arc<Spool>),
+    /// Without a spool, the rows of hot keys are dropped.
+    HashExceptHotKeys(Arc<HotKeyRouter>, Option<Arc<Spool>>),
     Broadcast,
     Range(RangePartitioner),
     /// Batches go to the destinations in turn, starting with this one.
@@ -47,9 +48,9 @@ impl Operator for ExchangeSink {
             Routing::Hash(keys, map) => {
                 Partitioning::new(&assign_partitions(&hash_keys(keys), map), destination_count)
             }
-            Routing::HashExceptHotKeys(keys, router, spool) => {
-                let (partitioning, hot_rows) = router.partition_rows(&hash_keys(keys));
-                if !hot_rows.is_empty() {
+            Routing::HashExceptHotKeys(router, spool) => {
+                let (partitioning, hot_rows) = router.partition_rows(&batch);
+                if let Some(spool) = spool.as_ref().filter(|_| !hot_rows.is_empty()) {
                     spool.push(batch.take_rows(&hot_rows)?, output)?;
                 }
                 partitioning

@@ -6,13 +6,13 @@ use arrow::array::{AsArray, Int64Array};
 use arrow::datatypes::{DataType, Int64Type};
 use parking_lot::Mutex;
 use plimsoll_memory::{Reservation, Usage, get_allocation_bytes};
-use plimsoll_page::{Batch, vectorize};
+use plimsoll_page::Batch;
 use plimsoll_protocol::Result;
 
 use super::segments::{Segment, Segments};
 use crate::Context;
+use crate::hot_keys::select_hashes;
 use crate::join::HashJoin;
-use crate::join::lookup::{BLOCK_ROWS, list_indexes};
 use crate::partitioner::PartitionedPages;
 
 /// The sample has one to two times this many build rows, or all of them.
@@ -35,14 +35,7 @@ fn get_sample_mask(row_count: u64) -> u64 {
 }
 
 fn list_sampled_rows(hashes: &[u64], mask: u64) -> Vec<u32> {
-    let mut rows = Vec::new();
-    vectorize! {
-        for (block, start) in hashes.chunks(BLOCK_ROWS).zip((0..).step_by(BLOCK_ROWS)) {
-            let bits = block.iter().enumerate().fold(0, |bits, (index, hash)| bits | u64::from(hash & mask == 0) << index);
-            rows.extend(list_indexes(bits).map(|index| start + index as u32));
-        }
-    }
-    rows
+    select_hashes(hashes, mask, 0).set_indices_u32().collect()
 }
 
 /// Collects the hashes and positions of the sampled build rows.

@@ -171,8 +171,8 @@ impl CachingProbe {
 
     fn push_misses(&self, output: &mut dyn Output) -> Result<()> {
         let (phase, side) = (&self.table_phase.probe_phase, &self.get_join().plan.sides[PROBE]);
-        let input_types = &side.types[..side.types.len() - usize::from(side.is_tracked())];
-        self.misses.drain_batches(output.get_lane(), input_types, |batch| phase.push(batch, output))
+        self.misses
+            .drain_batches(output.get_lane(), side.get_input_types(), |batch| phase.push(batch, output))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Runs this worker's partition of one stage: turns its node tree into pipelines, and runs them in turn.
 //! [`output`] sends the root node's rows to an exchange or to the store.
 
+mod hot_keys;
 mod output;
 mod runtime_filters;
 
@@ -163,11 +164,21 @@ impl<'a> StageRunner<'a> {
                 NodeKind::Scan(scan) => self.create_lanes(context, output).run_scan(*scan).await,
                 NodeKind::Values(_) if self.execution.spec.partition > 0 => Ok(()),
                 NodeKind::Values(rows) => run_source(Arc::new(Values::new(rows, types)?)).await,
+                NodeKind::Receive(producer)
+                    if self.lacks_hot_keys(&self.execution.spec.plan.stages[*producer].root) =>
+                {
+                    self.close_inputs(run);
+                    Ok(())
+                }
+                NodeKind::ReadHotBuildRows(_) => self.read_hot_build_rows(context, output).await,
                 NodeKind::Receive(producer) => self.receive(run, *producer, output).await,
                 NodeKind::ReadSpool(stage) => {
                     let spool = self.execution.open_spool(*stage);
                     match (spool, &self.execution.spec.plan.stages[*stage].output) {
-                        (Some(spool), _) => run_source(spool.create_reader()).await,
+                        (Some(spool), _) => {
+                            let output = self.drop_unconfirmed_keys(run, *stage, output).await?;
+                            self.create_lanes(context, &output).run_source(spool.create_reader()).await
+                        }
                         // An exchange that every consumer closed before it started has kept no hot rows.
                         (None, Output::Exchange { .. }) => Ok(()),
                         (None, _) => Err(error!(Internal, "spool {stage} is missing")),
@@ -284,6 +295,9 @@ impl<'a> StageRunner<'a> {
         } else {
             self.create_lanes(context, &build_pipeline).run_source(table_phase.clone()).await?;
             self.run_node(probe, &create_pipeline(table_phase.probe_phase.clone())).await?;
+        }
+        if let Some(sender) = spec.hot_key_stage {
+            self.save_hot_build_rows(run, &table_phase.probe_phase, sender).await?;
         }
         for source in list_final_sources(table_phase.probe_phase.clone()) {
             self.create_lanes(context, output).run_source(source).await?;

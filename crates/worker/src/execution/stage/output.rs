@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use plimsoll_exchange::Outbox;
 use plimsoll_operators::Context;
-use plimsoll_operators::hot_keys::HotKeyRouter;
 use plimsoll_operators::pipeline::SOURCE_SCRATCH_BYTES;
 use plimsoll_operators::sort::{KeySampler, RangePartitioner};
 use plimsoll_operators::spool::Spool;
@@ -52,7 +51,7 @@ impl<'a> StageRunner<'a> {
             sink.min_batch_rows = sink.min_batch_rows.max(MIN_ROWS_PER_DESTINATION * routes.len());
             Pipeline::new(sink, Some(outbox.clone()))
         };
-        let map = PartitionMap::new(&self.execution.spec.weights[..destination_count]);
+        let map = self.create_partition_map(destination_count);
         let result = match distribution {
             Distribution::Range(keys) => {
                 self.send_ranges(root, context, keys, destination_count, |routing| {
@@ -67,10 +66,10 @@ impl<'a> StageRunner<'a> {
                 self.run_node(root, &create_pipeline(Routing::Hash(keys.clone(), map), &outbox)).await
             }
             Distribution::HashExceptHotKeys(keys) => {
-                let spool = Spool::new(context, root.node.types.clone());
-                self.execution.spools.lock().insert(self.id, spool.clone());
-                let routing = Routing::HashExceptHotKeys(keys.clone(), HotKeyRouter::new(map).into(), spool);
-                self.run_node(root, &create_pipeline(routing, &outbox)).await
+                self.send_except_hot_keys(root, context, keys, map, |routing| {
+                    create_pipeline(routing, &outbox)
+                })
+                .await
             }
             Distribution::Hash(_) | Distribution::Any => {
                 let routing = Routing::RoundRobin((self.execution.spec.partition as usize).into());
@@ -86,6 +85,10 @@ impl<'a> StageRunner<'a> {
             sent_row_counts[route.receiver] = row_count;
         }
         Ok((sent_row_counts, outbox.get_traffic()))
+    }
+
+    pub(super) fn create_partition_map(&self, destination_count: usize) -> PartitionMap {
+        PartitionMap::new(&self.execution.spec.weights[..destination_count])
     }
 
     /// Spools the stage's rows while sampling them, and sends them once the coordinator has chosen the ranges.

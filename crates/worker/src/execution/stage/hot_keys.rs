@@ -1,0 +1,142 @@
+//! The steps of a stage that concern hot keys.
+//!
+//! 1. Senders keep back the rows of hot keys. The coordinator tells all workers their hashes when the senders finish.
+//! 2. The owner of each hash saves its build rows from the join, and confirms that.
+//! 3. Those rows are broadcast, and joined with the kept rows. If no key is hot, that stage never starts.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use plimsoll_memory::Usage;
+use plimsoll_operators::Context;
+use plimsoll_operators::hot_keys::{HashFilter, HotKeyRouter};
+use plimsoll_operators::join::{HotBuildRows, ProbePhase};
+use plimsoll_operators::spool::Spool;
+use plimsoll_page::assign_partitions;
+use plimsoll_protocol::execution::StageEvent;
+use plimsoll_protocol::partition_map::PartitionMap;
+use plimsoll_protocol::plan::{Distribution, Node, NodeKind, Output, StageId};
+use plimsoll_protocol::{Result, error};
+
+use super::{NodeRun, StageRunner};
+use crate::execution::pipeline::{Pipeline, PipelineNode, build_closed_error};
+use crate::execution::sinks::Routing;
+
+/// Returns the stage without whose hot keys `node` emits nothing.
+fn find_hot_key_stage(node: &Node) -> Option<StageId> {
+    match &node.kind {
+        NodeKind::ReadSpool(stage) | NodeKind::ReadHotBuildRows(stage) => Some(*stage),
+        NodeKind::Aggregate { input, spec } if !spec.keys.is_empty() => find_hot_key_stage(input),
+        _ => None,
+    }
+}
+
+impl<'a> StageRunner<'a> {
+    pub(super) async fn send_except_hot_keys(
+        &self,
+        root: &NodeRun<'a>,
+        context: &Arc<Context>,
+        keys: &[usize],
+        map: PartitionMap,
+        create_pipeline: impl FnOnce(Routing) -> Pipeline,
+    ) -> Result<()> {
+        let has_reader = self.execution.get_stage(self.id).spool_reader_count.load(Relaxed) > 0;
+        let spool = has_reader.then(|| Spool::new_cold(context, root.node.types.clone()));
+        self.execution.spools.lock().extend(spool.clone().map(|spool| (self.id, spool)));
+        let router = Arc::new(HotKeyRouter::new(keys.to_vec(), map));
+        let result =
+            self.run_node(root, &create_pipeline(Routing::HashExceptHotKeys(router.clone(), spool))).await;
+        self.report_hot_keys(self.id, router.list_hot_hashes());
+        result
+    }
+
+    /// Whether `node` reads only what belongs to hot keys, and it is known that there are none.
+    pub(super) fn lacks_hot_keys(&self, node: &Node) -> bool {
+        find_hot_key_stage(node)
+            .and_then(|stage| self.execution.get_stage(stage).hot_hashes.get())
+            .is_some_and(Vec::is_empty)
+    }
+
+    /// Saves the build rows of the hot keys of `sender` that this partition owns.
+    pub(super) async fn save_hot_build_rows(
+        &self,
+        join: &NodeRun<'a>,
+        phase: &Arc<ProbePhase>,
+        sender: StageId,
+    ) -> Result<()> {
+        let (spec, hashes) = (&self.execution.spec, self.wait_for_hot_hashes(sender).await?);
+        let owners = assign_partitions(hashes, &self.create_partition_map(self.stage.width as usize));
+        let hashes: Vec<_> = hashes
+            .iter()
+            .zip(owners)
+            .filter_map(|(&hash, owner)| (owner == spec.partition).then_some(hash))
+            .collect();
+        if hashes.is_empty() {
+            return Ok(());
+        }
+        let broadcaster = self
+            .find_broadcaster(sender)
+            .ok_or_else(|| error!(Internal, "no stage reads the hot build rows of stage {sender}"))?;
+        // A context of their own keeps these rows out of the join's row count.
+        let context = self.create_context("ReadSpool", Usage::State);
+        let spool = Spool::new(&join.context, join.inputs[0].node.types.clone());
+        let pipeline = Pipeline::new(PipelineNode::new(spool.clone(), &join.context), None);
+        let source = HotBuildRows { phase: phase.clone(), hashes: hashes.clone() };
+        self.create_lanes(&context, &pipeline).run_source(Arc::new(source)).await?;
+        *self.execution.get_stage(broadcaster).hot_build_rows.lock() = Some(spool);
+        self.report_hot_keys(broadcaster, hashes);
+        Ok(())
+    }
+
+    pub(super) async fn read_hot_build_rows(&self, context: &Arc<Context>, output: &Pipeline) -> Result<()> {
+        let Some(spool) = self.execution.get_stage(self.id).hot_build_rows.lock().take() else {
+            return Ok(());
+        };
+        self.create_lanes(context, output).run_source(spool.create_reader()).await
+    }
+
+    /// Returns the pipeline for the rows of `spool`. If they are a join's hot rows, it drops those of unconfirmed keys.
+    /// Their owner has left the join early, as under a `LIMIT`, and would have dropped them too.
+    pub(super) async fn drop_unconfirmed_keys(
+        &self,
+        run: &NodeRun<'a>,
+        spool: StageId,
+        output: &Pipeline,
+    ) -> Result<Pipeline> {
+        let (Output::Exchange { distribution: Distribution::HashExceptHotKeys(keys), .. }, Some(broadcaster)) =
+            (&self.execution.spec.plan.stages[spool].output, self.find_broadcaster(spool))
+        else {
+            return Ok(output.clone());
+        };
+        let hashes =
+            if self.lacks_hot_keys(run.node) { &[] } else { self.wait_for_hot_hashes(broadcaster).await? };
+        let filter = HashFilter { keys: keys.clone(), hashes: hashes.to_vec() };
+        let context = self.create_context("Filter", Usage::State);
+        Ok(output.prepend(PipelineNode::new_streaming(filter, &context), &run.node.types))
+    }
+
+    fn find_broadcaster(&self, sender: StageId) -> Option<StageId> {
+        let is_broadcaster =
+            |root: &Node| matches!(root.kind, NodeKind::ReadHotBuildRows(other) if other == sender);
+        self.execution
+            .spec
+            .plan
+            .stages
+            .iter()
+            .position(|stage| is_broadcaster(&stage.root))
+            .map(StageId::from_index)
+    }
+
+    fn report_hot_keys(&self, stage: StageId, hashes: Vec<u64>) {
+        if !hashes.is_empty() {
+            (self.execution.report)(StageEvent::HotKeysFound { stage, hashes });
+        }
+    }
+
+    /// This partition must have received all rows of `stage`, so the hashes are on their way.
+    async fn wait_for_hot_hashes(&self, stage: StageId) -> Result<&[u64]> {
+        let (closed, hashes) =
+            (&self.execution.get_stage(self.id).closed, &self.execution.get_stage(stage).hot_hashes);
+        Ok(closed.run_until_cancelled(hashes.wait()).await.ok_or_else(build_closed_error)?)
+    }
+}
