@@ -117,6 +117,9 @@ SELECT event_type, count(*) FROM scan_events JOIN (SELECT parcel_id, max(scanned
 -- to_char
 SELECT count(depot_id) FROM scan_events WHERE to_char(scanned_at, 'YYYY-MM-DD') = '2026-06-15';
 SELECT count(depot_id) FROM scan_events WHERE strftime(scanned_at, '%Y-%m-%d') = '2026-06-15'
+-- to_char_grouping
+SELECT to_char(created_at, 'YYYY-MM-DD HH24'), count(*) FROM parcels GROUP BY 1;
+SELECT strftime(created_at, '%Y-%m-%d %H'), count(*) FROM parcels GROUP BY 1
 -- distinct_text
 SELECT DISTINCT event_type FROM scan_events
 -- partition_average

@@ -270,3 +270,18 @@ fn each_row_gets_the_group_of_its_own_pattern() {
         expected
     );
 }
+
+#[test]
+fn repeated_strings_get_their_own_results() {
+    let (types, random) = ([Utf8View], &mut StdRng::seed_from_u64(0));
+    let expr = bind_call(&types, "upper", [Expr::Column(0)]);
+    for distinct_count in [2, 50, 2000, 1_000_000] {
+        let draw_row = |_| match random.random_range(0..distinct_count) {
+            0 => (vec![Scalar::Null], Scalar::Null),
+            1 => (vec![Scalar::Text(String::new())], Scalar::Text(String::new())),
+            number => (vec![Scalar::Text(format!("key{number}"))], Scalar::Text(format!("KEY{number}"))),
+        };
+        let (rows, expected): (Vec<_>, Vec<_>) = (0..5000).map(draw_row).unzip();
+        assert!(evaluate_rows(&expr, &types, &rows).unwrap() == expected, "{distinct_count} strings");
+    }
+}

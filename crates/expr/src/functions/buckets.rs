@@ -5,12 +5,15 @@ use arrow::datatypes::DataType;
 use plimsoll_page::match_physical_type;
 use plimsoll_protocol::{Result, bail};
 
-use super::Type::{Bigint, FirstArgument, Float, Integer};
-use super::{Overload, define_vectorized};
+use super::Type::{Bigint, Bytes, FirstArgument, Float, Integer, Text};
+use super::{Overload, define_integer, define_text, define_vectorized};
 use crate::kernels::comparison::get_float_key;
 use crate::operand::Call;
+use crate::row::RowFunction;
 
 const MAX_LEVEL: i32 = 127;
+/// The bytes of a string that decide its bucket. Digits give 1,000 buckets.
+const HEAD_BYTES: usize = 3;
 
 pub(super) const OVERLOADS: &[Overload] = &[
     define_vectorized("get_bucket", &[Integer, Float, FirstArgument], Bigint, compute_buckets)
@@ -18,11 +21,23 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_vectorized("get_cell_level", &[FirstArgument, FirstArgument], Integer, compute_levels)
         .mark_infallible(),
     define_vectorized("get_cell", &[Integer, FirstArgument, Bigint], Bigint, compute_cells).mark_infallible(),
+    define_integer("measure_common_prefix", &[Text, Text], |row| {
+        Ok(row.get_bytes(0).iter().zip(row.get_bytes(1)).take_while(|(left, right)| left == right).count()
+            as i64)
+    })
+    .mark_infallible(),
+    // Takes the length of a prefix, and a text that has it.
+    define_text("get_text_head", &[Integer, Text], |row, output| {
+        let rest = row.get_bytes(1).get(row.get_integer(0) as usize..).unwrap_or_default();
+        output.push_bytes(&rest[..rest.len().min(HEAD_BYTES)])
+    })
+    .with_result(Bytes)
+    .mark_infallible(),
 ];
 
 /// Maps the stored values of the third argument to integers that never decrease as the values increase. The
 /// constants before it are a bit count and an origin: a bucket is that many leading mantissa bits, and the
-/// exponent, of the distance from the origin.
+/// exponent, of the distance from the origin. That of a string is its leading bytes.
 fn compute_buckets(call: &Call) -> Result<ArrayRef> {
     let shift = f64::MANTISSA_DIGITS - 1 - call.arguments[0].get_values::<u32>()[0];
     let origin = call.arguments[1].get_values::<f64>()[0];
@@ -32,7 +47,11 @@ fn compute_buckets(call: &Call) -> Result<ArrayRef> {
         DataType::Float64 => call.map_total(get_bucket),
         other => match_physical_type!(other,
             Native => call.map_total(|value: Native| get_bucket(value as f64)),
-            _ => bail!(Internal, "values of type {other} have no buckets"),
+            _ => RowFunction::Integer(|row| {
+                let head = row.get_bytes(2).iter().chain(&[0; HEAD_BYTES]).take(HEAD_BYTES);
+                Ok(head.fold(0, |bucket, &byte| bucket << 8 | i64::from(byte)))
+            })
+            .build_kernel(true)(call),
         ),
     }
 }

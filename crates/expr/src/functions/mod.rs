@@ -24,6 +24,7 @@ use plimsoll_protocol::{Result, error};
 pub use regex::clear_pattern_cache;
 
 use crate::kernels::Plan;
+use crate::kernels::distinct::skip_repeated_strings;
 use crate::operand::Call;
 use crate::row::{Row, RowFunction};
 use crate::text_writer::TextWriter;
@@ -296,5 +297,6 @@ pub(crate) fn plan_call<'a>(
         Implementation::Row(function) => function.build_kernel(!overload.is_variadic),
         Implementation::Vector(function) => Box::new(function),
     };
-    Ok(Plan::new(kernel, arguments, types))
+    let is_repeatable = types.first() == Some(&DataType::Utf8View) && overload.behavior != Behavior::Volatile;
+    Ok(Plan::new(if is_repeatable { skip_repeated_strings(kernel) } else { kernel }, arguments, types))
 }

@@ -46,7 +46,7 @@ pub(super) fn try_divide(call: &Call, scales: Scales) -> Option<ArrayRef> {
 
 /// With these, every intermediate result of [`Scales::divide_small`] is exact in a float.
 const MAX_DIVIDEND_BITS: u64 = 43;
-const MAX_DIVISOR_BITS: u64 = 30;
+const MAX_DIVISOR_BITS: u64 = 36;
 
 /// Reads values without their common trailing zeros, of which an earlier quotient can have many.
 #[derive(Clone, Copy)]
@@ -139,10 +139,15 @@ impl Scales {
         let dividend = round_to_word(left.magnitude)
             .wrapping_mul(WORD_POWERS_OF_TEN[exponent])
             .wrapping_add(divisor >> 1);
-        // This is the low word of a number within 2^20 of the quotient.
-        let rough = round_to_word(estimate / get_power_of_two(19)) << 19;
-        let remainder = convert_to_float(dividend.wrapping_sub(rough.wrapping_mul(divisor)));
-        let quotient = rough.wrapping_add(round_to_word((remainder / right.magnitude).floor()));
+        let divide_remainder =
+            |quotient: i64| dividend.wrapping_sub(quotient.wrapping_mul(divisor)) as f64 / right.magnitude;
+        let round_coarsely = |value: f64| round_to_word(value / get_power_of_two(13)) << 13;
+        // Only the low word of the quotient is computed.
+        let mut quotient = round_coarsely(
+            estimate - (estimate / get_power_of_two(64)).round_ties_even() * get_power_of_two(64),
+        );
+        quotient = quotient.wrapping_add(round_coarsely(divide_remainder(quotient)));
+        quotient = quotient.wrapping_add(round_to_word(divide_remainder(quotient).floor()));
 
         let sign = (left.sign ^ right.sign) | 1;
         let low = quotient.wrapping_mul(WORD_POWERS_OF_TEN[padding]).wrapping_mul(sign);
@@ -150,7 +155,7 @@ impl Scales {
         let padded = estimate * FLOAT_POWERS_OF_TEN[padding];
         let high = round_to_word((padded * convert_to_float(sign) - low as f64) / get_power_of_two(64))
             .wrapping_add(low >> 63);
-        let is_in_range = (estimate < get_power_of_two(69))
+        let is_in_range = (estimate * right.magnitude < get_power_of_two(111))
             & (padded < get_power_of_two(108))
             & has_enough_digits(estimate);
         (Halves { low, high }, is_in_range & is_valid & left.is_exact & right.is_exact & (padding <= 18))

@@ -5,6 +5,7 @@ pub(crate) mod bits;
 pub(crate) mod cast;
 pub(crate) mod comparison;
 mod decimal;
+pub(crate) mod distinct;
 mod division;
 mod mask;
 mod membership;
