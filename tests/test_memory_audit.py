@@ -22,6 +22,12 @@ QUERIES = {
     "long_values_in_a_join_condition": f"""SELECT count(*) FROM small
         JOIN (SELECT id AS key, c3 AS suffix FROM small) t ON id = key
         AND length({LONG_VALUE} || suffix) > 36""",
+    "first_ranks": """SELECT count(*), max(c2) FROM (
+        SELECT c2, rank() OVER (PARTITION BY c3, c1 ORDER BY c0 DESC) n FROM large) t WHERE n <= 2""",
+    "long_values_in_a_wide_sort": f"""SELECT max(n), sum(length(v)), {join_terms("min(a{})", 40)} FROM (
+        SELECT *, row_number() OVER (PARTITION BY id % 3 ORDER BY id) n FROM (
+            SELECT id, left({LONG_VALUE}, 3000000) v, {join_terms("c3 || {0} a{0}", 40)} FROM small) w) t""",
+    "list_of_rows": f"SELECT count(*) FROM small WHERE (id, c1) IN ({join_terms('({0}, {0})', 2000)})",
     "merge_of_inline_strings": """SELECT count(*), max(c2)
         FROM (SELECT c2, row_number() OVER (ORDER BY c3, c0 DESC, id) n FROM large) t WHERE n % 500 = 0""",
 }

@@ -34,6 +34,9 @@ HISTOGRAM_QUERIES = {
             SELECT parcel_id, lag(parcel_id, 2) OVER w AS previous,
                    sum(price) OVER (w ROWS 6 PRECEDING) AS moving
             FROM parcels WINDOW w AS (ORDER BY created_at, parcel_id)) shifted""",
+    "text": """
+        SELECT * FROM (SELECT parcel_id, rank() OVER (ORDER BY tracking_number DESC) FROM parcels) numbered
+        WHERE parcel_id % 1009 = 0 ORDER BY 1""",
     "percentiles": """
         SELECT event_type, percentile_disc(0.9) WITHIN GROUP (ORDER BY scanned_at), median(dwell_seconds)
         FROM scan_events GROUP BY 1 ORDER BY 1""",
@@ -51,6 +54,23 @@ def cluster(freight, tmp_path_factory):
 def test_histogram_answer_matches_duckdb(cluster, freight_reference, name):
     assert "get_bucket" in str(cluster.fetch_rows(f"EXPLAIN {HISTOGRAM_QUERIES[name]}"))
     assert assert_matches_duckdb(cluster, freight_reference, HISTOGRAM_QUERIES[name], ordered=True)
+
+
+def test_range_frame_is_divided_into_cells(cluster, freight_reference):
+    sql = """SELECT sum(total * (parcel_id % 1013)) FROM (
+        SELECT parcel_id, sum(price) OVER (ORDER BY created_at RANGE INTERVAL '1 hour' PRECEDING) AS total
+        FROM parcels) moving"""
+    assert "get_cell" in str(cluster.fetch_rows(f"EXPLAIN {sql}"))
+    assert_matches_duckdb(cluster, freight_reference, sql)
+
+
+@pytest.mark.parametrize("partition", ["depot_id, event_type", "parcel_id"])
+def test_first_ranks_are_selected_before_the_sort(cluster, freight_reference, partition):
+    sql = f"""SELECT n, count(*), sum(dwell_seconds) FROM (
+        SELECT *, rank() OVER (PARTITION BY {partition} ORDER BY scanned_at DESC) AS n FROM scan_events) ranked
+        WHERE n <= 3 GROUP BY n"""
+    assert "Partial top 3" in str(cluster.fetch_rows(f"EXPLAIN {sql}"))
+    assert_matches_duckdb(cluster, freight_reference, sql)
 
 
 @pytest.mark.parametrize("name", QUERIES)

@@ -15,3 +15,13 @@ SELECT n, sum(j), rank() OVER (ORDER BY sum(j) DESC), sum(count(*)) OVER () FROM
 SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY n ORDER BY id) AS position FROM a) r WHERE position <= 2 AND n > 0 AND j > 0;
 SELECT id FROM a QUALIFY row_number() OVER (PARTITION BY n ORDER BY id DESC) = 1;
 SELECT id, count(DISTINCT k) OVER (PARTITION BY n), sum(DISTINCT j) FILTER (WHERE flag) OVER (ORDER BY k) FROM a;
+SELECT id FROM a QUALIFY rank() OVER (PARTITION BY flag, n ORDER BY k DESC NULLS LAST) < 3;
+SELECT id FROM a QUALIFY dense_rank() OVER (PARTITION BY flag ORDER BY k, j) = 4;
+SELECT id FROM a QUALIFY row_number() OVER (ORDER BY t::text DESC, id) BETWEEN 2 AND 5;
+SELECT * FROM (SELECT id, rank() OVER w AS position, dense_rank() OVER w FROM a WINDOW w AS (PARTITION BY flag ORDER BY j)) r WHERE position <= 9;
+SELECT * FROM (SELECT id, rank() OVER w AS position, lead(id) OVER w FROM a WINDOW w AS (PARTITION BY flag ORDER BY id)) r WHERE position = 1;
+SELECT * FROM (SELECT id, rank() OVER (PARTITION BY n ORDER BY id) AS position, count(*) OVER (PARTITION BY n, flag), sum(j) OVER () FROM a) r WHERE position = 1;
+SELECT id, rank() OVER w, dense_rank() OVER w, sum(j) OVER w FROM a WINDOW w AS (ORDER BY 'é' || (k * 997) DESC);
+SELECT id, lag(id) OVER w, rank() OVER w, sum(j) OVER w FROM a WINDOW w AS (PARTITION BY flag ORDER BY t::text, id);
+SELECT id, count(*) OVER (ORDER BY id * 7 - 300 DESC RANGE BETWEEN 15 PRECEDING AND 7 FOLLOWING), sum(j) OVER (ORDER BY id * 7 - 300 DESC RANGE BETWEEN 3 FOLLOWING AND 14 FOLLOWING) FROM a;
+SELECT id FROM a ORDER BY t::text DESC, id LIMIT 20 OFFSET 30;

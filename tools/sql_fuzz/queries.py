@@ -252,6 +252,13 @@ class QueryGenerator(ExpressionGenerator):
         ):
             case "group":
                 return self.build_grouping(source, where)
+            case "window" if self.draw_chance(0.3):
+                name = self.choose_feature("window", ("first ranks", "first dense ranks"))
+                call = "rank()" if name == "first ranks" else "dense_rank()"
+                keys = ", ".join(key.sql for key in self.sample_values(source.scope, 1, 2))
+                order = self.build_order(self.sample_values(source.scope, 1, 2))
+                rank = f"{call} OVER (PARTITION BY {keys} ORDER BY {order})"
+                return build_select(values, source, f"{where} QUALIFY {rank} <= {self.random.randint(1, 5)}")
             case "window":
                 functions = [
                     self.build_window_function(source.scope, index == 0)

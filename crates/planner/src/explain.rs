@@ -172,6 +172,11 @@ impl Formatter<'_> {
                     names,
                 )
             }
+            NodeKind::RankFilter { spec, .. } => {
+                let partition = select_names(&spec.partition_keys, &names).join(", ");
+                let order = format_sort_keys(&[spec.order_key], &names);
+                (format!("Partial top {} of each [{partition}] by {order}", spec.max_rank), names)
+            }
             NodeKind::Sort { keys, limit, .. } => {
                 let limit = limit.map(|limit| format!(", keeping {limit} rows")).unwrap_or_default();
                 (format!("Sort by {}{limit}", format_sort_keys(keys, &names)), names)

@@ -203,12 +203,20 @@ pub enum Operator {
     Window {
         spec: WindowSpec,
         outputs: Vec<ColumnId>,
+        rank_limit: Option<RankLimit>,
     },
     Limit {
         order: Vec<SortKey>,
         offset: u64,
         count: Option<u64>,
     },
+}
+
+/// A filter above the window rejects the rows of higher ranks.
+#[derive(Clone, Copy, Debug)]
+pub struct RankLimit {
+    pub max_rank: u32,
+    pub is_dense: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -366,7 +374,7 @@ impl Operator {
                     aggregates.iter_mut().flat_map(|(column, call)| call.column.iter_mut().chain([column]));
                 keys.iter_mut().chain(calls).for_each(rename);
             }
-            Self::Window { spec, outputs } => {
+            Self::Window { spec, outputs, .. } => {
                 *spec = spec.map_columns(|column| *renames.get(&column).unwrap_or(&column));
                 outputs.iter_mut().for_each(rename);
             }

@@ -18,7 +18,7 @@ use crate::routing::Hop;
 use crate::runtime_filter::{FilterId, FilterStep, KeyEstimate};
 use crate::scan::ScanSpec;
 use crate::sharing::Subscription;
-use crate::window::WindowSpec;
+use crate::window::{RankFilterSpec, WindowSpec};
 
 define_id! {
     /// An index into [`QueryPlan::stages`]. It also identifies the exchange or spool that the stage fills.
@@ -163,6 +163,10 @@ pub enum NodeKind {
         filter: FilterId,
         step: FilterStep,
     },
+    RankFilter {
+        input: Box<Node>,
+        spec: RankFilterSpec,
+    },
 }
 
 impl Node {
@@ -183,6 +187,7 @@ impl Node {
             NodeKind::Aggregate { .. } => "Aggregate",
             NodeKind::Sort { .. } => "Sort",
             NodeKind::Window { .. } => "Window",
+            NodeKind::RankFilter { .. } => "RankFilter",
             NodeKind::RuntimeFilter { .. } => "RuntimeFilter",
         }
     }
@@ -201,6 +206,7 @@ impl Node {
             | NodeKind::Limit { input, .. }
             | NodeKind::Aggregate { input, .. }
             | NodeKind::Window { input, .. }
+            | NodeKind::RankFilter { input, .. }
             | NodeKind::Sort { input, .. } => vec![input],
             NodeKind::Union(inputs) => inputs.iter().collect(),
             NodeKind::RuntimeFilter { input, .. } => Vec::from_iter(input.as_deref()),
@@ -222,6 +228,7 @@ impl Node {
             | NodeKind::Limit { input, .. }
             | NodeKind::Aggregate { input, .. }
             | NodeKind::Window { input, .. }
+            | NodeKind::RankFilter { input, .. }
             | NodeKind::Sort { input, .. } => vec![input],
             NodeKind::Union(inputs) => inputs.iter_mut().collect(),
             NodeKind::RuntimeFilter { input, .. } => Vec::from_iter(input.as_deref_mut()),

@@ -16,6 +16,18 @@ pub struct WindowSpec<Column = usize> {
     pub functions: Vec<WindowFunction<Column>>,
 }
 
+/// Drops some of the rows whose rank in their partition exceeds `max_rank`. It needs no partitioning of its input.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RankFilterSpec {
+    pub partition_keys: Vec<usize>,
+    /// The first order key.
+    pub order_key: SortKey,
+    /// At least 1.
+    pub max_rank: u32,
+    /// Whether the rank is that of `dense_rank`.
+    pub is_dense: bool,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum WindowFunction<Column = usize> {
     RowNumber,

@@ -4,8 +4,10 @@ use std::cmp::Ordering;
 
 use arrow::array::Array;
 use arrow::datatypes::{DataType, IntervalUnit};
-use plimsoll_page::{Batch, Column, Integer, Values, get_decoded_width, vectorize};
+use plimsoll_page::{Batch, Column, Integer, Values, get_decoded_width, match_values, vectorize};
 use plimsoll_protocol::plan::SortKey;
+
+use super::load_word;
 
 #[derive(Clone)]
 pub(crate) struct KeyColumn {
@@ -24,6 +26,23 @@ impl KeyColumn {
         }
     }
 
+    /// Returns a word for each row. A row with a smaller word sorts first.
+    pub fn compute_prefixes(&self) -> Vec<u64> {
+        let mut prefixes: Vec<u64> = match_values!(&self.column.values,
+            integers => vectorize!(integers.iter().map(|&value| get_integer_prefix(value)).collect()),
+            strings => (0..strings.iterate_lengths().count()).map(|row| load_word(strings.get_bytes(row))).collect(),
+        );
+        if self.is_descending {
+            prefixes.iter_mut().for_each(|prefix| *prefix = !*prefix);
+        }
+        if let Some(nulls) = &self.column.nulls {
+            (!nulls.inner())
+                .set_indices()
+                .for_each(|row| prefixes[row] = if self.nulls_first { 0 } else { u64::MAX });
+        }
+        prefixes
+    }
+
     /// Applies the direction and the NULL ordering. `compare` is called only if neither value is NULL.
     #[inline(always)]
     pub fn orient(
@@ -40,6 +59,15 @@ impl KeyColumn {
         };
         if self.is_descending { ordering.reverse() } else { ordering }
     }
+}
+
+#[inline(always)]
+fn get_integer_prefix<T: Integer>(value: T) -> u64 {
+    let word = match size_of::<T>() {
+        16 => value.into().signum() as i64 * (value.into().unsigned_abs() as f64).to_bits() as i64,
+        _ => value.to_word(),
+    };
+    (word ^ i64::MIN) as u64
 }
 
 /// Compares two values of the same physical type.

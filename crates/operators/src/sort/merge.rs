@@ -54,6 +54,10 @@ pub(super) struct Merger {
 }
 
 impl Merger {
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty() && self.queue_tail.run_count == 0 && self.merge.is_none()
+    }
+
     pub fn add_run(&mut self, run: Run, level: u64) {
         if run.get_row_count() > 0 {
             // The queue is part of the spill index, which has its own budget.

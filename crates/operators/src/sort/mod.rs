@@ -2,7 +2,8 @@
 //!
 //! Batches collect in one reserved buffer. The lane that fills it, or is refused memory, sorts it into a
 //! *run* of pages while the other lanes fill the next. Runs stay in memory until it is needed. The source
-//! then merges them, in several passes if their cursors do not all fit.
+//! then merges them, in several passes if their cursors do not all fit. Rows that all fit in one buffer are
+//! emitted from it instead.
 //!
 //! A revocation spills runs first, then drops the merge's cursors, and sorts the buffer last.
 
@@ -10,6 +11,7 @@ mod cutoff;
 pub(crate) mod keys;
 mod merge;
 mod order;
+mod payload;
 mod range;
 mod run;
 
@@ -29,8 +31,9 @@ use self::cutoff::Cutoff;
 use self::merge::Merger;
 pub(crate) use self::order::load_word;
 use self::order::{ENTRY_BYTES, has_strings, iterate_slices, sort_batches};
+use self::payload::Payload;
 pub use self::range::{KeySampler, MAX_RANGE_KEY_BYTES, RangePartitioner};
-use self::run::{Run, RunWriter};
+use self::run::RunWriter;
 use crate::Context;
 use crate::pipeline::{Operator, Output, Source, Step};
 
@@ -56,6 +59,8 @@ struct Buffer {
 
 struct State {
     buffer: Buffer,
+    /// The sorted buffer, less the rows that were emitted from it.
+    sorted: Option<(Batch, Reservation)>,
     merger: Merger,
     /// The rows that remain to be emitted.
     limit: usize,
@@ -64,6 +69,9 @@ struct State {
 
 pub struct Sort {
     context: Arc<Context>,
+    /// The keys in the input, whose columns differ from those of `layout` if there is a `payload`.
+    input_keys: Vec<SortKey>,
+    payload: Option<Payload>,
     layout: Layout,
     limit: usize,
     run_bytes: usize,
@@ -92,11 +100,22 @@ impl Sort {
         limit: Option<u64>,
     ) -> Arc<Self> {
         let limit = limit.and_then(|limit| usize::try_from(limit).ok()).unwrap_or(usize::MAX);
+        let (payload, input_keys) = (Payload::try_new(&types, &keys), keys.clone());
+        let (types, keys) =
+            payload.as_ref().map_or((types, keys), |payload| payload.get_packed_schema(&input_keys));
         let extra_row_bytes = ENTRY_BYTES + keys::get_normalized_row_bytes(&types, &keys);
         let run_bytes = context.memory.get_pool_capacity_bytes() / (4 * (context.lane_count + 1));
-        let state = State { buffer: Buffer::new(&context), merger: Merger::default(), limit, cutoff: None };
+        let state = State {
+            buffer: Buffer::new(&context),
+            sorted: None,
+            merger: Merger::default(),
+            limit,
+            cutoff: None,
+        };
         context.clone().register_holder(Self {
             context,
+            input_keys,
+            payload,
             layout: Layout { types, keys, extra_row_bytes },
             limit,
             run_bytes: run_bytes.clamp(MIN_RUN_BYTES, MAX_RUN_BYTES),
@@ -110,10 +129,23 @@ impl Sort {
         self.clone()
     }
 
+    /// Returns the row size for which a step needs scratch. With a payload, a row exists both packed and unpacked.
+    pub(crate) fn bound_row_bytes(&self, input_row_bytes: usize) -> usize {
+        input_row_bytes + if self.payload.is_some() { input_row_bytes / 2 } else { 0 }
+    }
+
     /// Advances the merge on any lane, emitting batches of at most `batch_bytes`. Calls must not overlap.
+    /// A sort without a limit accepts new rows once this has returned [`Step::Finished`].
     pub(crate) fn merge_step(&self, batch_bytes: usize, output: &mut dyn Output) -> Result<Step> {
         let mut state = self.state.lock();
         self.context.check_revocations()?;
+        if state.merger.is_empty() {
+            self.sort_last_buffer(&mut state)?;
+        }
+        if state.sorted.is_some() {
+            drop(state);
+            return self.emit_sorted_rows(batch_bytes, output).map(|()| Step::Continue);
+        }
         self.flush_buffer(&mut state)?;
         let limit = state.limit;
         if limit == 0 || !state.merger.begin_step(&self.context, limit as u64)? {
@@ -126,6 +158,34 @@ impl Sort {
             .inspect_err(|_| self.state.lock().merger.release_cursors())
     }
 
+    fn emit_sorted_rows(&self, batch_bytes: usize, output: &mut dyn Output) -> Result<()> {
+        for _ in 0..STEP_BYTES / MAX_BATCH_BYTES {
+            let mut state = self.state.lock();
+            let Some((rows, reservation)) = state.sorted.take() else { break };
+            let max_row_count = (batch_bytes / rows.get_fixed_row_bytes().max(1)).clamp(1, MAX_BATCH_ROWS);
+            let leading_rows = rows.slice(0..rows.row_count.min(max_row_count));
+            let batch = self.iterate_output(&leading_rows, batch_bytes).next().expect("a row remains");
+            // The copy lets a revocation free the buffer while the rest of the pipeline runs.
+            let batch = detach_batch(batch)?;
+            drop(leading_rows);
+            state.limit -= batch.row_count;
+            state.sorted = (batch.row_count < rows.row_count)
+                .then(|| (rows.slice(batch.row_count..rows.row_count), reservation));
+            drop((rows, state));
+            output.emit(batch)?;
+        }
+        Ok(())
+    }
+
+    /// Yields the rows with the input's columns, in batches of at most `batch_bytes`.
+    fn iterate_output(&self, rows: &Batch, batch_bytes: usize) -> impl Iterator<Item = Batch> {
+        let added_bytes = self.payload.as_ref().map_or(0, Payload::bound_added_bytes);
+        iterate_slices(rows, batch_bytes, added_bytes).map(|batch| match &self.payload {
+            Some(payload) => payload.unpack_batch(&batch),
+            None => batch,
+        })
+    }
+
     fn merge_rounds(&self, mut limit: usize, batch_bytes: usize, output: &mut dyn Output) -> Result<Step> {
         let mut writer = RunWriter::new(&self.context);
         let mut merged_bytes = 0;
@@ -135,7 +195,7 @@ impl Sort {
             merged_bytes += rows.get_decoded_bytes().max(rows.row_count);
             if round.is_final {
                 limit -= rows.row_count;
-                iterate_slices(&rows, batch_bytes, 0).try_for_each(|batch| output.emit(batch))?;
+                self.iterate_output(&rows, batch_bytes).try_for_each(|batch| output.emit(batch))?;
             } else {
                 self.iterate_pages(&rows).try_for_each(|page| writer.write(&page))?;
                 output.yield_cpu()?;
@@ -193,19 +253,22 @@ impl Sort {
 
     /// Turns the buffer into a run without releasing the lock, so that the merge cannot miss its rows.
     fn flush_buffer(&self, state: &mut State) -> Result<()> {
-        if state.buffer.row_count > 0 {
-            let buffer = std::mem::replace(&mut state.buffer, Buffer::new(&self.context));
-            state.merger.add_run(self.write_run(buffer.batches)?, 0);
-            state.merger.spill_index(&self.context)?;
-        }
-        Ok(())
+        self.sort_last_buffer(state)?;
+        let Some((rows, _reservation)) = &state.sorted.take() else { return Ok(()) };
+        let mut writer = RunWriter::new(&self.context);
+        self.iterate_pages(rows).try_for_each(|page| writer.write(&page))?;
+        state.merger.add_run(writer.finish()?, 0);
+        state.merger.spill_index(&self.context)
     }
 
-    fn write_run(&self, batches: Vec<Batch>) -> Result<Run> {
-        let rows = sort_batches(batches, &self.layout.keys, self.limit)?;
-        let mut writer = RunWriter::new(&self.context);
-        self.iterate_pages(&rows).try_for_each(|page| writer.write(&page))?;
-        writer.finish()
+    /// `state.sorted` is set only after the last push, or within [`Self::flush_buffer`].
+    fn sort_last_buffer(&self, state: &mut State) -> Result<()> {
+        if state.buffer.row_count > 0 {
+            let buffer = std::mem::replace(&mut state.buffer, Buffer::new(&self.context));
+            state.sorted =
+                Some((sort_batches(buffer.batches, &self.layout.keys, self.limit)?, buffer.reservation));
+        }
+        Ok(())
     }
 
     /// Pages are sized so that decoding and sorting one takes at most [`MAX_PAGE_BYTES`].
@@ -259,13 +322,16 @@ impl Operator for Sort {
     fn push(&self, mut batch: Batch, output: &mut dyn Output) -> Result<()> {
         let cutoff = self.state.lock().cutoff.clone();
         if let Some(cutoff) = cutoff {
-            batch = cutoff.filter_batch(&batch, &self.layout.keys)?;
+            batch = cutoff.filter_batch(&batch, &self.input_keys)?;
         }
         if batch.row_count == 0 || self.limit == 0 {
             return Ok(());
         }
-        let batch = detach_batch(batch)?;
         self.max_row_bytes.fetch_max(get_max_row_bytes(&batch), Relaxed);
+        let batch = detach_batch(match &self.payload {
+            Some(payload) => payload.pack_batch(&batch),
+            None => batch,
+        })?;
         let reservation = self.try_reserve(&batch)?;
         let is_refused = reservation.is_none();
 
@@ -288,7 +354,7 @@ impl Source for Sort {
     }
 
     fn get_max_row_bytes(&self) -> usize {
-        self.max_row_bytes.load(Relaxed)
+        self.bound_row_bytes(self.max_row_bytes.load(Relaxed))
     }
 }
 

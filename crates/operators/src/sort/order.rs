@@ -109,7 +109,7 @@ fn sort_entries(keys: &[KeyColumn], entries: &mut [u64], scratch: &mut [u64], ro
 
 /// Sorts by one key at a time, so that the comparison is specialized to its type.
 fn sort_by_comparison(keys: &[KeyColumn], entries: &mut [u64], row_mask: u64) {
-    let Some((key, remaining_keys)) = keys.split_first() else { return };
+    let Some((key, remaining_keys)) = keys.split_first().filter(|_| entries.len() > 1) else { return };
     match_values!(&key.column.values,
         integers => sort_by_key(key, remaining_keys, entries, row_mask, |row| integers[row]),
         strings => sort_by_key(key, remaining_keys, entries, row_mask, |row| strings.get_bytes(row)),
@@ -128,6 +128,9 @@ fn sort_by_key<T: Ord>(
         let (left, right) = ((left & row_mask) as usize, (right & row_mask) as usize);
         key.orient(left, key, right, || get_value(left).cmp(&get_value(right)))
     };
+    if entries[1..].iter().all(|entry| compare(&entries[0], entry).is_eq()) {
+        return sort_by_comparison(remaining_keys, entries, row_mask);
+    }
     entries.sort_unstable_by(compare);
     if !remaining_keys.is_empty() {
         let ties = entries.chunk_by_mut(|left, right| compare(left, right).is_eq());

@@ -10,10 +10,11 @@ use plimsoll_protocol::plan::SortKey;
 use super::spool::Block;
 use crate::sort::keys::{KeyColumn, compare_rows, normalize_keys};
 
-/// Adds the [`super::spool::Index`] columns to the batch that follows `previous`.
+/// Adds the [`super::spool::Index`] columns to the batch that follows `previous`, or else starts a partition.
 pub(super) fn index_batch(
     mut batch: Batch,
     previous: Option<&Block>,
+    first_position: usize,
     keys: &[SortKey],
     partition_key_count: usize,
 ) -> Block {
@@ -32,7 +33,6 @@ pub(super) fn index_batch(
     let (partition_keys, order_keys) = keys.split_at(partition_key_count);
     let (starts_partition, starts_peers) = (mark_changes(partition_keys), mark_changes(order_keys));
 
-    let first_position = previous.map_or(0, |block| block.positions.end);
     let [mut partition_start, mut peer_start, mut dense_rank] =
         previous.map_or([0; 3], Block::get_last_indexes);
     let [mut partition_starts, mut peer_starts, mut dense_ranks] = [(); 3].map(|()| vec![0; batch.row_count]);

@@ -1,7 +1,8 @@
 //! Window functions and ordered aggregates.
 //!
-//! Partitions are divided among the lanes by hash. Each lane sorts its rows, appends them to a spillable
-//! [`spool`], and evaluates them once their partition is complete. Every function reads the spool through
+//! Partitions are divided by hash into *groups*, most of which are small enough to be sorted in one buffer. A lane
+//! takes the largest remaining group, sorts its rows, appends them to a spillable [`spool`], and evaluates them
+//! once their partition is complete. Every function reads the spool through
 //! cursors that only advance, so it takes linear time and a few blocks of scratch, however large the
 //! partition or the frame.
 //!
@@ -14,6 +15,7 @@ mod function;
 mod gather;
 mod indexing;
 mod ordered;
+mod rank_filter;
 mod spool;
 mod totals;
 
@@ -27,15 +29,17 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use parking_lot::Mutex;
 use plimsoll_expr::ExactSum;
-use plimsoll_page::{Batch, MAX_BATCH_BYTES, Partitioning, Strings, hash_rows};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, Strings, hash_rows};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::{Aggregate, AggregateFunction, SortKey};
 use plimsoll_protocol::window::{OrderedAggregate, WindowFunction, WindowSpec};
 
 use self::frames::Rows;
 use self::function::{Evaluator, Results};
+pub use self::rank_filter::RankFilter;
 use self::spool::{Block, Index, Loader, Spool};
 use crate::Context;
+use crate::partitioner::{PartitionedPages, Radix};
 use crate::pipeline::{Operator, Output, Source, Step};
 use crate::sort::Sort;
 
@@ -44,6 +48,11 @@ const BLOCK_BYTES: usize = MAX_BATCH_BYTES / 2;
 /// The scratch for all functions' results, which decides how many rows are evaluated at once.
 const RESULT_BYTES: usize = 768 << 10;
 const EVALUATIONS_PER_STEP: usize = 16;
+const MAX_GROUP_COUNT: u64 = 128;
+/// Smaller groups are sorted together.
+const MIN_SORTED_ROW_COUNT: usize = 8192;
+/// The free memory that groups leave to each lane's sort and spool, which cannot revoke from their own node.
+const LANE_HEADROOM_BYTES: usize = 4 << 20;
 
 /// One lane's progress through its sorted rows, in positions.
 struct Progress {
@@ -56,7 +65,25 @@ struct Progress {
     /// The end of the complete partitions.
     complete_end: usize,
     spooled_end: usize,
-    is_sort_finished: bool,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy)]
+enum Phase {
+    /// Rows move from `group` to the sort, which has `row_count` of them.
+    Loading {
+        group: Option<usize>,
+        row_count: usize,
+    },
+    Sorting,
+}
+
+/// The input of a window with partition keys.
+struct Groups {
+    radix: Radix,
+    pages: Arc<PartitionedPages>,
+    /// The groups that no lane has taken, the largest last.
+    pending: Mutex<Vec<usize>>,
 }
 
 struct Lane {
@@ -71,7 +98,8 @@ struct Lane {
 pub struct Window {
     context: Arc<Context>,
     spec: WindowSpec,
-    input_column_count: usize,
+    input_types: Vec<DataType>,
+    groups: Option<Groups>,
     sort_keys: Vec<SortKey>,
     lanes: Vec<Lane>,
     max_evaluated_rows: usize,
@@ -98,7 +126,7 @@ impl Window {
                 emitted_end: 0,
                 complete_end: 0,
                 spooled_end: 0,
-                is_sort_finished: false,
+                phase: Phase::Sorting,
             };
             let spool = Spool::new(&context, input_types);
             let sort = Sort::new(context.clone(), input_types.to_vec(), sort_keys.clone(), None);
@@ -108,9 +136,14 @@ impl Window {
         let result_row_bytes: usize = spec.functions.iter().map(get_result_bytes).sum();
         Arc::new(Self {
             lanes: (0..lane_count).map(create_lane).collect(),
+            groups: (!spec.partition_keys.is_empty()).then(|| {
+                let radix = Radix::for_partition_count(&context, MAX_GROUP_COUNT);
+                let pages = PartitionedPages::new(&context, radix.get_partition_count());
+                Groups { radix, pages, pending: Mutex::default() }
+            }),
             context,
             spec: spec.clone(),
-            input_column_count: input_types.len(),
+            input_types: input_types.to_vec(),
             sort_keys,
             max_evaluated_rows: (RESULT_BYTES / result_row_bytes.max(1)).max(1),
             string_function_count: function_types
@@ -122,14 +155,55 @@ impl Window {
 
     /// Returns the input's rows with the functions' results. Every `push` must have returned.
     pub fn finish(self: &Arc<Self>) -> Arc<dyn Source> {
+        if let Some(Groups { radix, pages, pending }) = &self.groups {
+            let mut groups: Vec<_> =
+                (0..radix.get_partition_count()).filter(|&group| pages.get_size(group).0 > 0).collect();
+            groups.sort_by_key(|&group| pages.get_size(group));
+            *pending.lock() = groups;
+        }
         self.clone()
+    }
+
+    /// Moves one chunk of a group into `sort`. Returns the next phase, or `None` if no rows are left.
+    fn load_rows(
+        &self,
+        sort: &Sort,
+        group: Option<usize>,
+        mut row_count: usize,
+        output: &mut dyn Output,
+    ) -> Result<Option<Phase>> {
+        let Some(groups) = &self.groups else { return Ok(None) };
+        let take_group = || if row_count < MIN_SORTED_ROW_COUNT { groups.pending.lock().pop() } else { None };
+        let Some(group) = group.or_else(take_group) else {
+            return Ok((row_count > 0).then_some(Phase::Sorting));
+        };
+        let Some(chunk) = groups.pages.pop_chunk(group)? else {
+            return Ok(Some(Phase::Loading { group: None, row_count }));
+        };
+        chunk.decode(&self.input_types, |batch| {
+            row_count += batch.row_count;
+            self.spill_groups()?;
+            sort.push(batch, output)?;
+            output.yield_cpu()
+        })?;
+        Ok(Some(Phase::Loading { group: Some(group), row_count }))
+    }
+
+    fn spill_groups(&self) -> Result<()> {
+        while let Some(groups) = &self.groups
+            && self.context.memory.get_uncontested_bytes() < LANE_HEADROOM_BYTES * self.lanes.len()
+            && groups.pages.spill_victim()? > 0
+        {}
+        Ok(())
     }
 
     /// Moves one step of the sort's output into the spool.
     fn spool_rows(&self, sort: &Sort, progress: &mut Progress, loader: Loader) -> Result<()> {
+        self.spill_groups()?;
         let mut appender = Appender { window: self, progress, loader, last_block: None };
         if sort.merge_step(BLOCK_BYTES, &mut appender)? == Step::Finished {
-            (progress.is_sort_finished, progress.complete_end) = (true, progress.spooled_end);
+            (progress.phase, progress.complete_end) =
+                (Phase::Loading { group: None, row_count: 0 }, progress.spooled_end);
         }
         Ok(())
     }
@@ -176,7 +250,7 @@ impl Window {
         limit_bytes: usize,
         loader: &mut Loader,
     ) -> Result<Batch> {
-        let inputs = rows.block.batch.columns[..self.input_column_count].iter();
+        let inputs = rows.block.batch.columns[..self.input_types.len()].iter();
         let mut columns: Vec<ArrayRef> =
             inputs.map(|column| column.slice(range.start, range.len())).collect();
         for results in results {
@@ -213,13 +287,14 @@ struct Appender<'a, 'b> {
 impl Output for Appender<'_, '_> {
     fn emit(&mut self, batch: Batch) -> Result<()> {
         let previous = match (self.last_block.take(), self.progress.spooled_end) {
-            (None, end @ 1..) => Some(self.loader.load_block(end - 1)?),
+            (None, end) if end > self.progress.complete_end => Some(self.loader.load_block(end - 1)?),
             (block, _) => block,
         };
         let window = self.window;
         let block = indexing::index_batch(
             batch,
             previous.as_deref(),
+            self.progress.spooled_end,
             &window.sort_keys,
             window.spec.partition_keys.len(),
         );
@@ -242,16 +317,9 @@ impl Output for Appender<'_, '_> {
 
 impl Operator for Window {
     fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
-        if let [lane] = &self.lanes[..] {
-            return lane.sort.push(batch, output);
-        }
+        let Some(groups) = &self.groups else { return self.lanes[0].sort.push(batch, output) };
         let hashes = hash_rows(&batch.select_columns(&self.spec.partition_keys).columns, batch.row_count);
-        let get_lane = |hash: u64| (((hash >> 32) * self.lanes.len() as u64) >> 32) as u32;
-        let partitioning = Partitioning::from_hashes(&hashes, self.lanes.len(), get_lane);
-        self.lanes.iter().enumerate().try_for_each(|(index, lane)| {
-            lane.sort
-                .push(batch.take_rows(&partitioning.get_all_rows()[partitioning.get_range(index)])?, output)
-        })
+        groups.pages.append_partitioned(&batch, &groups.radix.partition_rows(&hashes))
     }
 }
 
@@ -261,8 +329,12 @@ impl Source for Window {
         self.context.check_revocations()?;
         let (mut progress, mut loader) = (lane.progress.lock(), Loader::new(&lane.spool, output));
         if progress.evaluated_end == progress.complete_end {
-            if progress.is_sort_finished {
-                return Ok(Step::Finished);
+            if let Phase::Loading { group, row_count } = progress.phase {
+                let Some(phase) = self.load_rows(&lane.sort, group, row_count, loader.output)? else {
+                    return Ok(Step::Finished);
+                };
+                progress.phase = phase;
+                return Ok(Step::Continue);
             }
             return self.spool_rows(&lane.sort, &mut progress, loader).map(|()| Step::Continue);
         }
@@ -277,8 +349,10 @@ impl Source for Window {
     }
 
     fn get_max_row_bytes(&self) -> usize {
-        let input_bytes =
-            self.lanes.iter().map(|lane| Source::get_max_row_bytes(&*lane.sort)).max().unwrap_or(0);
+        let input_bytes = match &self.groups {
+            Some(groups) => self.lanes[0].sort.bound_row_bytes(groups.pages.get_max_row_bytes()),
+            None => Source::get_max_row_bytes(&*self.lanes[0].sort),
+        };
         let is_concatenation = |function: &WindowFunction| {
             matches!(function, WindowFunction::Ordered(OrderedAggregate::StringAgg { .. }))
         };

@@ -87,6 +87,18 @@ fn top_n_matches_the_reference_in_every_mode() {
     }
 }
 
+#[test]
+fn rows_of_many_columns_keep_their_values_in_every_mode() {
+    for seed in 3000..3020 {
+        let mut case = Case::generate(seed, &[0]);
+        let random = &mut case.random;
+        case.types = (0..120).map(|_| draw_type(random)).collect();
+        case.keys = [70, 3, 70].map(|column| draw_key(random, column)).into();
+        case.rows = draw_rows(random, &case.types, 2500);
+        case.check(MODES[seed as usize % MODES.len()], [None, Some(30)][seed as usize % 2]);
+    }
+}
+
 fn generate_permuted_rows(row_count: i128) -> Case {
     let rows = (0..row_count).map(|row| {
         vec![Scalar::Integer(row * 7_368_787 % 1_000_003), Scalar::Text(format!("payload {row}"))]

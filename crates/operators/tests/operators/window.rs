@@ -1,17 +1,19 @@
 use arrow::datatypes::DataType;
 use plimsoll_expr::{ExactSum, MAX_ROW_BYTES};
-use plimsoll_operators::window::Window;
+use plimsoll_operators::window::{RankFilter, Window};
 use plimsoll_protocol::execution::NodeMetrics;
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::plan::{Aggregate, AggregateFunction, SortKey};
-use plimsoll_protocol::window::{Frame, FrameBound, OrderedAggregate, WindowFunction, WindowSpec};
+use plimsoll_protocol::window::{
+    Frame, FrameBound, OrderedAggregate, RankFilterSpec, WindowFunction, WindowSpec,
+};
 use plimsoll_protocol::{ErrorKind, Result};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::harness::{Harness, MODES, Mode};
-use crate::ordering::{create_ascending_key, draw_key, draw_rows, draw_type};
+use crate::ordering::{compare_rows, create_ascending_key, draw_key, draw_rows, draw_type};
 use crate::tables::{Row, assert_same_rows, build_batches, list_rows};
 use crate::window_reference::compute_reference;
 
@@ -183,6 +185,47 @@ fn window_functions_match_the_reference_in_every_mode() {
         };
         check_window(MODES[seed as usize % MODES.len()], &types, &rows, &spec);
     }
+}
+
+#[test]
+fn rank_filter_keeps_the_first_ranks_in_every_mode() {
+    let mut dropped_count = 0;
+    for seed in 0..100 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let types: Vec<_> = (0..random.random_range(1..=3)).map(|_| draw_type(random)).collect();
+        let rows = draw_rows(random, &types, 5000);
+        let spec = RankFilterSpec {
+            partition_keys: (1..types.len()).collect(),
+            order_key: draw_key(random, 0),
+            max_rank: *[1, 2, 7, 300].choose(random).unwrap(),
+            is_dense: random.random(),
+        };
+        let harness = Harness::new(MODES[seed as usize % MODES.len()], 600 << 10, seed);
+        let batches = build_batches(random, &types, &rows);
+        let kept =
+            list_rows(&harness.push_batches(&*RankFilter::new(&harness.context, &spec), &batches).unwrap());
+        harness.finish();
+        dropped_count += rows.len() - kept.len();
+
+        let partition_keys = Vec::from_iter((1..types.len()).map(create_ascending_key));
+        let all_keys = [&partition_keys[..], &[spec.order_key]].concat();
+        let select_first_ranks = |mut rows: Vec<Row>| {
+            rows.sort_by(|left, right| compare_rows(left, right, &all_keys));
+            let mut selected = Vec::new();
+            for partition in rows.chunk_by(|left, right| compare_rows(left, right, &partition_keys).is_eq()) {
+                let mut rank = 1;
+                for peers in partition.chunk_by(|left, right| compare_rows(left, right, &all_keys).is_eq()) {
+                    if rank <= spec.max_rank as usize {
+                        selected.extend_from_slice(peers);
+                    }
+                    rank += if spec.is_dense { 1 } else { peers.len() };
+                }
+            }
+            selected
+        };
+        assert_same_rows(&select_first_ranks(kept), &select_first_ranks(rows), &format!("seed {seed}"));
+    }
+    assert!(dropped_count > 100_000, "only {dropped_count} rows were dropped");
 }
 
 #[test]

@@ -25,7 +25,7 @@ use plimsoll_protocol::{Result, bail};
 use tokio::runtime::Handle;
 
 pub use self::regression::PAIR_AGGREGATES;
-pub use self::window::{Window, limit_groups};
+pub use self::window::{Window, limit_groups, sees_ties};
 use crate::expression::build_cast;
 use crate::relation::{ColumnId, ColumnMap, ColumnTypes, Expr, Operator, Query, Relation, Scan, SortKey};
 use crate::scalar::get_engine_type;

@@ -57,7 +57,7 @@ impl Window {
     /// Extends `relation` with the functions, partitioned by `extra_keys` as well.
     pub fn apply(mut self, relation: &mut Relation, extra_keys: &[ColumnId]) {
         self.spec.partition_keys.extend(extra_keys);
-        relation.add_operator(Operator::Window { spec: self.spec, outputs: self.outputs });
+        relation.add_operator(Operator::Window { spec: self.spec, outputs: self.outputs, rank_limit: None });
     }
 }
 
@@ -99,7 +99,7 @@ fn counts_rows(frame: &Frame) -> bool {
 }
 
 /// Whether the result of `function` depends on the order of rows that tie.
-fn sees_ties(function: &WindowFunction) -> bool {
+pub fn sees_ties(function: &WindowFunction) -> bool {
     match function {
         WindowFunction::Aggregate { frame, .. } => counts_rows(frame),
         WindowFunction::RowNumber | WindowFunction::Ntile { .. } | WindowFunction::Shift { .. } => true,

@@ -57,6 +57,7 @@ fn bound_table_bytes(node: &Node, shape: &ClusterShape) -> usize {
         NodeKind::Aggregate { .. } => partition_count * (PARTITION_BYTES + column_bytes),
         NodeKind::Window { spec, .. } => {
             lane_count * (NODE_BYTES + column_bytes + WINDOW_FUNCTION_BYTES * spec.functions.len())
+                + partition_count * PARTITION_BYTES
         }
         _ => 0,
     };

@@ -156,7 +156,9 @@ impl<'a> Distributor<'a> {
             Operator::Aggregate { keys, aggregates } => {
                 self.lower_aggregate(take_input(), keys, aggregates, row_count)
             }
-            Operator::Window { spec, outputs } => self.lower_window(take_input(), spec, outputs),
+            Operator::Window { spec, outputs, rank_limit } => {
+                self.lower_window(take_input(), spec, outputs, *rank_limit)
+            }
             Operator::Limit { order, offset, count } => {
                 self.lower_limit(take_input(), order, *offset, *count, row_count)
             }

@@ -56,7 +56,7 @@ pub(super) fn prune_relation(
             false
         }
         Operator::Join { kind: JoinKind::Mark(mark), .. } => !required.contains(mark),
-        Operator::Window { spec, outputs } => {
+        Operator::Window { spec, outputs, .. } => {
             retain_required(&mut spec.functions, outputs, required);
             outputs.retain(|column| required.contains(column));
             outputs.is_empty()

@@ -9,6 +9,9 @@ mod neighbors;
 mod offset;
 mod percentiles;
 mod ranges;
+mod text;
+mod top_ranks;
+mod value_frames;
 mod windows;
 
 use arrow::datatypes::DataType;
@@ -20,7 +23,9 @@ use super::columns::prune_relation;
 use super::rewriter::Rewriter;
 use crate::bind::Window;
 use crate::cost::JoinDistribution;
-use crate::expression::{build_bigint, build_cast, build_comparison, build_float, build_named_call};
+use crate::expression::{
+    build_bigint, build_cast, build_comparison, build_float, build_named_call, rename_columns,
+};
 use crate::relation::{
     Aggregate, ColumnId, ColumnMap, ColumnSet, Expr, Frame, FrameBound, JoinKind, Operator, Relation,
     SortKey, WindowFunction, WindowSpec,
@@ -28,6 +33,8 @@ use crate::relation::{
 
 /// Fewer rows are sorted faster than the further stages start.
 const MIN_ROW_COUNT: f64 = 200_000.0;
+/// Fewer rows are sorted faster than a rank filter creates its tables.
+const MIN_FILTERED_ROW_COUNT: f64 = 10_000.0;
 /// The histogram of a smaller partition is not much smaller than its rows.
 const MIN_PARTITION_ROW_COUNT: f64 = 4096.0;
 /// With this many partitions for each thread of the cluster, sorting whole partitions is parallel enough.
@@ -68,25 +75,41 @@ struct Histogram {
 impl Rewriter<'_> {
     /// Rewrites the operators in `relation`, of which `required` are read.
     pub fn split_into_buckets(&mut self, relation: &mut Relation, required: &ColumnSet) -> Result<()> {
+        top_ranks::limit_ranks(relation, if self.is_forced() { 0.0 } else { MIN_FILTERED_ROW_COUNT });
         let required = relation.operator.collect_input_columns(required);
         relation.inputs.iter_mut().try_for_each(|input| self.split_into_buckets(input, &required))?;
         let row_count = relation.row_count;
         match relation.operator.clone() {
-            Operator::Window { spec, outputs } if self.can_select_percentiles(&spec, row_count) => {
+            Operator::Window { rank_limit: Some(_), .. } => {}
+            Operator::Window { spec, outputs, .. } if self.can_select_percentiles(&spec, row_count) => {
                 relation.remove_operator();
                 self.select_percentiles(relation, &required, &spec, &outputs)?;
             }
-            Operator::Window { spec, outputs } if self.can_count_mode(&spec, row_count) => {
+            Operator::Window { spec, outputs, .. } if self.can_count_mode(&spec, row_count) => {
                 relation.remove_operator();
                 self.count_mode(relation, &required, &spec, outputs[0])?;
             }
-            Operator::Window { spec, outputs } if self.can_split_window(&spec, row_count) => {
+            Operator::Window { spec, outputs, .. } if self.can_split_window(&spec, row_count) => {
                 relation.remove_operator();
                 self.split_window(relation, &required, &spec, &outputs)?;
             }
-            Operator::Window { spec, outputs } if self.can_split_neighbors(&spec, row_count) => {
+            Operator::Window { spec, outputs, .. } if self.can_split_neighbors(&spec, row_count) => {
                 relation.remove_operator();
                 self.split_neighbors(relation, &required, &spec, &outputs)?;
+            }
+            Operator::Window { spec, outputs, .. }
+                if let Some(bounds) = self.find_value_bounds(&spec, row_count) =>
+            {
+                relation.remove_operator();
+                self.split_value_frames(relation, &required, Window { spec, outputs }, bounds)?;
+            }
+            Operator::Window { spec, outputs, .. }
+                if let Some([totals, neighbors]) = self.separate_functions(&spec, &outputs, row_count) =>
+            {
+                relation.remove_operator();
+                self.split_window(relation, &required, &totals.spec, &totals.outputs)?;
+                relation.row_count = row_count;
+                self.split_neighbors(relation, &required, &neighbors.spec, &neighbors.outputs)?;
             }
             Operator::Limit { order, offset, count } if self.can_select_range(relation, &order, offset) => {
                 relation.remove_operator();
@@ -114,7 +137,8 @@ impl Rewriter<'_> {
 
     fn has_buckets(&self, column: ColumnId) -> bool {
         let data_type = &self.types[column];
-        (data_type.is_numeric() || matches!(data_type, DataType::Date32 | DataType::Timestamp(..)))
+        (data_type.is_numeric()
+            || matches!(data_type, DataType::Date32 | DataType::Timestamp(..) | DataType::Utf8View))
             && (self.is_forced() || self.estimator.get_distinct_count(column) >= MIN_DISTINCT_COUNT)
     }
 
@@ -156,6 +180,27 @@ impl Rewriter<'_> {
         self.copy_relation(relation)
     }
 
+    /// Extends `relation` with one value, which `combine` computes from `aggregates` of all its rows.
+    fn add_total(
+        &mut self,
+        relation: &mut Relation,
+        required: &ColumnSet,
+        aggregates: Vec<(AggregateFunction, Expr)>,
+        combine: impl FnOnce(Vec<Expr>) -> Expr,
+    ) -> Result<ColumnId> {
+        let (mut totals, renames) = self.duplicate_relation(relation, required);
+        let (mut definitions, mut results) = (Vec::new(), Vec::new());
+        for (function, argument) in aggregates {
+            let column = Some(self.compute_column(&mut totals, rename_columns(&argument, &renames))?);
+            results.push(Expr::Column(self.add_aggregate(&mut definitions, Aggregate { function, column })));
+        }
+        self.add_operator(&mut totals, Operator::Aggregate { keys: vec![], aggregates: definitions })?;
+        let column = self.compute_column(&mut totals, combine(results))?;
+        self.prune_columns(&mut totals, [column].into());
+        relation.add_join(JoinKind::Inner, totals, vec![]);
+        Ok(column)
+    }
+
     /// Drops what `relation` computes but neither emits in `required` nor needs for that.
     fn prune_columns(&self, relation: &mut Relation, mut required: ColumnSet) {
         prune_relation(
@@ -173,7 +218,7 @@ impl Rewriter<'_> {
     fn add_window(&mut self, relation: &mut Relation, window: &Window) -> Result<()> {
         self.add_operator(
             relation,
-            Operator::Window { spec: window.spec.clone(), outputs: window.outputs.clone() },
+            Operator::Window { spec: window.spec.clone(), outputs: window.outputs.clone(), rank_limit: None },
         )
     }
 

@@ -3,8 +3,9 @@
 
 use plimsoll_protocol::Result;
 
+use super::windows::is_decomposable;
 use super::{ROW_COUNT, Rewriter, WHOLE_PARTITION};
-use crate::bind::Window;
+use crate::bind::{Window, sees_ties};
 use crate::expression::build_bigint;
 use crate::relation::{
     ColumnId, ColumnSet, Expr, Frame, FrameBound, Operator, Relation, SortKey, WindowFunction, WindowSpec,
@@ -12,6 +13,8 @@ use crate::relation::{
 
 /// The most rows that are evaluated twice, as a part of the input.
 const MAX_EDGE_FRACTION: f64 = 0.25;
+/// The threads for each partition from which two parallel sorts are faster than one sort of each partition.
+const MIN_THREADS_FOR_TWO_SORTS: f64 = 6.0;
 
 /// Returns how far from the current row the functions read, if that is bounded.
 fn get_max_distance(spec: &WindowSpec) -> Option<u32> {
@@ -41,6 +44,28 @@ impl Rewriter<'_> {
             && get_max_distance(spec).is_some_and(|distance| self.is_forced() || has_few_edges(distance))
     }
 
+    /// Divides a window into one that [`Self::split_window`] rewrites and one that [`Self::split_neighbors`] does.
+    /// Each sorts by itself, so only the second may depend on the order of ties.
+    pub(super) fn separate_functions(
+        &self,
+        spec: &WindowSpec,
+        outputs: &[ColumnId],
+        row_count: f64,
+    ) -> Option<[Window; 2]> {
+        let mut windows = [(); 2].map(|()| Window::new(spec.partition_keys.clone(), spec.order_keys.clone()));
+        for (function, &output) in spec.functions.iter().zip(outputs) {
+            let window = &mut windows[usize::from(!is_decomposable(function) || sees_ties(function))];
+            window.spec.functions.push(*function);
+            window.outputs.push(output);
+        }
+        let shape = &self.cost_model.shape;
+        let partition_count = self.estimator.estimate_group_count(&spec.partition_keys, row_count);
+        let is_faster =
+            f64::from(shape.worker_count * shape.thread_count) >= MIN_THREADS_FOR_TWO_SORTS * partition_count;
+        ((is_faster || self.is_forced()) && self.can_split_neighbors(&windows[1].spec, row_count))
+            .then_some(windows)
+    }
+
     pub(super) fn split_neighbors(
         &mut self,
         relation: &mut Relation,
@@ -48,6 +73,8 @@ impl Rewriter<'_> {
         spec: &WindowSpec,
         outputs: &[ColumnId],
     ) -> Result<()> {
+        let spec = &mut spec.clone();
+        let required = &self.add_text_head(relation, required, &mut spec.order_keys)?;
         let (distance, first_key) = (get_max_distance(spec).map_or(0, i64::from), spec.order_keys[0]);
         let resolution = self.choose_resolution(&spec.partition_keys, relation.row_count);
         let bucket = self.add_bucket(

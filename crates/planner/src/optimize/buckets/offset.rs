@@ -23,10 +23,11 @@ impl Rewriter<'_> {
         &mut self,
         relation: &mut Relation,
         required: &ColumnSet,
-        order: Vec<SortKey>,
+        mut order: Vec<SortKey>,
         offset: u64,
         count: Option<u64>,
     ) -> Result<()> {
+        let required = &self.add_text_head(relation, required, &mut order)?;
         let count = count.unwrap_or(u64::MAX);
         let [start, end] = [offset, offset.saturating_add(count)]
             .map(|bound| build_bigint(bound.try_into().unwrap_or(i64::MAX)));

@@ -30,6 +30,7 @@ fn get_percentile(function: &WindowFunction) -> Option<(f64, bool)> {
 impl Rewriter<'_> {
     pub(super) fn can_select_percentiles(&self, spec: &WindowSpec, row_count: f64) -> bool {
         spec.functions.iter().all(|function| get_percentile(function).is_some())
+            && self.types[spec.order_keys[0].column] != DataType::Utf8View
             && self.has_buckets(spec.order_keys[0].column)
             && self.has_large_partitions(spec, row_count)
     }

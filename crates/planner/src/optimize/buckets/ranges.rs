@@ -39,7 +39,11 @@ fn reads_input(expr: &Expr, input: &Relation) -> bool {
     reads_any(expr, &columns) && reads_only(expr, &columns)
 }
 
-fn build_level(bounds: [Expr; 2]) -> Expr {
+pub(super) fn build_cell(level: ColumnId, value: &Expr, offset: i64) -> Expr {
+    build_named_call("get_cell", [Expr::Column(level), value.clone(), build_bigint(offset)], DataType::Int64)
+}
+
+pub(super) fn build_level(bounds: [Expr; 2]) -> Expr {
     build_named_call("get_cell_level", bounds, DataType::Int32)
 }
 
@@ -211,13 +215,7 @@ impl Rewriter<'_> {
         value: &Expr,
         offsets: &[i64],
     ) -> Result<ColumnId> {
-        let build_cell = |&offset: &i64| {
-            build_named_call(
-                "get_cell",
-                [Expr::Column(level), value.clone(), build_bigint(offset)],
-                DataType::Int64,
-            )
-        };
+        let build_cell = |&offset: &i64| build_cell(level, value, offset);
         if let [offset] = offsets {
             return self.compute_column(relation, build_cell(offset));
         }

@@ -17,7 +17,7 @@ fn is_unordered(function: &WindowFunction) -> bool {
 }
 
 /// Whether the function reads only the row's own bucket, and aggregates of other buckets.
-fn is_decomposable(function: &WindowFunction) -> bool {
+pub(super) fn is_decomposable(function: &WindowFunction) -> bool {
     use plimsoll_protocol::window::FrameBound::{Groups, Rows, Unbounded};
     use plimsoll_protocol::window::WindowFunction::{
         CumulativeDistribution, DenseRank, Ntile, PercentRank, Rank, RowNumber,
@@ -59,9 +59,12 @@ impl Rewriter<'_> {
         spec: &WindowSpec,
         outputs: &[ColumnId],
     ) -> Result<()> {
-        let order = spec.order_keys.first().copied().filter(|_| !spec.functions.iter().all(is_unordered));
+        let mut order_keys =
+            if spec.functions.iter().all(is_unordered) { vec![] } else { spec.order_keys.clone() };
+        let required = &self.add_text_head(relation, required, &mut order_keys)?;
+        let order = order_keys.first().copied();
         let histogram = self.begin_histogram(relation, required, &spec.partition_keys, order)?;
-        let local = Window::new(histogram.keys.iter().map(|key| key.0).collect(), spec.order_keys.clone());
+        let local = Window::new(histogram.keys.iter().map(|key| key.0).collect(), order_keys);
         let mut parts = Parts { histogram, summaries: vec![], local };
         let mut definitions = Vec::new();
         for (&function, &output) in spec.functions.iter().zip(outputs) {

@@ -19,7 +19,7 @@ use plimsoll_operators::pipeline::{Operator, Source};
 use plimsoll_operators::sort::Sort;
 use plimsoll_operators::spool::Spool;
 use plimsoll_operators::streaming::{Limit, Values};
-use plimsoll_operators::window::Window;
+use plimsoll_operators::window::{RankFilter, Window};
 use plimsoll_protocol::execution::{StageEvent, Traffic};
 use plimsoll_protocol::plan::{JoinSpec, Node, NodeKind, Output, Stage, StageId};
 use plimsoll_protocol::{Result, error};
@@ -243,6 +243,9 @@ impl<'a> StageRunner<'a> {
                     );
                     self.run_into(&run.inputs[0], aggregate.clone(), context).await?;
                     run_source(aggregate).await
+                }
+                NodeKind::RankFilter { spec, .. } => {
+                    run_input(PipelineNode::new(RankFilter::new(context, spec), context)).await
                 }
                 NodeKind::Window { input, spec } => {
                     let window = Window::new(context.clone(), &input.types, spec);
