@@ -4,10 +4,10 @@ use std::cell::Cell;
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, make_view};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray};
 use arrow::buffer::{Buffer, NullBuffer};
 use arrow::datatypes::DataType;
-use plimsoll_page::MAX_INLINE_LENGTH;
+use plimsoll_page::{MAX_INLINE_LENGTH, build_view};
 use plimsoll_protocol::{Result, bail};
 
 use crate::{MAX_ROW_BYTES, format};
@@ -190,7 +190,7 @@ impl<'a> TextWriter<'a> {
     #[inline]
     pub fn finish_value(&mut self) {
         let value = &self.data[self.value_start..];
-        self.views.push(make_view(value, 0, self.value_start as u32));
+        self.views.push(build_view(value, value.len(), 0, self.value_start));
         if value.len() <= MAX_INLINE_LENGTH {
             self.data.truncate(self.value_start);
         }
@@ -202,7 +202,7 @@ impl<'a> TextWriter<'a> {
         self.data.shrink_to_fit();
         self.budget.remaining_bytes.update(|bytes| bytes.saturating_sub(self.data.len()));
         let buffers = [Buffer::from_vec(self.data)];
-        // SAFETY: `make_view` built each view from its range of buffer 0, and the length of `nulls` matches.
+        // SAFETY: `build_view` built each view from its range of buffer 0, and the length of `nulls` matches.
         let array = unsafe { BinaryViewArray::new_unchecked(self.views.into(), buffers, nulls) };
         Ok(match data_type {
             DataType::BinaryView => Arc::new(array),

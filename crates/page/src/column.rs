@@ -445,9 +445,10 @@ impl Strings {
     }
 }
 
-/// Returns the view of `bytes[..length]`, which if it is long is also at `offset` in buffer 0.
+/// Returns the view of `bytes[..length]`, which if it is long is also at `offset` in buffer `buffer_index`.
+/// It is faster if `bytes` has at least 16.
 #[inline(always)]
-pub(crate) fn build_view(bytes: &[u8], length: usize, offset: usize) -> u128 {
+pub fn build_view(bytes: &[u8], length: usize, buffer_index: u32, offset: usize) -> u128 {
     let head = bytes.first_chunk().copied().unwrap_or_else(|| {
         let mut padded = [0; 16];
         padded[..bytes.len()].copy_from_slice(bytes);
@@ -455,7 +456,7 @@ pub(crate) fn build_view(bytes: &[u8], length: usize, offset: usize) -> u128 {
     });
     let head = u128::from_le_bytes(head);
     let inline_content = head & INLINE_MASKS[length.min(MAX_INLINE_LENGTH)];
-    let reference = u128::from(head as u32) | (offset as u128) << 64;
+    let reference = u128::from(head as u32) | u128::from(buffer_index) << 32 | (offset as u128) << 64;
     length as u128 | select_unpredictable(length <= MAX_INLINE_LENGTH, inline_content, reference) << 32
 }
 
@@ -496,7 +497,7 @@ impl StringsBuilder {
             }
             self.data.truncate(offset + length);
         }
-        self.views.push(build_view(bytes, length, offset));
+        self.views.push(build_view(bytes, length, 0, offset));
     }
 
     /// # Panics

@@ -242,7 +242,7 @@ impl StringDecoder {
             (if are_entries { &mut self.entries } else { views }, &data[..], self.content_offset);
         views.extend(lengths.map(move |length| {
             end += length;
-            build_view(&bytes[end - length..], length, end - length)
+            build_view(&bytes[end - length..], length, 0, end - length)
         }));
         if max_length <= MAX_INLINE_LENGTH {
             data.truncate(self.content_offset);

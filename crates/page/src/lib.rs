@@ -24,7 +24,7 @@ pub use batch::{
 };
 pub use column::{
     BUFFER_OVERHEAD_BYTES, Column, Integer, MAX_INLINE_LENGTH, STRING_COPY_BYTES, Strings, StringsBuilder,
-    ValueRange, Values, extend_from_words,
+    ValueRange, Values, build_view, extend_from_words,
 };
 pub use decode::{decode_batch, decode_batches};
 pub use dictionary::Dictionary;

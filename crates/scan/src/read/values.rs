@@ -2,10 +2,9 @@
 
 use std::ops::Range;
 
-use arrow::array::make_view;
 use arrow::buffer::Buffer;
 use arrow::datatypes::DataType;
-use plimsoll_page::{MAX_INLINE_LENGTH, vectorize};
+use plimsoll_page::{MAX_INLINE_LENGTH, build_view, vectorize};
 use plimsoll_protocol::scan::{ColumnFormat, PhysicalType};
 use plimsoll_protocol::{Result, bail};
 
@@ -270,18 +269,9 @@ fn append_strings(
         let mut max_length = 0;
         views.extend(indexes.map(|index| {
             let start = get_offset(index) + length_bytes;
-            let (length, offset) = (get_offset(index + 1) - start, start.wrapping_add(shift) as u32);
+            let length = get_offset(index + 1) - start;
             max_length = max_length.max(length);
-            let Some(&head) = bytes[start..].first_chunk() else {
-                return make_view(&bytes[start..start + length], buffer_index, offset);
-            };
-            let head = u128::from_le_bytes(head);
-            let content = if length <= MAX_INLINE_LENGTH {
-                head & ((1 << (8 * length)) - 1)
-            } else {
-                u128::from(head as u32) | u128::from(buffer_index) << 32 | u128::from(offset) << 64
-            };
-            length as u128 | content << 32
+            build_view(&bytes[start..], length, buffer_index, start.wrapping_add(shift))
         }));
         if max_length > MAX_INLINE_LENGTH {
             data.extend_from_slice(&bytes[copied]);
