@@ -10,7 +10,9 @@ ORDER = "ORDER BY dwell_seconds DESC, parcel_id NULLS FIRST, scanned_at, depot_i
 EVENTS = "(SELECT *, repeat(CAST(scanned_at AS TEXT), 2) AS note FROM scan_events) events"
 
 QUERIES = {
-    "offset": f"SELECT * FROM {EVENTS} {ORDER.replace('BY', 'BY note,')} OFFSET 5000000 LIMIT 1000",
+    # A boolean key has no buckets, so all rows are sorted.
+    "offset": f"SELECT * FROM {EVENTS} {ORDER.replace('BY', 'BY note IS NULL, note,')} "
+    "OFFSET 5000000 LIMIT 1000",
     "ranking": f"""
         SELECT * FROM (
             SELECT parcel_id, note, row_number() OVER w AS n, cume_dist() OVER w, ntile(7) OVER w,
@@ -24,6 +26,7 @@ QUERIES = {
 }
 HISTOGRAM_QUERIES = {
     "offset": f"SELECT * FROM scan_events {ORDER} OFFSET 5000000 LIMIT 1000",
+    "text_offset": f"SELECT * FROM {EVENTS} {ORDER.replace('BY', 'BY note,')} OFFSET 5000000 LIMIT 1000",
     "running": """
         SELECT * FROM (
             SELECT parcel_id, row_number() OVER w, dense_rank() OVER w, sum(price) OVER w
@@ -67,7 +70,7 @@ def test_range_frame_is_divided_into_cells(cluster, freight_reference):
 @pytest.mark.parametrize("partition", ["depot_id, event_type", "parcel_id"])
 def test_first_ranks_are_selected_before_the_sort(cluster, freight_reference, partition):
     sql = f"""SELECT n, count(*), sum(dwell_seconds) FROM (
-        SELECT *, rank() OVER (PARTITION BY {partition} ORDER BY scanned_at DESC) AS n FROM scan_events) ranked
+        SELECT *, rank() OVER (PARTITION BY {partition} ORDER BY scanned_at DESC) AS n FROM scan_events) t
         WHERE n <= 3 GROUP BY n"""
     assert "Partial top 3" in str(cluster.fetch_rows(f"EXPLAIN {sql}"))
     assert_matches_duckdb(cluster, freight_reference, sql)

@@ -129,6 +129,8 @@ SELECT substring(payload FROM '"reason":"([^"]*)"'), count(*) FROM payloads GROU
 SELECT payload->>'reason', count(*) FROM payloads GROUP BY 1
 -- wide_sort
 SELECT * FROM wide_rows ORDER BY s OFFSET 49999
+-- wide_window
+SELECT sum(n), {max(c#) : 200} FROM (SELECT *, row_number() OVER (PARTITION BY c0 ORDER BY s) AS n FROM wide_rows) t
 -- many_deviations
 SELECT CAST(max(greatest({a# : 10})) AS numeric(20, 4)) FROM (SELECT {stddev(d + #) a# : 10} FROM medium_numbers GROUP BY k) t
 -- many_distinct_counts

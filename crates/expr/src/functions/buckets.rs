@@ -1,15 +1,15 @@
 //! Functions with which the planner divides the values of a key into ranges. SQL cannot call them.
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::DataType;
-use plimsoll_page::match_physical_type;
+use plimsoll_page::{Column, StringsBuilder, match_physical_type};
 use plimsoll_protocol::{Result, bail};
 
 use super::Type::{Bigint, Bytes, FirstArgument, Float, Integer, Text};
-use super::{Overload, define_integer, define_text, define_vectorized};
+use super::{Overload, define_integer, define_vectorized};
+use crate::element::Halves;
 use crate::kernels::comparison::get_float_key;
 use crate::operand::Call;
-use crate::row::RowFunction;
 
 const MAX_LEVEL: i32 = 127;
 /// The bytes of a string that decide its bucket. Digits give 1,000 buckets.
@@ -26,13 +26,7 @@ pub(super) const OVERLOADS: &[Overload] = &[
             as i64)
     })
     .mark_infallible(),
-    // Takes the length of a prefix, and a text that has it.
-    define_text("get_text_head", &[Integer, Text], |row, output| {
-        let rest = row.get_bytes(1).get(row.get_integer(0) as usize..).unwrap_or_default();
-        output.push_bytes(&rest[..rest.len().min(HEAD_BYTES)])
-    })
-    .with_result(Bytes)
-    .mark_infallible(),
+    define_vectorized("get_text_head", &[Integer, Text], Bytes, compute_heads).mark_infallible(),
 ];
 
 /// Maps the stored values of the third argument to integers that never decrease as the values increase. The
@@ -47,13 +41,22 @@ fn compute_buckets(call: &Call) -> Result<ArrayRef> {
         DataType::Float64 => call.map_total(get_bucket),
         other => match_physical_type!(other,
             Native => call.map_total(|value: Native| get_bucket(value as f64)),
-            _ => RowFunction::Integer(|row| {
-                let head = row.get_bytes(2).iter().chain(&[0; HEAD_BYTES]).take(HEAD_BYTES);
-                Ok(head.fold(0, |bucket, &byte| bucket << 8 | i64::from(byte)))
-            })
-            .build_kernel(true)(call),
+            _ => call.map_total(|view: Halves| i64::from(((view.low >> 32) as u32).swap_bytes() >> (32 - 8 * HEAD_BYTES))),
         ),
     }
+}
+
+/// Takes the length of a prefix and a text that has it, and returns the next bytes.
+fn compute_heads(call: &Call) -> Result<ArrayRef> {
+    let (lengths, texts) = (&call.arguments[0], &call.arguments[1]);
+    let (prefix_lengths, strings) = (lengths.get_values::<u32>(), texts.array.as_string_view());
+    let mut builder = StringsBuilder::with_capacity(call.row_count);
+    for row in 0..call.row_count {
+        let bytes = strings.value(texts.get_index(row)).as_bytes();
+        let rest = bytes.get(prefix_lengths[lengths.get_index(row)] as usize..).unwrap_or_default();
+        builder.push_prefix(rest, rest.len().min(HEAD_BYTES));
+    }
+    Ok(Column { values: builder.finish(), nulls: call.combine_nulls() }.into_array(call.data_type))
 }
 
 /// Returns the bit length of the difference between two stored values, or 0 if the second is not larger.

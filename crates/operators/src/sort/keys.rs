@@ -126,6 +126,22 @@ pub(crate) fn get_normalized_row_bytes(types: &[DataType], keys: &[SortKey]) -> 
     keys.iter().map(|key| &types[key.column]).filter(is_copied).map(get_decoded_width).sum()
 }
 
+#[inline(always)]
+pub(crate) fn are_rows_equal(keys: &[KeyColumn], left: usize, right: usize) -> bool {
+    keys.iter().all(|KeyColumn { column, .. }| match (column.is_valid(left), column.is_valid(right)) {
+        (true, true) => match_values!(&column.values,
+            integers => integers[left] == integers[right],
+            strings => {
+                // The low word of a view has the length and the prefix.
+                let (left_view, right_view) = (strings.get_views()[left], strings.get_views()[right]);
+                left_view == right_view
+                    || left_view as u64 == right_view as u64 && strings.get_bytes(left) == strings.get_bytes(right)
+            },
+        ),
+        (is_left_valid, is_right_valid) => is_left_valid == is_right_valid,
+    })
+}
+
 #[inline]
 pub(crate) fn compare_rows(
     left: &[KeyColumn],

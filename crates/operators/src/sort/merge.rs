@@ -203,6 +203,9 @@ fn fits_scratch<'a>(runs: impl ExactSizeIterator<Item = &'a Run>) -> bool {
 
 /// Returns how many rows of each cursor belong to the next round.
 fn count_round_rows(runs: &[Run]) -> Vec<usize> {
+    if let [run] = runs {
+        return vec![run.get_cursor().batch.row_count];
+    }
     let cursors = runs.iter().map(Run::get_cursor);
     let last_rows = cursors.clone().map(|cursor| (&cursor.keys, cursor.batch.row_count - 1));
     let (bound, bound_row) = last_rows

@@ -11,6 +11,7 @@ mod cutoff;
 pub(crate) mod keys;
 mod merge;
 mod order;
+mod partition_ids;
 mod payload;
 mod range;
 mod run;
@@ -71,6 +72,7 @@ pub struct Sort {
     context: Arc<Context>,
     /// The keys in the input, whose columns differ from those of `layout` if there is a `payload`.
     input_keys: Vec<SortKey>,
+    partition_key_count: usize,
     payload: Option<Payload>,
     layout: Layout,
     limit: usize,
@@ -99,6 +101,17 @@ impl Sort {
         keys: Vec<SortKey>,
         limit: Option<u64>,
     ) -> Arc<Self> {
+        Self::with_partitions(context, types, keys, 0, limit)
+    }
+
+    /// Like [`Self::new`], but rows that agree on the leading `partition_key_count` keys need only be adjacent.
+    pub(crate) fn with_partitions(
+        context: Arc<Context>,
+        types: Vec<DataType>,
+        keys: Vec<SortKey>,
+        partition_key_count: usize,
+        limit: Option<u64>,
+    ) -> Arc<Self> {
         let limit = limit.and_then(|limit| usize::try_from(limit).ok()).unwrap_or(usize::MAX);
         let (payload, input_keys) = (Payload::try_new(&types, &keys), keys.clone());
         let (types, keys) =
@@ -115,6 +128,7 @@ impl Sort {
         context.clone().register_holder(Self {
             context,
             input_keys,
+            partition_key_count,
             payload,
             layout: Layout { types, keys, extra_row_bytes },
             limit,
@@ -140,7 +154,8 @@ impl Sort {
         let mut state = self.state.lock();
         self.context.check_revocations()?;
         if state.merger.is_empty() {
-            self.sort_last_buffer(&mut state)?;
+            // If these rows are revoked, they become the only run, whose keys no merge compares.
+            self.sort_last_buffer(&mut state, self.partition_key_count)?;
         }
         if state.sorted.is_some() {
             drop(state);
@@ -190,8 +205,11 @@ impl Sort {
         let mut writer = RunWriter::new(&self.context);
         let mut merged_bytes = 0;
         while merged_bytes < STEP_BYTES && limit > 0 {
-            let Some(round) = self.state.lock().merger.read_round(&self.layout)? else { break };
-            let rows = sort_batches(round.batches, &self.layout.keys, limit)?;
+            let Some(mut round) = self.state.lock().merger.read_round(&self.layout)? else { break };
+            let rows = match &round.batches[..] {
+                [sorted] => sorted.slice(0..sorted.row_count.min(limit)),
+                _ => sort_batches(std::mem::take(&mut round.batches), &self.layout.keys, 0, limit)?,
+            };
             merged_bytes += rows.get_decoded_bytes().max(rows.row_count);
             if round.is_final {
                 limit -= rows.row_count;
@@ -220,7 +238,7 @@ impl Sort {
 
     /// Sorts a full buffer into a run or, if the limit leaves few rows, back into the next buffer.
     fn sort_buffer(&self, buffer: Buffer, output: &mut dyn Output) -> Result<()> {
-        let rows = sort_batches(buffer.batches, &self.layout.keys, self.limit)?;
+        let rows = sort_batches(buffer.batches, &self.layout.keys, 0, self.limit)?;
         if rows.row_count == self.limit
             && let Some(cutoff) = Cutoff::try_from_last_row(&rows, &self.layout.keys)?
         {
@@ -253,7 +271,7 @@ impl Sort {
 
     /// Turns the buffer into a run without releasing the lock, so that the merge cannot miss its rows.
     fn flush_buffer(&self, state: &mut State) -> Result<()> {
-        self.sort_last_buffer(state)?;
+        self.sort_last_buffer(state, 0)?;
         let Some((rows, _reservation)) = &state.sorted.take() else { return Ok(()) };
         let mut writer = RunWriter::new(&self.context);
         self.iterate_pages(rows).try_for_each(|page| writer.write(&page))?;
@@ -262,11 +280,13 @@ impl Sort {
     }
 
     /// `state.sorted` is set only after the last push, or within [`Self::flush_buffer`].
-    fn sort_last_buffer(&self, state: &mut State) -> Result<()> {
+    fn sort_last_buffer(&self, state: &mut State, partition_key_count: usize) -> Result<()> {
         if state.buffer.row_count > 0 {
             let buffer = std::mem::replace(&mut state.buffer, Buffer::new(&self.context));
-            state.sorted =
-                Some((sort_batches(buffer.batches, &self.layout.keys, self.limit)?, buffer.reservation));
+            state.sorted = Some((
+                sort_batches(buffer.batches, &self.layout.keys, partition_key_count, self.limit)?,
+                buffer.reservation,
+            ));
         }
         Ok(())
     }

@@ -15,6 +15,7 @@ use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::SortKey;
 
 use super::keys::{KeyColumn, normalize_keys};
+use super::partition_ids::number_partitions;
 
 /// The bytes a row that sorting needs besides the rows and their normalized keys.
 pub(super) const ENTRY_BYTES: usize = 20;
@@ -27,10 +28,16 @@ const PRELOAD_ROWS: usize = 256;
 const MIN_RADIX_ROWS: usize = 512;
 const MAX_DIGIT_BITS: u32 = 11;
 
-/// Returns the first `limit` rows of one or more batches, in order.
+/// Returns the first `limit` rows of one or more batches, in order. The order of the leading
+/// `partition_key_count` keys is unspecified, but rows that agree on them are adjacent.
 ///
 /// It works a column at a time. That keeps random reads within the cache, and only one column exists twice.
-pub(super) fn sort_batches(mut batches: Vec<Batch>, keys: &[SortKey], limit: usize) -> Result<Batch> {
+pub(super) fn sort_batches(
+    mut batches: Vec<Batch>,
+    keys: &[SortKey],
+    partition_key_count: usize,
+    limit: usize,
+) -> Result<Batch> {
     let row_count = batches.iter().map(|batch| batch.row_count).sum();
     let mut columns = Vec::new();
     while !batches[0].columns.is_empty() {
@@ -40,9 +47,16 @@ pub(super) fn sort_batches(mut batches: Vec<Batch>, keys: &[SortKey], limit: usi
     columns.reverse();
     let mut batch = Batch::new(columns, row_count);
 
+    let mut columns = normalize_keys(&batch, keys);
+    if let Some(numbers) =
+        number_partitions(&batch, &keys[..partition_key_count], &columns[..partition_key_count])
+    {
+        columns.splice(..partition_key_count, [numbers]);
+    }
     let row_bits = usize::BITS - row_count.leading_zeros();
     let mut entries: Vec<u64> = (0..row_count as u64).collect();
-    sort_entries(&normalize_keys(&batch, keys), &mut entries, &mut vec![0; row_count], row_bits, 0);
+    sort_entries(&columns, &mut entries, &mut vec![0; row_count], row_bits, 0);
+    drop(columns);
     entries.truncate(limit);
     let order =
         UInt32Array::from_iter_values(entries.iter().map(|entry| (entry & ((1 << row_bits) - 1)) as u32));

@@ -8,7 +8,7 @@ use arrow::buffer::NullBuffer;
 use arrow::datatypes::DataType;
 use plimsoll_page::{
     Batch, Column, Integer, Strings, StringsBuilder, Values, get_decoded_width, match_physical_type,
-    match_values,
+    match_values, prefetch,
 };
 use plimsoll_protocol::plan::SortKey;
 
@@ -123,6 +123,7 @@ fn read_strings(rows: &mut [&[u8]]) -> Values {
     for (row, length) in rows.iter_mut().zip(lengths) {
         builder.push_prefix(row, length);
         *row = &row[length..];
+        prefetch(row.as_ptr().wrapping_add(64));
     }
     builder.finish()
 }

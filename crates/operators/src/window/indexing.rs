@@ -8,7 +8,7 @@ use plimsoll_page::{Batch, Values, match_values};
 use plimsoll_protocol::plan::SortKey;
 
 use super::spool::Block;
-use crate::sort::keys::{KeyColumn, compare_rows, normalize_keys};
+use crate::sort::keys::{KeyColumn, are_rows_equal, compare_rows, normalize_keys};
 
 /// Adds the [`super::spool::Index`] columns to the batch that follows `previous`, or else starts a partition.
 pub(super) fn index_batch(
@@ -52,7 +52,7 @@ pub(super) fn index_batch(
 fn mark_changed_rows(key: &KeyColumn, is_changed: &mut [bool]) {
     if key.column.nulls.is_some() || matches!(key.column.values, Values::Strings(_)) {
         for (row, is_changed) in is_changed.iter_mut().enumerate() {
-            *is_changed = *is_changed || compare_rows(from_ref(key), row, from_ref(key), row + 1).is_ne();
+            *is_changed = *is_changed || !are_rows_equal(from_ref(key), row, row + 1);
         }
         return;
     }

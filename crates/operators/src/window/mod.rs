@@ -129,7 +129,13 @@ impl Window {
                 phase: Phase::Sorting,
             };
             let spool = Spool::new(&context, input_types);
-            let sort = Sort::new(context.clone(), input_types.to_vec(), sort_keys.clone(), None);
+            let sort = Sort::with_partitions(
+                context.clone(),
+                input_types.to_vec(),
+                sort_keys.clone(),
+                spec.partition_keys.len(),
+                None,
+            );
             Lane { sort, spool, progress: Mutex::new(progress), requested_bytes: AtomicUsize::new(0) }
         };
         let lane_count = if spec.partition_keys.is_empty() { 1 } else { context.lane_count };

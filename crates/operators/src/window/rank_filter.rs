@@ -11,7 +11,7 @@ use arrow::buffer::BooleanBuffer;
 use parking_lot::Mutex;
 use plimsoll_expr::pack_bits;
 use plimsoll_memory::{Reservation, Revocable, get_allocation_bytes};
-use plimsoll_page::{Batch, Column, Integer, Values, hash_rows, match_values};
+use plimsoll_page::{Batch, Column, Integer, Values, hash_rows, match_values, prefetch};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::window::RankFilterSpec;
 
@@ -21,10 +21,11 @@ use crate::sort::keys::{KeyColumn, normalize_array};
 
 const MIN_TABLE_BYTES: usize = 256 << 10;
 const MAX_TABLE_BYTES: usize = 16 << 20;
-/// If a table of the largest size fills before it drops one row in this many, the lane passes
-/// [`BYPASS_FACTOR`] times its rows unfiltered.
-const MAX_ROWS_PER_DROPPED_ROW: u64 = 8;
-const BYPASS_FACTOR: u64 = 16;
+/// A smaller table grows whenever it is full, since it may be too small to show that partitions repeat.
+const TRIAL_TABLE_BYTES: usize = 1 << 20;
+const PREFETCH_DISTANCE: usize = 12;
+/// After a table that dropped few rows, a lane passes this many times its rows unfiltered.
+const BYPASS_FACTOR: u64 = 64;
 
 #[derive(Clone, Copy)]
 struct Slot {
@@ -47,6 +48,8 @@ struct Table {
     keys: Vec<Option<u128>>,
     strings: Vec<u8>,
     seen_row_count: u64,
+    /// The rows whose partition was already known.
+    repeated_row_count: u64,
     dropped_row_count: u64,
     is_full: bool,
     _reservation: Reservation,
@@ -55,7 +58,7 @@ struct Table {
 #[derive(Default)]
 struct Lane {
     table: Option<Table>,
-    /// How often a table was full.
+    /// How often the size of a table was multiplied by 4.
     growth_count: u32,
     bypassed_row_count: u64,
 }
@@ -106,6 +109,7 @@ impl Table {
             keys: Vec::with_capacity(capacity * keys.len()),
             strings: Vec::with_capacity(capacity * sizes[3]),
             seen_row_count: 0,
+            repeated_row_count: 0,
             dropped_row_count: 0,
             is_full: false,
             _reservation: reservation,
@@ -123,6 +127,9 @@ impl Table {
         let max_rank = spec.max_rank as usize;
         let mut row_slots = vec![0; hashes.len()];
         for (row, row_slot) in row_slots.iter_mut().enumerate() {
+            if let Some(&later_hash) = hashes.get(row + PREFETCH_DISTANCE) {
+                prefetch(&self.slots[later_hash as usize & (self.slots.len() - 2)]);
+            }
             let index = self.find_slot(keys, row, hashes[row], max_rank);
             let slot = &mut self.slots[index];
             if prefixes[row] < slot.bound && slot.partition != u32::MAX {
@@ -152,6 +159,7 @@ impl Table {
                 return self.add_partition(keys, row, hash, index, max_rank);
             }
             if slot.hash == hash && self.has_key(slot.partition as usize, keys, row) {
+                self.repeated_row_count += 1;
                 return index;
             }
             index = (index + 1) & index_mask;
@@ -235,9 +243,13 @@ impl RankFilter {
         let selected = table.select_rows(spec, &keys, &hash_rows(&arrays, batch.row_count), &prefixes);
         if let Some(table) = lane.table.take_if(|table| table.is_full) {
             let lane_bytes = self.context.memory.get_pool_capacity_bytes() / (4 * self.lanes.len());
-            if 4 * table_bytes <= lane_bytes.min(MAX_TABLE_BYTES) {
+            let [repeated, dropped] = [table.repeated_row_count, table.dropped_row_count]
+                .map(|count| count as f64 / table.seen_row_count as f64);
+            // With fewer repetitions no table would hold the partitions, and with more a larger one gains little.
+            let needs_growth = table_bytes < TRIAL_TABLE_BYTES || (0.03..0.7).contains(&repeated);
+            if needs_growth && 4 * table_bytes <= lane_bytes.min(MAX_TABLE_BYTES) {
                 lane.growth_count += 1;
-            } else if table.dropped_row_count < table.seen_row_count / MAX_ROWS_PER_DROPPED_ROW {
+            } else if dropped < 0.15 {
                 lane.bypassed_row_count = BYPASS_FACTOR * table.seen_row_count;
             }
         }

@@ -111,7 +111,9 @@ impl Rewriter<'_> {
                 relation.row_count = row_count;
                 self.split_neighbors(relation, &required, &neighbors.spec, &neighbors.outputs)?;
             }
-            Operator::Limit { order, offset, count } if self.can_select_range(relation, &order, offset) => {
+            Operator::Limit { order, offset, count }
+                if self.can_select_range(relation, &required, &order, offset) =>
+            {
                 relation.remove_operator();
                 self.select_range(relation, &required, order, offset, count)?;
             }
@@ -168,6 +170,7 @@ impl Rewriter<'_> {
             operator.is_deterministic()
                 && match operator {
                     Operator::Scan(scan) => row_count >= scan.size.row_count * MIN_RESCANNED_FRACTION,
+                    Operator::Join { kind: JoinKind::Inner, conditions } => conditions.is_empty(),
                     _ => matches!(
                         operator,
                         Operator::ReadShared { .. } | Operator::Filter(_) | Operator::Map(_)
@@ -197,6 +200,7 @@ impl Rewriter<'_> {
         self.add_operator(&mut totals, Operator::Aggregate { keys: vec![], aggregates: definitions })?;
         let column = self.compute_column(&mut totals, combine(results))?;
         self.prune_columns(&mut totals, [column].into());
+        self.spool_relation(&mut totals, &[column].into());
         relation.add_join(JoinKind::Inner, totals, vec![]);
         Ok(column)
     }

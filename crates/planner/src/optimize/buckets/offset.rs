@@ -9,11 +9,21 @@ use crate::relation::{ColumnSet, Expr, JoinKind, Relation, SortKey, WindowFuncti
 
 /// The part of the input that is expected in the buckets at the two ends of the range.
 const BOUNDARY_FRACTION: f64 = 0.01;
+/// Wide rows reach this before [`MIN_ROW_COUNT`].
+const MIN_SORTED_BYTES: f64 = 16e6;
 
 impl Rewriter<'_> {
-    pub(super) fn can_select_range(&self, limit: &Relation, order: &[SortKey], offset: u64) -> bool {
+    pub(super) fn can_select_range(
+        &self,
+        limit: &Relation,
+        required: &ColumnSet,
+        order: &[SortKey],
+        offset: u64,
+    ) -> bool {
         let input_row_count = limit.inputs[0].row_count;
-        let is_large = input_row_count.min(offset as f64 + limit.row_count) >= MIN_ROW_COUNT
+        let row_bytes = self.estimator.get_row_bytes(&limit.collect_columns() & required);
+        let is_large = input_row_count.min(offset as f64 + limit.row_count)
+            >= MIN_ROW_COUNT.min(MIN_SORTED_BYTES / row_bytes)
             && limit.row_count <= input_row_count / 2.0;
         order.first().is_some_and(|key| self.has_buckets(key.column))
             && (is_large || self.is_forced() && offset > 0)
