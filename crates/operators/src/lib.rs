@@ -7,6 +7,7 @@ pub mod hot_keys;
 pub mod join;
 pub mod masks;
 mod partitioner;
+mod payload;
 pub mod pipeline;
 pub mod runtime_filter;
 pub mod sort;

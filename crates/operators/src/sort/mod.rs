@@ -12,7 +12,6 @@ pub(crate) mod keys;
 mod merge;
 mod order;
 mod partition_ids;
-mod payload;
 mod range;
 mod run;
 
@@ -30,12 +29,12 @@ use plimsoll_protocol::plan::SortKey;
 
 use self::cutoff::Cutoff;
 use self::merge::Merger;
-pub(crate) use self::order::load_word;
-use self::order::{ENTRY_BYTES, has_strings, iterate_slices, sort_batches};
-use self::payload::Payload;
+use self::order::{ENTRY_BYTES, has_strings, sort_batches};
+pub(crate) use self::order::{iterate_slices, load_word};
 pub use self::range::{KeySampler, MAX_RANGE_KEY_BYTES, RangePartitioner};
 use self::run::RunWriter;
 use crate::Context;
+use crate::payload::{Payload, iterate_unpacked};
 use crate::pipeline::{Operator, Output, Source, Step};
 
 const MIN_RUN_BYTES: usize = 1 << 20;
@@ -107,15 +106,18 @@ impl Sort {
     /// Like [`Self::new`], but rows that agree on the leading `partition_key_count` keys need only be adjacent.
     pub(crate) fn with_partitions(
         context: Arc<Context>,
-        types: Vec<DataType>,
-        keys: Vec<SortKey>,
+        mut types: Vec<DataType>,
+        mut keys: Vec<SortKey>,
         partition_key_count: usize,
         limit: Option<u64>,
     ) -> Arc<Self> {
         let limit = limit.and_then(|limit| usize::try_from(limit).ok()).unwrap_or(usize::MAX);
-        let (payload, input_keys) = (Payload::try_new(&types, &keys), keys.clone());
-        let (types, keys) =
-            payload.as_ref().map_or((types, keys), |payload| payload.get_packed_schema(&input_keys));
+        let (payload, input_keys) =
+            (Payload::try_new(&types, keys.iter().map(|key| key.column).collect()), keys.clone());
+        if let Some(payload) = &payload {
+            types = payload.list_packed_types();
+            keys.iter_mut().for_each(|key| key.column = payload.find_packed_column(key.column));
+        }
         let extra_row_bytes = ENTRY_BYTES + keys::get_normalized_row_bytes(&types, &keys);
         let run_bytes = context.memory.get_pool_capacity_bytes() / (4 * (context.lane_count + 1));
         let state = State {
@@ -143,9 +145,9 @@ impl Sort {
         self.clone()
     }
 
-    /// Returns the row size for which a step needs scratch. With a payload, a row exists both packed and unpacked.
+    /// Returns the row size for which a step needs scratch.
     pub(crate) fn bound_row_bytes(&self, input_row_bytes: usize) -> usize {
-        input_row_bytes + if self.payload.is_some() { input_row_bytes / 2 } else { 0 }
+        self.payload.as_ref().map_or(input_row_bytes, |payload| payload.bound_row_bytes(input_row_bytes))
     }
 
     /// Advances the merge on any lane, emitting batches of at most `batch_bytes`. Calls must not overlap.
@@ -179,7 +181,9 @@ impl Sort {
             let Some((rows, reservation)) = state.sorted.take() else { break };
             let max_row_count = (batch_bytes / rows.get_fixed_row_bytes().max(1)).clamp(1, MAX_BATCH_ROWS);
             let leading_rows = rows.slice(0..rows.row_count.min(max_row_count));
-            let batch = self.iterate_output(&leading_rows, batch_bytes).next().expect("a row remains");
+            let batch = iterate_unpacked(self.payload.as_ref(), &leading_rows, batch_bytes)
+                .next()
+                .expect("a row remains");
             // The copy lets a revocation free the buffer while the rest of the pipeline runs.
             let batch = detach_batch(batch)?;
             drop(leading_rows);
@@ -190,15 +194,6 @@ impl Sort {
             output.emit(batch)?;
         }
         Ok(())
-    }
-
-    /// Yields the rows with the input's columns, in batches of at most `batch_bytes`.
-    fn iterate_output(&self, rows: &Batch, batch_bytes: usize) -> impl Iterator<Item = Batch> {
-        let added_bytes = self.payload.as_ref().map_or(0, Payload::bound_added_bytes);
-        iterate_slices(rows, batch_bytes, added_bytes).map(|batch| match &self.payload {
-            Some(payload) => payload.unpack_batch(&batch),
-            None => batch,
-        })
     }
 
     fn merge_rounds(&self, mut limit: usize, batch_bytes: usize, output: &mut dyn Output) -> Result<Step> {
@@ -213,7 +208,8 @@ impl Sort {
             merged_bytes += rows.get_decoded_bytes().max(rows.row_count);
             if round.is_final {
                 limit -= rows.row_count;
-                self.iterate_output(&rows, batch_bytes).try_for_each(|batch| output.emit(batch))?;
+                iterate_unpacked(self.payload.as_ref(), &rows, batch_bytes)
+                    .try_for_each(|batch| output.emit(batch))?;
             } else {
                 self.iterate_pages(&rows).try_for_each(|page| writer.write(&page))?;
                 output.yield_cpu()?;

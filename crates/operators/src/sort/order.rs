@@ -69,7 +69,7 @@ pub(super) fn sort_batches(
 
 /// Yields consecutive slices of at most `limit_bytes`, or else of one row.
 /// Each row counts as its decoded size plus `extra_row_bytes`.
-pub(super) fn iterate_slices(
+pub(crate) fn iterate_slices(
     batch: &Batch,
     limit_bytes: usize,
     extra_row_bytes: usize,

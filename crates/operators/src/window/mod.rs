@@ -40,6 +40,7 @@ pub use self::rank_filter::RankFilter;
 use self::spool::{Block, Index, Loader, Spool};
 use crate::Context;
 use crate::partitioner::{PartitionedPages, Radix};
+use crate::payload::{Payload, iterate_unpacked};
 use crate::pipeline::{Operator, Output, Source, Step};
 use crate::sort::Sort;
 
@@ -97,6 +98,8 @@ struct Lane {
 
 pub struct Window {
     context: Arc<Context>,
+    /// If there is one, the other fields describe packed rows.
+    payload: Option<Payload>,
     spec: WindowSpec,
     input_types: Vec<DataType>,
     groups: Option<Groups>,
@@ -108,6 +111,21 @@ pub struct Window {
 
 impl Window {
     pub fn new(context: Arc<Context>, input_types: &[DataType], spec: &WindowSpec) -> Arc<Self> {
+        let mut columns = Vec::new();
+        spec.map_columns(|column| columns.push(column));
+        let Some(payload) = Payload::try_new(input_types, columns) else {
+            return Self::with_payload(context, input_types, spec, None);
+        };
+        let spec = spec.map_columns(|column| payload.find_packed_column(column));
+        Self::with_payload(context, &payload.list_packed_types(), &spec, Some(payload))
+    }
+
+    fn with_payload(
+        context: Arc<Context>,
+        input_types: &[DataType],
+        spec: &WindowSpec,
+        payload: Option<Payload>,
+    ) -> Arc<Self> {
         let partition_keys = spec.partition_keys.iter().map(|&column| SortKey {
             column,
             is_descending: false,
@@ -148,6 +166,7 @@ impl Window {
                 Groups { radix, pages, pending: Mutex::default() }
             }),
             context,
+            payload,
             spec: spec.clone(),
             input_types: input_types.to_vec(),
             sort_keys,
@@ -239,7 +258,11 @@ impl Window {
                 batch = self.read_rows(&rows, &results, row..row + 1, bytes, loader)?;
             }
             progress.emitted_end += batch.row_count;
-            batch.split_to_limits().into_iter().try_for_each(|batch| loader.output.emit(batch))?;
+            let mut emit = |batch| loader.output.emit(batch);
+            match &self.payload {
+                None => batch.split_to_limits().into_iter().try_for_each(&mut emit),
+                payload => iterate_unpacked(payload.as_ref(), &batch, MAX_BATCH_BYTES).try_for_each(emit),
+            }?;
         }
         let partition = &last_ranges[0];
         loader.spool.discard_before(if end == partition.end { end } else { partition.start })?;
@@ -323,6 +346,7 @@ impl Output for Appender<'_, '_> {
 
 impl Operator for Window {
     fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
+        let batch = self.payload.as_ref().map(|payload| payload.pack_batch(&batch)).unwrap_or(batch);
         let Some(groups) = &self.groups else { return self.lanes[0].sort.push(batch, output) };
         let hashes = hash_rows(&batch.select_columns(&self.spec.partition_keys).columns, batch.row_count);
         groups.pages.append_partitioned(&batch, &groups.radix.partition_rows(&hashes))
@@ -359,6 +383,8 @@ impl Source for Window {
             Some(groups) => self.lanes[0].sort.bound_row_bytes(groups.pages.get_max_row_bytes()),
             None => Source::get_max_row_bytes(&*self.lanes[0].sort),
         };
+        let input_bytes =
+            self.payload.as_ref().map_or(input_bytes, |payload| payload.bound_row_bytes(input_bytes));
         let is_concatenation = |function: &WindowFunction| {
             matches!(function, WindowFunction::Ordered(OrderedAggregate::StringAgg { .. }))
         };

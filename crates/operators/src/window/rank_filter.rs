@@ -34,9 +34,11 @@ struct Slot {
     bound: u64,
     /// The index of the partition's heap and key, or `u32::MAX` in an empty slot.
     partition: u32,
+    /// Whether the key is one integer that is not NULL, and so is identified by its hash.
+    is_word: bool,
 }
 
-const EMPTY_SLOT: Slot = Slot { hash: 0, bound: u64::MAX, partition: u32::MAX };
+const EMPTY_SLOT: Slot = Slot { hash: 0, bound: u64::MAX, partition: u32::MAX, is_word: false };
 
 struct Table {
     /// A power of two, followed by one that stays empty.
@@ -125,16 +127,25 @@ impl Table {
         prefixes: &[u64],
     ) -> BooleanBuffer {
         let max_rank = spec.max_rank as usize;
+        let has_word_key =
+            matches!(keys, [key] if !matches!(key.values, Values::I128(_) | Values::Strings(_)));
         let mut row_slots = vec![0; hashes.len()];
         for (row, row_slot) in row_slots.iter_mut().enumerate() {
             if let Some(&later_hash) = hashes.get(row + PREFETCH_DISTANCE) {
                 prefetch(&self.slots[later_hash as usize & (self.slots.len() - 2)]);
             }
-            let index = self.find_slot(keys, row, hashes[row], max_rank);
+            let index = self.find_slot(
+                keys,
+                row,
+                Slot { hash: hashes[row], is_word: has_word_key && keys[0].is_valid(row), ..EMPTY_SLOT },
+                max_rank,
+            );
             let slot = &mut self.slots[index];
             if prefixes[row] < slot.bound && slot.partition != u32::MAX {
                 let heap = &mut self.heaps[slot.partition as usize * max_rank..][..max_rank];
-                if !(spec.is_dense && heap.contains(&prefixes[row])) {
+                if max_rank == 1 {
+                    slot.bound = prefixes[row];
+                } else if !(spec.is_dense && heap.contains(&prefixes[row])) {
                     replace_root(heap, prefixes[row]);
                     slot.bound = heap[0];
                 }
@@ -150,15 +161,17 @@ impl Table {
 
     /// Returns the index of the slot of the row's partition or, if there is no room for that, of the last slot.
     #[inline(always)]
-    fn find_slot(&mut self, keys: &[Column], row: usize, hash: u64, max_rank: usize) -> usize {
+    fn find_slot(&mut self, keys: &[Column], row: usize, new_slot: Slot, max_rank: usize) -> usize {
         let index_mask = self.slots.len() - 2;
-        let mut index = hash as usize & index_mask;
+        let mut index = new_slot.hash as usize & index_mask;
         loop {
             let slot = self.slots[index];
             if slot.partition == u32::MAX {
-                return self.add_partition(keys, row, hash, index, max_rank);
+                return self.add_partition(keys, row, new_slot, index, max_rank);
             }
-            if slot.hash == hash && self.has_key(slot.partition as usize, keys, row) {
+            if slot.hash == new_slot.hash
+                && (slot.is_word && new_slot.is_word || self.has_key(slot.partition as usize, keys, row))
+            {
                 self.repeated_row_count += 1;
                 return index;
             }
@@ -183,7 +196,7 @@ impl Table {
         &mut self,
         keys: &[Column],
         row: usize,
-        hash: u64,
+        new_slot: Slot,
         index: usize,
         max_rank: usize,
     ) -> usize {
@@ -199,7 +212,7 @@ impl Table {
             self.strings.extend_from_slice(bytes.unwrap_or_default());
         }
         self.heaps.resize(self.heaps.len() + max_rank, u64::MAX);
-        self.slots[index] = Slot { hash, partition: partition as u32, ..EMPTY_SLOT };
+        self.slots[index] = Slot { partition: partition as u32, ..new_slot };
         index
     }
 }

@@ -188,6 +188,42 @@ fn window_functions_match_the_reference_in_every_mode() {
 }
 
 #[test]
+fn rows_of_many_columns_keep_their_values_in_every_mode() {
+    for seed in 0..20 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let order_keys = vec![draw_key(random, ORDER), draw_key(random, UNIQUE)];
+        let (mut types, mut rows) = draw_table(random, order_keys[0]);
+        let added_types: Vec<_> = (0..100).map(|_| draw_type(random)).collect();
+        let added_rows = draw_rows(random, &added_types, rows.len());
+        rows.iter_mut().zip(added_rows).for_each(|(row, added)| row.extend(added));
+        types.extend(added_types);
+        let functions = (0..3).map(|_| draw_function(random, true)).collect();
+        let spec = WindowSpec { partition_keys: vec![PARTITION], order_keys, functions };
+        check_window(MODES[seed as usize % MODES.len()], &types, &rows, &spec);
+    }
+}
+
+/// A group is emitted in many steps, between which it can be revoked.
+#[test]
+fn many_text_partitions_stay_whole_in_every_mode() {
+    let create_row =
+        |index: i128| vec![Scalar::Text(format!("{:400}", index * 7919 % 12_000)), Scalar::Integer(index)];
+    let rows: Vec<_> = (0..60_000).map(create_row).collect();
+    let expected: Vec<_> = (0..60_000)
+        .map(|index| [create_row(index), vec![Scalar::Integer(index / 12_000 + 1)]].concat())
+        .collect();
+    let spec = WindowSpec {
+        partition_keys: vec![0],
+        order_keys: vec![create_ascending_key(1)],
+        functions: vec![WindowFunction::RowNumber],
+    };
+    for mode in MODES {
+        let (actual, _) = run_window(mode, &[DataType::Utf8View, DataType::Int64], &rows, &spec).unwrap();
+        assert_same_rows(&actual, &expected, &format!("{mode:?}"));
+    }
+}
+
+#[test]
 fn rank_filter_keeps_the_first_ranks_in_every_mode() {
     let mut dropped_count = 0;
     for seed in 0..100 {

@@ -104,6 +104,9 @@ impl Tracer<'_> {
                 let find_key = |column| spec.partition_keys.contains(&column).then_some(Expr::Column(column));
                 trace_input(input, estimate_size(input).get_sort_cost(), &find_key)
             }
+            NodeKind::RankFilter { input, spec } => trace_input(input, 0.0, &|column| {
+                spec.partition_keys.contains(&column).then_some(Expr::Column(column))
+            }),
             NodeKind::Join { build, probe, spec } => {
                 let costs = [
                     estimate_size(build).get_build_cost(),

@@ -1,6 +1,6 @@
-//! Packs the columns that are not sort keys into one binary column.
+//! Packs the columns that an operator only carries into one binary column.
 //!
-//! A page holds only a few rows of hundreds of columns, so sorting them by column would spend nearly all its time on
+//! A page holds only a few rows of hundreds of columns, so moving them by column would spend nearly all its time on
 //! creating arrays. Each packed value is a validity byte and, unless it is NULL, its bytes, which for a string
 //! follow its 32-bit length.
 
@@ -10,22 +10,22 @@ use plimsoll_page::{
     Batch, Column, Integer, Strings, StringsBuilder, Values, get_decoded_width, match_physical_type,
     match_values, prefetch,
 };
-use plimsoll_protocol::plan::SortKey;
+
+use crate::sort::iterate_slices;
 
 /// From this expected size, packing a row is faster than moving its columns.
 const MIN_PACKED_BYTES: usize = 768;
 const EXPECTED_STRING_BYTES: usize = 32;
 
-pub(super) struct Payload {
+pub(crate) struct Payload {
     types: Vec<DataType>,
     /// In ascending order. A packed batch has these columns, and then the packed one.
     key_columns: Vec<usize>,
 }
 
 impl Payload {
-    /// Returns `None` if the rows are narrow.
-    pub fn try_new(types: &[DataType], keys: &[SortKey]) -> Option<Self> {
-        let mut key_columns: Vec<_> = keys.iter().map(|key| key.column).collect();
+    /// Returns `None` if the columns other than `key_columns` are narrow.
+    pub fn try_new(types: &[DataType], mut key_columns: Vec<usize>) -> Option<Self> {
         key_columns.sort_unstable();
         key_columns.dedup();
         let payload = Self { types: types.to_vec(), key_columns };
@@ -40,18 +40,26 @@ impl Payload {
         (0..self.types.len()).filter(|column| self.key_columns.binary_search(column).is_err())
     }
 
-    /// Returns the types and the sort keys of packed batches.
-    pub fn get_packed_schema(&self, keys: &[SortKey]) -> (Vec<DataType>, Vec<SortKey>) {
-        let types = self.key_columns.iter().map(|&column| self.types[column].clone());
-        let find_column = |column| self.key_columns.partition_point(|&other| other < column);
-        (
-            types.chain([DataType::BinaryView]).collect(),
-            keys.iter().map(|key| key.map_column(find_column)).collect(),
-        )
+    pub fn list_packed_types(&self) -> Vec<DataType> {
+        self.key_columns
+            .iter()
+            .map(|&column| self.types[column].clone())
+            .chain([DataType::BinaryView])
+            .collect()
+    }
+
+    /// Returns the index of a key column in a packed batch.
+    pub fn find_packed_column(&self, column: usize) -> usize {
+        self.key_columns.partition_point(|&other| other < column)
+    }
+
+    /// Returns the row size for which a task needs scratch, since a row exists both packed and unpacked.
+    pub fn bound_row_bytes(&self, row_bytes: usize) -> usize {
+        row_bytes + row_bytes / 2 + self.bound_added_bytes()
     }
 
     /// Returns a bound on the bytes that unpacking adds to a row.
-    pub fn bound_added_bytes(&self) -> usize {
+    fn bound_added_bytes(&self) -> usize {
         self.iterate_columns().map(|column| get_decoded_width(&self.types[column])).sum()
     }
 
@@ -84,7 +92,8 @@ impl Payload {
         packed
     }
 
-    pub fn unpack_batch(&self, batch: &Batch) -> Batch {
+    /// Keeps the columns that follow the packed one.
+    fn unpack_batch(&self, batch: &Batch) -> Batch {
         let packed = Strings::try_from_array(&batch.columns[self.key_columns.len()])
             .expect("the last column is binary");
         let mut rows: Vec<_> = (0..batch.row_count).map(|row| packed.get_bytes(row)).collect();
@@ -100,8 +109,26 @@ impl Payload {
                 Column { values, nulls }.into_array(data_type)
             }
         };
-        Batch::new(self.types.iter().enumerate().map(unpack_column).collect(), batch.row_count)
+        let added_columns = batch.columns[self.key_columns.len() + 1..].iter().cloned();
+        Batch::new(
+            self.types.iter().enumerate().map(unpack_column).chain(added_columns).collect(),
+            batch.row_count,
+        )
     }
+}
+
+/// Yields `rows`, which `payload` has packed if there is one, unpacked in batches of at most `batch_bytes`.
+pub(crate) fn iterate_unpacked(
+    payload: Option<&Payload>,
+    rows: &Batch,
+    batch_bytes: usize,
+) -> impl Iterator<Item = Batch> {
+    iterate_slices(rows, batch_bytes, payload.map_or(0, Payload::bound_added_bytes)).map(move |batch| {
+        match payload {
+            Some(payload) => payload.unpack_batch(&batch),
+            None => batch,
+        }
+    })
 }
 
 /// Removes a validity byte and the integer that may follow it. NULL gives 0.
