@@ -165,6 +165,20 @@ def test_limit_lists_every_partition_that_it_needs(cluster, data, sql, expected)
     assert cluster.fetch_value(sql) == expected
 
 
+@pytest.mark.parametrize("large_day", [17, 99, 399])
+def test_many_partitions_share_requests(bucket, bucket_cluster, large_day):
+    file_counts = {day: 1 + day % 3 for day in range(400)} | {large_day: PAGE_LENGTH + 5}
+    keys = [f"day={day}/{index}" for day, count in file_counts.items() for index in range(count)]
+    keys += ["day=-1/a", "day=30/nested/a", "day=31/_temporary/a", "day=32/_SUCCESS"]
+    bucket.objects = {f"tables/t/{key}": ONE_ROW for key in keys}
+    bucket.objects |= {"tables/t/day=33/": b"", "tables/t/day=500/": b""}
+    prefixes = []
+    bucket.permit_listing = lambda prefix: not prefixes.append(prefix)
+    rows = bucket_cluster.fetch_rows("SELECT day, sum(v) FROM t GROUP BY day")
+    assert dict(rows) == file_counts | {-1: 1, 30: 2}
+    assert len(prefixes) < 200
+
+
 def test_unusual_key_affects_only_the_queries_that_select_it(bucket, bucket_cluster):
     keys = ["/x", "tables//x", "tables/../x", "tables/a\tb", "tables/t/day=1/a & b", "tables/t/day=2//a"]
     bucket.objects = dict.fromkeys(keys, ONE_ROW) | {"tables/t//": b"", "tables/t/day=1/": b"marker"}

@@ -49,7 +49,7 @@ class RequestHandler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         path, _, query = self.path.partition("?")
         if "list-type" in (parameters := dict(parse_qsl(query))):
-            self.send_listing(parameters.get("prefix", ""), parameters.get("continuation-token", ""))
+            self.send_listing(parameters)
         elif (content := self.server.objects.get(unquote(path).removeprefix("/bucket/"))) is None:
             self.send_error(HTTPStatus.NOT_FOUND)
         else:
@@ -64,15 +64,16 @@ class RequestHandler(BaseHTTPRequestHandler):
     def do_HEAD(self) -> None:
         self.do_GET()
 
-    def send_listing(self, prefix: str, first_key: str) -> None:
+    def send_listing(self, parameters: dict[str, str]) -> None:
+        prefix, first_key = parameters.get("prefix", ""), parameters.get("continuation-token", "")
         if not self.server.permit_listing(prefix):
             self.send_error(HTTPStatus.FORBIDDEN)
             return
         elements = {}
         for key, content in sorted(self.server.objects.items()):
-            if not key.startswith(prefix) or key < first_key:
+            if not key.startswith(prefix) or key < first_key or key <= parameters.get("start-after", ""):
                 continue
-            if common_prefix := key[: key.find("/", len(prefix)) + 1]:
+            if "delimiter" in parameters and (common_prefix := key[: key.find("/", len(prefix)) + 1]):
                 elements[common_prefix] = (
                     f"<CommonPrefixes><Prefix>{escape(common_prefix)}</Prefix></CommonPrefixes>"
                 )

@@ -89,23 +89,58 @@ impl HttpService for ListingClient {
     }
 }
 
+async fn request_page(bucket: &AmazonS3, prefix: &str, mut options: PaginatedListOptions) -> Result<Page> {
+    options.extensions.insert(OmitKeys);
+    let response = bucket.list_paginated(Some(prefix).filter(|prefix| !prefix.is_empty()), options).await;
+    let mut response = response.map_err(convert_storage_error)?;
+    let page = response.result.extensions.remove().expect("the client attaches each page");
+    Ok(Page { next_continuation_token: response.page_token, ..page })
+}
+
+/// Requests one page of the keys of `root_prefix` at all depths, from the first of the ascending `prefixes` on.
+/// Returns the entries of the leading prefixes whose keys are all in it.
+pub async fn list_leading_prefixes(
+    bucket: &AmazonS3,
+    root_prefix: &str,
+    prefixes: &[&str],
+) -> Result<Vec<Entries>> {
+    let offset = prefixes.first().and_then(|prefix| prefix.strip_suffix('/')).map(str::to_owned);
+    let page =
+        request_page(bucket, root_prefix, PaginatedListOptions { offset, ..Default::default() }).await?;
+    let objects = &page.contents[..];
+    // Only in a sorted page does a later key show that a prefix has no more.
+    if !objects.is_sorted_by_key(|object| &object.key) || !page.common_prefixes.is_empty() {
+        return Ok(Vec::new());
+    }
+    let collect_entries = |&prefix: &&str| {
+        let objects = &objects[objects.partition_point(|object| *object.key <= *prefix)..];
+        let count = objects.partition_point(|object| object.key.starts_with(prefix));
+        let mut entries = Entries { is_atomic: true, ..Default::default() };
+        for Object { key, size, e_tag, .. } in &objects[..count] {
+            let name = &key[prefix.len()..];
+            match name.split_once('/') {
+                Some((directory, _)) => entries.directories.push(directory.into()),
+                None => entries.files.push(describe_object(name, *size, e_tag.as_deref())),
+            }
+        }
+        (count < objects.len() || page.next_continuation_token.is_none()).then_some(entries)
+    };
+    Ok(prefixes.iter().map_while(collect_entries).collect())
+}
+
 /// Lists up to `page_limit` pages. Returns `None` if no key has `prefix`.
 pub async fn list_prefix(bucket: &AmazonS3, prefix: &str, page_limit: usize) -> Result<Option<Entries>> {
     let get_name = |key: &str| key.strip_prefix(prefix).map(str::to_owned);
     let mut options = PaginatedListOptions { delimiter: Some("/".into()), ..Default::default() };
-    options.extensions.insert(OmitKeys);
     let mut entries = Entries { is_atomic: true, ..Default::default() };
     for _ in 0..page_limit {
-        let response =
-            bucket.list_paginated(Some(prefix).filter(|prefix| !prefix.is_empty()), options.clone()).await;
-        let mut response = response.map_err(convert_storage_error)?;
-        let page: Page = response.result.extensions.remove().expect("the client attaches each page");
+        let page = request_page(bucket, prefix, options.clone()).await?;
         entries.files.extend(page.contents.iter().filter_map(|object| {
             Some(describe_object(&get_name(&object.key)?, object.size, object.e_tag.as_deref()))
         }));
         let prefixes = page.common_prefixes.iter();
         entries.directories.extend(prefixes.filter_map(|entry| get_name(entry.prefix.strip_suffix('/')?)));
-        options.page_token = response.page_token;
+        options.page_token = page.next_continuation_token;
         if options.page_token.is_none() {
             break;
         }

@@ -28,6 +28,17 @@ pub struct Entries {
     pub change_times: [i128; 2],
 }
 
+impl Entries {
+    fn sort_names(mut self) -> Self {
+        self.files.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+        self.directories.sort_unstable();
+        // A rename can show a name twice, and a server can repeat a prefix on the next page.
+        self.files.dedup_by(|left, right| left.name == right.name);
+        self.directories.dedup();
+        self
+    }
+}
+
 /// The names of a directory's first entries.
 #[derive(Debug, Default)]
 pub struct Preview {
@@ -38,20 +49,25 @@ pub struct Preview {
 impl Storage {
     /// Returns `None` if there is no directory at `url`. In a bucket, a directory exists while a key has its prefix.
     pub async fn list_directory(&self, url: &str) -> Result<Option<Entries>> {
-        let mut entries = match split_bucket(&format!("{url}/")) {
+        let entries = match split_bucket(&format!("{url}/")) {
             Some((bucket, prefix)) => {
                 bucket_listing::list_prefix(&*self.connect_bucket(bucket)?, prefix, usize::MAX).await?
             }
             None => run_blocking(url, file_system::list_directory).await?,
         };
-        if let Some(entries) = &mut entries {
-            entries.files.sort_unstable_by(|left, right| left.name.cmp(&right.name));
-            entries.directories.sort_unstable();
-            // A rename can show a name twice, and a server can repeat a prefix on the next page.
-            entries.files.dedup_by(|left, right| left.name == right.name);
-            entries.directories.dedup();
-        }
-        Ok(entries)
+        Ok(entries.map(Entries::sort_names))
+    }
+
+    /// Lists as many of the first `urls` as one request to a bucket covers. They are below `root_url`, end with a
+    /// slash, and ascend. A directory that does not exist has no entries.
+    pub async fn list_leading_directories(&self, root_url: &str, urls: &[&str]) -> Result<Vec<Entries>> {
+        let root_url = format!("{root_url}/");
+        let Some((bucket, root_prefix)) = split_bucket(&root_url) else { return Ok(Vec::new()) };
+        let prefixes = Vec::from_iter(urls.iter().map(|url| &url[root_url.len() - root_prefix.len()..]));
+        let listings =
+            bucket_listing::list_leading_prefixes(&*self.connect_bucket(bucket)?, root_prefix, &prefixes)
+                .await?;
+        Ok(listings.into_iter().map(Entries::sort_names).collect())
     }
 
     /// Like [`Self::list_directory`], but costs one request however large the directory is.

@@ -11,6 +11,7 @@ use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::{Entries, FileEntry, is_local, normalize_url};
 use tokio::sync::OnceCell;
 
+use super::batch_listing::list_in_batches;
 use super::commit_markers::remove_uncommitted_files;
 use super::file::{File, run_in_parallel};
 use super::footer::MAGIC;
@@ -129,6 +130,11 @@ impl Directory {
         self.listing.get_or_try_init(read_listing).await
     }
 
+    /// Uses `entries` in place of a request, unless the directory is listed.
+    pub async fn set_entries(&self, storage: &TableStorage, entries: Entries) -> Result<()> {
+        self.listing.get_or_try_init(|| self.interpret_entries(storage, entries)).await.map(drop)
+    }
+
     /// The directory must have been listed.
     pub fn get_listing(&self) -> &Listing {
         self.listing.get().expect("the directory is listed")
@@ -218,6 +224,8 @@ impl Directory {
                     selected.push(directory);
                 }
             }
+            list_in_batches(storage, &self.url, &unlisted).await?;
+            unlisted.retain(|directory| !directory.listing.initialized());
             let listings = stream::iter(unlisted).map(|directory| {
                 let storage = storage.clone();
                 run_in_parallel(async move { directory.load_listing(&storage).await.map(drop) })

@@ -4,6 +4,7 @@
 //! predicates are known, [`Table::freeze`] lists the partitions that they select. Every estimate and every attempt
 //! then uses that snapshot.
 
+mod batch_listing;
 mod combination;
 mod commit_markers;
 mod directory;
