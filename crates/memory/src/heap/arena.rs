@@ -5,6 +5,9 @@
 //!
 //! Purging a hole splits the huge page around it. Large runs, such as hash tables, therefore have a [`Zone`] of
 //! their own, which grows and shrinks by whole huge pages and does not share them with small runs.
+//!
+//! Enabling huge pages for one allocation waits for every other thread's page faults. So they stay enabled in each zone's
+//! *huge suffix*, where only whole huge pages have ever been taken or purged.
 
 use std::ops::Range;
 
@@ -57,6 +60,7 @@ pub struct Arena {
     cached_runs: [FreeRuns; 2],
     clean_runs: [FreeRuns; 2],
     metadata_bytes: [usize; 2],
+    huge_suffix_starts: [usize; 2],
     limit_bytes: usize,
     statistics: HeapStatistics,
 }
@@ -71,9 +75,11 @@ impl Arena {
             cached_runs: [FreeRuns::new(), FreeRuns::new()],
             clean_runs: [FreeRuns::new(), FreeRuns::new()],
             metadata_bytes: [0; 2],
+            huge_suffix_starts: [0, ZONE_PAGE_COUNT],
             limit_bytes: usize::MAX,
             statistics: HeapStatistics::default(),
         };
+        arena.mapping.enable_huge_pages(0..ARENA_PAGE_COUNT, true);
         // The pages around each zone stay used, so that every run has two neighbours.
         arena.insert_run(1..ZONE_PAGE_COUNT - 1, State::Clean);
         arena.insert_run(ZONE_PAGE_COUNT..ARENA_PAGE_COUNT - 1, State::Clean);
@@ -100,6 +106,8 @@ impl Arena {
         for page in huge_pages.clone().step_by(HUGE_PAGE_COUNT) {
             is_huge &= std::mem::replace(&mut self.tags[page].is_huge, true);
         }
+        let suffix_start = self.huge_suffix_starts[Zone::find(pages.start) as usize];
+        let huge_pages = huge_pages.start..huge_pages.end.min(suffix_start);
         Some(Grant { pages, is_zero, huge_pages: if is_huge { 0..0 } else { huge_pages } })
     }
 
@@ -156,6 +164,7 @@ impl Arena {
                 .then_some(())?;
                 continue;
             }
+            self.shorten_huge_suffix(&clean_pages);
             let added_bytes = cost_bytes - clean_pages.len() * PAGE_BYTES;
             self.metadata_bytes[zone as usize] += added_bytes;
             self.statistics.metadata_bytes += added_bytes;
@@ -237,6 +246,7 @@ impl Arena {
             _ => return false,
         };
         self.remove_pages(start, pages.clone());
+        self.shorten_huge_suffix(&pages);
         for page in (pages.start / HUGE_PAGE_COUNT * HUGE_PAGE_COUNT..pages.end).step_by(HUGE_PAGE_COUNT) {
             let is_partial = page < pages.start || page + HUGE_PAGE_COUNT > pages.end;
             if std::mem::take(&mut self.tags[page].is_huge) && is_partial {
@@ -248,6 +258,17 @@ impl Arena {
         self.statistics.purged_bytes += pages.len() * PAGE_BYTES;
         self.insert_run(pages, State::Clean);
         true
+    }
+
+    /// Must precede a change in whether `pages` are resident.
+    fn shorten_huge_suffix(&mut self, pages: &Range<usize>) {
+        let suffix_start = &mut self.huge_suffix_starts[Zone::find(pages.start) as usize];
+        let boundary =
+            [pages.end, pages.start].into_iter().find(|page| !page.is_multiple_of(HUGE_PAGE_COUNT));
+        if let Some(page) = boundary.filter(|page| *page > *suffix_start) {
+            let end = page.next_multiple_of(HUGE_PAGE_COUNT);
+            self.mapping.enable_huge_pages(std::mem::replace(suffix_start, end)..end, false);
+        }
     }
 
     /// Marks `pages` of the free run at `run_start` as used.

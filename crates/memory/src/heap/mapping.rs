@@ -49,17 +49,20 @@ impl Mapping {
         (address.addr() - self.base.addr()) / PAGE_BYTES
     }
 
-    /// Makes whole huge pages resident, if the kernel has any. The caller must own `pages`.
-    ///
-    /// The advice is withdrawn at once. Otherwise the kernel would later fill in pages that were purged.
+    /// Where huge pages are enabled, the kernel may make all of one resident as soon as any part of it is.
+    pub fn enable_huge_pages(self, pages: Range<usize>, is_enabled: bool) {
+        self.advise(pages, if is_enabled { libc::MADV_HUGEPAGE } else { libc::MADV_NOHUGEPAGE });
+    }
+
+    /// Makes whole huge pages resident where they are not enabled, if the kernel has any. The caller must own `pages`.
     pub fn back_with_huge_pages(self, pages: Range<usize>) {
         const MADV_COLLAPSE: libc::c_int = 25;
-        self.advise(pages.clone(), libc::MADV_HUGEPAGE);
+        self.enable_huge_pages(pages.clone(), true);
         for page in pages.clone().step_by(HUGE_PAGE_COUNT) {
             self.advise(page..page + 1, libc::MADV_POPULATE_WRITE);
         }
         self.advise(pages.clone(), MADV_COLLAPSE);
-        self.advise(pages, libc::MADV_NOHUGEPAGE);
+        self.enable_huge_pages(pages, false);
     }
 
     /// Makes the pages resident at once. Otherwise each would take a fault, or two if it were first read.
