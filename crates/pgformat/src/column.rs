@@ -9,6 +9,7 @@ use plimsoll_expr::{MICROSECONDS_PER_DAY, Zone, format};
 use plimsoll_protocol::{Result, error};
 use postgres_types::{Kind, Type};
 
+use crate::cells::{Cell, format_dates, format_numbers};
 use crate::numeric::write_binary_decimal;
 use crate::{POSTGRES_EPOCH_DAYS, get_postgres_type};
 
@@ -116,6 +117,18 @@ impl Column {
             },
         };
         Ok(Self { nulls: array.logical_nulls().filter(|nulls| nulls.null_count() > 0), values })
+    }
+
+    /// Returns the text of each row, if that is faster than [`Self::write_text`]. That of a NULL is arbitrary.
+    pub fn format_cells(&self) -> Option<Vec<Cell>> {
+        match &self.values {
+            Values::Int16(values) => format_numbers(values, 0),
+            Values::Int32(values) => format_numbers(values, 0),
+            Values::Int64(values) => format_numbers(values, 0),
+            Values::Decimal(values, scale) => format_numbers(values, *scale),
+            Values::Date(values) => format_dates(values),
+            _ => None,
+        }
     }
 
     #[inline]

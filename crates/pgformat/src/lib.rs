@@ -1,5 +1,6 @@
 //! Arrow values and rows in PostgreSQL's text and binary formats. This crate does no I/O.
 
+mod cells;
 mod column;
 mod numeric;
 mod parameter;

@@ -79,6 +79,9 @@ impl RowEncoder {
             _ => vec![false; columns.len()],
         };
         assert_eq!(is_text.len(), columns.len(), "each column needs one format");
+        let cells = Vec::from_iter(
+            columns.iter().zip(&is_text).map(|(column, is_text)| is_text.then(|| column.format_cells())?),
+        );
         for row in 0..batch.num_rows() {
             self.write_row(&mut output, |output| match &self.format {
                 RowFormat::Delimited(format) => format.write_line(output, &columns, |output, column| {
@@ -86,7 +89,13 @@ impl RowEncoder {
                 }),
                 RowFormat::Fields(_) | RowFormat::BinaryCopy => {
                     output.extend_from_slice(&(columns.len() as u16).to_be_bytes());
-                    for (column, &is_text) in columns.iter().zip(&is_text) {
+                    for ((column, &is_text), cells) in columns.iter().zip(&is_text).zip(&cells) {
+                        if let Some(cells) = cells
+                            && !column.is_null(row)
+                        {
+                            cells[row].write_field(output);
+                            continue;
+                        }
                         column.write_field(output, row, |output| match is_text {
                             true => column.write_text(output, row),
                             false => column.write_binary(output, row),

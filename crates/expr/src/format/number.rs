@@ -5,7 +5,8 @@ use std::fmt::LowerExp;
 const TEN_TO_THE_EIGHTH: u64 = 100_000_000;
 
 /// Returns the eight decimal digits of `value`, which is below 10^8, with the first in the lowest byte.
-fn split_digits(value: u64) -> u64 {
+#[inline]
+pub fn split_digits(value: u64) -> u64 {
     let halves = (value / 10_000) | (value % 10_000) << 32;
     let hundreds = ((halves * 10_486) >> 20) & 0x0000_007f_0000_007f;
     let pairs = hundreds | (halves - hundreds * 100) << 16;
