@@ -2,8 +2,13 @@
 //!
 //! Between calls an Arrow part holds only its file's small buffer. A Parquet part also holds a row group and
 //! a footer, both reserved and revocable: when memory is refused it ends the row group, and then the part.
+//!
+//! Concurrent calls of a large result write several parts at once, each in a *slot*. Calls that do not overlap all use
+//! the first slot, so they keep their order.
 
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
@@ -34,6 +39,11 @@ const CHUNK_METADATA_BYTES: usize = 1 << 10;
 const UNRESERVED_FOOTER_BYTES: usize = 64 << 10;
 /// Each dictionary starts with a hash table of tens of kilobytes, before anything can be reserved for it.
 const MAX_DICTIONARY_COLUMNS: usize = 24;
+const MAX_SLOT_COUNT: usize = 16;
+/// One more slot may be used each time that this much more has been written.
+const SLOT_INTERVAL_BYTES: u64 = 8 << 20;
+/// What each slot after the first reserves for its buffers and its empty encoder.
+const SLOT_BYTES: usize = 1 << 20;
 
 pub struct ResultWriter(Arc<SharedState>);
 
@@ -41,14 +51,26 @@ struct SharedState {
     destination: Destination,
     schema: SchemaRef,
     quota_bytes: u64,
-    state: Mutex<State>,
+    memory: QueryMemory,
+    slots: [Mutex<State>; MAX_SLOT_COUNT],
+    slot_usage: Mutex<SlotUsage>,
+    part_count: AtomicU32,
+    written_bytes: AtomicU64,
+    /// The value of `written_bytes` when the parts of all partitions were last measured.
+    measured_at_bytes: AtomicU64,
+}
+
+struct SlotUsage {
+    /// The calls that hold or wait for each slot that is in use.
+    call_counts: Vec<usize>,
+    reservation: Reservation,
 }
 
 struct State {
     encoder: Option<Encoder>,
     row_count: u64,
-    /// This partition's bytes when the parts of all partitions were last measured.
-    measured_at_bytes: u64,
+    /// The bytes of the slot's parts that are counted in [`SharedState::written_bytes`].
+    counted_bytes: u64,
     parts: Vec<ResultPart>,
     reservation: Reservation,
     /// After a failure the open part is incomplete, so every later call fails too.
@@ -80,14 +102,21 @@ impl ResultWriter {
             destination: Destination { store, target: spec.target, attempt_id, partition, staging_directory },
             schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())),
             quota_bytes: spec.quota_bytes,
-            state: Mutex::new(State {
-                encoder: None,
-                row_count: 0,
-                measured_at_bytes: 0,
-                parts: vec![],
-                reservation,
-                failure: None,
+            memory: memory.clone(),
+            slots: std::array::from_fn(|_| {
+                Mutex::new(State {
+                    encoder: None,
+                    row_count: 0,
+                    counted_bytes: 0,
+                    parts: vec![],
+                    reservation: reservation.create_sibling(),
+                    failure: None,
+                })
             }),
+            slot_usage: Mutex::new(SlotUsage { call_counts: vec![0], reservation }),
+            part_count: 0.into(),
+            written_bytes: 0.into(),
+            measured_at_bytes: 0.into(),
         });
         if spec.target == ResultTarget::Table {
             memory.register_holder(Arc::downgrade(&shared) as Weak<dyn Revocable>);
@@ -95,7 +124,7 @@ impl ResultWriter {
         Self(shared)
     }
 
-    /// Appends rows. The result keeps the order of the calls.
+    /// Appends rows. The result keeps the order of the calls, unless any overlap.
     pub fn write(&self, batch: Batch) -> Result<()> {
         if batch.row_count == 0 {
             return Ok(());
@@ -103,31 +132,53 @@ impl ResultWriter {
         let options = RecordBatchOptions::new().with_row_count(Some(batch.row_count));
         let batch =
             RecordBatch::try_new_with_options(self.0.schema.clone(), batch.compact().columns, &options)?;
-        self.0.lock_state().update(|state| self.0.append(state, &batch))
+        let slot = self.0.choose_slot();
+        let result = self.0.lock_slot(slot).update(|state| self.0.append(state, &batch));
+        self.0.slot_usage.lock().call_counts[slot] -= 1;
+        result
     }
 
     /// Makes all parts durable and returns them.
     pub fn finish(&self) -> Result<Vec<ResultPart>> {
         let destination = &self.0.destination;
-        self.0.lock_state().update(|state| {
-            // A table with no rows still needs a file for its schema.
-            if destination.target == ResultTarget::Table
-                && destination.partition == 0
-                && state.parts.is_empty()
-            {
-                self.0.open_part(state)?;
-            }
-            state.close_part()?;
-            Ok(std::mem::take(&mut state.parts))
-        })
+        // A table with no rows still needs a file for its schema.
+        if destination.target == ResultTarget::Table
+            && destination.partition == 0
+            && self.0.part_count.load(Relaxed) == 0
+        {
+            self.0.lock_slot(0).update(|state| self.0.open_part(state).map(drop))?;
+        }
+        let mut parts = Vec::new();
+        for mut state in (0..MAX_SLOT_COUNT).map(|slot| self.0.lock_slot(slot)) {
+            state.update(State::close_part)?;
+            parts.append(&mut state.parts);
+        }
+        parts.sort_unstable_by_key(|part| part.sequence);
+        Ok(parts)
     }
 }
 
 impl SharedState {
-    fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.state.try_lock().unwrap_or_else(|| {
+    /// Returns the least busy slot. Slots are added as the result grows, so that few parts are small.
+    fn choose_slot(&self) -> usize {
+        let SlotUsage { call_counts, reservation } = &mut *self.slot_usage.lock();
+        if !call_counts.contains(&0)
+            && call_counts.len() < MAX_SLOT_COUNT
+            && self.written_bytes.load(Relaxed) >= SLOT_INTERVAL_BYTES * call_counts.len() as u64
+            && self.memory.has_spare_memory()
+            && reservation.try_grow(SLOT_BYTES)
+        {
+            call_counts.push(0);
+        }
+        let slot = (0..call_counts.len()).min_by_key(|&slot| call_counts[slot]).expect("there is a slot");
+        call_counts[slot] += 1;
+        slot
+    }
+
+    fn lock_slot(&self, slot: usize) -> MutexGuard<'_, State> {
+        self.slots[slot].try_lock().unwrap_or_else(|| {
             self.destination.store.storage.notify_before_io();
-            self.state.lock()
+            self.slots[slot].lock()
         })
     }
 
@@ -135,7 +186,7 @@ impl SharedState {
         if let Some(encoder) = state.encoder.take() {
             return Ok(state.encoder.insert(encoder));
         }
-        let file = PartFile::new(self.destination.clone(), state.parts.len() as u32);
+        let file = PartFile::new(self.destination.clone(), self.part_count.fetch_add(1, Relaxed));
         Ok(state.encoder.insert(match self.destination.target {
             ResultTarget::Client | ResultTarget::Memory => Encoder::Arrow(Box::new(
                 StreamWriter::try_new(file, &self.schema).map_err(build_write_error)?,
@@ -172,10 +223,12 @@ impl SharedState {
 
     /// Checks this partition's bytes on every call, and those of all partitions now and then.
     fn enforce_quota(&self, state: &mut State, open_part_bytes: u64) -> Result<()> {
-        let own_bytes = open_part_bytes + state.parts.iter().map(|part| part.byte_count).sum::<u64>();
-        if own_bytes >= state.measured_at_bytes + MEASUREMENT_INTERVAL_BYTES.max(state.measured_at_bytes / 8)
-        {
-            state.measured_at_bytes = own_bytes;
+        let slot_bytes = open_part_bytes + state.parts.iter().map(|part| part.byte_count).sum::<u64>();
+        let added_bytes = slot_bytes - std::mem::replace(&mut state.counted_bytes, slot_bytes);
+        let own_bytes = self.written_bytes.fetch_add(added_bytes, Relaxed) + added_bytes;
+        let measured_at_bytes = self.measured_at_bytes.load(Relaxed);
+        if own_bytes >= measured_at_bytes + MEASUREMENT_INTERVAL_BYTES.max(measured_at_bytes / 8) {
+            self.measured_at_bytes.store(own_bytes, Relaxed);
             let Destination { store, target, attempt_id, .. } = &self.destination;
             let prefix = get_attempt_prefix(*target, *attempt_id);
             check_quota(store.storage.block_on(store.measure_directory(&prefix))?, self.quota_bytes)?;
@@ -219,11 +272,15 @@ impl State {
 
 impl Revocable for SharedState {
     fn get_revocable_bytes(&self) -> usize {
-        self.state.try_lock().map_or(0, |state| state.reservation.get_bytes())
+        self.slots.iter().filter_map(Mutex::try_lock).map(|state| state.reservation.get_bytes()).sum()
     }
 
-    fn revoke(&self, _bytes: usize) {
-        if let Some(mut state) = self.state.try_lock() {
+    fn revoke(&self, mut bytes: usize) {
+        for mut state in self.slots.iter().rev().filter_map(Mutex::try_lock) {
+            if bytes == 0 || state.reservation.get_bytes() == 0 {
+                continue;
+            }
+            bytes = bytes.saturating_sub(state.reservation.get_bytes());
             // The next call of the writer reports a failure.
             state.update(State::close_part).ok();
         }

@@ -120,3 +120,21 @@ async fn a_table_is_written_whole_with_any_memory() {
     // With no memory, each batch is a row group, and the footer's limit ends the first file.
     assert_eq!(row_group_counts, [(2, 200_000usize.div_ceil(4096)), (1, 1)]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_writes_lose_no_row_and_later_ones_keep_their_order() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, attempt_id) = (open_store(directory.path()).await, build_attempt_id(1, 1));
+    let writer = &create_writer(&store, attempt_id, 0, &build_spec(Client), &create_memory(64 << 20));
+    std::thread::scope(|scope| {
+        for start in (0..1_200_000).step_by(200_000) {
+            scope.spawn(move || write_rows(writer, start..start + 200_000).unwrap());
+        }
+    });
+    write_rows(writer, 1_200_000..1_600_000).unwrap();
+    let manifest = publish_parts(&store, attempt_id, Client, writer.finish().unwrap()).await.unwrap();
+    let mut ids = read_ids(&store, manifest).await.unwrap();
+    assert!(ids.iter().filter(|&&id| id >= 1_200_000).is_sorted());
+    ids.sort_unstable();
+    assert!(ids.into_iter().eq(0..1_600_000));
+}
