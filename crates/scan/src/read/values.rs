@@ -147,6 +147,7 @@ impl Values {
         macro_rules! append {
             ($output:ident, $dictionary:ident) => {{
                 let dictionary = &$dictionary[..];
+                prefetch_entries(dictionary, &indexes);
                 // SAFETY: each of `indexes` is one of those that `Entries::check` checked against this dictionary.
                 let look_up = |&index: &u32| unsafe { *dictionary.get_unchecked(index as usize) };
                 $output.extend(indexes.iter().map(look_up))
@@ -209,6 +210,16 @@ impl Values {
             }
         }
         Ok(())
+    }
+}
+
+/// A join or aggregation evicts the dictionary between batches, and it returns faster in order than at random.
+fn prefetch_entries<T>(dictionary: &[T], indexes: &[u32]) {
+    let sample = indexes.iter().step_by(indexes.len() / 32 + 1).map(|&index| index as usize);
+    let entries = &dictionary[sample.clone().min().unwrap_or(0)..sample.max().unwrap_or(0)];
+    let lines = entries.chunks(64 / size_of::<T>());
+    if lines.len() <= indexes.len() {
+        lines.for_each(|line| plimsoll_page::prefetch(line.as_ptr()));
     }
 }
 
