@@ -9,7 +9,7 @@ use plimsoll_expr::{MICROSECONDS_PER_DAY, Zone, format};
 use plimsoll_protocol::{Result, error};
 use postgres_types::{Kind, Type};
 
-use crate::cells::{Cell, format_dates, format_numbers};
+use crate::cells::{Cells, format_dates, format_numbers};
 use crate::numeric::write_binary_decimal;
 use crate::{POSTGRES_EPOCH_DAYS, get_postgres_type};
 
@@ -119,14 +119,14 @@ impl Column {
         Ok(Self { nulls: array.logical_nulls().filter(|nulls| nulls.null_count() > 0), values })
     }
 
-    /// Returns the text of each row, if that is faster than [`Self::write_text`]. That of a NULL is arbitrary.
-    pub fn format_cells(&self) -> Option<Vec<Cell>> {
+    /// Returns the text of `rows`, if that is faster than [`Self::write_text`]. That of a NULL is arbitrary.
+    pub fn format_cells(&self, rows: std::ops::Range<usize>) -> Option<Cells> {
         match &self.values {
-            Values::Int16(values) => format_numbers(values, 0),
-            Values::Int32(values) => format_numbers(values, 0),
-            Values::Int64(values) => format_numbers(values, 0),
-            Values::Decimal(values, scale) => format_numbers(values, *scale),
-            Values::Date(values) => format_dates(values),
+            Values::Int16(values) => format_numbers(&values[rows], 0),
+            Values::Int32(values) => format_numbers(&values[rows], 0),
+            Values::Int64(values) => format_numbers(&values[rows], 0),
+            Values::Decimal(values, scale) => format_numbers(&values[rows], *scale),
+            Values::Date(values) => format_dates(&values[rows]),
             _ => None,
         }
     }

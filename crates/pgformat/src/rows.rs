@@ -11,6 +11,8 @@ use crate::column::{Column, quote_tail};
 const BINARY_COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 /// Sizes the output buffer, which grows if that is too little.
 const ESTIMATED_FIELD_BYTES: usize = 14;
+/// The rows whose numbers are formatted together, and stay in the cache until they are written.
+const BLOCK_ROWS: usize = 2048;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ValueFormat {
@@ -79,10 +81,16 @@ impl RowEncoder {
             _ => vec![false; columns.len()],
         };
         assert_eq!(is_text.len(), columns.len(), "each column needs one format");
-        let cells = Vec::from_iter(
-            columns.iter().zip(&is_text).map(|(column, is_text)| is_text.then(|| column.format_cells())?),
-        );
+        let mut cells = Vec::new();
         for row in 0..batch.num_rows() {
+            if row % BLOCK_ROWS == 0 {
+                let rows = row..batch.num_rows().min(row + BLOCK_ROWS);
+                cells = columns
+                    .iter()
+                    .zip(&is_text)
+                    .map(|(column, is_text)| is_text.then(|| column.format_cells(rows.clone()))?)
+                    .collect();
+            }
             self.write_row(&mut output, |output| match &self.format {
                 RowFormat::Delimited(format) => format.write_line(output, &columns, |output, column| {
                     (!column.is_null(row)).then(|| column.write_text(output, row)).is_some()
@@ -93,7 +101,7 @@ impl RowEncoder {
                         if let Some(cells) = cells
                             && !column.is_null(row)
                         {
-                            cells[row].write_field(output);
+                            cells.write_field(output, row % BLOCK_ROWS);
                             continue;
                         }
                         column.write_field(output, row, |output| match is_text {

@@ -5,9 +5,9 @@ use std::fmt::LowerExp;
 const TEN_TO_THE_EIGHTH: u64 = 100_000_000;
 
 /// Returns the eight decimal digits of `value`, which is below 10^8, with the first in the lowest byte.
-#[inline]
-pub fn split_digits(value: u64) -> u64 {
-    let halves = (value / 10_000) | (value % 10_000) << 32;
+#[inline(always)]
+pub fn split_digits(value: u32) -> u64 {
+    let halves = u64::from(value / 10_000) | u64::from(value % 10_000) << 32;
     let hundreds = ((halves * 10_486) >> 20) & 0x0000_007f_0000_007f;
     let pairs = hundreds | (halves - hundreds * 100) << 16;
     let tens = ((pairs * 103) >> 10) & 0x000f_000f_000f_000f;
@@ -17,7 +17,7 @@ pub fn split_digits(value: u64) -> u64 {
 /// Writes `value`, which is below 10^8, with at least `width` digits. `width` is from 1 to 8.
 #[inline]
 pub fn write_padded(output: &mut Vec<u8>, value: u64, width: u32) {
-    let digits = split_digits(value);
+    let digits = split_digits(value as u32);
     let skipped_count = (digits.trailing_zeros() / 8).min(8 - width);
     // A copy of a fixed size is one store, and one of a variable size is a call.
     output.extend_from_slice(&((digits | 0x3030_3030_3030_3030) >> (skipped_count * 8)).to_le_bytes());
