@@ -61,7 +61,7 @@ impl HotKeyRouter {
             (assign_partitions(&hashes, &self.map), self.map.get_partition_count() as u32);
         let mut hot_rows = Vec::new();
         for &hot_hash in &hot_hashes {
-            let mut is_hot = select_hashes(&hashes, u64::MAX, hot_hash);
+            let mut is_hot = select_hashes(&hashes, move |hash| hash == hot_hash);
             if hot_hash == self.null_hash {
                 // One integer shares this hash, and its rows must reach their destination too.
                 let Some(nulls) = batch.columns[self.keys[0]].logical_nulls() else { continue };
@@ -105,17 +105,17 @@ fn hash_keys(batch: &Batch, keys: &[usize]) -> Vec<u64> {
     hash_rows(keys.iter().map(|&column| &batch.columns[column]), batch.row_count)
 }
 
-/// Returns which of `hashes` equal `value` in the bits of `mask`.
-pub(crate) fn select_hashes(hashes: &[u64], mask: u64, value: u64) -> BooleanBuffer {
+/// Like [`BooleanBuffer::collect_bool`], but with vector instructions.
+pub(crate) fn select_hashes(hashes: &[u64], is_selected: impl Fn(u64) -> bool + Copy) -> BooleanBuffer {
     let (blocks, tail) = hashes.as_chunks::<64>();
     let mut words = vec![0u64; blocks.len() + 1];
     vectorize! {
-        let (mask, value) = (mask, value);
+        let is_selected = is_selected;
         let last_block = std::array::from_fn(|index| tail.get(index).copied().unwrap_or(0));
         for (word, block) in words.iter_mut().zip(blocks.iter().chain([&last_block])) {
             let mut bits = 0u64;
             for (index, hash) in block.iter().enumerate() {
-                bits |= if hash & mask == value { 1 << index } else { 0 };
+                bits |= if is_selected(*hash) { 1 << index } else { 0 };
             }
             *word = bits.to_le();
         }

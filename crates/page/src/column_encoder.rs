@@ -171,14 +171,14 @@ fn choose_offset_coding(column: &Column, range: ValueRange, page_rows: usize) ->
 /// Divides multiples of a divisor with one multiplication. It maps the 64-bit integers one to one, so any other
 /// dividend gives a result that is no multiple's quotient.
 #[derive(Clone, Copy)]
-struct ExactDivider {
+pub struct ExactDivider {
     /// Of the divisor's odd factor, modulo 2^64.
     inverse: u64,
     zero_count: u32,
 }
 
 impl ExactDivider {
-    fn new(divisor: u64) -> Self {
+    pub fn new(divisor: u64) -> Self {
         let zero_count = divisor.trailing_zeros();
         let odd_factor = divisor >> zero_count;
         // Each step of Newton's method doubles the number of correct bits, of which there are 3 at first.
@@ -188,7 +188,7 @@ impl ExactDivider {
     }
 
     #[inline(always)]
-    fn divide(self, dividend: i64) -> u64 {
+    pub fn divide(self, dividend: i64) -> u64 {
         (dividend as u64).wrapping_mul(self.inverse).rotate_right(self.zero_count)
     }
 }

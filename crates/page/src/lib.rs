@@ -26,6 +26,7 @@ pub use column::{
     BUFFER_OVERHEAD_BYTES, Column, Integer, MAX_INLINE_LENGTH, STRING_COPY_BYTES, Strings, StringsBuilder,
     ValueRange, Values, build_view, extend_from_words,
 };
+pub use column_encoder::ExactDivider;
 pub use decode::{decode_batch, decode_batches};
 pub use dictionary::Dictionary;
 pub use encode::{EncodedPages, Pages, encode_batch, encode_partitions};

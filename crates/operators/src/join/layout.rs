@@ -9,32 +9,28 @@ use arrow::array::{ArrayRef, Int8Array, UInt32Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
 use plimsoll_page::{
-    Column, Integer, MAX_INLINE_LENGTH, Strings, StringsBuilder, ValueRange, Values, extend_from_words,
-    hash_rows, match_physical_type, match_values, unmix, vectorize,
+    Column, ExactDivider, Integer, Strings, ValueRange, Values, extend_from_words, hash_rows,
+    match_physical_type, match_values, unmix, vectorize,
 };
 
 use super::dictionary::Dictionary;
-use super::row::{Field, Row, Rows};
+use super::row::{Field, Row, RowWords, Rows};
+use super::strings::{STRING_PADDING_BYTES, StringContent, has_inline_strings};
 
 pub const MAX_COPIED_ROW_BYTES: usize = 64;
-/// The bytes after the last string, which let any string be read as a whole block.
-const STRING_PADDING_BYTES: usize = plimsoll_page::STRING_COPY_BYTES;
-/// Linux maps nothing above this many address bits unless a process asks for it.
-const ADDRESS_BITS: u32 = 48;
 /// The hash bits that select one of the 32 slots of a directory bucket.
 pub const SLOT_BITS: u32 = 5;
 /// The fingerprint bits of a hash that replaces no key. Distinct keys then hardly ever share a run.
 const INEXACT_FINGERPRINT_BITS: u32 = 35;
 const MAX_ROWS_PER_BUCKET: u64 = 6;
-/// Strings stand in their rows if they have at most the first length, and differ by at most the second.
-const INLINE_STRING_LIMITS: [(i128, i128); 2] = [(24, 24), (64, 8)];
 
 enum Encoding {
     /// The column is the last key, and is recovered from the hash and the other keys.
     Hash,
-    /// An offset from the column's minimum, in as few bits as its range needs.
+    /// An offset from the column's minimum, over a common divisor, in as few bits as its range needs.
     Packed {
         base: i64,
+        divisor: u64,
         offset: Field,
     },
     Wide {
@@ -52,36 +48,26 @@ enum Encoding {
     },
 }
 
-enum StringContent {
-    /// Each field but the last has 8 bytes.
-    Inline(Vec<Field>),
-    /// The address of the bytes, which the table owns.
-    Address(Field),
-}
-
 impl Encoding {
     fn choose(column: &ColumnSummary, allocate: &mut impl FnMut(u32) -> Field) -> Self {
         let (range, is_string) = (&column.range, Strings::is_string_type(column.data_type));
-        match (range.get_base_and_width(), &column.dictionary) {
+        let divisor = column.divisor;
+        let packing = range.get_base_and_width().map(|(base, width)| match width {
+            0 => (base, 0),
+            _ => (base, u128::BITS - (range.max.abs_diff(range.min) / u128::from(divisor)).leading_zeros()),
+        });
+        match (packing, &column.dictionary) {
             (None, _) => Self::Wide { low: allocate(64), high: allocate(64) },
             // Decoding an integer is worth a byte.
             (Some((_, width)), Some(dictionary)) if is_string || dictionary.get_code_width() + 8 <= width => {
                 Self::Code { dictionary: dictionary.clone(), code: allocate(dictionary.get_code_width()) }
             }
-            (Some((base, width)), _) if !is_string => Self::Packed { base, offset: allocate(width) },
-            (Some((min_length, width)), _) => {
-                let (length, max_length) = (allocate(width), range.max.max(0));
-                let is_within =
-                    |(limit, spread)| max_length <= limit && max_length - i128::from(min_length) <= spread;
-                let content = if INLINE_STRING_LIMITS.into_iter().any(is_within) {
-                    let widths =
-                        (0..max_length).step_by(8).map(|start| 8 * (max_length - start).min(8) as u32);
-                    StringContent::Inline(widths.map(allocate).collect())
-                } else {
-                    StringContent::Address(allocate(ADDRESS_BITS))
-                };
-                Self::String { min_length, length, content }
-            }
+            (Some((base, width)), _) if !is_string => Self::Packed { base, divisor, offset: allocate(width) },
+            (Some((min_length, width)), _) => Self::String {
+                min_length,
+                length: allocate(width),
+                content: StringContent::allocate(min_length.into(), range.max.max(0), allocate),
+            },
         }
     }
 }
@@ -90,6 +76,8 @@ impl Encoding {
 pub struct ColumnSummary<'a> {
     pub data_type: &'a DataType,
     pub range: ValueRange,
+    /// A positive divisor of every value.
+    pub divisor: u64,
     pub dictionary: Option<Arc<Dictionary>>,
     pub is_in_hash: bool,
 }
@@ -98,6 +86,8 @@ struct ColumnLayout {
     data_type: DataType,
     encoding: Encoding,
     validity: Option<Field>,
+    /// 0 unless the values are strings.
+    max_length: usize,
 }
 
 impl ColumnLayout {
@@ -170,6 +160,11 @@ impl RowLayout {
         };
         let create_column = |column: &ColumnSummary| ColumnLayout {
             data_type: column.data_type.clone(),
+            max_length: if Strings::is_string_type(column.data_type) {
+                column.range.max.max(0) as usize
+            } else {
+                0
+            },
             encoding: if column.is_in_hash {
                 Encoding::Hash
             } else {
@@ -191,6 +186,42 @@ impl RowLayout {
 
     pub fn is_column_in_hash(&self, column: usize) -> bool {
         matches!(self.columns[column].encoding, Encoding::Hash)
+    }
+
+    pub fn get_max_length(&self, column: usize) -> usize {
+        self.columns[column].max_length
+    }
+
+    /// Returns true only if `column` of each of `rows` equals the next value that `mask` selects from `array`. It
+    /// compares packed values, which is quicker than gathering them, and returns false for encodings that it lacks.
+    pub fn proves_equality(
+        &self,
+        column: usize,
+        rows: &RowWords,
+        array: &ArrayRef,
+        mask: &BooleanBuffer,
+    ) -> bool {
+        let (
+            ColumnLayout {
+                encoding: Encoding::String { min_length, length, content: StringContent::Inline(fields) },
+                validity,
+                ..
+            },
+            Some(values),
+        ) = (&self.columns[column], Strings::try_from_array(array))
+        else {
+            return false;
+        };
+        let mut strings = Vec::with_capacity(mask.count_set_bits());
+        mask.set_slices()
+            .for_each(|(start, end)| strings.extend((start..end).map(|row| values.get_bytes(row))));
+        array.nulls().is_none_or(|nulls| (mask & nulls.inner()).count_set_bits() == strings.len())
+            && validity.is_none_or(|field| rows.read_field(field).all(|bit| bit == 1))
+            && rows
+                .read_field(*length)
+                .zip(&strings)
+                .all(|(offset, bytes)| *min_length as usize + offset as usize == bytes.len())
+            && has_inline_strings(fields, rows, &strings)
     }
 
     /// Fills zeroed `rows`, and appends to `strings` the buffers that they point to.
@@ -219,8 +250,11 @@ impl RowLayout {
                 (Encoding::Code { dictionary, code }, _) => {
                     code.write(rows, stride, dictionary.encode_values(array).into_iter().map(u64::from));
                 }
-                (&Encoding::Packed { base, offset }, values) => match_values!(values,
-                    integers => offset.write(rows, stride, integers.iter().map(move |value| value.to_word().wrapping_sub(base) as u64)),
+                (&Encoding::Packed { base, divisor, offset }, values) => match_values!(values,
+                    integers => {
+                        let divider = ExactDivider::new(divisor);
+                        offset.write(rows, stride, integers.iter().map(move |value| divider.divide(value.to_word().wrapping_sub(base))))
+                    },
                     _ => unreachable!("strings are not packed"),
                 ),
                 (Encoding::Wide { low, high }, Values::I128(values)) => {
@@ -285,8 +319,8 @@ impl RowLayout {
                 vectorize!(codes.extend(rows.read_field(code).map(|code| code as u32)));
                 return dictionary.decode_values(&UInt32Array::new(codes.into(), nulls));
             }
-            Encoding::Packed { base, offset } => match_physical_type!(&layout.data_type,
-                Native => gather_integers::<Native>(rows, base, offset),
+            Encoding::Packed { base, divisor, offset } => match_physical_type!(&layout.data_type,
+                Native => gather_integers::<Native>(rows, base, divisor, offset),
                 _ => unreachable!("strings are not packed"),
             ),
             Encoding::Wide { low, high } => {
@@ -322,84 +356,16 @@ impl RowLayout {
     }
 }
 
-impl StringContent {
-    /// `data` must have the capacity for the strings that rows address.
-    fn write_strings(&self, rows: &mut [u8], stride: usize, strings: &Strings, data: &mut Vec<u8>) {
-        let values = (0..strings.iterate_lengths().count()).map(|row| strings.get_bytes(row));
-        match self {
-            Self::Inline(fields) => {
-                for (index, field) in fields.iter().enumerate() {
-                    field.write(rows, stride, values.clone().map(|bytes| read_word(bytes, 8 * index)));
-                }
-            }
-            Self::Address(field) => {
-                let start = data.as_ptr().expose_provenance() as u64;
-                assert!(
-                    (start + data.capacity() as u64) >> ADDRESS_BITS == 0,
-                    "address {start:#x} does not fit in a row"
-                );
-                let append_string = |bytes| {
-                    let address = start + data.len() as u64;
-                    data.extend_from_slice(bytes);
-                    address
-                };
-                field.write(rows, stride, values.map(append_string));
-            }
-        }
-    }
-
-    /// `lengths` has 0 for NULL.
-    fn gather_strings(&self, rows: &(impl Rows + ?Sized), lengths: &[usize]) -> Values {
-        let mut builder = StringsBuilder::with_capacity(lengths.len());
-        builder.reserve_bytes(lengths.iter().filter(|&&length| length > MAX_INLINE_LENGTH).sum());
-        match self {
-            Self::Inline(fields) => {
-                let mut words = vec![0u64; lengths.len() * fields.len() + STRING_PADDING_BYTES / 8];
-                for (index, &field) in fields.iter().enumerate() {
-                    rows.read_field(field)
-                        .enumerate()
-                        .for_each(|(row, word)| words[row * fields.len() + index] = word.to_le());
-                }
-                for (row, &length) in lengths.iter().enumerate() {
-                    builder.push_prefix(bytemuck::cast_slice(&words[row * fields.len()..]), length);
-                }
-            }
-            Self::Address(field) => {
-                let list_starts = || {
-                    rows.read_field(*field)
-                        .map(|start| std::ptr::with_exposed_provenance::<u8>(start as usize))
-                };
-                for start in list_starts() {
-                    plimsoll_page::prefetch(start);
-                    plimsoll_page::prefetch(start.wrapping_add(STRING_PADDING_BYTES - 1));
-                }
-                for (start, &length) in list_starts().zip(lengths) {
-                    // SAFETY: `write_strings` stored the address of `length` bytes in a padded buffer that the
-                    // row's table owns. For a NULL the length is 0, and the address is within that buffer too.
-                    let bytes = unsafe { std::slice::from_raw_parts(start, length + STRING_PADDING_BYTES) };
-                    builder.push_prefix(bytes, length);
-                }
-            }
-        }
-        builder.finish()
-    }
-}
-
-/// Returns the 8 bytes at `offset`, padded with zeros.
-#[inline(always)]
-fn read_word(bytes: &[u8], offset: usize) -> u64 {
-    let end = bytes.len().min(offset + 8);
-    match bytes[..end].last_chunk() {
-        Some(&word) => u64::from_le_bytes(word).unbounded_shr(8 * (offset + 8 - end) as u32),
-        None => bytes.iter().skip(offset).rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
-    }
-}
-
-fn gather_integers<T: Integer>(rows: &(impl Rows + ?Sized), base: i64, offset: Field) -> Values {
+fn gather_integers<T: Integer>(
+    rows: &(impl Rows + ?Sized),
+    base: i64,
+    divisor: u64,
+    offset: Field,
+) -> Values {
     let mut values = Vec::new();
     extend_from_words(
         &mut values,
-        rows.read_field(offset).map(move |offset| base.wrapping_add(offset as i64)),
+        rows.read_field(offset).map(move |offset| base.wrapping_add(offset.wrapping_mul(divisor) as i64)),
     );
     T::wrap_values(values)
 }

@@ -5,10 +5,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, Int8Array, UInt32Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::compute::{FilterBuilder, take};
-use arrow::error::ArrowError;
+use arrow::compute::take;
 use plimsoll_memory::Usage;
-use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowFilter, Strings, get_decoded_width};
 use plimsoll_protocol::{Result, bail};
 
 use super::lookup::{Matches, TableSet};
@@ -105,8 +104,7 @@ impl<'a> Matcher<'a> {
     ) -> Result<Batch> {
         let (mut flags, validity) =
             (self.copy_flags(&batch), self.get_streamed_side().get_key_validity(&batch));
-        let slice_count =
-            hashes.len().div_ceil(count_pairs(batch.bound_row_bytes() + self.max_hashed_row_bytes));
+        let slice_count = hashes.len().div_ceil(count_pairs(self.bound_gathered_bytes(&batch)));
         let slice_rows = hashes.len().div_ceil(slice_count.max(1)).max(1);
         for (hashes, start) in hashes.chunks(slice_rows).zip((0..).step_by(slice_rows)) {
             let validity = validity.as_ref().map(|validity| validity.slice(start, hashes.len()));
@@ -115,11 +113,26 @@ impl<'a> Matcher<'a> {
             let gather_pairs = |columns: &mut dyn Iterator<Item = &SideColumn>,
                                 mask: &BooleanBuffer,
                                 words: &RowWords| {
-                let filter = FilterBuilder::new(&BooleanArray::new(mask.clone(), None)).optimize().build();
-                let select = |column: usize| filter.filter(&batch.columns[column].slice(start, hashes.len()));
-                Result::<_>::Ok(Batch::new(self.gather_columns(columns, words, select)?, filter.count()))
+                let filter = RowFilter::new(&BooleanArray::new(mask.clone(), None), batch.columns.len());
+                let select =
+                    |column: usize| filter.filter_array(&batch.columns[column].slice(start, hashes.len()));
+                Result::<_>::Ok(Batch::new(
+                    self.gather_columns(columns, words, select)?,
+                    filter.get_row_count(),
+                ))
             };
-            if let Some(condition) = &self.plan.condition {
+            let are_keys_equal = |(&hashed, &streamed): (&usize, &usize)| {
+                self.tables.layout.proves_equality(
+                    hashed,
+                    &words,
+                    &batch.columns[streamed].slice(start, hashes.len()),
+                    &mask,
+                )
+            };
+            let keys = self.plan.sides[self.hashed_side].keys.iter().zip(&self.get_streamed_side().keys);
+            if let Some(condition) = &self.plan.condition
+                && (condition.has_residual || !keys.take(condition.key_count).all(are_keys_equal))
+            {
                 let pairs = gather_pairs(&mut condition.inputs.iter(), &mask, &words)?;
                 if pairs.row_count > 0
                     && let is_met = self.evaluate_condition(condition, &pairs)?
@@ -139,6 +152,23 @@ impl<'a> Matcher<'a> {
             }
         }
         Ok(self.replace_flags(batch, flags))
+    }
+
+    /// Returns an upper bound on the bytes of a pair: as words, as input of the condition, or as output.
+    fn bound_gathered_bytes(&self, batch: &Batch) -> usize {
+        let bound_column = |&SideColumn { side, column }: &SideColumn| {
+            get_decoded_width(&self.plan.sides[side].types[column])
+                + match side == self.hashed_side {
+                    true => self.tables.layout.get_max_length(column),
+                    false => Strings::try_from_array(&batch.columns[column])
+                        .map_or(0, |strings| strings.get_max_length()),
+                }
+        };
+        let input_bytes: usize =
+            self.plan.condition.iter().flat_map(|condition| &condition.inputs).map(bound_column).sum();
+        input_bytes
+            .max(self.plan.output.iter().flatten().map(bound_column).sum())
+            .max(2 * self.tables.layout.stride)
     }
 
     fn get_streamed_side(&self) -> &Side {
@@ -183,7 +213,7 @@ impl<'a> Matcher<'a> {
         &self,
         columns: impl Iterator<Item = &'c SideColumn>,
         rows: &(impl Rows + ?Sized),
-        select_streamed: impl Fn(usize) -> Result<ArrayRef, ArrowError>,
+        select_streamed: impl Fn(usize) -> Result<ArrayRef>,
     ) -> Result<Vec<ArrayRef>> {
         let layout = self.tables.layout;
         let columns = columns.map(|&SideColumn { side, column }| match side == self.hashed_side {
@@ -193,7 +223,7 @@ impl<'a> Matcher<'a> {
             }
             true => Ok(layout.gather_column(column, rows)),
         });
-        Ok(columns.collect::<Result<_, _>>()?)
+        columns.collect()
     }
 
     fn get_fixed_hashed_bytes(&self) -> usize {
@@ -363,7 +393,7 @@ impl<'a> Probe<'a, '_> {
         rows: &[Row<'a>],
     ) -> Result<Batch> {
         let indexes = UInt32Array::from(probe_rows.to_vec());
-        let take_streamed = |column: usize| take(&self.batch.columns[column], &indexes, None);
+        let take_streamed = |column: usize| Ok(take(&self.batch.columns[column], &indexes, None)?);
         Ok(Batch::new(self.matcher.gather_columns(columns, rows, take_streamed)?, rows.len()))
     }
 }

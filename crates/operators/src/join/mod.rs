@@ -16,6 +16,7 @@
 
 mod cache;
 mod dictionary;
+mod divisors;
 mod hot_rows;
 mod layout;
 mod lookup;
@@ -27,6 +28,7 @@ mod resident;
 mod rounds;
 mod row;
 mod run_index;
+mod strings;
 mod table;
 mod table_builder;
 
@@ -43,6 +45,7 @@ pub use rounds::list_final_sources;
 
 use self::cache::BuildSampler;
 use self::dictionary::DictionaryCollector;
+use self::divisors::DivisorCollector;
 use self::layout::{ColumnSummary, HashSplit, RowLayout};
 use self::plan::{BUILD, JoinPlan};
 use crate::Context;
@@ -57,6 +60,7 @@ pub struct HashJoin {
     /// The hash partitions, followed by one for the tracked rows whose NULL key matches nothing.
     build_pages: Arc<PartitionedPages>,
     dictionaries: DictionaryCollector,
+    divisors: DivisorCollector,
     /// `None` unless the join can use a [`cache`].
     sampler: Option<BuildSampler>,
 }
@@ -74,6 +78,7 @@ impl HashJoin {
         Ok(Arc::new(Self {
             context: context.clone(),
             dictionaries: DictionaryCollector::new(&context.memory, &plan.sides[BUILD].types),
+            divisors: DivisorCollector::new(&plan.sides[BUILD].types),
             sampler: (spec.build_position_column.filter(|_| !plan.sides[BUILD].is_tracked()))
                 .map(|column| BuildSampler::new(context, column, estimated_build_row_count)),
             plan,
@@ -119,6 +124,7 @@ impl HashJoin {
                 .filter(|_| is_stored(column))
                 .copied()
                 .unwrap_or(ValueRange::EMPTY),
+            divisor: if side == BUILD { self.divisors.get_divisor(column) } else { 1 },
             dictionary: (side == BUILD).then(|| self.dictionaries.get_dictionary(column)).flatten(),
             is_in_hash: self.plan.is_last_key_in_hash && keys.last() == Some(&column),
         };
@@ -131,6 +137,7 @@ impl Operator for HashJoin {
         let side = &self.plan.sides[BUILD];
         let batch = side.add_match_column(batch);
         self.dictionaries.add_batch(&batch)?;
+        self.divisors.add_batch(&batch);
         let null_partition = self.radix.get_partition_count();
         let hashes = side.hash_keys(&batch);
         self.sampler.iter().try_for_each(|sampler| sampler.add_batch(&batch, &hashes))?;

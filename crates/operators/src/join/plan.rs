@@ -37,6 +37,9 @@ pub struct Condition {
     pub predicate: CompiledExpr,
     pub inputs: Vec<SideColumn>,
     pub reads_strings: bool,
+    /// The leading keys that `predicate` compares.
+    pub key_count: usize,
+    pub has_residual: bool,
 }
 
 /// What a join does with the rows of a side that it hashes.
@@ -236,7 +239,8 @@ fn compile_condition(
     probe_column_count: usize,
 ) -> Result<Option<Condition>> {
     let build_boolean = |function, arguments| Expr::build_call(function, arguments, DataType::Boolean);
-    let equalities = spec.keys[..spec.keys.len() - usize::from(is_last_key_in_hash)].iter().map(|key| {
+    let key_count = spec.keys.len() - usize::from(is_last_key_in_hash);
+    let equalities = spec.keys[..key_count].iter().map(|key| {
         let function = if key.nulls_match { Function::IsNotDistinctFrom } else { Function::Equal };
         build_boolean(
             function,
@@ -268,5 +272,7 @@ fn compile_condition(
         predicate: CompiledExpr::compile(&predicate, &input_types)?,
         reads_strings: input_types.iter().any(Strings::is_string_type),
         inputs: inputs.collect(),
+        key_count,
+        has_residual: spec.residual.is_some(),
     }))
 }

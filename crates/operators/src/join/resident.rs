@@ -7,11 +7,12 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-use arrow::array::BooleanArray;
-use arrow::buffer::BooleanBuffer;
+use arrow::array::{AsArray, BooleanArray, UInt64Array};
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use arrow::datatypes::UInt64Type;
 use parking_lot::Mutex;
 use plimsoll_memory::{Reservation, Revocable, Usage};
-use plimsoll_page::{Batch, Partitioning};
+use plimsoll_page::{Batch, RowFilter};
 use plimsoll_protocol::Result;
 
 use super::HashJoin;
@@ -22,6 +23,7 @@ use super::plan::{BUILD, PROBE};
 use super::promotion::Promotion;
 use super::table::Table;
 use super::table_builder::{MAX_TABLE_ROWS, TableBuilder, TableCost};
+use crate::hot_keys::select_hashes;
 use crate::partitioner::PartitionedPages;
 use crate::pipeline::{Operator, Output, Source, Step, get_spill_copy_bytes};
 
@@ -44,7 +46,8 @@ pub struct ProbePhase {
     pub(super) layout: RowLayout,
     max_build_row_bytes: usize,
     /// By partition. `None` for a cold one.
-    tables: Mutex<Vec<Option<Arc<ResidentTable>>>>,
+    /// Probes share the list, which is copied on a write.
+    tables: Mutex<Arc<[Option<Arc<ResidentTable>>]>>,
     empty_table: Mutex<Weak<EmptyTable>>,
     /// Held while a table changes hands, so that each is either written out or finished, exactly once.
     evicted: Mutex<EvictedTables>,
@@ -104,7 +107,7 @@ impl TablePhase {
             empty_table: Mutex::default(),
             layout,
             max_build_row_bytes: statistics.max_row_bytes,
-            tables: Mutex::new(vec![None; join.radix.get_partition_count()]),
+            tables: Mutex::new(vec![None; join.radix.get_partition_count()].into()),
             evicted: Mutex::default(),
             probe_pages,
             is_reloaded,
@@ -218,7 +221,8 @@ impl ProbePhase {
         let table = builder.finish(plan.get_row_use(BUILD));
         reservation.shrink_to(table.get_allocated_bytes() + eviction_bytes);
         let empty_table = self.get_or_create_empty_table(&mut temporary);
-        self.tables.lock()[partition] = Some(Arc::new(ResidentTable { table, reservation, empty_table }));
+        Arc::make_mut(&mut self.tables.lock())[partition] =
+            Some(Arc::new(ResidentTable { table, reservation, empty_table }));
         Ok(())
     }
 
@@ -242,7 +246,7 @@ impl ProbePhase {
     }
 
     /// Returns the table of each partition, or `None` for a cold one.
-    pub(super) fn list_tables(&self) -> Vec<Option<Arc<ResidentTable>>> {
+    pub(super) fn list_tables(&self) -> Arc<[Option<Arc<ResidentTable>>]> {
         self.tables.lock().clone()
     }
 
@@ -277,27 +281,20 @@ impl ProbePhase {
         Ok(())
     }
 
-    /// Groups the rows of cold partitions, and returns which rows are the others. `None` if no partition is cold.
-    fn select_cold_rows(
-        &self,
-        batch: &Batch,
-        hashes: &[u64],
-        is_cold: &[bool],
-    ) -> Option<(Partitioning, BooleanBuffer)> {
-        if !is_cold.contains(&true) {
-            return None;
-        }
-        let omitted = is_cold.len() as u32;
-        let targets: Vec<_> = (0..omitted)
-            .map(|partition| if is_cold[partition as usize] { partition } else { omitted })
-            .collect();
-        let mut partitions = self.join.radix.list_partitions(hashes);
-        partitions.iter_mut().for_each(|partition| *partition = targets[*partition as usize]);
-        if let Some(validity) = self.join.plan.sides[PROBE].get_key_validity(batch) {
-            (!validity.inner()).set_indices().for_each(|row| partitions[row] = omitted);
-        }
-        let is_resident = BooleanBuffer::collect_bool(batch.row_count, |row| partitions[row] == omitted);
-        Some((Partitioning::new(&partitions, is_cold.len()), is_resident))
+    /// Returns which rows belong to cold partitions and can match. `None` if no partition is cold.
+    fn select_cold_rows(&self, batch: &Batch, hashes: &[u64], is_cold: &[bool]) -> Option<BooleanBuffer> {
+        let shift = 64 - self.join.radix.bits;
+        // A shift tests 64 partitions at once, and vectorizes as an array lookup would not.
+        let select_group = |(is_cold, group): (&[bool], u64)| {
+            let bits = is_cold.iter().rev().fold(0u64, |bits, &is_cold| bits << 1 | u64::from(is_cold));
+            let is_selected =
+                move |hash: u64| (hash >> shift >> 6 == group) & (bits >> (hash >> shift & 63) & 1 != 0);
+            (bits != 0).then(|| select_hashes(hashes, is_selected))
+        };
+        let rows =
+            is_cold.chunks(64).zip(0..).filter_map(select_group).reduce(|left, right| &left | &right)?;
+        let validity = self.join.plan.sides[PROBE].get_key_validity(batch);
+        Some(validity.map_or(rows.clone(), |validity| &rows & validity.inner()))
     }
 
     /// Calls `access` with the resident tables, once the rows of all others are in their pages. No probe may be running.
@@ -308,7 +305,7 @@ impl ProbePhase {
         let evicted = &mut *self.evicted.lock();
         self.write_evicted_tables(evicted)?;
         assert!(evicted.is_empty(), "a probe outlived the probe input");
-        Ok(access(&mut self.tables.lock()))
+        Ok(access(Arc::make_mut(&mut self.tables.lock())))
     }
 
     /// Returns `None` if the partition's build rows are in its pages.
@@ -322,11 +319,20 @@ impl ProbePhase {
     }
 }
 
+fn select_values(values: &ScalarBuffer<u64>, mask: &BooleanBuffer) -> Result<ScalarBuffer<u64>> {
+    let filter = RowFilter::new(&BooleanArray::new(mask.clone(), None), 1);
+    Ok(filter
+        .filter_array(&UInt64Array::new(values.clone(), None))?
+        .as_primitive::<UInt64Type>()
+        .values()
+        .clone())
+}
+
 impl Operator for ProbePhase {
     fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
         let (plan, side) = (&self.join.plan, &self.join.plan.sides[PROBE]);
         let batch = side.add_match_column(batch);
-        let hashes = side.hash_keys(&batch);
+        let hashes = ScalarBuffer::from(side.hash_keys(&batch));
         let resident = self.list_tables();
         let empty_table = resident.iter().flatten().next().map(|resident| &resident.empty_table.table);
         let tables: Vec<_> = resident
@@ -336,28 +342,23 @@ impl Operator for ProbePhase {
         let is_cold: Vec<_> = resident.iter().map(Option::is_none).collect();
         let cold_rows = self.select_cold_rows(&batch, &hashes, &is_cold);
         let matcher = self.create_matcher(&tables);
+        let select_rows = |mask: BooleanBuffer| batch.filter_rows(&BooleanArray::new(mask, None));
         let matched = match &cold_rows {
             // Only the rows with a NULL key are not cold.
-            Some((_, is_resident)) if tables.is_empty() => {
-                batch.filter_rows(&BooleanArray::new(is_resident.clone(), None))?
-            }
+            Some(cold_rows) if tables.is_empty() => select_rows(!cold_rows)?,
             // A cold row matches nothing here. Removing a few costs more than looking them up.
-            Some((_, is_resident))
-                if side.is_tracked() || is_resident.count_set_bits() < batch.row_count / 4 * 3 =>
-            {
-                let hashes: Vec<_> = is_resident.set_indices().map(|row| hashes[row]).collect();
-                matcher.match_batch(
-                    batch.filter_rows(&BooleanArray::new(is_resident.clone(), None))?,
-                    &hashes,
-                    output,
-                )?
+            Some(cold_rows) if side.is_tracked() || cold_rows.count_set_bits() > batch.row_count / 4 => {
+                let rows = select_rows(!cold_rows)?;
+                let hashes = select_values(&hashes, &!cold_rows)?;
+                matcher.match_batch(rows, &hashes, output)?
             }
             _ => matcher.match_batch(batch.clone(), &hashes, output)?,
         };
         drop(resident);
         self.try_write_evicted_tables()?;
-        if let Some((partitioning, _)) = cold_rows {
-            self.probe_pages.append_partitioned(&batch, &partitioning)?;
+        if let Some(cold_rows) = cold_rows {
+            let partitioning = self.join.radix.partition_rows(&select_values(&hashes, &cold_rows)?);
+            self.probe_pages.append_partitioned(&select_rows(cold_rows)?, &partitioning)?;
             self.promote_hot_partition(&is_cold, output)?;
         }
         plan.emit_rows(PROBE, &matched, output)
@@ -408,7 +409,7 @@ impl Revocable for ProbePhase {
             let others = (0..tables.len()).rev().filter(|&partition| Some(partition) != hot_partition);
             let victim = others
                 .chain(hot_partition)
-                .find_map(|partition| Some((partition, tables[partition].take()?)));
+                .find_map(|partition| Some((partition, Arc::make_mut(tables)[partition].take()?)));
             let Some(victim) = victim else { break };
             evicted.push(victim);
         }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::datatypes::DataType;
 use plimsoll_operators::join::{CachingProbe, HashJoin, HotBuildRows, TablePhase, list_final_sources};
-use plimsoll_page::hash_rows;
+use plimsoll_page::{hash_rows, unmix};
 use plimsoll_protocol::execution::NodeMetrics;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::plan::{JoinColumn, JoinKey, JoinSpec, RowOutput};
@@ -477,6 +477,44 @@ fn joins_payloads_at_the_limits_of_each_encoding() {
         {
             case.check(join_type, mode, seed);
         }
+    }
+}
+
+#[test]
+fn joins_payloads_whose_common_divisor_shrinks() {
+    let minimum = i128::from(i64::MIN);
+    for ((factor, last_value), seed) in
+        [(1_000_000, 0), (1_000_000, 1500), (1 << 40, minimum), (3, 1), (0, minimum)].into_iter().zip(7200..)
+    {
+        let mut case = Case::draw(&mut StdRng::seed_from_u64(seed), &[DataType::Int64], [8000, 7000], 5000);
+        case.types[1] = DataType::Int64;
+        for (row, index) in case.probe.iter_mut().chain(&mut case.build).zip(-11_000..) {
+            row[1] = if index % 11 == 0 { Scalar::Null } else { Scalar::Integer(index * factor) };
+        }
+        case.build[6999][1] = Scalar::Integer(last_value);
+        case.check(JOIN_TYPES[3], Mode::LargePool, seed);
+    }
+}
+
+/// A composite key can be chosen to collide. Such keys may differ only in a length, or in any word of their text.
+#[test]
+fn rejects_distinct_keys_with_equal_hashes() {
+    let types = [DataType::Utf8View, DataType::Int64];
+    for (other_text, seed) in
+        ["a key of 20 bytes...\0", "A key of 20 bytes...", "a key of 20 bytes..!"].into_iter().zip(7300..)
+    {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut case = Case::draw(random, &types, [2, 1], 1);
+        let mut keys = ["a key of 20 bytes...", other_text]
+            .map(|text| vec![Scalar::Text(text.into()), Scalar::Integer(0)]);
+        let mut hash_key =
+            |key: &Row| hash_rows(&build_batches(random, &types, std::slice::from_ref(key))[0].columns, 1)[0];
+        keys[1][1] = Scalar::Integer(((unmix(hash_key(&keys[0])) ^ unmix(hash_key(&keys[1]))) as i64).into());
+        assert_eq!(hash_key(&keys[0]), hash_key(&keys[1]));
+        for (row, key) in case.build.iter_mut().chain(&mut case.probe).zip([0, 0, 1]) {
+            row.splice(FIRST_KEY.., keys[key].clone());
+        }
+        assert_eq!(case.check(JOIN_TYPES[1], Mode::LargePool, seed).pair_count, 2);
     }
 }
 

@@ -14,7 +14,8 @@ impl Coalescer {
     /// Returns, in order, the batches that are ready. Each is either `batch` itself, or has fewer than twice
     /// `min_row_count` rows and is within [`MAX_BATCH_BYTES`].
     pub fn push(&mut self, batch: Batch, min_row_count: usize) -> Result<[Option<Batch>; 2]> {
-        if batch.row_count >= min_row_count {
+        // Half of a full batch, less a few filtered rows, is not worth a copy.
+        if batch.row_count >= min_row_count / 4 * 3 {
             return Ok([self.flush()?, Some(batch)]);
         }
         let bytes = batch.get_decoded_bytes() + batch.get_overhead_bytes();

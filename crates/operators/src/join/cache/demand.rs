@@ -35,7 +35,7 @@ fn get_sample_mask(row_count: u64) -> u64 {
 }
 
 fn list_sampled_rows(hashes: &[u64], mask: u64) -> Vec<u32> {
-    select_hashes(hashes, mask, 0).set_indices_u32().collect()
+    select_hashes(hashes, move |hash| hash & mask == 0).set_indices_u32().collect()
 }
 
 /// Collects the hashes and positions of the sampled build rows.

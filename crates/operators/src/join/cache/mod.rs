@@ -24,6 +24,7 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::{BooleanArray, BooleanBufferBuilder};
 use arrow::buffer::NullBuffer;
 pub(super) use demand::BuildSampler;
+use plimsoll_memory::Revocable;
 use plimsoll_page::{Batch, MAX_BATCH_ROWS};
 use plimsoll_protocol::Result;
 
@@ -39,6 +40,8 @@ use crate::pipeline::{Operator, Output, Source, Step};
 
 /// Passing a build row through the cache costs as much as spilling this many probe rows.
 const CACHING_COST: f64 = 1.0;
+/// The share of the available memory that directories, write buffers and later operators leave to the rows of tables.
+const TABLE_ROW_SHARE: f64 = 0.7;
 /// Tables are built if no stretch within this fraction of the probe input shows that a cache pays.
 const TRIAL_DIVISOR: u64 = 32;
 /// The cache takes at most this share of the pool, and holds at most this share of the build rows.
@@ -77,12 +80,15 @@ pub struct CachingProbe {
 impl CachingProbe {
     /// Returns `None` if a cache cannot pay. Otherwise `table_phase` must not be run.
     pub fn try_new(table_phase: &Arc<TablePhase>, estimated_probe_row_count: u64) -> Option<Arc<Self>> {
-        let ProbePhase { join, promotion, .. } = &*table_phase.probe_phase;
+        let ProbePhase { join, layout, promotion, .. } = &*table_phase.probe_phase;
         let (context, partition_count) = (&join.context, join.radix.get_partition_count());
         let cold_count =
             (0..partition_count).filter(|&partition| join.build_pages.is_cold(partition)).count();
         let row_count = join.build_pages.get_statistics().row_count as f64;
-        let resident_share = 1.0 - cold_count as f64 / partition_count as f64;
+        // Pages may be much smaller than the tables that they would become.
+        let available_bytes = join.build_pages.get_revocable_bytes() + context.memory.get_uncontested_bytes();
+        let resident_share = (1.0 - cold_count as f64 / partition_count as f64)
+            .min(TABLE_ROW_SHARE * available_bytes as f64 / (row_count * layout.stride as f64));
         let cost_share = CACHING_COST * row_count / estimated_probe_row_count as f64;
         let segments = (resident_share + cost_share < 1.0).then(|| Segments::try_new(join))??;
         let cache = RowCache::new(context, segments.layout.clone());

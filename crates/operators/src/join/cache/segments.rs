@@ -23,6 +23,7 @@ use crate::partitioner::PartitionedPages;
 use crate::pipeline::{Output, Source, Step};
 
 pub type Segment = u8;
+pub const NO_SEGMENT: Segment = Segment::MAX;
 pub type Tag = u16;
 
 /// Wider rows would make the appends of [`APPEND_ROW_COUNT`] records large, and leave room for few in the cache.
@@ -60,7 +61,7 @@ impl Segments {
         // The write buffers of the segments can use the memory that the cache takes later.
         let (max_count, position_count) =
             (2 * get_max_partition_count(context.memory.get_pool_capacity_bytes()), (max - min + 1) as usize);
-        let count = position_count.min(max_count).min(1 << Segment::BITS);
+        let count = position_count.min(max_count).min(NO_SEGMENT.into());
         let records = PartitionedPages::with_reservation(
             context,
             count,
