@@ -1,8 +1,8 @@
 //! GROUP BY, with DISTINCT aggregates and grouping sets, as at most two plain groupings.
 //!
 //! For DISTINCT, the first grouping adds the argument to the keys, and the second aggregates it while it
-//! merges the other aggregates. Several DISTINCT arguments each get a copy of the row, in which the others
-//! are NULL. For grouping sets, each set gets a copy in which the absent keys are NULL; without DISTINCT,
+//! merges the other aggregates. Several DISTINCT arguments each get a copy of the row, with the argument's index, and those of one
+//! type share a column. For grouping sets, each set gets a copy in which the absent keys are NULL; without DISTINCT,
 //! it is the first grouping's groups that are copied, not the input rows.
 
 use std::collections::HashMap;
@@ -22,7 +22,9 @@ use super::subquery::has_subquery;
 use super::window::Window;
 use super::{Binder, Bound, Scope};
 use crate::convert_error;
-use crate::expression::{build_bigint, build_boolean, build_null, build_predicate, rename_columns};
+use crate::expression::{
+    build_bigint, build_boolean, build_conditional, build_null, build_predicate, rename_columns,
+};
 use crate::relation::{
     Aggregate, ColumnId, ColumnMap, ColumnSet, ColumnTypes, Expr, Operator, Relation, SortKey,
 };
@@ -211,14 +213,20 @@ impl Binder<'_> {
             grouping.expand_sets(&mut self.types, sets);
         }
         calls.windows.into_iter().for_each(|window| window.apply(&mut grouping.input, &grouping.keys));
+        let mut replacements = Vec::new();
         if distinct_columns.len() > 1 {
-            let renames = grouping.expand_distinct_arguments(&mut self.types, &distinct_columns);
-            distinct_columns = renames.values().copied().collect();
-            let arguments = calls.distinct.0.iter_mut().flat_map(|(.., argument)| argument);
-            arguments.for_each(|argument| *argument = rename_columns(argument, &renames));
+            (distinct_columns, replacements) =
+                grouping.expand_distinct_arguments(&mut self.types, &distinct_columns);
         }
         if sets.is_some() || !distinct_columns.is_empty() {
             grouping.group_in_advance(&mut self.types, &distinct_columns);
+        }
+        if !replacements.is_empty() {
+            let (columns, values): (Vec<_>, _) = replacements.into_iter().unzip();
+            let renames =
+                columns.into_iter().zip(self.types.compute_columns(&mut grouping.input, values)).collect();
+            let arguments = calls.distinct.0.iter_mut().flat_map(|(.., argument)| argument);
+            arguments.for_each(|argument| *argument = rename_columns(argument, &renames));
         }
         if let Some(sets) = sets.filter(|_| is_mergeable) {
             grouping.expand_sets(&mut self.types, sets);
@@ -283,29 +291,45 @@ impl Grouping {
         self.add_aggregate(types, extra_keys, partials);
     }
 
-    /// Copies each row for each of `columns`, and returns their replacements. The other aggregates see
-    /// only the first copy.
-    fn expand_distinct_arguments(&mut self, types: &mut ColumnTypes, columns: &ColumnSet) -> ColumnMap {
-        let mut definitions = Vec::new();
-        let mut define = |value: Expr, copy_index: usize| {
-            plimsoll_budget::check_budget();
-            let data_type = value.get_type(types);
-            let mut exprs = vec![build_null(&data_type); columns.len()];
-            exprs[copy_index] = value;
-            let column = types.add_column(data_type);
-            definitions.push((column, exprs));
-            column
+    /// Copies each row for each of `columns`. Returns the columns to group the copies by, and for each of `columns`
+    /// an expression over those that is NULL in the other copies. The other aggregates see only the first copy.
+    fn expand_distinct_arguments(
+        &mut self,
+        types: &mut ColumnTypes,
+        columns: &ColumnSet,
+    ) -> (ColumnSet, Vec<(ColumnId, Expr)>) {
+        let define_nulls = |types: &mut ColumnTypes, data_type: DataType| {
+            let exprs = vec![build_null(&data_type); columns.len()];
+            (types.add_column(data_type), exprs)
         };
-        for (_, aggregate) in &mut self.aggregates {
-            aggregate.column = Some(define(aggregate.column.map_or(build_boolean(true), Expr::Column), 0));
+        let copy_index = types.add_column(DataType::Int32);
+        let build_index = |index: usize| Expr::Literal(Scalar::Integer(index as i128), DataType::Int32);
+        let (mut definitions, mut replacements) = (Vec::<(ColumnId, Vec<Expr>)>::new(), Vec::new());
+        for (index, &column) in columns.iter().enumerate() {
+            plimsoll_budget::check_budget();
+            let data_type = types[column].clone();
+            let position =
+                definitions.iter().position(|(shared, _)| types[*shared] == data_type).unwrap_or_else(|| {
+                    definitions.push(define_nulls(types, data_type));
+                    definitions.len() - 1
+                });
+            let (shared_column, exprs) = &mut definitions[position];
+            exprs[index] = Expr::Column(column);
+            let is_own_copy =
+                build_predicate(Function::Equal, [Expr::Column(copy_index), build_index(index)]);
+            replacements.push((column, build_conditional(is_own_copy, Expr::Column(*shared_column), types)));
         }
-        let renames = columns
-            .iter()
-            .zip(0..)
-            .map(|(&column, index)| (column, define(Expr::Column(column), index)))
-            .collect();
+        definitions.push((copy_index, (0..columns.len()).map(build_index).collect()));
+        let keys = definitions.iter().map(|(column, _)| *column).collect();
+        for (_, aggregate) in &mut self.aggregates {
+            plimsoll_budget::check_budget();
+            let value = aggregate.column.map_or(build_boolean(true), Expr::Column);
+            let (column, mut exprs) = define_nulls(types, value.get_type(types));
+            (exprs[0], aggregate.column) = (value, Some(column));
+            definitions.push((column, exprs));
+        }
         self.input.add_operator(Operator::Expand { copy_count: columns.len(), definitions });
-        renames
+        (keys, replacements)
     }
 
     fn expand_sets(&mut self, types: &mut ColumnTypes, sets: &[Vec<bool>]) {
