@@ -3,14 +3,19 @@
 //! Every finite `f64` is an integer multiple of 2^-1074, so a sum is an integer in that unit. It is kept as
 //! a 128-bit mantissa and a shift while that is enough, and as a 2,176-bit integer afterwards.
 //!
+//! A [`CompactSum`] is the same in 16 bytes, for sums that need at most 116 bits.
+//!
 //! The serialized form is the non-finite flags (1 byte), the shift (2 bytes) and the mantissa in two's
 //! complement, all little-endian.
 
+use std::hint::select_unpredictable;
+
+use arrow::datatypes::i256;
 use num_bigint::{BigInt, Sign};
 use num_traits::{ToPrimitive, Zero};
 
 /// The exponent of the smallest positive `f64`.
-pub(crate) const UNIT_EXPONENT: i64 = -1074;
+pub const UNIT_EXPONENT: i64 = -1074;
 /// Holds the largest `f64` (2,098 bits) added 2^64 times, and a sign.
 const LIMB_COUNT: usize = 34;
 const HAS_POSITIVE_INFINITY: u8 = 1;
@@ -33,15 +38,11 @@ impl ExactSum {
 
     #[inline]
     pub fn add(&mut self, value: f64) {
-        let bits = value.to_bits();
-        let (exponent, fraction) = ((bits >> 52) as u16 & 0x7ff, (bits & ((1 << 52) - 1)) as i64);
-        if exponent == 0x7ff {
-            self.flags |= if value.is_nan() { HAS_NAN } else { HAS_POSITIVE_INFINITY << (bits >> 63) };
+        let Some((term, shift)) = split_float(value) else {
+            self.flags |=
+                if value.is_nan() { HAS_NAN } else { HAS_POSITIVE_INFINITY << (value.to_bits() >> 63) };
             return;
-        }
-        let magnitude = fraction | i64::from(exponent > 0) << 52;
-        let (term, shift) =
-            (i128::from(if value < 0.0 { -magnitude } else { magnitude }), exponent.max(1) - 1);
+        };
         let distance = shift.wrapping_sub(self.shift);
         match (distance <= 73).then(|| self.mantissa.checked_add(term << distance)).flatten() {
             Some(sum) => self.mantissa = sum,
@@ -49,8 +50,8 @@ impl ExactSum {
         }
     }
 
-    /// Adds `term << shift`.
-    fn add_term(&mut self, term: i128, shift: u16) {
+    /// Adds `term << shift` units.
+    pub fn add_term(&mut self, term: i128, shift: u16) {
         if term == 0 {
             return;
         }
@@ -81,15 +82,14 @@ impl ExactSum {
             self.add_term(u64::from_le_bytes(*limb).into(), shift);
             (mantissa, shift) = (rest, shift + 64);
         }
-        let mut extended = [if mantissa.last().is_some_and(|&byte| byte >= 0x80) { 0xff } else { 0 }; 16];
-        extended[..mantissa.len()].copy_from_slice(mantissa);
-        self.add_term(i128::from_le_bytes(extended), shift);
+        self.add_term(read_mantissa(mantissa), shift);
     }
 
     /// Appends the sum to `output`.
     pub fn serialize(&self, output: &mut Vec<u8>) {
         let Some(limbs) = &self.limbs else {
-            return write_serialized(self.flags, self.shift, &self.mantissa.to_le_bytes(), output);
+            let (bytes, length) = serialize_narrow(self.flags, self.shift, self.mantissa);
+            return output.extend_from_slice(&bytes[..length]);
         };
         let mut total = **limbs;
         add_to_limbs(&mut total, self.mantissa, self.shift);
@@ -99,6 +99,136 @@ impl ExactSum {
     pub fn get_heap_bytes(&self) -> usize {
         if self.limbs.is_some() { Self::MAX_HEAP_BYTES } else { 0 }
     }
+}
+
+/// Returns a finite `value` as `term << shift` units.
+#[inline(always)]
+fn split_float(value: f64) -> Option<(i128, u16)> {
+    let bits = value.to_bits() as i64;
+    let (exponent, fraction, sign) = ((bits >> 52) as u16 & 0x7ff, bits & ((1 << 52) - 1), bits >> 63);
+    let magnitude = fraction | i64::from(exponent > 0) << 52;
+    (exponent < 0x7ff).then_some((((magnitude ^ sign) - sign).into(), exponent.max(1) - 1))
+}
+
+/// A finite sum, as a mantissa above [`Self::SHIFT_BITS`] bits of shift. All bits are 0 for an empty sum.
+#[derive(Clone, Copy)]
+pub struct CompactSum(pub i128);
+
+impl CompactSum {
+    const SHIFT_BITS: u32 = 12;
+    /// It also bounds an [`ExactSum`] that has no heap bytes.
+    pub const MAX_SERIALIZED_BYTES: usize = 19;
+    /// No sum has this shift. A value with it refuses every term but 0, so it can mark other data.
+    pub const INVALID_SHIFT: u16 = (1 << Self::SHIFT_BITS) - 1;
+    /// The length of a new mantissa, which leaves room for both smaller and larger terms.
+    const INITIAL_BITS: u16 = 80;
+
+    #[inline(always)]
+    pub fn get_shift(self) -> u16 {
+        self.0 as u16 & Self::INVALID_SHIFT
+    }
+
+    /// Returns `None` if the result does not fit, or is not finite.
+    #[inline(always)]
+    pub fn try_add(self, value: f64) -> Option<Self> {
+        let (term, shift) = split_float(value)?;
+        let initial = i128::from(shift.saturating_sub(Self::INITIAL_BITS - f64::MANTISSA_DIGITS as u16));
+        let sum = Self(self.0 | select_unpredictable(self.0 == 0, initial, 0));
+        match select_unpredictable(term == 0, 0, u32::from(shift.wrapping_sub(sum.get_shift())))
+            + Self::SHIFT_BITS
+        {
+            distance @ ..=73 => sum.0.checked_add(term << distance).map(Self),
+            _ => None,
+        }
+        .or_else(|| self.try_align_and_add(term, shift))
+    }
+
+    /// Like [`Self::try_add`], for a serialized sum.
+    #[inline]
+    pub fn try_merge_serialized(self, bytes: &[u8]) -> Option<Self> {
+        let (mantissa, shift) = parse_narrow(bytes)?;
+        self.try_add_term(mantissa, shift)
+    }
+
+    /// Like [`Self::try_add`], for `term << shift` units.
+    #[inline]
+    pub fn try_add_term(self, term: i128, shift: u16) -> Option<Self> {
+        let free_bits = term.unsigned_abs().leading_zeros();
+        let initial_shift = shift.min((shift + 128 - free_bits as u16).saturating_sub(Self::INITIAL_BITS));
+        let sum = if self.0 == 0 && term != 0 { Self(initial_shift.into()) } else { self };
+        let distance = u32::from(shift.wrapping_sub(sum.get_shift())) + Self::SHIFT_BITS;
+        let total = (distance < free_bits).then(|| sum.0.checked_add(term << distance)).flatten();
+        total.map(Self).or_else(|| self.try_align_and_add(term, shift))
+    }
+
+    fn try_align_and_add(self, term: i128, shift: u16) -> Option<Self> {
+        if self.get_shift() == Self::INVALID_SHIFT {
+            return None;
+        }
+        let terms =
+            [(self.0 >> Self::SHIFT_BITS, self.get_shift()), (term, shift)].map(|(mantissa, shift)| {
+                let zero_count = mantissa.trailing_zeros() % 128;
+                (mantissa >> zero_count, if mantissa == 0 { u32::MAX } else { u32::from(shift) + zero_count })
+            });
+        let get_end = |(mantissa, shift): (i128, u32)| {
+            mantissa.unsigned_abs().checked_ilog2().map_or(0, |log| shift + log + 1)
+        };
+        let preferred_shift =
+            get_end(terms[0]).max(get_end(terms[1])).saturating_sub(Self::INITIAL_BITS.into());
+        let common_shift = terms[0].1.min(terms[1].1).min(preferred_shift);
+        let [left, right] = terms.map(|(mantissa, shift)| match mantissa {
+            0 => Some(0),
+            _ => {
+                let distance = shift - common_shift + Self::SHIFT_BITS;
+                (distance < mantissa.unsigned_abs().leading_zeros()).then(|| mantissa << distance)
+            }
+        });
+        let total = left?.checked_add(right?)?;
+        Some(Self(if total == 0 { 0 } else { total | i128::from(common_shift) }))
+    }
+
+    pub fn widen(self) -> ExactSum {
+        ExactSum { mantissa: self.0 >> Self::SHIFT_BITS, shift: self.get_shift(), ..ExactSum::default() }
+    }
+
+    /// Returns the serialized sum, padded, and its length.
+    #[inline]
+    pub fn serialize(self) -> ([u8; 32], usize) {
+        serialize_narrow(0, self.get_shift(), self.0 >> Self::SHIFT_BITS)
+    }
+}
+
+/// Like [`write_serialized`], without a loop. Returns padded bytes and their length.
+#[inline]
+fn serialize_narrow(flags: u8, shift: u16, mantissa: i128) -> ([u8; 32], usize) {
+    let (zero_count, mut bytes) = (mantissa.trailing_zeros() % 128, [0; 32]);
+    let mantissa = mantissa >> zero_count;
+    bytes[0] = flags;
+    bytes[1..3].copy_from_slice(&(shift + zero_count as u16).to_le_bytes());
+    bytes[3..19].copy_from_slice(&mantissa.to_le_bytes());
+    (bytes, 3 + (129 - (mantissa ^ mantissa >> 127).leading_zeros() as usize).div_ceil(8))
+}
+
+/// Reads up to 16 bytes of two's complement, as two words that may overlap.
+#[inline]
+fn read_mantissa(bytes: &[u8]) -> i128 {
+    match (bytes.first_chunk(), bytes.last_chunk()) {
+        (Some(&low), Some(&high)) => {
+            i128::from(u64::from_le_bytes(low))
+                | i128::from(i64::from_le_bytes(high)) << (8 * (bytes.len() - 8))
+        }
+        _ => {
+            let sign = bytes.last().map_or(0, |&byte| i64::from(byte as i8) >> 63);
+            bytes.iter().rev().fold(sign, |value, &byte| value << 8 | i64::from(byte)).into()
+        }
+    }
+}
+
+/// Returns the mantissa and the shift of a serialized sum that is finite and has at most 128 bits.
+#[inline]
+pub(crate) fn parse_narrow(bytes: &[u8]) -> Option<(i128, u16)> {
+    let (flags, shift, mantissa) = split_serialized(bytes);
+    (flags == 0 && mantissa.len() <= size_of::<i128>()).then(|| (read_mantissa(mantissa), shift))
 }
 
 /// Adds `term << shift` to an integer in two's complement.
@@ -168,7 +298,27 @@ pub(crate) fn round_ratio(numerator: &BigInt, denominator: &BigInt, exponent: i6
     let quotient = &dividend / &divisor;
     let is_inexact = &quotient * &divisor != dividend;
     let quotient = quotient.to_u128().expect("the quotient has 64 or 65 bits") | u128::from(is_inexact);
-    let low_exponent = exponent - shift;
+    round_quotient(quotient, exponent - shift, numerator.sign() == Sign::Minus)
+}
+
+/// Like [`round_ratio`], without allocating. `numerator` must not be `i256::MIN`.
+pub(crate) fn round_narrow_ratio(numerator: i256, denominator: u64, exponent: i64) -> f64 {
+    let (low, high) = numerator.wrapping_abs().to_parts();
+    let zero_count = if high == 0 { 128 + low.leading_zeros() } else { high.leading_zeros() };
+    let Ok(zero_count) = u8::try_from(zero_count) else { return 0.0 };
+    let (dropped_bits, dividend) = (numerator.wrapping_abs() << zero_count).to_parts();
+    let (dividend, divisor) = (dividend as u128, u128::from(denominator));
+    let quotient = dividend / divisor;
+    let is_inexact = dropped_bits != 0 || quotient * divisor != dividend || quotient & 0xFF != 0;
+    round_quotient(
+        quotient >> 8 | u128::from(is_inexact),
+        exponent + 136 - i64::from(zero_count),
+        numerator.is_negative(),
+    )
+}
+
+/// Rounds `quotient * 2^low_exponent`. `quotient` has 55 to 120 bits, the lowest of which is set if it is inexact.
+fn round_quotient(quotient: u128, low_exponent: i64, is_negative: bool) -> f64 {
     let dropped_count = (i64::from(quotient.ilog2()) - 52).max(UNIT_EXPONENT - low_exponent);
     let dropped_bits = dropped_count.min(127);
     let is_odd = (quotient >> dropped_bits) & 1;
@@ -176,5 +326,5 @@ pub(crate) fn round_ratio(numerator: &BigInt, denominator: &BigInt, exponent: i6
     // The mantissa's leading bit adds 1 to the exponent field, and a carry out of it adds another.
     let bits = (((low_exponent + dropped_count - UNIT_EXPONENT) as u128) << 52) + mantissa;
     let magnitude = f64::from_bits(bits.min(f64::INFINITY.to_bits().into()) as u64);
-    if numerator.sign() == Sign::Minus { -magnitude } else { magnitude }
+    if is_negative { -magnitude } else { magnitude }
 }

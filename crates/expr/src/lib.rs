@@ -24,7 +24,7 @@ mod types;
 mod values;
 
 pub use bind::{Binder, build_equality_key, list_function_names};
-pub use exact_sum::ExactSum;
+pub use exact_sum::{CompactSum, ExactSum, UNIT_EXPONENT};
 pub use functions::clear_pattern_cache;
 pub use functions::numeric_cast::{relax_operand_cast, relax_rounded_cast};
 pub use kernels::bits::{pack_bits, retain_rows};

@@ -3,7 +3,7 @@
 use arrow::datatypes::DataType;
 use num_bigint::BigInt;
 use num_traits::{Float, Signed};
-use plimsoll_expr::{ExactSum, evaluate_constant};
+use plimsoll_expr::{CompactSum, ExactSum, evaluate_constant};
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::{ErrorKind, Result};
 use rand::prelude::*;
@@ -118,4 +118,53 @@ fn variance_survives_a_large_offset() {
     arguments.extend([terms, high, low].map(|terms| merge_parts(&terms, 3)));
     arguments.push(Expr::Literal(Scalar::Boolean(true), DataType::Boolean));
     assert_eq!(call_finisher("finish_variance", arguments), Ok(30.0));
+}
+
+fn draw_terms(random: &mut StdRng) -> Vec<f64> {
+    let (spread, lowest) = (*[0, 8, 40, 70].choose(random).unwrap(), random.random_range(700..1300));
+    let fraction_mask = *[u64::MAX, u64::MAX << 45].choose(random).unwrap();
+    let count = random.random_range(2..60);
+    let draw_term = |_| match random.random_range(0..10) {
+        0 => 0.0,
+        _ => f64::from_bits(
+            random.random::<u64>() & fraction_mask & !(0x7ff << 52)
+                | random.random_range(lowest..=lowest + spread) << 52,
+        ),
+    };
+    (0..count).map(draw_term).collect()
+}
+
+#[test]
+fn compact_sums_equal_wide_sums_while_they_fit() {
+    let mut fitting_count = 0;
+    for seed in 0..5000 {
+        let terms = draw_terms(&mut StdRng::seed_from_u64(seed));
+        let added = terms.iter().try_fold(CompactSum(0), |sum, &term| sum.try_add(term));
+        let merged = terms
+            .chunks(3)
+            .try_fold(CompactSum(0), |sum, part| sum.try_merge_serialized(&serialize_sum(part)));
+        for (bytes, length) in [added, merged].into_iter().flatten().map(CompactSum::serialize) {
+            let mantissa = BigInt::from_signed_bytes_le(&bytes[3..length]);
+            let total = mantissa << (u16::from_le_bytes([bytes[1], bytes[2]]) + 1);
+            assert_eq!(total, terms.iter().map(|&term| convert_to_integer(term)).sum(), "seed {seed}");
+            fitting_count += 1;
+        }
+    }
+    assert!(fitting_count > 8000, "{fitting_count} sums fit");
+}
+
+#[test]
+fn variances_are_correctly_rounded() {
+    for seed in 0..2000 {
+        let terms = draw_terms(&mut StdRng::seed_from_u64(seed));
+        let (high, low): (Vec<_>, Vec<_>) = terms.iter().map(|&x| (x * x, x.mul_add(x, -(x * x)))).unzip();
+        let mut arguments = vec![build_count(&terms)];
+        arguments.extend([&terms, &high, &low].map(|terms| merge_parts(terms, 5)));
+        arguments.push(Expr::Literal(Scalar::Boolean(true), DataType::Boolean));
+        let integers = terms.iter().map(|&term| convert_to_integer(term));
+        let numerator = integers.clone().map(|x| x.pow(2)).sum::<BigInt>() * terms.len()
+            - integers.sum::<BigInt>().pow(2);
+        let variance = call_finisher("finish_variance", arguments).unwrap();
+        assert_nearest(variance, &(numerator >> 1075), terms.len() * (terms.len() - 1));
+    }
 }

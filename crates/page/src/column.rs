@@ -356,6 +356,10 @@ impl Strings {
         self.0.value(row)
     }
 
+    pub fn get_data_buffers(&self) -> &[Buffer] {
+        self.0.data_buffers()
+    }
+
     pub fn get_views(&self) -> &[u128] {
         self.0.views()
     }

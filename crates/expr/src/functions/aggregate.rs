@@ -12,7 +12,7 @@ use super::{
     Overload, define_decimal, define_float, define_integer, define_interval, define_text, define_vectorized,
 };
 use crate::element::Halves;
-use crate::exact_sum::{ExactSum, SumValue, UNIT_EXPONENT, round_ratio};
+use crate::exact_sum::{ExactSum, SumValue, UNIT_EXPONENT, parse_narrow, round_narrow_ratio, round_ratio};
 use crate::kernels::arithmetic::check_float;
 use crate::operand::Call;
 use crate::ranking::{find_tile, interpolate_percentile};
@@ -103,6 +103,14 @@ pub(super) const OVERLOADS: &[Overload] = &[
 ];
 
 fn divide_sum(serialized: &[u8], count: i64) -> Result<f64> {
+    if let Some((mantissa, shift)) = parse_narrow(serialized) {
+        let exponent = UNIT_EXPONENT + i64::from(shift);
+        return check_float(
+            round_narrow_ratio(i256::from_i128(mantissa), count as u64, exponent),
+            false,
+            true,
+        );
+    }
     match SumValue::parse(serialized) {
         SumValue::Finite { mantissa, shift } => {
             check_float(round_ratio(&mantissa, &count.into(), UNIT_EXPONENT + i64::from(shift)), false, true)
@@ -117,6 +125,9 @@ fn map_float_pairs(call: &Call, function: impl Fn(f64, f64) -> f64) -> Result<Ar
 
 /// `arguments` are the indexes of the sums of x, of y, and of the two parts of their product.
 fn finish_float_covariance(row: &Row, arguments: [usize; 4]) -> Result<f64> {
+    if let Some(covariance) = finish_narrow_covariance(row, arguments) {
+        return Ok(covariance);
+    }
     let unit_shift = -UNIT_EXPONENT;
     match arguments.map(|argument| match SumValue::parse(row.get_bytes(argument)) {
         SumValue::Finite { mantissa, shift } => Some(mantissa << shift),
@@ -128,6 +139,31 @@ fn finish_float_covariance(row: &Row, arguments: [usize; 4]) -> Result<f64> {
         [Some(_), Some(_), ..] => check_float(f64::INFINITY, false, true),
         _ => Ok(finish_covariance(row, 0.into(), 0.into(), 1.into())? * f64::NAN),
     }
+}
+
+/// Like [`finish_float_covariance`], unless the result is NULL or needs integers of over 256 bits.
+fn finish_narrow_covariance(row: &Row, arguments: [usize; 4]) -> Option<f64> {
+    let [x, y, high, low] = arguments.map(|argument| {
+        parse_narrow(row.get_bytes(argument))
+            .map(|(mantissa, shift)| (mantissa, UNIT_EXPONENT + i64::from(shift)))
+    });
+    let count = row.get_integer(0);
+    let denominator = count.checked_mul(count_degrees_of_freedom(row)).filter(|&product| product > 0)?;
+    let factors = [(high?, (count.into(), 0)), (low?, (count.into(), 0)), (x?, (y?.0.checked_neg()?, y?.1))];
+    let factors = factors.into_iter().filter(|(left, right)| left.0 != 0 && right.0 != 0);
+    let exponent = factors.clone().map(|(left, right)| left.1 + right.1).min().unwrap_or(0);
+    let mut numerator = i256::ZERO;
+    for (left, right) in factors {
+        let spare_bits = left.0.unsigned_abs().leading_zeros() + right.0.unsigned_abs().leading_zeros();
+        let shift = Some(left.1 + right.1 - exponent).filter(|shift| shift + 3 <= spare_bits.into())?;
+        let product = i256::from_i128(left.0).wrapping_mul(i256::from_i128(right.0));
+        numerator = numerator.wrapping_add(product << shift as u8);
+    }
+    Some(round_narrow_ratio(numerator, denominator as u64, exponent))
+}
+
+fn count_degrees_of_freedom(row: &Row) -> i64 {
+    row.get_integer(0) - i64::from(row.get_boolean(row.get_argument_count() - 1))
 }
 
 fn finish_decimal_variance(row: &Row, squares: BigInt) -> Result<f64> {
@@ -145,7 +181,7 @@ fn finish_covariance(
     unit: BigInt,
 ) -> Result<f64> {
     let count = row.get_integer(0);
-    let degrees_of_freedom = count - i64::from(row.get_boolean(row.get_argument_count() - 1));
+    let degrees_of_freedom = count_degrees_of_freedom(row);
     if degrees_of_freedom < 1 {
         return row.return_null();
     }

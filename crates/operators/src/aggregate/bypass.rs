@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryViewBuilder, Int64Array};
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::{DataType, Float64Type};
-use plimsoll_expr::ExactSum;
+use plimsoll_expr::{CompactSum, ExactSum};
 use plimsoll_page::{Batch, Column, Integer, match_values};
 use plimsoll_protocol::plan::AggregateFunction;
 use plimsoll_protocol::{Result, bail};
 
 use super::Grouping;
+use super::accumulator::serialize_sums;
 
 pub fn convert_to_state_rows(
     grouping: &Grouping,
@@ -52,18 +53,15 @@ fn convert_column(
             Column { values: i128::wrap_values(values), nulls }.into_array(state_type)
         }
         (_, Some(floats)) => {
-            // The default block has 8 KiB, and a block of wide rows has hundreds of short columns.
-            let builder =
-                BinaryViewBuilder::with_capacity(row_count).with_fixed_block_size(16 * row_count as u32);
-            let (mut builder, mut bytes) = (builder, Vec::new());
-            for value in arrow::compute::cast(floats, &DataType::Float64)?.as_primitive::<Float64Type>() {
-                let mut sum = ExactSum::default();
-                sum.add(value.unwrap_or_default());
-                bytes.clear();
-                sum.serialize(&mut bytes);
-                builder.append_option(value.map(|_| &bytes));
-            }
-            Arc::new(builder.finish())
+            let floats = arrow::compute::cast(floats, &DataType::Float64)?;
+            let sums = floats.as_primitive::<Float64Type>().values().iter().map(|&value| {
+                CompactSum(0).try_add(value).ok_or_else(|| {
+                    let mut sum = ExactSum::default();
+                    sum.add(value);
+                    sum
+                })
+            });
+            Column { values: serialize_sums(sums), nulls: floats.logical_nulls() }.into_array(state_type)
         }
     })
 }

@@ -1,12 +1,12 @@
 //! Aggregation that emits each group once, whatever the number of groups.
 //!
-//! Input rows are partitioned by hash, and each partition has one table that all lanes share. A table that
-//! cannot grow is flushed to the partition's packed pages, which are several times smaller and can spill.
-//! When the input ends, a partition that never flushed is emitted as it is. Any other is merged in a new
-//! table, and is repartitioned with further hash bits if that table does not fit.
+//! Input rows are partitioned by hash. While the groups fit in the cache, each partition has one table that all
+//! lanes share. After that a lookup would cost more than packing the row, so rows wait in their partition's
+//! [buffer](super::row_buffer), where they also take several times less memory than in a table.
 //!
-//! Tables that have outgrown the cache without collapsing rows gain nothing. While memory is spare, the input
-//! then goes straight to the pages, so that each row meets only one partition's table, in cache.
+//! When memory runs short, the largest buffer is *compacted*: aggregated in a temporary table, whose groups go to
+//! pages that can spill. When the input ends, each partition's buffer and pages are merged in one table, and are
+//! repartitioned with further hash bits if that table does not fit.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,61 +16,67 @@ use arrow::array::{ArrayRef, AsArray, Int64Array, new_null_array};
 use arrow::datatypes::{DataType, Decimal128Type};
 use parking_lot::Mutex;
 use plimsoll_memory::Revocable;
-use plimsoll_page::{Batch, Partitioning, encode_batch};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, encode_partitions};
 use plimsoll_protocol::plan::{AggregateFunction, AggregateSpec};
 use plimsoll_protocol::{Result, bail, error};
 
 use super::bypass::convert_to_state_rows;
+use super::row_buffer::RowBuffer;
 use super::slots::BLOCK_ROWS;
 use super::table::{BlockBuffers, GroupTable, GrowthLimits};
-use super::{Grouping, revoke_tables};
+use super::{Grouping, lock_partitions, revoke_tables};
 use crate::Context;
 use crate::partitioner::{PartitionedPages, Radix};
-use crate::pipeline::{Operator, Output, Source, Step};
+use crate::pipeline::{OPERATOR_SCRATCH_BYTES, Operator, Output, Source, Step};
 
-/// Pages spill to make room for tables once they hold this many times the tables' memory.
-const MAX_PAGES_TO_TABLES_RATIO: usize = 4;
-/// The tables of an overflowing aggregation take this fraction of the pool.
-const OVERFLOWING_POOL_DIVISOR: usize = 4;
+/// Pages spill to make room for buffers once they hold this many times the buffers' memory.
+const MAX_PAGES_TO_BUFFERS_RATIO: usize = 3;
+/// The buffers take at most this fraction of the pool.
+const BUFFER_POOL_DIVISOR: usize = 3;
 /// The groups of one partition at which its table is about the size of a core's cache.
 const TARGET_PARTITION_GROUPS: u64 = 25_000;
-/// Larger tables are bypassed if they have under `MIN_REDUCTION` rows a group.
 const MAX_CACHED_BYTES: usize = 8 << 20;
-const MIN_REDUCTION: usize = 2;
-const MAX_SPECULATIVE_BYTES: usize = 256 << 20;
-/// Enough for one block of rows of any width.
-const MIN_TABLE_BYTES: usize = plimsoll_page::MAX_BATCH_BYTES;
+/// Tables that are refused memory give way to buffers, unless they had less than this.
+const MIN_BUFFERING_BYTES: usize = 2 << 20;
+/// A buffer of this many rows is compacted even if memory is spare.
+const MAX_BUFFER_ROWS: usize = 1 << 21;
+/// A compaction that leaves more groups for each row was not worth its time.
+const MAX_USEFUL_DISTINCT_SHARE: f64 = 0.8;
+/// The rows that go straight to the pages after a compaction was refused memory.
+const REFUSAL_PAUSE_ROWS: usize = 1 << 16;
+/// Longer rows are not buffered, because a revocation has no scratch for them.
+const MAX_BUFFERED_ROW_BYTES: usize = MAX_BATCH_BYTES / 8;
 
 pub struct CompleteAggregate {
     context: Arc<Context>,
     grouping: Arc<Grouping>,
     merging: Arc<Grouping>,
     radix: Radix,
-    tables: Vec<Mutex<GroupTable>>,
+    /// Whoever appends to one partition of `pages` holds its lock here.
+    partitions: Vec<Mutex<Partition>>,
     pages: Arc<PartitionedPages>,
-    /// Whether the groups are known or expected not to fit in tables, which then leave most memory to pages.
-    is_overflowing: AtomicBool,
-    estimated_row_count: u64,
-    phase: Mutex<Phase>,
-    /// The groups for each row in the last merge that ended.
+    /// Whether the groups have outgrown the tables.
+    is_buffering: AtomicBool,
+    input_row_count: AtomicUsize,
+    /// After a useless compaction, rows go straight to the pages until `input_row_count` reaches this.
+    resume_row_count: AtomicUsize,
+    /// The groups for each row in the last compaction or merge that ended.
     last_distinct_share: Mutex<f64>,
     has_input: AtomicBool,
-    /// After the input has ended, the next table to emit or flush.
-    next_table: AtomicUsize,
+    /// After the input has ended, the next partition to emit or merge.
+    next_partition: AtomicUsize,
     pending_merges: Mutex<Vec<Merge>>,
 }
 
-/// Where input rows go.
-enum Phase {
-    /// To tables that still fit in the cache.
-    Cached {
-        row_count: usize,
-    },
-    /// To the pages. Once memory is short, tables are worth their lookups for the spilling that they may save.
-    Bypassed {
-        max_page_bytes: usize,
-    },
-    Uncached,
+struct Partition {
+    table: GroupTable,
+    buffer: RowBuffer,
+}
+
+impl Partition {
+    fn get_reserved_bytes(&self) -> usize {
+        self.table.get_reserved_bytes() + self.buffer.get_reserved_bytes()
+    }
 }
 
 /// One partition of state rows that may repeat a group.
@@ -85,166 +91,204 @@ impl CompleteAggregate {
         context: &Arc<Context>,
         spec: &AggregateSpec,
         input_types: &[DataType],
-        estimated_row_count: u64,
         estimated_group_count: u64,
     ) -> Arc<Self> {
         let grouping = Arc::new(Grouping::new(spec.clone(), input_types.to_vec()));
         let radix = Radix::for_partition_count(context, estimated_group_count / TARGET_PARTITION_GROUPS);
-        let pool_bytes = context.memory.get_pool_capacity_bytes();
-        // The margin leaves room for the pages that a flush writes before it frees its table.
-        let limits = GrowthLimits { margin_bytes: pool_bytes / 16, ..GrowthLimits::NONE };
-        let expected_bytes = GroupTable::new(&grouping, &context.reservation, limits)
-            .estimate_slot_bytes(estimated_group_count as usize);
-        let create_table = |_| Mutex::new(GroupTable::new(&grouping, &context.reservation, limits));
+        let limits = GrowthLimits { margin_bytes: get_margin_bytes(context), ..GrowthLimits::NONE };
+        let create_partition = |_| {
+            let table = GroupTable::new(&grouping, &context.reservation, limits);
+            Mutex::new(Partition { table, buffer: RowBuffer::default() })
+        };
         context.register_holder(Self {
             context: context.clone(),
             merging: Arc::new(grouping.build_merge_grouping()),
             radix,
-            tables: (0..radix.get_partition_count()).map(create_table).collect(),
+            partitions: (0..radix.get_partition_count()).map(create_partition).collect(),
             grouping,
             pages: PartitionedPages::new(context, radix.get_partition_count()),
-            is_overflowing: AtomicBool::new(expected_bytes > pool_bytes),
-            estimated_row_count,
-            phase: Mutex::new(Phase::Cached { row_count: 0 }),
-            last_distinct_share: Mutex::new(1.0),
+            is_buffering: AtomicBool::new(false),
+            input_row_count: AtomicUsize::new(0),
+            resume_row_count: AtomicUsize::new(0),
+            last_distinct_share: Mutex::new(0.0),
             has_input: AtomicBool::new(false),
-            next_table: AtomicUsize::new(0),
+            next_partition: AtomicUsize::new(0),
             pending_merges: Mutex::default(),
         })
     }
 
-    fn flush_table(&self, partition: usize, table: &mut GroupTable) -> Result<()> {
-        table.flush(|batch| self.pages.append_batch(partition, &batch))
+    fn append_input_rows(&self, index: usize, batch: &Batch) -> Result<()> {
+        convert_to_state_rows(&self.grouping, batch, |batch| self.pages.append_batch(index, &batch))
     }
 
-    /// Returns whether `batch` should go straight to the pages.
-    ///
-    /// When a bypass starts, the tables go to the pages too. They would otherwise stay idle until the input ends,
-    /// at a size that depends on how many batches the other lanes had already begun.
-    fn should_bypass(&self, batch: &Batch) -> Result<bool> {
-        let mut phase = self.phase.lock();
-        let was_bypassed = matches!(*phase, Phase::Bypassed { .. });
-        self.advance_phase(&mut phase, batch);
-        let is_bypassed = matches!(*phase, Phase::Bypassed { .. });
-        drop(phase);
-        if is_bypassed && !was_bypassed {
-            for (partition, table) in self.tables.iter().enumerate() {
-                self.flush_table(partition, &mut table.lock())?;
-            }
-        }
-        Ok(is_bypassed)
+    /// Moves the groups and the buffered rows of the partition at `index` to the pages.
+    fn flush_partition(&self, index: usize, Partition { table, buffer }: &mut Partition) -> Result<()> {
+        table.flush(|batch| self.pages.append_batch(index, &batch))?;
+        std::mem::take(buffer)
+            .drain_batches(&self.grouping.input_types, &mut |batch| self.append_input_rows(index, &batch))
     }
 
-    fn advance_phase(&self, phase: &mut Phase, batch: &Batch) {
-        let memory = &self.context.memory;
-        match *phase {
-            Phase::Cached { row_count } if self.get_revocable_bytes() <= MAX_CACHED_BYTES => {
-                *phase = Phase::Cached { row_count: row_count + batch.row_count }
-            }
-            Phase::Cached { row_count } => {
-                let Some(table) = self.tables[0].try_lock() else { return };
-                let row_bytes = encode_batch(batch).get_all().bytes.len() / batch.row_count.max(1);
-                let input_bytes = (self.estimated_row_count as usize).saturating_mul(row_bytes);
-                let free_bytes = memory.get_uncontested_bytes();
-                let max_page_bytes = match self.grouping.has_string_key() {
-                    _ if input_bytes < free_bytes / 3 * 2 => free_bytes,
-                    // Lookups of strings cost most, so they get some memory in case the estimate is too high.
-                    true => (free_bytes / 3).min(MAX_SPECULATIVE_BYTES),
-                    false => 0,
-                };
-                let is_collapsing = row_count >= MIN_REDUCTION * table.get_group_count() * self.tables.len();
-                *phase = if is_collapsing || max_page_bytes == 0 {
-                    Phase::Uncached
-                } else {
-                    Phase::Bypassed { max_page_bytes }
-                };
-            }
-            Phase::Bypassed { max_page_bytes }
-                if self.pages.get_revocable_bytes() > max_page_bytes || !memory.has_spare_memory() =>
-            {
-                *phase = Phase::Uncached
-            }
-            Phase::Bypassed { .. } | Phase::Uncached => {}
-        }
+    /// Flushes partitions that are not locked until that has released `bytes`. Returns the bytes released.
+    fn flush_partitions(&self, bytes: usize) -> usize {
+        revoke_tables(
+            &self.context,
+            bytes,
+            &self.partitions,
+            Partition::get_reserved_bytes,
+            |index, partition| self.flush_partition(index, partition),
+        )
     }
 
-    /// Aggregates a batch whose rows are in the order of `partitioning`.
-    fn update_tables(&self, batch: &Batch, partitioning: &Partitioning, lane: usize) -> Result<()> {
-        let input = self.grouping.prepare_input(batch);
-        let (partition_count, mut buffers) = (self.tables.len(), BlockBuffers::default());
-        let first_partition = lane * partition_count / self.context.lane_count;
-        for partition in (first_partition..partition_count).chain(0..first_partition) {
-            let mut rows = partitioning.get_range(partition);
-            if rows.is_empty() {
-                continue;
-            }
-            let table = &mut *self.tables[partition].lock();
-            if self.is_overflowing.load(Relaxed) {
-                let max_slot_bytes = self.context.memory.get_pool_capacity_bytes()
-                    / OVERFLOWING_POOL_DIVISOR
-                    / partition_count;
-                table.limits = GrowthLimits {
-                    max_slot_bytes: max_slot_bytes.max(MIN_TABLE_BYTES),
-                    ..GrowthLimits::NONE
-                };
-                if table.get_slot_bytes() > table.limits.max_slot_bytes {
-                    self.flush_table(partition, table)?;
-                }
-            }
-            table.update(&input, &mut rows, &mut buffers)?;
-            while !rows.is_empty() && self.release_memory(partition, table)? {
-                table.update(&input, &mut rows, &mut buffers)?;
+    fn update_tables(&self, batch: &Batch) -> Result<()> {
+        let partitioning = self.radix.partition_rows(&self.grouping.hash_keys(batch));
+        let batch = batch.take_rows(partitioning.get_all_rows())?;
+        let (input, mut buffers) = (self.grouping.prepare_input(&batch), BlockBuffers::default());
+        let (mut max_table_bytes, table_bytes) = (MAX_CACHED_BYTES, self.get_revocable_bytes());
+        for (index, mut partition) in lock_partitions(&self.partitions, &partitioning) {
+            let mut rows = partitioning.get_range(index);
+            if !self.is_buffering.load(Relaxed) {
+                partition.table.update(&input, &mut rows, &mut buffers)?;
             }
             if !rows.is_empty() {
-                convert_to_state_rows(&self.grouping, &batch.slice(rows), |batch| {
-                    self.pages.append_batch(partition, &batch)
-                })?;
+                max_table_bytes = MIN_BUFFERING_BYTES;
+                partition.table.flush(|batch| self.pages.append_batch(index, &batch))?;
+                self.append_input_rows(index, &batch.slice(rows))?;
+            }
+        }
+        if table_bytes > max_table_bytes
+            && self.grouping.bound_string_bytes() <= MAX_BUFFERED_ROW_BYTES
+            && !self.is_buffering.swap(true, Relaxed)
+        {
+            drop((batch, input, buffers));
+            for (index, partition) in self.partitions.iter().enumerate() {
+                partition.lock().table.flush(|batch| self.pages.append_batch(index, &batch))?;
             }
         }
         Ok(())
     }
 
-    /// Releases memory after `table` was refused it. Returns false if there is nothing to release.
-    fn release_memory(&self, partition: usize, table: &mut GroupTable) -> Result<bool> {
-        self.is_overflowing.store(true, Relaxed);
-        let page_bytes = self.pages.get_revocable_bytes();
-        if page_bytes > MAX_PAGES_TO_TABLES_RATIO * self.get_revocable_bytes()
-            && self.pages.spill_victim()? > 0
-        {
-            return Ok(true);
+    /// Returns whether memory is short, or the buffers are full.
+    fn buffer_rows(&self, batch: &Batch) -> Result<bool> {
+        let partitioning = self.radix.partition_rows(&self.grouping.hash_keys(batch));
+        let (pages, mut needs_room) = (encode_partitions(batch, &partitioning), false);
+        for (index, mut partition) in lock_partitions(&self.partitions, &partitioning) {
+            let reserve = |bytes| {
+                let mut grant = self.context.reservation.create_sibling();
+                let margin_bytes = get_margin_bytes(&self.context).min(grant.get_consumer_bytes());
+                needs_room |= !grant.try_resize(bytes + margin_bytes);
+                grant.try_resize(bytes).then_some(grant)
+            };
+            if !partition.buffer.try_append(pages.get_partition(index), reserve) {
+                let rows = &partitioning.get_all_rows()[partitioning.get_range(index)];
+                self.append_input_rows(index, &batch.take_rows(rows)?)?;
+            }
+            needs_room |= partition.buffer.get_row_count() > MAX_BUFFER_ROWS;
         }
-        let has_groups = table.get_group_count() > 0;
-        table.recycle(|batch| self.pages.append_batch(partition, &batch))?;
-        Ok(has_groups)
+        Ok(needs_room
+            || self.get_revocable_bytes()
+                > self.context.memory.get_pool_capacity_bytes() / BUFFER_POOL_DIVISOR)
     }
 
-    /// Emits a table that holds its whole partition, or else flushes it and queues the partition's merge.
-    fn finish_table(&self, partition: usize, output: &mut dyn Output) -> Result<()> {
+    /// Spills one partition's pages, or else compacts the largest buffer.
+    fn make_room(&self, output: &mut dyn Output) -> Result<()> {
+        if self.pages.get_revocable_bytes() > MAX_PAGES_TO_BUFFERS_RATIO * self.get_revocable_bytes()
+            && !self.context.memory.has_spare_memory()
+            && self.pages.spill_victim()? > 0
+        {
+            return Ok(());
+        }
+        let get_row_count = |&index: &usize| {
+            self.partitions[index].try_lock().map(|partition| partition.buffer.get_row_count())
+        };
+        let index = (0..self.partitions.len()).max_by_key(get_row_count).expect("there are partitions");
+        // The operator's scratch holds the decoded rows, and this the emitted groups.
+        let mut scratch = self.context.reservation.create_sibling();
+        let row_count = self.input_row_count.load(Relaxed);
+        if !scratch.try_grow_revoking(OPERATOR_SCRATCH_BYTES) {
+            self.resume_row_count.fetch_max(row_count + REFUSAL_PAUSE_ROWS, Relaxed);
+        } else if self.compact_buffer(index, output)? > MAX_USEFUL_DISTINCT_SHARE {
+            self.resume_row_count.fetch_max(row_count + row_count / 2, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Returns the groups that it left for each row.
+    fn compact_buffer(&self, index: usize, output: &mut dyn Output) -> Result<f64> {
+        let buffer = std::mem::take(&mut self.partitions[index].lock().buffer);
+        let row_count @ 1.. = buffer.get_row_count() else { return Ok(0.0) };
+        let (mut table, mut buffers) = (self.create_merge_table(row_count, 0), BlockBuffers::default());
+        let mut group_count = 0;
+        let mut append = |batch: Batch| {
+            let _guard = self.partitions[index].lock();
+            group_count += batch.row_count;
+            self.pages.append_batch(index, &batch)
+        };
+        buffer.drain_batches(&self.grouping.input_types, &mut |batch| {
+            let mut rows = 0..batch.row_count;
+            let input = self.grouping.prepare_input(&batch);
+            table.update(&input, &mut rows, &mut buffers)?;
+            while !rows.is_empty() && self.pages.spill_victim()? > 0 {
+                table.update(&input, &mut rows, &mut buffers)?;
+            }
+            if !rows.is_empty() {
+                table.flush(&mut append)?;
+                convert_to_state_rows(&self.grouping, &batch.slice(rows), &mut append)?;
+            }
+            output.yield_cpu()
+        })?;
+        table.flush(&mut append)?;
+        Ok(self.record_distinct_share(group_count, row_count))
+    }
+
+    /// Partitions are alike, so the last one tells how many of the `row_count` rows are distinct.
+    fn create_merge_table(&self, row_count: usize, scratch_bytes: usize) -> GroupTable {
+        let distinct_share = (1.25 * *self.last_distinct_share.lock()).min(1.0);
+        let expected_group_count = (row_count as f64 * distinct_share) as usize + BLOCK_ROWS;
+        let limits = GrowthLimits { scratch_bytes, expected_group_count, ..GrowthLimits::NONE };
+        GroupTable::new(&self.merging, &self.context.reservation, limits)
+    }
+
+    fn record_distinct_share(&self, group_count: usize, row_count: usize) -> f64 {
+        let distinct_share = group_count as f64 / row_count.max(1) as f64;
+        *self.last_distinct_share.lock() = distinct_share;
+        distinct_share
+    }
+
+    /// Emits a table that holds its whole partition, or else queues the partition's merge.
+    fn finish_partition(&self, index: usize, output: &mut dyn Output) -> Result<()> {
         // Only revocation, which never blocks, contends for this lock now.
-        let table = &mut *self.tables[partition].lock();
-        if self.pages.get_size(partition).0 == 0 {
+        let Partition { table, buffer } = &mut *self.partitions[index].lock();
+        if self.pages.get_size(index).0 == 0 && buffer.get_row_count() == 0 {
             return table.flush(|batch| self.emit_groups(batch, output));
         }
-        self.flush_table(partition, table)?;
-        self.pending_merges.lock().push(Merge { pages: self.pages.clone(), partition, radix: self.radix });
+        table.flush(|batch| self.pages.append_batch(index, &batch))?;
+        self.pending_merges.lock().push(Merge {
+            pages: self.pages.clone(),
+            partition: index,
+            radix: self.radix,
+        });
         Ok(())
     }
 
     fn merge_partition(&self, merge: Merge, output: &mut dyn Output) -> Result<()> {
-        let scratch_bytes = 2 * self.context.table_scratch_bytes + 4 * merge.pages.get_max_row_bytes();
-        let row_count = merge.pages.get_size(merge.partition).0;
-        // Partitions are alike, so the last one tells how many of this one's rows are distinct.
-        let distinct_share = *self.last_distinct_share.lock();
-        let expected_group_count = (row_count as f64 * (1.2 * distinct_share).min(1.0)) as usize + BLOCK_ROWS;
-        let limits = GrowthLimits { scratch_bytes, expected_group_count, ..GrowthLimits::NONE };
+        let buffer = match merge.radix.depth {
+            0 => std::mem::take(&mut self.partitions[merge.partition].lock().buffer),
+            _ => RowBuffer::default(),
+        };
+        let max_row_bytes = merge
+            .pages
+            .get_max_row_bytes()
+            .max(self.grouping.bound_string_bytes().min(MAX_BUFFERED_ROW_BYTES));
+        let scratch_bytes = 2 * self.context.table_scratch_bytes + 4 * max_row_bytes;
+        let row_count = merge.pages.get_size(merge.partition).0 as usize + buffer.get_row_count();
         let (mut table, mut buffers) =
-            (GroupTable::new(&self.merging, &self.context.reservation, limits), BlockBuffers::default());
+            (self.create_merge_table(row_count, scratch_bytes), BlockBuffers::default());
         let mut children: Option<(Arc<PartitionedPages>, Radix)> = None;
         let repartition = |(pages, radix): &(Arc<PartitionedPages>, Radix), batch: Batch| {
             pages.append_partitioned(&batch, &radix.partition_rows(&self.merging.hash_keys(&batch)))
         };
-        merge.pages.drain_batches(merge.partition, &self.merging.input_types, |batch| {
-            let input = self.merging.prepare_input(&batch);
+        let mut merge_batch = |grouping: &Grouping, batch: Batch| {
+            let input = grouping.prepare_input(&batch);
             let mut rows = 0..batch.row_count;
             let mut row_limit = rows.len();
             while !rows.is_empty() {
@@ -257,7 +301,9 @@ impl CompleteAggregate {
                 // The worst case of many wide rows may exceed scratch although their groups fit.
                 if block.len() > 1 {
                     row_limit = block.len() / 2;
-                } else if children.is_none() && merge.pages.spill_victim()? > 0 {
+                } else if children.is_none()
+                    && (merge.pages.spill_victim()? > 0 || self.flush_partitions(1) > 0)
+                {
                     row_limit = rows.len();
                 } else {
                     if table.get_group_count() == 0 {
@@ -268,16 +314,20 @@ impl CompleteAggregate {
                     }
                     let children = match &children {
                         Some(children) => children,
-                        None => children.insert(self.create_children(merge.radix, row_count)?),
+                        None => children.insert(self.create_children(merge.radix, row_count as u64)?),
                     };
                     table.flush(|batch| repartition(children, batch))?;
                     row_limit = rows.len();
                 }
             }
             output.yield_cpu()
+        };
+        buffer.drain_batches(&self.grouping.input_types, &mut |batch| merge_batch(&self.grouping, batch))?;
+        merge.pages.drain_batches(merge.partition, &self.merging.input_types, |batch| {
+            merge_batch(&self.merging, batch)
         })?;
         let Some(children) = children else {
-            *self.last_distinct_share.lock() = table.get_group_count() as f64 / row_count.max(1) as f64;
+            self.record_distinct_share(table.get_group_count(), row_count);
             return table.flush(|batch| self.emit_groups(batch, output));
         };
         table.flush(|batch| repartition(&children, batch))?;
@@ -328,15 +378,34 @@ impl Operator for CompleteAggregate {
     fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
         self.has_input.store(true, Relaxed);
         self.grouping.record_string_lengths(&batch);
-        if self.should_bypass(&batch)? {
-            return convert_to_state_rows(&self.grouping, &batch, |batch| {
-                let partitioning = self.radix.partition_rows(&self.merging.hash_keys(&batch));
-                self.pages.append_guarded(&batch, &partitioning, |partition| self.tables[partition].lock())
-            });
+        let row_count = self.input_row_count.fetch_add(batch.row_count, Relaxed);
+        if !self.is_buffering.load(Relaxed) {
+            return self.update_tables(&batch);
         }
-        let partitioning = self.radix.partition_rows(&self.grouping.hash_keys(&batch));
-        self.update_tables(&batch.take_rows(partitioning.get_all_rows())?, &partitioning, output.get_lane())
+        if row_count >= self.resume_row_count.load(Relaxed)
+            && batch.bound_row_bytes() <= MAX_BUFFERED_ROW_BYTES
+        {
+            let needs_room = self.buffer_rows(&batch)?;
+            drop(batch);
+            return if needs_room { self.make_room(output) } else { Ok(()) };
+        }
+        // The pages need room for their write buffers.
+        if self.context.memory.get_uncontested_bytes() < get_margin_bytes(&self.context)
+            && self.pages.get_revocable_bytes() < self.get_revocable_bytes()
+        {
+            self.flush_partitions(1);
+        }
+        convert_to_state_rows(&self.grouping, &batch, |batch| {
+            let partitioning = self.radix.partition_rows(&self.merging.hash_keys(&batch));
+            self.pages.append_guarded(&batch, &partitioning, |index| self.partitions[index].lock())
+        })
     }
+}
+
+/// Returns the bytes to keep free for a compaction's table, and for the pages that a table is flushed to.
+fn get_margin_bytes(context: &Context) -> usize {
+    let pool_bytes = context.memory.get_pool_capacity_bytes();
+    (3 * OPERATOR_SCRATCH_BYTES * context.lane_count).clamp(pool_bytes / 16, pool_bytes / 6)
 }
 
 /// Emits the groups once the input has ended.
@@ -345,9 +414,9 @@ impl Source for CompleteAggregate {
         if self.grouping.spec.keys.is_empty() && !self.has_input.swap(true, Relaxed) {
             output.emit(self.build_empty_input_row())?;
         }
-        let partition = self.next_table.fetch_add(1, Relaxed);
-        if partition < self.tables.len() {
-            return self.finish_table(partition, output).map(|()| Step::Continue);
+        let partition = self.next_partition.fetch_add(1, Relaxed);
+        if partition < self.partitions.len() {
+            return self.finish_partition(partition, output).map(|()| Step::Continue);
         }
         let merge = self.pending_merges.lock().pop();
         merge.map_or(Ok(Step::Finished), |merge| self.merge_partition(merge, output).map(|()| Step::Continue))
@@ -365,6 +434,6 @@ impl Revocable for CompleteAggregate {
     }
 
     fn revoke(&self, bytes: usize) {
-        revoke_tables(&self.context, bytes, &self.tables, &self.pages);
+        self.flush_partitions(bytes);
     }
 }

@@ -2,21 +2,24 @@
 
 use std::ops::Range;
 
-use plimsoll_page::{MAX_INLINE_LENGTH, Strings, prefetch};
+use plimsoll_page::{Strings, prefetch};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::bound_growth_bytes;
-use super::slots::count_slots;
 
 /// The low half of a string's hash, its length, and its offset in `data`. An empty entry has length 0.
 type Entry = (u32, u32, u64);
+
+const LENGTH_BYTES: usize = size_of::<u32>();
 
 #[derive(Default)]
 pub struct Interner {
     /// An open-addressing table. A library's table would not let its cache misses be prefetched.
     entries: Vec<Entry>,
     string_count: usize,
+    /// Each string follows its length.
     data: Vec<u8>,
+    pub max_length: usize,
 }
 
 impl Interner {
@@ -26,7 +29,7 @@ impl Interner {
 
     /// Returns the size of the new table if `string_count` further strings need one, or else 0.
     fn count_new_entries(&self, string_count: usize) -> usize {
-        match count_slots(self.string_count + string_count) {
+        match (self.string_count + string_count) * 3 / 2 {
             count if count <= self.entries.len() => 0,
             // A search ends only at an empty entry.
             count => (count + 1).max(2 * self.entries.len()),
@@ -36,7 +39,7 @@ impl Interner {
     /// Bounds the bytes that [`Self::reserve`] allocates.
     pub fn bound_growth_bytes(&self, string_count: usize, total_length: usize) -> usize {
         self.count_new_entries(string_count) * size_of::<Entry>()
-            + bound_growth_bytes(&self.data, total_length)
+            + bound_growth_bytes(&self.data, total_length + LENGTH_BYTES * string_count)
     }
 
     pub fn reserve(&mut self, string_count: usize, total_length: usize) {
@@ -47,7 +50,7 @@ impl Interner {
                 self.entries[index] = entry;
             }
         }
-        self.data.reserve(total_length);
+        self.data.reserve(total_length + LENGTH_BYTES * string_count);
     }
 
     fn locate_hash(&self, hash: u32) -> usize {
@@ -64,17 +67,18 @@ impl Interner {
         index
     }
 
-    /// Calls `emit` with each of `rows` whose string is not inline, and with an offset that is equal only for
+    /// Calls `emit` with each of `rows` whose string exceeds `max_skipped_length`, and with an offset that is equal only for
     /// equal strings of one length. [`Self::reserve`] must have made room for all of them.
     pub fn intern_strings(
         &mut self,
         strings: &Strings,
         rows: Range<usize>,
+        max_skipped_length: usize,
         mut emit: impl FnMut(usize, u64),
     ) {
         let lengths = rows.clone().zip(strings.iterate_lengths_in(rows));
         let hashes: Vec<_> = lengths
-            .filter(|&(_, length)| length > MAX_INLINE_LENGTH)
+            .filter(|&(_, length)| length > max_skipped_length)
             .map(|(row, _)| (row, xxh3_64(strings.get_bytes(row)) as u32))
             .collect();
         assert!(self.count_new_entries(hashes.len()) == 0, "rows exceed the capacity");
@@ -92,6 +96,8 @@ impl Interner {
                 (entry.0, entry.1) == (hash, length) && self.get_suffix(entry.2).starts_with(bytes)
             });
             if self.entries[index].1 == 0 {
+                self.max_length = self.max_length.max(bytes.len());
+                self.data.extend_from_slice(&length.to_ne_bytes());
                 self.entries[index] = (hash, length, self.data.len() as u64);
                 self.data.extend_from_slice(bytes);
                 self.string_count += 1;
@@ -103,9 +109,14 @@ impl Interner {
     #[inline(always)]
     pub fn prefetch_string(&self, offset: u64, length: usize) {
         let start = self.data.as_ptr().wrapping_add(offset as usize);
-        prefetch(start);
+        prefetch(start.wrapping_sub(LENGTH_BYTES));
         // Comparisons load at least 32 bytes.
         prefetch(start.wrapping_add(length.max(32) - 1));
+    }
+
+    pub fn get_length(&self, offset: u64) -> usize {
+        bytemuck::pod_read_unaligned::<u32>(&self.data[offset as usize - LENGTH_BYTES..][..LENGTH_BYTES])
+            as usize
     }
 
     /// Returns the bytes from `offset` to the end of all strings.

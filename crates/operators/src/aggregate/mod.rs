@@ -11,6 +11,7 @@ mod direct;
 mod interner;
 mod keys;
 mod partial;
+mod row_buffer;
 mod slots;
 mod table;
 
@@ -18,19 +19,19 @@ use std::collections::VecDeque;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use arrow::array::Array;
-use arrow::datatypes::DataType;
+use arrow::array::{Array, AsArray};
+use arrow::datatypes::{DataType, Float32Type, Float64Type};
 pub use complete::CompleteAggregate;
 use parking_lot::{Mutex, MutexGuard};
 pub use partial::PartialAggregate;
 use plimsoll_memory::QueryMemory;
 use plimsoll_page::{Batch, Column, Integer, Partitioning, Strings};
+use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::{AggregateFunction, AggregateSpec};
 
 use self::accumulator::Argument;
-use self::table::GroupTable;
+use self::keys::KeyInput;
 use crate::Context;
-use crate::partitioner::PartitionedPages;
 
 /// An aggregation and the types that it reads and writes.
 struct Grouping {
@@ -43,7 +44,7 @@ struct Grouping {
 
 /// The columns of one batch that a table reads.
 struct Input {
-    keys: Vec<Column>,
+    keys: Vec<KeyInput>,
     /// By aggregate. `None` for `count(*)`.
     arguments: Vec<Option<Argument>>,
 }
@@ -97,7 +98,7 @@ impl Grouping {
             let column = match aggregate.function {
                 AggregateFunction::Min | AggregateFunction::Max => Column::from_key_array(array),
                 AggregateFunction::Count => get_validity_column(array),
-                _ => Column::from_array(array),
+                _ => get_summed_column(array),
             };
             let range = (aggregate.function == AggregateFunction::Sum).then(|| column.compute_range());
             let magnitude = range
@@ -105,7 +106,7 @@ impl Grouping {
                 .map_or(0, |range| range.min.unsigned_abs().max(range.max.unsigned_abs()));
             Some(Argument { column, magnitude })
         });
-        let keys = self.spec.keys.iter().map(|&column| Column::from_key_array(&batch.columns[column]));
+        let keys = self.spec.keys.iter().map(|&column| KeyInput::new(&batch.columns[column]));
         Input { keys: keys.collect(), arguments: arguments.collect() }
     }
 }
@@ -115,6 +116,14 @@ fn get_validity_column(array: &dyn Array) -> Column {
     Column {
         values: i8::wrap_values(Vec::new()),
         nulls: array.logical_nulls().filter(|nulls| nulls.null_count() > 0),
+    }
+}
+
+/// Returns the values of `array`, with floats widened to 64 bits.
+fn get_summed_column(array: &dyn Array) -> Column {
+    match array.as_primitive_opt::<Float32Type>() {
+        Some(floats) => Column::from_array(&floats.unary::<_, Float64Type>(f64::from)),
+        None => Column::from_array(array),
     }
 }
 
@@ -142,21 +151,21 @@ fn lock_partitions<'a, T>(
     })
 }
 
-/// Serves a revocation of `bytes` by flushing `tables` that are not locked to the partitions of `pages` that have
-/// their indexes. Returns the bytes released.
-fn revoke_tables(
+/// Serves a revocation of `bytes` by calling `flush` with `tables` that are not locked. Returns the bytes released.
+fn revoke_tables<Table>(
     context: &Context,
     bytes: usize,
-    tables: &[Mutex<GroupTable>],
-    pages: &PartitionedPages,
+    tables: &[Mutex<Table>],
+    get_reserved_bytes: fn(&Table) -> usize,
+    flush: impl Fn(usize, &mut Table) -> Result<()>,
 ) -> usize {
     let mut released_bytes = 0;
-    for (partition, table) in tables.iter().enumerate() {
+    for (index, table) in tables.iter().enumerate() {
         if let Some(mut table) =
-            table.try_lock().filter(|table| released_bytes < bytes && table.get_reserved_bytes() > 0)
+            table.try_lock().filter(|table| released_bytes < bytes && get_reserved_bytes(table) > 0)
         {
-            released_bytes += table.get_reserved_bytes();
-            context.move_revoked_rows(|| table.flush(|batch| pages.append_batch(partition, &batch)));
+            released_bytes += get_reserved_bytes(&table);
+            context.move_revoked_rows(|| flush(index, &mut table));
         }
     }
     released_bytes

@@ -4,18 +4,22 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
+use plimsoll_expr::CompactSum;
 use plimsoll_memory::{Reservation, get_allocation_bytes};
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Strings, get_decoded_width};
 use plimsoll_protocol::Result;
 
 use super::accumulator::{Accumulator, WordUpdates};
 use super::keys::KeyCodec;
-use super::slots::{BLOCK_ROWS, MAX_WORD_COUNT, Slots, choose_stride, count_slots};
+use super::slots::{BLOCK_ROWS, MAX_WORD_COUNT, Slots, get_group_bytes, measure_slots};
 use super::{Grouping, Input};
 use crate::pipeline::get_spill_copy_bytes;
 
 /// Groups are emitted in batches whose slots stay in the second-level cache while each column is read.
 const EMITTED_SLOT_BYTES: usize = 256 << 10;
+
+/// While no key has longer strings, batches are sized by the longest key instead of by each one.
+const MAX_UNMEASURED_KEY_BYTES: usize = 256;
 
 /// The limits on a table's growth.
 #[derive(Clone, Copy)]
@@ -56,7 +60,15 @@ pub struct GroupTable {
 
 impl GroupTable {
     pub fn new(grouping: &Arc<Grouping>, reservation: &Reservation, limits: GrowthLimits) -> Self {
-        let codec = KeyCodec::new(grouping.get_key_types());
+        Self::with_codec(grouping, reservation, limits, KeyCodec::new(grouping.get_key_types(), &[]))
+    }
+
+    fn with_codec(
+        grouping: &Arc<Grouping>,
+        reservation: &Reservation,
+        limits: GrowthLimits,
+        codec: KeyCodec,
+    ) -> Self {
         let mut word_count = codec.get_word_count();
         let accumulators = grouping
             .spec
@@ -100,12 +112,12 @@ impl GroupTable {
     }
 
     pub fn get_slot_bytes(&self) -> usize {
-        8 * self.slots.words.len()
+        self.slots.get_slot_count() * self.get_group_bytes()
     }
 
-    /// Returns the slot bytes that `group_count` groups need.
-    pub fn estimate_slot_bytes(&self, group_count: usize) -> usize {
-        count_slots(group_count).saturating_mul(8 * choose_stride(self.word_count))
+    /// Returns the slot bytes for each group of a full table.
+    pub fn get_group_bytes(&self) -> usize {
+        get_group_bytes(self.word_count)
     }
 
     /// Aggregates leading `rows` until the table cannot grow, and advances `rows` past them.
@@ -115,9 +127,13 @@ impl GroupTable {
         rows: &mut Range<usize>,
         buffers: &mut BlockBuffers,
     ) -> Result<()> {
+        if self.slots.get_slot_count() == 0 && self.grouping.has_string_key() {
+            let codec = KeyCodec::new(self.grouping.get_key_types(), &input.keys);
+            *self = Self::with_codec(&self.grouping, &self.reservation, self.limits, codec);
+        }
         let BlockBuffers { key_words, pending } = buffers;
         let mut groups = [0; BLOCK_ROWS];
-        let block_rows = (MAX_BATCH_BYTES / self.estimate_slot_bytes(1).max(1) / 2).clamp(1, BLOCK_ROWS);
+        let block_rows = (MAX_BATCH_BYTES / self.get_group_bytes() / 8).clamp(1, BLOCK_ROWS);
         while rows.start < rows.end {
             let block = rows.start..rows.end.min(rows.start + block_rows);
             if !self.try_reserve(input, block.clone()) {
@@ -141,37 +157,31 @@ impl GroupTable {
         self.take_groups().emit_groups(&mut emit)
     }
 
-    /// Like [`Self::flush`], but keeps the slots if they are about as large as they may get.
-    pub fn recycle(&mut self, mut emit: impl FnMut(Batch) -> Result<()>) -> Result<()> {
-        let max_bytes = self.limits.max_slot_bytes;
-        let is_full_size = (max_bytes - max_bytes / 8..=max_bytes).contains(&self.get_slot_bytes());
-        if !is_full_size {
-            return self.flush(emit);
-        }
-        let result = self.emit_groups(&mut emit);
-        self.slots.clear();
-        self.row_count = 0;
-        self.codec.interner = Default::default();
-        self.accumulators.iter_mut().for_each(Accumulator::clear);
-        self.reservation.shrink_to(self.get_allocated_bytes());
-        result
-    }
-
     fn emit_groups(&self, emit: &mut dyn FnMut(Batch) -> Result<()>) -> Result<()> {
         let (types, words) = (&self.grouping.output_types, &self.slots.words);
         let fixed_bytes: usize = types.iter().map(get_decoded_width).sum();
-        let max_count = (MAX_BATCH_BYTES / fixed_bytes.max(1))
+        let state_string_count = types[self.grouping.spec.keys.len()..]
+            .iter()
+            .filter(|data_type| Strings::is_string_type(data_type))
+            .count();
+        let key_bytes = self.codec.bound_string_bytes();
+        let row_bytes = fixed_bytes
+            + key_bytes.min(MAX_UNMEASURED_KEY_BYTES)
+            + state_string_count * CompactSum::MAX_SERIALIZED_BYTES;
+        let may_exceed_batch = key_bytes > MAX_UNMEASURED_KEY_BYTES
+            || self.accumulators.iter().any(|accumulator| accumulator.get_heap_bytes() > 0);
+        let max_count = (MAX_BATCH_BYTES / row_bytes.max(1))
             .min(EMITTED_SLOT_BYTES / (8 * self.word_count))
             .clamp(1, MAX_BATCH_ROWS);
-        let (mut cursor, mut groups) = (0, Vec::new());
-        while cursor < words.len() {
-            self.slots.list_groups(&mut cursor, max_count, &mut groups);
+        for start in (0..self.get_group_count()).step_by(max_count) {
+            let numbers = start..self.get_group_count().min(start + max_count);
+            let groups: Vec<_> = numbers.map(|number| (number * self.word_count) as u32).collect();
             let mut groups = &groups[..];
             while !groups.is_empty() {
                 let row_bytes = groups
                     .iter()
                     .map(|&group| fixed_bytes + self.bound_string_bytes(&words[group as usize..]));
-                let count = match types.iter().any(Strings::is_string_type) {
+                let count = match may_exceed_batch {
                     true => Batch::count_fitting_rows(row_bytes, MAX_BATCH_BYTES).0,
                     false => groups.len(),
                 };
@@ -194,23 +204,21 @@ impl GroupTable {
 
     fn get_allocated_bytes(&self) -> usize {
         let heap_bytes = self.accumulators.iter().map(Accumulator::get_heap_bytes);
-        heap_bytes
-            .chain([self.get_slot_bytes(), self.codec.interner.get_allocated_bytes()])
-            .map(get_allocation_bytes)
-            .sum()
+        heap_bytes.chain([self.codec.interner.get_allocated_bytes()]).map(get_allocation_bytes).sum::<usize>()
+            + measure_slots(self.slots.get_slot_count(), self.slots.get_stride())
     }
 
     /// Makes room for the case in which every row is a new group.
     fn try_reserve(&mut self, input: &Input, rows: Range<usize>) -> bool {
-        let (string_count, string_bytes) = KeyCodec::measure_long_strings(&input.keys, rows.clone());
+        let (string_count, string_bytes) = self.codec.measure_long_strings(&input.keys, rows.clone());
         let (mut word_count, mut heap_growth_bytes) =
             (self.word_count, self.codec.interner.bound_growth_bytes(string_count, string_bytes));
         for (accumulator, argument) in self.accumulators.iter().zip(&input.arguments) {
             word_count += accumulator.count_missing_words(argument.as_ref(), rows.clone());
             heap_growth_bytes += accumulator.bound_heap_growth_bytes(argument.as_ref(), rows.clone());
         }
-        let stride = choose_stride(word_count);
-        let needed_slot_count = count_slots(self.get_group_count() + rows.len());
+        let stride = word_count;
+        let needed_slot_count = self.get_group_count() + rows.len();
         if needed_slot_count > self.slots.get_slot_count() || stride != self.slots.get_stride() {
             if !self.try_rebuild(needed_slot_count, stride, heap_growth_bytes) {
                 return false;
@@ -227,7 +235,7 @@ impl GroupTable {
                     accumulator.extend_slots(
                         argument,
                         rows.clone(),
-                        &mut self.slots.words,
+                        self.slots.get_occupied_words(),
                         stride,
                         &mut self.word_count,
                     )
@@ -239,7 +247,8 @@ impl GroupTable {
 
     fn try_rebuild(&mut self, needed_slot_count: usize, stride: usize, heap_growth_bytes: usize) -> bool {
         let old_slot_count = self.slots.get_slot_count();
-        let max_slot_count = (self.limits.max_slot_bytes / 8).min(MAX_WORD_COUNT) / stride;
+        let max_slot_count =
+            (self.limits.max_slot_bytes / get_group_bytes(stride)).min(MAX_WORD_COUNT / stride);
         if needed_slot_count > max_slot_count && self.get_group_count() > 0 {
             return false;
         }
@@ -249,12 +258,11 @@ impl GroupTable {
             false if 3 * old_slot_count > max_slot_count => max_slot_count.max(needed_slot_count),
             false => needed_slot_count.max(2 * old_slot_count),
         };
-        let expected_slot_count =
-            count_slots(std::mem::take(&mut self.limits.expected_group_count)).min(max_slot_count);
+        let expected_slot_count = std::mem::take(&mut self.limits.expected_group_count).min(max_slot_count);
         let mut choices =
             (expected_slot_count > slot_count).then_some(expected_slot_count).into_iter().chain([slot_count]);
-        let Some(slot_count) = choices
-            .find(|count| self.try_cover(get_allocation_bytes(8 * stride * count) + heap_growth_bytes))
+        let Some(slot_count) =
+            choices.find(|count| self.try_cover(measure_slots(*count, stride) + heap_growth_bytes))
         else {
             return false;
         };

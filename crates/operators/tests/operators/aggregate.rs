@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, Int64Array};
 use arrow::datatypes::{DataType, Int64Type};
-use plimsoll_expr::evaluate_constant;
+use plimsoll_expr::{ExactSum, evaluate_constant};
 use plimsoll_operators::aggregate::{CompleteAggregate, PartialAggregate};
 use plimsoll_page::{Batch, hash_rows, mix};
 use plimsoll_protocol::execution::NodeMetrics;
@@ -39,7 +39,13 @@ fn compare_values(left: &Scalar, right: &Scalar) -> Ordering {
     }
 }
 
-/// The test's floats are multiples of 0.25, which plain addition sums exactly in any order.
+fn finish_float_sum(serialized: Scalar) -> Scalar {
+    let (function, sum) =
+        (Function::Named("finish_float_sum".into()), Expr::Literal(serialized, DataType::BinaryView));
+    evaluate_constant::<usize>(&Expr::build_call(function, vec![sum], DataType::Float64)).unwrap()
+}
+
+/// Plain addition sums small multiples of 0.25 exactly in any order. Other floats go through one [`ExactSum`].
 fn compute_aggregate(function: AggregateFunction, values: Vec<Scalar>) -> Scalar {
     let add = |sum, value| match (sum, value) {
         (Scalar::Integer(a), Scalar::Integer(b)) => Scalar::Integer(a + b),
@@ -48,7 +54,18 @@ fn compute_aggregate(function: AggregateFunction, values: Vec<Scalar>) -> Scalar
         }
         other => panic!("cannot add {other:?}"),
     };
+    let floats = values
+        .iter()
+        .filter_map(|value| if let Scalar::Float(bits) = value { Some(f64::from_bits(*bits)) } else { None });
+    let may_round =
+        floats.clone().any(|float| float.is_finite() && (float % 0.25 != 0.0 || float.abs() > 1e6));
     let result = match function {
+        AggregateFunction::ExactFloatSum if may_round => {
+            let (mut sum, mut serialized) = (ExactSum::default(), Vec::new());
+            floats.for_each(|float| sum.add(float));
+            sum.serialize(&mut serialized);
+            Some(finish_float_sum(Scalar::Binary(serialized)))
+        }
         AggregateFunction::Count => Some(Scalar::Integer(values.len() as i128)),
         AggregateFunction::Min => values.into_iter().min_by(compare_values),
         AggregateFunction::Max => values.into_iter().max_by(compare_values),
@@ -134,7 +151,7 @@ impl Case {
             batches.retain(|batch| batch.row_count > 0);
             (types, spec) = (spec.get_output_types(&types), spec.build_merge_spec());
         }
-        let complete = CompleteAggregate::new(&harness.context, &spec, &types, 0, 0);
+        let complete = CompleteAggregate::new(&harness.context, &spec, &types, 0);
         harness.push_batches(&*complete, &batches)?;
         harness.drain_source(&*complete)
     }
@@ -145,13 +162,7 @@ impl Case {
         for row in &mut rows {
             for (value, aggregate) in row[self.spec.keys.len()..].iter_mut().zip(&self.spec.aggregates) {
                 if aggregate.function == AggregateFunction::ExactFloatSum {
-                    let (function, sum) = (
-                        Function::Named("finish_float_sum".into()),
-                        Expr::Literal(value.clone(), DataType::BinaryView),
-                    );
-                    *value =
-                        evaluate_constant::<usize>(&Expr::build_call(function, vec![sum], DataType::Float64))
-                            .unwrap();
+                    *value = finish_float_sum(value.clone());
                 }
             }
         }
@@ -293,24 +304,40 @@ fn holds_rows_that_do_not_collapse_in_pages_instead_of_tables() {
     // The last third of the rows repeat the first third.
     let keys = Int64Array::from_iter_values((0..ROW_COUNT as u64).map(|row| mix(row % 1_000_000) as i64));
     let batches = Batch::new(vec![Arc::new(keys)], ROW_COUNT).split_to_limits();
-    let [bypassed_bytes, table_bytes] = [ROW_COUNT as u64, u64::MAX].map(|estimated_row_count| {
-        let harness = Harness::new(Mode::LargePool, 0, 0);
-        let aggregate =
-            CompleteAggregate::new(&harness.context, &spec, &[DataType::Int64], estimated_row_count, 0);
-        harness.push_batches(&*aggregate, &batches).unwrap();
-        let held_bytes = harness.context.reservation.get_consumer_bytes();
-        let mut group_counts = [0; 3];
-        for batch in harness.drain_source(&*aggregate).unwrap() {
-            batch.columns[1]
-                .as_primitive::<Int64Type>()
-                .values()
-                .iter()
-                .for_each(|&count| group_counts[count as usize] += 1);
-        }
-        assert_eq!(group_counts, [0, 500_000, 500_000]);
-        held_bytes
-    });
-    assert!(2 * bypassed_bytes < table_bytes, "{bypassed_bytes} and {table_bytes} bytes");
+    let harness = Harness::new(Mode::LargePool, 0, 0);
+    let aggregate = CompleteAggregate::new(&harness.context, &spec, &[DataType::Int64], 0);
+    harness.push_batches(&*aggregate, &batches).unwrap();
+    let held_bytes = harness.context.reservation.get_consumer_bytes();
+    assert_eq!(count_groups_by_size(&harness, &aggregate), HashMap::from([(1, 500_000), (2, 500_000)]));
+    // A table takes at least 36 bytes a group.
+    assert!(2 * held_bytes < 36 * 1_000_000, "{held_bytes} bytes");
+}
+
+/// Drains an aggregation whose second column is a count.
+fn count_groups_by_size(harness: &Harness, aggregate: &CompleteAggregate) -> HashMap<i64, usize> {
+    let mut group_counts = HashMap::new();
+    for batch in harness.drain_source(aggregate).unwrap() {
+        let sizes = batch.columns[1].as_primitive::<Int64Type>().values();
+        sizes.iter().for_each(|&size| *group_counts.entry(size).or_default() += 1);
+    }
+    group_counts
+}
+
+/// The rows take twice the pool, and a table of the groups would not fit either.
+#[test]
+fn compacts_buffered_rows_instead_of_spilling_them() {
+    const ROW_COUNT: usize = 4_000_000;
+    let aggregates = vec![Aggregate { function: AggregateFunction::Count, column: None }];
+    let spec = AggregateSpec { keys: vec![0], aggregates, is_partial: false };
+    let keys = (0..ROW_COUNT as u64).map(|row| mix(row / 100_000 * 10_000 + row % 10_000) as i64);
+    let batches = Batch::new(vec![Arc::new(Int64Array::from_iter_values(keys))], ROW_COUNT).split_to_limits();
+    let harness = Harness::new(Mode::SmallPool, 16 << 20, 0);
+    let aggregate = CompleteAggregate::new(&harness.context, &spec, &[DataType::Int64], 0);
+    batches.chunks(1).for_each(|batches| drop(harness.push_batches(&*aggregate, batches).unwrap()));
+    assert_eq!(count_groups_by_size(&harness, &aggregate), HashMap::from([(10, ROW_COUNT / 10)]));
+    drop(aggregate);
+    let spilled_bytes = harness.finish().spilled_bytes;
+    assert!(spilled_bytes < 4 << 20, "{spilled_bytes} bytes");
 }
 
 #[test]
@@ -348,5 +375,23 @@ fn fails_when_a_sum_exceeds_38_digits() {
             case.run(&Harness::new(Mode::LargePool, 0, 0), true, 0).unwrap_err().kind,
             ErrorKind::NumericOverflow
         );
+    }
+}
+
+/// Later strings exceed the key fields that the first batch chose, and some differ only in trailing zero bytes.
+#[test]
+fn groups_by_strings_of_every_length() {
+    for first_max_length in 0..42 {
+        let random = &mut StdRng::seed_from_u64(first_max_length as u64);
+        let mut case = Case::draw(random, &[DataType::BinaryView, DataType::Int16], &[], 6000, 2);
+        for (row, index) in case.rows.iter_mut().zip(0..).filter(|(row, _)| row[0] != Scalar::Null) {
+            let mut bytes =
+                vec![0; random.random_range(0..=if index < 3000 { first_max_length } else { 50 })];
+            if let Some(byte) = bytes.get_mut(random.random_range(0..50)) {
+                *byte = 0xFF;
+            }
+            row[0] = Scalar::Binary(bytes);
+        }
+        case.check(Mode::LargePool, first_max_length % 2 == 0, 800);
     }
 }

@@ -80,6 +80,35 @@ fn aggregates_keys_and_arguments_whose_ranges_change() {
     });
 }
 
+/// In half of the cases the terms cancel, so that a lost low bit changes the result.
+#[test]
+fn sums_floats_of_changing_magnitudes_exactly() {
+    const ROW_COUNT: usize = 12_000;
+    for seed in 0..48 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let argument_types = vec![DataType::Float64; 1 + seed as usize % 3 * 2];
+        let mut case = Case::draw(random, &[DataType::Int16], &argument_types, ROW_COUNT, 20);
+        case.spec.aggregates.retain(|aggregate| aggregate.function == AggregateFunction::ExactFloatSum);
+        let (lowest, spread) =
+            (*[0, 160, 1000, 1000, 1750].choose(random).unwrap(), *[1, 30, 150].choose(random).unwrap());
+        for (index, row) in case.rows.iter_mut().enumerate() {
+            for value in row[1..].iter_mut().filter(|value| **value != Scalar::Null) {
+                let exponent = lowest
+                    + (spread + random.random_range(-spread..=spread) * index as i64 / ROW_COUNT as i64) / 2;
+                let bits = random.random::<u64>() & !(0x7ff << 52) | (exponent as u64) << 52;
+                *value = Scalar::Float(if index % 50 == 7 { 0 } else { bits });
+            }
+        }
+        let negate = |value: &Scalar| {
+            if let Scalar::Float(bits) = value { Scalar::Float(bits ^ 1 << 63) } else { value.clone() }
+        };
+        let negated_rows: Vec<_> =
+            case.rows.iter().filter(|_| seed % 2 == 0).map(|row| row.iter().map(negate).collect()).collect();
+        case.rows.extend(negated_rows);
+        case.check(if seed % 8 == 7 { Mode::Revoked } else { Mode::LargePool }, true, seed);
+    }
+}
+
 /// The count and the sum fill one word, and the hot group has many times the rows that its slot holds.
 #[test]
 fn keeps_counts_and_sums_exact_when_packed_fields_overflow() {

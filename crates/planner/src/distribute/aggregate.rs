@@ -2,12 +2,20 @@
 
 use std::collections::BTreeSet;
 
-use plimsoll_protocol::plan::{AggregateSpec, NodeKind};
+use plimsoll_protocol::plan::{AggregateFunction, AggregateSpec, NodeKind};
 
 use super::Distributor;
 use super::fragment::Fragment;
 use crate::cost::Size;
 use crate::relation::{Aggregate, ColumnId, ColumnSet};
+
+/// Below this many rows, it does not matter whether there is a partial aggregation.
+const MIN_COSTLY_ROWS: f64 = 1e5;
+/// A partial aggregation is faster for each row than a complete one. It therefore also precedes an aggregation in
+/// place that has at least this many rows for each group.
+const MIN_LOCAL_REDUCTION: f64 = 16.0;
+/// Sending and merging a partial float sum costs as much as this many of its terms.
+const MIN_FLOAT_REDUCTION: f64 = 8.0;
 
 impl Distributor<'_> {
     pub(super) fn lower_aggregate(
@@ -47,14 +55,30 @@ impl Distributor<'_> {
         // A partial aggregation that does not halve its input passes rows on, those of hot groups too.
         let is_partial_bypassed = !keys.is_empty() && partial.row_count * 2.0 > input.get_row_count();
         let mut fragment = input;
-        if is_local {
-            fragment.layout.is_width_fixed |= fragment.layout.width == 1;
-        } else {
+        let row_count = fragment.get_row_count();
+        let has_float_sum =
+            spec.aggregates.iter().any(|aggregate| aggregate.function == AggregateFunction::ExactFloatSum);
+        // Tests have few rows, so `force_distribution` also lifts the minimum.
+        let min_row_count = if self.cost_model.forced_distribution.is_some() { 0.0 } else { MIN_COSTLY_ROWS };
+        let has_partial_phase = match is_local {
+            true => row_count >= min_row_count.max(MIN_LOCAL_REDUCTION * group_count),
+            false => {
+                !(has_float_sum
+                    && !keys.is_empty()
+                    && (min_row_count..MIN_FLOAT_REDUCTION * partial.row_count).contains(&row_count))
+                    || self.is_skew_costly(&fragment, width)
+            }
+        };
+        if has_partial_phase {
             let partial_spec = AggregateSpec { is_partial: true, ..spec };
             spec = partial_spec.build_merge_spec();
             fragment = fragment
                 .add_node(partial.row_count, |input| NodeKind::Aggregate { input, spec: partial_spec });
             fragment = fragment.set_columns(columns.clone(), &self.types);
+        }
+        if is_local {
+            fragment.layout.is_width_fixed |= fragment.layout.width == 1;
+        } else {
             fragment = if is_partial_bypassed && self.is_skew_costly(&fragment, width) {
                 self.partition_groups(fragment, &spec, &keys, width)
             } else {

@@ -179,8 +179,4 @@ impl States for StringExtremes {
     fn bound_string_bytes(&self, state: &[u64]) -> usize {
         state[1] as u32 as usize
     }
-
-    fn clear(&mut self) {
-        self.data = Vec::new();
-    }
 }

@@ -4,6 +4,7 @@
 //! half of a sum, or a flag that tells a group with only NULL input.
 
 mod extremes;
+mod float_sums;
 mod sums;
 mod words;
 
@@ -16,7 +17,9 @@ use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::AggregateFunction;
 
 use self::extremes::create_extremes;
-use self::sums::{Counts, FloatSums, Sums};
+use self::float_sums::FloatSums;
+pub use self::float_sums::serialize_sums;
+use self::sums::{Counts, Sums};
 use self::words::WordOperation;
 pub use self::words::WordUpdates;
 
@@ -102,9 +105,6 @@ trait States: Send {
     fn bound_string_bytes(&self, _state: &[u64]) -> usize {
         0
     }
-
-    /// Forgets all groups.
-    fn clear(&mut self) {}
 }
 
 pub struct Accumulator {
@@ -162,10 +162,7 @@ impl Accumulator {
         word_count: &mut usize,
     ) {
         let mut append = |get_word: &dyn Fn(&[u64]) -> u64| {
-            words
-                .chunks_exact_mut(stride)
-                .filter(|slot| slot[0] != 0)
-                .for_each(|slot| slot[*word_count] = get_word(slot));
+            words.chunks_exact_mut(stride).for_each(|slot| slot[*word_count] = get_word(slot));
             std::mem::replace(word_count, *word_count + 1)
         };
         let state = self.position.state;
@@ -207,11 +204,6 @@ impl Accumulator {
         Column { values: self.states.emit(words, groups, self.position), nulls }
     }
 
-    pub fn clear(&mut self) {
-        self.magnitude = 0;
-        self.states.clear();
-    }
-
     fn bound_magnitude(&self, argument: &Argument, row_count: usize) -> u128 {
         self.magnitude.saturating_add(argument.magnitude.saturating_mul(row_count as u128))
     }
@@ -231,7 +223,7 @@ fn list_states<'a>(
     words: &'a [u64],
     groups: &'a [u32],
     position: Position,
-) -> impl Iterator<Item = &'a [u64]> {
+) -> impl ExactSizeIterator<Item = &'a [u64]> {
     groups.iter().map(move |&group| &words[group as usize + position.state..])
 }
 

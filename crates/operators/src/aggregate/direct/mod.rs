@@ -9,6 +9,7 @@
 
 mod dictionary;
 mod keys;
+mod limbs;
 mod segments;
 mod states;
 mod table;
@@ -25,11 +26,14 @@ use plimsoll_page::{Batch, Column, Integer, Strings, ValueRange, extend_from_wor
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::{Aggregate, AggregateFunction};
 
+use self::states::MAX_WORD_COUNT;
 use self::table::{DirectTable, MAX_SPARSE_SEGMENT_COUNT, TableConfig};
-use super::{Grouping, get_validity_column};
+use super::{Grouping, get_summed_column, get_validity_column};
 use crate::Context;
 
 const MAX_KEY_COUNT: usize = 8;
+/// The operands of wider slots need more than an operator's usual scratch.
+const NARROW_WORD_COUNT: usize = 8;
 /// A lane's own table may have a segment for every this many bytes of its share of the pool.
 const POOL_BYTES_PER_LANE_SEGMENT: usize = 2 << 20;
 /// The shared table's directory may have an entry for every this many bytes of the pool.
@@ -45,11 +49,13 @@ struct DirectSchema {
     aggregates: Vec<Aggregate>,
     /// The distinct input columns of the aggregates, and whether their values are read as well as their validity.
     arguments: Vec<(usize, bool)>,
+    /// The widest slot whose operands the operator has scratch for.
+    max_word_count: usize,
 }
 
 struct RangedColumn {
     column: Column,
-    /// For strings, only `has_nulls` is set.
+    /// For strings, only `has_nulls` is set. For summed floats, it has bit positions.
     range: ValueRange,
 }
 
@@ -81,10 +87,9 @@ impl DirectSchema {
             let data_type = aggregate.column.map_or(&DataType::Null, |column| &grouping.input_types[column]);
             let is_signed_integer = !(data_type.is_floating()
                 || data_type.is_unsigned_integer()
-                || Strings::is_string_type(data_type)
                 || matches!(data_type, DataType::Interval(_)));
-            if reads_values && (!is_signed_integer || aggregate.function == AggregateFunction::ExactFloatSum)
-            {
+            let is_packable = is_signed_integer || aggregate.function == AggregateFunction::ExactFloatSum;
+            if reads_values && (!is_packable || Strings::is_string_type(data_type)) {
                 return None;
             }
             aggregates.push(aggregate.map_column(|column| {
@@ -95,24 +100,36 @@ impl DirectSchema {
                 index
             }));
         }
-        (grouping.spec.keys.len() <= MAX_KEY_COUNT).then(|| Self {
+        let float_sum_count = aggregates
+            .iter()
+            .filter(|aggregate| aggregate.function == AggregateFunction::ExactFloatSum)
+            .count();
+        let is_wide = aggregates.len() + 2 * float_sum_count > NARROW_WORD_COUNT;
+        let max_word_count = if is_wide { MAX_WORD_COUNT } else { NARROW_WORD_COUNT };
+        let schema = Self {
             context: context.clone(),
             grouping: grouping.clone(),
             aggregates,
             arguments,
-        })
+            max_word_count,
+        };
+        (grouping.spec.keys.len() <= MAX_KEY_COUNT).then_some(schema)
     }
 
     fn prepare_input(&self, batch: &Batch) -> DirectInput {
         let keys =
             self.grouping.spec.keys.iter().map(|&column| Column::from_key_array(&batch.columns[column]));
         let arguments = self.arguments.iter().map(|&(column, reads_values)| match reads_values {
-            true => Column::from_array(&batch.columns[column]),
-            false => get_validity_column(&batch.columns[column]),
+            true if batch.columns[column].data_type().is_floating() => {
+                let column = get_summed_column(&batch.columns[column]);
+                RangedColumn { range: limbs::find_bit_positions(&column), column }
+            }
+            true => RangedColumn::new(Column::from_array(&batch.columns[column])),
+            false => RangedColumn::new(get_validity_column(&batch.columns[column])),
         });
         DirectInput {
             keys: keys.map(RangedColumn::new).collect(),
-            arguments: arguments.map(RangedColumn::new).collect(),
+            arguments: arguments.collect(),
             row_count: batch.row_count,
         }
     }
@@ -195,7 +212,9 @@ impl DirectTables {
         }
         if missed_rows.is_none() {
             missed_rows = self.shared_table.update(&input, &mut removed);
-            self.is_shared.store(missed_rows.is_some(), Relaxed);
+            if !self.is_shared.swap(missed_rows.is_some(), Relaxed) && missed_rows.is_some() {
+                self.lane_tables.iter().for_each(|table| table.remove_all_groups(&mut removed));
+            }
         }
         if missed_rows.is_none() {
             self.resume_row_count.store(row_count + MIN_PAUSE_ROWS.max(row_count / 8), Relaxed);
@@ -214,6 +233,10 @@ impl DirectTables {
     pub fn flush_shared_table(&self, emit: &mut dyn FnMut(Batch) -> Result<()>) -> Result<()> {
         std::iter::from_fn(|| self.shared_table.remove_some_groups())
             .try_for_each(|groups| groups.emit_state_rows(&self.schema, emit))
+    }
+
+    pub fn get_extra_scratch_bytes(&self) -> usize {
+        8 * (self.schema.max_word_count - NARROW_WORD_COUNT) * plimsoll_page::MAX_BATCH_ROWS
     }
 
     fn list_tables(&self) -> impl Iterator<Item = &DirectTable> {

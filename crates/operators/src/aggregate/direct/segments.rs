@@ -15,6 +15,8 @@ const IDLE_BACKOFF_BITS: u32 = 3;
 
 /// The rows whose slots are prefetched together.
 const BLOCK_ROWS: usize = 256;
+/// One in this many rows records the use of its segment.
+const USE_SAMPLING_STRIDE: usize = 16;
 
 /// A time, measured in a table's input rows. It wraps around.
 pub type Tick = u16;
@@ -49,6 +51,19 @@ impl PackedGroups {
     fn move_slot(&mut self, slot_number: u32, slot: &mut [u64]) {
         self.slot_numbers.push(slot_number);
         self.slots.extend(slot.iter_mut().map(std::mem::take));
+    }
+
+    /// Replaces the groups with one for each of `rows`.
+    fn gather_rows<const WORD_COUNT: usize>(&mut self, encoded: &EncodedRows, rows: &[u32]) {
+        self.slot_numbers.resize(rows.len(), 0);
+        self.slots.resize(rows.len() * WORD_COUNT, 0);
+        let slot_numbers = &encoded.slot_numbers[..];
+        let operands = &encoded.operands.as_chunks::<WORD_COUNT>().0[..slot_numbers.len()];
+        for ((slot_number, slot), &row) in
+            self.slot_numbers.iter_mut().zip(self.slots.as_chunks_mut().0).zip(rows)
+        {
+            (*slot_number, *slot) = (slot_numbers[row as usize], operands[row as usize]);
+        }
     }
 
     /// Appends the occupied slots of a segment.
@@ -136,63 +151,83 @@ impl Shard {
         }
     }
 
-    /// Aggregates `rows`, and returns those whose segment is not allocated. Moves slots that are full to `full_groups`.
+    /// Aggregates `rows`, or else all rows, and returns those whose segment is not allocated. Moves slots that are
+    /// full to `full_groups`.
     pub fn update_slots(
         &mut self,
         encoded: &EncodedRows,
-        rows: &[u32],
+        rows: Option<&[u32]>,
         masks: &WordMasks,
         full_groups: &mut PackedGroups,
     ) -> Vec<u32> {
-        let (mut missed_rows, mut missed_block) = (Vec::new(), [0; BLOCK_ROWS]);
-        for rows in rows.chunks(BLOCK_ROWS) {
-            if encoded.is_scattered {
-                self.prefetch_slots(&encoded.slot_numbers, rows);
+        let (mut missed_rows, mut missed_indexes, mut gathered) =
+            (Vec::new(), [0; BLOCK_ROWS], PackedGroups::default());
+        let (row_count, word_count) = (rows.map_or(encoded.slot_numbers.len(), <[_]>::len), self.word_count);
+        for start in (0..row_count).step_by(BLOCK_ROWS) {
+            let end = row_count.min(start + BLOCK_ROWS);
+            let (slot_numbers, operands) = match rows {
+                None => (&encoded.slot_numbers[start..end], &encoded.operands[start * word_count..]),
+                Some(rows) => {
+                    match_word_count!(word_count, WORD_COUNT => gathered.gather_rows::<WORD_COUNT>(encoded, &rows[start..end]));
+                    (&gathered.slot_numbers[..], &gathered.slots[..])
+                }
+            };
+            for &slot_number in slot_numbers.iter().step_by(USE_SAMPLING_STRIDE) {
+                self.get_entry(slot_number).last_use = encoded.tick;
             }
-            let missed_count = match_word_count!(self.word_count, WORD_COUNT => {
-                self.update_block::<WORD_COUNT>(encoded, rows, masks, &mut missed_block, full_groups)
+            if encoded.is_scattered {
+                self.prefetch_slots(slot_numbers);
+            }
+            let missed_count = match_word_count!(word_count, WORD_COUNT => {
+                self.update_block::<WORD_COUNT>(slot_numbers, operands, masks, &mut missed_indexes, full_groups)
             });
-            missed_rows.extend_from_slice(&missed_block[..missed_count]);
+            for index in missed_indexes[..missed_count].iter().map(|&index| usize::from(index)) {
+                let entry = self.get_entry(slot_numbers[index]);
+                entry.missed_slots |= 1 << ((slot_numbers[index] as u8).wrapping_mul(157) >> 3);
+                entry.last_use = encoded.tick;
+                missed_rows.push(rows.map_or((start + index) as u32, |rows| rows[start + index]));
+            }
         }
         missed_rows
     }
 
+    fn get_entry(&mut self, slot_number: u32) -> &mut Entry {
+        &mut self.entries[(slot_number >> (SEGMENT_BITS + self.shard_bits)) as usize]
+    }
+
     #[inline(never)]
-    fn prefetch_slots(&self, slot_numbers: &[u32], rows: &[u32]) {
+    fn prefetch_slots(&self, slot_numbers: &[u32]) {
         let (entries, entry_shift, word_count) =
             (&self.entries[..], SEGMENT_BITS + self.shard_bits, self.word_count);
-        for slot_number in rows.iter().map(|&row| slot_numbers[row as usize] as usize) {
+        for slot_number in slot_numbers.iter().map(|&number| number as usize) {
             let slots = entries[slot_number >> entry_shift].slots.as_ptr();
             prefetch(slots.wrapping_add(slot_number % SEGMENT_SLOT_COUNT * word_count));
         }
     }
 
-    /// Returns how many of `rows` it wrote to `missed_rows`.
+    /// Returns how many indexes of `slot_numbers` it wrote to `missed_indexes`.
     fn update_block<const WORD_COUNT: usize>(
         &mut self,
-        encoded: &EncodedRows,
-        rows: &[u32],
+        slot_numbers: &[u32],
+        operands: &[u64],
         masks: &WordMasks,
-        missed_rows: &mut [u32; BLOCK_ROWS],
+        missed_indexes: &mut [u16; BLOCK_ROWS],
         full_groups: &mut PackedGroups,
     ) -> usize {
-        let (mut missed_count, mut rows) = (0, rows.iter());
-        let (entries, entry_shift) = (&mut self.entries[..], SEGMENT_BITS + self.shard_bits);
+        let (mut start, mut missed_count, entry_shift) = (0, 0, SEGMENT_BITS + self.shard_bits);
         // The inner loop makes no call, so its values stay in registers.
-        while let Some(full_slot_number) = vectorize! {
-            let (entries, entry_shift, tick) = (&mut *entries, entry_shift, encoded.tick);
-            let slot_numbers = &encoded.slot_numbers[..];
-            let operands = &encoded.operands.as_chunks::<WORD_COUNT>().0[..slot_numbers.len()];
+        while let Some(full_index) = vectorize! {
+            let (entries, entry_shift, slot_numbers) = (&mut self.entries[..], entry_shift, slot_numbers);
+            let operands = &operands.as_chunks::<WORD_COUNT>().0[..slot_numbers.len()];
             let WordMasks { sums, flags, extremes, guards } = masks.clone();
-            let (mut remaining_rows, mut full_slot_number) = (rows.clone(), None);
-            for &row in remaining_rows.by_ref() {
-                let (slot_number, operand) = (slot_numbers[row as usize], operands[row as usize]);
-                let entry = &mut entries[(slot_number >> entry_shift) as usize];
-                entry.last_use = tick;
-                let Some(slots) = entry.slots.get_mut(..WORD_COUNT * SEGMENT_SLOT_COUNT) else {
+            // One word takes scalar instructions, which are worth skipping.
+            let (is_only_sums, is_only_flags) = (flags[0] | extremes[0] == 0, sums[0] | extremes[0] == 0);
+            for row in start..slot_numbers.len() {
+                let (slot_number, operand) = (slot_numbers[row], operands[row]);
+                let slots = &mut entries[(slot_number >> entry_shift) as usize].slots;
+                let Some(slots) = slots.get_mut(..WORD_COUNT * SEGMENT_SLOT_COUNT) else {
                     std::hint::cold_path();
-                    entry.missed_slots |= 1 << ((slot_number as u8).wrapping_mul(157) >> 3);
-                    missed_rows[missed_count] = row;
+                    missed_indexes[missed_count] = row as u16;
                     missed_count += 1;
                     continue;
                 };
@@ -200,22 +235,24 @@ impl Shard {
                 let (mut words, mut set_guards) = (*slot, 0);
                 for index in 0..WORD_COUNT {
                     let word = words[index].wrapping_add(operand[index] & sums[index]) | operand[index] & flags[index];
-                    words[index] = word.max(word & !extremes[index] | operand[index] & extremes[index]);
+                    words[index] = match WORD_COUNT {
+                        1 if is_only_sums => words[index].wrapping_add(operand[index]),
+                        1 if is_only_flags => words[index] | operand[index],
+                        _ => word.max(word & !extremes[index] | operand[index] & extremes[index]),
+                    };
                     set_guards |= words[index] & guards[index];
                 }
                 *slot = words;
                 if set_guards != 0 {
-                    full_slot_number = Some(slot_number);
-                    break;
+                    return Some(row);
                 }
             }
-            rows = remaining_rows;
-            full_slot_number
+            None
         } {
-            let slots =
-                entries[(full_slot_number >> entry_shift) as usize].slots.as_chunks_mut::<WORD_COUNT>().0;
-            full_groups
-                .move_slot(full_slot_number, &mut slots[full_slot_number as usize % SEGMENT_SLOT_COUNT]);
+            let slot_number = slot_numbers[full_index];
+            let slots = self.get_entry(slot_number).slots.as_chunks_mut::<WORD_COUNT>().0;
+            full_groups.move_slot(slot_number, &mut slots[slot_number as usize % SEGMENT_SLOT_COUNT]);
+            start = full_index + 1;
         }
         missed_count
     }

@@ -14,12 +14,13 @@ use plimsoll_page::format::get_bit_mask;
 use plimsoll_page::{Column, Integer, ValueRange, match_values, vectorize};
 use plimsoll_protocol::plan::{Aggregate, AggregateFunction};
 
+use super::limbs::{LIMB_BITS, create_limb_extractor, join_limbs, plan_limbs};
 use super::terms::add_terms;
-use super::{DirectInput, build_integer_array};
+use super::{DirectInput, DirectSchema, build_integer_array};
 
 /// The slot sizes for which the update kernel is compiled.
-const WORD_COUNTS: [usize; 6] = [1, 2, 3, 4, 6, MAX_WORD_COUNT];
-const MAX_WORD_COUNT: usize = 8;
+const WORD_COUNTS: [usize; 8] = [1, 2, 3, 4, 6, 8, 12, MAX_WORD_COUNT];
+pub const MAX_WORD_COUNT: usize = 16;
 /// Arguments may grow by this many bits before a sum needs a new layout.
 const SUM_SLACK_BITS: u32 = 3;
 /// An extreme's field covers at least this power of two times the observed range.
@@ -33,7 +34,7 @@ const BLOCK_ROWS: usize = 512;
 /// Evaluates an expression with `$constant` naming `$word_count`, which is one of [`WORD_COUNTS`].
 macro_rules! match_word_count {
     ($word_count:expr, $constant:ident => $body:expr) => {
-        match_word_count!(@arms $word_count, $constant, $body, 1 2 3 4 6 8)
+        match_word_count!(@arms $word_count, $constant, $body, 1 2 3 4 6 8 12 16)
     };
     (@arms $word_count:expr, $constant:ident, $body:expr, $($value:literal)*) => {
         match $word_count {
@@ -55,6 +56,8 @@ enum FieldKind {
     Flag,
     /// Adds `value - base` for each such row.
     Sum,
+    /// Adds the [limb](super::limbs) of a float whose unit is at position `base`.
+    Limb,
     /// The greatest `value - base`, which is positive.
     Max,
     /// The greatest `base - value`, which is positive.
@@ -81,8 +84,9 @@ impl Field {
 /// The fields from which one aggregate is decoded, as indexes of [`StateLayout::fields`].
 #[derive(Clone)]
 struct AggregateFields {
-    value: usize,
-    /// For a sum, a field that is 0 if the sum is NULL. It is a count if the sum has a base.
+    /// One field, or all limbs.
+    values: Range<usize>,
+    /// For a sum, a field that is 0 if the sum is NULL. It is a count if the sum has a base or limbs.
     presence: Option<usize>,
 }
 
@@ -113,9 +117,9 @@ fn count_bits(value: i128) -> u32 {
 
 impl StateLayout {
     /// Returns a layout in which a slot takes at least `2^headroom_bits` rows like those of `input`, if that is
-    /// possible. The columns of `aggregates` are indexes of [`DirectInput::arguments`].
+    /// possible.
     pub fn plan(
-        aggregates: &[Aggregate],
+        schema: &DirectSchema,
         input: &DirectInput,
         previous: Option<&Self>,
         headroom_bits: u32,
@@ -126,7 +130,7 @@ impl StateLayout {
         }
         let (fields, masks) = (Vec::new(), WordMasks::default());
         let mut layout = Self { fields, aggregates: Vec::new(), ranges, headroom_bits, word_count: 0, masks };
-        for aggregate in aggregates {
+        for aggregate in &schema.aggregates {
             let fields = layout.add_aggregate(aggregate)?;
             layout.aggregates.push(fields);
         }
@@ -134,8 +138,9 @@ impl StateLayout {
         if layout.fields.iter().all(|field| field.argument.is_some()) {
             layout.add_field(FieldKind::Flag, None)?;
         }
-        layout.word_count =
-            WORD_COUNTS.into_iter().find(|&word_count| layout.try_assign_words(word_count))?;
+        layout.word_count = WORD_COUNTS
+            .into_iter()
+            .find(|&word_count| word_count <= schema.max_word_count && layout.try_assign_words(word_count))?;
         (0..layout.word_count).for_each(|word| layout.assign_bits(word));
         layout.covers_arguments(input).then_some(layout)
     }
@@ -143,6 +148,17 @@ impl StateLayout {
     fn add_aggregate(&mut self, &Aggregate { function, column }: &Aggregate) -> Option<AggregateFields> {
         let nullable_argument = column.filter(|&argument| self.ranges[argument].has_nulls);
         let value = match function {
+            AggregateFunction::ExactFloatSum => {
+                let (start, kind) = (self.fields.len(), FieldKind::Limb);
+                let create_limb =
+                    |base| Field { kind, argument: column, base, word: 0, shift: 0, width: MAX_FIELD_BITS };
+                self.fields.extend(plan_limbs(&self.ranges[column?])?.into_iter().map(create_limb));
+                let values = start..self.fields.len();
+                return Some(AggregateFields {
+                    values,
+                    presence: Some(self.add_field(FieldKind::Count, nullable_argument)?),
+                });
+            }
             AggregateFunction::Count => self.add_field(FieldKind::Count, nullable_argument),
             AggregateFunction::Max => self.add_field(FieldKind::Max, column),
             AggregateFunction::Min => self.add_field(FieldKind::Min, column),
@@ -157,7 +173,7 @@ impl StateLayout {
             }
             _ => None,
         };
-        Some(AggregateFields { value, presence })
+        Some(AggregateFields { values: value..value + 1, presence })
     }
 
     /// Returns the index of the field, which is added with its least width unless it exists.
@@ -171,6 +187,7 @@ impl StateLayout {
         let (base, width) = match kind {
             FieldKind::Count => (0, self.headroom_bits + 1),
             FieldKind::Flag => (0, 1),
+            FieldKind::Limb => unreachable!("the limbs of a sum are added together"),
             FieldKind::Sum => {
                 let base = range.get_base_and_width()?.0.min(0).checked_mul(2)?;
                 let operand_bits = count_bits(range.max.max(0) - i128::from(base));
@@ -214,7 +231,7 @@ impl StateLayout {
             let mask = get_bit_mask(field.width) << field.shift;
             match field.kind {
                 FieldKind::Flag => self.masks.flags[word] |= mask,
-                FieldKind::Count | FieldKind::Sum => {
+                FieldKind::Count | FieldKind::Sum | FieldKind::Limb => {
                     self.masks.sums[word] |= mask;
                     self.masks.guards[word] |= 1 << (shift - 1);
                 }
@@ -240,6 +257,13 @@ impl StateLayout {
             range.min > range.max
                 || match field.kind {
                     FieldKind::Count | FieldKind::Flag => true,
+                    FieldKind::Limb => [range.min, range.max].into_iter().all(|position| {
+                        let mut limbs = self
+                            .fields
+                            .iter()
+                            .filter(|other| (other.kind, other.argument) == (field.kind, field.argument));
+                        limbs.any(|limb| (0..LIMB_BITS.into()).contains(&(position - i128::from(limb.base))))
+                    }),
                     FieldKind::Sum => min >= 0 && count_bits(max) + min_headroom_bits < field.width,
                     FieldKind::Max => min > 0 && count_bits(max) <= field.width,
                     FieldKind::Min => max < 0 && count_bits(min.saturating_neg()) <= field.width,
@@ -289,6 +313,12 @@ impl StateLayout {
                 add_terms(words, (&vec![(); rows.end], nulls), rows.start, 0, move |()| 1 << shift);
                 continue;
             }
+            if kind == FieldKind::Limb {
+                let (floats, get_limb) = (i64::unwrap_values(&column.values), create_limb_extractor(base));
+                let floats = (floats.expect("the argument has floats"), nulls);
+                add_terms(words, floats, rows.start, 0, move |bits| get_limb(bits) << shift);
+                continue;
+            }
             // `base - value` equals `!value - !base`.
             let inversion = -i64::from(kind == FieldKind::Min);
             let get_term =
@@ -317,12 +347,16 @@ impl StateLayout {
         };
         let decode_column = |((fields, aggregate), data_type): ((&AggregateFields, &Aggregate), _)| {
             let (field @ Field { base, .. }, mut values) =
-                (self.fields[fields.value], read_field(fields.value));
+                (self.fields[fields.values.start], read_field(fields.values.start));
             let presence = fields.presence.map(read_field);
             let is_nullable = aggregate.function.get_merge_function() != AggregateFunction::SumCounts
                 && aggregate.column.is_some_and(|argument| self.ranges[argument].has_nulls);
             let nulls = is_nullable.then(|| find_nulls(presence.as_ref().unwrap_or(&values)));
-            if field.is_extreme() {
+            if let Some(counts) = presence.as_ref().filter(|_| field.kind == FieldKind::Limb) {
+                let limb_sums: Vec<_> =
+                    fields.values.clone().map(|index| (self.fields[index].base, read_field(index))).collect();
+                return Column { values: join_limbs(&limb_sums, counts), nulls }.into_array(data_type);
+            } else if field.is_extreme() {
                 let sign = if field.kind == FieldKind::Max { 1 } else { -1 };
                 values.iter_mut().for_each(|value| *value = base.wrapping_add(sign * *value));
             } else if let Some(counts) = presence.filter(|_| base != 0) {

@@ -71,7 +71,8 @@ impl RemovedGroups {
         let (Layout { keys, states, .. }, types) = (&*layout, &schema.grouping.output_types);
         let (key_types, state_types) = types.split_at(schema.grouping.spec.keys.len());
         let row_bytes = types.iter().map(get_decoded_width).sum::<usize>() + keys.bound_string_bytes();
-        let max_row_count = (MAX_BATCH_BYTES / (row_bytes + 8 * states.word_count)).clamp(1, MAX_BATCH_ROWS);
+        // A serialized float sum takes at most twice the bytes of its limbs.
+        let max_row_count = (MAX_BATCH_BYTES / (row_bytes + 16 * states.word_count)).clamp(1, MAX_BATCH_ROWS);
         let mut segments = segments.into_iter();
         loop {
             let mut freed_bytes = 0;
@@ -160,25 +161,29 @@ impl DirectTable {
             guard = RwLockWriteGuard::downgrade(generation);
         }
         let (slot_numbers, generation) = (slot_numbers?, guard.as_ref()?);
-        let partitioning = self.partition_rows(&slot_numbers);
         let tick = (generation.row_count.fetch_add(input.row_count, Relaxed) / TICK_ROWS) as Tick;
         let states = &generation.layout.states;
         let is_scattered = are_slots_scattered(&slot_numbers, states.word_count);
         let encoded =
             EncodedRows { slot_numbers, operands: states.encode_operands(input), tick, is_scattered };
         let mut missed_rows = Vec::new();
-        for (partition, mut shard) in lock_partitions(&generation.shards, &partitioning) {
-            let rows = &partitioning.get_all_rows()[partitioning.get_range(partition)];
-            missed_rows.extend(self.update_shard(&generation.layout, &mut shard, &encoded, rows, removed));
+        let mut update_shard = |shard: &mut Shard, rows: Option<&[u32]>| {
+            missed_rows.extend(self.update_shard(&generation.layout, shard, &encoded, rows, removed))
+        };
+        if let [shard] = &generation.shards[..] {
+            update_shard(&mut shard.lock(), None);
+        } else {
+            let partitioning = self.partition_rows(&encoded.slot_numbers);
+            for (index, mut shard) in lock_partitions(&generation.shards, &partitioning) {
+                update_shard(&mut shard, Some(&partitioning.get_all_rows()[partitioning.get_range(index)]));
+            }
         }
         generation.missed_row_count.fetch_add(missed_rows.len(), Relaxed);
         Some(missed_rows)
     }
 
     fn partition_rows(&self, slot_numbers: &[u32]) -> Partitioning {
-        let shard_bits @ 1.. = self.config.shard_bits else {
-            return Partitioning::create_single(slot_numbers.len());
-        };
+        let shard_bits = self.config.shard_bits;
         let mut shard_indexes = Vec::with_capacity(slot_numbers.len());
         vectorize!(shard_indexes.extend(
             slot_numbers.iter().map(move |number| get_shard_index(number >> SEGMENT_BITS, shard_bits))
@@ -192,13 +197,13 @@ impl DirectTable {
         layout: &Arc<Layout>,
         shard: &mut Shard,
         encoded: &EncodedRows,
-        rows: &[u32],
+        rows: Option<&[u32]>,
         removed: &mut Vec<RemovedGroups>,
     ) -> Vec<u32> {
         let (masks, mut groups) = (&layout.states.masks, PackedGroups::default());
         let mut missed_rows = shard.update_slots(encoded, rows, masks, &mut groups);
         if !missed_rows.is_empty() && self.try_grow_shard(layout, shard, encoded, &missed_rows, removed) {
-            missed_rows = shard.update_slots(encoded, &missed_rows, masks, &mut groups);
+            missed_rows = shard.update_slots(encoded, Some(&missed_rows), masks, &mut groups);
         }
         if !groups.slots.is_empty() {
             let no_segments = (Vec::new(), shard.reservation.create_sibling());
@@ -256,8 +261,7 @@ impl DirectTable {
         let key_types = self.schema.grouping.get_key_types();
         let plan_keys =
             |previous| KeyLayout::plan(key_types, input, previous, max_segment_count, max_replica_bits);
-        let plan_states =
-            |previous| StateLayout::plan(&self.schema.aggregates, input, previous, headroom_bits);
+        let plan_states = |previous| StateLayout::plan(&self.schema, input, previous, headroom_bits);
         let Some(mut previous) = previous else {
             return self.try_create_generation(plan_keys(None)?, plan_states(None)?, None);
         };

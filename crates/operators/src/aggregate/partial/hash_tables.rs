@@ -63,7 +63,7 @@ impl HashTables {
                 .min(MAX_LANE_SLOT_BYTES);
         let max_shared_bytes = get_max_partial_bytes(&context.memory);
         let shared_tables: Vec<_> = create_tables(max_shared_bytes / context.lane_count);
-        let group_bytes = shared_tables[0].lock().estimate_slot_bytes(2) / 2;
+        let group_bytes = shared_tables[0].lock().get_group_bytes();
         Self {
             context: context.clone(),
             grouping: grouping.clone(),
@@ -195,8 +195,11 @@ impl HashTables {
 
     /// Moves tables to the partitions of `pages` that have their indexes. Returns the bytes released.
     pub fn revoke(&self, bytes: usize, pages: &PartitionedPages) -> usize {
-        [&self.shared_tables, &self.lane_tables].into_iter().fold(0, |released_bytes, tables| {
-            released_bytes + revoke_tables(&self.context, bytes.saturating_sub(released_bytes), tables, pages)
-        })
+        let flush = |index, table: &mut GroupTable| table.flush(|batch| pages.append_batch(index, &batch));
+        let revoke = |bytes, tables| {
+            revoke_tables(&self.context, bytes, tables, GroupTable::get_reserved_bytes, flush)
+        };
+        let released_bytes = revoke(bytes, &self.shared_tables);
+        released_bytes + revoke(bytes.saturating_sub(released_bytes), &self.lane_tables)
     }
 }

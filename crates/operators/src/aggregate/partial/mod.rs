@@ -73,6 +73,10 @@ impl Operator for PartialAggregate {
             Some(missed_rows) => self.hash_tables.push_shared(&batch.take_rows(&missed_rows)?, emit),
         }
     }
+
+    fn get_extra_scratch_bytes(&self) -> usize {
+        self.direct_tables.as_ref().map_or(0, DirectTables::get_extra_scratch_bytes)
+    }
 }
 
 /// Once the input has ended, the lanes emit what the tables still hold.

@@ -8,6 +8,10 @@ const WINDOW_ROWS: usize = 1 << 15;
 /// The share of rows with a new key below which a table starts to be used, and above which that ends.
 const START_NEW_KEY_SHARE: f64 = 0.45;
 const STOP_NEW_KEY_SHARE: f64 = 0.65;
+/// Those shares pay only if they go on falling, because the keys are few. They are divided by this once the keys
+/// have been forgotten, or have exceeded `MAX_CONVERGING_KEY_COUNT`.
+const UNBOUNDED_SHARE_DIVISOR: f64 = 4.0;
+const MAX_CONVERGING_KEY_COUNT: f64 = 1e6;
 
 #[derive(Default)]
 pub struct RepetitionMonitor {
@@ -19,6 +23,7 @@ pub struct RepetitionMonitor {
     last_key_count: usize,
     window_row_count: usize,
     is_repeating: bool,
+    was_flushed: bool,
 }
 
 impl RepetitionMonitor {
@@ -41,7 +46,10 @@ impl RepetitionMonitor {
             let zero_count: u32 = self.bitmap.iter().map(|word| word.count_zeros()).sum();
             let load = (BIT_COUNT as f64 / f64::from(zero_count.max(1))).ln();
             let key_count = load * (SAMPLING_DIVISOR * BIT_COUNT) as f64;
-            let max_share = if self.is_repeating { STOP_NEW_KEY_SHARE } else { START_NEW_KEY_SHARE };
+            let mut max_share = if self.is_repeating { STOP_NEW_KEY_SHARE } else { START_NEW_KEY_SHARE };
+            if self.was_flushed || key_count > MAX_CONVERGING_KEY_COUNT {
+                max_share /= UNBOUNDED_SHARE_DIVISOR;
+            }
             self.is_repeating = key_count - self.key_count < max_share * self.window_row_count as f64;
             (self.key_count, self.last_key_count, self.window_row_count) = (key_count, key_count as usize, 0);
             if key_count > max_key_count as f64 || load > 1.0 {
@@ -59,6 +67,6 @@ impl RepetitionMonitor {
     /// Records that the table was flushed.
     pub fn forget_keys(&mut self) {
         self.bitmap.fill(0);
-        self.key_count = 0.0;
+        (self.key_count, self.was_flushed) = (0.0, true);
     }
 }

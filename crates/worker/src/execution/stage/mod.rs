@@ -238,7 +238,6 @@ impl<'a> StageRunner<'a> {
                         context,
                         spec,
                         &input.types,
-                        self.estimate_partition_rows(input),
                         self.estimate_partition_rows(run.node),
                     );
                     self.run_into(&run.inputs[0], aggregate.clone(), context).await?;
