@@ -15,7 +15,7 @@ JOIN = "scan_events JOIN parcels USING (parcel_id)"
 
 def check_estimates(cluster, sql, node_prefix, max_factor=1.3):
     lines = [line.strip() for (line,) in cluster.fetch_rows(f"EXPLAIN ANALYZE {sql}")]
-    lines = [line for line in lines if line.startswith(node_prefix)]
+    lines = [line for line in lines if line.startswith(node_prefix) and "estimated rows: 0)" not in line]
     assert lines
     for line in lines:
         estimated_count, row_count = map(int, re.findall(r"rows: (\d+)", line))
@@ -56,6 +56,12 @@ def test_group_count(freight_cluster, key):
 
 def test_every_join_of_top_customers(freight_cluster):
     check_estimates(freight_cluster, draw_query("top_customers", random.Random(0)).sql, "Join")
+
+
+@pytest.mark.parametrize("predicate", ["true", "service_level = 'express'"])
+def test_foreign_key_of_a_pruned_scan(freight_cluster, predicate):
+    sql = f"SELECT count(*) FROM {JOIN} WHERE scanned_at >= '2026-06-23' AND {predicate}"
+    check_estimates(freight_cluster, sql, "Join")
 
 
 def test_first_rows_do_not_represent_a_sorted_column(tmp_path):

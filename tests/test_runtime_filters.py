@@ -95,6 +95,19 @@ def test_planner_filters_only_where_that_pays(freight_cluster):
     assert "for [parcels.parcel_id]" in explain("top_customers")
 
 
+@pytest.mark.parametrize(
+    "predicate",
+    [
+        "NOT EXISTS (SELECT 1 FROM scan_events e WHERE e.parcel_id = p.parcel_id)",
+        "weight_grams > (SELECT avg(dwell_seconds) FROM scan_events e WHERE e.parcel_id = p.parcel_id)",
+    ],
+)
+def test_few_outer_rows_filter_a_subquery(freight_cluster, predicate):
+    sql = f"SELECT count(*) FROM parcels p WHERE route_id = 2000 AND {predicate}"
+    with freight_cluster.connect() as connection:
+        assert sum(list_scanned_row_counts(connection, sql, "scan_events")) < 60_000
+
+
 def draw_relation(rng, depth):
     """Return a query with the columns id, key and day, and at most a few rows for each id."""
     if depth == 0:

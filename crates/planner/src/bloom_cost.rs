@@ -5,7 +5,7 @@
 use plimsoll_protocol::runtime_filter::{BLOOM_BITS_PER_KEY, KeyEstimate};
 
 use crate::ClusterShape;
-use crate::cost::{CACHE_BYTES, PAIR_COST, STAGE_COST};
+use crate::cost::{CACHE_BYTES, JoinDistribution, PAIR_COST, STAGE_COST};
 
 /// A filter starts with room for twice the estimated keys, and is then folded.
 const INITIAL_BYTES_PER_KEY: f64 = 3.0;
@@ -68,6 +68,24 @@ impl BloomSize {
             + f64::from(shard_count) * PAIR_COST
             + f64::from(shape.thread_count) * IDLE_THREAD_COST;
         STAGE_COST + receiver_cost * f64::from(receiver_count)
+    }
+
+    /// Returns all costs of the filter of a join on `width` workers. `row_counts` starts with the build input's.
+    pub fn get_join_cost(
+        &self,
+        distribution: JoinDistribution,
+        row_counts: [f64; 2],
+        width: u32,
+        shape: &ClusterShape,
+    ) -> f64 {
+        let build_cost = match distribution {
+            _ if self.passed_fraction >= MAX_PASSED_FRACTION => f64::INFINITY,
+            JoinDistribution::Partitioned if width > 1 => {
+                self.get_build_cost(row_counts[0]) + self.get_broadcast_cost(width, 1, width, shape)
+            }
+            _ => self.get_build_cost(row_counts[0] * f64::from(width)),
+        };
+        build_cost + self.get_test_cost(row_counts[1])
     }
 
     /// Returns what testing `row_count` rows saves, if processing them all would cost `path_cost`.

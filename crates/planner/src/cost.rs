@@ -1,6 +1,9 @@
 //! What operators cost, in nanoseconds of CPU summed over all workers. Costs affect only speed.
 
+use plimsoll_protocol::runtime_filter::KeyEstimate;
+
 use crate::ClusterShape;
+use crate::bloom_cost::BloomSize;
 use crate::relation::JoinKind;
 use crate::traffic::ExchangeRouting;
 
@@ -136,48 +139,55 @@ impl CostModel {
         build.get_build_cost() * copy_count + match_cost + spill_cost
     }
 
-    /// Whether broadcasting `keys` to keep `fraction` of `target` costs clearly less than processing all of it.
-    pub fn is_reduction_cheaper(&self, keys: Size, target: Size, fraction: f64) -> bool {
-        let width = f64::from(self.choose_width(target.get_exchange_cost(), 0.0));
-        let cost = STAGE_COST
-            + keys.get_exchange_cost() * (width + 1.0)
-            + self.get_local_join_cost(true, keys, target, 1.0, width);
-        let saving = (1.0 - fraction) * (target.get_exchange_cost() + target.get_build_cost());
-        self.forced_distribution.map_or(cost * 2.0 < saving, |forced| forced == JoinDistribution::Broadcast)
-    }
-
-    /// Returns the cheapest way to join `inputs`, and its cost.
+    /// Returns the cheapest way to join `inputs`, and its cost. `estimate_keys` takes the build input's index.
     pub fn choose_join_method(
         &self,
         kind: JoinKind,
         has_keys: bool,
         inputs: [Size; 2],
         is_partitioned: [bool; 2],
+        estimate_keys: &dyn Fn(usize) -> KeyEstimate,
     ) -> (JoinMethod, f64) {
         let width =
             f64::from(self.choose_width(inputs[0].get_exchange_cost() + inputs[1].get_exchange_cost(), 0.0));
-        let shuffle_cost: f64 = (0..2)
-            .filter(|&index| !is_partitioned[index])
-            .map(|index| inputs[index].get_exchange_cost())
-            .sum();
+        let get_shuffle_cost =
+            |index: usize, size: Size| if is_partitioned[index] { 0.0 } else { size.get_exchange_cost() };
         let mut methods = Vec::new();
         for build_index in [1, 0] {
             let (build, probe) = (inputs[build_index], inputs[1 - build_index]);
+            let can_filter = has_keys
+                && self.forced_filters != Some(FilterChoice::Never)
+                && probe.get_exchange_cost() > STAGE_COST
+                && (matches!(kind, JoinKind::Inner | JoinKind::Semi)
+                    || kind != JoinKind::Full && build_index == 0);
+            let filter = can_filter.then(|| BloomSize::new(&estimate_keys(build_index), &self.shape));
+            let mut add_method = |distribution, get_cost: &dyn Fn(Size) -> f64| {
+                let filtered_cost = filter.as_ref().map_or(f64::MAX, |filter| {
+                    get_cost(Size { row_count: probe.row_count * filter.passed_fraction, ..probe })
+                        + filter.get_join_cost(
+                            distribution,
+                            [build.row_count, probe.row_count],
+                            width as u32,
+                            &self.shape,
+                        )
+                });
+                methods.push((JoinMethod { build_index, distribution }, get_cost(probe).min(filtered_cost)));
+            };
             // An input whose unmatched or matched rows are emitted would emit them once for each copy.
             if kind == JoinKind::Inner || kind != JoinKind::Full && build_index == 1 {
-                let cost = build.get_exchange_cost() * width
-                    + self.get_local_join_cost(has_keys, build, probe, 1.0, width);
-                methods.push((JoinMethod { build_index, distribution: JoinDistribution::Broadcast }, cost));
+                add_method(JoinDistribution::Broadcast, &|probe| {
+                    build.get_exchange_cost() * width
+                        + self.get_local_join_cost(has_keys, build, probe, 1.0, width)
+                });
             }
-            let cost = match has_keys {
-                true => self.get_local_join_cost(true, build, probe, width, width),
-                // One worker does all the work while the others idle.
-                false => self.get_local_join_cost(false, build, probe, 1.0, 1.0) * width,
-            };
-            methods.push((
-                JoinMethod { build_index, distribution: JoinDistribution::Partitioned },
-                shuffle_cost + cost,
-            ));
+            add_method(JoinDistribution::Partitioned, &|probe| {
+                let cost = match has_keys {
+                    true => self.get_local_join_cost(true, build, probe, width, width),
+                    // One worker does all the work while the others idle.
+                    false => self.get_local_join_cost(false, build, probe, 1.0, 1.0) * width,
+                };
+                cost + get_shuffle_cost(build_index, build) + get_shuffle_cost(1 - build_index, probe)
+            });
         }
         let is_excluded = |method: &JoinMethod| {
             self.forced_distribution.is_some_and(|forced| forced != method.distribution)

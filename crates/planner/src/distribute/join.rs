@@ -78,11 +78,18 @@ impl Distributor<'_> {
         let right = self.compute_keys(right, &operands[1], &kept, right_rows);
         let sizes = [&left, &right].map(|side| self.get_size(&side.fragment));
         let has_keys = !nulls_match.is_empty();
+        let mut estimates = [[&right, &left], [&left, &right]].map(|sides| {
+            self.estimator.estimate_keys(
+                sides.map(|side| &side.keys[..]),
+                sides.map(|side| side.fragment.get_row_count()),
+            )
+        });
         let (method, _) = self.cost_model.choose_join_method(
             kind,
             has_keys,
             sizes,
             [left.is_partitioned(), right.is_partitioned()],
+            &|build_index| estimates[build_index][0],
         );
         let (mut build, probe) = if method.build_index == 0 { (left, right) } else { (right, left) };
         let (build_size, probe_size) = (sizes[method.build_index], sizes[1 - method.build_index]);
@@ -91,9 +98,7 @@ impl Distributor<'_> {
         let width = self.cost_model.choose_width(cost, build_size.get_state_bytes());
         let is_broadcast = method.distribution == JoinDistribution::Broadcast;
         self.add_cost(cost, build_size.get_state_bytes(), if is_broadcast { 1 } else { width });
-        let estimates = self
-            .estimator
-            .estimate_keys([&probe.keys, &build.keys], [probe_size.row_count, build_size.row_count]);
+        let estimates = std::mem::take(&mut estimates[method.build_index]);
         let worker_bytes = build_size.get_state_bytes() / f64::from(if is_broadcast { 1 } else { width });
         let may_spill = worker_bytes > MIN_SPILLING_POOL_SHARE * self.cost_model.shape.pool_bytes as f64
             || self.cost_model.forced_distribution.is_some();

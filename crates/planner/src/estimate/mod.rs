@@ -36,6 +36,8 @@ struct ColumnEstimate {
     packed_bytes: f64,
     /// The rows of the relation that defines the column, before any filter.
     source_row_count: f64,
+    /// Those rows as a part of the table's, if partitions or row groups are pruned.
+    read_fraction: f64,
 }
 
 #[derive(Clone)]
@@ -78,7 +80,14 @@ impl ColumnEstimate {
     fn build_unknown(data_type: &DataType, row_count: f64) -> Self {
         let distinct_count = if *data_type == DataType::Boolean { 2.0 } else { row_count };
         let packed_bytes = get_decoded_width(data_type).min(8) as f64;
-        Self { distinct_count, null_fraction: 0.0, bounds: None, packed_bytes, source_row_count: row_count }
+        Self {
+            distinct_count,
+            null_fraction: 0.0,
+            bounds: None,
+            packed_bytes,
+            source_row_count: row_count,
+            read_fraction: 1.0,
+        }
     }
 
     fn from_statistics(statistics: &ColumnStatistics, data_type: &DataType, row_count: f64) -> Self {
@@ -96,6 +105,10 @@ impl ColumnEstimate {
         }
         estimate.set_bounds(bounds, data_type);
         estimate
+    }
+
+    fn get_table_row_count(&self) -> f64 {
+        self.source_row_count / self.read_fraction
     }
 
     fn set_bounds(&mut self, bounds: Option<(f64, f64)>, data_type: &DataType) {

@@ -86,8 +86,9 @@ impl Estimator {
         let row_count = (estimate.row_count as f64).max(1.0);
         scan.size = ScanSize { row_count, split_count: estimate.split_count };
         for (&column, statistics) in columns.iter().zip(&estimate.columns) {
-            self.columns
-                .insert(column, ColumnEstimate::from_statistics(statistics, &types[column], row_count));
+            let estimate = ColumnEstimate::from_statistics(statistics, &types[column], row_count);
+            let read_fraction = row_count / scan.table.get_estimated_row_count().max(row_count);
+            self.columns.insert(column, ColumnEstimate { read_fraction, ..estimate });
             if !statistics.ranges.is_empty() {
                 self.histograms.insert(column, Histogram(statistics.ranges.clone()));
             }

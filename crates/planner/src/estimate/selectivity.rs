@@ -142,7 +142,7 @@ impl Estimator {
         let estimate_fraction =
             |kind| (self.estimate_join(kind, &keys, row_counts, is_probe) / row_counts[0]).min(1.0);
         // Footers cannot tell a unique key from a foreign key with too many values for a dictionary.
-        let get_source_size = |column: &ColumnId| self.get_column(*column).source_row_count;
+        let get_source_size = |column: &ColumnId| self.get_column(*column).get_table_row_count();
         let build_source_size = build_columns.iter().map(get_source_size).fold(0.0, f64::max);
         let probe_columns =
             Vec::from_iter(collect_columns(&keys).into_iter().filter(|&column| is_probe(column)));
@@ -187,15 +187,17 @@ impl Estimator {
             };
             keys.entry(sides.map(|side| side.source_row_count as u64)).and_modify(combine).or_insert(sides);
         }
-        // The smaller source is taken to hold the primary key, and the other to use only values that it has.
+        // The smaller table is taken to hold the primary key, and the other to use only values that it has.
         let count_values = |sides: &[ColumnEstimate; 2]| {
-            let primary = usize::from(sides[1].source_row_count < sides[0].source_row_count);
-            let shared_count = sides[0].distinct_count.min(sides[1].distinct_count);
+            let primary = usize::from(sides[1].get_table_row_count() < sides[0].get_table_row_count());
+            let foreign = sides[1 - primary];
+            let shared_count =
+                sides[primary].distinct_count.min(foreign.distinct_count / foreign.read_fraction);
             shared_count.max(sides[primary].distinct_count.min(row_counts[primary]))
         };
         // A composite key of one source can be compared with columns of several sources.
         let count_combinations = |side: usize| {
-            let counts = keys.values().map(|sides| (sides[side].source_row_count, count_values(sides)));
+            let counts = keys.values().map(|sides| (sides[side].get_table_row_count(), count_values(sides)));
             multiply_distinct_counts(counts)
         };
         let match_count = row_counts[1] / count_combinations(0).min(count_combinations(1))
@@ -206,7 +208,7 @@ impl Estimator {
             .product();
         // Fewer rows than values on the foreign-key side means that a filter has removed most of those values.
         let foreign_keys =
-            keys.values().filter(|sides| sides[1].source_row_count >= sides[0].source_row_count);
+            keys.values().filter(|sides| sides[1].get_table_row_count() >= sides[0].get_table_row_count());
         let kept_fraction =
             foreign_keys.map(|sides| row_counts[1] / sides[1].distinct_count).fold(1.0, f64::min);
         let matched_fraction = match_count.min(coverage * kept_fraction);

@@ -286,8 +286,19 @@ impl<'a> Search<'a> {
         let size = self
             .get_size(leaves, (row_count * self.estimator.estimate_selectivity(&step.predicates)).max(1.0));
         let has_keys = step.conditions.iter().any(|condition| split_key(condition, &is_left).is_some());
-        let (_, cost) =
-            self.cost_model.choose_join_method(step.kind, has_keys, [left.size, right.size], [false; 2]);
+        let estimate_keys = |build_index: usize| {
+            let row_counts = [row_counts[1 - build_index], row_counts[build_index]];
+            self.estimator.estimate_matches(&step.conditions, row_counts, &|column| {
+                is_left(column) == (build_index == 1)
+            })
+        };
+        let (_, cost) = self.cost_model.choose_join_method(
+            step.kind,
+            has_keys,
+            [left.size, right.size],
+            [false; 2],
+            &estimate_keys,
+        );
         let cost = left.cost + right.cost + cost + self.cost_model.get_output_cost(size);
         Some(Tree { leaves, size, cost, inputs: Some([left.clone(), right.clone()]) })
     }

@@ -8,7 +8,6 @@ mod join_graph;
 mod join_order;
 mod narrowing;
 mod predicates;
-mod reduction;
 mod rewriter;
 mod sharing;
 
@@ -51,7 +50,6 @@ pub fn optimize_query(
         narrowing::push_narrowing_exprs(relation, required, types, &mut estimator);
         let mut rewriter =
             Rewriter { types, estimator: &mut estimator, cost_model, first_index, spools: &mut spools };
-        rewriter.reduce_joins(relation, required);
         rewriter.split_into_buckets(relation, required)?;
         estimator.add_shared_relation(relation.row_count);
     }

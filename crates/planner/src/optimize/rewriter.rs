@@ -1,4 +1,4 @@
-//! The state of the rewrites that read a relation twice: [`super::reduction`] and [`super::buckets`].
+//! The state of the rewrites in [`super::buckets`], which read a relation twice.
 
 use crate::cost::CostModel;
 use crate::estimate::Estimator;

@@ -82,6 +82,7 @@ impl<'a> CombinedScans<'a> {
             schema: first.schema.clone(),
             declared_names: first.declared_names.clone(),
             unseen_names: Vec::new(),
+            estimated_row_count: first.estimated_row_count,
             may_lack_columns: self.scans.iter().any(|scan| scan.table.may_lack_columns),
             name_usage: Default::default(),
         };

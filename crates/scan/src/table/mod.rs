@@ -68,6 +68,7 @@ pub struct Table {
     unseen_names: Vec<String>,
     /// Whether the columns were inferred without reading every footer.
     may_lack_columns: bool,
+    estimated_row_count: f64,
     name_usage: Mutex<NameUsage>,
 }
 
@@ -136,7 +137,11 @@ impl Table {
         let mut unseen_names = declared_names.to_vec();
         unseen_names
             .retain(|name| !sample.iter().any(|(file, footer)| schema::has_column(file, footer, name)));
+        let row_groups = sample.iter().flat_map(|(_, footer)| &footer.row_groups);
         Ok(Self {
+            estimated_row_count: row_groups
+                .map(|row_group| row_group.row_count as f64 * omissions.file_weight)
+                .sum(),
             storage: storage.clone(),
             root,
             snapshot: OnceCell::new(),
@@ -151,6 +156,11 @@ impl Table {
     /// Returns the columns in engine types. An unreadable column appears as text, and scanning it is refused.
     pub fn get_schema(&self) -> &SchemaRef {
         &self.schema
+    }
+
+    /// Returns the approximate rows of all partitions.
+    pub fn get_estimated_row_count(&self) -> f64 {
+        self.estimated_row_count
     }
 
     /// Makes the statement fail if a column outside the schema could have changed how its names were resolved.

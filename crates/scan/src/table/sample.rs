@@ -28,13 +28,27 @@ impl SampleLimits {
 }
 
 /// What a sample has left out.
-#[derive(Default)]
 pub struct Omissions {
+    /// The files of the table that each sampled file stands for.
+    pub file_weight: f64,
     pub exceeds_limits: bool,
     pub first_error: Option<Error>,
 }
 
+impl Default for Omissions {
+    fn default() -> Self {
+        Self { file_weight: 1.0, exceeds_limits: false, first_error: None }
+    }
+}
+
 impl Omissions {
+    fn apply_limit(&mut self, count: usize, limit: usize) {
+        if count > limit {
+            self.exceeds_limits = true;
+            self.file_weight *= count as f64 / get_sample_size(count, limit) as f64;
+        }
+    }
+
     /// A failure of the storage is not particular to one file, and must not change the table's columns.
     fn allow_error<T>(&mut self, outcome: Result<T>) -> Result<Option<T>> {
         match outcome {
@@ -57,7 +71,7 @@ pub async fn visit_sample(
     let mut omissions = Omissions::default();
     let (mut listed, mut level) = (Vec::new(), vec![root.clone()]);
     while !level.is_empty() {
-        omissions.exceeds_limits |= level.len() > limits.directory_count;
+        omissions.apply_limit(level.len(), limits.directory_count);
         let chosen: Vec<_> =
             spread_indexes(level.len(), limits.directory_count).map(|index| level[index].clone()).collect();
         let list_directory = |directory: Arc<Directory>| async move {
@@ -74,7 +88,7 @@ pub async fn visit_sample(
         }
     }
     let files = FileList::new(listed);
-    omissions.exceeds_limits |= files.get_file_count() > limits.file_count;
+    omissions.apply_limit(files.get_file_count(), limits.file_count);
     let mut footers =
         load_footers(storage, files.select_files(spread_indexes(files.get_file_count(), limits.file_count)));
     while let Some(outcome) = footers.next().await {
