@@ -33,7 +33,9 @@ def data(tmp_path_factory):
     )
     pq.write_table(events, directory / "events.parquet", row_group_size=DAY_ROW_COUNT)
     pq.write_table(events, directory / "paged.parquet", data_page_size=8 << 10, use_dictionary=False)
-    pq.write_to_dataset(events, directory / "daily", partition_cols=["region", "day"])
+    pq.write_to_dataset(
+        events, directory / "daily", partition_cols=["region", "day"], min_rows_per_group=ROW_COUNT
+    )
     return directory
 
 
@@ -85,6 +87,21 @@ def test_bloom_filter_drops_nearly_all_unmatched_rows(connection, keys, probe, d
     [row_count] = list_scanned_row_counts(connection, sql, "events")
     # The build rows' NULL key is in the filter too.
     assert matched_count <= row_count < matched_count + ROW_COUNT * 0.06
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected_count"),
+    [
+        ("SELECT max(day + 1), count(DISTINCT region) > 0 FROM (SELECT DISTINCT day, region FROM daily)", 52),
+        ("SELECT max(day) FROM daily WHERE region > 'region 1'", 26),
+        ("SELECT max(day), count(*) FROM daily", ROW_COUNT),
+        ("SELECT max(day) FROM daily WHERE id % 2 = 1", ROW_COUNT // 2),
+        ("SELECT max(random()) > 0.999 FROM daily", ROW_COUNT),
+    ],
+)
+def test_partition_is_one_row_where_duplicates_are_ignored(connection, reference, sql, expected_count):
+    assert list_scanned_row_counts(connection, sql, "daily") == [expected_count]
+    assert connection.execute(sql).fetchall() == reference.execute(sql).fetchall()
 
 
 def test_planner_filters_only_where_that_pays(freight_cluster):

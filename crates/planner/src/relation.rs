@@ -267,6 +267,7 @@ impl Scan {
         ScanSpec {
             table_name: self.table_name.clone(),
             has_position_column: false,
+            ignores_duplicates: false,
             columns: columns.collect(),
             filter: filter.map(|filter| resolve_columns(&filter, &positions)),
             output: (0..self.columns.len())

@@ -19,6 +19,8 @@ pub struct ScanSpec {
     pub output: Vec<usize>,
     /// Whether `output` is followed by an `Int32` column that holds [`Split::position`].
     pub has_position_column: bool,
+    /// Whether the scan may emit equal rows only once.
+    pub ignores_duplicates: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -63,6 +63,7 @@ fn build_spec(table: &Table, output: &str, comparisons: &[Comparison]) -> Result
     Ok(ScanSpec {
         table_name: String::new(),
         has_position_column: false,
+        ignores_duplicates: false,
         output: output.split(' ').map(find).collect(),
         columns,
         filter,

@@ -148,6 +148,7 @@ impl PlanBuilder {
         self.plan.scans.push(ScanSpec {
             table_name: String::new(),
             has_position_column: false,
+            ignores_duplicates: false,
             columns: vec![],
             filter: None,
             output: vec![],

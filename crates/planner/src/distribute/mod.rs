@@ -1,6 +1,7 @@
 //! Cuts an optimized [`Query`] into stages, and chooses their exchanges and widths.
 
 mod aggregate;
+mod duplicates;
 mod fan_out;
 mod fixed_memory;
 mod fragment;
@@ -104,6 +105,9 @@ impl<'a> Distributor<'a> {
     fn finish_plan(mut self) -> Result<(QueryPlan, Vec<Arc<Table>>)> {
         self.route_exchanges();
         self.add_runtime_filters();
+        self.stages
+            .iter()
+            .for_each(|stage| duplicates::mark_ignored_duplicates(&stage.root, false, &mut self.scans));
         let plan = QueryPlan {
             minimum_reservation_bytes: resources::compute_minimum_reservation(&self.stages),
             fixed_memory_bytes: fixed_memory::bound_fixed_bytes(

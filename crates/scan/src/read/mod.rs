@@ -142,6 +142,7 @@ impl Scanner {
         let spec = ScanSpec {
             table_name: self.spec.table_name.clone(),
             has_position_column: false,
+            ignores_duplicates: false,
             columns: columns.iter().map(|&index| self.spec.columns[index].clone()).collect(),
             filter: None,
             output: (0..columns.len()).collect(),

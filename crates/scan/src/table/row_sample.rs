@@ -158,6 +158,7 @@ fn read_chunk_sample(storage: TableStorage, column: ScanColumn, row_group: RowGr
     let spec = ScanSpec {
         table_name: String::new(),
         has_position_column: false,
+        ignores_duplicates: false,
         columns: vec![column],
         filter: None,
         output: vec![0],

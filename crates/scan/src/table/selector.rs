@@ -197,11 +197,14 @@ impl Selector {
                 ColumnSource::Chunk(chunk.describe_chunk(format, &self.types[index]))
             }
         };
+        let columns = Vec::from_iter(row_group.columns.iter().enumerate().map(describe_column));
+        let has_equal_rows = row_group.conjuncts.is_empty()
+            && columns.iter().all(|column| matches!(column, ColumnSource::Constant(_)));
         divide_row_group(RowGroup {
             url: file.url.clone(),
             version: row_group.version.clone(),
-            rows: 0..row_group.row_count,
-            columns: row_group.columns.iter().enumerate().map(describe_column).collect(),
+            rows: 0..if has_equal_rows && self.spec.ignores_duplicates { 1 } else { row_group.row_count },
+            columns,
             conjuncts: row_group.conjuncts.clone(),
         })
     }

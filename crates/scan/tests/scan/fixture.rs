@@ -133,6 +133,7 @@ pub fn select_all(table: &Table) -> ScanSpec {
     ScanSpec {
         table_name: "test".into(),
         has_position_column: false,
+        ignores_duplicates: false,
         output: (0..columns.len()).collect(),
         columns,
         filter: None,

@@ -35,18 +35,16 @@ impl Distributor<'_> {
         let plan_single_key =
             |(key, estimate)| self.plan_key_filter(join, std::slice::from_ref(key), estimate);
         let single_keys = keys.iter().zip(estimates.iter().skip(1)).filter_map(plan_single_key);
-        let best = (self.plan_key_filter(join, keys, estimates.first()?))
-            .or_else(|| single_keys.max_by(|left, right| left.1.total_cmp(&right.1)));
-        best.map(|(filter, _)| filter)
+        (self.plan_key_filter(join, keys, estimates.first()?))
+            .or_else(|| single_keys.max_by(|left, right| left.gain.total_cmp(&right.gain)))
     }
 
-    /// Also returns the filter's gain.
     fn plan_key_filter(
         &self,
         join: &FilteringJoin,
         keys: &[JoinKey],
         estimate: &KeyEstimate,
-    ) -> Option<(PlannedFilter, f64)> {
+    ) -> Option<PlannedFilter> {
         let (model, is_forced) = (self.cost_model, self.cost_model.forced_filters.is_some());
         let size = BloomSize::new(estimate, &model.shape);
         let exprs = Vec::from_iter(keys.iter().map(|key| Expr::Column(key.probe_column)));
@@ -89,6 +87,6 @@ impl Distributor<'_> {
             is_sent: broadcast.is_some(),
             targets: list_targets(local),
         };
-        Some((PlannedFilter { step, broadcast, memory_bytes: size.folded_bytes }, gain))
+        Some(PlannedFilter { step, broadcast, memory_bytes: size.folded_bytes, gain })
     }
 }

@@ -24,6 +24,8 @@ use crate::expression::{collect_columns, get_call, has_identical_equals, mirror_
 /// Each step deepens its stage, whose depth is limited.
 const MAX_FILTERS_PER_PLAN: usize = 64;
 const MAX_SUMMARIES_PER_JOIN: usize = 4;
+/// However few rows pass, their columns are read and decompressed.
+const MIN_KEPT_COST_SHARE: f64 = 0.4;
 
 /// A join that emits no unmatched probe row.
 struct FilteringJoin<'a> {
@@ -47,6 +49,8 @@ struct PlannedFilter {
     step: FilterStep,
     broadcast: Option<Broadcast>,
     memory_bytes: f64,
+    /// The cost that the filter saves, less its own.
+    gain: f64,
 }
 
 impl Distributor<'_> {
@@ -59,6 +63,11 @@ impl Distributor<'_> {
             self.plan_filters(&stage.root, id, &mut filters);
         }
         self.state_bytes += filters.iter().flatten().map(|filter| filter.memory_bytes).sum::<f64>();
+        // Filters on one scan save partly the same work, so their shares multiply.
+        let get_kept_share =
+            |filter: &PlannedFilter| (1.0 - filter.gain / self.total_cost).clamp(MIN_KEPT_COST_SHARE, 1.0);
+        self.total_cost *=
+            filters.iter().flatten().map(get_kept_share).product::<f64>().max(MIN_KEPT_COST_SHARE);
         let sender_count = filters.iter().flatten().filter(|filter| filter.broadcast.is_some()).count();
         // Senders have no input, so they can be the first stages.
         let new_ids =
@@ -117,6 +126,7 @@ impl Distributor<'_> {
             step: FilterStep::Summarize { operand: build_operand, shard_count: join.shard_count, targets },
             broadcast: None,
             memory_bytes: 0.0,
+            gain: 0.0,
         })
     }
 }
