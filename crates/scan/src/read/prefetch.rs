@@ -302,6 +302,28 @@ mod tests {
     }
 
     #[test]
+    fn blocks_that_were_read_ahead_are_not_requested_again() {
+        let fixture = Fixture::new(64 << 20, 1000);
+        let (version, content) = fixture.write_object();
+        let (row_group, scratch) = (create_row_group(&version, 1..3), Scratch::new(usize::MAX));
+        let location = Location { store: fixture.store.clone(), path: "object".into() };
+        let streams = start_streams(&fixture.storage, &location, &row_group);
+        let is_pending =
+            |(_, block): &(_, Block)| matches!(block, Block::Requested(request) if !request.is_finished());
+        while streams.0.iter().flat_map(|stream| &stream.blocks).any(is_pending) {
+            std::thread::yield_now();
+        }
+        fixture.write_object();
+        let prefetcher =
+            Prefetcher::start(&fixture.storage, location, &row_group, &scratch, Some(streams)).unwrap();
+        let mut bytes = [0; 1000];
+        prefetcher.read_at(2 * CHUNK_BYTES, &mut bytes).unwrap();
+        assert!(content[2 * CHUNK_BYTES as usize..].starts_with(&bytes));
+        let error = prefetcher.read_at(3 * CHUNK_BYTES - 1000, &mut bytes).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::SourceChanged);
+    }
+
+    #[test]
     fn a_chunk_within_an_equal_share_is_one_request() {
         let runtime = tokio::runtime::Runtime::new().unwrap();
         let storage = TableStorage::new(runtime.handle().clone(), || ());
