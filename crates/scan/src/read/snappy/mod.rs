@@ -1,5 +1,8 @@
 //! A Snappy decoder that can stop and resume between elements, so that a large page needs only a window.
 
+#[cfg(target_arch = "x86_64")]
+mod vector;
+
 use std::hint::select_unpredictable;
 
 use plimsoll_protocol::{Result, error};
@@ -9,6 +12,9 @@ const MARGIN: usize = 64;
 /// The longest copy element, and the most bytes that precede an element's content.
 pub const MAX_COPY_BYTES: usize = 64;
 pub const MAX_TAG_BYTES: usize = 5;
+/// An attempt to decode groups of elements that consumes less input than this was not worth its time.
+const MIN_GROUPED_BYTES: usize = 128;
+const MAX_BACKOFF_BYTES: usize = 8 << 10;
 
 #[derive(Default)]
 pub struct SnappyDecoder {
@@ -16,6 +22,9 @@ pub struct SnappyDecoder {
     literal_bytes: usize,
     /// Whether decoding failed because a copy refers to bytes before the start of the output.
     pub lacks_history: bool,
+    /// The input to decode one element at a time before groups are tried again, and its initial value.
+    scalar_bytes: usize,
+    backoff_bytes: usize,
 }
 
 impl SnappyDecoder {
@@ -35,7 +44,7 @@ impl SnappyDecoder {
             if self.literal_bytes > 0 {
                 return Ok(end);
             }
-            end = decode_short_elements(input, output, end);
+            end = self.decode_common_elements(input, output, end);
             let mut remainder = *input;
             match parse_element(&mut remainder) {
                 Some(Element::Literal { length }) => self.literal_bytes = length,
@@ -56,6 +65,29 @@ impl SnappyDecoder {
             }
             *input = remainder;
         }
+    }
+
+    /// Decodes groups of elements, with an exponential backoff to single ones where the input does not suit groups.
+    fn decode_common_elements(&mut self, input: &mut &[u8], output: &mut [u8], mut end: usize) -> usize {
+        let input_bytes = input.len();
+        if self.scalar_bytes == 0 {
+            #[cfg(target_arch = "x86_64")]
+            {
+                end = vector::decode_groups(input, output, end);
+            }
+            self.backoff_bytes = match input_bytes - input.len() {
+                MIN_GROUPED_BYTES.. => self.backoff_bytes / 2,
+                _ => (2 * self.backoff_bytes + MARGIN).min(MAX_BACKOFF_BYTES),
+            };
+            self.scalar_bytes = self.backoff_bytes;
+            return end;
+        }
+        let prefix_bytes = input_bytes.min(self.scalar_bytes + MARGIN);
+        let mut prefix = &input[..prefix_bytes];
+        end = decode_short_elements(&mut prefix, output, end);
+        *input = &input[prefix_bytes - prefix.len()..];
+        self.scalar_bytes = self.scalar_bytes.saturating_sub(input_bytes - input.len());
+        end
     }
 }
 
@@ -217,6 +249,14 @@ mod tests {
         }
     }
 
+    /// `compressed` starts with `length`, in two bytes.
+    fn check_against_reference(compressed: &[u8], length: usize) {
+        let (mut decoder, mut input, mut output) =
+            (SnappyDecoder::default(), &compressed[2..], vec![0; length]);
+        let is_valid = decoder.decode(&mut input, &mut output, 0) == Ok(length) && decoder.is_finished(input);
+        assert_eq!(is_valid.then_some(output), snap::raw::Decoder::new().decompress_vec(compressed).ok());
+    }
+
     #[test]
     fn agrees_with_the_reference_on_damaged_input() {
         let random = &mut StdRng::seed_from_u64(0);
@@ -225,11 +265,31 @@ mod tests {
         for _ in 0..20_000 {
             let mut damaged = compressed.clone();
             *damaged[2..].choose_mut(random).unwrap() = random.random();
-            let (mut decoder, mut input, mut output) =
-                (SnappyDecoder::default(), &damaged[2..], vec![0; original.len()]);
-            let is_valid = decoder.decode(&mut input, &mut output, 0) == Ok(original.len())
-                && decoder.is_finished(input);
-            assert_eq!(is_valid.then_some(output), snap::raw::Decoder::new().decompress_vec(&damaged).ok());
+            check_against_reference(&damaged, original.len());
+        }
+    }
+
+    #[test]
+    fn agrees_with_the_reference_on_long_runs_of_short_elements() {
+        for seed in 0..600 {
+            let random = &mut StdRng::seed_from_u64(seed);
+            let max_length = [5, 12, 40, 70][seed as usize % 4];
+            let mut original: Vec<u8> = random.random_iter().take(max_length).collect();
+            while original.len() < 10_000 {
+                let length = random.random_range(1..=max_length);
+                let distance = random.random_range(length..=original.len().min(max_length << (seed % 9)));
+                match random.random_bool(0.4) {
+                    true => original.extend(random.random_iter::<u8>().take(length)),
+                    false => original
+                        .extend_from_within(original.len() - distance..original.len() - distance + length),
+                }
+            }
+            let compressed = snap::raw::Encoder::new().compress_vec(&original).unwrap();
+            for round in 0..30 {
+                let mut damaged = compressed.clone();
+                *damaged[2..].choose_mut(random).unwrap() ^= random.random::<u8>() * u8::from(round > 0);
+                check_against_reference(&damaged, original.len());
+            }
         }
     }
 
