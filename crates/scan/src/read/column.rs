@@ -15,7 +15,7 @@ use super::mask::Mask;
 use super::page::ChunkContext;
 use super::scratch::Charge;
 use super::selection::{Selection, ValueSelection, is_sparse};
-use super::values::Values;
+use super::values::{Entries, Values};
 use crate::conjunct::Conjunct;
 use crate::table::{Domain, ValueSet};
 use crate::temporal::convert_integer_bounds;
@@ -170,8 +170,9 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
             Selection::select_all(row_count)
         };
         let (segment, _) = self.decoder.decode_selection(row_count, &selection)?;
-        let indexes =
-            if let SegmentValues::Entries(entries) = segment.values { entries.get_indexes() } else { &[] };
+        let entries =
+            if let SegmentValues::Entries(entries) = &segment.values { Some(entries) } else { None };
+        let indexes = entries.map_or(&[][..], Entries::get_indexes);
         let find_within = |&Range { start, end }: &Range<u32>| {
             vectorize!(Mask::test_values(indexes, |index| index.wrapping_sub(start) < end - start))
         };
@@ -181,7 +182,10 @@ impl<'a, 'b> ColumnReader<'a, 'b> {
             &MatchingEntries::Word(word) => {
                 vectorize!(Mask::test_values(indexes, |index| word.wrapping_shr(index) & 1 == 1))
             }
-            MatchingEntries::Table(table) => Mask::test_values(indexes, |index| table[index as usize]),
+            MatchingEntries::Table(table) => {
+                let flags = entries.map(|entries| entries.look_up_flags(table)).unwrap_or_default();
+                vectorize!(Mask::test_values(&flags, |flag| flag))
+            }
         };
         let mut matches = match segment.validity {
             None => matches,

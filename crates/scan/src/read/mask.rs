@@ -31,7 +31,7 @@ impl Mask {
 
     /// Returns which of `values` satisfy `predicate`.
     #[inline(always)]
-    pub fn test_values(values: &[u32], predicate: impl Fn(u32) -> bool) -> Self {
+    pub fn test_values<T: Copy>(values: &[T], predicate: impl Fn(T) -> bool) -> Self {
         let mut words = vec![0u64; values.len().div_ceil(64)];
         let (chunks, remainder) = values.as_chunks::<64>();
         for (word, chunk) in words.iter_mut().zip(chunks) {

@@ -56,6 +56,13 @@ impl<'a> Entries<'a> {
         Ok(Self { indexes, dictionary })
     }
 
+    /// Returns the flag of each index. `table` has one for each entry of the dictionary.
+    pub fn look_up_flags(&self, table: &[bool]) -> Vec<bool> {
+        assert_eq!(table.len(), self.dictionary.get_count(), "table must match the dictionary");
+        // SAFETY: `check` checked the indexes against the dictionary, which is as long as `table`.
+        self.indexes.iter().map(|&index| unsafe { *table.get_unchecked(index as usize) }).collect()
+    }
+
     pub fn get_indexes(&self) -> &'a [u32] {
         self.indexes
     }
