@@ -75,7 +75,12 @@ times the limit, and later requests go to the small zone.
 Adding 36 MB of mapped code to the socket allowance left a pool of 185 MB at 256 MiB. The resident set does not
 count sockets and a cgroup evicts idle code, so they now share one part. The pool is about 191 MB.
 
-## Not done
+## Many threads
 
-Every block over 2 KiB takes the one lock. That was not measured on an idle machine with more than 2 threads a
-worker. If it shows in a profile of large workers, add a per-thread cache of runs, sized from the limit.
+**The lock.** With 28 threads, about a fifth of `route_day`'s profile was futexes and context switches, and the heap's lock led the contended ones. Each CPU now keeps up to 128 freed runs.
+On 2 workers x 8 threads that alone saved 2.4 of 43 CPU seconds, which is near the noise. Afterwards the lock caused about 2% of the waits of 2 x 14 threads.
+A cache for each *thread* was rejected: a worker has up to four threads for each CPU, and the arena must be able to empty every cache before it fails an allocation.
+
+**The first query.** A new worker with 28 threads used 2 cores for 7 s. Switching `MADV_HUGEPAGE` takes the address space's write lock, which
+waits for every fault in progress, and this virtual machine takes milliseconds to fault a fresh huge page. The advice now stays on beyond the last huge page that was ever divided.
+The first `route_day` on 2 x 8 threads took 1.8 to 2.6 times as long as later ones before, and 1.0 times after; on 2 x 14 it takes 1.7 times. Other changes lay between those runs.

@@ -39,6 +39,12 @@ compared a decoded Arrow table with libpq's undecoded text. See the last section
 For text, 60% of the CPU is in formatting values. `SELECT 1` has a flat profile: copies of DataFusion's session state,
 the planner's stack mappings, and hand-offs between threads.
 
+## Formatting by column
+
+Formatting was 57% of the coordinator's profile for 720,000 rows. Branch-free scalar code for a column at a time left 46%. Text that is aligned to the
+end of its cell needs no variable shift, so it vectorizes, which leaves 36%. CPU time fell from 196 to 161 ms. Half of the remainder is assembling rows.
+The elapsed time barely moved, since libpq reads on one thread.
+
 ## Flight SQL into data frames
 
 `tools/bench/delivery.py`, now part of `tools/bench/results.py`, timed the same destination over both protocols, query included. The cores were shared in every run.

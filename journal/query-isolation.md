@@ -80,3 +80,16 @@ estimated as short. Four of those seeds were replayed:
 
 That one has 16 threads and a 34 MB pool, and its neighbour's scans were blocked on the disk for seconds. Borrowed scratch, which cannot be revoked, is now limited
 to half of the pool, and a short scan that is 200 ms old may pass the limit on live scans. The two were not tried separately.
+
+## One reserve
+
+Those exceptions had become four, and the one that revoked dropped its claim before it dispatched. One rule replaces them: each short query may have one task in a
+reserve of four threads and half of the pool. It may claim that task's scratch by revocation, and keeps the claim. Making scans preemptible would have been simpler still,
+but the tasks that hold scratch longest are in the middle of a batch. Dedicated static scratch would cost 5% of a small pool, and not fit wide queries.
+
+| Check | Result |
+|---|---|
+| 600 random plans | The slowest of 3,263 short queries took 0.71 s |
+| `depot_day` under `peak`, 4 workers, 20 s | p50 90 ms and p95 111 ms, against 89 and 120 ms. The new build also had faster kernels |
+
+The queue sorted all waiting tasks at each yield, which is about a thousand with 31 queries on 32 threads. It now sorts queries. That was not timed alone.

@@ -60,6 +60,27 @@ Snappy, median GB/s:
 
 The first branch-free loop was slower than `snap` on two of three inputs: it took 38 instructions an element.
 
+## A second pass
+
+The machine's other hyperthreads were busy throughout, so only comparisons within one run count.
+
+| Change | Gain by itself |
+|---|---|
+| Selections are masks, applied by AVX-512 compress and expand, instead of ranges | `route_day`'s events 11.1 to 10.7 ns a row, with one reversed run; `undelivered`'s 6.7 to 5.3 |
+| Prefetch the used range of a dictionary before each batch | Lookups 4.5% to 2.6% of the whole of `route_day`. A scan alone does not show it: the join evicts the dictionary |
+| Look up a dictionary filter's flags as bytes, and pack them with vectors | About 0.12 to 0.08 CPU seconds in TPC-H 6 at scale 10, by the profile |
+| Parse 16 Snappy elements at once | Below. With the row above, TPC-H 6 went from 0.89 to 0.64 CPU seconds |
+
+| Snappy, GB/s | Tracking numbers | Comments | Random keys | Sorted timestamps |
+|---|---|---|---|---|
+| One element at a time | 1.39 | 1.69 | 1.53 | 1.28 |
+| 16 at once | 1.34 | 1.76 | 2.18 | 1.26 |
+| The same, with three groups in a software pipeline (chosen) | 2.32 | 3.15 | 2.59 | 1.42 |
+
+These are medians. The second row's best runs nearly matched the third's. Loading both possible next tags gained nothing, and a vectorized table of element lengths 10%. Sorted values gain little, probably because each copy waits for the previous store.
+
+Of the 10.7 ns for `route_day`'s events, 3.8 are the kernel's copy, 1.6 the lookups and 0.6 unpacking. The scan is thus at about 1.8 times that floor.
+
 ## Not done
 
 - `mmap` would save the copy, but a truncated file then kills the worker with SIGBUS, and mapped pages count as resident.

@@ -38,6 +38,10 @@ the ratios mean much. The directory had 100 files a partition, and MinIO, behind
 The second pass repeats the three sequential pages of partitions. The third row was not acceptable for a client's preview
 of a table, so an unfiltered, unordered `LIMIT` ends the snapshot at the directory that completes its rows.
 
+**Small partitions share requests.** Beyond 128 directories, one page without a delimiter shows how many fit in a page, and the rest are listed in such batches, in parallel.
+A directory that no page covers whole is listed alone, so large or hidden subtrees cost at most a wasted page. Listing 3,000 partitions of 20 files twice went from
+8.2 to 4.9 s, and from 3.8 to 0.7 CPU seconds on the coordinator. MinIO is now the limit, at 60 µs of CPU for each key. A cache of listings was rejected, because it would be stale.
+
 **The estimate's sample grows until 16 files match.** Reading every footer would delay unselective queries, whose first
 sample is already good. On 1,440 files of 180 days, a filter on one day of 480,000 rows was estimated at 1 row and planned on
 one worker for 116 days, and at 1,350,000 rows for the others. All 180 are now exact and use 4 workers.
