@@ -4,10 +4,10 @@ use plimsoll_memory::CapBudget;
 use plimsoll_protocol::exchange::MAX_FRAME_BYTES;
 
 const COMPUTE_THREADS_PER_NETWORK_THREAD: usize = 2;
-/// A window takes this fraction of the pool, unless it needs more to give each thread a frame.
-const POOL_DIVISOR: usize = 64;
-/// The frames of the smallest window beyond one for each thread.
-const MIN_FRAMES_IN_FLIGHT: usize = 2;
+/// A pool of this size needs all its memory for operators. A window takes a fraction of what exceeds it.
+const SMALL_POOL_BYTES: usize = 160 << 20;
+const POOL_DIVISOR: usize = 16;
+const MIN_WINDOW_BYTES: usize = 4 * MAX_FRAME_BYTES;
 /// The product of bandwidth and delay that the largest window covers: 200 MB/s a thread, for 20 ms.
 const MAX_WINDOW_BYTES_PER_THREAD: usize = 4 << 20;
 /// This leaves each stripe 4 MiB in each direction. A cap that has it can also afford 1,024 more connections.
@@ -35,13 +35,13 @@ pub struct TransportLimits {
 
 impl TransportLimits {
     pub fn from_budget(budget: &CapBudget, thread_count: usize) -> Self {
-        let window_bytes = (budget.pool_bytes / POOL_DIVISOR).min(thread_count * MAX_WINDOW_BYTES_PER_THREAD);
+        let window_bytes = budget.pool_bytes.saturating_sub(SMALL_POOL_BYTES) / POOL_DIVISOR;
         let stripe_count =
             get_network_thread_count(thread_count).min(budget.socket_bytes / SOCKET_BYTES_PER_STRIPE);
         Self {
             socket_bytes: budget.socket_bytes,
             max_connection_count: budget.max_peer_count,
-            window_bytes: window_bytes.max(get_min_window_bytes(thread_count)),
+            window_bytes: window_bytes.clamp(MIN_WINDOW_BYTES, thread_count * MAX_WINDOW_BYTES_PER_THREAD),
             stripe_count: stripe_count.clamp(1, MAX_STRIPE_COUNT) as u8,
             may_borrow: true,
         }
@@ -54,13 +54,9 @@ impl Default for TransportLimits {
         Self {
             socket_bytes: 8 << 20,
             max_connection_count: usize::MAX,
-            window_bytes: get_min_window_bytes(1),
+            window_bytes: MIN_WINDOW_BYTES,
             stripe_count: 1,
             may_borrow: true,
         }
     }
-}
-
-fn get_min_window_bytes(thread_count: usize) -> usize {
-    (thread_count.max(2) + MIN_FRAMES_IN_FLIGHT) * MAX_FRAME_BYTES
 }
