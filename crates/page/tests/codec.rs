@@ -147,10 +147,12 @@ fn every_bit_width_of_every_primitive_type_round_trips() {
 
 #[test]
 fn partitions_hold_exactly_their_rows_in_order() {
-    for seed in 0..600 {
+    for seed in 0..800 {
         let mut random = StdRng::seed_from_u64(seed);
-        let (types, max_row_count) =
-            (generate_types(&mut random), *[3, 100, MAX_BATCH_ROWS].choose(&mut random).unwrap());
+        let (types, max_row_count) = (
+            generate_types(&mut random),
+            *[3, 100, MAX_BATCH_ROWS, 3 * MAX_BATCH_ROWS].choose(&mut random).unwrap(),
+        );
         let batch = generate_batch(&mut random, &types, max_row_count);
         let partition_count = *[1, 2, 8, 50, 1000].choose(&mut random).unwrap();
         // The value `partition_count` omits the row.

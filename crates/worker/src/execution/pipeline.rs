@@ -11,12 +11,12 @@ use plimsoll_operators::masks::MaskedBatch;
 use plimsoll_operators::pipeline::{OPERATOR_SCRATCH_BYTES, Operator, Output, Source};
 use plimsoll_operators::spool::Spool;
 use plimsoll_page::format::MAX_PAGE_BYTES;
-use plimsoll_page::{Batch, MAX_BATCH_ROWS, OVERSIZE_ROW_COPIES};
+use plimsoll_page::{Batch, OVERSIZE_ROW_COPIES};
 use plimsoll_protocol::{Error, ErrorKind, Result, error};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use super::coalescer::Coalescer;
+use super::coalescer::{BatchTarget, Coalescer};
 use super::fan_out::{Branch, Subscriber};
 use crate::scheduler::Task;
 
@@ -49,7 +49,7 @@ pub struct PipelineNode {
     consumer: Consumer,
     pub context: Arc<Context>,
     /// Smaller batches are combined before they reach the operator.
-    pub min_batch_rows: usize,
+    pub batch_target: BatchTarget,
 }
 
 impl PipelineNode {
@@ -58,19 +58,19 @@ impl PipelineNode {
         Self {
             consumer: Consumer::Operator(operator),
             context: context.clone(),
-            min_batch_rows: MAX_BATCH_ROWS / 2,
+            batch_target: BatchTarget::DEFAULT,
         }
     }
 
     pub fn new_streaming(operator: impl Operator + 'static, context: &Arc<Context>) -> Self {
-        Self { min_batch_rows: 0, ..Self::new(Arc::new(operator), context) }
+        Self { batch_target: BatchTarget::NONE, ..Self::new(Arc::new(operator), context) }
     }
 
     pub fn new_fan_out(branches: Vec<Branch>, context: &Arc<Context>) -> Self {
         Self {
             consumer: Consumer::FanOut(branches.into()),
             context: context.clone(),
-            min_batch_rows: MAX_BATCH_ROWS / 2,
+            batch_target: BatchTarget::DEFAULT,
         }
     }
 
@@ -228,7 +228,7 @@ fn compute_scratch_bytes(nodes: &[PipelineNode], source_row_bytes: usize) -> usi
         .fold(OVERSIZE_ROW_COPIES * row_bytes.saturating_sub(MAX_PAGE_BYTES), usize::max);
     let operator_bytes = nodes.iter().map(|node| {
         node.get_operator().map_or(0, |operator| operator.get_extra_scratch_bytes())
-            + if node.min_batch_rows > 0 { OPERATOR_SCRATCH_BYTES } else { OPERATOR_SCRATCH_BYTES / 2 }
+            + node.batch_target.get_scratch_bytes()
     });
     oversize_bytes + operator_bytes.sum::<usize>()
 }
@@ -352,7 +352,7 @@ impl Output for ChainOutput<'_, '_> {
         let Some((coalescer, coalescers)) = self.coalescers.split_first_mut() else {
             return push_batch(node, nodes, &mut [], self.state, batch);
         };
-        let batches = coalescer.push(batch, node.min_batch_rows)?;
+        let batches = coalescer.push(batch, node.batch_target)?;
         batches
             .into_iter()
             .flatten()

@@ -17,12 +17,11 @@ use plimsoll_store::ResultWriter;
 
 use super::{NodeRun, StageRunner};
 use crate::execution::ExecutionState;
+use crate::execution::coalescer::BatchTarget;
 use crate::execution::pipeline::{Pipeline, PipelineNode, ignore_closed_output};
 use crate::execution::sinks::{ExchangeSink, ResultSink, Routing, Sampling};
 use crate::scheduler::{TaskKind, TaskSpec};
 
-/// The rows for each destination that make a page's header negligible.
-const MIN_ROWS_PER_DESTINATION: usize = 32;
 /// The sort keys that all partitions together sample for each destination of a range exchange.
 const SAMPLES_PER_DESTINATION: usize = 128;
 
@@ -39,6 +38,9 @@ impl<'a> StageRunner<'a> {
         let outbox =
             state.outbox.lock().clone().ok_or_else(|| error!(Internal, "stage {} has no outbox", self.id))?;
         let create_pipeline = |routing, outbox: &Arc<Outbox>| {
+            let is_hashed = matches!(routing, Routing::Hash(..) | Routing::HashExceptHotKeys(..));
+            let pool_bytes =
+                if is_hashed { context.memory.get_pool_capacity_bytes() / context.lane_count } else { 0 };
             let mut sink = PipelineNode::new(
                 Arc::new(ExchangeSink {
                     outbox: outbox.clone(),
@@ -48,7 +50,7 @@ impl<'a> StageRunner<'a> {
                 }),
                 context,
             );
-            sink.min_batch_rows = sink.min_batch_rows.max(MIN_ROWS_PER_DESTINATION * routes.len());
+            sink.batch_target = BatchTarget::for_pages(routes.len(), pool_bytes);
             Pipeline::new(sink, Some(outbox.clone()))
         };
         let map = self.create_partition_map(destination_count);

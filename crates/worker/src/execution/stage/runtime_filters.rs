@@ -12,6 +12,7 @@ use plimsoll_protocol::runtime_filter::{FilterId, FilterStep, KeyTarget};
 use plimsoll_scan::RuntimeFilters;
 
 use super::{NodeRun, StageRunner};
+use crate::execution::coalescer::BatchTarget;
 use crate::execution::pipeline::{Pipeline, PipelineNode};
 
 /// The filters of one execution that wait for their scans, and the shards that wait to be sent.
@@ -49,7 +50,7 @@ impl<'a> StageRunner<'a> {
         let partition = self.execution.spec.partition;
         let run_input = |operator: Arc<dyn Operator>| async move {
             let mut node = PipelineNode::new(operator, context);
-            node.min_batch_rows = 0;
+            node.batch_target = BatchTarget::NONE;
             self.run_node(&run.inputs[0], &output.prepend(node, &run.node.types)).await
         };
         match step {
