@@ -68,8 +68,9 @@ fn pack_words<const COUNT: usize>(
 #[inline(always)]
 pub(crate) fn unpack(packed: &[u8], width: usize, words: &mut [u64]) {
     if width == 64 {
-        let sources = &packed.as_chunks().0[..words.len()];
-        return words.iter_mut().zip(sources).for_each(|(word, &bytes)| *word = u64::from_le_bytes(bytes));
+        let byte_count = size_of_val(words);
+        bytemuck::cast_slice_mut(words).copy_from_slice(&packed[..byte_count]);
+        return words.iter_mut().for_each(|word| *word = u64::from_le(*word));
     }
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx512vbmi") {

@@ -8,17 +8,25 @@ use crate::coding::Form;
 use crate::column_decoder::{Block, ColumnDecoder};
 use crate::format::{HEADER_BYTES, PageHeader, PageReader, iterate_plane_widths};
 use crate::strings::Content;
-use crate::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Strings, get_decoded_width};
+use crate::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Strings, get_decoded_width, prefetch};
 
 /// Small pages are unpacked until their rows have this size, and then decoded from the first-level cache.
 const BLOCK_BYTES: usize = 16 << 10;
+const PREFETCH_BYTES: usize = 4 << 10;
 
 /// Decodes the leading pages of `input` that fit in one batch, and advances `input` past them.
 pub fn decode_batch(types: &[DataType], input: &mut &[u8]) -> Result<Batch> {
     let fixed_row_bytes: usize = types.iter().map(get_decoded_width).sum();
     let mut pages = *input;
     let (mut row_count, mut max_page_rows, mut decoded_bytes) = (0, 0, 0);
+    let mut prefetched_bytes = 0;
     while !input.is_empty() {
+        // Pages usually come from another core or from memory, and each header's position depends on the last one.
+        prefetched_bytes = (pages.len() - input.len()).max(prefetched_bytes);
+        while prefetched_bytes < pages.len() - input.len().saturating_sub(PREFETCH_BYTES) {
+            prefetch(&pages[prefetched_bytes]);
+            prefetched_bytes += 64;
+        }
         let header = PageHeader::parse(input)?;
         let is_full = row_count + header.row_count > MAX_BATCH_ROWS
             || decoded_bytes + header.decoded_bytes > MAX_BATCH_BYTES;
