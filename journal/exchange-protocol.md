@@ -14,7 +14,7 @@ large differences below mean anything.
 **One message in flight for each channel.** A window of several grants needs offsets and sequence state for each
 channel at the receiver. With stop-and-wait the receiver keeps 16 bytes for an announced channel and nothing for an idle
 one, and sequence numbers belong to the connection. The price is one frame for each round trip and pair. On loopback
-one worker moved 1.3-1.5 GB/s each way with 8 peers, four times what the main job needs. The window was not built.
+one worker moved 1.3-1.5 GB/s each way with 8 peers, four times what the main job needs. The window was built later: see `exchange-windows.md`.
 
 **Small buffers for each destination, not sorted runs.** The plan was one run ordered by destination. Slices of several
 runs would have to be gathered into a frame, about 100 I/O vectors of 220 bytes each, and the slowest destination
