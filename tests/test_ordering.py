@@ -59,6 +59,13 @@ def test_histogram_answer_matches_duckdb(cluster, freight_reference, name):
     assert assert_matches_duckdb(cluster, freight_reference, HISTOGRAM_QUERIES[name], ordered=True)
 
 
+def test_percentiles_of_few_values_read_their_input_once(cluster, freight_reference):
+    sql = """SELECT event_type, percentile_cont(0.5) WITHIN GROUP (ORDER BY depot_id DESC)
+        FROM scan_events GROUP BY 1"""
+    assert str(cluster.fetch_rows(f"EXPLAIN {sql}")).count("Scan scan_events") == 1
+    assert_matches_duckdb(cluster, freight_reference, sql)
+
+
 def test_range_frame_is_divided_into_cells(cluster, freight_reference):
     sql = """SELECT sum(total * (parcel_id % 1013)) FROM (
         SELECT parcel_id, sum(price) OVER (ORDER BY created_at RANGE INTERVAL '1 hour' PRECEDING) AS total

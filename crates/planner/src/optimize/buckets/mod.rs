@@ -75,19 +75,33 @@ struct Histogram {
 impl Rewriter<'_> {
     /// Rewrites the operators in `relation`, of which `required` are read.
     pub fn split_into_buckets(&mut self, relation: &mut Relation, required: &ColumnSet) -> Result<()> {
+        self.rewrite_sorts(relation, required, false)
+    }
+
+    /// With `is_collected`, one row for each partition of a window suffices.
+    fn rewrite_sorts(
+        &mut self,
+        relation: &mut Relation,
+        required: &ColumnSet,
+        is_collected: bool,
+    ) -> Result<()> {
+        let collects_input = collects_window_results(relation);
         top_ranks::limit_ranks(relation, if self.is_forced() { 0.0 } else { MIN_FILTERED_ROW_COUNT });
         let required = relation.operator.collect_input_columns(required);
-        relation.inputs.iter_mut().try_for_each(|input| self.split_into_buckets(input, &required))?;
+        relation
+            .inputs
+            .iter_mut()
+            .try_for_each(|input| self.rewrite_sorts(input, &required, collects_input))?;
         let row_count = relation.row_count;
         match relation.operator.clone() {
             Operator::Window { rank_limit: Some(_), .. } => {}
             Operator::Window { spec, outputs, .. } if self.can_select_percentiles(&spec, row_count) => {
                 relation.remove_operator();
-                self.select_percentiles(relation, &required, &spec, &outputs)?;
+                self.select_percentiles(relation, &required, &spec, &outputs, is_collected)?;
             }
             Operator::Window { spec, outputs, .. } if self.can_count_mode(&spec, row_count) => {
                 relation.remove_operator();
-                self.count_mode(relation, &required, &spec, outputs[0])?;
+                self.count_mode(relation, &required, &spec, outputs[0], is_collected)?;
             }
             Operator::Window { spec, outputs, .. } if self.can_split_window(&spec, row_count) => {
                 relation.remove_operator();
@@ -128,7 +142,9 @@ impl Rewriter<'_> {
             }
             _ => {}
         }
-        relation.row_count = row_count;
+        if !is_collected {
+            relation.row_count = row_count;
+        }
         Ok(())
     }
 
@@ -181,6 +197,26 @@ impl Rewriter<'_> {
             self.spool_relation(relation, required);
         }
         self.copy_relation(relation)
+    }
+
+    /// Like [`Self::duplicate_relation`], but with `is_moved` it leaves `relation` empty.
+    fn take_relation(
+        &mut self,
+        relation: &mut Relation,
+        required: &ColumnSet,
+        is_moved: bool,
+    ) -> (Relation, ColumnMap) {
+        if !is_moved {
+            return self.duplicate_relation(relation, required);
+        }
+        let renames = relation.collect_columns().into_iter().map(|column| (column, column)).collect();
+        (std::mem::take(relation), renames)
+    }
+
+    /// Returns the expected part of the rows that differ in the keys of `spec`.
+    fn estimate_distinct_fraction(&self, spec: &WindowSpec, row_count: f64) -> f64 {
+        let keys = spec.partition_keys.iter().copied().chain(spec.order_keys.iter().map(|key| key.column));
+        self.estimator.estimate_group_count(&Vec::from_iter(keys), row_count) / row_count
     }
 
     /// Extends `relation` with one value, which `combine` computes from `aggregates` of all its rows.
@@ -342,6 +378,17 @@ impl Rewriter<'_> {
         self.add_window(relation, &histogram.window)?;
         exprs.into_iter().map(|expr| self.compute_column(relation, expr)).collect()
     }
+}
+
+/// Whether `relation` aggregates a window, and reads only its partition keys and the minima of its results.
+fn collects_window_results(relation: &Relation) -> bool {
+    let Operator::Aggregate { keys, aggregates } = &relation.operator else { return false };
+    let Operator::Window { spec, outputs, .. } = &relation.inputs[0].operator else { return false };
+    keys.iter().all(|key| spec.partition_keys.contains(key))
+        && aggregates.iter().all(|(_, aggregate)| {
+            aggregate.function == AggregateFunction::Min
+                && aggregate.column.is_some_and(|column| outputs.contains(&column))
+        })
 }
 
 /// Adds the columns of `right` to the rows of `left`. Each pair of `keys` is a column of `left` and one of `right`.

@@ -14,13 +14,9 @@ const MAX_DISTINCT_FRACTION: f64 = 0.25;
 
 impl Rewriter<'_> {
     pub(super) fn can_count_mode(&self, spec: &WindowSpec, row_count: f64) -> bool {
-        let keys = Vec::from_iter(
-            spec.partition_keys.iter().copied().chain(spec.order_keys.iter().map(|key| key.column)),
-        );
         spec.functions == [WindowFunction::Ordered(OrderedAggregate::Mode)]
             && self.has_large_partitions(spec, row_count)
-            && (self.is_forced()
-                || self.estimator.estimate_group_count(&keys, row_count) <= row_count * MAX_DISTINCT_FRACTION)
+            && (self.is_forced() || self.estimate_distinct_fraction(spec, row_count) <= MAX_DISTINCT_FRACTION)
     }
 
     /// Gives every row the mode of its partition.
@@ -30,8 +26,9 @@ impl Rewriter<'_> {
         required: &ColumnSet,
         spec: &WindowSpec,
         output: ColumnId,
+        is_collected: bool,
     ) -> Result<()> {
-        let (mut modes, renames) = self.duplicate_relation(relation, required);
+        let (mut modes, renames) = self.take_relation(relation, required, is_collected);
         let key_pairs: Vec<_> = spec.partition_keys.iter().map(|key| (*key, renames[key])).collect();
         let keys: Vec<_> = key_pairs.iter().map(|pair| pair.1).collect();
         let order = SortKey { column: renames[&spec.order_keys[0].column], ..spec.order_keys[0] };
@@ -45,7 +42,10 @@ impl Rewriter<'_> {
         modes.row_count = self.estimator.estimate_group_count(&keys, modes.row_count);
         modes.add_map(vec![(output, Expr::Column(order.column))]);
         self.prune_columns(&mut modes, keys.into_iter().chain([output]).collect());
-        join_on_keys(relation, JoinKind::Inner, modes, &key_pairs);
+        match is_collected {
+            true => *relation = modes,
+            false => join_on_keys(relation, JoinKind::Inner, modes, &key_pairs),
+        }
         Ok(())
     }
 }

@@ -5,7 +5,7 @@ use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::plan::AggregateFunction;
 
-use super::{PRECEDING_ROWS, ROW_COUNT, Rewriter, UP_TO_PEERS, WHOLE_PARTITION, join_on_keys};
+use super::{MIN_ROW_COUNT, PRECEDING_ROWS, ROW_COUNT, Rewriter, UP_TO_PEERS, WHOLE_PARTITION, join_on_keys};
 use crate::bind::Window;
 use crate::expression::{build_bigint, build_conditional, build_connective, build_float, build_named_call};
 use crate::relation::{
@@ -15,6 +15,8 @@ use crate::relation::{
 
 /// The part of the input that is expected in the bucket of one percentile.
 const BUCKET_FRACTION: f64 = 0.02;
+/// If counting leaves at most this part of the rows, all values are counted, with no histogram.
+const MAX_COUNTED_FRACTION: f64 = 0.05;
 
 /// Returns the fraction of a percentile, and whether it is interpolated.
 fn get_percentile(function: &WindowFunction) -> Option<(f64, bool)> {
@@ -42,27 +44,22 @@ impl Rewriter<'_> {
         required: &ColumnSet,
         spec: &WindowSpec,
         outputs: &[ColumnId],
+        is_collected: bool,
     ) -> Result<()> {
-        let (mut rows, renames) = self.duplicate_relation(relation, required);
+        let row_count = relation.row_count;
+        let has_few_values = self.estimate_distinct_fraction(spec, row_count) <= MAX_COUNTED_FRACTION
+            && self.estimator.get_distinct_count(spec.order_keys[0].column) <= MIN_ROW_COUNT;
+        let (mut rows, renames) = self.take_relation(relation, required, is_collected && has_few_values);
         let keys = ColumnSet::from_iter(spec.partition_keys.iter().copied());
         let key_pairs: Vec<_> = keys.iter().map(|key| (*key, renames[key])).collect();
         let keys: Vec<_> = key_pairs.iter().map(|pair| pair.1).collect();
         let order = SortKey { column: renames[&spec.order_keys[0].column], ..spec.order_keys[0] };
         let percentiles: Vec<_> = spec.functions.iter().filter_map(get_percentile).collect();
-        let [bucket_start, total] = self.keep_percentile_buckets(&mut rows, &keys, order, &percentiles)?;
-
-        let mut counts = Vec::new();
-        let count = self.add_aggregate(&mut counts, ROW_COUNT);
-        let value_keys =
-            ColumnSet::from_iter(keys.iter().copied().chain([bucket_start, total, order.column]));
-        self.add_operator(
-            &mut rows,
-            Operator::Aggregate { keys: Vec::from_iter(value_keys), aggregates: counts },
-        )?;
-        let mut window = Window::new([&keys[..], &[bucket_start]].concat(), vec![order]);
-        let count_in_bucket = self.sum_counts(&mut window, count, UP_TO_PEERS);
-        let value_end = self.bind_call("+", [&Expr::Column(bucket_start), &count_in_bucket])?;
-        self.add_window(&mut rows, &window)?;
+        let bucket_columns = match has_few_values {
+            true => None,
+            false => Some(self.keep_percentile_buckets(&mut rows, &keys, order, &percentiles)?),
+        };
+        let (value_end, total) = self.count_values(&mut rows, &keys, order, bucket_columns)?;
 
         let function = if order.is_descending { AggregateFunction::Max } else { AggregateFunction::Min };
         let (mut aggregates, mut definitions) = (Vec::new(), Vec::new());
@@ -87,11 +84,45 @@ impl Rewriter<'_> {
             &mut rows,
             Operator::Aggregate { keys: [&keys[..], &[total]].concat(), aggregates },
         )?;
-        rows.row_count = self.estimator.estimate_group_count(&keys, relation.row_count);
+        rows.row_count = self.estimator.estimate_group_count(&keys, row_count);
         rows.add_map(definitions);
         self.prune_columns(&mut rows, keys.iter().chain(outputs).copied().collect());
+        if is_collected && has_few_values {
+            *relation = rows;
+            return Ok(());
+        }
+        if is_collected && !keys.is_empty() {
+            relation.add_distinct(&spec.partition_keys);
+            relation.row_count = rows.row_count;
+            self.prune_columns(relation, relation.collect_columns());
+        }
         join_on_keys(relation, JoinKind::Left, rows, &key_pairs);
         Ok(())
+    }
+
+    /// Leaves one row for each value. Returns the count of the partition's values up to it, and of all of them.
+    /// `bucket_columns` are the result of [`Self::keep_percentile_buckets`], if that has filtered `rows`.
+    fn count_values(
+        &mut self,
+        rows: &mut Relation,
+        keys: &[ColumnId],
+        order: SortKey,
+        bucket_columns: Option<[ColumnId; 2]>,
+    ) -> Result<(Expr, ColumnId)> {
+        let mut aggregates = Vec::new();
+        let count =
+            self.add_aggregate(&mut aggregates, Aggregate { column: Some(order.column), ..ROW_COUNT });
+        let keys = Vec::from_iter(keys.iter().copied().chain(bucket_columns.into_iter().flatten()));
+        let value_keys = ColumnSet::from_iter(keys.iter().copied().chain([order.column]));
+        self.add_operator(rows, Operator::Aggregate { keys: Vec::from_iter(value_keys), aggregates })?;
+        let mut window = Window::new(keys, vec![order]);
+        let value_end = self.sum_counts(&mut window, count, UP_TO_PEERS);
+        let (value_end, total) = match bucket_columns.map(|columns| columns.map(Expr::Column)) {
+            Some([bucket_start, total]) => (self.bind_call("+", [&bucket_start, &value_end])?, total),
+            None => (value_end, self.sum_counts(&mut window, count, WHOLE_PARTITION)),
+        };
+        self.add_window(rows, &window)?;
+        Ok((value_end, self.compute_column(rows, total)?))
     }
 
     /// Filters `rows`. Returns their columns for the count of the values before their bucket, and in their partition.
