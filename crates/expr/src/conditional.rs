@@ -6,15 +6,14 @@ use arrow::array::{
     Array, ArrayData, ArrayRef, BooleanArray, BooleanBufferBuilder, make_array, new_null_array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
-use arrow::compute::interleave;
 use arrow::datatypes::DataType;
-use plimsoll_page::{RowFilter, Strings, vectorize};
+use plimsoll_page::{MAX_INLINE_LENGTH, RowFilter, Strings, vectorize};
 use plimsoll_protocol::expr::{Expr, Function};
 use plimsoll_protocol::{Result, bail};
 
 use crate::element::{Halves, Word, match_width};
 use crate::evaluator::{Input, Node, count_peak_row_bytes};
-use crate::operand::{Operand, wrap_buffer};
+use crate::operand::{Operand, build_primitive_array, wrap_buffer};
 use crate::properties::{is_cheap, is_infallible};
 use crate::text_writer::count_buffer_bytes;
 
@@ -246,20 +245,27 @@ fn merge_selections(
         };
         return Ok(wrap_buffer(row_count, values, nulls, data_type));
     }
-    let arrays: Vec<_> = selections.iter().map(|selection| selection.operand.array.as_ref()).collect();
-    let mut owners = arrays.iter().filter(|array| count_buffer_bytes(**array) > 0);
-    if let (owner, None) = (owners.next().unwrap_or(&arrays[0]), owners.next()) {
-        let mut buffers = owner.to_data().buffers().to_vec();
-        buffers[0] = merge_values::<Halves>(&selections, row_count);
-        let builder = ArrayData::builder(data_type.clone()).len(row_count).nulls(nulls).buffers(buffers);
-        // SAFETY: each view is either inline, or that of a row of `owner`, whose data buffers are kept.
-        return Ok(make_array(unsafe { builder.build_unchecked() }));
+    let mut buffers = Vec::new();
+    for Selection { operand, .. } in &mut selections {
+        if count_buffer_bytes(&operand.array) == 0 {
+            continue;
+        }
+        let buffer_offset = buffers.len() as i64;
+        buffers.extend_from_slice(&operand.array.to_data().buffers()[1..]);
+        if buffer_offset > 0 {
+            // The high word of a long string's view starts with the index of its buffer.
+            let shift_view = |&Halves { low, high }| Halves {
+                low,
+                high: high.wrapping_add(buffer_offset * i64::from(low as u32 as usize > MAX_INLINE_LENGTH)),
+            };
+            let views = operand.get_values::<Halves>().iter().map(shift_view).collect();
+            operand.array = build_primitive_array::<Halves>(views, None, &DataType::Decimal128(38, 0));
+        }
     }
-    let mut indexes = vec![(0, 0); row_count];
-    for (source, selection) in selections.iter().enumerate() {
-        selection.visit_rows(|row, index| indexes[row] = (source, index));
-    }
-    Ok(interleave(&arrays, &indexes)?)
+    buffers.insert(0, merge_values::<Halves>(&selections, row_count));
+    let builder = ArrayData::builder(data_type.clone()).len(row_count).nulls(nulls).buffers(buffers);
+    // SAFETY: each view is that of a row of a valid array, and has the new index of that array's data buffer.
+    Ok(make_array(unsafe { builder.build_unchecked() }))
 }
 
 fn unite_rows(selections: &[Selection], find_rows: impl Fn(&Selection) -> BooleanBuffer) -> BooleanBuffer {

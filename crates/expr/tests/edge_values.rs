@@ -190,6 +190,28 @@ fn calls_agree_on_columns_and_literals() {
 }
 
 #[test]
+fn constant_months_agree_with_a_column_of_them() {
+    let types = [Timestamp(TimeUnit::Microsecond, None), Interval(IntervalUnit::MonthDayNano)];
+    let timestamps = Vec::from_iter((-4000..4000).map(|index| Scalar::Integer(index * 97_000_000_001)));
+    for (months, operator) in (-25..25).flat_map(|months| [(months, "+"), (months * 1201, "-")]) {
+        let interval = Scalar::Interval { months, days: 0, nanoseconds: 0 };
+        let intervals = vec![interval.clone(); timestamps.len()];
+        let columns =
+            vec![build_array(&timestamps, &types[0]).unwrap(), build_array(&intervals, &types[1]).unwrap()];
+        let [actual, expected] =
+            [Expr::Literal(interval, types[1].clone()), Expr::Column(1)].map(|interval| {
+                let binder = Binder { input_types: &types, time_zone: "UTC" };
+                let expr = binder.bind_call(operator, vec![Expr::Column(0), interval]).unwrap();
+                CompiledExpr::compile(&expr, &types)
+                    .unwrap()
+                    .evaluate(&Batch::new(columns.clone(), timestamps.len()))
+                    .unwrap()
+            });
+        assert!(*actual == *expected, "{operator} {months} months");
+    }
+}
+
+#[test]
 fn casts_agree_on_columns_and_literals() {
     let mut random = StdRng::seed_from_u64(0);
     let mut value_count = 0;

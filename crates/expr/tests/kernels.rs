@@ -1,5 +1,7 @@
 //! Compares the vectorized kernels with computations on single rows of plain values.
 
+use std::cmp::Ordering;
+
 use arrow::datatypes::DataType::{self, *};
 use num_bigint::BigInt;
 use num_traits::Signed;
@@ -48,6 +50,7 @@ fn draw_value(random: &mut StdRng, data_type: &DataType, spacing: i128, null_pro
             Scalar::Text(format!("{}{number}", ["", "a long common prefix "][usize::from(number % 3 == 1)]))
         }
         Float64 => Scalar::Float((number as f64).to_bits()),
+        Boolean => Scalar::Boolean(number > -29 * spacing),
         Int16 => Scalar::Integer((number as i16).into()),
         Int32 => Scalar::Integer((number as i32).into()),
         Int64 => Scalar::Integer((number as i64).into()),
@@ -57,7 +60,7 @@ fn draw_value(random: &mut StdRng, data_type: &DataType, spacing: i128, null_pro
 
 fn draw_type(random: &mut StdRng) -> (DataType, i128) {
     let data_type =
-        [Int16, Int32, Int64, Decimal128(38, 2), Float64, Utf8View].choose(random).unwrap().clone();
+        [Int16, Int32, Int64, Decimal128(38, 2), Float64, Utf8View, Boolean].choose(random).unwrap().clone();
     (data_type, *[1, 3, 1001, (1 << 59) + 1, 1 << 64].choose(random).unwrap())
 }
 
@@ -283,5 +286,30 @@ fn repeated_strings_get_their_own_results() {
         };
         let (rows, expected): (Vec<_>, Vec<_>) = (0..5000).map(draw_row).unzip();
         assert!(evaluate_rows(&expr, &types, &rows).unwrap() == expected, "{distinct_count} strings");
+    }
+}
+
+#[test]
+fn strings_and_booleans_compare_in_their_order() {
+    let texts = ["", "a", "a\0", "abcd", "abcde", "abcdefghijklm", "abcdefghijkln", "b", "é"];
+    let texts = texts.map(|text| Scalar::Text(text.into()));
+    for (data_type, values) in [(Utf8View, &texts[..]), (Boolean, &[false, true].map(Scalar::Boolean))] {
+        let types = [data_type.clone(), data_type.clone()];
+        for (index, value) in values.iter().enumerate() {
+            let rows = Vec::from_iter(values.iter().map(|other| vec![other.clone(), value.clone()]));
+            for right in [Expr::Column(1), Expr::Literal(value.clone(), data_type.clone())] {
+                for (operator, ordering) in
+                    [("<", Ordering::Less), ("=", Ordering::Equal), (">", Ordering::Greater)]
+                {
+                    let expr = bind_call(&types, operator, [Expr::Column(0), right.clone()]);
+                    let expected = (0..values.len()).map(|row| Scalar::Boolean(row.cmp(&index) == ordering));
+                    assert_eq!(
+                        evaluate_rows(&expr, &types, &rows).unwrap(),
+                        Vec::from_iter(expected),
+                        "{expr:?}"
+                    );
+                }
+            }
+        }
     }
 }

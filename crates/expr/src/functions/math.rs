@@ -4,16 +4,20 @@ use std::f64::consts::PI;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, i256};
+use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Result, bail};
 
 use super::Type::{FirstArgument, Float, Integer, Numeric, OnlyFloat, Rounded, WidestArgument};
 use super::{Overload, define_decimal, define_float, define_integer, define_vectorized};
 use crate::conditional::merge_operands;
 use crate::kernels::arithmetic::check_float;
+use crate::kernels::cast::try_round_words;
 use crate::kernels::comparison::{Relation, compare_operands};
 use crate::operand::{Call, Operand};
-use crate::row::{Row, build_range_error};
-use crate::values::decimal::Decimal;
+use crate::row::{Row, RowFunction, build_range_error};
+use crate::scalar::get_scalar;
+use crate::types::get_scale;
+use crate::values::decimal::{Decimal, get_power_of_ten};
 
 macro_rules! define_total {
     ($name:literal, $function:expr) => {
@@ -61,11 +65,7 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_decimal("sign", &[Numeric], |row| Ok(Decimal::new(row.get_decimal(0).unscaled.signum(), 0)))
         .with_result(Rounded),
     define_total!("round", f64::round_ties_even),
-    define_decimal("round", &[Numeric, Integer], |row| {
-        row.get_decimal(0).round(row.get_or(1, Row::get_integer, 0))
-    })
-    .with_optional(1)
-    .with_result(Rounded),
+    define_vectorized("round", &[Numeric, Integer], Rounded, round_decimals).with_optional(1),
     define_float("round", &[OnlyFloat, Integer], |row| Ok(round_float(row, f64::round))),
     define_total!("trunc", f64::trunc),
     define_decimal("trunc", &[Numeric, Integer], |row| {
@@ -98,12 +98,14 @@ pub(super) const OVERLOADS: &[Overload] = &[
         let is_infinite = row.get_float(0).is_infinite();
         check_float(row.get_float(0).exp(), is_infinite, is_infinite)
     }),
-    define_float("ln", &[Float], |row| get_logarithm_argument(row, 0).map(f64::ln)),
-    define_float("log", &[Float], |row| get_logarithm_argument(row, 0).map(f64::log10)),
-    define_float("log", &[Float, Float], |row| match get_logarithm_argument(row, 0)? {
+    define_vectorized("ln", &[Float], Float, |call| {
+        call.map_unary(|x: f64| (x.ln(), x > 0.0), |x| check_logarithm_argument(x).map(f64::ln))
+    }),
+    define_float("log", &[Float], |row| check_logarithm_argument(row.get_float(0)).map(f64::log10)),
+    define_float("log", &[Float, Float], |row| match check_logarithm_argument(row.get_float(0))? {
         1.0 => bail!(DivisionByZero, "division by zero"),
-        10.0 => Ok(get_logarithm_argument(row, 1)?.log10()),
-        base => Ok(get_logarithm_argument(row, 1)?.log2() / base.log2()),
+        10.0 => Ok(check_logarithm_argument(row.get_float(1))?.log10()),
+        base => Ok(check_logarithm_argument(row.get_float(1))?.log2() / base.log2()),
     }),
     define_float("pi", &[], |_| Ok(PI)).mark_infallible(),
     define_float("random", &[], |_| Ok(rand::random())).mark_volatile(),
@@ -196,8 +198,8 @@ fn compute_power(base: f64, exponent: f64) -> Result<f64> {
     check_float(base.powf(exponent), has_infinity, has_infinity || base == 0.0)
 }
 
-fn get_logarithm_argument(row: &Row, argument: usize) -> Result<f64> {
-    match row.get_float(argument) {
+fn check_logarithm_argument(value: f64) -> Result<f64> {
+    match value {
         value if value <= 0.0 => {
             bail!(InvalidLogarithm, "cannot take logarithm of zero or a negative number")
         }
@@ -221,6 +223,21 @@ fn find_bucket<T: PartialOrd>(
         (_, true) => count.saturating_add(1),
         _ => count_full_buckets(count).min(count - 1) + 1,
     })
+}
+
+fn round_decimals(call: &Call) -> Result<ArrayRef> {
+    let (source_scale, scale) = (get_scale(call.arguments[0].get_type()), get_scale(call.data_type));
+    let is_result_scale =
+        |digits: &Operand| digits.is_scalar && get_scalar(&digits.array, 0) == Scalar::Integer(scale.into());
+    if call.arguments[1..].iter().all(is_result_scale)
+        && let Some(divisor) = get_power_of_ten((source_scale - scale).into())
+        && let Some(rounded) =
+            try_round_words(&Call { arguments: &call.arguments[..1], ..*call }, divisor, i128::MAX)
+    {
+        return Ok(rounded);
+    }
+    RowFunction::Decimal(|row| row.get_decimal(0).round(row.get_or(1, Row::get_integer, 0)))
+        .build_kernel(true)(call)
 }
 
 /// NULL arguments are ignored.

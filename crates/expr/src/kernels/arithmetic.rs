@@ -12,7 +12,8 @@ use crate::operand::{Call, Kernel};
 use crate::row::{RowFunction, build_range_error};
 use crate::types::{INTERVAL, TIME, build_decimal_type, get_engine_type, get_exact_digits};
 use crate::values::calendar::{
-    MICROSECONDS_PER_DAY, check_date, check_timestamp, is_valid_date, is_valid_timestamp,
+    CivilDate, MICROSECONDS_PER_DAY, check_date, check_timestamp, is_valid_date, is_valid_timestamp,
+    split_timestamp,
 };
 use crate::values::interval::Interval;
 
@@ -236,7 +237,39 @@ fn build_temporal_kernel(function: &Function, mut types: Vec<DataType>) -> Resul
     Ok((kernel, types))
 }
 
+/// Adds a constant number of whole months.
+fn try_add_months(call: &Call, sign: i64) -> Option<ArrayRef> {
+    let interval = call.arguments[1].get_values::<IntervalMonthDayNano>()[0];
+    if !call.arguments[1].is_scalar
+        || call.arguments[1].array.is_null(0)
+        || (interval.days, interval.nanoseconds) != (0, 0)
+    {
+        return None;
+    }
+    let month_count = i32::from(i16::try_from(i64::from(interval.months) * sign).ok()?);
+    let (year_count, month_count) = (month_count.div_euclid(12), month_count.rem_euclid(12));
+    Call { arguments: &call.arguments[..1], ..*call }.try_map_unary(
+        #[inline(always)]
+        move |timestamp: i64| {
+            let (date, time) = split_timestamp(timestamp);
+            let mut civil = CivilDate::from_date(date);
+            let carry = i32::from(civil.month + month_count > 12);
+            (civil.year, civil.month) =
+                (civil.year + year_count + carry, civil.month + month_count - 12 * carry);
+            civil.day = civil.day.min(civil.count_month_days());
+            let shifted = i64::from(civil.to_date());
+            (
+                shifted.wrapping_mul(MICROSECONDS_PER_DAY).wrapping_add(time),
+                is_valid_date(date.into()) & is_valid_date(shifted - 31) & is_valid_date(shifted),
+            )
+        },
+    )
+}
+
 fn add_intervals(call: &Call, sign: i64) -> Result<ArrayRef> {
+    if let Some(sums) = try_add_months(call, sign) {
+        return Ok(sums);
+    }
     call.map_binary(
         #[inline(always)]
         move |timestamp: i64, interval: IntervalMonthDayNano| {

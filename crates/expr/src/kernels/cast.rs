@@ -137,7 +137,7 @@ fn cast_exact_to_decimal<S: Word>(call: &Call) -> Result<ArrayRef> {
 }
 
 /// Divides decimals by `divisor` and rounds them, if they are small and their results are below `limit`.
-fn try_round_words(call: &Call, divisor: i128, limit: i128) -> Option<ArrayRef> {
+pub(crate) fn try_round_words(call: &Call, divisor: i128, limit: i128) -> Option<ArrayRef> {
     let (divisor, limit) = (i64::try_from(divisor).ok()?, u64::try_from(limit).unwrap_or(u64::MAX));
     call.try_map_unary(
         #[inline(always)]

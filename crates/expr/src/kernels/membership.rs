@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, BooleanArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
 use hashbrown::HashTable;
-use plimsoll_page::{Column, Integer, Strings, Values, hash_rows, match_values, vectorize};
+use plimsoll_page::{Column, Integer, Values, hash_rows, match_values, vectorize};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Expr, Scalar};
 
@@ -115,8 +115,10 @@ impl LiteralSet {
     }
 
     fn try_create_dense(keys: &Operand) -> Option<Self> {
-        let is_integer = !Strings::is_string_type(keys.get_type());
-        let get_word = |(word, is_whole): (i64, bool)| (is_whole && is_integer).then_some(word);
+        if !keys.get_type().is_primitive() {
+            return None;
+        }
+        let get_word = |(word, is_whole): (i64, bool)| is_whole.then_some(word);
         let words: Vec<i64> = match_width!(keys.get_type(),
             Native => keys.get_values::<Native>().iter().map(|&key| get_word(Word::to_word(key))).collect::<Option<_>>()?
         );

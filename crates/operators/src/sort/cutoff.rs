@@ -1,7 +1,8 @@
 //! The filter of a top-N sort: rows that do not precede the N-th best row so far are dropped on arrival.
 
-use arrow::array::{BooleanArray, BooleanBufferBuilder};
+use arrow::array::BooleanArray;
 use arrow::buffer::BooleanBuffer;
+use plimsoll_expr::{pack_bits, retain_rows};
 use plimsoll_page::{Batch, Integer, Values, match_values, vectorize};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::SortKey;
@@ -33,12 +34,9 @@ impl Cutoff {
     /// Keeps the rows that sort strictly before the cutoff.
     pub fn filter_batch(&self, batch: &Batch, keys: &[SortKey]) -> Result<Batch> {
         let keys = normalize_keys(batch, keys);
-        let mut selected = BooleanBufferBuilder::new(batch.row_count);
-        selected.append_n(batch.row_count, false);
-        for row in self.select_candidates(&keys[0], batch.row_count).set_indices() {
-            selected.set_bit(row, compare_rows(&keys, row, &self.keys, 0).is_lt());
-        }
-        batch.filter_rows(&BooleanArray::new(selected.finish(), None))
+        let candidates = self.select_candidates(&keys[0], batch.row_count);
+        let selected = retain_rows(&candidates, |row| compare_rows(&keys, row, &self.keys, 0).is_lt());
+        batch.filter_rows(&BooleanArray::new(selected, None))
     }
 
     /// Marks at least the rows whose first key does not sort after the cutoff's.
@@ -72,13 +70,9 @@ fn narrow_integer<T: Integer>(value: i128) -> T {
 }
 
 fn select_within<T: Copy + Ord>(values: &[T], bound: T, is_descending: bool) -> BooleanBuffer {
-    let mut words = vec![0u64; values.len().div_ceil(64)];
-    vectorize! {
-        for (word, values) in words.iter_mut().zip(values.chunks(64)) {
-            *word = values.iter().enumerate().fold(0, |word, (bit, &value)| {
-                word | u64::from(if is_descending { value >= bound } else { value <= bound }) << bit
-            });
-        }
-    }
-    BooleanBuffer::new(words.into(), 0, values.len())
+    vectorize!(pack_bits(values, values, move |value, _| if is_descending {
+        value >= bound
+    } else {
+        value <= bound
+    }))
 }

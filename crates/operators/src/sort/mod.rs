@@ -23,7 +23,9 @@ use arrow::datatypes::DataType;
 use parking_lot::Mutex;
 use plimsoll_memory::{Reservation, Revocable, get_allocation_bytes};
 use plimsoll_page::format::MAX_PAGE_BYTES;
-use plimsoll_page::{ARRAY_OVERHEAD_BYTES, BUFFER_OVERHEAD_BYTES, Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS};
+use plimsoll_page::{
+    ARRAY_OVERHEAD_BYTES, BUFFER_OVERHEAD_BYTES, Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width,
+};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::SortKey;
 
@@ -143,6 +145,16 @@ impl Sort {
     /// Returns the sorted rows, which lane 0 emits. Every `push` must have returned.
     pub fn finish(self: &Arc<Self>) -> Arc<dyn Source> {
         self.clone()
+    }
+
+    /// Returns the bytes of the buffer at which it becomes a run.
+    pub(crate) fn get_run_bytes(&self) -> usize {
+        self.run_bytes
+    }
+
+    /// Returns the bytes of one row in the buffer, without the content of its strings.
+    pub(crate) fn get_buffered_row_bytes(&self) -> usize {
+        self.layout.types.iter().map(get_decoded_width).sum::<usize>() + self.layout.extra_row_bytes
     }
 
     /// Returns the row size for which a step needs scratch.

@@ -1,6 +1,6 @@
 //! Window functions and ordered aggregates.
 //!
-//! Partitions are divided by hash into *groups*, most of which are small enough to be sorted in one buffer. A lane
+//! Partitions are divided by hash into [`groups`], most of which are small enough to be sorted in one buffer. A lane
 //! takes the largest remaining group, sorts its rows, appends them to a spillable [`spool`], and evaluates them
 //! once their partition is complete. Every function reads the spool through
 //! cursors that only advance, so it takes linear time and a few blocks of scratch, however large the
@@ -13,6 +13,7 @@ mod extremes;
 mod frames;
 mod function;
 mod gather;
+mod groups;
 mod indexing;
 mod ordered;
 mod rank_filter;
@@ -29,17 +30,17 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use parking_lot::Mutex;
 use plimsoll_expr::ExactSum;
-use plimsoll_page::{Batch, MAX_BATCH_BYTES, Strings, hash_rows};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, Strings};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::{Aggregate, AggregateFunction, SortKey};
 use plimsoll_protocol::window::{OrderedAggregate, WindowFunction, WindowSpec};
 
 use self::frames::Rows;
 use self::function::{Evaluator, Results};
+use self::groups::{Group, GroupQueue, GroupSet};
 pub use self::rank_filter::RankFilter;
 use self::spool::{Block, Index, Loader, Spool};
 use crate::Context;
-use crate::partitioner::{PartitionedPages, Radix};
 use crate::payload::{Payload, iterate_unpacked};
 use crate::pipeline::{Operator, Output, Source, Step};
 use crate::sort::Sort;
@@ -49,9 +50,8 @@ const BLOCK_BYTES: usize = MAX_BATCH_BYTES / 2;
 /// The scratch for all functions' results, which decides how many rows are evaluated at once.
 const RESULT_BYTES: usize = 768 << 10;
 const EVALUATIONS_PER_STEP: usize = 16;
-const MAX_GROUP_COUNT: u64 = 128;
 /// Smaller groups are sorted together.
-const MIN_SORTED_ROW_COUNT: usize = 8192;
+const MIN_SORTED_BYTES: usize = 256 << 10;
 /// The free memory that groups leave to each lane's sort and spool, which cannot revoke from their own node.
 const LANE_HEADROOM_BYTES: usize = 4 << 20;
 
@@ -69,22 +69,18 @@ struct Progress {
     phase: Phase,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 enum Phase {
-    /// Rows move from `group` to the sort, which has `row_count` of them.
+    /// Rows move from `group` to the sort, which has `bytes` of them.
     Loading {
-        group: Option<usize>,
-        row_count: usize,
+        group: Option<Group>,
+        bytes: usize,
+    },
+    Dividing {
+        group: Group,
+        subgroups: Arc<GroupSet>,
     },
     Sorting,
-}
-
-/// The input of a window with partition keys.
-struct Groups {
-    radix: Radix,
-    pages: Arc<PartitionedPages>,
-    /// The groups that no lane has taken, the largest last.
-    pending: Mutex<Vec<usize>>,
 }
 
 struct Lane {
@@ -102,7 +98,7 @@ pub struct Window {
     payload: Option<Payload>,
     spec: WindowSpec,
     input_types: Vec<DataType>,
-    groups: Option<Groups>,
+    groups: Option<GroupQueue>,
     sort_keys: Vec<SortKey>,
     lanes: Vec<Lane>,
     max_evaluated_rows: usize,
@@ -160,11 +156,7 @@ impl Window {
         let result_row_bytes: usize = spec.functions.iter().map(get_result_bytes).sum();
         Arc::new(Self {
             lanes: (0..lane_count).map(create_lane).collect(),
-            groups: (!spec.partition_keys.is_empty()).then(|| {
-                let radix = Radix::for_partition_count(&context, MAX_GROUP_COUNT);
-                let pages = PartitionedPages::new(&context, radix.get_partition_count());
-                Groups { radix, pages, pending: Mutex::default() }
-            }),
+            groups: (!spec.partition_keys.is_empty()).then(|| GroupQueue::new(&context)),
             context,
             payload,
             spec: spec.clone(),
@@ -180,44 +172,55 @@ impl Window {
 
     /// Returns the input's rows with the functions' results. Every `push` must have returned.
     pub fn finish(self: &Arc<Self>) -> Arc<dyn Source> {
-        if let Some(Groups { radix, pages, pending }) = &self.groups {
-            let mut groups: Vec<_> =
-                (0..radix.get_partition_count()).filter(|&group| pages.get_size(group).0 > 0).collect();
-            groups.sort_by_key(|&group| pages.get_size(group));
-            *pending.lock() = groups;
-        }
+        self.groups.iter().for_each(|groups| groups.push_groups(&groups.root));
         self.clone()
     }
 
-    /// Moves one chunk of a group into `sort`. Returns the next phase, or `None` if no rows are left.
-    fn load_rows(
-        &self,
-        sort: &Sort,
-        group: Option<usize>,
-        mut row_count: usize,
-        output: &mut dyn Output,
-    ) -> Result<Option<Phase>> {
+    /// Takes a group, or moves one chunk of it. Returns the next phase, or `None` if no rows are left.
+    fn load_rows(&self, sort: &Sort, mut phase: Phase, output: &mut dyn Output) -> Result<Option<Phase>> {
         let Some(groups) = &self.groups else { return Ok(None) };
-        let take_group = || if row_count < MIN_SORTED_ROW_COUNT { groups.pending.lock().pop() } else { None };
-        let Some(group) = group.or_else(take_group) else {
-            return Ok((row_count > 0).then_some(Phase::Sorting));
+        let chunk = match &phase {
+            &Phase::Loading { group: None, bytes } => return Ok(self.take_group(groups, sort, bytes)),
+            Phase::Loading { group: Some(group), .. } | Phase::Dividing { group, .. } => group.pop_chunk()?,
+            Phase::Sorting => None,
         };
-        let Some(chunk) = groups.pages.pop_chunk(group)? else {
-            return Ok(Some(Phase::Loading { group: None, row_count }));
+        match (&mut phase, chunk) {
+            (Phase::Loading { bytes, .. }, Some(chunk)) => chunk.decode(&self.input_types, |batch| {
+                *bytes += batch.get_decoded_bytes();
+                self.spill_groups()?;
+                sort.push(batch, output)?;
+                output.yield_cpu()
+            })?,
+            (Phase::Dividing { subgroups, .. }, Some(chunk)) => chunk.decode(&self.input_types, |batch| {
+                self.spill_groups()?;
+                subgroups.append_batch(&batch, &self.spec.partition_keys)?;
+                output.yield_cpu()
+            })?,
+            (Phase::Loading { group, .. }, None) => *group = None,
+            (Phase::Dividing { subgroups, .. }, None) => {
+                groups.push_groups(subgroups);
+                phase = Phase::Loading { group: None, bytes: 0 };
+            }
+            (Phase::Sorting, _) => {}
+        }
+        Ok(Some(phase))
+    }
+
+    /// `sort` already has `bytes` of rows.
+    fn take_group(&self, groups: &GroupQueue, sort: &Sort, bytes: usize) -> Option<Phase> {
+        let Some(group) = (bytes < MIN_SORTED_BYTES).then(|| groups.pop_group()).flatten() else {
+            return (bytes > 0).then_some(Phase::Sorting);
         };
-        chunk.decode(&self.input_types, |batch| {
-            row_count += batch.row_count;
-            self.spill_groups()?;
-            sort.push(batch, output)?;
-            output.yield_cpu()
-        })?;
-        Ok(Some(Phase::Loading { group: Some(group), row_count }))
+        Some(match (bytes == 0).then(|| group.try_create_subgroups(&self.context, sort)).flatten() {
+            Some(subgroups) => Phase::Dividing { group, subgroups },
+            None => Phase::Loading { group: Some(group), bytes },
+        })
     }
 
     fn spill_groups(&self) -> Result<()> {
         while let Some(groups) = &self.groups
             && self.context.memory.get_uncontested_bytes() < LANE_HEADROOM_BYTES * self.lanes.len()
-            && groups.pages.spill_victim()? > 0
+            && groups.spill_group()?
         {}
         Ok(())
     }
@@ -228,7 +231,7 @@ impl Window {
         let mut appender = Appender { window: self, progress, loader, last_block: None };
         if sort.merge_step(BLOCK_BYTES, &mut appender)? == Step::Finished {
             (progress.phase, progress.complete_end) =
-                (Phase::Loading { group: None, row_count: 0 }, progress.spooled_end);
+                (Phase::Loading { group: None, bytes: 0 }, progress.spooled_end);
         }
         Ok(())
     }
@@ -348,8 +351,7 @@ impl Operator for Window {
     fn push(&self, batch: Batch, output: &mut dyn Output) -> Result<()> {
         let batch = self.payload.as_ref().map(|payload| payload.pack_batch(&batch)).unwrap_or(batch);
         let Some(groups) = &self.groups else { return self.lanes[0].sort.push(batch, output) };
-        let hashes = hash_rows(&batch.select_columns(&self.spec.partition_keys).columns, batch.row_count);
-        groups.pages.append_partitioned(&batch, &groups.radix.partition_rows(&hashes))
+        groups.root.append_batch(&batch, &self.spec.partition_keys)
     }
 }
 
@@ -359,8 +361,8 @@ impl Source for Window {
         self.context.check_revocations()?;
         let (mut progress, mut loader) = (lane.progress.lock(), Loader::new(&lane.spool, output));
         if progress.evaluated_end == progress.complete_end {
-            if let Phase::Loading { group, row_count } = progress.phase {
-                let Some(phase) = self.load_rows(&lane.sort, group, row_count, loader.output)? else {
+            if !matches!(progress.phase, Phase::Sorting) {
+                let Some(phase) = self.load_rows(&lane.sort, progress.phase.clone(), loader.output)? else {
                     return Ok(Step::Finished);
                 };
                 progress.phase = phase;
@@ -380,7 +382,7 @@ impl Source for Window {
 
     fn get_max_row_bytes(&self) -> usize {
         let input_bytes = match &self.groups {
-            Some(groups) => self.lanes[0].sort.bound_row_bytes(groups.pages.get_max_row_bytes()),
+            Some(groups) => self.lanes[0].sort.bound_row_bytes(groups.root.pages.get_max_row_bytes()),
             None => Source::get_max_row_bytes(&*self.lanes[0].sort),
         };
         let input_bytes =
