@@ -3,6 +3,7 @@
 import random
 import re
 
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -71,3 +72,23 @@ def test_first_rows_do_not_represent_a_sorted_column(tmp_path):
     sql = "SELECT count(*) FROM sorted LEFT JOIN (VALUES (1), (2)) AS v(id) USING (id) WHERE id > 400000"
     with Cluster(ClusterConfig(tmp_path / "data", worker_count=1), tmp_path / "state") as cluster:
         check_estimates(cluster, sql, "Scan")
+
+
+@pytest.mark.parametrize(("hot_percent", "expected_build"), [(0, "smaller"), (50, "larger")])
+def test_input_with_a_hot_key_is_not_the_build_side(hot_percent, expected_build, tmp_path):
+    (tmp_path / "data").mkdir()
+    for name, row_count, percent in (("smaller", 4_000_000, hot_percent), ("larger", 4_500_000, 0)):
+        rows = duckdb.sql(
+            f"SELECT if(hash(range) % 100 < {percent}, 0, range) AS id FROM range({row_count}) ORDER BY hash(-range)"
+        )
+        rows.write_parquet(str(tmp_path / f"data/{name}.parquet"))
+    with (
+        Cluster(ClusterConfig(tmp_path / "data"), tmp_path / "state") as cluster,
+        cluster.connect() as connection,
+    ):
+        connection.execute("SET force_distribution = hash")
+        plan = "\n".join(
+            line for (line,) in connection.execute("EXPLAIN SELECT 1 FROM smaller JOIN larger USING (id)")
+        )
+    build_stage = re.search(r"Join on .*?Receive stage (\d+)", plan, re.DOTALL)[1]
+    assert re.search(rf"Stage {build_stage} .*?Scan (\w+)", plan, re.DOTALL)[1] == expected_build

@@ -85,6 +85,7 @@ class GroupRunner:
         members = [generator.draw_member() for _ in range(rng.choice([2, 3, 6, 12, 24]))]
         options = f"-cforce_distribution={rng.choice(['off', 'hash', 'hash', 'broadcast'])}"
         options += f" -cforce_routing={rng.choice(['off', 'off', 'relay'])}"
+        options += f" -cforce_runtime_filters={'always' if len(members) % 4 else 'off'}"
         arrival_index = rng.randrange(1, len(members)) if rng.random() < 0.15 else len(members)
         with ExitStack() as stack:
             executor = ThreadPoolExecutor(len(members))

@@ -87,6 +87,7 @@ def compare_seed(postgres: str, plimsoll: str, seed: int) -> Comparison:
     connect(plimsoll).execute(
         f"SET force_distribution = {distribution}; SET statement_timeout = 60000".encode()
     )
+    connect(plimsoll).execute(f"SET force_runtime_filters = {'always' if seed % 2 else 'off'}".encode())
     expected, actual = run_query(postgres, query), run_query(plimsoll, query)
     description = f"{query.sql}\t{format_result(expected)}\t{format_result(actual)}"
     return Comparison(seed, classify_results(expected, actual), description)

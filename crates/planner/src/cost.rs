@@ -155,12 +155,14 @@ impl CostModel {
         let mut methods = Vec::new();
         for build_index in [1, 0] {
             let (build, probe) = (inputs[build_index], inputs[1 - build_index]);
-            let can_filter = has_keys
-                && self.forced_filters != Some(FilterChoice::Never)
-                && probe.get_exchange_cost() > STAGE_COST
+            let keys =
+                (has_keys && probe.get_exchange_cost() > STAGE_COST).then(|| estimate_keys(build_index));
+            // The other workers idle while one receives and inserts the build rows of a hot key.
+            let idle_share = keys.map_or(0.0, |keys| f64::from(keys.hot_build_fraction)) * (width - 1.0);
+            let can_filter = self.forced_filters != Some(FilterChoice::Never)
                 && (matches!(kind, JoinKind::Inner | JoinKind::Semi)
                     || kind != JoinKind::Full && build_index == 0);
-            let filter = can_filter.then(|| BloomSize::new(&estimate_keys(build_index), &self.shape));
+            let filter = keys.filter(|_| can_filter).map(|keys| BloomSize::new(&keys, &self.shape));
             let mut add_method = |distribution, get_cost: &dyn Fn(Size) -> f64| {
                 let filtered_cost = filter.as_ref().map_or(f64::MAX, |filter| {
                     get_cost(Size { row_count: probe.row_count * filter.passed_fraction, ..probe })
@@ -186,7 +188,9 @@ impl CostModel {
                     // One worker does all the work while the others idle.
                     false => self.get_local_join_cost(false, build, probe, 1.0, 1.0) * width,
                 };
-                cost + get_shuffle_cost(build_index, build) + get_shuffle_cost(1 - build_index, probe)
+                cost + idle_share * (build.get_exchange_cost() + build.get_build_cost())
+                    + get_shuffle_cost(build_index, build)
+                    + get_shuffle_cost(1 - build_index, probe)
             });
         }
         let is_excluded = |method: &JoinMethod| {

@@ -65,6 +65,8 @@ pub struct KeyTarget {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct KeyEstimate {
     pub build_key_count: f32,
+    /// The part of the build rows that have the most frequent key, or 0 if no sample shows one.
+    pub hot_build_fraction: f32,
     /// The part of the probe rows whose keys some build row has.
     pub matched_fraction: f32,
     /// The same, unless the probe keys refer to the build keys as a foreign key does.

@@ -31,6 +31,8 @@ const MIN_EVALUATED_ROW_COUNT: f64 = 1e5;
 struct ColumnEstimate {
     distinct_count: f64,
     null_fraction: f64,
+    /// The part of the rows that have the most frequent value of a sampled join key, until they are grouped by it.
+    hot_fraction: f64,
     /// The minimum and maximum, in the units of the stored values.
     bounds: Option<(f64, f64)>,
     packed_bytes: f64,
@@ -83,6 +85,7 @@ impl ColumnEstimate {
         Self {
             distinct_count,
             null_fraction: 0.0,
+            hot_fraction: 0.0,
             bounds: None,
             packed_bytes,
             source_row_count: row_count,
@@ -231,6 +234,9 @@ impl Estimator {
                 let group_count = self.estimate_group_count(keys, input_row_count);
                 for &(column, aggregate) in aggregates.iter() {
                     self.define_aggregate(column, aggregate, input_row_count, group_count, types);
+                }
+                for key in keys {
+                    self.columns.entry(*key).and_modify(|column| column.hot_fraction = 0.0);
                 }
                 group_count
             }

@@ -146,3 +146,16 @@ impl ValueCounts {
             + self.singleton_count * (self.singleton_count - 1.0) / (2.0 * (self.doubleton_count + 1.0))
     }
 }
+
+/// Returns the part of `values` that equal the most frequent one other than NULL, or 0 if that could be chance.
+pub fn measure_hot_fraction(values: &ArrayRef) -> f64 {
+    const MIN_HOT_COUNT: usize = 8;
+    const COUNTED_VALUE_COUNT: usize = 2048;
+    let rows = hash_rows([values], values.len()).into_iter().enumerate();
+    let rows = rows.step_by(values.len().div_ceil(COUNTED_VALUE_COUNT).max(1));
+    let row_count = rows.len();
+    let mut hashes = Vec::from_iter(rows.filter(|(row, _)| values.is_valid(*row)).map(|(_, hash)| hash));
+    hashes.sort_unstable();
+    let max_count = hashes.chunk_by(u64::eq).map(<[_]>::len).max();
+    max_count.filter(|&count| count >= MIN_HOT_COUNT).map_or(0.0, |count| count as f64 / row_count as f64)
+}

@@ -7,13 +7,15 @@ use plimsoll_protocol::Result;
 use plimsoll_scan::Table;
 
 use super::histogram::Histogram;
-use super::sampling::ValueCounts;
+use super::sampling::{ValueCounts, measure_hot_fraction};
 use super::{ColumnEstimate, Estimator};
 use crate::expression::{collect_columns, get_call};
 use crate::relation::{ColumnId, ColumnSet, Expr, Operator, Query, Scan, ScanSize};
 
 /// Without a join, estimates decide little, so only a scan that takes much longer than sampling is sampled.
 const MIN_SAMPLED_ROWS_WITHOUT_JOIN: f64 = 1e8;
+/// A hot join key of a smaller scan delays its worker by little.
+const MIN_ROWS_FOR_KEY_SAMPLE: f64 = 4e6;
 const MAX_SAMPLED_COLUMNS_PER_SCAN: usize = 8;
 const MAX_SAMPLED_COLUMNS: usize = 64;
 /// A filter that leaves fewer rows of a sample makes it useless, unless the sample is the whole table.
@@ -25,6 +27,7 @@ pub struct SamplingPolicy {
     has_join: bool,
     /// The columns that grouping keys and predicates above the scans depend on.
     pub columns: ColumnSet,
+    join_columns: ColumnSet,
     sampled_column_count: usize,
 }
 
@@ -43,6 +46,7 @@ impl SamplingPolicy {
         let columns = match operator {
             Operator::Join { conditions, .. } => {
                 self.has_join = true;
+                self.join_columns.extend(collect_columns(conditions));
                 collect_columns(
                     conditions.iter().filter(|term| crate::expression::get_equality(term).is_none()),
                 )
@@ -108,7 +112,8 @@ impl Estimator {
         let samples = Vec::from_iter(samples);
         self.samples.add_source(samples.iter().cloned());
         let is_complete = samples.iter().all(|(_, values)| values.len() as u64 == estimate.row_count);
-        for (column, _) in &samples {
+        let is_counted = |column| filter_columns.contains(column) || self.policy.columns.contains(column);
+        for (column, _) in samples.iter().filter(|(column, _)| is_counted(column)) {
             let counts = self.samples.count_values(&Expr::Column(*column)).filter(ValueCounts::is_saturated);
             if let (Some(counts), Some(estimate)) = (counts, self.columns.get_mut(column)) {
                 estimate.distinct_count = counts.estimate_distinct_count();
@@ -121,7 +126,15 @@ impl Estimator {
             let values = self.samples.filter_values(column, &scan.predicates)?;
             (values.len() >= if is_complete { 1 } else { MIN_FILTERED_ROWS }).then_some((column, values))
         });
-        let filtered = Vec::from_iter(filtered.filter(|(column, _)| self.policy.columns.contains(column)));
+        let mut filtered = Vec::from_iter(filtered);
+        for (column, values) in
+            filtered.iter().filter(|(column, _)| self.policy.join_columns.contains(column))
+        {
+            self.columns
+                .entry(*column)
+                .and_modify(|column| column.hot_fraction = measure_hot_fraction(values));
+        }
+        filtered.retain(|(column, _)| self.policy.columns.contains(column));
         columns.iter().for_each(|&column| self.samples.remove_column(column));
         self.samples.add_source(filtered);
         Ok(row_count * selectivity)
@@ -140,7 +153,11 @@ impl Estimator {
         }
         let (mut indexes, others): (Vec<_>, Vec<_>) =
             (0..columns.len()).partition(|&index| filter_columns.contains(&columns[index]));
-        indexes.extend(others.into_iter().filter(|&index| policy.columns.contains(&columns[index])));
+        let is_useful = |column| {
+            policy.columns.contains(column)
+                || row_count >= MIN_ROWS_FOR_KEY_SAMPLE && policy.join_columns.contains(column)
+        };
+        indexes.extend(others.into_iter().filter(|&index| is_useful(&columns[index])));
         indexes.truncate(MAX_SAMPLED_COLUMNS_PER_SCAN.min(MAX_SAMPLED_COLUMNS - policy.sampled_column_count));
         policy.sampled_column_count += indexes.len();
         indexes

@@ -139,22 +139,28 @@ impl Estimator {
             Vec::from_iter(conditions.iter().filter(|term| split_key(term, is_probe).is_some()).cloned());
         let build_columns =
             Vec::from_iter(collect_columns(&keys).into_iter().filter(|&column| !is_probe(column)));
-        let estimate_fraction =
-            |kind| (self.estimate_join(kind, &keys, row_counts, is_probe) / row_counts[0]).min(1.0);
         // Footers cannot tell a unique key from a foreign key with too many values for a dictionary.
         let get_source_size = |column: &ColumnId| self.get_column(*column).get_table_row_count();
         let build_source_size = build_columns.iter().map(get_source_size).fold(0.0, f64::max);
         let probe_columns =
             Vec::from_iter(collect_columns(&keys).into_iter().filter(|&column| is_probe(column)));
         let may_be_foreign_key = self.estimate_group_count(&probe_columns, MAX_ROW_COUNT) > build_source_size;
+        let hot_fractions = build_columns.iter().map(|&column| self.get_column(column).hot_fraction);
+        let pair_fraction = self.estimate_join(JoinKind::Inner, &keys, row_counts, is_probe) / row_counts[0];
+        let min_fraction = self.estimate_join(JoinKind::Semi, &keys, row_counts, is_probe) / row_counts[0];
+        let matched_fraction = match probe_columns.iter().map(get_source_size).fold(0.0, f64::max) {
+            _ if may_be_foreign_key => pair_fraction,
+            // Each build row refers to a random probe row.
+            probe_source_size if probe_source_size < build_source_size => {
+                min_fraction.min(1.0 - (-pair_fraction).exp())
+            }
+            _ => min_fraction,
+        };
         KeyEstimate {
+            hot_build_fraction: hot_fractions.reduce(f64::min).unwrap_or(0.0) as f32,
             build_key_count: self.estimate_group_count(&build_columns, row_counts[1]) as f32,
-            matched_fraction: estimate_fraction(if may_be_foreign_key {
-                JoinKind::Inner
-            } else {
-                JoinKind::Semi
-            }) as f32,
-            min_matched_fraction: estimate_fraction(JoinKind::Semi) as f32,
+            matched_fraction: matched_fraction.min(1.0) as f32,
+            min_matched_fraction: min_fraction.min(matched_fraction).min(1.0) as f32,
         }
     }
 
