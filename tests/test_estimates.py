@@ -78,9 +78,8 @@ def test_first_rows_do_not_represent_a_sorted_column(tmp_path):
 def test_input_with_a_hot_key_is_not_the_build_side(hot_percent, expected_build, tmp_path):
     (tmp_path / "data").mkdir()
     for name, row_count, percent in (("smaller", 4_000_000, hot_percent), ("larger", 4_500_000, 0)):
-        rows = duckdb.sql(
-            f"SELECT if(hash(range) % 100 < {percent}, 0, range) AS id FROM range({row_count}) ORDER BY hash(-range)"
-        )
+        key = f"if(hash(range) % 100 < {percent}, 0, range)"
+        rows = duckdb.sql(f"SELECT {key} AS id FROM range({row_count}) ORDER BY hash(-range)")
         rows.write_parquet(str(tmp_path / f"data/{name}.parquet"))
     with (
         Cluster(ClusterConfig(tmp_path / "data"), tmp_path / "state") as cluster,
