@@ -20,6 +20,8 @@ const SAMPLE_STRIDE: usize = 61;
 /// The votes after which counting starts again.
 const WINDOW_VOTE_COUNT: usize = 16_384;
 const SLOT_COUNT: usize = 512;
+/// It stands for about 2,000 rows.
+const MIN_LEAD: usize = 32;
 /// A key is hot if it adds this fraction to its destination's rows, and at least has the votes of two slots.
 const OVERLOAD_DIVISOR: usize = 8;
 /// The hot keys of all senders together, and of one.
@@ -76,7 +78,7 @@ impl HotKeyRouter {
 
     fn count_votes(&self, hashes: &[u64], is_sent: impl Fn(usize) -> bool) {
         let destination_count = self.map.get_partition_count();
-        let min_lead = WINDOW_VOTE_COUNT / (OVERLOAD_DIVISOR * destination_count).min(SLOT_COUNT / 2);
+        let share_divisor = (OVERLOAD_DIVISOR * destination_count).min(SLOT_COUNT / 2);
         let max_hot_count = (MAX_TOTAL_HOT_KEY_COUNT / destination_count).min(MAX_HOT_KEY_COUNT);
         let Votes { candidates, leads, vote_count, next_row, hot_hashes } = &mut *self.votes.lock();
         while let Some(&hash) = hashes.get(*next_row) {
@@ -90,7 +92,9 @@ impl HotKeyRouter {
             }
             candidates[slot] = if leads[slot] == 0 { hash } else { candidates[slot] };
             leads[slot] = leads[slot] + 2 * u16::from(candidates[slot] == hash) - 1;
-            if usize::from(leads[slot]) == min_lead
+            let min_lead = MIN_LEAD.max(WINDOW_VOTE_COUNT.min(*vote_count) / share_divisor);
+            if usize::from(leads[slot]) >= min_lead
+                && candidates[slot] == hash
                 && hot_hashes.len() < max_hot_count
                 && !hot_hashes.contains(&hash)
             {
