@@ -50,6 +50,8 @@ struct Block<'table> {
     runs: [u32; BLOCK_ROWS],
     /// The first row of the candidate run.
     rows: [Row<'table>; BLOCK_ROWS],
+    /// A bit for each probe row whose slot is occupied, if the tables have runs.
+    found_bits: u64,
     /// A bit for each probe row whose candidate matches.
     match_bits: u64,
     /// A bit for each probe row that may still match a collision.
@@ -181,6 +183,7 @@ impl<'a> TableSet<'a> {
             fingerprints: [NO_FINGERPRINT; BLOCK_ROWS],
             runs: [0; BLOCK_ROWS],
             rows: [starts[0].1; BLOCK_ROWS],
+            found_bits: 0,
             match_bits: 0,
             search_bits: 0,
         };
@@ -269,6 +272,7 @@ impl<'a> Stages<'a, '_> {
     #[inline(always)]
     fn locate_runs<const HAS_RUNS: bool>(self, block: &mut Block<'a>) {
         block.buckets.iter_mut().zip(&block.bucket_addresses).for_each(|(copy, &bucket)| *copy = *bucket);
+        let mut found_bits = 0u64;
         for (index, &bucket) in block.buckets.iter().enumerate() {
             let hash = block.hashes[index];
             let slot = self.split.get_slot(hash);
@@ -276,16 +280,14 @@ impl<'a> Stages<'a, '_> {
             block.fingerprints[index] =
                 if is_found { self.split.get_fingerprint(hash) } else { NO_FINGERPRINT };
             block.runs[index] = if is_found { bucket.get_slot_run(slot) } else { 0 };
+            found_bits |= if is_found { 1 << index } else { 0 };
         }
         if HAS_RUNS {
-            let get_start = |index: usize| {
-                self.set
-                    .get_table(block.hashes[index])
-                    .run_starts
-                    .as_ptr()
-                    .wrapping_add(block.runs[index] as usize)
-            };
-            std::array::from_fn::<_, BLOCK_ROWS, _>(get_start).into_iter().for_each(prefetch);
+            block.found_bits = found_bits;
+            for index in list_indexes(found_bits) {
+                let run_starts = &self.set.get_table(block.hashes[index]).run_starts;
+                prefetch(run_starts.as_ptr().wrapping_add(block.runs[index] as usize));
+            }
         }
     }
 
@@ -302,9 +304,19 @@ impl<'a> Stages<'a, '_> {
 
     #[inline(always)]
     fn locate_rows<const HAS_RUNS: bool>(self, block: &mut Block<'a>) {
+        // SAFETY: `locate_runs` chose the run of an occupied slot, or 0.
+        let get_row =
+            |index: usize| unsafe { self.get_row::<HAS_RUNS>(block.hashes[index], block.runs[index]) };
+        if HAS_RUNS {
+            // This loop does not vectorize, so it skips empty slots. Their older rows match no `NO_FINGERPRINT`.
+            for index in list_indexes(block.found_bits) {
+                block.rows[index] = get_row(index);
+                block.rows[index].prefetch_bytes(self.stride);
+            }
+            return;
+        }
         for index in 0..BLOCK_ROWS {
-            // SAFETY: `locate_runs` chose the run of an occupied slot, or 0.
-            block.rows[index] = unsafe { self.get_row::<HAS_RUNS>(block.hashes[index], block.runs[index]) };
+            block.rows[index] = get_row(index);
         }
         block.rows.iter().for_each(|row| row.prefetch_bytes(self.stride));
     }

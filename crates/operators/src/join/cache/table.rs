@@ -27,9 +27,10 @@ const EMPTY_TAG: Tag = 0;
 /// The mean rows of a set in a full table, which leaves out 4% of its records.
 const MAX_ROWS_PER_SET: usize = 13;
 /// A new table has room for this many times the rows in demand, since growing it loads every segment again.
-const GROWTH_FACTOR: f64 = 1.5;
+const GROWTH_FACTOR: f64 = 1.3;
 /// A revocation takes at least this fraction of the memory, for the same reason.
 const MIN_REVOCATION_DIVISOR: usize = 8;
+const PROTECTED_POOL_DIVISOR: usize = 3;
 
 /// The tags of a set, four in each word, from its lowest bits on.
 #[derive(Default)]
@@ -89,6 +90,7 @@ pub struct RowCache {
     layout: Arc<RowLayout>,
     /// At least a word, so that reading a row touches no other.
     slot_bytes: usize,
+    protected_bytes: usize,
     /// The slots, if they are allocated, with their memory. No holder of this lock reserves or does I/O.
     state: RwLock<(Slots, Reservation)>,
     /// An empty sibling of that reservation. It is held during a resize, and only ever tried.
@@ -101,10 +103,15 @@ impl RowCache {
         let growth = Mutex::new(reservation.create_sibling());
         context.register_holder(Self {
             slot_bytes: layout.stride.max(8),
+            protected_bytes: context.memory.get_pool_capacity_bytes() / PROTECTED_POOL_DIVISOR,
             layout,
             state: RwLock::new((Slots::default(), reservation)),
             growth,
         })
+    }
+
+    fn get_reserved_bytes(&self) -> usize {
+        self.state.read().1.get_bytes()
     }
 
     fn compute_bytes(&self, set_count: usize) -> usize {
@@ -128,7 +135,7 @@ impl RowCache {
             return get_capacity();
         };
         let target_row_count = max_row_count.min((GROWTH_FACTOR * row_count as f64) as usize);
-        let old_bytes = self.get_revocable_bytes();
+        let old_bytes = self.get_reserved_bytes();
         let mut bytes =
             self.compute_bytes(target_row_count.div_ceil(MAX_ROWS_PER_SET)).saturating_sub(old_bytes);
         let min_bytes = (old_bytes + bytes) / MIN_REVOCATION_DIVISOR;
@@ -287,11 +294,15 @@ impl RowCache {
 }
 
 impl Revocable for RowCache {
+    /// A byte of the cache saves far more spilling than one of any other state, and a revocation loads it all again.
+    /// Up to its protected size it therefore counts as a tiny holder, which yields to more urgent queries and to
+    /// waiters, but not to the operators of its own query.
     fn get_revocable_bytes(&self) -> usize {
-        self.state.read().1.get_bytes()
+        let bytes = self.get_reserved_bytes();
+        bytes.saturating_sub(self.protected_bytes).max(bytes.min(1))
     }
 
     fn revoke(&self, bytes: usize) {
-        self.release_bytes(bytes.max(self.get_revocable_bytes() / MIN_REVOCATION_DIVISOR));
+        self.release_bytes(bytes.max(self.get_reserved_bytes() / MIN_REVOCATION_DIVISOR));
     }
 }
