@@ -27,6 +27,8 @@ would build one long cluster.
 Flushed groups become packed pages of about 11 bytes a group, against 48 in a table. At scale 0.1 the 92 million groups
 of `parcel_rollup` spill 430 to 460 MB, down from 2,900 MB.
 
+The sections up to [Shared, packed direct tables](#shared-packed-direct-tables) describe designs that it and the later ones replaced.
+
 ## Direct tables
 
 `route_day` has 720,000 groups but only about 24,000 live ones, since its input arrives in time order. Hashing them took 19 ns a row,
@@ -70,3 +72,68 @@ bound by the lines that it moves. Only buffering rows by partition would reduce 
 
 **Refused memory.** Thirty-one queries on their minimum wrote extents of a few kilobytes, and exceeded the limit on the
 extent index. A store now rewrites each eight small extents as one.
+
+## Shared, packed direct tables
+
+**Problem.** Each lane had its own table of 64-byte slots. On 8 threads `route_day` sent 10 rows for each group and worker. A direct
+table held only 32 days, so input in random order, as on 400 workers, was barely aggregated. Text keys were always hashed.
+
+| Choice | Rejected alternative |
+|---|---|
+| States are bit-packed by their observed ranges. A guard bit on each sum sends a full slot on as an extra row | Widening all slots for the hottest group: by arithmetic, `count` and one `sum` and `max` would take 16 bytes instead of 8 |
+| Segments of 256 slots, allocated once about 32 of their groups have occurred | One array: growth needs two copies, and a key with a few rare values multiplies its size |
+| One table in shards, which lanes lock for a batch. Up to 64 segments, each lane has its own | Atomic additions, and a copy for each contending lane. Neither was built: the first moves a cache line for each row, and the second multiplies memory |
+| Idle segments are evicted if memory is short and the table exceeds its part of a tenth of the pool | Evicting them whenever memory is short: each round of a spilling join then sent every group again, 2.4 times in all |
+| A dictionary compares each row with up to 16 values in vectors | Hashing each row's view: 2.5 ns against 0.8 |
+
+`cargo run --release -p plimsoll-operators --example measure_aggregation` pushes 30 million rows on one thread. These are the best
+of a few runs on a 32-vCPU AMD EPYC VM at a load average of 40 to 60, where runs differ by up to a factor of two.
+
+| Keys, with a count, two sums and a maximum | Before: ns a row | Rows out | KiB | After: ns | Rows out | KiB |
+|---|---|---|---|---|---|---|
+| Route and day, in order | 5.2 | 720,000 | 5,120 | 3.8 | 720,000 | 11,601 |
+| The same on 8 threads | | 3,025,554 | 40,960 | | 746,132 | 11,756 |
+| Route and day, in random order | 2.8 | 29,971,757 | 5,632 | 6.1 | 800,243 | 11,801 |
+| Route, day and a bit mask of 14 values | 18.9 | 1,297,396 | 5,632 | 7.2 | 1,310,540 | 27,403 |
+| Route and one of 6 strings | 23.6 | 24,000 | 5,640 | 4.2 | 24,000 | 397 |
+| None | 7.2 | 1 | 0 | 3.2 | 1 | 6 |
+| One of 6 strings, with a count and a float sum | 28.6 | 6 | 293 | 6.3 | 294 | 27 |
+
+The floor for the update, `table[key] += value` in the first-level cache, is 0.7 ns on that machine. Ours takes 1.7 to 2.3 ns, and finding
+ranges and packing take 1 ns more. On 8 threads the update takes 3.9 ns, since lines move between cores, and partitioning adds about 2.
+
+| Kernel change | Effect by itself | Kept |
+|---|---|---|
+| A first pass that stores and prefetches each slot's address | Random order 16 to 5 ns, but cached tables 50% slower | no |
+| A prefetch pass only if a batch's slots are scattered | The same gain, without that loss | yes |
+| Prefetching for writing, and spinning 30 microseconds for a shard | 8 threads: 13% to 37% less time in `push` | yes |
+
+| `route_day` | Partial rows over groups x workers | Partial memory a worker | Final aggregation's CPU |
+|---|---|---|---|
+| 2 workers x 8 threads x 1 GiB, scale 0.05 | 10.1 to 1.03 | 40 to 12 MiB | 2,885 to 182 ms |
+| 4 workers x 1 thread x 200 MB, scale 0.01 shuffled | 15.6 to 1.11 | 40 to 12 MiB | 1,953 to 179 ms |
+
+Hash tables in a partial aggregation are shared too, and are used while under 45% of recent rows have a new key. A rule on the total
+reduction would first bypass 1.6 rows for each group; this one bypasses 0.8. It loses where the share never falls further:
+`parcel_rollup` on 2 workers halved its rows at a higher cost than sending them. So the limit is 18% once the keys have proved many.
+
+## Buffers instead of large tables
+
+A lookup in the complete aggregation's large tables took 30 to 33 ns. Rows now wait packed, about 11 bytes each, and a partition is
+aggregated when memory is short. That collapses as many rows as a table of the same bytes, and needs no row estimate.
+
+| Change | Effect by itself |
+|---|---|
+| Buffers that take all free memory | 60 to 160 MB spilled where nothing had, because the pages were left no room |
+| Buffers of at most a third of the pool | `parcel_rollup`'s lookups 33 to 22 ns for each input row, and the query 6% to 11% less CPU |
+| Slots in arrival order, behind an index of 4-byte entries at a load of a third | Lookups 25 to 17 ns. Emitting needs no scan of empty slots |
+| One branch instead of two in the probe, so that "new or not" takes none | 17 to 14 ns |
+| Keys of up to 39 bytes in the slot, measured together with the buffers | `string_rollup` 25 to 12 CPU s |
+
+## Float sums, and several DISTINCT arguments
+
+Ten `stddev` of 500,000 rows in 50,000 groups took 4.4 CPU s, against DuckDB's 0.21 to 0.35. A 116-bit sum in the slot, and rounding in 256-bit
+integers instead of allocated ones, made that 1.5 s. Most of the rest was serializing and merging partial sums, so terms are now sent as they
+are unless 7 of 8 would be removed: 0.6 to 0.7 s. An exact variance adds three terms a row, where DuckDB's rounded one updates a single state.
+
+Ten `count(DISTINCT)` made ten copies of ten key columns. With an index and one column for each type they take 0.12 s instead of 1.9, and DuckDB 0.25.

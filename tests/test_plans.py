@@ -121,3 +121,23 @@ def test_range_join_has_a_hash_key(explain):
         "SELECT count(*) FROM parcels p JOIN routes r ON weight_grams BETWEEN r.route_id AND distance_km"
     )
     assert plan.count("get_cell(") == 3
+
+
+@pytest.mark.parametrize(
+    ("key", "has_partial_phase"), [("event_type", True), ("parcel_id", False)], ids=["few", "many"]
+)
+def test_float_terms_are_aggregated_before_the_exchange_only_into_few_groups(
+    freight_cluster, key, has_partial_phase
+):
+    sql = f"EXPLAIN SELECT {key}, sum(dwell_seconds::float8) FROM scan_events GROUP BY 1"
+    assert ("Partial aggregate" in str(freight_cluster.fetch_rows(sql))) == has_partial_phase
+
+
+def test_distinct_arguments_of_one_type_are_counted_apart(freight_cluster):
+    sql = """
+        SELECT g, count(DISTINCT a), sum(DISTINCT b), count(DISTINCT t), count(*), sum(a)
+        FROM (VALUES (1, 1, 1, 'x'), (1, 1, 2, 'x'), (1, NULL, 3, NULL), (1, 3, 3, 'y'),
+            (2, NULL, NULL, NULL)) v(g, a, b, t)
+        GROUP BY ROLLUP (g) ORDER BY g"""
+    expected = [(1, 2, 6, 2, 4, 5), (2, 0, None, 0, 1, None), (None, 2, 6, 2, 5, 5)]
+    assert freight_cluster.fetch_rows(sql) == expected

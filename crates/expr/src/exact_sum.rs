@@ -137,7 +137,11 @@ impl CompactSum {
         match select_unpredictable(term == 0, 0, u32::from(shift.wrapping_sub(sum.get_shift())))
             + Self::SHIFT_BITS
         {
-            distance @ ..=73 => sum.0.checked_add(term << distance).map(Self),
+            // One widening multiplication is quicker than a shift of 128 bits.
+            distance @ ..=72 => sum
+                .0
+                .checked_add(i128::from((term as i64) << 10) * i128::from(1i64 << (distance - 10)))
+                .map(Self),
             _ => None,
         }
         .or_else(|| self.try_align_and_add(term, shift))

@@ -36,3 +36,4 @@ pub use hash::{assign_partitions, get_destination, hash_rows, mix, unmix};
 pub use multiversion::multiversion;
 pub use partitioning::{MIN_PARTITION_COUNT, Partitioning, get_max_partition_count};
 pub use simd::prefetch;
+pub use simd::prefetch_for_write;

@@ -38,3 +38,15 @@ pub(crate) static SINGLE_BITS: [u64; 64] = {
     }
     bits
 };
+
+/// Like [`prefetch`], but also takes the cache line from other cores.
+#[inline(always)]
+pub fn prefetch_for_write<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch never faults, and x86-64 processors without this one ignore it.
+    unsafe {
+        std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags))
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}

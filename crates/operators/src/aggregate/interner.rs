@@ -29,7 +29,7 @@ impl Interner {
 
     /// Returns the size of the new table if `string_count` further strings need one, or else 0.
     fn count_new_entries(&self, string_count: usize) -> usize {
-        match (self.string_count + string_count) * 3 / 2 {
+        match 2 * (self.string_count + string_count) {
             count if count <= self.entries.len() => 0,
             // A search ends only at an empty entry.
             count => (count + 1).max(2 * self.entries.len()),
@@ -76,21 +76,24 @@ impl Interner {
         max_skipped_length: usize,
         mut emit: impl FnMut(usize, u64),
     ) {
-        let lengths = rows.clone().zip(strings.iterate_lengths_in(rows));
-        let hashes: Vec<_> = lengths
-            .filter(|&(_, length)| length > max_skipped_length)
-            .map(|(row, _)| (row, xxh3_64(strings.get_bytes(row)) as u32))
-            .collect();
+        let mut hashes = Vec::with_capacity(rows.len());
+        for (row, length) in rows.clone().zip(strings.iterate_lengths_in(rows)) {
+            if length > max_skipped_length {
+                let bytes = strings.get_bytes(row);
+                [0, length - 1].into_iter().for_each(|index| prefetch(bytes.as_ptr().wrapping_add(index)));
+                hashes.push((row, bytes, 0));
+            }
+        }
+        hashes.iter_mut().for_each(|(_, bytes, hash)| *hash = xxh3_64(bytes) as u32);
         assert!(self.count_new_entries(hashes.len()) == 0, "rows exceed the capacity");
-        for &(_, hash) in &hashes {
+        for &(.., hash) in &hashes {
             prefetch(self.entries.as_ptr().wrapping_add(self.locate_hash(hash)));
         }
-        for &(_, hash) in &hashes {
+        for &(.., hash) in &hashes {
             let (_, length, offset) = self.entries[self.find_entry(hash, |entry| entry.0 == hash)];
             self.prefetch_string(offset, length as usize);
         }
-        for (row, hash) in hashes {
-            let bytes = strings.get_bytes(row);
+        for (row, bytes, hash) in hashes {
             let length = bytes.len() as u32;
             let index = self.find_entry(hash, |entry| {
                 (entry.0, entry.1) == (hash, length) && self.get_suffix(entry.2).starts_with(bytes)

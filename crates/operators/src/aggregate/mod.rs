@@ -18,6 +18,7 @@ mod table;
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
@@ -132,6 +133,17 @@ fn get_max_partial_bytes(memory: &QueryMemory) -> usize {
     memory.get_pool_capacity_bytes() / 3
 }
 
+/// Repeats `try_lock` for about as long as a lane holds a table's lock, which is less than it takes to wake a thread.
+fn spin_until_some<Guard>(try_lock: impl Fn() -> Option<Guard>) -> Option<Guard> {
+    const MAX_SPIN_DURATION: Duration = Duration::from_micros(30);
+    try_lock().or_else(|| {
+        let start = Instant::now();
+        let mut attempts =
+            std::iter::repeat_with(std::hint::spin_loop).take_while(|()| start.elapsed() < MAX_SPIN_DURATION);
+        attempts.find_map(|()| try_lock())
+    })
+}
+
 /// Locks each of `tables` for which `partitioning` has rows, starting with those that are free. Each guard must be
 /// dropped before the next one is taken.
 fn lock_partitions<'a, T>(
@@ -141,13 +153,17 @@ fn lock_partitions<'a, T>(
     let mut remaining: VecDeque<_> =
         (0..tables.len()).filter(|&partition| !partitioning.get_range(partition).is_empty()).collect();
     std::iter::from_fn(move || {
-        for _ in 1..remaining.len() {
-            if let Some(guard) = tables[remaining[0]].try_lock() {
-                return Some((remaining.pop_front()?, guard));
-            }
-            remaining.rotate_left(1);
-        }
-        remaining.pop_front().map(|partition| (partition, tables[partition].lock()))
+        let first_partition = *remaining.front()?;
+        let try_lock_any = || {
+            remaining
+                .iter()
+                .enumerate()
+                .find_map(|(index, &partition)| Some((index, tables[partition].try_lock()?)))
+        };
+        let (index, guard) =
+            spin_until_some(try_lock_any).unwrap_or_else(|| (0, tables[first_partition].lock()));
+        remaining.rotate_left(index);
+        Some((remaining.pop_front()?, guard))
     })
 }
 

@@ -24,7 +24,7 @@ const MAX_UNMEASURED_KEY_BYTES: usize = 256;
 /// The limits on a table's growth.
 #[derive(Clone, Copy)]
 pub struct GrowthLimits {
-    /// The most bytes of slots, unless one block of rows needs more.
+    /// The most bytes of slots, unless one block of rows needs more. It also limits the interned keys of many groups.
     pub max_slot_bytes: usize,
     /// Bytes of task scratch that the table uses before it reserves. Such a table must not outlive the step.
     pub scratch_bytes: usize,
@@ -213,6 +213,9 @@ impl GroupTable {
         let (string_count, string_bytes) = self.codec.measure_long_strings(&input.keys, rows.clone());
         let (mut word_count, mut heap_growth_bytes) =
             (self.word_count, self.codec.interner.bound_growth_bytes(string_count, string_bytes));
+        if heap_growth_bytes > self.limits.max_slot_bytes && self.get_group_count() > MAX_BATCH_ROWS {
+            return false;
+        }
         for (accumulator, argument) in self.accumulators.iter().zip(&input.arguments) {
             word_count += accumulator.count_missing_words(argument.as_ref(), rows.clone());
             heap_growth_bytes += accumulator.bound_heap_growth_bytes(argument.as_ref(), rows.clone());

@@ -200,6 +200,17 @@ fn shares_sparse_groups_between_lanes() {
     }
 }
 
+/// Each batch alone suits a dictionary.
+#[test]
+fn gives_up_dictionaries_that_small_batches_keep_filling() {
+    let mut input = CountedKeys::generate(1_000_000, |row| [mix(mix(row) % 20_000), 0]);
+    let split_batch =
+        |batch: Batch| (0..batch.row_count).step_by(64).map(move |start| batch.slice(start..start + 64));
+    input.batches = input.batches.into_iter().flat_map(split_batch).collect();
+    let (duplication, _) = input.measure_aggregation();
+    assert!(duplication < 5.0, "{duplication} rows a group, of 50 in the input");
+}
+
 /// The groups of all aggregations take five times the pool, but those of one day fit.
 #[test]
 fn keeps_aggregating_sorted_input_while_many_tables_compete_for_memory() {

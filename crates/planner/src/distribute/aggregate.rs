@@ -60,14 +60,14 @@ impl Distributor<'_> {
             spec.aggregates.iter().any(|aggregate| aggregate.function == AggregateFunction::ExactFloatSum);
         // Tests have few rows, so `force_distribution` also lifts the minimum.
         let min_row_count = if self.cost_model.forced_distribution.is_some() { 0.0 } else { MIN_COSTLY_ROWS };
+        let are_terms_cheaper = has_float_sum
+            && !keys.is_empty()
+            && (min_row_count..MIN_FLOAT_REDUCTION * partial.row_count).contains(&row_count)
+            // Only partial groups of a hot key are spread. On few workers, its terms cost less even so.
+            && (f64::from(width) <= MIN_FLOAT_REDUCTION || !self.is_skew_costly(&fragment, width));
         let has_partial_phase = match is_local {
             true => row_count >= min_row_count.max(MIN_LOCAL_REDUCTION * group_count),
-            false => {
-                !(has_float_sum
-                    && !keys.is_empty()
-                    && (min_row_count..MIN_FLOAT_REDUCTION * partial.row_count).contains(&row_count))
-                    || self.is_skew_costly(&fragment, width)
-            }
+            false => !are_terms_cheaper,
         };
         if has_partial_phase {
             let partial_spec = AggregateSpec { is_partial: true, ..spec };
@@ -79,7 +79,7 @@ impl Distributor<'_> {
         if is_local {
             fragment.layout.is_width_fixed |= fragment.layout.width == 1;
         } else {
-            fragment = if is_partial_bypassed && self.is_skew_costly(&fragment, width) {
+            fragment = if has_partial_phase && is_partial_bypassed && self.is_skew_costly(&fragment, width) {
                 self.partition_groups(fragment, &spec, &keys, width)
             } else {
                 self.partition(fragment, &keys, width)

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use plimsoll_expr::{CompactSum, ExactSum};
-use plimsoll_page::{StringsBuilder, Values};
+use plimsoll_page::{StringsBuilder, Values, vectorize};
 use plimsoll_protocol::Result;
 
 use super::{Position, States, Update, get_strings, list_states};
@@ -84,10 +84,12 @@ impl States for FloatSums {
         let (offset, start) = (position.state, update.first_row);
         let max_sum_count = self.wide_sums.len() + update.groups.len();
         match argument {
-            Some(Values::I64(bits)) => update.apply(offset, bits[start..].iter(), |state, &bits| {
-                let value = f64::from_bits(bits as u64);
-                self.update_sum(state, max_sum_count, |sum| sum.try_add(value), move |sum| sum.add(value))
-            }),
+            Some(Values::I64(bits)) => vectorize! {
+                update.apply(offset, bits[start..].iter(), #[inline(always)] |state, &bits| {
+                    let value = f64::from_bits(bits as u64);
+                    self.update_sum(state, max_sum_count, |sum| sum.try_add(value), move |sum| sum.add(value))
+                })
+            },
             _ => {
                 let strings = get_strings(argument);
                 update.apply(offset, start.., |state, row| {

@@ -66,7 +66,11 @@ impl Update<'_> {
     ) {
         let (rows, words) = (self.groups.iter().zip(inputs), &mut self.words[offset..]);
         match self.nulls {
-            None => rows.for_each(|(&group, input)| apply(&mut words[group as usize..], input)),
+            None => {
+                for (&group, input) in rows {
+                    apply(&mut words[group as usize..], input);
+                }
+            }
             Some(nulls) => rows
                 .zip(self.first_row..)
                 .filter(|(_, row)| nulls.is_valid(*row))

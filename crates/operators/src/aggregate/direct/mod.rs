@@ -39,7 +39,9 @@ const POOL_BYTES_PER_LANE_SEGMENT: usize = 2 << 20;
 /// The shared table's directory may have an entry for every this many bytes of the pool.
 const POOL_BYTES_PER_DIRECTORY_ENTRY: usize = 1 << 10;
 const MAX_DIRECTORY_ENTRY_COUNT: usize = 1 << 18;
+/// After a failure, no table is tried for four times the rows so far, within these bounds.
 const MIN_PAUSE_ROWS: usize = 1 << 17;
+const MAX_PAUSE_ROWS: usize = 1 << 23;
 
 /// An aggregation whose states can be packed.
 struct DirectSchema {
@@ -217,7 +219,8 @@ impl DirectTables {
             }
         }
         if missed_rows.is_none() {
-            self.resume_row_count.store(row_count + MIN_PAUSE_ROWS.max(row_count / 8), Relaxed);
+            self.resume_row_count
+                .store(row_count + (4 * row_count).clamp(MIN_PAUSE_ROWS, MAX_PAUSE_ROWS), Relaxed);
         }
         removed.into_iter().try_for_each(|groups| groups.emit_state_rows(&self.schema, emit))?;
         Ok(missed_rows)

@@ -1,7 +1,7 @@
 //! The slots of a direct table, in *segments* that are allocated and evicted one by one.
 
 use plimsoll_memory::{Reservation, get_allocation_bytes};
-use plimsoll_page::{prefetch, vectorize};
+use plimsoll_page::{prefetch_for_write, vectorize};
 
 use super::states::{WordMasks, match_word_count};
 
@@ -36,8 +36,8 @@ pub struct EncodedRows {
     pub slot_numbers: Vec<u32>,
     pub operands: Vec<u64>,
     pub tick: Tick,
-    /// Whether the slots are too far apart to be cached.
-    pub is_scattered: bool,
+    /// Whether the slots are probably not in this core's cache.
+    pub needs_prefetch: bool,
 }
 
 /// Groups outside a table.
@@ -175,7 +175,7 @@ impl Shard {
             for &slot_number in slot_numbers.iter().step_by(USE_SAMPLING_STRIDE) {
                 self.get_entry(slot_number).last_use = encoded.tick;
             }
-            if encoded.is_scattered {
+            if encoded.needs_prefetch {
                 self.prefetch_slots(slot_numbers);
             }
             let missed_count = match_word_count!(word_count, WORD_COUNT => {
@@ -201,7 +201,7 @@ impl Shard {
             (&self.entries[..], SEGMENT_BITS + self.shard_bits, self.word_count);
         for slot_number in slot_numbers.iter().map(|&number| number as usize) {
             let slots = entries[slot_number >> entry_shift].slots.as_ptr();
-            prefetch(slots.wrapping_add(slot_number % SEGMENT_SLOT_COUNT * word_count));
+            prefetch_for_write(slots.wrapping_add(slot_number % SEGMENT_SLOT_COUNT * word_count));
         }
     }
 

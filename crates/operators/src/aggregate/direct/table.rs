@@ -9,6 +9,7 @@ use plimsoll_memory::{PoolShare, Reservation};
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Partitioning, get_decoded_width, vectorize};
 use plimsoll_protocol::Result;
 
+use super::dictionary::{MAX_DATA_BYTES, count_string_bytes};
 use super::keys::KeyLayout;
 use super::segments::{
     EncodedRows, PackedGroups, SEGMENT_BITS, SEGMENT_SLOT_COUNT, Segment, Shard, Tick, get_segment_bytes,
@@ -16,7 +17,8 @@ use super::segments::{
 };
 use super::states::StateLayout;
 use super::{DirectInput, DirectSchema};
-use crate::aggregate::{get_max_partial_bytes, lock_partitions};
+use crate::aggregate::{get_max_partial_bytes, lock_partitions, spin_until_some};
+use crate::pipeline::OPERATOR_SCRATCH_BYTES;
 
 const TICK_ROWS: usize = 1 << 14;
 /// A segment is idle after this many ticks, or after one row for every two slots of the table if that is later.
@@ -31,6 +33,8 @@ pub const MAX_SPARSE_SEGMENT_COUNT: usize = 64;
 const MAX_CACHED_BYTES: usize = 256 << 10;
 /// The rows after which a layout is judged.
 const MIN_TRIAL_ROWS: usize = 1 << 17;
+/// A table that fails within its trial is given up if its dictionaries have more codes than this.
+const MAX_REPLANNED_CODE_COUNT: usize = 1024;
 
 pub struct TableConfig {
     pub shard_bits: u32,
@@ -163,15 +167,16 @@ impl DirectTable {
         let (slot_numbers, generation) = (slot_numbers?, guard.as_ref()?);
         let tick = (generation.row_count.fetch_add(input.row_count, Relaxed) / TICK_ROWS) as Tick;
         let states = &generation.layout.states;
-        let is_scattered = are_slots_scattered(&slot_numbers, states.word_count);
+        let needs_prefetch =
+            self.config.shard_bits > 0 || are_slots_scattered(&slot_numbers, states.word_count);
         let encoded =
-            EncodedRows { slot_numbers, operands: states.encode_operands(input), tick, is_scattered };
+            EncodedRows { slot_numbers, operands: states.encode_operands(input), tick, needs_prefetch };
         let mut missed_rows = Vec::new();
         let mut update_shard = |shard: &mut Shard, rows: Option<&[u32]>| {
             missed_rows.extend(self.update_shard(&generation.layout, shard, &encoded, rows, removed))
         };
         if let [shard] = &generation.shards[..] {
-            update_shard(&mut shard.lock(), None);
+            update_shard(&mut spin_until_some(|| shard.try_lock()).unwrap_or_else(|| shard.lock()), None);
         } else {
             let partitioning = self.partition_rows(&encoded.slot_numbers);
             for (index, mut shard) in lock_partitions(&generation.shards, &partitioning) {
@@ -262,15 +267,27 @@ impl DirectTable {
         let plan_keys =
             |previous| KeyLayout::plan(key_types, input, previous, max_segment_count, max_replica_bits);
         let plan_states = |previous| StateLayout::plan(&self.schema, input, previous, headroom_bits);
+        // Planning copies and grows dictionaries, which may exceed the operator's scratch.
+        let added_bytes = input.keys.iter().map(|key| count_string_bytes(&key.column).min(MAX_DATA_BYTES));
+        let dictionary_bytes =
+            added_bytes.chain(previous.iter().map(|previous| previous.layout.keys.get_allocated_bytes()));
+        let mut scratch = self.schema.context.reservation.create_sibling();
+        if !scratch
+            .try_grow_revoking((3 * dictionary_bytes.sum::<usize>()).saturating_sub(OPERATOR_SCRATCH_BYTES))
+        {
+            previous?.remove_groups(removed);
+            return None;
+        }
         let Some(mut previous) = previous else {
             return self.try_create_generation(plan_keys(None)?, plan_states(None)?, None);
         };
         let (layout, row_count) = (previous.layout.clone(), *previous.row_count.get_mut());
-        let is_effective = !previous.is_ineffective();
+        let (is_effective, covers_arguments) =
+            (!previous.is_ineffective(), layout.states.covers_arguments(input));
         // A layout that was planned from far fewer rows than `input` has is not worth keeping.
         if is_effective
             && 4 * row_count >= input.row_count
-            && layout.states.covers_arguments(input)
+            && covers_arguments
             && let Some(keys) = layout.keys.try_extend(input, max_segment_count)
             && let Some(generation) =
                 self.try_create_generation(keys, layout.states.clone(), Some(&mut previous))
@@ -280,7 +297,10 @@ impl DirectTable {
         let segment_count = previous.shards[0].get_mut().reservation.get_bytes()
             / get_segment_bytes(layout.states.word_count);
         previous.remove_groups(removed);
-        if !is_effective || !self.config.is_shared && segment_count > max_segment_count / 2 {
+        let are_keys_many = covers_arguments
+            && row_count < MIN_TRIAL_ROWS
+            && layout.keys.count_codes() > MAX_REPLANNED_CODE_COUNT;
+        if !is_effective || are_keys_many || !self.config.is_shared && segment_count > max_segment_count / 2 {
             return None;
         }
         // The keys may have left their earlier ranges.

@@ -19,16 +19,28 @@ pub fn add_terms<Value: Copy, Term: Copy>(
     Wrapping<Term>: Add<Output = Wrapping<Term>>,
 {
     let values = &values[first_row..][..sums.len()];
+    let old_sums = nulls.map(|nulls| (sums.to_vec(), nulls));
     vectorize! {
-        let (sums, values, null_term, get_term) = (sums, values, null_term, get_term);
-        let add = |sum: &mut Term, term: Term| *sum = (Wrapping(*sum) + Wrapping(term)).0;
-        let Some(nulls) = nulls else {
-            return sums.iter_mut().zip(values).for_each(|(sum, &value)| add(sum, get_term(value)));
-        };
+        let (sums, get_term) = (&mut *sums, get_term);
+        sums.iter_mut().zip(values).for_each(|(sum, &value)| *sum = (Wrapping(*sum) + Wrapping(get_term(value))).0)
+    };
+    if let Some((old_sums, nulls)) = old_sums {
         let validity = BitChunks::new(nulls.validity(), nulls.offset() + first_row, values.len());
-        for ((sums, values), bits) in sums.chunks_mut(64).zip(values.chunks(64)).zip(validity.iter_padded()) {
-            for (index, (sum, &value)) in sums.iter_mut().zip(values).enumerate() {
-                add(sum, select_unpredictable(bits >> (index % 64) & 1 != 0, get_term(value), null_term));
+        replace_null_terms(sums, &old_sums, validity, null_term);
+    }
+}
+
+/// It is separate so that its code does not multiply by the types of values.
+#[inline(never)]
+fn replace_null_terms<Term: Copy>(sums: &mut [Term], old_sums: &[Term], validity: BitChunks, null_term: Term)
+where
+    Wrapping<Term>: Add<Output = Wrapping<Term>>,
+{
+    vectorize! {
+        let null_term = null_term;
+        for ((sums, old_sums), bits) in sums.chunks_mut(64).zip(old_sums.chunks(64)).zip(validity.iter_padded()) {
+            for (index, (sum, &old_sum)) in sums.iter_mut().zip(old_sums).enumerate() {
+                *sum = select_unpredictable(bits >> (index % 64) & 1 != 0, *sum, (Wrapping(old_sum) + Wrapping(null_term)).0);
             }
         }
     }

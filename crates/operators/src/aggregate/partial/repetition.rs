@@ -10,7 +10,7 @@ const START_NEW_KEY_SHARE: f64 = 0.45;
 const STOP_NEW_KEY_SHARE: f64 = 0.65;
 /// Those shares pay only if they go on falling, because the keys are few. They are divided by this once the keys
 /// have been forgotten, or have exceeded `MAX_CONVERGING_KEY_COUNT`.
-const UNBOUNDED_SHARE_DIVISOR: f64 = 4.0;
+const UNBOUNDED_SHARE_DIVISOR: f64 = 2.5;
 const MAX_CONVERGING_KEY_COUNT: f64 = 1e6;
 
 #[derive(Default)]
