@@ -4,6 +4,7 @@ mod buckets;
 mod columns;
 mod constants;
 mod deferral;
+mod eager_aggregation;
 mod join_graph;
 mod join_order;
 mod narrowing;
@@ -50,6 +51,7 @@ pub fn optimize_query(
         narrowing::push_narrowing_exprs(relation, required, types, &mut estimator);
         let mut rewriter =
             Rewriter { types, estimator: &mut estimator, cost_model, first_index, spools: &mut spools };
+        rewriter.aggregate_eagerly(relation)?;
         rewriter.split_into_buckets(relation, required)?;
         estimator.add_shared_relation(relation.row_count);
     }

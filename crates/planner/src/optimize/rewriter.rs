@@ -1,4 +1,4 @@
-//! The state of the rewrites in [`super::buckets`], which read a relation twice.
+//! The state of the rewrites that follow join ordering: [`super::eager_aggregation`] and [`super::buckets`].
 
 use crate::cost::CostModel;
 use crate::estimate::Estimator;
