@@ -52,8 +52,8 @@ pub struct TransportMetrics {
     pub sent_frame_count: u64,
     pub sent_payload_bytes: u64,
     pub sent_message_count: u64,
-    /// Sums over the large frames received: of their bytes, of the times from grant to arrival, and of their
-    /// bytes multiplied by the bytes per second that their connections delivered in those times.
+    /// Sums over the large frames received: of their bytes, of the times that they used the link, and of their
+    /// bytes multiplied by the bytes per second that their connections delivered between grant and arrival.
     pub timed_bytes: u64,
     pub transfer_duration: Duration,
     pub weighted_rate_sum: f64,
@@ -205,6 +205,8 @@ struct Connection {
     issued_grants: Vec<IssuedGrant>,
     grant_budget: Budget,
     received_payload_bytes: u64,
+    /// When the header of the last frame arrived.
+    frame_started_at: Duration,
     /// Announcements from the peer that wait for `grant_budget`.
     deferred_requests: Vec<(ExchangeId, Request)>,
     /// Announcements from the peer that wait for anything.
@@ -490,6 +492,7 @@ impl Endpoint {
             issued_grants: Vec::new(),
             grant_budget: self.grant_budget.create_share(&self.limits),
             received_payload_bytes: 0,
+            frame_started_at: Duration::ZERO,
             deferred_requests: Vec::new(),
             pending_request_count: 0,
             unacknowledged_bytes: 0,

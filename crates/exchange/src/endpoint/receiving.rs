@@ -34,6 +34,9 @@ impl Request {
 
 /// The time that a smaller frame takes says little about the link.
 const MIN_TIMED_FRAME_BYTES: u32 = 16 << 10;
+/// A slow link delays a frame's end after its header, whereas workers that wait for a CPU delay both alike. A frame
+/// counts as using the link for at most this multiple of that delay, since the header's packet holds part of it.
+const MAX_PAYLOAD_DELAY_FACTOR: u32 = 4;
 
 pub(super) struct IssuedGrant {
     issued_at: Duration,
@@ -294,9 +297,10 @@ impl Endpoint {
         connection_id: ConnectionId,
         header: &FrameHeader,
     ) -> Result<MemoryLease> {
-        let grants = &mut get_open_connection(&mut self.connections, connection_id).issued_grants;
+        let connection = get_open_connection(&mut self.connections, connection_id);
+        connection.frame_started_at = self.now;
         // Frames may overtake each other. Using the smallest grant that fits leaves one for each of the others.
-        let mut lease = (grants.iter_mut())
+        let mut lease = (connection.issued_grants.iter_mut())
             .filter(|grant| grant.channel_id == header.channel_id && header.byte_count <= grant.byte_count)
             .min_by_key(|grant| grant.byte_count)
             .and_then(|grant| grant.lease.take())
@@ -321,6 +325,7 @@ impl Endpoint {
         }
         connection.received_payload_bytes += u64::from(header.byte_count);
         let delivered_bytes = connection.received_payload_bytes - grant.received_payload_bytes;
+        let started_at = connection.frame_started_at;
         connection.unacknowledged_bytes += compute_frame_cost(header.byte_count);
         if header.requests_acknowledgement {
             connection.request_acknowledgement(effects);
@@ -332,7 +337,8 @@ impl Endpoint {
         let duration = self.now - grant.issued_at;
         if header.byte_count >= MIN_TIMED_FRAME_BYTES && !duration.is_zero() {
             self.metrics.timed_bytes += u64::from(header.byte_count);
-            self.metrics.transfer_duration += duration;
+            self.metrics.transfer_duration +=
+                duration.min(MAX_PAYLOAD_DELAY_FACTOR * (self.now - started_at));
             self.metrics.weighted_rate_sum +=
                 f64::from(header.byte_count) * delivered_bytes as f64 / duration.as_secs_f64();
         }

@@ -179,6 +179,25 @@ fn one_channel_gets_grants_until_the_window_is_full() {
 }
 
 #[test]
+fn late_frame_counts_as_use_of_the_link_only_if_its_payload_is_slow() {
+    for (header_ms, expected_ms) in [(10, 100), (99, 4)] {
+        let (mut fixture, header) =
+            (Fixture::new(), create_frame(create_channel_id(0), SEGMENT_BYTES as u32));
+        fixture.open_inbox(0);
+        let announcement =
+            Message::Announce { channel_id: header.channel_id, backlog_bytes: header.byte_count };
+        fixture.receive_message(announcement).unwrap();
+        let Fixture { mut endpoint, handle, .. } = fixture;
+        endpoint.now = Duration::from_millis(header_ms);
+        let lease = endpoint.handle_message(&handle, Message::Frame(header)).unwrap().unwrap();
+        endpoint.now = Duration::from_millis(100);
+        let segment = Segment { bytes: vec![0; SEGMENT_BYTES], row_count: 1, fragment: None, lease };
+        endpoint.finish_frame(&handle, &header, segment).unwrap();
+        assert_eq!(endpoint.get_metrics().transfer_duration, Duration::from_millis(expected_ms));
+    }
+}
+
+#[test]
 fn backlog_opens_as_many_stripes_as_both_workers_allow() {
     for (stripe_count, segment_count, expected_stripes) in
         [(1, 100, 1..1), (2, 100, 1..2), (8, 100, 1..4), (8, 4, 1..1)]
