@@ -20,7 +20,7 @@ use tokio::sync::mpsc;
 
 use crate::cluster::Shared;
 use crate::scheduler::{
-    Completion, Directive, MergeChoice, MergeRequest, SPLIT_BATCH_LENGTH, SPREAD_DURATION, Submission,
+    Completion, Directive, MergeChoice, MergeRequest, SPLIT_BATCH_LENGTH, SPLIT_TIMER_INTERVAL, Submission,
 };
 use crate::{Cluster, QueryHandle};
 
@@ -72,7 +72,7 @@ enum Progress {
     Planned(Result<ExecutablePlan>),
     Merged(MergeRequest, Result<MergedPlan>),
     Listed(ExecutionId, ScanId, Vec<Result<Split>>, SplitBatches),
-    SpreadTimerExpired(ExecutionId, ScanId),
+    SplitTimerExpired(ExecutionId, ScanId),
 }
 
 /// Dropping it ends the query in the scheduler, and makes sure that no unpublished result can appear later.
@@ -158,8 +158,8 @@ impl Execution<'_> {
                     Directive::Plan(shape) => replan(shape).map(Progress::Planned).boxed(),
                     Directive::Merge(request) => self.merge_units(request),
                     Directive::ListSplits(execution_id, scan, predicate) => self.list_splits(execution_id, scan, predicate),
-                    Directive::StartSpreadTimer(execution_id, scan) => tokio::time::sleep(SPREAD_DURATION)
-                        .map(move |()| Progress::SpreadTimerExpired(execution_id, scan))
+                    Directive::StartSplitTimer(execution_id, scan) => tokio::time::sleep(SPLIT_TIMER_INTERVAL)
+                        .map(move |()| Progress::SplitTimerExpired(execution_id, scan))
                         .boxed(),
                     Directive::End(outcome, _) => return outcome,
                 }),
@@ -238,8 +238,9 @@ impl Execution<'_> {
                 self.shared
                     .update_state(|state, now| state.scheduler.add_splits(execution_id, scan, splits, now));
             }
-            Progress::SpreadTimerExpired(execution_id, scan) => {
-                self.shared.update_state(|state, now| state.scheduler.end_spreading(execution_id, scan, now));
+            Progress::SplitTimerExpired(execution_id, scan) => {
+                self.shared
+                    .update_state(|state, now| state.scheduler.handle_split_timer(execution_id, scan, now));
             }
         }
         Ok(())

@@ -38,9 +38,9 @@ impl Scheduler {
         }
     }
 
-    /// Answers [`Directive::StartSpreadTimer`].
-    pub fn end_spreading(&mut self, execution_id: ExecutionId, scan: ScanId, now: Duration) {
-        self.drive_stages(execution_id, now, |driver| driver.end_spreading(scan));
+    /// Answers [`Directive::StartSplitTimer`].
+    pub fn handle_split_timer(&mut self, execution_id: ExecutionId, scan: ScanId, now: Duration) {
+        self.drive_stages(execution_id, now, |driver| driver.handle_split_timer(scan));
     }
 
     pub(super) fn tick_executions(&mut self, now: Duration) {
@@ -211,8 +211,8 @@ impl Scheduler {
             StageAction::ListSplits(scan, predicate) => {
                 Effect::Direct(query_id, Directive::ListSplits(execution_id, scan, predicate))
             }
-            StageAction::StartSpreadTimer(scan) => {
-                Effect::Direct(query_id, Directive::StartSpreadTimer(execution_id, scan))
+            StageAction::StartSplitTimer(scan) => {
+                Effect::Direct(query_id, Directive::StartSplitTimer(execution_id, scan))
             }
         }));
         self.effects.extend(effects);

@@ -58,7 +58,7 @@ pub use query::{Completion, Submission};
 use query::{Phase, Query};
 use queue::FairQueue;
 pub use queue::QueueLimits;
-pub use splits::{SPLIT_BATCH_LENGTH, SPREAD_DURATION};
+pub use splits::{SPLIT_BATCH_LENGTH, SPLIT_TIMER_INTERVAL};
 pub use timeline::TimelineEvent;
 
 #[derive(Debug)]
@@ -78,8 +78,8 @@ pub enum Directive {
     Merge(MergeRequest),
     /// List the scan's next splits, and call [`Scheduler::add_splits`]. Each execution lists from the start.
     ListSplits(ExecutionId, ScanId, Option<Expr>),
-    /// Call [`Scheduler::end_spreading`] after [`SPREAD_DURATION`].
-    StartSpreadTimer(ExecutionId, ScanId),
+    /// Call [`Scheduler::handle_split_timer`] after [`SPLIT_TIMER_INTERVAL`].
+    StartSplitTimer(ExecutionId, ScanId),
     /// The scheduler has released and forgotten the query.
     End(Result<Completion>, QueryStatistics),
 }

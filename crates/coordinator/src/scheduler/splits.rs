@@ -1,7 +1,7 @@
 //! Assignment of one scan's splits to the partitions that ask for them, in list order or by [`super::affinity`].
 //!
 //! A partition asks for several splits at once, so the first to ask would take all of a small scan. For
-//! [`SPREAD_DURATION`] after the first request, no partition therefore gets more than an equal share. The
+//! [`SPLIT_TIMER_INTERVAL`] after the first request, no partition therefore gets more than an equal share. The
 //! limit must expire, because a partition may be slow or may never reach the scan.
 //!
 //! While more splits remain than all lanes can take at once, each lane's next request is answered before it is made.
@@ -14,7 +14,7 @@ use plimsoll_protocol::scan::Split;
 
 use super::affinity::{SplitReassignments, UnassignedSplits};
 
-pub const SPREAD_DURATION: Duration = Duration::from_millis(10);
+pub const SPLIT_TIMER_INTERVAL: Duration = Duration::from_millis(10);
 /// Splits are listed this many at a time, and only while fewer than this many are unassigned...
 pub const SPLIT_BATCH_LENGTH: usize = 2048;
 /// ...or fewer than this many for each partition, so that each finds a split that it has cached, or than
@@ -80,7 +80,7 @@ impl SplitQueue {
         self.requests.push((partition, is_answered));
     }
 
-    /// Returns whether to call [`Self::handle_timer`] after [`SPREAD_DURATION`].
+    /// Returns whether to call [`Self::handle_timer`] after [`SPLIT_TIMER_INTERVAL`].
     pub fn begin_timer(&mut self) -> bool {
         let is_needed = self.is_spreading && self.round_length > 0
             || !self.requests.is_empty() && self.unassigned.get_length() > 0;

@@ -38,7 +38,7 @@ pub enum StageAction {
     Send(Range<u32>, StageCommand),
     /// The first one of a scan may have a predicate for pruning.
     ListSplits(ScanId, Option<Expr>),
-    StartSpreadTimer(ScanId),
+    StartSplitTimer(ScanId),
 }
 
 /// The state of an exchange at one consumer partition.
@@ -264,7 +264,7 @@ impl StageDriver {
         self.assign_splits(scan);
     }
 
-    pub fn end_spreading(&mut self, scan: ScanId) {
+    pub fn handle_split_timer(&mut self, scan: ScanId) {
         self.scans[scan].handle_timer();
         self.assign_splits(scan);
     }
@@ -282,7 +282,7 @@ impl StageDriver {
             self.actions.push(StageAction::Send(partition..partition + 1, command));
         });
         if queue.begin_timer() {
-            self.actions.push(StageAction::StartSpreadTimer(scan));
+            self.actions.push(StageAction::StartSplitTimer(scan));
         }
         if !self.bounds.is_summary_missing(scan) && queue.begin_listing() {
             let predicates = self.bounds.take_predicates(scan);

@@ -224,8 +224,8 @@ impl Coordinator {
                     splits.drain(..environment.random.random_range(1..10).min(splits.len())).collect();
                 self.scheduler.add_splits(execution_id, scan, Ok(batch), now);
             }
-            Directive::StartSpreadTimer(execution_id, scan) => {
-                self.scheduler.end_spreading(execution_id, scan, now)
+            Directive::StartSplitTimer(execution_id, scan) => {
+                self.scheduler.handle_split_timer(execution_id, scan, now)
             }
             Directive::End(..) => unreachable!("an end is handled at once"),
         }
