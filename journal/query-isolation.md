@@ -92,4 +92,7 @@ but the tasks that hold scratch longest are in the middle of a batch. Dedicated 
 | 600 random plans | The slowest of 3,263 short queries took 0.71 s |
 | `depot_day` under `peak`, 4 workers, 20 s | p50 90 ms and p95 111 ms, against 89 and 120 ms. The new build also had faster kernels |
 
+At first any task of a short query could enter the reserve, so four underestimated queries filled it with their surplus lanes. One of the 63 tightest clusters then delayed a short
+query by 2.3 s. Only a query without a live task may enter now. Four replays of that cluster took at most 0.8 s, but so did those of the first rule and of the old exceptions.
+
 The queue sorted all waiting tasks at each yield, which is about a thousand with 31 queries on 32 threads. It now sorts queries. That was not timed alone.

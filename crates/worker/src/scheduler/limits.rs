@@ -1,10 +1,11 @@
 //! The limits on live tasks and their scratch, which decide whether a queued task may start.
 //!
 //! A live task may keep its thread and its scratch for seconds. So that this does not delay short queries, a *reserve*
-//! is kept from ordinary tasks: [`RESERVE_TASK_COUNT`] threads, and half of the pool. Each short query may have one
-//! task in the reserve at a time.
+//! is kept from ordinary tasks: [`RESERVE_TASK_COUNT`] threads, and half of the pool. A short query that has no
+//! live task may start one in the reserve.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use plimsoll_memory::{Reservation, ScratchRequest, Usage};
 use plimsoll_protocol::execution::QueryClass;
@@ -85,6 +86,7 @@ impl TaskLimits {
             return None;
         };
         self.live_task_count += 1;
+        spec.task_group.live_task_count.fetch_add(1, Relaxed);
         if let TaskKind::Scan(class) = spec.kind {
             self.live_scan_counts[class as usize] += 1;
         }
@@ -93,6 +95,7 @@ impl TaskLimits {
 
     pub fn finish_task(&mut self, spec: &TaskSpec, sequence: u64, scratch: Scratch) {
         self.live_task_count -= 1;
+        spec.task_group.live_task_count.fetch_sub(1, Relaxed);
         if let TaskKind::Scan(class) = spec.kind {
             self.live_scan_counts[class as usize] -= 1;
         }
@@ -111,7 +114,9 @@ impl TaskLimits {
         {
             return *holder == sequence;
         }
-        let is_admitted = self.reserve_tasks.len() < RESERVE_TASK_COUNT && task_group.is_short();
+        let is_admitted = self.reserve_tasks.len() < RESERVE_TASK_COUNT
+            && task_group.live_task_count.load(Relaxed) == 0
+            && task_group.is_short();
         self.reserve_tasks.extend(is_admitted.then(|| (task_group.clone(), sequence)));
         is_admitted
     }
@@ -183,7 +188,7 @@ mod tests {
     }
 
     #[test]
-    fn each_short_query_has_one_task_in_the_reserve() {
+    fn the_reserve_starts_only_the_first_task_of_a_short_query() {
         // The first two scans reach the limit on threads in one case, and on borrowed scratch in the other.
         for (thread_count, scratch_bytes) in [(2, MIB), (16, 4 * MIB)] {
             let (mut limits, pool) = (TaskLimits::new(thread_count, 12 * MIB), MemoryPool::new(64 * MIB));
@@ -195,7 +200,7 @@ mod tests {
                 live.extend(sequences.by_ref().take(5).filter_map(start_task));
                 live.len() - live_count
             });
-            assert_eq!(started_counts, [3, 1, 1, 1, 0, 0]);
+            assert_eq!(started_counts, [2, 1, 1, 1, 1, 0]);
         }
     }
 

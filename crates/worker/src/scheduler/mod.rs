@@ -68,6 +68,7 @@ pub struct TaskGroup {
     priority: Mutex<Priority>,
     is_cancelled: AtomicBool,
     cpu_nanoseconds: AtomicU64,
+    live_task_count: AtomicU64,
     start_time: Instant,
 }
 
@@ -78,6 +79,7 @@ impl TaskGroup {
             priority: Mutex::new(priority),
             is_cancelled: false.into(),
             cpu_nanoseconds: 0.into(),
+            live_task_count: 0.into(),
             start_time: Instant::now(),
         })
     }
