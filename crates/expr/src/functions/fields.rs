@@ -11,7 +11,7 @@ use crate::operand::{Call, Operand, concatenate_arrays};
 use crate::types::{get_scale, get_type_name};
 use crate::values::calendar::{
     CivilDate, MICROSECONDS_PER_DAY, MICROSECONDS_PER_HOUR, MICROSECONDS_PER_MINUTE, MIN_DATE, check_date,
-    convert_timestamp_to_date, count_days_since_monday, get_iso_week, is_valid_date, split_timestamp,
+    convert_timestamp_to_date, count_days_since_monday, get_iso_week, is_valid_date,
 };
 use crate::values::decimal::Decimal;
 use crate::values::interval::{DAYS_PER_MONTH, Interval};
@@ -157,7 +157,9 @@ fn extract_from_dates(call: &Call, unit: Unit) -> Result<ArrayRef> {
 /// Returns the minutes since midnight. A minute is a multiple of 2^8 microseconds, so the shifted time divides in 32 bits.
 #[inline(always)]
 fn get_minutes(timestamp: i64) -> i32 {
-    ((split_timestamp(timestamp).1 >> 8) as u32 / (MICROSECONDS_PER_MINUTE >> 8) as u32) as i32
+    let midnight =
+        (convert_timestamp_to_date(timestamp) as u32).wrapping_mul((MICROSECONDS_PER_DAY >> 8) as u32);
+    (((timestamp >> 8) as u32).wrapping_sub(midnight) / (MICROSECONDS_PER_MINUTE >> 8) as u32) as i32
 }
 
 #[inline(always)]
