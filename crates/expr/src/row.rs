@@ -57,21 +57,16 @@ pub(crate) struct Row<'a> {
 
 macro_rules! define_getter {
     ($name:ident($index:ident) -> $result:ty { $($pattern:pat => $value:expr),* $(,)? }) => {
-        #[inline(always)]
+        #[inline]
         pub fn $name(&self, argument: usize) -> $result {
             let (values, operand) = &self.columns[argument];
             let $index = operand.get_index(self.index);
             match values {
                 $($pattern => $value,)*
-                _ => reject_argument(operand),
+                _ => panic!("{} was called for an argument of type {}", stringify!($name), operand.get_type()),
             }
         }
     };
-}
-
-#[cold]
-fn reject_argument(operand: &Operand) -> ! {
-    panic!("a getter of another type was called for an argument of type {}", operand.get_type())
 }
 
 impl<'a> Row<'a> {

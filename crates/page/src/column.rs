@@ -6,7 +6,7 @@ use std::ops::{BitXor, Range};
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, BinaryViewArray, BooleanArray, NullArray, make_array,
+    Array, ArrayData, ArrayRef, AsArray, BinaryViewArray, BooleanArray, NullArray, make_array, make_view,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType, Float32Type, Float64Type, IntervalMonthDayNanoType};
@@ -453,11 +453,9 @@ impl Strings {
 /// It is faster if `bytes` has at least 16.
 #[inline(always)]
 pub fn build_view(bytes: &[u8], length: usize, buffer_index: u32, offset: usize) -> u128 {
-    let head = bytes.first_chunk().copied().unwrap_or_else(|| {
-        let mut padded = [0; 16];
-        padded[..bytes.len()].copy_from_slice(bytes);
-        padded
-    });
+    let Some(&head) = bytes.first_chunk() else {
+        return make_view(&bytes[..length], buffer_index, offset as u32);
+    };
     let head = u128::from_le_bytes(head);
     let inline_content = head & INLINE_MASKS[length.min(MAX_INLINE_LENGTH)];
     let reference = u128::from(head as u32) | u128::from(buffer_index) << 32 | (offset as u128) << 64;
