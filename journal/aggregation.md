@@ -107,15 +107,17 @@ ranges and packing take 1 ns more. On 8 threads the update takes 3.9 ns, since l
 | A first pass that stores and prefetches each slot's address | Random order 16 to 5 ns, but cached tables 50% slower | no |
 | A prefetch pass only if a batch's slots are scattered | The same gain, without that loss | yes |
 | Prefetching for writing, and spinning 30 microseconds for a shard | 8 threads: 13% to 37% less time in `push` | yes |
+| Dictionaries of 512 KiB instead of 64, for 3,000 strings of 83 bytes | 361 to 340 ms: each row is still hashed and compared | no |
 
 | `route_day` | Partial rows over groups x workers | Partial memory a worker | Final aggregation's CPU |
 |---|---|---|---|
 | 2 workers x 8 threads x 1 GiB, scale 0.05 | 10.1 to 1.03 | 40 to 12 MiB | 2,885 to 182 ms |
 | 4 workers x 1 thread x 200 MB, scale 0.01 shuffled | 15.6 to 1.11 | 40 to 12 MiB | 1,953 to 179 ms |
 
-Hash tables in a partial aggregation are shared too, and are used while under 45% of recent rows have a new key. A rule on the total
-reduction would first bypass 1.6 rows for each group; this one bypasses 0.8. It loses where the share never falls further:
+Hash tables in a partial aggregation are shared too, and are used while under 55% of recent rows have a new key. A rule on the total
+reduction would first bypass 1.6 rows for each group; this one bypasses 0.6. It loses where the share never falls further:
 `parcel_rollup` on 2 workers halved its rows at a higher cost than sending them. So the limit is 18% once the keys have proved many.
+Limiting only their slots failed: with interned keys and tables being emitted they filled the pool, and the complete aggregation spilled 517 MB in tiny writes.
 
 ## Buffers instead of large tables
 

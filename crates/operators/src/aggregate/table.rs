@@ -24,8 +24,10 @@ const MAX_UNMEASURED_KEY_BYTES: usize = 256;
 /// The limits on a table's growth.
 #[derive(Clone, Copy)]
 pub struct GrowthLimits {
-    /// The most bytes of slots, unless one block of rows needs more. It also limits the interned keys of many groups.
+    /// The most bytes of slots, unless one block of rows needs more.
     pub max_slot_bytes: usize,
+    /// The most bytes of the whole operator to which a table of many groups may grow.
+    pub max_operator_bytes: usize,
     /// Bytes of task scratch that the table uses before it reserves. Such a table must not outlive the step.
     pub scratch_bytes: usize,
     /// Bytes that must remain free in the pool after the table has grown, once the operator is large.
@@ -35,8 +37,13 @@ pub struct GrowthLimits {
 }
 
 impl GrowthLimits {
-    pub const NONE: Self =
-        Self { max_slot_bytes: usize::MAX, scratch_bytes: 0, margin_bytes: 0, expected_group_count: 0 };
+    pub const NONE: Self = Self {
+        max_slot_bytes: usize::MAX,
+        max_operator_bytes: usize::MAX,
+        scratch_bytes: 0,
+        margin_bytes: 0,
+        expected_group_count: 0,
+    };
 }
 
 /// Temporary memory that consecutive calls of [`GroupTable::update`] reuse.
@@ -213,9 +220,6 @@ impl GroupTable {
         let (string_count, string_bytes) = self.codec.measure_long_strings(&input.keys, rows.clone());
         let (mut word_count, mut heap_growth_bytes) =
             (self.word_count, self.codec.interner.bound_growth_bytes(string_count, string_bytes));
-        if heap_growth_bytes > self.limits.max_slot_bytes && self.get_group_count() > MAX_BATCH_ROWS {
-            return false;
-        }
         for (accumulator, argument) in self.accumulators.iter().zip(&input.arguments) {
             word_count += accumulator.count_missing_words(argument.as_ref(), rows.clone());
             heap_growth_bytes += accumulator.bound_heap_growth_bytes(argument.as_ref(), rows.clone());
@@ -287,6 +291,10 @@ impl GroupTable {
         let bytes = self.compute_required_bytes(growth_bytes);
         if bytes <= self.reservation.get_bytes() {
             return true;
+        }
+        let operator_bytes = self.reservation.get_consumer_bytes() + bytes - self.reservation.get_bytes();
+        if operator_bytes > self.limits.max_operator_bytes && self.get_group_count() > MAX_BATCH_ROWS {
+            return false;
         }
         let is_granted = self
             .reservation

@@ -4,18 +4,15 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use plimsoll_memory::get_allocation_bytes;
-use plimsoll_page::{Column, Integer, Values, match_values, vectorize};
+use plimsoll_page::{Column, Integer, match_values, vectorize};
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAX_CODE_COUNT: usize = 8192;
-pub const MAX_DATA_BYTES: usize = 512 << 10;
+const MAX_DATA_BYTES: usize = 64 << 10;
 const MAX_VALUE_BYTES: usize = 256;
 /// A batch may add `MIN_ADDED_CODE_LIMIT` codes, or one for every `MIN_ROWS_PER_ADDED_CODE` rows.
 const MIN_ADDED_CODE_LIMIT: usize = 256;
 const MIN_ROWS_PER_ADDED_CODE: usize = 8;
-/// The same for strings of over `LONG_STRING_BYTES` on average, which a hash table handles more slowly.
-const MIN_ROWS_PER_ADDED_LONG_STRING: usize = 2;
-const LONG_STRING_BYTES: usize = 32;
 /// Comparing a row with up to this many values, in vectors of `COMPARED_ROWS` rows, is faster than hashing it.
 const MAX_COMPARED_COUNT: usize = 16;
 const COMPARED_ROWS: usize = 32;
@@ -58,10 +55,7 @@ impl Dictionary {
 
     /// Gives each value of `column` a code. Returns `None` if the values are too many or too long.
     pub fn try_extend(mut self, column: &Column, row_count: usize) -> Option<Self> {
-        let has_long_strings = count_string_bytes(column) > LONG_STRING_BYTES * row_count;
-        let min_rows =
-            if has_long_strings { MIN_ROWS_PER_ADDED_LONG_STRING } else { MIN_ROWS_PER_ADDED_CODE };
-        let added_code_limit = MIN_ADDED_CODE_LIMIT.max(row_count / min_rows);
+        let added_code_limit = MIN_ADDED_CODE_LIMIT.max(row_count / MIN_ROWS_PER_ADDED_CODE);
         let max_code_count = MAX_CODE_COUNT.min(self.get_code_count() + added_code_limit);
         map_values(column, MIN_ADDED_CODE_LIMIT, &mut |value| {
             self.find_code(value).or_else(|| self.try_insert(value, max_code_count))
@@ -107,10 +101,6 @@ impl Dictionary {
         }
         Some(code as i16)
     }
-}
-
-pub fn count_string_bytes(column: &Column) -> usize {
-    if let Values::Strings(strings) = &column.values { strings.get_total_length() } else { 0 }
 }
 
 /// Returns the code of a value's bytes, or of NULL.

@@ -284,10 +284,6 @@ impl KeyLayout {
         })
     }
 
-    pub fn count_codes(&self) -> usize {
-        self.list_dictionaries().map(Dictionary::get_code_count).sum()
-    }
-
     /// Bounds the total length of the strings in one key.
     pub fn bound_string_bytes(&self) -> usize {
         self.list_dictionaries().map(Dictionary::get_max_value_bytes).sum()

@@ -9,7 +9,6 @@ use plimsoll_memory::{PoolShare, Reservation};
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, Partitioning, get_decoded_width, vectorize};
 use plimsoll_protocol::Result;
 
-use super::dictionary::{MAX_DATA_BYTES, count_string_bytes};
 use super::keys::KeyLayout;
 use super::segments::{
     EncodedRows, PackedGroups, SEGMENT_BITS, SEGMENT_SLOT_COUNT, Segment, Shard, Tick, get_segment_bytes,
@@ -18,7 +17,6 @@ use super::segments::{
 use super::states::StateLayout;
 use super::{DirectInput, DirectSchema};
 use crate::aggregate::{get_max_partial_bytes, lock_partitions, spin_until_some};
-use crate::pipeline::OPERATOR_SCRATCH_BYTES;
 
 const TICK_ROWS: usize = 1 << 14;
 /// A segment is idle after this many ticks, or after one row for every two slots of the table if that is later.
@@ -33,8 +31,8 @@ pub const MAX_SPARSE_SEGMENT_COUNT: usize = 64;
 const MAX_CACHED_BYTES: usize = 256 << 10;
 /// The rows after which a layout is judged.
 const MIN_TRIAL_ROWS: usize = 1 << 17;
-/// A table that fails within its trial is given up if its dictionaries have more codes than this.
-const MAX_REPLANNED_CODE_COUNT: usize = 1024;
+/// A table that fails within its trial is given up if its dictionaries take more than this.
+const MAX_REPLANNED_KEY_BYTES: usize = 32 << 10;
 
 pub struct TableConfig {
     pub shard_bits: u32,
@@ -134,6 +132,12 @@ fn are_slots_scattered(slot_numbers: &[u32], word_count: usize) -> bool {
     sample.len() * get_segment_bytes(word_count) > shared_count as usize * MAX_CACHED_BYTES
 }
 
+enum LayoutFailure {
+    UnsuitableInput,
+    /// The next batch tries again.
+    RefusedMemory,
+}
+
 pub struct DirectTable {
     schema: Arc<DirectSchema>,
     config: TableConfig,
@@ -158,10 +162,15 @@ impl DirectTable {
         if slot_numbers.is_none() {
             drop(guard);
             let mut generation = self.generation.write();
-            slot_numbers = encode_keys(&generation).or_else(|| {
-                *generation = self.adapt_layout(generation.take(), input, removed);
-                Some(generation.as_ref()?.encode_keys(input).expect("the layout was made for this input"))
-            });
+            slot_numbers = encode_keys(&generation);
+            if slot_numbers.is_none() {
+                let adapted = match self.adapt_layout(generation.take(), input, removed) {
+                    Ok(adapted) => generation.insert(adapted),
+                    Err(LayoutFailure::UnsuitableInput) => return None,
+                    Err(LayoutFailure::RefusedMemory) => return Some((0..input.row_count as u32).collect()),
+                };
+                slot_numbers = Some(adapted.encode_keys(input).expect("the layout was made for this input"));
+            }
             guard = RwLockWriteGuard::downgrade(generation);
         }
         let (slot_numbers, generation) = (slot_numbers?, guard.as_ref()?);
@@ -173,7 +182,7 @@ impl DirectTable {
             EncodedRows { slot_numbers, operands: states.encode_operands(input), tick, needs_prefetch };
         let mut missed_rows = Vec::new();
         let mut update_shard = |shard: &mut Shard, rows: Option<&[u32]>| {
-            missed_rows.extend(self.update_shard(&generation.layout, shard, &encoded, rows, removed))
+            missed_rows.extend(self.update_shard(generation, shard, &encoded, rows, removed))
         };
         if let [shard] = &generation.shards[..] {
             update_shard(&mut spin_until_some(|| shard.try_lock()).unwrap_or_else(|| shard.lock()), None);
@@ -199,15 +208,16 @@ impl DirectTable {
     /// Aggregates `rows`, allocating the segments that they justify. Returns the rows that remain.
     fn update_shard(
         &self,
-        layout: &Arc<Layout>,
+        generation: &Generation,
         shard: &mut Shard,
         encoded: &EncodedRows,
         rows: Option<&[u32]>,
         removed: &mut Vec<RemovedGroups>,
     ) -> Vec<u32> {
+        let layout = &generation.layout;
         let (masks, mut groups) = (&layout.states.masks, PackedGroups::default());
         let mut missed_rows = shard.update_slots(encoded, rows, masks, &mut groups);
-        if !missed_rows.is_empty() && self.try_grow_shard(layout, shard, encoded, &missed_rows, removed) {
+        if !missed_rows.is_empty() && self.try_grow_shard(generation, shard, encoded, &missed_rows, removed) {
             missed_rows = shard.update_slots(encoded, Some(&missed_rows), masks, &mut groups);
         }
         if !groups.slots.is_empty() {
@@ -223,13 +233,14 @@ impl DirectTable {
     /// segment in use saves more for each byte than a join's table does, so it may cause a revocation.
     fn try_grow_shard(
         &self,
-        layout: &Arc<Layout>,
+        generation: &Generation,
         shard: &mut Shard,
         encoded: &EncodedRows,
         missed_rows: &[u32],
         removed: &mut Vec<RemovedGroups>,
     ) -> bool {
         let (memory, shard_bits) = (&self.schema.context.memory, self.config.shard_bits);
+        let layout = &generation.layout;
         let table_bytes = shard.reservation.get_bytes() << shard_bits;
         let segment_count = table_bytes / get_segment_bytes(layout.states.word_count);
         let max_sparse_count = MAX_SPARSE_SEGMENT_COUNT.saturating_sub(segment_count) >> shard_bits;
@@ -238,6 +249,10 @@ impl DirectTable {
             return false;
         }
         let is_granted = table_bytes <= get_max_partial_bytes(memory) && shard.try_allocate(&indexes);
+        if !is_granted {
+            // These rows miss for lack of memory, not because their groups are sparse.
+            generation.missed_row_count.store(0, Relaxed);
+        }
         let min_idle_ticks = match is_granted {
             true => MIN_IDLE_TICKS.max(segment_count * SEGMENT_SLOT_COUNT / 2 / TICK_ROWS),
             false => MIN_IDLE_TICKS_AFTER_REFUSAL,
@@ -261,23 +276,17 @@ impl DirectTable {
         previous: Option<Generation>,
         input: &DirectInput,
         removed: &mut Vec<RemovedGroups>,
-    ) -> Option<Generation> {
+    ) -> std::result::Result<Generation, LayoutFailure> {
         let TableConfig { max_segment_count, headroom_bits, max_replica_bits, .. } = self.config;
         let key_types = self.schema.grouping.get_key_types();
-        let plan_keys =
-            |previous| KeyLayout::plan(key_types, input, previous, max_segment_count, max_replica_bits);
-        let plan_states = |previous| StateLayout::plan(&self.schema, input, previous, headroom_bits);
-        // Planning copies and grows dictionaries, which may exceed the operator's scratch.
-        let added_bytes = input.keys.iter().map(|key| count_string_bytes(&key.column).min(MAX_DATA_BYTES));
-        let dictionary_bytes =
-            added_bytes.chain(previous.iter().map(|previous| previous.layout.keys.get_allocated_bytes()));
-        let mut scratch = self.schema.context.reservation.create_sibling();
-        if !scratch
-            .try_grow_revoking((3 * dictionary_bytes.sum::<usize>()).saturating_sub(OPERATOR_SCRATCH_BYTES))
-        {
-            previous?.remove_groups(removed);
-            return None;
-        }
+        let plan_keys = |previous| {
+            KeyLayout::plan(key_types, input, previous, max_segment_count, max_replica_bits)
+                .ok_or(LayoutFailure::UnsuitableInput)
+        };
+        let plan_states = |previous| {
+            StateLayout::plan(&self.schema, input, previous, headroom_bits)
+                .ok_or(LayoutFailure::UnsuitableInput)
+        };
         let Some(mut previous) = previous else {
             return self.try_create_generation(plan_keys(None)?, plan_states(None)?, None);
         };
@@ -289,23 +298,24 @@ impl DirectTable {
             && 4 * row_count >= input.row_count
             && covers_arguments
             && let Some(keys) = layout.keys.try_extend(input, max_segment_count)
-            && let Some(generation) =
+            && let Ok(generation) =
                 self.try_create_generation(keys, layout.states.clone(), Some(&mut previous))
         {
-            return Some(generation);
+            return Ok(generation);
         }
         let segment_count = previous.shards[0].get_mut().reservation.get_bytes()
             / get_segment_bytes(layout.states.word_count);
         previous.remove_groups(removed);
         let are_keys_many = covers_arguments
             && row_count < MIN_TRIAL_ROWS
-            && layout.keys.count_codes() > MAX_REPLANNED_CODE_COUNT;
+            && layout.keys.get_allocated_bytes() > MAX_REPLANNED_KEY_BYTES;
         if !is_effective || are_keys_many || !self.config.is_shared && segment_count > max_segment_count / 2 {
-            return None;
+            return Err(LayoutFailure::UnsuitableInput);
         }
         // The keys may have left their earlier ranges.
         let may_move = self.config.is_shared && row_count >= MIN_TRIAL_ROWS;
-        let keys = plan_keys(Some(&layout.keys)).or_else(|| may_move.then(|| plan_keys(None))?)?;
+        let keys = plan_keys(Some(&layout.keys))
+            .or_else(|failure| if may_move { plan_keys(None) } else { Err(failure) })?;
         self.try_create_generation(keys, plan_states(Some(&layout.states))?, None)
     }
 
@@ -315,7 +325,7 @@ impl DirectTable {
         keys: KeyLayout,
         states: StateLayout,
         original: Option<&mut Generation>,
-    ) -> Option<Generation> {
+    ) -> std::result::Result<Generation, LayoutFailure> {
         let (shard_bits, mut reservation) =
             (self.config.shard_bits, self.schema.context.reservation.create_sibling());
         let layout_bytes =
@@ -323,7 +333,7 @@ impl DirectTable {
         if !reservation
             .try_grow_revoking(layout_bytes + Shard::measure_directory(shard_bits, keys.segment_count))
         {
-            return None;
+            return Err(LayoutFailure::RefusedMemory);
         }
         let create_shard = |index| {
             Shard::new(index, shard_bits, keys.segment_count, states.word_count, reservation.create_sibling())
@@ -339,7 +349,7 @@ impl DirectTable {
         });
         let (layout, shards) =
             (Arc::new(Layout { keys, states, reservation }), shards.into_iter().map(Mutex::new));
-        Some(Generation { layout, shards: shards.collect(), row_count, missed_row_count })
+        Ok(Generation { layout, shards: shards.collect(), row_count, missed_row_count })
     }
 
     /// Empties the table.

@@ -37,7 +37,7 @@ where
     Wrapping<Term>: Add<Output = Wrapping<Term>>,
 {
     vectorize! {
-        let null_term = null_term;
+        let (old_sums, null_term) = (old_sums, null_term);
         for ((sums, old_sums), bits) in sums.chunks_mut(64).zip(old_sums.chunks(64)).zip(validity.iter_padded()) {
             for (index, (sum, &old_sum)) in sums.iter_mut().zip(old_sums).enumerate() {
                 *sum = select_unpredictable(bits >> (index % 64) & 1 != 0, *sum, (Wrapping(old_sum) + Wrapping(null_term)).0);

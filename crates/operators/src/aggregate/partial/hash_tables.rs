@@ -54,7 +54,14 @@ fn flush_table(table: &Mutex<GroupTable>, emit: &mut Emit) -> Result<()> {
 impl HashTables {
     pub fn new(context: &Arc<Context>, grouping: &Arc<Grouping>) -> Self {
         let create_tables = |max_slot_bytes| {
-            let limits = GrowthLimits { max_slot_bytes, ..GrowthLimits::NONE };
+            // A table cannot be revoked while it is emitted, and the rows' consumer needs memory meanwhile.
+            let pool_bytes = context.memory.get_pool_capacity_bytes();
+            let limits = GrowthLimits {
+                max_slot_bytes,
+                max_operator_bytes: pool_bytes / 2,
+                margin_bytes: pool_bytes / 16,
+                ..GrowthLimits::NONE
+            };
             let create_table = |_| Mutex::new(GroupTable::new(grouping, &context.reservation, limits));
             (0..context.lane_count).map(create_table).collect()
         };

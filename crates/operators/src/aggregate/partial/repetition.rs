@@ -1,16 +1,16 @@
 //! Estimates from the hashes of rows whether a hash table would remove enough of them.
 
 /// The monitor counts the distinct hashes in this fraction of the hash space, by linear counting.
-const SAMPLING_DIVISOR: u64 = 128;
-const BIT_COUNT: u64 = 1 << 16;
+const SAMPLING_DIVISOR: u64 = 64;
+const BIT_COUNT: u64 = 1 << 17;
 /// The rows between two estimates.
 const WINDOW_ROWS: usize = 1 << 15;
 /// The share of rows with a new key below which a table starts to be used, and above which that ends.
-const START_NEW_KEY_SHARE: f64 = 0.45;
-const STOP_NEW_KEY_SHARE: f64 = 0.65;
+const START_NEW_KEY_SHARE: f64 = 0.55;
+const STOP_NEW_KEY_SHARE: f64 = 0.75;
 /// Those shares pay only if they go on falling, because the keys are few. They are divided by this once the keys
 /// have been forgotten, or have exceeded `MAX_CONVERGING_KEY_COUNT`.
-const UNBOUNDED_SHARE_DIVISOR: f64 = 2.5;
+const UNBOUNDED_SHARE_DIVISOR: f64 = 3.0;
 const MAX_CONVERGING_KEY_COUNT: f64 = 1e6;
 
 #[derive(Default)]
