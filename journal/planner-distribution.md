@@ -21,6 +21,7 @@ builds on `lineitem`. Only the workers' role reversal or a run-time filter can r
 If the small input's own rows are emitted (`EXISTS`), or the large input is aggregated first (a correlated scalar
 subquery), the small input cannot be broadcast. The planner then spools it and broadcasts only its keys, to filter the
 large input before its exchange. Its gain alone is not measured: the machine was too loaded to time it.
+[Run-time filters](runtime-filters.md) have replaced it.
 
 ## Width
 

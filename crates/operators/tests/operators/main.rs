@@ -6,6 +6,7 @@ mod harness;
 mod join;
 mod ordering;
 mod partial_aggregate;
+mod runtime_filter;
 mod sort;
 mod tables;
 mod window;
