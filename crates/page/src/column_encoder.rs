@@ -128,8 +128,9 @@ fn insert_offsets<T: Integer>(
 
 fn update_null_rows<T: Copy>(values: &mut [T], nulls: &NullBuffer, update: impl Fn(T) -> T + Copy) {
     vectorize! {
-        let update = update;
-        for (values, validity) in values.chunks_mut(64).zip(nulls.inner().bit_chunks().iter_padded()) {
+        // A local copy cannot alias `values`.
+        let (update, words) = (update, nulls.inner().bit_chunks());
+        for (values, validity) in values.chunks_mut(64).zip(words.iter_padded()) {
             if validity != u64::MAX {
                 for (value, bit) in values.iter_mut().zip(&SINGLE_BITS) {
                     *value = select_unpredictable(validity & bit != 0, *value, update(*value));
