@@ -94,5 +94,6 @@ but the tasks that hold scratch longest are in the middle of a batch. Dedicated 
 
 At first any task of a short query could enter the reserve, so four underestimated queries filled it with their surplus lanes. One of the 63 tightest clusters then delayed a short
 query by 2.3 s. Only a query without a live task may enter now. Four replays of that cluster took at most 0.8 s, but so did those of the first rule and of the old exceptions.
+Another cluster (seed 580) misses 2 s at a load average of 85 on 32 cores: in six runs each, its slowest query took 0.6 to 3.2 s with the reserve, and 0.4 to 3.9 s with the exceptions.
 
 The queue sorted all waiting tasks at each yield, which is about a thousand with 31 queries on 32 threads. It now sorts queries. That was not timed alone.

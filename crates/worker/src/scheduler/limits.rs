@@ -16,6 +16,9 @@ use super::{TaskGroup, TaskKind, TaskSpec};
 /// The static scratch that scans leave for the tasks that drain their output.
 const DRAIN_SCRATCH_BYTES: usize = 4 << 20;
 const RESERVE_TASK_COUNT: usize = 4;
+/// An oversize task that would borrow more than this fraction of the pool claims all its scratch instead. While such
+/// tasks queue for the pool nothing can be borrowed, so the others need the static scratch.
+const OVERSIZE_BORROWING_DIVISOR: usize = 16;
 
 /// A task's request for a thread and scratch.
 #[derive(Default)]
@@ -144,8 +147,12 @@ impl TaskLimits {
         let (memory, pool_bytes) = (&spec.task_group.memory, spec.scratch_bytes - static_bytes);
         let mut reservation = None;
         if pool_bytes > 0 {
-            let may_borrow = self.borrowed_bytes + pool_bytes <= memory.get_pool_capacity_bytes() / 2
-                || !self.is_oversize(spec) && self.try_enter_reserve(spec, sequence);
+            let (capacity_bytes, is_oversize) = (memory.get_pool_capacity_bytes(), self.is_oversize(spec));
+            if is_oversize && pool_bytes > capacity_bytes / OVERSIZE_BORROWING_DIVISOR {
+                return None;
+            }
+            let may_borrow = self.borrowed_bytes + pool_bytes <= capacity_bytes / 2
+                || !is_oversize && self.try_enter_reserve(spec, sequence);
             (may_borrow
                 && reservation.insert(memory.create_reservation(Usage::Scratch)).try_grow(pool_bytes))
             .then_some(())?;
