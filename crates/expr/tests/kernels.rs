@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 
 use arrow::datatypes::DataType::{self, *};
+use arrow::datatypes::TimeUnit;
 use num_bigint::BigInt;
 use num_traits::Signed;
 use plimsoll_expr::{Binder, CompiledExpr, build_array, get_scalar};
@@ -310,6 +311,24 @@ fn strings_and_booleans_compare_in_their_order() {
                     );
                 }
             }
+        }
+    }
+}
+
+#[test]
+fn timestamps_of_a_batch_are_formatted_like_single_ones() {
+    let random = &mut StdRng::seed_from_u64(0);
+    for template in ["Dy DDD IW", "DD HH24", "AM", "HH12", "MI", "SS", "SSSS", "MS", "TZ OF", ""] {
+        for (zone, time_zone) in [(None, "UTC"), (Some("UTC"), "UTC"), (Some("UTC"), "Africa/Monrovia")] {
+            let types = [Timestamp(TimeUnit::Microsecond, zone.map(Into::into))];
+            let arguments = vec![Expr::Column(0), Expr::Literal(Scalar::Text(template.into()), Utf8View)];
+            let expr = Binder { input_types: &types, time_zone }.bind_call("to_char", arguments).unwrap();
+            let draw_row = |index| {
+                vec![if index % 9 == 0 { Scalar::Null } else { Scalar::Integer(draw_integer(random, 38)) }]
+            };
+            let rows = Vec::from_iter((0..1000).map(draw_row));
+            let expected = rows.chunks(1).flat_map(|row| evaluate_rows(&expr, &types, row).unwrap());
+            assert!(evaluate_rows(&expr, &types, &rows).unwrap() == Vec::from_iter(expected), "{expr:?}");
         }
     }
 }

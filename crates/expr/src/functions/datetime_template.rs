@@ -1,29 +1,39 @@
 //! `to_char`, `to_date` and `to_timestamp`, which share one template language.
 
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::DataType;
 use plimsoll_protocol::{Result, bail, error};
 
 use super::Type::{self, Date, SessionZone, Text, Time, Timestamp, TimestampTz};
-use super::{Overload, define_integer, define_text};
+use super::{Overload, define_integer, define_text, define_vectorized};
+use crate::element::{Halves, Word};
 use crate::format::{write_integer, write_utc_offset};
-use crate::row::Row;
+use crate::kernels::distinct::evaluate_distinct_rows;
+use crate::operand::{Call, Operand};
+use crate::row::{Row, RowFunction};
 use crate::text_writer::TextWriter;
 use crate::values::calendar::{
-    CivilDate, DAY_NAMES, MICROSECONDS_PER_HOUR, MICROSECONDS_PER_MINUTE, MICROSECONDS_PER_SECOND, MIN_DATE,
-    MONTH_NAMES, build_timestamp, check_date, check_timestamp, count_days_since_monday, get_iso_week,
-    split_timestamp,
+    CivilDate, DAY_NAMES, MICROSECONDS_PER_DAY, MICROSECONDS_PER_HOUR, MICROSECONDS_PER_MINUTE,
+    MICROSECONDS_PER_SECOND, MIN_DATE, MONTH_NAMES, build_timestamp, check_date, check_timestamp,
+    count_days_since_monday, get_iso_week, split_timestamp,
 };
 use crate::values::datetime_input::{build_time_of_day, split_prefix};
 use crate::values::text::quote_input;
 use crate::values::zone::Zone;
 
 pub(super) const OVERLOADS: &[Overload] = &[
-    define_text("to_char", &[Timestamp, Text], |row, output| {
-        Moment::new(check_timestamp(row.get_integer(0).into())?).write(row, output)
+    define_vectorized("to_char", &[Timestamp, Text], Text, |call| {
+        format_timestamps(call, true, |row, output| {
+            Moment::new(check_timestamp(row.get_integer(0).into())?).write(row, output)
+        })
     }),
-    define_text("to_char", &[SessionZone, TimestampTz, Text], |row, output| {
-        let (zone, instant) = (row.get_zone(0)?, row.get_integer(1));
-        Moment { zone: Some((zone, instant)), ..Moment::new(zone.convert_to_local(instant)?) }
-            .write(row, output)
+    define_vectorized("to_char", &[SessionZone, TimestampTz, Text], Text, |call| {
+        let is_utc = Zone::parse(call.arguments[0].array.as_string_view().value(0)) == Ok(Zone::UTC);
+        format_timestamps(call, is_utc, |row, output| {
+            let (zone, instant) = (row.get_zone(0)?, row.get_integer(1));
+            Moment { zone: Some((zone, instant)), ..Moment::new(zone.convert_to_local(instant)?) }
+                .write(row, output)
+        })
     }),
     define_text("to_char", &[Type::Interval, Text], |row, output| {
         let interval = row.get_interval(0);
@@ -43,6 +53,35 @@ pub(super) const OVERLOADS: &[Overload] = &[
     })
     .with_result(TimestampTz),
 ];
+
+/// Formats one timestamp of each period that the template tells apart. Unless `is_local`, periods are not aligned.
+fn format_timestamps(
+    call: &Call,
+    is_local: bool,
+    write: fn(&Row, &mut TextWriter) -> Result<()>,
+) -> Result<ArrayRef> {
+    let argument = call.arguments.len() - 2;
+    let mut template = call.arguments[argument + 1].array.as_string_view().value(0);
+    let get_period = |token| match token {
+        _ if !is_local => 1,
+        Token::Keyword(Keyword { field, .. }) => field.get_period_microseconds(),
+        Token::Literal(_) => MICROSECONDS_PER_DAY,
+    };
+    let period = std::iter::from_fn(|| read_token(&mut template)).map(get_period).min().unwrap_or(1);
+    let periods = Call {
+        arguments: &call.arguments[argument..=argument],
+        data_type: &DataType::Decimal128(38, 0),
+        row_count: call.arguments[argument].array.len(),
+        ..*call
+    }
+    .map_total(|timestamp: i64| Halves::from_word(timestamp.div_euclid(period)))?;
+    evaluate_distinct_rows(
+        call,
+        argument,
+        &Operand::from_array(periods),
+        &RowFunction::Text(write).build_kernel(true),
+    )
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Field {
@@ -77,6 +116,19 @@ enum Field {
     Unsupported,
 }
 const FIELD_COUNT: usize = Field::Unsupported as usize;
+
+impl Field {
+    /// Returns the length of the aligned periods in which the field is constant.
+    fn get_period_microseconds(self) -> i64 {
+        match self {
+            Self::Fraction => 1,
+            Self::Second | Self::SecondOfDay => MICROSECONDS_PER_SECOND,
+            Self::Minute => MICROSECONDS_PER_MINUTE,
+            Self::Hour | Self::ClockHour | Self::Meridiem => MICROSECONDS_PER_HOUR,
+            _ => MICROSECONDS_PER_DAY,
+        }
+    }
+}
 
 /// Each keyword with its field and width. A keyword comes before its own prefixes.
 #[rustfmt::skip]
