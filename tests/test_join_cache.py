@@ -33,7 +33,12 @@ def tables(tmp_path_factory):
 @pytest.fixture(scope="module")
 def cluster(tables, tmp_path_factory):
     with Cluster(
-        ClusterConfig(data=tables, worker_count=1, memory_cap_bytes=128 << 20),
+        ClusterConfig(
+            data=tables,
+            worker_count=1,
+            memory_cap_bytes=128 << 20,
+            worker_arguments=["--audit-memory=256KiB"],
+        ),
         tmp_path_factory.mktemp("state"),
     ) as cluster:
         yield cluster

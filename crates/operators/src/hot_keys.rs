@@ -114,7 +114,7 @@ pub(crate) fn select_hashes(hashes: &[u64], is_selected: impl Fn(u64) -> bool + 
     let (blocks, tail) = hashes.as_chunks::<64>();
     let mut words = vec![0u64; blocks.len() + 1];
     vectorize! {
-        let is_selected = is_selected;
+        let (words, is_selected) = (&mut words[..], is_selected);
         let last_block = std::array::from_fn(|index| tail.get(index).copied().unwrap_or(0));
         for (word, block) in words.iter_mut().zip(blocks.iter().chain([&last_block])) {
             let mut bits = 0u64;

@@ -195,14 +195,14 @@ impl<'a> TableSet<'a> {
                 if let Some(index) = get_index(0) {
                     stages.locate_buckets(&mut blocks[index % MAX_STAGE_COUNT], &hashes[index * BLOCK_ROWS..]);
                 }
-                if let Some(index) = get_index(last_stage - 1) {
-                    stages.compare_rows::<HAS_RUNS>(&mut blocks[index % MAX_STAGE_COUNT]);
-                }
                 if let Some(index) = get_index(1) {
                     stages.locate_runs::<HAS_RUNS>(&mut blocks[index % MAX_STAGE_COUNT]);
                 }
                 if let Some(index) = get_index(last_stage - 2) {
                     stages.locate_rows::<HAS_RUNS>(&mut blocks[index % MAX_STAGE_COUNT]);
+                }
+                if let Some(index) = get_index(last_stage - 1) {
+                    stages.compare_rows::<HAS_RUNS>(&mut blocks[index % MAX_STAGE_COUNT]);
                 }
                 let Some(index) = get_index(last_stage) else { continue };
                 let block = &mut blocks[index % MAX_STAGE_COUNT];

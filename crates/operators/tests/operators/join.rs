@@ -244,7 +244,9 @@ impl Case {
             .memory
             .set_random_refusals(if mode == Mode::RandomRefusals { 0.1 } else { 0.0 }, seed);
         let table_phase = TablePhase::new(join);
-        let Some(probe) = CachingProbe::try_new(&table_phase, self.probe.len() as u64) else { return false };
+        let Some(probe) = CachingProbe::try_new(&table_phase, 20 * self.build.len() as u64) else {
+            return false;
+        };
         let mut batches =
             harness.push_batches(&*probe, &build_batches(random, &self.types, &self.probe)).unwrap();
         batches.extend(harness.drain_source(&*probe).unwrap());

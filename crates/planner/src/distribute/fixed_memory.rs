@@ -44,9 +44,12 @@ fn bound_table_bytes(node: &Node, shape: &ClusterShape) -> usize {
     let (lane_count, column_bytes) = (shape.thread_count as usize, COLUMN_BYTES * node.types.len());
     let partition_count = plimsoll_page::get_max_partition_count(shape.pool_bytes as usize);
     let own_bytes = match &node.kind {
-        NodeKind::Join { build, probe, .. } => {
-            // Each partition has build pages, probe pages and a table.
-            3 * partition_count * PARTITION_BYTES + 4 * COLUMN_BYTES * (build.types.len() + probe.types.len())
+        NodeKind::Join { build, probe, spec } => {
+            // Each partition has build pages, probe pages and a table. A cache adds segments, and each lane's misses.
+            let cache_partition_count =
+                spec.build_position_column.map_or(0, |_| 2 * partition_count + lane_count);
+            (3 * partition_count + cache_partition_count) * PARTITION_BYTES
+                + 4 * COLUMN_BYTES * (build.types.len() + probe.types.len())
         }
         NodeKind::Aggregate { spec, .. } if spec.is_partial => {
             lane_count * (4 * PARTITION_BYTES + 2 * column_bytes)

@@ -12,8 +12,8 @@ use super::join::{Join, Side};
 use crate::relation::{ColumnId, ColumnSet};
 
 /// On fewer workers, a key with a few percent of the rows does not even double one worker's share. That costs less
-/// than partitioning the join's output by the same key again.
-const MIN_REPARTITIONING_WIDTH: u32 = 16;
+/// than partitioning the join's output by the same key again, or than a second exchange of partial groups.
+const MIN_SEVERE_SKEW_WIDTH: u32 = 16;
 /// With fewer rows for each worker, the further stages cost more than the skew.
 const MIN_ROWS_PER_WORKER: f64 = 100_000.0;
 
@@ -61,6 +61,9 @@ impl Distributor<'_> {
         keys: &[ColumnId],
         width: u32,
     ) -> Fragment {
+        if width < MIN_SEVERE_SKEW_WIDTH {
+            return self.partition(partial, keys, width);
+        }
         let (received, spool) = self.partition_except_hot_keys(partial, keys, width);
         let merged = self.partition(self.read_merged_groups(&spool, merge.clone()), keys, width);
         let partitioning = merged.layout.partitioning.clone();
@@ -85,7 +88,7 @@ impl Distributor<'_> {
             .zip(&build.keys)
             .all(|(left, right)| required.contains(left) || required.contains(right));
         is_correct
-            && (width >= MIN_REPARTITIONING_WIDTH || !may_reuse_partitioning)
+            && (width >= MIN_SEVERE_SKEW_WIDTH || !may_reuse_partitioning)
             && !probe.keys.is_empty()
             && !probe.is_partitioned()
             && !build.is_partitioned()

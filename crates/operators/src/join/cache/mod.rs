@@ -39,7 +39,7 @@ use crate::partitioner::PartitionedPages;
 use crate::pipeline::{Operator, Output, Source, Step};
 
 /// Passing a build row through the cache costs as much as spilling this many probe rows.
-const CACHING_COST: f64 = 1.0;
+const CACHING_COST: f64 = 2.5;
 /// The share of the available memory that directories, write buffers and later operators leave to the rows of tables.
 const TABLE_ROW_SHARE: f64 = 0.7;
 /// Tables are built if no stretch within this fraction of the probe input shows that a cache pays.
@@ -137,8 +137,8 @@ impl CachingProbe {
         Ok(true)
     }
 
-    /// Makes the cache hold the segments that are most in demand.
-    fn refresh_cache(&self, demand: &Demand, output: &mut dyn Output) -> Result<()> {
+    /// Makes room for the segments that are most in demand, and requests the missing ones.
+    fn refresh_cache(&self, demand: &Demand) {
         let select = |max_row_count| demand.select_segments(max_row_count, &self.cache.list_segments());
         let capacity =
             self.cache.reserve_rows(select(self.max_cached_row_count).row_count, self.max_cached_row_count);
@@ -150,11 +150,9 @@ impl CachingProbe {
                 + FREE_FILL_COUNT * self.max_cached_row_count as u64;
             if self.loaded_row_count.load(Relaxed) < max_loaded_count && self.cache.add_segment(segment) {
                 self.loaded_row_count.fetch_add(self.segments.count_rows(segment), Relaxed);
-                self.segments
-                    .read_records(segment, output, |records| self.cache.insert_records(segment, records))?;
+                self.segments.request_records(segment);
             }
         }
-        Ok(())
     }
 
     /// Joins the rows that hit the cache or have a NULL key, and returns the others.
@@ -211,7 +209,9 @@ impl Operator for CachingProbe {
         {
             return phase.push(batch, output);
         }
-        demand.map(|demand| self.refresh_cache(&demand, output)).transpose()?;
+        demand.inspect(|demand| self.refresh_cache(demand));
+        self.segments
+            .read_requested_records(output, |segment, records| self.cache.insert_records(segment, records))?;
         let misses = self.probe_cache(&batch, &hashes, output)?;
         drop((batch, hashes));
         if misses.row_count >= MAX_BATCH_ROWS / 4 {

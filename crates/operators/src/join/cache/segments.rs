@@ -2,16 +2,19 @@
 //!
 //! A *record* is a row whose fingerprint is the upper 48 bits of its hash, followed by the lower 16, its *tag*.
 
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::Int32Type;
+use parking_lot::Mutex;
 use plimsoll_memory::Usage;
 use plimsoll_page::{Pages, Partitioning, ValueRange, get_max_partition_count, vectorize};
 use plimsoll_protocol::Result;
-use plimsoll_spill::CHUNK_BYTES;
+use plimsoll_spill::{CHUNK_BYTES, read_ahead};
 
 use crate::join::HashJoin;
 use crate::join::layout::{HashSplit, RowLayout};
@@ -45,6 +48,8 @@ pub struct Segments {
     /// The build partitions, resident ones first.
     order: Vec<usize>,
     next_index: AtomicUsize,
+    /// The segments that are being loaded, with their unclaimed chunks.
+    requests: Mutex<VecDeque<(Segment, Range<usize>)>>,
 }
 
 impl Segments {
@@ -78,6 +83,7 @@ impl Segments {
             records,
             order: join.list_resident_partitions_first(),
             next_index: AtomicUsize::new(0),
+            requests: Mutex::default(),
         })
     }
 
@@ -93,21 +99,36 @@ impl Segments {
         self.records.get_size(segment.into()).0
     }
 
-    /// Calls `visit` with all records of `segment`, a few at a time.
-    pub fn read_records(
+    pub fn request_records(&self, segment: Segment) {
+        let chunks = 0..self.records.count_chunks(segment.into());
+        self.requests.lock().push_back((segment, chunks));
+    }
+
+    /// Calls `visit` with requested records, a few at a time, until none is left to claim. All lanes take part, so
+    /// that none runs ahead of the cache and misses it.
+    pub fn read_requested_records(
         &self,
-        segment: Segment,
         output: &mut dyn Output,
-        mut visit: impl FnMut(&[u8]),
+        visit: impl Fn(Segment, &[u8]),
     ) -> Result<()> {
         let slice_bytes = APPEND_ROW_COUNT * (self.layout.stride + size_of::<Tag>());
-        self.records.read_chunks(segment.into()).try_for_each(|chunk| {
+        let chunks = std::iter::from_fn(|| self.claim_chunk()).filter_map(|(segment, index)| {
+            Some(self.records.get_chunk(segment.into(), index).transpose()?.map(|chunk| (chunk, segment)))
+        });
+        read_ahead(chunks, &self.join.context.memory).try_for_each(|read| {
+            let (chunk, segment) = read?;
             output.yield_cpu()?;
-            chunk?.read(|records| {
-                records.chunks(slice_bytes).for_each(&mut visit);
+            chunk.read(|records| {
+                records.chunks(slice_bytes).for_each(|records| visit(segment, records));
                 Ok(())
             })
         })
+    }
+
+    fn claim_chunk(&self) -> Option<(Segment, usize)> {
+        let mut requests = self.requests.lock();
+        requests.retain(|(_, chunks)| !chunks.is_empty());
+        requests.front_mut().and_then(|(segment, chunks)| Some((*segment, chunks.next()?)))
     }
 
     /// Writes the records that are still in memory, which the cache and later operators use better.
