@@ -103,6 +103,44 @@ the prefetches are spread. A plain load that misses costs about 26 ns, even amon
 The lookup is left at about 19 ns, half of it waiting for memory. Not built: buckets of 128 bytes with their rows inline, and the overflow
 in the present table. By arithmetic that saves 8% of the query, for 6% more memory and a second kind of table.
 
+### Collisions at the end of the bucket
+
+These figures are from Zen 5 cores of a machine with a load average of 50 to 90, where the same function varies by 30%.
+
+Rows used to be sorted by hash, so one collision displaced every later row of its bucket, and a lookup read two
+candidates. A bucket now holds one run for each slot and then its collisions. The first candidate is right for 92% of the
+keys, and the others are prefetched and searched one block later. The builder sorts only those 8%.
+
+| Change | Effect by itself | Kept |
+|---|---|---|
+| That layout, with blocks of 64 rows | Lookup 23.1 to 18.4 ns an event, in profiles whose totals also fell by 18%. The builder 3.6 to 3.1 ns, although its main function halved | yes |
+| Stages in their natural order, instead of the comparison between the two prefetches (prototype) | 12.2 to 10.8 ns | yes |
+| Blocks of 64 instead of 32 (prototype) | 11.1 to 10.5 ns, and 6.4 to 5.0 on a table of 8 MB | yes |
+| Stages in reverse order, with a ring of 2 blocks or of 8 (prototype) | 13.2 ns for both | no |
+| Prefetches fused into the address loop; two blocks ahead; hints T1, T2 and NTA | within noise, or worse | no |
+
+The roofline is memory. A loop of nothing but prefetches and loads took 4.4 ns for one random line, 6.3 for two adjacent
+lines and 8.1 for two random ones. A lookup moves 2.2 lines, so its floor is about 9 ns, and the prototype is within 20% of that. In
+the engine, other operators also evict the directory from the last-level cache. Inline buckets of 128 bytes could save at
+most 2 ns before their overflow and their larger size, so we did not build them.
+
+## Narrower rows
+
+A join that carries seven build columns and five probe columns, one of each text, at scale 0.02 on 2 workers of 200 MB:
+
+| Change | Effect by itself |
+|---|---|
+| Dictionary codes for columns of up to 1,024 values | 2 bits instead of 15 bytes for `service_level`; 1.85 GB spilled, to 1.28 |
+| A common divisor | 2.5 bytes less for a timestamp in whole seconds, by arithmetic |
+| Output batches sized by their own columns, and passed on from 3,072 rows; filtering with AVX-512 | `memmove` 13 to 7 ns an event, for 3 ns of filtering. Slices had been just too small, and were concatenated again |
+
+A dictionary is collected while the build rows arrive, and compares text, not only hashes. Encoding a row later needs only its hash.
+
+The hash of a composite key is a bijection of the last integer once the other keys are fixed, so that integer is not
+stored or compared. Other keys had a fingerprint of 20 bits. That gave some table a false duplicate in nearly every large
+join, which put all lookups on the slower path for duplicates; they now have 35 bits. Short text stands in its row, and is compared there as words:
+10 ns an event in `string_join`, against 18 for gathering and `memcmp`.
+
 ## When most of the table spills
 
 On 4 workers of 200 MB at scale 0.1, 70% of the partitions are cold. `route_day` took 28.6 s and 143 CPU s, against 10 to 13 s with
@@ -140,7 +178,4 @@ rewrites its streamed side once for each stripe.
 
 ## Hot keys across workers
 
-A sampling stage would miss keys that appear late, and would work only where the probe input is a scan. Senders instead
-watch for a destination that gets over twice its share of a batch, find its majority key, and after 2,048 such rows keep
-that key's further rows in a local spool. The planner adds a second join for those rows, which is skipped when no key is
-hot. The first rows always reach the key's owner, which keeps the match flags of a preserved build side right.
+See [hot keys](hot-keys.md), and [the cache](join-cache.md) for inputs in a similar order.
