@@ -107,6 +107,8 @@ ranges and packing take 1 ns more. On 8 threads the update takes 3.9 ns, since l
 | A first pass that stores and prefetches each slot's address | Random order 16 to 5 ns, but cached tables 50% slower | no |
 | A prefetch pass only if a batch's slots are scattered | The same gain, without that loss | yes |
 | Prefetching for writing, and spinning 30 microseconds for a shard | 8 threads: 13% to 37% less time in `push` | yes |
+| Prefetching whenever lanes share the table | `route_day` on 2 threads: updates 8.9 to 3.8 ns. The isolated benchmark had hidden the lines that move between cores | yes |
+| Four shards for 2 lanes, instead of one lock | 6% more time in the operator | no |
 | Dictionaries of 512 KiB instead of 64, for 3,000 strings of 83 bytes | 361 to 340 ms: each row is still hashed and compared | no |
 
 | `route_day` | Partial rows over groups x workers | Partial memory a worker | Final aggregation's CPU |

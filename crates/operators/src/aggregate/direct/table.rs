@@ -176,8 +176,8 @@ impl DirectTable {
         let (slot_numbers, generation) = (slot_numbers?, guard.as_ref()?);
         let tick = (generation.row_count.fetch_add(input.row_count, Relaxed) / TICK_ROWS) as Tick;
         let states = &generation.layout.states;
-        let needs_prefetch =
-            self.config.shard_bits > 0 || are_slots_scattered(&slot_numbers, states.word_count);
+        let needs_prefetch = self.config.is_shared && self.schema.context.lane_count > 1
+            || are_slots_scattered(&slot_numbers, states.word_count);
         let encoded =
             EncodedRows { slot_numbers, operands: states.encode_operands(input), tick, needs_prefetch };
         let mut missed_rows = Vec::new();
