@@ -49,7 +49,16 @@ way. In the measured runs they were 55% busy, while the delaying program took 5 
 The profile is flat: system calls 28%, wake-ups 13%, AES 10%, copies in user space 10%, and checksums 9%, probably because they are
 the first to read a cold frame. A read buffer of 128 KiB under TLS saved as much system time as its copy cost, and was dropped.
 
-With 400 and 1,000 peers at 200 MB, CPU time and packets did not change beyond the noise of about 25%. Socket buffers peaked at 3.3 MB.
+At 200 MB and two threads, four alternating runs took 8.6 to 10.5 ns a row with 8 peers, against 9.1 to 10.7 before, and 74 to 80 ns with
+1,000 peers, against 65 to 77. With 400 peers there were 5 to 9% more packets. Socket buffers peaked at 3.3 MB.
+
+On separate machines these changes were measured only together with those to the aggregation, the join and the scan; `docs/deployment.md` has the
+result. Two runs there bear on the exchange itself:
+
+- On 8 machines, `route_day` took 4.1 s at a cap of 500 MB, whose windows were then 5 MB, and 3.5 s at both 1 GB and 16 GB. Windows now reach
+  10 MB at 500 MB, and on other machines the ratio to 16 GB was 1.07 instead of 1.16.
+- On 3 machines with an MTU of 1,500 and `wmem_max` and `rmem_max` of 208 KiB, a broadcast moved 55 MB/s into each machine overall, and two of the three senders
+  finished at 78 MB/s or more. Plain TCP moved 71 to 78.
 
 ## A busy cluster is not a slow link
 
