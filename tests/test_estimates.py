@@ -91,3 +91,10 @@ def test_input_with_a_hot_key_is_not_the_build_side(hot_percent, expected_build,
         )
     build_stage = re.search(r"Join on .*?Receive stage (\d+)", plan, re.DOTALL)[1]
     assert re.search(rf"Stage {build_stage} .*?Scan (\w+)", plan, re.DOTALL)[1] == expected_build
+
+
+def test_tables_in_a_bucket_are_sampled(freight, minio, tmp_path):
+    config = ClusterConfig(minio.upload_directory(freight, "freight"), environment=minio.client_environment)
+    with Cluster(config, tmp_path) as cluster:
+        sql = f"SELECT count(*) FROM {JOIN} WHERE event_type = 'exception'"
+        check_estimates(cluster, sql, "Scan scan_events")
