@@ -122,7 +122,7 @@ impl Distributor<'_> {
             operand: origin.exprs.remove(0),
             function: function.clone(),
         }));
-        (!targets.is_empty()).then(|| PlannedFilter {
+        (!targets.is_empty()).then_some(PlannedFilter {
             step: FilterStep::Summarize { operand: build_operand, shard_count: join.shard_count, targets },
             broadcast: None,
             memory_bytes: 0.0,
