@@ -26,7 +26,7 @@ from sharing_fuzz.tables import append_facts, write_tables
 Outcome = list[Row] | str | None
 """The rows, or the SQLSTATE of an error."""
 
-MAY_FAIL = (Behavior.DIVISION, Behavior.OVERFLOW, Behavior.QUOTA)
+SQLSTATES = {Behavior.DIVISION: "22012", Behavior.OVERFLOW: "22003", Behavior.QUOTA: "53400"}
 MODE_PATTERNS = {
     "shared scan": r"Scan, shared",
     "shared shuffle": r"fan out.*\n  Receive, shared",
@@ -36,6 +36,7 @@ MODE_PATTERNS = {
     "recursive join": r"Join, shared.*recursion depth",
     "striped join": r"Join, shared.*stripes",
     "hot keys": r"Join, shared.*\n.*\n +ReadSpool, shared.*\(rows: [1-9]",
+    "hot keys of a shared shuffle": r"Filter.*query_mask.*\n +Read spool.*\(rows: [1-9]",
     "relays": r"relay's group.*\n  \w+, shared",
 }
 
@@ -73,9 +74,10 @@ class GroupRunner:
 
     def compute_expected(self, member: Member, options: str) -> Outcome:
         """DuckDB has other errors and no quota, so a member that may fail is also run alone instead."""
-        if member.behavior in MAY_FAIL:
+        if member.behavior in SQLSTATES:
             with self.connect_member(member, f"{options} -csharing=off") as connection:
-                return fetch_outcome(connection, member.sql)
+                outcome = fetch_outcome(connection, member.sql)
+            return outcome if isinstance(outcome, list) else SQLSTATES[member.behavior]
         cursor = use_postgres_dialect(self.reference.cursor()).execute(f"SET TimeZone = '{member.time_zone}'")
         return cursor.execute(member.sql).fetchall()
 
@@ -149,7 +151,7 @@ def compare_groups(
     config = ClusterConfig(
         data=directory / "tables",
         worker_count=worker_count,
-        coordinator_arguments=["--result-quota=2MB"],
+        coordinator_arguments=["--result-quota=500KB"],
         worker_arguments=[f"--refusal-probability={refusal_probability}"],
     )
     with Cluster(config, directory / "state") as cluster:

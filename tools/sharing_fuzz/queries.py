@@ -38,7 +38,9 @@ class GroupGenerator:
         shapes = ["inner"] * 4 + ["left", "left", "right", "full", "semi", "anti", "mark", "reverse anti"]
         shapes += ["rollup", "window", "scan", "self"]
         self.shapes = rng.sample(shapes, rng.choice([1, 2, 4, len(shapes)]))
-        self.group_keys = rng.sample(["f.g", "p.g", "f.category", "p.category", "f.moment::date", "f.day"], 3)
+        self.group_keys = rng.sample(
+            ["f.g", "p.g", "f.category", "p.category", "extract(month FROM f.moment)::int", "f.day"], 3
+        )
 
     def draw_predicates(self, alias: str, is_fact: bool) -> list[str]:
         rng = self.rng
@@ -124,7 +126,7 @@ class GroupGenerator:
         positions = ", ".join(str(index + 1) for index in range(len(keys)))
         sql = f"SELECT {columns} FROM {source}" + (f" GROUP BY {positions}" if keys else "")
         if behavior is Behavior.QUOTA:
-            sql = f"SELECT repeat(md5((f.id + PARENT.id)::text), 8), sha512(f.id::text::bytea) FROM {source}"
+            sql = f"SELECT md5(f.id::text), md5((f.id + PARENT.id)::text), f.id FROM {source}"
         elif behavior is Behavior.LIMIT:
             rows = f"SELECT f.id, PARENT.id AS parent_id FROM {source}"
             sql = rng.choice(

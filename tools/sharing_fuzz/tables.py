@@ -10,9 +10,10 @@ import pyarrow.parquet as pq
 
 DAY_COUNT = 4
 KEY_COUNT = 3000
-FACT_ROWS_PER_DAY = 9000
+FACT_ROWS_PER_DAY = 3000
 PARENT_ROW_COUNT = 4000
 HOT_KEY = 7
+HOT_ROW_COUNT = 50_000
 HEAVY_KEY = 11
 """Its rows have so large a payload that neither side of a join fits in a task's scratch."""
 HEAVY_ROW_COUNT = 48
@@ -64,8 +65,7 @@ def append_facts(directory: Path, name: str, rng: random.Random) -> Path:
 def write_tables(directory: Path, seed: int) -> None:
     rng = random.Random(seed)
     for day in range(DAY_COUNT):
-        hot_row_count = FACT_ROWS_PER_DAY if day == 1 else 0
-        keys = draw_keys(rng, FACT_ROWS_PER_DAY - hot_row_count * 7 // 8) + [HOT_KEY] * hot_row_count * 2
+        keys = draw_keys(rng, FACT_ROWS_PER_DAY) + [HOT_KEY] * (HOT_ROW_COUNT if day == 1 else 0)
         keys += [HEAVY_KEY] * (HEAVY_ROW_COUNT // DAY_COUNT)
         rng.shuffle(keys)
         write_rows(directory / "fact" / f"day={day}" / "0.parquet", keys, pa.int32(), rng)

@@ -196,12 +196,23 @@ impl MemoryPool {
         if IS_REVOKING.replace(true) {
             return;
         }
-        for (id, holder, owner) in
-            holders.iter().filter_map(|(id, (holder, owner))| Some((id, holder.upgrade()?, owner)))
-        {
+        // Within an account the largest go first: a small join table can spare as many rows from spilling.
+        let holders = holders.chunk_by(|left, right| left.0 == right.0).flat_map(|holders| {
+            let live =
+                holders.iter().filter_map(|(id, (holder, owner))| Some((id, holder.upgrade()?, owner)));
+            let mut live = Vec::from_iter(live);
+            live.sort_by_cached_key(|(_, holder, _)| {
+                std::cmp::Reverse(catch_unwind(AssertUnwindSafe(|| holder.get_revocable_bytes())).ok())
+            });
+            live
+        });
+        for (id, holder, owner) in holders {
             let shortfall_bytes = get_shortfall_bytes();
+            if shortfall_bytes == 0 {
+                break;
+            }
             let outcome = catch_unwind(AssertUnwindSafe(|| {
-                if shortfall_bytes > 0 && holder.get_revocable_bytes() > exempt_bytes {
+                if holder.get_revocable_bytes() > exempt_bytes {
                     owner.run_revocation(|| holder.revoke(shortfall_bytes));
                 }
             }));

@@ -330,6 +330,8 @@ fn format_expr(expr: &Expr, names: &[String]) -> String {
             let text = array.and_then(|array| arrow::util::display::array_value_to_string(&array, 0).ok());
             return text.unwrap_or_else(|| format!("{value:?}"));
         }
+        // Its arguments are the predicates of all members.
+        Expr::Call { function: Function::BuildMask, .. } => return "query_mask".into(),
         Expr::Call { function, arguments, data_type } => (function, arguments, data_type),
     };
     let infix = get_infix_operator(function);

@@ -22,6 +22,12 @@ pub enum ExchangeRouting {
     Relay,
 }
 
+impl ExchangeRouting {
+    pub fn list_hops(self) -> &'static [Hop] {
+        if self == Self::Relay { &[Hop::ToRelay, Hop::FromRelay] } else { &[Hop::Direct] }
+    }
+}
+
 /// What one exchange carries.
 pub struct Traffic {
     pub size: Size,

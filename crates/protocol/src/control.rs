@@ -42,6 +42,8 @@ pub struct SlotRequest {
     pub minimum_bytes: u64,
     /// The peak memory if nothing spills.
     pub estimated_memory_bytes: u64,
+    /// A worker runs at most one such execution at a time.
+    pub is_isolated: bool,
 }
 
 /// What all workers of an execution need in order to run it. Each finds its own partition in `peers`.
@@ -73,6 +75,8 @@ pub struct Registration {
     pub pool_bytes: u64,
     /// The largest [`SlotRequest::minimum_bytes`] that the worker can grant.
     pub admission_bytes: u64,
+    /// The other workers that it has memory to be connected to.
+    pub max_peer_count: u64,
     pub has_input_cache: bool,
     pub cluster_time: Duration,
     pub status: WorkerStatus,

@@ -68,6 +68,8 @@ pub enum Function {
     Coalesce,
     /// Takes booleans, and returns a [mask](crate::sharing) in which bit `i` tells whether argument `i` is true.
     BuildMask,
+    /// Keeps these bits of a mask.
+    SelectBits(i64),
     /// A function from the allowlist of the `expr` crate.
     Named(String),
 }

@@ -36,8 +36,8 @@ pub struct MaskTest<Column = usize> {
 pub struct MergeOptions {
     /// Whether to merge all that can be merged, whatever that costs.
     pub is_forced: bool,
-    /// Whether cheaper queries may run before the first of those offered, the *leader*.
-    pub may_omit_leader: bool,
+    /// The choice must include one of this many offers, from the first.
+    pub due_count: usize,
 }
 
 impl Node {

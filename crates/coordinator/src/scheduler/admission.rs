@@ -19,6 +19,8 @@ use super::{Directive, Effect, Scheduler};
 const MAX_REQUESTING_COUNT: usize = 4;
 /// How long a query waits for the cluster to have a usable worker.
 pub(crate) const WORKER_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same, while a worker only waits for its storage. A stall is reported after at most 15 s.
+const STALLED_WORKER_WAIT_TIMEOUT: Duration = Duration::from_secs(40);
 /// How long a retry waits for more workers if over half are gone, as they are briefly after a reconnection.
 const REJOIN_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -81,6 +83,9 @@ impl Scheduler {
             _ => PriorityState::new(estimated_cpu_time, thread_count, user_priority, is_interactive),
         };
         self.queue.push(user_name, state.class, query.submitted_at, state.get_delay(), query_id)?;
+        if state.class == QueryClass::Medium {
+            client_ids.iter().for_each(|id| self.client_activity.charge_medium_query(*id, state.duration));
+        }
         (query.priority_state, query.client_ids) = (Some(state), Some(client_ids));
         self.set_queued_phase(query_id);
         Ok(())
@@ -112,6 +117,7 @@ impl Scheduler {
         for query_id in self.find_queries(|query| match (&query.phase, &query.plan, &query.placement) {
             (Phase::Requesting { .. }, Some(plan), Some(placement)) => {
                 !plan.suits_workers(usable.len())
+                    || placement.is_isolated != query.needs_isolation(now)
                     || placement
                         .connections
                         .iter()
@@ -130,7 +136,12 @@ impl Scheduler {
             Some(_) => Duration::ZERO,
             None => self.workerless_duration + TICK_INTERVAL,
         };
-        if self.workerless_duration < WORKER_WAIT_TIMEOUT {
+        let timeout = if self.membership.has_stalled_worker() {
+            STALLED_WORKER_WAIT_TIMEOUT
+        } else {
+            WORKER_WAIT_TIMEOUT
+        };
+        if self.workerless_duration < timeout {
             return;
         }
         for query_id in
@@ -146,8 +157,9 @@ impl Scheduler {
 
     /// Asks for slots, or first waits for a retry's turn, for workers, or for a plan that suits them.
     pub(super) fn place_query(&mut self, query_id: QueryId, now: Duration) {
-        let (usable, is_delayed) = (self.membership.list_usable(), self.is_retry_delayed(query_id, now));
+        let usable = self.membership.list_usable();
         let query = self.queries.get_mut(&query_id).expect("a placed query exists");
+        let is_delayed = query.is_retry_delayed(now);
         let is_rejoin_expected = query.restart.pending.as_ref().is_some_and(|restart| {
             now < restart.failed_at + REJOIN_WAIT_TIMEOUT && usable.len() * 2 < restart.failed_width
         });
@@ -164,7 +176,7 @@ impl Scheduler {
         match query.plan.as_ref().filter(|plan| plan.suits_workers(usable.len())) {
             Some(plan) => {
                 let connections = self.membership.choose_workers(&usable, plan.width);
-                if let Err(error) = self.request_slots(query_id, connections) {
+                if let Err(error) = self.request_slots(query_id, connections, now) {
                     self.end_query(query_id, Err(error), now);
                 }
             }
@@ -175,7 +187,12 @@ impl Scheduler {
         }
     }
 
-    fn request_slots(&mut self, query_id: QueryId, connections: Vec<ConnectionId>) -> Result<()> {
+    fn request_slots(
+        &mut self,
+        query_id: QueryId,
+        connections: Vec<ConnectionId>,
+        now: Duration,
+    ) -> Result<()> {
         let query = self.queries.get_mut(&query_id).expect("a placed query exists");
         let (Some(plan), Some(priority)) = (&query.plan, query.get_priority()) else {
             unreachable!("a planned query is placed only after it has left the queue");
@@ -196,12 +213,15 @@ impl Scheduler {
         // Query ids are random.
         let execution_id = ExecutionId((query_id.0 as u64).wrapping_add(query.placement_count.into()));
         let estimated_memory_bytes = plan.decoded.estimated_memory_bytes;
-        let request = SlotRequest { execution_id, priority, minimum_bytes, estimated_memory_bytes };
+        let is_isolated = query.needs_isolation(now);
+        let request =
+            SlotRequest { execution_id, priority, minimum_bytes, estimated_memory_bytes, is_isolated };
         self.effects.push(Effect::Send(connections.clone(), CoordinatorMessage::Request(request)));
         self.query_ids.insert(execution_id, query_id);
         let phase = Phase::Requesting { is_granted: vec![false; connections.len()], granted_count: 0 };
         let partitions = connections.iter().copied().zip(0..).collect();
-        let previous = query.placement.replace(Placement { execution_id, connections, partitions });
+        let previous =
+            query.placement.replace(Placement { execution_id, connections, partitions, is_isolated });
         self.set_phase(query_id, phase);
         self.release_slots(previous);
         Ok(())
@@ -241,7 +261,9 @@ impl Scheduler {
                 Some(limit) => format!("the user has reached max-running-queries-per-user = {limit}"),
                 None => format!("waiting for worker memory, in a queue of {}", self.queue.get_length()),
             },
-            Phase::AwaitingRetry if query.needs_isolated_retry() => {
+            Phase::Requesting { .. }
+                if query.placement.as_ref().is_some_and(|placement| placement.is_isolated) =>
+            {
                 "waiting to retry alone, after three crashed workers".into()
             }
             Phase::AwaitingRetry => "waiting to retry".into(),

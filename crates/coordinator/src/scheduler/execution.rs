@@ -182,7 +182,6 @@ impl Scheduler {
             return;
         }
         let plan = query.plan.as_ref().expect("a running query has a plan").decoded.clone();
-        let was_isolated = query.needs_isolated_retry();
         self.failure_streak.take_if(|_| is_wide);
         for ((member_index, parts), node_metrics) in completed {
             let member = self.select_members(query_id, 1 << member_index)[0];
@@ -193,7 +192,7 @@ impl Scheduler {
                 now,
             );
         }
-        if was_isolated { self.revisit_waiting(now) } else { self.dispatch_queued(now) }
+        self.dispatch_queued(now);
     }
 
     pub(super) fn apply_stage_actions(&mut self, query_id: QueryId) {

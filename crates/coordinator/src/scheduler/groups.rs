@@ -75,7 +75,7 @@ impl Scheduler {
             let merging = &mut group.merging;
             merging.max_member_count = merging.max_member_count.min(unit.merging.max_member_count);
             merging.lost_duration = merging.lost_duration.max(unit.compute_lost_duration(now));
-            merging.has_yielded |= unit.merging.has_yielded;
+            merging.is_chosen = true;
             merging.examined_arrival_count =
                 merging.examined_arrival_count.max(unit.merging.examined_arrival_count);
         }
@@ -85,7 +85,9 @@ impl Scheduler {
             thread_count,
             group.submission.user_priority,
         );
-        group.priority_state.insert(state).limit_deadline(deadline);
+        let state = group.priority_state.insert(state);
+        state.reset_origin(self.clock.convert_time(now));
+        state.limit_deadline(deadline);
         group.plan = Some(plan);
         // The units keep their slots until the group has asked for its own.
         let mut placements = Vec::new();
@@ -101,6 +103,7 @@ impl Scheduler {
         {
             let query = self.queries.get_mut(&query_id).expect("a member exists");
             query.statistics.attempt_count -= u32::from(!query.is_waiting());
+            query.statistics.shared_with_count = 0;
             self.set_phase(query_id, Phase::Grouped { group_id, member_index, is_running: false });
         }
         self.place_query(group_id, now);
@@ -132,11 +135,16 @@ impl Scheduler {
         self.queries.get_mut(&query_id).expect("a member exists").statistics = statistics;
     }
 
-    /// Has members run alone, after an error that they might not have had alone. It is not charged.
+    /// Has members run alone, after an error that they might not have had alone. It is not charged, but they
+    /// rank like new queries, and so behind the rest of the group.
     pub(super) fn separate_members(&mut self, members: Vec<QueryId>, now: Duration) {
         for query_id in members {
             let query = self.queries.get_mut(&query_id).expect("a member exists");
             query.merging.max_member_count = 1;
+            query
+                .priority_state
+                .iter_mut()
+                .for_each(|state| state.reset_origin(self.clock.convert_time(now)));
             // The error's own text could describe another user's query.
             query.statistics.retry_reason = Some("the query could not finish in a shared pass".into());
             self.place_query(query_id, now);

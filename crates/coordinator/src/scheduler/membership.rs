@@ -71,8 +71,14 @@ struct Fault {
     reported_at: Duration,
     duration: Duration,
     is_active: bool,
-    /// Whether queries can still finish on the worker.
-    is_slowness: bool,
+    kind: FaultKind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum FaultKind {
+    /// Queries can still finish on the worker.
+    Slowness,
+    Failure,
 }
 
 impl Member {
@@ -184,29 +190,22 @@ impl Membership {
     ) -> Option<&'static str> {
         let resource =
             self.members.get_mut(&connection)?.speed.record_speeds(speeds, self.median_rates, now)?;
-        self.exclude_pair((connection, connection), SLOW_EXCLUSION, now);
+        self.exclude_pair((connection, connection), FaultKind::Slowness, now);
         Some(resource)
     }
 
     pub fn record_fault(&mut self, reporter: ConnectionId, peer: ConnectionId, now: Duration) {
-        self.exclude_pair((reporter, peer), FAULT_EXCLUSION, now);
+        self.exclude_pair((reporter, peer), FaultKind::Failure, now);
     }
 
-    fn exclude_pair(&mut self, pair: (ConnectionId, ConnectionId), min_duration: Duration, now: Duration) {
+    fn exclude_pair(&mut self, pair: (ConnectionId, ConnectionId), kind: FaultKind, now: Duration) {
+        let min_duration = if kind == FaultKind::Slowness { SLOW_EXCLUSION } else { FAULT_EXCLUSION };
         let earlier_faults = [pair, (pair.1, pair.0)].into_iter().filter_map(|pair| self.faults.get(&pair));
         let duration = earlier_faults
             .map(|fault| fault.duration * if fault.is_active { 1 } else { EXCLUSION_FACTOR })
             .fold(min_duration, Duration::max)
             .min(MAX_EXCLUSION);
-        self.faults.insert(
-            pair,
-            Fault {
-                reported_at: now,
-                duration,
-                is_active: true,
-                is_slowness: min_duration == SLOW_EXCLUSION,
-            },
-        );
+        self.faults.insert(pair, Fault { reported_at: now, duration, is_active: true, kind });
     }
 
     /// Returns the connections whose lease has expired, and those that are unresponsive.
@@ -245,6 +244,10 @@ impl Membership {
         self.members.values().filter(|member| member.is_unresponsive).count() * 2 > self.members.len()
     }
 
+    pub fn has_stalled_worker(&self) -> bool {
+        self.members.values().any(|member| member.registration.status.is_storage_stalled)
+    }
+
     pub fn get_weight(&self, connection: ConnectionId) -> Weight {
         self.members[&connection].speed.weight
     }
@@ -262,12 +265,15 @@ impl Membership {
         self.members.iter().map(build_info).chain(lost).collect()
     }
 
-    /// Returns the workers for new executions, in ascending order. Occupied ones are left out unless they are most.
+    /// Returns the workers for new executions, in ascending order. Occupied ones are left out unless they are most,
+    /// and so are those past any worker's limit on peers.
     pub fn list_usable(&self) -> Vec<ConnectionId> {
         let reliable = self.list_reliable();
         let is_free = |connection: &ConnectionId| !self.members[connection].registration.status.is_occupied;
         let free = Vec::from_iter(reliable.iter().copied().filter(is_free));
-        if free.len() * 2 >= reliable.len() { free } else { reliable }
+        let mut usable = if free.len() * 2 >= reliable.len() { free } else { reliable };
+        usable.truncate(self.find_minimum(&usable, |worker| worker.max_peer_count + 1).unwrap_or(0) as usize);
+        usable
     }
 
     /// Returns the healthy workers, less enough of them that no reported fault lies within the rest.
@@ -285,7 +291,7 @@ impl Membership {
                 fault.is_active && is_usable(reporter) && is_usable(peer)
             });
             let Some(((reporter, peer), _)) =
-                faults.clone().max_by_key(|(_, fault)| (!fault.is_slowness, fault.reported_at))
+                faults.clone().max_by_key(|(_, fault)| (fault.kind, fault.reported_at))
             else {
                 break;
             };

@@ -1,14 +1,14 @@
 //! Decides when queries are offered to the planner for merging, and applies its answer.
 //!
 //! A *unit* is a long query or a group. One that has all its slots, or has barely started, *leads* a merge with the
-//! compatible units that wait or have barely started. The planner chooses which of them run together next. Units are
-//! never split, so each merge but a leader's first either grows the leader or lets it start.
+//! compatible units that wait or have barely started. The planner chooses which of them run together next. They
+//! may go before the leader only if one was submitted before its deadline, so every wait is bounded.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use plimsoll_protocol::control::ClusterShape;
+use plimsoll_protocol::control::{ClusterShape, TICK_INTERVAL};
 use plimsoll_protocol::execution::{QueryClass, QueryId};
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::sharing::{MAX_MEMBER_COUNT, MergeOptions};
@@ -51,8 +51,8 @@ pub(super) struct MergeState {
     pub max_member_count: usize,
     /// The time for which the query has run in executions that were restarted for a merge.
     pub lost_duration: Duration,
-    /// Whether cheaper units have been let ahead, which happens at most once.
-    pub has_yielded: bool,
+    /// Whether a merge has chosen the unit to run next. It then lets no others go first.
+    pub is_chosen: bool,
     /// The [`Scheduler::arrival_count`] up to which the unit has been offered all others.
     pub examined_arrival_count: u64,
     /// The merge that the unit leads, and when it was requested.
@@ -61,14 +61,8 @@ pub(super) struct MergeState {
 
 impl Default for MergeState {
     fn default() -> Self {
-        let (lost_duration, has_yielded, examined_arrival_count, pending) = Default::default();
-        Self {
-            max_member_count: MAX_MEMBER_COUNT,
-            lost_duration,
-            has_yielded,
-            examined_arrival_count,
-            pending,
-        }
+        let (lost_duration, is_chosen, examined_arrival_count, pending) = Default::default();
+        Self { max_member_count: MAX_MEMBER_COUNT, lost_duration, is_chosen, examined_arrival_count, pending }
     }
 }
 
@@ -92,13 +86,20 @@ impl Query {
     /// Returns what all restarts for merges would have cost after one more.
     pub(super) fn compute_lost_duration(&self, now: Duration) -> Duration {
         let Phase::Running(execution) = &self.phase else { return self.merging.lost_duration };
-        self.merging.lost_duration + (now - execution.driver.recorder.get_start_time())
+        // Workers report their CPU time once a tick.
+        let thread_count = self.priority_state.as_ref().map_or(1, |state| state.thread_count);
+        let used_duration =
+            execution.cpu_time / thread_count + (now - execution.last_active_time).min(TICK_INTERVAL);
+        self.merging.lost_duration + used_duration.min(now - execution.driver.recorder.get_start_time())
     }
 
+    /// A restart saves one new member about a pass, and delays all others, and as many queries behind them.
     fn has_barely_started(&self, now: Duration) -> bool {
-        let duration = self.priority_state.as_ref().map_or(Duration::ZERO, |state| state.get_duration());
+        let duration = self.priority_state.as_ref().map_or(Duration::ZERO, |state| state.duration);
+        let lost_duration = self.compute_lost_duration(now);
         matches!(&self.phase, Phase::Running(execution) if execution.driver.is_reading())
-            && self.compute_lost_duration(now) < duration / RESTART_DIVISOR
+            && lost_duration < duration / RESTART_DIVISOR
+            && (lost_duration - self.merging.lost_duration) * 2 * (self.members.len() as u32) < duration
     }
 
     /// Whether the execution is expected to keep the bottleneck of its kind of query busy on all workers.
@@ -131,7 +132,9 @@ impl Scheduler {
         self.queries.values().any(|other| {
             let mut offered = other.merging.pending.iter().flat_map(|(request, _)| &request.units);
             offered.any(|(id, _)| *id == unit_id)
-                || other.is_saturating()
+                || !unit.is_running()
+                    && (other.is_saturating()
+                        || other.merging.is_chosen && matches!(other.phase, Phase::Requesting { .. }))
                     && unit.is_compatible(other)
                     && other.get_priority() < unit.get_priority()
         })
@@ -144,15 +147,12 @@ impl Scheduler {
             return false;
         }
         let forced_count = if let SharingMode::Forced(count) = leader.submission.sharing { count } else { 0 };
-        let options = MergeOptions {
-            is_forced: forced_count > 0,
-            may_omit_leader: !leader.is_running() && !leader.merging.has_yielded,
-        };
+        let may_yield = !leader.is_running() && !leader.merging.is_chosen;
         // A leader that must run next would hold up a more urgent unit, which leads a merge of its own.
         let placed = self.find_queries(|unit| {
             (matches!(unit.phase, Phase::Requesting { .. }) || unit.has_barely_started(now))
                 && leader.is_compatible(unit)
-                && (options.may_omit_leader || unit.get_priority() >= leader.get_priority())
+                && (may_yield || unit.get_priority() >= leader.get_priority())
         });
         let queued = self.queue.list_takeable(|id| leader.is_compatible(&self.queries[&id]));
         let (mut units, mut member_count, mut max_count) = (Vec::new(), 0, MAX_MEMBER_COUNT);
@@ -169,6 +169,17 @@ impl Scheduler {
         if member_count < forced_count && !leader.is_group() && now < leader.submitted_at + MERGE_TIMEOUT {
             return true;
         }
+        let is_due = |(unit_id, members): &(QueryId, Vec<QueryId>)| {
+            let mut times = members
+                .iter()
+                .map(|id| self.clock.convert_time(self.queries[id].submitted_at).as_micros() as u64);
+            *unit_id == leader_id
+                || may_yield
+                    && times
+                        .any(|time| leader.get_priority().is_some_and(|priority| time <= priority.deadline))
+        };
+        units.sort_by_cached_key(|unit| !is_due(unit));
+        let options = MergeOptions { is_forced: forced_count > 0, due_count: units.partition_point(is_due) };
         let shape = self.get_shape().filter(|_| units.len() > 1);
         let leader = self.queries.get_mut(&leader_id).expect("a leader exists");
         leader.merging.examined_arrival_count = self.arrival_count;
@@ -211,7 +222,7 @@ impl Scheduler {
             let has_yielded = !choice.unit_indexes.contains(&0);
             let deadline = priority.deadline - u64::from(has_yielded);
             if has_yielded {
-                (leader.merging.has_yielded, leader.merging.examined_arrival_count) = (true, 0);
+                leader.merging.examined_arrival_count = 0;
             } else if choice.plan.is_none() {
                 // Further arrivals must not keep it from starting.
                 leader.merging.examined_arrival_count = self.arrival_count;
@@ -240,6 +251,7 @@ impl Scheduler {
     /// Returns whether the unit is now outside the queue.
     fn take_from_queue(&mut self, unit_id: QueryId, now: Duration) -> bool {
         let unit = self.queries.get_mut(&unit_id).expect("a chosen unit exists");
+        unit.merging.is_chosen = true;
         let (Phase::Queued { .. }, Some(state)) = (&unit.phase, &mut unit.priority_state) else {
             return true;
         };

@@ -197,6 +197,7 @@ impl Scheduler {
                 if let Some(resource) = self.membership.record_speeds(connection, speeds, now) {
                     tracing::warn!(address = %self.membership.get_peer(connection).exchange_address, resource, "leaving out a slow worker");
                     self.avoid_worker(connection, &format!("has a slow {resource}"), now);
+                    self.revisit_waiting(now);
                 }
             }
             WorkerMessage::Granted(id) => self.set_granted(id, connection, true, now),
@@ -246,7 +247,8 @@ impl Scheduler {
         }
     }
 
-    /// Moves queries away from a worker for which a fault has just been recorded.
+    /// Moves queries away from a worker for which a fault has just been recorded. The caller then calls
+    /// [`Self::revisit_waiting`].
     fn avoid_worker(&mut self, connection: ConnectionId, symptom: &str, now: Duration) {
         let error = error!(
             ConnectionFailure,
@@ -254,7 +256,6 @@ impl Scheduler {
             self.membership.get_peer(connection).exchange_address
         );
         self.restart_queries(&[connection], &error, now);
-        self.revisit_waiting(now);
     }
 
     /// Returns the query of an execution that is requesting or running.

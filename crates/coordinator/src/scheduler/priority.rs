@@ -31,14 +31,17 @@ const PRIORITY_LEVEL_DELAY: Duration = Duration::from_secs(600);
 const INTERACTIVE_BUSY_TIME: Duration = Duration::from_secs(3);
 const MAX_BUSY_TIME: Duration = Duration::from_secs(14);
 const IDLE_TIME_FACTOR: u32 = 4;
+/// A medium query adds this many times its duration, so that no client can keep a large share of the cluster.
+const MEDIUM_CHARGE_FACTOR: u32 = 8;
 
 pub struct PriorityState {
     pub class: QueryClass,
     /// The cluster time from which the deadline counts. It is set when the query leaves the queue.
     pub origin: Option<Duration>,
+    max_deadline: u64,
     user_priority: UserPriority,
-    thread_count: u32,
-    duration: Duration,
+    pub thread_count: u32,
+    pub duration: Duration,
     /// The duration at which the query is ranked again.
     duration_limit: Duration,
 }
@@ -60,24 +63,39 @@ impl PriorityState {
         } else {
             return Self::new_long(estimated_cpu_time, thread_count, user_priority);
         };
-        Self { class, origin: None, user_priority, thread_count, duration, duration_limit }
+        Self {
+            class,
+            origin: None,
+            max_deadline: u64::MAX,
+            user_priority,
+            thread_count,
+            duration,
+            duration_limit,
+        }
     }
 
     /// Like [`Self::new`], for work that is long whatever it costs.
     pub fn new_long(estimated_cpu_time: Duration, thread_count: u32, user_priority: UserPriority) -> Self {
         let duration = estimated_cpu_time / thread_count;
         let duration_limit = (duration * OVERRUN_FACTOR).max(MIN_LONG_OVERRUN_DURATION);
-        Self { class: QueryClass::Long, origin: None, user_priority, thread_count, duration, duration_limit }
+        Self {
+            class: QueryClass::Long,
+            origin: None,
+            max_deadline: u64::MAX,
+            user_priority,
+            thread_count,
+            duration,
+            duration_limit,
+        }
     }
 
-    pub fn get_duration(&self) -> Duration {
-        self.duration
-    }
-
-    /// Moves the origin so that the deadline is no later than `deadline`.
+    /// Makes the deadline no later than `deadline`, until the query is ranked again.
     pub fn limit_deadline(&mut self, deadline: u64) {
-        let origin = Duration::from_micros(deadline).saturating_sub(self.get_delay());
-        self.origin = Some(self.origin.map_or(origin, |own| own.min(origin)));
+        self.max_deadline = self.max_deadline.min(deadline);
+    }
+
+    pub fn reset_origin(&mut self, origin: Duration) {
+        (self.origin, self.max_deadline) = (Some(origin), u64::MAX);
     }
 
     /// Returns the time from the origin to the deadline.
@@ -88,14 +106,17 @@ impl PriorityState {
     }
 
     pub fn get_priority(&self) -> Option<Priority> {
-        Some(Priority { class: self.class, deadline: (self.origin? + self.get_delay()).as_micros() as u64 })
+        Some(Priority {
+            class: self.class,
+            deadline: self.max_deadline.min((self.origin? + self.get_delay()).as_micros() as u64),
+        })
     }
 
     /// Assumes that a query that has overrun its limit needs several times as much, and so again each time that
     /// its CPU time doubles. Returns the new priority, if there is one.
     pub fn demote_on_overrun(&mut self, cpu_time: Duration) -> Option<Priority> {
         let used = Some(cpu_time / self.thread_count).filter(|used| *used > self.duration_limit)?;
-        (self.duration, self.duration_limit) = (used * 4, used * 2);
+        (self.duration, self.duration_limit, self.max_deadline) = (used * 4, used * 2, u64::MAX);
         if self.class == QueryClass::Short && used < MAX_MEDIUM_DURATION {
             (self.class, self.duration, self.duration_limit) =
                 (QueryClass::Medium, used, MAX_MEDIUM_DURATION);
@@ -127,6 +148,10 @@ pub fn identify_clients(submission: &Submission, plan: &QueryPlan) -> [u64; 2] {
 impl ClientActivity {
     pub fn is_interactive(&self, client_id: u64) -> bool {
         self.busy_times.get(&client_id).is_none_or(|busy_time| *busy_time < INTERACTIVE_BUSY_TIME)
+    }
+
+    pub fn charge_medium_query(&mut self, client_id: u64, duration: Duration) {
+        *self.busy_times.entry(client_id).or_default() += duration * MEDIUM_CHARGE_FACTOR;
     }
 
     pub fn advance_tick(&mut self, busy_client_ids: BTreeSet<u64>) {

@@ -80,6 +80,7 @@ pub(super) struct Placement {
     /// By partition.
     pub connections: Vec<ConnectionId>,
     pub partitions: BTreeMap<ConnectionId, u32>,
+    pub is_isolated: bool,
 }
 
 pub(super) struct Execution {

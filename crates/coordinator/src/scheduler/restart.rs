@@ -52,8 +52,24 @@ pub(super) struct Restart {
 impl Query {
     /// Returns whether a worker has crashed in each attempt but the last. The query then either kills workers, or
     /// has shared them with one that does. Such queries run one at a time, so that only the former fails.
-    pub(super) fn needs_isolated_retry(&self) -> bool {
+    pub(super) fn needs_isolation(&self, now: Duration) -> bool {
         self.restart.crash_count == MAX_CHARGE_COUNT - 1
+            && self
+                .restart
+                .pending
+                .as_ref()
+                .is_some_and(|restart| now < restart.failed_at + ISOLATION_TIMEOUT)
+    }
+
+    pub(super) fn is_retry_delayed(&self, now: Duration) -> bool {
+        let RestartState { pending: Some(Restart { cause, failed_at, .. }), charge_count, .. } =
+            &self.restart
+        else {
+            return false;
+        };
+        // A first spill failure is probably that of one disk, and a second that of storage which all workers share.
+        (cause.kind == ErrorKind::Io || cause.kind == ErrorKind::SpillFailure && *charge_count > 1)
+            && now < *failed_at + STORAGE_RETRY_DELAY * (1 << (charge_count - 1))
     }
 }
 
@@ -116,6 +132,7 @@ impl Scheduler {
         } else if !query.is_group() || owners.is_power_of_two() && error.kind.is_data_exception() {
             members.into_iter().for_each(|member| self.end_query(member, Err(error.clone()), now));
         } else {
+            tracing::warn!(member_count = members.len(), %error, "retrying the members of a shared pass alone");
             self.separate_members(members, now);
         }
     }
@@ -148,13 +165,15 @@ impl Scheduler {
 
     /// Restarts the queries that run on all of `workers`, if one of those is now left out.
     pub(super) fn restart_queries(&mut self, workers: &[ConnectionId], cause: &Error, now: Duration) {
+        let affected = self.find_queries(|query| workers.iter().all(|worker| query.is_running_on(*worker)));
+        if affected.is_empty() {
+            return;
+        }
         let usable = self.membership.list_usable();
         if workers.iter().any(|worker| usable.binary_search(worker).is_err()) {
-            for query_id in
-                self.find_queries(|query| workers.iter().all(|worker| query.is_running_on(*worker)))
-            {
-                self.restart_members(self.list_members(query_id), cause, now);
-            }
+            affected
+                .into_iter()
+                .for_each(|query_id| self.restart_members(self.list_members(query_id), cause, now));
         }
     }
 
@@ -202,25 +221,10 @@ impl Scheduler {
         query.statistics.retry_reason = Some(cause.message.clone());
         if let Some(state) = query.priority_state.as_mut().filter(|_| cause.kind == ErrorKind::Io) {
             // During an outage, it would otherwise use all its attempts before any later query had a turn.
-            state.origin = Some(self.clock.convert_time(now));
+            state.reset_origin(self.clock.convert_time(now));
         }
         let failed_width = query.plan.as_ref().map_or(0, |plan| plan.width);
         query.restart.pending = Some(Restart { cause, failed_at: now, failed_width });
         self.place_query(query_id, now);
-    }
-
-    pub(super) fn is_retry_delayed(&self, query_id: QueryId, now: Duration) -> bool {
-        let query = &self.queries[&query_id];
-        let Some(Restart { cause, failed_at, .. }) = &query.restart.pending else { return false };
-        let is_other_isolated = |(other_id, other): (&QueryId, &Query)| {
-            *other_id != query_id
-                && other.needs_isolated_retry()
-                && (other.is_running() || matches!(other.phase, Phase::Requesting { .. }))
-        };
-        cause.kind == ErrorKind::Io
-            && now < *failed_at + STORAGE_RETRY_DELAY * (1 << (query.restart.charge_count - 1))
-            || query.needs_isolated_retry()
-                && now < *failed_at + ISOLATION_TIMEOUT
-                && self.queries.iter().any(is_other_isolated)
     }
 }

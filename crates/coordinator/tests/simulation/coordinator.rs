@@ -204,11 +204,13 @@ impl Coordinator {
                 );
             }
             Directive::Merge(request) => {
-                let is_chosen = |&index: &usize| {
-                    index == 0 && !request.options.may_omit_leader || environment.random.random_bool(0.8)
-                };
-                let unit_indexes = Vec::from_iter((0..request.units.len()).filter(is_chosen));
-                let unit_indexes = if unit_indexes.is_empty() { vec![0] } else { unit_indexes };
+                let due_index = environment.random.random_range(0..request.options.due_count);
+                let is_chosen = |&index: &usize| index == due_index || environment.random.random_bool(0.8);
+                let mut unit_indexes = Vec::from_iter((0..request.units.len()).filter(is_chosen));
+                // Like the planner, some leaders make the same choice each time that they are asked.
+                if records[&request.units[0].1[0]].statement.seed.is_multiple_of(8) {
+                    unit_indexes = vec![request.options.due_count - 1];
+                }
                 let members = unit_indexes.iter().flat_map(|&index| &request.units[index].1);
                 let statements = Vec::from_iter(members.map(|member| records[member].statement));
                 let plan = (unit_indexes.len() > 1)

@@ -10,6 +10,7 @@ mod executor;
 mod plans;
 mod scenarios;
 mod scheduling;
+mod sharing;
 mod store;
 mod worker;
 mod world;

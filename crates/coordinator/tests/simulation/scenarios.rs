@@ -8,6 +8,7 @@ use plimsoll_protocol::execution::QueryId;
 use crate::coordinator::QueryRecord;
 use crate::environment::Fault;
 use crate::plans::Statement;
+use crate::worker::MAX_PEER_COUNT;
 use crate::world::{World, parse_limits};
 
 pub const HOUR: Duration = Duration::from_secs(3600);
@@ -165,7 +166,11 @@ fn a_query_that_keeps_killing_workers_fails() {
 
 #[test]
 fn the_neighbours_of_a_query_that_kills_workers_survive() {
-    let mut world = start_world(1, 8);
+    (1..=3).for_each(check_neighbours_of_crashing_query);
+}
+
+fn check_neighbours_of_crashing_query(coordinator_count: usize) {
+    let mut world = start_world(coordinator_count, 8);
     // The stall keeps the neighbours running through the first three crashes.
     world.inject_fault(Fault::StallDisk(7), Duration::from_secs(4));
     let query_ids = submit_queries(&mut world, 31, "ann", WIDE);
@@ -329,4 +334,22 @@ fn three_coordinators_run_31_queries_on_1000_workers_through_a_crash() {
     for record in world.records.values() {
         assert_eq!(record.starts.iter().map(|(_, workers)| workers.len()).collect::<Vec<_>>(), [1000, 999]);
     }
+}
+
+#[test]
+fn a_plan_is_no_wider_than_the_limit_on_peers() {
+    let mut world = start_world(1, MAX_PEER_COUNT as usize + 3);
+    let query_id = submit_queries(&mut world, 1, "ann", WIDE)[0];
+    world.run_until_answered();
+    check_all_succeeded(&world);
+    assert_eq!(world.records[&query_id].starts[0].1.len() as u64, MAX_PEER_COUNT + 1);
+}
+
+#[test]
+fn queries_outlast_storage_that_hangs_on_every_worker() {
+    let mut world = start_world(1, 4);
+    start_queries(&mut world, 31, Statement { estimated_memory_bytes: 1 << 30, ..WIDE });
+    (0..4).for_each(|worker| world.inject_fault(Fault::StallDisk(worker), Duration::from_secs(35)));
+    world.check_final_state();
+    check_all_succeeded(&world);
 }

@@ -101,7 +101,7 @@ fn a_session_that_never_pauses_loses_the_medium_class_until_it_does() {
         world.records[&query_id].priorities[0].class
     };
     let classes = [(); 4].map(|()| run_query(&mut world));
-    assert_eq!(classes, [QueryClass::Medium, QueryClass::Medium, QueryClass::Long, QueryClass::Long]);
+    assert_eq!(classes, [QueryClass::Medium, QueryClass::Long, QueryClass::Long, QueryClass::Long]);
     world.run_for(Duration::from_secs(5));
     assert_eq!(run_query(&mut world), QueryClass::Medium);
 }

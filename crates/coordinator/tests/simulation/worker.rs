@@ -15,6 +15,7 @@ use crate::executor::Execution;
 use crate::world::STEP_DURATION;
 
 pub const POOL_BYTES: u64 = 112 << 20;
+pub const MAX_PEER_COUNT: u64 = 1000;
 /// How long the transport and the stall detector take to notice a fault.
 const CUT_DETECTION_DURATION: Duration = Duration::from_millis(2700);
 const STALL_DETECTION_DURATION: Duration = Duration::from_secs(10);
@@ -111,6 +112,7 @@ impl Worker {
             pool_bytes: POOL_BYTES,
             admission_bytes: self.state.get_admission_bytes(),
             // Executions without this one worker place their splits by affinity.
+            max_peer_count: MAX_PEER_COUNT,
             has_input_cache: self.index != 2,
             status: self.measure_status(environment),
         };

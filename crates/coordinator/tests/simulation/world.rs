@@ -124,9 +124,22 @@ impl World {
     pub fn run_until_answered(&mut self) {
         let deadline = self.environment.now + COMPLETION_TIMEOUT;
         while self.coordinators.iter().flatten().any(|coordinator| !coordinator.live.is_empty()) {
-            assert!(self.environment.now < deadline, "queries hang");
+            assert!(self.environment.now < deadline, "queries hang: {:?}", self.list_wait_reasons());
             self.step();
         }
+    }
+
+    fn list_wait_reasons(&self) -> Vec<(usize, Option<String>)> {
+        let coordinators = self.coordinators.iter().flatten();
+        let queries =
+            coordinators.flat_map(|coordinator| coordinator.live.iter().map(move |id| (coordinator, *id)));
+        let reasons = queries.filter_map(|(coordinator, query_id)| {
+            let statistics = coordinator
+                .scheduler
+                .get_statistics(query_id, coordinator.read_clock(self.environment.now))?;
+            Some((coordinator.index, statistics.wait_reason))
+        });
+        reasons.collect()
     }
 
     pub fn step(&mut self) {

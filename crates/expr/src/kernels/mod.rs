@@ -62,6 +62,10 @@ pub(crate) fn plan_call<'a>(
         (Function::BuildMask, _) => {
             Ok(Plan::new(Box::new(mask::build_mask), arguments, std::iter::repeat(DataType::Boolean)))
         }
+        (&Function::SelectBits(bits), [_]) => {
+            let kernel: Kernel = Box::new(move |call| call.map_total(|mask: i64| mask & bits));
+            Ok(Plan::new(kernel, arguments, types))
+        }
         (Function::Not, [_]) => {
             let kernel: Kernel =
                 Box::new(|call| Ok(Arc::new(arrow::compute::not(call.arguments[0].array.as_boolean())?)));

@@ -55,6 +55,10 @@ impl Distributor<'_> {
         // A partial aggregation that does not halve its input passes rows on, those of hot groups too.
         let is_partial_bypassed = !keys.is_empty() && partial.row_count * 2.0 > input.get_row_count();
         let mut fragment = input;
+        if is_local && let Some(hot_rows) = self.take_hot_rows(&mut fragment) {
+            fragment = self.append_hot_groups(fragment, hot_rows, &spec, &columns);
+            spec = spec.build_merge_spec();
+        }
         let row_count = fragment.get_row_count();
         let has_float_sum =
             spec.aggregates.iter().any(|aggregate| aggregate.function == AggregateFunction::ExactFloatSum);

@@ -35,7 +35,11 @@ pub fn distribute_pass(
         let stage = (!source.relation.is_empty()).then(|| {
             let mut fragment = distributor.lower_relation(&source.relation, &source.columns);
             if !source.keys.is_empty() {
-                fragment = distributor.partition(fragment, &source.keys, width);
+                // As in a join, only the larger side spreads its hot keys.
+                fragment = match source.is_largest {
+                    true => distributor.partition_source(fragment, &source.keys, width),
+                    false => distributor.partition(fragment, &source.keys, width),
+                };
             }
             let layout = fragment.layout.clone();
             (distributor.add_stage(fragment, Output::FanOut), layout)
@@ -92,7 +96,10 @@ impl Distributor<'_> {
             partitioning: partitioning.collect::<Option<_>>().unwrap_or_default(),
             order: Vec::new(),
         };
-        let fragment = Fragment::new(kind, layout, row_count, &self.types);
+        let fragment = Fragment {
+            hot_key_stage: self.find_hot_key_stage(*stage),
+            ..Fragment::new(kind, layout, row_count, &self.types)
+        };
         self.total_cost += self.cost_model.get_output_cost(self.get_size(&fragment));
         fragment
     }
@@ -115,7 +122,8 @@ impl Distributor<'_> {
 
     /// Gives a spool stage of its own to each subscription that `fragment` would reach too late.
     pub(super) fn order_subscriptions(&mut self, fragment: &mut Fragment) {
-        if !fragment.node.list_subscriptions(&self.stages).is_empty() {
+        // A new spool can make another subscription late.
+        for _ in fragment.node.list_subscriptions(&self.stages) {
             let mut last = fragment.node.find_awaited_fan_out(&self.stages);
             self.spool_late_subscriptions(&mut fragment.node, fragment.layout.width, &mut last);
         }
@@ -127,8 +135,12 @@ impl Distributor<'_> {
                 *last = Some(subscription.stage)
             }
             NodeKind::Subscribe(_) => {
-                let fragment =
-                    Fragment { node: node.clone(), layout: Layout::new([], width), producers: Vec::new() };
+                let fragment = Fragment {
+                    node: node.clone(),
+                    layout: Layout::new([], width),
+                    producers: Vec::new(),
+                    hot_key_stage: None,
+                };
                 node.kind = NodeKind::ReadSpool(self.add_stage(fragment, Output::Spool));
             }
             _ => node

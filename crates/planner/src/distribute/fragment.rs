@@ -10,6 +10,8 @@ pub struct Fragment {
     pub layout: Layout,
     /// The stages whose exchanges this fragment receives.
     pub producers: Vec<StageId>,
+    /// If set, `node` filters and projects a subscription, which lacks the rows that this stage keeps for hot keys.
+    pub hot_key_stage: Option<StageId>,
 }
 
 /// Where a fragment's columns and rows are.
@@ -73,7 +75,12 @@ impl Layout {
 impl Fragment {
     pub fn new(kind: NodeKind, layout: Layout, row_count: f64, types: &[DataType]) -> Self {
         let types = layout.list_columns().into_iter().map(|column| types[column].clone()).collect();
-        Self { node: Node { kind, types, estimated_row_count: row_count as u64 }, layout, producers: vec![] }
+        Self {
+            node: Node { kind, types, estimated_row_count: row_count as u64 },
+            layout,
+            producers: vec![],
+            hot_key_stage: None,
+        }
     }
 
     pub fn get_row_count(&self) -> f64 {

@@ -113,16 +113,27 @@ impl Distributor<'_> {
         if !join.kind.emits_pairs() && join.probe.rows == RowOutput::None {
             return join.build_fragment(required, row_count, &self.types);
         }
-        let layout = Layout { is_width_fixed: true, ..join.build.fragment.layout.clone() };
-        let hot_rows = Fragment::new(NodeKind::ReadHotBuildRows(spool.stage), layout, 0.0, &self.types);
+        self.join_hot_rows(join, spool.stage, self.read_spool(&spool), required, row_count)
+    }
+
+    /// Returns `join`, followed by the join of `hot_probe_rows`, which `sender` has kept back from it.
+    pub(super) fn join_hot_rows(
+        &mut self,
+        join: Join,
+        sender: StageId,
+        hot_probe_rows: Fragment,
+        required: &ColumnSet,
+        row_count: f64,
+    ) -> Fragment {
+        let (layout, width) = (
+            Layout { is_width_fixed: true, ..join.build.fragment.layout.clone() },
+            hot_probe_rows.layout.width,
+        );
+        let hot_rows = Fragment::new(NodeKind::ReadHotBuildRows(sender), layout, 0.0, &self.types);
         let hot_rows = self.exchange(hot_rows, Distribution::Broadcast, width);
         let second = Join {
             build: Side { fragment: hot_rows, keys: join.build.keys.clone(), rows: RowOutput::None },
-            probe: Side {
-                fragment: self.read_spool(&spool),
-                keys: join.probe.keys.clone(),
-                rows: join.probe.rows,
-            },
+            probe: Side { fragment: hot_probe_rows, keys: join.probe.keys.clone(), rows: join.probe.rows },
             nulls_match: join.nulls_match.clone(),
             residual: join.residual.clone(),
             estimates: vec![],
@@ -133,13 +144,13 @@ impl Distributor<'_> {
         let NodeKind::Join { spec, .. } = &mut first.node.kind else {
             unreachable!("the fragment ends with its join")
         };
-        spec.hot_key_stage = Some(spool.stage);
+        spec.hot_key_stage = Some(sender);
         concatenate(first, second.build_fragment(required, 0.0, &self.types))
     }
 }
 
 /// Appends `second`, which has the same columns and width.
-fn concatenate(first: Fragment, second: Fragment) -> Fragment {
+pub fn concatenate(first: Fragment, second: Fragment) -> Fragment {
     let layout = Layout {
         is_width_fixed: first.layout.is_width_fixed || second.layout.is_width_fixed,
         partitioning: vec![],
@@ -147,5 +158,5 @@ fn concatenate(first: Fragment, second: Fragment) -> Fragment {
     };
     let (types, estimated_row_count) = (first.node.types.clone(), first.node.estimated_row_count);
     let node = Node { kind: NodeKind::Union(vec![first.node, second.node]), types, estimated_row_count };
-    Fragment { node, layout, producers: [first.producers, second.producers].concat() }
+    Fragment { node, layout, producers: [first.producers, second.producers].concat(), hot_key_stage: None }
 }

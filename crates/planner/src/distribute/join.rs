@@ -116,7 +116,7 @@ impl Distributor<'_> {
         } else {
             self.partition_sides([join.build, join.probe], &join.nulls_match, width)
         };
-        join.build_fragment(required, row_count, &self.types)
+        self.finish_join(join, required, row_count)
     }
 
     /// Returns the operands of an equality in one type, which hashing needs.

@@ -14,6 +14,7 @@ mod relays;
 mod resources;
 mod result;
 mod runtime_filters;
+mod shared_hot_keys;
 mod window;
 
 use std::sync::Arc;
@@ -136,6 +137,12 @@ impl<'a> Distributor<'a> {
         let input_columns = relation.operator.collect_input_columns(required);
         let mut inputs: Vec<_> =
             relation.inputs.iter().map(|input| self.lower_relation(input, &input_columns)).collect();
+        if !matches!(
+            relation.operator,
+            Operator::Filter(_) | Operator::Map(_) | Operator::Join { .. } | Operator::Aggregate { .. }
+        ) {
+            inputs = inputs.into_iter().map(|input| self.restore_hot_rows(input)).collect();
+        }
         let mut take_input = || inputs.remove(0);
         let fragment = match &relation.operator {
             Operator::Scan(scan) => self.lower_scan(scan, required, row_count),
@@ -197,6 +204,7 @@ impl<'a> Distributor<'a> {
 
     /// Ends the stage of `fragment`, and starts one of `width` that receives its rows.
     fn exchange(&mut self, fragment: Fragment, distribution: Distribution, width: u32) -> Fragment {
+        let fragment = self.restore_hot_rows(fragment);
         let fragment = self.end_branch(fragment);
         let size = self.get_size(&fragment);
         let copy_count = if distribution == Distribution::Broadcast { f64::from(width) } else { 1.0 };

@@ -74,8 +74,7 @@ impl Distributor<'_> {
         let routing = forced_routing.unwrap_or_else(|| traffic.choose_routing(shape.pool_bytes));
         let second_distribution =
             second_distribution.filter(|_| width > 1 && routing == ExchangeRouting::Relay);
-        let hops: &[Hop] =
-            if second_distribution.is_some() { &[Hop::ToRelay, Hop::FromRelay] } else { &[Hop::Direct] };
+        let hops = if second_distribution.is_some() { routing } else { ExchangeRouting::Direct }.list_hops();
         self.total_cost +=
             hops.iter().map(|&hop| traffic.get_network_cost(hop, shape.pool_bytes)).sum::<f64>();
         for &hop in hops.iter().filter(|_| !traffic.is_broadcast) {

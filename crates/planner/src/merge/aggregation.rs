@@ -8,32 +8,31 @@ use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
+use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::plan::AggregateFunction;
 use plimsoll_protocol::sharing::{MaskTest, MemberSet};
 
 use super::pass::{Part, Pass, Reading, Subscription, find_entry};
 use super::shape::build_reader;
 use crate::cost::CostModel;
-use crate::expression::{build_bigint, build_named_call, collect_columns, count_nodes, is_speculatable};
-use crate::relation::{Aggregate, ColumnId, ColumnSet, ColumnTypes, Expr, Operator, Relation};
+use crate::expression::{build_bigint, collect_columns, count_nodes, is_speculatable};
+use crate::relation::{Aggregate, ColumnId, ColumnSet, ColumnTypes, Expr, Operator, Query, Relation};
 
 /// All members of a class accept at least this part of the rows that it aggregates.
-const MIN_COMMON_FRACTION: f64 = 0.85;
-/// With more groups for each row, merging them costs a member about as much as aggregating the rows.
-const MAX_GROUP_FRACTION: f64 = 0.3;
+pub const MIN_COMMON_FRACTION: f64 = 0.85;
 /// Inlining definitions could otherwise take exponential space.
 const MAX_EXPRESSION_NODE_COUNT: usize = 256;
 
 type Call = (AggregateFunction, Option<Expr>);
 
 /// A member's aggregation directly over one of its readers, in terms of the pass's columns.
-struct Grouping {
+pub(super) struct Grouping {
     member: usize,
     slot: usize,
-    keys: Vec<Expr>,
+    pub keys: Vec<Expr>,
     calls: Vec<Call>,
-    row_count: f64,
-    group_count: f64,
+    pub row_count: f64,
+    pub group_count: f64,
 }
 
 /// Groupings that share an aggregation.
@@ -54,15 +53,15 @@ struct Groups {
 fn inline_columns(
     relation: &Relation,
     reader_index: usize,
-    reading: &Reading,
+    columns: &[(ColumnId, Expr)],
     types: &ColumnTypes,
 ) -> Option<HashMap<ColumnId, Expr>> {
     match &relation.operator {
         Operator::ReadShared { index, .. } if *index == reader_index => {
-            Some(reading.columns.iter().cloned().collect())
+            Some(columns.iter().cloned().collect())
         }
         Operator::Map(definitions) => {
-            let mut columns = inline_columns(&relation.inputs[0], reader_index, reading, types)?;
+            let mut columns = inline_columns(&relation.inputs[0], reader_index, columns, types)?;
             for (column, expr) in definitions {
                 let inlined = expr.replace_columns(&|input| columns[&input].clone());
                 if !is_speculatable(expr, types) || count_nodes(&inlined) > MAX_EXPRESSION_NODE_COUNT {
@@ -84,30 +83,37 @@ fn is_above_reader(relation: &Relation, reader_index: usize) -> bool {
     }
 }
 
-impl Part {
-    fn find_grouping(&mut self, member: usize, slot: usize, reading: &Reading) -> Option<Grouping> {
-        let (reader_index, types, mut found) =
-            (self.query.shared.len() + slot, self.query.types.clone(), None);
-        self.visit_relations(&mut |relation| {
-            if let Operator::Aggregate { keys, aggregates } = &relation.operator
-                && let Some(columns) = inline_columns(&relation.inputs[0], reader_index, reading, &types)
-            {
-                found = Some(Grouping {
-                    member,
-                    slot,
-                    keys: keys.iter().map(|key| columns[key].clone()).collect(),
-                    calls: aggregates
-                        .iter()
-                        .map(|(_, call)| (call.function, call.column.map(|column| columns[&column].clone())))
-                        .collect(),
-                    row_count: relation.inputs[0].row_count,
-                    group_count: relation.row_count,
-                });
-            }
-        });
-        found
+/// Returns the grouping over the reader of `slot`, whose `columns` are given over those of the pass.
+pub(super) fn find_grouping(
+    query: &Query,
+    member: usize,
+    slot: usize,
+    columns: &[(ColumnId, Expr)],
+) -> Option<Grouping> {
+    let mut pending = Vec::from_iter(query.list_trees());
+    while let Some(relation) = pending.pop() {
+        if let Operator::Aggregate { keys, aggregates } = &relation.operator
+            && let Some(columns) =
+                inline_columns(&relation.inputs[0], query.shared.len() + slot, columns, &query.types)
+        {
+            return Some(Grouping {
+                member,
+                slot,
+                keys: keys.iter().map(|key| columns[key].clone()).collect(),
+                calls: aggregates
+                    .iter()
+                    .map(|(_, call)| (call.function, call.column.map(|column| columns[&column].clone())))
+                    .collect(),
+                row_count: relation.inputs[0].row_count,
+                group_count: relation.row_count,
+            });
+        }
+        pending.extend(&relation.inputs);
     }
+    None
+}
 
+impl Part {
     /// Makes the aggregation over the reader of `slot` merge groups, whose columns are the pass's `sources`.
     fn merge_shared_groups(&mut self, slot: usize, sources: Vec<ColumnId>, row_count: f64) {
         let (reader_index, mut types, mut states) =
@@ -143,17 +149,16 @@ impl Pass {
         cost_model: &CostModel,
     ) -> Result<()> {
         let mut groupings = Vec::new();
-        for (member, (part, readings)) in parts.iter_mut().zip(&*readings).enumerate() {
+        for (member, (part, readings)) in parts.iter().zip(&*readings).enumerate() {
             for (slot, reading) in
                 readings.iter().enumerate().filter_map(|(slot, reading)| Some((slot, reading.as_ref()?)))
             {
-                groupings
-                    .extend(part.find_grouping(member, slot, reading).map(|grouping| (grouping, reading)));
+                groupings.extend(
+                    find_grouping(&part.query, member, slot, &reading.columns)
+                        .map(|grouping| (grouping, reading)),
+                );
             }
         }
-        groupings.retain(|(grouping, _)| {
-            is_forced || grouping.group_count <= grouping.row_count * MAX_GROUP_FRACTION
-        });
         groupings.sort_by(|left, right| right.0.row_count.total_cmp(&left.0.row_count));
         let mut classes = Vec::<Class>::new();
         for (grouping, reading) in groupings {
@@ -226,10 +231,16 @@ impl Pass {
             (row_count * (1.0 - self.estimate_common_fraction(&class.sides, class.members))).max(group_count);
         let other_group_count = other_row_count.min(group_count * class.groupings.len() as f64);
         let mask_keys = tests.iter().map(|test| {
-            build_named_call("&", [Expr::Column(test.column), build_bigint(test.bits)], DataType::Int64)
+            Expr::build_call(
+                Function::SelectBits(test.bits),
+                vec![Expr::Column(test.column)],
+                DataType::Int64,
+            )
         });
         let masked_keys = Vec::from_iter(keys.iter().cloned().chain(mask_keys));
+        let is_local = !self.sources[class.source].keys.is_empty() || cost_model.shape.worker_count == 1;
         let groups = if tests.is_empty()
+            || is_local
             || 2.0 * group_count * f64::from(cost_model.shape.worker_count) > row_count
         {
             self.build_groups(all_rows, masked_keys, &calls, [row_count, group_count])?

@@ -12,10 +12,14 @@ use plimsoll_scan::CombinedScans;
 use tokio::runtime::Handle;
 
 use super::MergeableQuery;
-use super::pass::estimate_input_rows;
-use super::shape::{Shape, Usage};
+use super::aggregation::{MIN_COMMON_FRACTION, find_grouping};
+use super::pass::{estimate_input_rows, find_entry};
+use super::shape::{Remainder, Shape, Usage};
+use crate::ClusterShape;
 use crate::cost::{CostModel, Size};
 use crate::expression::collect_columns;
+use crate::relation::Expr;
+use crate::traffic::Traffic;
 
 /// A group's minimum reservation is at most about this part of the pool, of which admission grants half.
 const MAX_MINIMUM_FRACTION: f64 = 0.375;
@@ -23,6 +27,14 @@ const MAX_MINIMUM_FRACTION: f64 = 0.375;
 const KEPT_MINIMUM_FRACTION: f64 = 0.4;
 /// For each query that waits now, this many more are assumed to arrive before the last has finished.
 const FUTURE_QUERY_FACTOR: f64 = 1.0;
+/// More groups for each row than this are usually only an upper bound.
+const MAX_GROUP_FRACTION: f64 = 0.3;
+/// The part of the pool that the join gets before it spills.
+const STATE_FRACTION: f64 = 0.7;
+/// Spilling a row, which includes partitioning it and reading it back, costs as much as this many exchanges.
+const SPILL_COST_FACTOR: f64 = 2.0;
+/// A pass costs this much more if its members' own state would fill the pool.
+const MAX_CONTENTION: f64 = 0.6;
 const MAX_SHAPE_COUNT: usize = 8;
 /// Of one member's predicates and mask test, for each row of the pass.
 const MASK_COST: f64 = 0.3;
@@ -52,6 +64,10 @@ struct Demand {
     join_inputs: [InputDemand; 2],
     /// Of what the members do not share.
     own_cost: f64,
+    /// Of the aggregations over nearly all rows, by their keys. Members are expected to share each.
+    aggregation_costs: Vec<(Vec<Expr>, f64)>,
+    /// What the members' own joins and groupings hold on one worker during the pass.
+    state_bytes: f64,
     minimum_bytes: f64,
     member_count: usize,
 }
@@ -69,7 +85,12 @@ impl Demand {
             input.column_bytes.extend(&other.column_bytes);
             input.filter_count += other.filter_count;
         }
+        for (keys, cost) in &other.aggregation_costs {
+            let known = find_entry(&mut sum.aggregation_costs, keys.clone());
+            *known = known.max(*cost);
+        }
         sum.own_cost += other.own_cost;
+        sum.state_bytes += other.state_bytes;
         sum.minimum_bytes += other.minimum_bytes;
         sum.member_count += other.member_count;
         sum
@@ -78,6 +99,7 @@ impl Demand {
 
 struct PassModel<'a> {
     cost_model: &'a CostModel,
+    shape: &'a Shape,
     is_partitioned: bool,
     /// By side, the rows that all offered queries together read.
     row_counts: [f64; 2],
@@ -85,7 +107,7 @@ struct PassModel<'a> {
 
 impl PassModel<'_> {
     fn describe_usage(&self, usage: &Usage) -> Demand {
-        let (member, columns) = (usage.member, usage.build_remainder().columns);
+        let (member, Remainder { query, columns }) = (usage.member, usage.build_remainder());
         let mut demand = Demand {
             minimum_bytes: member.minimum_bytes as f64 * KEPT_MINIMUM_FRACTION,
             member_count: 1,
@@ -110,39 +132,85 @@ impl PassModel<'_> {
             Some(join) => (join.row_count, join.deferred_join_count as f64),
             None => (usage.iterate_scans().map(|(_, site)| site.row_count).sum(), 0.0),
         };
-        if usage.join.is_some() {
+        if let Some(join) = usage.join {
             demand.join_inputs = demand.inputs.clone();
+            let others =
+                member.sites.scans.iter().enumerate().filter(|(index, _)| !join.scans.contains(index));
+            let sizes = others.map(|(_, site)| Size {
+                row_count: site.row_count,
+                row_bytes: member
+                    .lock_estimator()
+                    .get_row_bytes(site.scan.columns.iter().map(|(column, _)| *column)),
+            });
+            demand.state_bytes = sizes.map(Size::get_state_bytes).sum();
+        } else {
+            demand.state_bytes = member.memory_bytes as f64;
         }
         let step_cost = row_count * MEMBER_ROW_COST;
-        demand.own_cost =
-            (member.cost - self.compute_cost(&demand)).max(step_cost) + step_cost * deferred_count;
+        demand.own_cost = ((member.cost - self.compute_cost(&demand)) / self.compute_slowdown(&demand))
+            .max(step_cost)
+            + step_cost * deferred_count;
+        let is_nearly_complete =
+            usage.iterate_scans().all(|(side, _)| demand.inputs[side].row_fraction >= MIN_COMMON_FRACTION);
+        if let Some(grouping) = find_grouping(&query, 0, 0, &self.shape.convert_columns(&columns).concat())
+            && is_nearly_complete
+        {
+            let shared_cost =
+                demand.own_cost * (1.0 - (grouping.group_count / grouping.row_count).min(MAX_GROUP_FRACTION));
+            demand.own_cost -= shared_cost;
+            demand.aggregation_costs.push((grouping.keys, shared_cost));
+        }
         demand
     }
 
+    fn compute_sizes(&self, inputs: &[InputDemand; 2]) -> [Size; 2] {
+        [0, 1].map(|side| Size {
+            row_count: self.row_counts[side] * inputs[side].row_fraction,
+            row_bytes: inputs[side].column_bytes.values().sum::<f64>() + inputs[side].filter_count / 8.0,
+        })
+    }
+
     fn compute_cost(&self, demand: &Demand) -> f64 {
-        let get_sizes = |inputs: &[InputDemand; 2]| {
-            [0, 1].map(|side| Size {
-                row_count: self.row_counts[side] * inputs[side].row_fraction,
-                row_bytes: inputs[side].column_bytes.values().sum::<f64>() + inputs[side].filter_count / 8.0,
-            })
-        };
-        let input_costs = get_sizes(&demand.inputs).into_iter().zip(&demand.inputs).map(|(size, input)| {
-            size.get_scan_cost()
-                + size.row_count * input.filter_count * MASK_COST
-                + f64::from(self.is_partitioned) * size.get_exchange_cost()
-        });
-        let ([left, right], width) =
-            (get_sizes(&demand.join_inputs), f64::from(self.cost_model.shape.worker_count));
-        let get_join_cost =
-            |build, probe| self.cost_model.get_local_join_cost(true, build, probe, width, width);
+        let input_costs =
+            self.compute_sizes(&demand.inputs).into_iter().zip(&demand.inputs).map(|(size, input)| {
+                size.get_scan_cost()
+                    + size.row_count * input.filter_count * MASK_COST
+                    + f64::from(self.is_partitioned) * self.compute_shuffle_cost(size)
+            });
+        let mut sizes = self.compute_sizes(&demand.join_inputs);
+        sizes.sort_by(|left, right| left.get_state_bytes().total_cmp(&right.get_state_bytes()));
+        let ([build, probe], cluster) = (sizes, &self.cost_model.shape);
         let output = Size {
-            row_count: left.row_count.max(right.row_count),
-            row_bytes: left.row_bytes + right.row_bytes,
+            row_count: build.row_count.max(probe.row_count),
+            row_bytes: build.row_bytes + probe.row_bytes,
         };
-        demand.own_cost
-            + input_costs.sum::<f64>()
-            + get_join_cost(left, right).min(get_join_cost(right, left))
-            + self.cost_model.get_output_cost(output)
+        let join_cost =
+            build.get_build_cost() + probe.get_probe_cost(build) + self.cost_model.get_output_cost(output);
+        let state_bytes = build.get_state_bytes() / f64::from(cluster.worker_count);
+        let spilled_fraction = (1.0 - cluster.pool_bytes as f64 * STATE_FRACTION / state_bytes).max(0.0);
+        let cost = input_costs.sum::<f64>()
+            + join_cost
+            + demand.own_cost
+            + demand.aggregation_costs.iter().map(|(_, cost)| cost).sum::<f64>()
+            + spilled_fraction * (build.get_exchange_cost() + probe.get_exchange_cost()) * SPILL_COST_FACTOR;
+        cost * self.compute_slowdown(demand)
+    }
+
+    fn compute_slowdown(&self, demand: &Demand) -> f64 {
+        1.0 + MAX_CONTENTION * (demand.state_bytes / self.cost_model.shape.pool_bytes as f64).min(1.0)
+    }
+
+    fn compute_shuffle_cost(&self, size: Size) -> f64 {
+        let ClusterShape { worker_count, pool_bytes, .. } = self.cost_model.shape;
+        let traffic = Traffic {
+            size,
+            relayed_row_count: size.row_count,
+            sender_count: worker_count,
+            destination_count: worker_count,
+            is_broadcast: false,
+        };
+        let hops = traffic.choose_routing(pool_bytes).list_hops().iter();
+        hops.map(|&hop| size.get_exchange_cost() + traffic.get_network_cost(hop, pool_bytes)).sum()
     }
 
     fn is_admissible(&self, demand: &Demand) -> bool {
@@ -184,6 +252,7 @@ pub fn choose_batch<'a>(
         let usages = Vec::from_iter(fitting.iter().flat_map(|(_, usages)| usages.clone()));
         let model = PassModel {
             cost_model,
+            shape: &shape,
             is_partitioned: !shape.0[0].keys.is_empty(),
             row_counts: estimate_input_rows(&shape, &usages, runtime)?,
         };
@@ -271,13 +340,14 @@ fn order_candidates<'a>(
     }));
     let mut total = Demand::default();
     for index in 0..candidates.len() {
-        if index > 0 || options.may_omit_leader && !options.is_forced {
-            let total_cost = model.compute_cost(&total);
-            candidates[index..].sort_by_cached_key(|Candidate { demand, .. }| {
-                ((model.compute_cost(&total.combine_with(demand)) - total_cost) / demand.member_count as f64)
-                    as u64
-            });
-        }
+        let due_count =
+            candidates.iter().filter(|candidate| candidate.unit_index < options.due_count).count();
+        let end = if index == 0 { due_count } else { candidates.len() };
+        let total_cost = model.compute_cost(&total);
+        candidates[index..end].sort_by_cached_key(|Candidate { demand, .. }| {
+            ((model.compute_cost(&total.combine_with(demand)) - total_cost) / demand.member_count as f64)
+                as u64
+        });
         total = total.combine_with(&candidates[index].demand);
     }
     candidates

@@ -40,6 +40,7 @@ pub struct MergeableQuery {
     sites: Sites,
     cost: f64,
     minimum_bytes: u64,
+    memory_bytes: u64,
 }
 
 impl MergeableQuery {
@@ -60,6 +61,7 @@ impl MergeableQuery {
             sites,
             cost,
             minimum_bytes,
+            memory_bytes: plan.estimated_memory_bytes,
         })
     }
 

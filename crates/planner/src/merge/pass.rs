@@ -2,7 +2,7 @@
 //!
 //! The pass has column ids of its own. The first are those of its tables' schemas, in order.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use arrow::datatypes::DataType;
 use plimsoll_page::get_decoded_width;
@@ -37,6 +37,8 @@ pub struct Source {
     pub columns: ColumnSet,
     /// The rows are first partitioned by these, if there are any.
     pub keys: Vec<ColumnId>,
+    /// Whether these are the rows of the pass's larger table.
+    pub is_largest: bool,
 }
 
 pub struct Pass {
@@ -82,6 +84,15 @@ impl Mask {
 impl Shape {
     fn convert_expr(&self, side: usize, expr: &PositionalExpr) -> Expr {
         expr.replace_columns(&|index| Expr::Column(self.get_column(side, index)))
+    }
+
+    pub(super) fn convert_columns(
+        &self,
+        columns: &[BTreeMap<ColumnId, PositionalExpr>; 2],
+    ) -> [Vec<(ColumnId, Expr)>; 2] {
+        [0, 1].map(|side| {
+            columns[side].iter().map(|(column, expr)| (*column, self.convert_expr(side, expr))).collect()
+        })
     }
 
     fn get_column(&self, side: usize, index: usize) -> ColumnId {
@@ -196,7 +207,12 @@ impl Pass {
     }
 
     pub(super) fn add_source(&mut self, relation: Relation, keys: Vec<ColumnId>) -> usize {
-        self.sources.push(Source { relation, columns: keys.iter().copied().collect(), keys });
+        self.sources.push(Source {
+            relation,
+            columns: keys.iter().copied().collect(),
+            keys,
+            is_largest: false,
+        });
         self.sources.len() - 1
     }
 
@@ -306,9 +322,7 @@ pub fn build_pass(
             estimator: usage.member.lock_estimator().clone(),
             subscriptions: Default::default(),
         });
-        columns.push([0, 1].map(|side| {
-            own[side].iter().map(|(column, expr)| (*column, shape.convert_expr(side, expr))).collect()
-        }));
+        columns.push(shape.convert_columns(&own));
     }
     let join_members = collect_members(usages, |usage| usage.join.is_some());
     let (mut side_sources, mut join_inputs) = ([0; 2], <[(Relation, Vec<ColumnId>); 2]>::default());
@@ -317,6 +331,7 @@ pub fn build_pass(
     sides.sort_by_key(|(side, _)| {
         usages.iter().filter_map(|usage| usage.scans[*side]).map(|site| site.row_count as u64).max()
     });
+    let largest_side = sides[sides.len() - 1].0;
     for (side, definition) in sides {
         let keys = Vec::from_iter(definition.keys.iter().map(|key| shape.convert_expr(side, key)));
         let exprs = Vec::from_iter(
@@ -345,6 +360,7 @@ pub fn build_pass(
         if usages.iter().any(|usage| usage.join.is_none() && usage.scans[side].is_some()) {
             let row_count = input.row_count;
             side_sources[side] = pass.add_source(std::mem::take(&mut input), keys.clone());
+            pass.sources[side_sources[side]].is_largest = side == largest_side;
             if join_members != 0 {
                 let joined = columns.iter().zip(usages).filter(|(_, usage)| usage.join.is_some());
                 join_columns

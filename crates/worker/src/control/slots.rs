@@ -166,12 +166,15 @@ impl Slots {
                 planned.try_take(&slot.request);
             }
         }
+        let isolated = self.slots.values().filter(|slot| slot.request.is_isolated);
+        let mut is_isolation_granted = isolated.clone().any(|slot| slot.state != GrantState::Waiting);
+        let mut is_isolation_planned = isolated.clone().any(Slot::is_running);
         let mut slots = Vec::from_iter(self.slots.values_mut());
         slots.sort_by_key(|slot| (slot.priority.deadline, slot.request.execution_id));
 
         let (mut class_claims, mut effects) = ([[Claims::default(); 2]; QueryClass::ALL.len()], Vec::new());
         for slot in slots {
-            let SlotRequest { execution_id, estimated_memory_bytes, .. } = slot.request;
+            let SlotRequest { execution_id, estimated_memory_bytes, is_isolated, .. } = slot.request;
             let expected_bytes = estimated_memory_bytes.min(self.pool_bytes);
             let [all_claims, running_claims] = &mut class_claims[slot.priority.class as usize];
             // A request suspends nothing, because it may be waiting for the minimum of a later execution.
@@ -198,6 +201,7 @@ impl Slots {
                 }
                 continue;
             }
+            fits &= !(is_isolated && std::mem::replace(&mut is_isolation_planned, true));
             if fits && !planned.try_take(&slot.request) {
                 // No later request may take the shared capacity that this one is waiting for.
                 (fits, planned.shared_bytes) = (false, 0);
@@ -205,7 +209,12 @@ impl Slots {
             if !fits && slot.state == GrantState::Granted {
                 slot.state = GrantState::Recalled;
                 effects.push(Effect::Send(slot.connection, WorkerMessage::Recalled(execution_id)));
-            } else if fits && slot.state == GrantState::Waiting && free.try_take(&slot.request) {
+            } else if fits
+                && slot.state == GrantState::Waiting
+                && !(is_isolated && is_isolation_granted)
+                && free.try_take(&slot.request)
+            {
+                is_isolation_granted |= is_isolated;
                 slot.state = GrantState::Granted;
                 effects.push(Effect::Send(slot.connection, WorkerMessage::Granted(execution_id)));
             }

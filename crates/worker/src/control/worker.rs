@@ -157,6 +157,7 @@ impl Worker {
             pool_bytes: self.budget.pool_bytes as u64,
             admission_bytes: state.get_admission_bytes(),
             cluster_time: state.clock.convert_time(self.start_time.elapsed()),
+            max_peer_count: self.budget.max_peer_count as u64,
             has_input_cache: self.config.input_cache_size.as_u64() > 0,
             status,
         }

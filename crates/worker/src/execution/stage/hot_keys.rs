@@ -27,6 +27,7 @@ fn find_hot_key_stage(node: &Node) -> Option<StageId> {
     match &node.kind {
         NodeKind::ReadSpool(stage) | NodeKind::ReadHotBuildRows(stage) => Some(*stage),
         NodeKind::Aggregate { input, spec } if !spec.keys.is_empty() => find_hot_key_stage(input),
+        NodeKind::Filter { input, .. } | NodeKind::Project { input, .. } => find_hot_key_stage(input),
         _ => None,
     }
 }
@@ -115,16 +116,14 @@ impl<'a> StageRunner<'a> {
         Ok(output.prepend(PipelineNode::new_streaming(filter, &context), &run.node.types))
     }
 
+    /// Several stages of a merged plan may join the rows of one `sender`, each with a broadcaster of its own.
     fn find_broadcaster(&self, sender: StageId) -> Option<StageId> {
-        let is_broadcaster =
-            |root: &Node| matches!(root.kind, NodeKind::ReadHotBuildRows(other) if other == sender);
-        self.execution
-            .spec
-            .plan
-            .stages
-            .iter()
-            .position(|stage| is_broadcaster(&stage.root))
-            .map(StageId::from_index)
+        let stages = &self.execution.spec.plan.stages;
+        let skip_relay = |source: StageId| {
+            if let NodeKind::Receive(producer) = stages[source].root.kind { producer } else { source }
+        };
+        let mut sources = self.stage.root.list_source_stages().into_iter().map(skip_relay);
+        sources.find(|&source| stages[source].root.kind == NodeKind::ReadHotBuildRows(sender))
     }
 
     fn report_hot_keys(&self, stage: StageId, hashes: Vec<u64>) {

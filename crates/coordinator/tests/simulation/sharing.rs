@@ -1,0 +1,55 @@
+//! When queries are merged into groups.
+
+use std::time::Duration;
+
+use crate::environment::Fault;
+use crate::plans::Statement;
+use crate::scenarios::{WIDE, check_all_succeeded, start_queries, start_world, submit_queries};
+use crate::world::World;
+
+const SHARED: Statement = Statement { table: Some(0), ..WIDE };
+
+fn find_largest_running_group(world: &World) -> u32 {
+    let (coordinator, now) = (world.coordinators[0].as_ref().unwrap(), world.environment.now);
+    let statistics = coordinator.live.iter().filter_map(|id| coordinator.scheduler.get_statistics(*id, now));
+    statistics.filter(|it| it.wait_reason.is_none()).map(|it| it.shared_with_count + 1).max().unwrap_or(0)
+}
+
+#[test]
+fn a_burst_becomes_one_group_although_each_query_would_get_a_slot() {
+    let mut world = start_world(1, 4);
+    start_queries(&mut world, 31, SHARED);
+    assert!(find_largest_running_group(&world) > 20);
+    world.check_final_state();
+    check_all_succeeded(&world);
+}
+
+#[test]
+fn cheap_queries_and_those_of_another_priority_or_table_stay_out() {
+    let mut world = start_world(1, 4);
+    let outsiders = [
+        ("ann", Statement { estimated_cpu_ms: 1, ..SHARED }),
+        ("high", SHARED),
+        ("ann", Statement { table: Some(1), ..SHARED }),
+    ]
+    .map(|(user_name, statement)| submit_queries(&mut world, 1, user_name, statement)[0]);
+    start_queries(&mut world, 8, SHARED);
+    world.check_final_state();
+    assert_eq!(outsiders.map(|query_id| world.records[&query_id].statistics.shared_with_count), [0; 3]);
+    assert!(world.records.values().any(|record| record.statistics.shared_with_count > 0));
+}
+
+#[test]
+fn repeated_faults_shrink_a_group() {
+    let mut world = start_world(1, 8);
+    world.inject_fault(Fault::StallDisk(7), Duration::from_secs(8));
+    start_queries(&mut world, 24, SHARED);
+    let sizes = [0, 1].map(|worker| {
+        world.inject_fault(Fault::PowerOffWorker(worker), Duration::from_secs(60));
+        world.run_for(Duration::from_millis(2990));
+        find_largest_running_group(&world)
+    });
+    assert!(sizes[0] > 12 && (2..=12).contains(&sizes[1]), "{sizes:?}");
+    world.check_final_state();
+    check_all_succeeded(&world);
+}
