@@ -65,6 +65,7 @@ pub fn encode_partitions(batch: &Batch, partitioning: &Partitioning) -> EncodedP
     let bound_page_bytes = |page: &Page| {
         page_overhead_bytes + get_plane_bytes(page) + if contents.is_empty() { 0 } else { page.string_bytes }
     };
+    // Callers reserve memory for one copy of a long row, so `bytes` must never grow.
     let mut bytes = Vec::with_capacity(pages.iter().map(bound_page_bytes).sum::<usize>() + BLOCK_BYTES);
     let mut offsets = vec![(0, 0); partitioning.get_partition_count() + 1];
     let mut string_bytes = vec![0; partitioning.get_partition_count()];
@@ -74,7 +75,7 @@ pub fn encode_partitions(batch: &Batch, partitioning: &Partitioning) -> EncodedP
         bytes.extend_from_slice(&codings);
         page.plane_offset = bytes.len();
         bytes.resize(bytes.len() + get_plane_bytes(page), 0);
-        contents.iter().for_each(|content| content.write_content(page.rows, page.string_bytes, &mut bytes));
+        contents.iter().for_each(|content| content.write_content(page.rows, &mut bytes));
         let decoded_bytes = row_count * sizes.fixed_bytes + page.string_bytes;
         let header = PageHeader { encoded_bytes: bytes.len() - start, row_count, decoded_bytes };
         bytes[start..][..HEADER_BYTES].copy_from_slice(&header.to_bytes());
@@ -160,5 +161,21 @@ impl RowSizes {
             (row_count, string_bytes) = (row_count + 1, string_bytes + size);
         }
         (row_count, string_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, StringViewArray};
+
+    use super::*;
+
+    #[test]
+    fn a_row_of_several_long_strings_is_allocated_once() {
+        let column: ArrayRef = Arc::new(StringViewArray::from_iter_values(["x".repeat(1 << 20)]));
+        let pages = encode_batch(&Batch::new(vec![column; 3], 1));
+        assert!(pages.bytes.capacity() < (3 << 20) + 1024);
     }
 }

@@ -39,11 +39,14 @@ impl ContentWriter {
         }
     }
 
-    /// Appends the content of `rows`, whose strings total at most `max_length`.
-    pub fn write_content(&self, rows: &[u32], max_length: usize, output: &mut Vec<u8>) {
+    /// Appends the content of `rows`.
+    ///
+    /// # Panics
+    /// If `output` lacks the capacity for the prefix, the strings and [`BLOCK_BYTES`].
+    pub fn write_content(&self, rows: &[u32], output: &mut Vec<u8>) {
         output.extend_from_slice(&[0; CONTENT_PREFIX_BYTES]);
         let start = output.len();
-        self.copy_strings(rows, max_length, output);
+        self.copy_strings(rows, output);
         let mut prefix = (output.len() - start) as u32;
         // Scratch for a single row, which may be of any size, is sized by its encoded bytes.
         if rows.len() > 1 && self.alphabet.as_ref().is_some_and(|alphabet| alphabet.try_pack(output, start)) {
@@ -52,8 +55,7 @@ impl ContentWriter {
         output[start - CONTENT_PREFIX_BYTES..start].copy_from_slice(&prefix.to_le_bytes());
     }
 
-    fn copy_strings(&self, rows: &[u32], max_length: usize, output: &mut Vec<u8>) {
-        output.reserve(max_length + BLOCK_BYTES);
+    fn copy_strings(&self, rows: &[u32], output: &mut Vec<u8>) {
         let total_length = vectorize! {
             let (views, buffers, lengths) = (self.strings.get_views(), &self.buffers[..], &self.lengths[..]);
             let (spare, mut end) = (output.spare_capacity_mut(), 0);
