@@ -84,6 +84,21 @@ def test_relays_merge_groups_only_if_that_removes_rows_or_is_forced(freight_clus
     assert "Partial aggregate [SumCounts" in forced_plan
 
 
+@pytest.mark.parametrize("join_count, has_optional_stages", [(4, True), (40, False)])
+def test_plan_omits_optional_stages_to_be_admitted(freight_cluster, join_count, has_optional_stages):
+    joins = (
+        f"SELECT a.route_id FROM routes a JOIN routes b USING (route_id) WHERE b.route_id <> {-1 - index}"
+        for index in range(join_count)
+    )
+    sql = f"SELECT count(*) FROM ({' UNION ALL '.join(joins)}) matches"
+    expected_row_count = join_count * freight_cluster.fetch_value("SELECT count(*) FROM routes")
+    options = "-cforce_distribution=hash -cforce_routing=relay -cforce_runtime_filters=always"
+    with freight_cluster.connect(options=options) as connection:
+        assert connection.execute(sql).fetchall() == [(expected_row_count,)]
+        plan = str(connection.execute(f"EXPLAIN {sql}").fetchall())
+    assert ("Bloom filter" in plan, "hot keys" in plan) == (has_optional_stages, has_optional_stages)
+
+
 def test_cte_with_an_aggregate_is_computed_once(explain):
     plan = explain(
         """WITH totals AS (SELECT route_id, count(*) AS total FROM parcels GROUP BY 1)

@@ -89,9 +89,16 @@ pub struct CostModel {
     /// Applies to every exchange by hash or broadcast that has several destinations.
     pub forced_routing: Option<ExchangeRouting>,
     pub forced_filters: Option<FilterChoice>,
+    /// Omits the stages that only gain speed: run-time filters, hot-key branches, eager aggregations, and the
+    /// histograms of sorts. It is set for a query whose plan would otherwise exceed a limit.
+    pub is_minimal: bool,
 }
 
 impl CostModel {
+    pub fn allows_runtime_filters(&self) -> bool {
+        !self.is_minimal && self.forced_filters != Some(FilterChoice::Never)
+    }
+
     fn limit_width(&self, width: f64) -> u32 {
         let minimum = if self.forced_distribution.is_some() { self.shape.worker_count } else { 1 };
         (width.ceil() as u32).clamp(minimum, self.shape.worker_count)
@@ -159,7 +166,7 @@ impl CostModel {
                 (has_keys && probe.get_exchange_cost() > STAGE_COST).then(|| estimate_keys(build_index));
             // The other workers idle while one receives and inserts the build rows of a hot key.
             let idle_share = keys.map_or(0.0, |keys| f64::from(keys.hot_build_fraction)) * (width - 1.0);
-            let can_filter = self.forced_filters != Some(FilterChoice::Never)
+            let can_filter = self.allows_runtime_filters()
                 && (matches!(kind, JoinKind::Inner | JoinKind::Semi)
                     || kind != JoinKind::Full && build_index == 0);
             let filter = keys.filter(|_| can_filter).map(|keys| BloomSize::new(&keys, &self.shape));

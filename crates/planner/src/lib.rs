@@ -35,14 +35,16 @@ pub use error::convert_error;
 pub use explain::format_plan;
 pub use merge::{MergeableQuery, merge_queries};
 use plimsoll_budget::{PLANNING_STACK_BYTES, PlanningBudget};
-use plimsoll_protocol::Result;
 use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::plan::QueryPlan;
+use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_scan::Table;
 pub use scalar::list_arguments;
 pub use sql::{MAX_SQL_BYTES, build_number, convert_to_flow, create_logical_plan, normalize_name, parse_sql};
 pub use table::{ListingObserver, ParquetTable, observe_listing};
 use tokio::runtime::Handle;
+
+use crate::cost::CostModel;
 
 pub struct PlannedQuery {
     pub plan: QueryPlan,
@@ -117,14 +119,24 @@ pub async fn plan_query(
     let forced_distribution = state.config().get_extension().as_deref().copied();
     let forced_routing = state.config().get_extension().as_deref().copied();
     let forced_filters = state.config().get_extension().as_deref().copied();
-    let cost_model = cost::CostModel { shape: *shape, forced_distribution, forced_routing, forced_filters };
+    let cost_model =
+        CostModel { shape: *shape, forced_distribution, forced_routing, forced_filters, is_minimal: false };
     let planning = run_planning_task(state, move |state, runtime| {
         let plan = analyze::analyze_plan(state, Arc::unwrap_or_clone(plan))?;
-        let mut query = bind::bind_query(state, runtime, &plan)?;
-        let estimator = optimize::optimize_query(state, &mut query, &cost_model, runtime)?;
-        let (stages, tables) = distribute::distribute_query(query.clone(), estimator.clone(), &cost_model)?;
-        let mergeable = MergeableQuery::new(query, estimator, cost_model, &stages).map(Arc::new);
-        Ok(PlannedQuery { plan: stages, tables, schema: convert_schema(&plan)?, mergeable })
+        let bind_query = || bind::bind_query(state, runtime, &plan);
+        let plan_stages = |mut query, cost_model| -> Result<_> {
+            let estimator = optimize::optimize_query(state, &mut query, &cost_model, runtime)?;
+            let (stages, tables) =
+                distribute::distribute_query(query.clone(), estimator.clone(), &cost_model)?;
+            let mergeable = MergeableQuery::new(query, estimator, cost_model, &stages).map(Arc::new);
+            Ok(PlannedQuery { plan: stages, tables, schema: convert_schema(&plan)?, mergeable })
+        };
+        match plan_stages(bind_query()?, cost_model) {
+            Ok(planned) if !distribute::is_admissible(&planned.plan, &cost_model.shape) => {}
+            Err(error) if error.kind == ErrorKind::StatementTooComplex => {}
+            result => return result,
+        }
+        plan_stages(bind_query()?, CostModel { is_minimal: true, ..cost_model })
     });
     planning.await.inspect(|_| get_planning_budget(state).release_unused_bytes())
 }

@@ -136,3 +136,8 @@ pub struct ClusterShape {
     /// The buffer pool of one worker.
     pub pool_bytes: u64,
 }
+
+/// Returns the part of a worker's pool that minimums share, which leaves the rest for borrowing and scratch.
+pub fn compute_admission_bytes(pool_bytes: u64) -> u64 {
+    pool_bytes / 2
+}

@@ -26,7 +26,9 @@ struct Spool {
 impl Distributor<'_> {
     pub(super) fn is_skew_costly(&self, fragment: &Fragment, width: u32) -> bool {
         let is_large = fragment.get_row_count() >= MIN_ROWS_PER_WORKER * f64::from(width);
-        width > 1 && (is_large || self.cost_model.forced_distribution.is_some())
+        width > 1
+            && !self.cost_model.is_minimal
+            && (is_large || self.cost_model.forced_distribution.is_some())
     }
 
     fn read_spool(&self, spool: &Spool) -> Fragment {

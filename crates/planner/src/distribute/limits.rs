@@ -1,14 +1,24 @@
 //! The limits on a finished plan, which every worker decodes, holds and runs recursively.
 
+use plimsoll_protocol::control::compute_admission_bytes;
+use plimsoll_protocol::execution::Peer;
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::plan::{Node, NodeKind, QueryPlan};
 use plimsoll_protocol::{Result, bail};
 
+use crate::ClusterShape;
 use crate::expression::get_call;
 
 const MAX_PLAN_BYTES: usize = 1 << 20;
 const MAX_NODE_DEPTH: usize = 256;
 const MAX_EXPRESSION_DEPTH: usize = 512;
+
+/// Whether each worker admits `plan`, whatever its encoded size.
+pub fn is_admissible(plan: &QueryPlan, shape: &ClusterShape) -> bool {
+    let peer_bytes = shape.worker_count as usize * size_of::<Peer>();
+    plan.minimum_reservation_bytes + plan.fixed_memory_bytes + (MAX_PLAN_BYTES + peer_bytes) as u64
+        <= compute_admission_bytes(shape.pool_bytes)
+}
 
 pub fn check_plan(plan: &QueryPlan) -> Result<()> {
     plan.stages.iter().try_for_each(|stage| check_node(&stage.root, 1))?;

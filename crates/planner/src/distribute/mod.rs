@@ -27,6 +27,7 @@ use plimsoll_scan::Table;
 
 pub use self::fan_out::distribute_pass;
 use self::fragment::{Fragment, Layout};
+pub use self::limits::is_admissible;
 use crate::cost::{CostModel, Size};
 use crate::estimate::Estimator;
 use crate::guard::build_filter_predicate;

@@ -51,7 +51,9 @@ pub fn optimize_query(
         narrowing::push_narrowing_exprs(relation, required, types, &mut estimator);
         let mut rewriter =
             Rewriter { types, estimator: &mut estimator, cost_model, first_index, spools: &mut spools };
-        rewriter.aggregate_eagerly(relation)?;
+        if !cost_model.is_minimal {
+            rewriter.aggregate_eagerly(relation)?;
+        }
         rewriter.split_into_buckets(relation, required)?;
         estimator.add_shared_relation(relation.row_count);
     }

@@ -15,13 +15,11 @@
 
 use std::collections::BTreeMap;
 
-use plimsoll_protocol::control::{ConnectionId, SlotRequest, WorkerMessage};
+use plimsoll_protocol::control::{ConnectionId, SlotRequest, WorkerMessage, compute_admission_bytes};
 use plimsoll_protocol::execution::{ExecutionId, Priority, QueryClass, StageCommand};
 
 use super::state::Effect;
 
-/// Minimums share this fraction of the pool, which leaves the rest for borrowing and scratch.
-const SHARED_DIVISOR: u64 = 2;
 /// Small short queries have this fraction of the pool in addition.
 const SHORT_RESERVE_DIVISOR: u64 = 16;
 /// A minimum counts as at least this fraction of the shared capacity, which bounds the number of executions.
@@ -99,7 +97,7 @@ pub struct Slots {
 
 impl Slots {
     pub fn new(pool_bytes: u64) -> Self {
-        let shared_bytes = pool_bytes / SHARED_DIVISOR;
+        let shared_bytes = compute_admission_bytes(pool_bytes);
         let capacity = Capacity {
             shared_bytes,
             short_reserve_bytes: pool_bytes / SHORT_RESERVE_DIVISOR,

@@ -18,7 +18,6 @@ use plimsoll_protocol::runtime_filter::{ComparisonTarget, FilterId, FilterStep, 
 use self::trace::{Origin, Tracer, estimate_size};
 use super::Distributor;
 use super::relays::renumber_sources;
-use crate::cost::FilterChoice;
 use crate::expression::{collect_columns, get_call, has_identical_equals, mirror_comparison};
 
 /// Each step deepens its stage, whose depth is limited.
@@ -55,7 +54,7 @@ struct PlannedFilter {
 
 impl Distributor<'_> {
     pub(super) fn add_runtime_filters(&mut self) {
-        if self.cost_model.forced_filters == Some(FilterChoice::Never) {
+        if !self.cost_model.allows_runtime_filters() {
             return;
         }
         let mut filters = VecDeque::new();

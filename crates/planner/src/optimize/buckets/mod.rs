@@ -95,6 +95,7 @@ impl Rewriter<'_> {
         let row_count = relation.row_count;
         match relation.operator.clone() {
             Operator::Window { rank_limit: Some(_), .. } => {}
+            Operator::Window { .. } | Operator::Limit { .. } if self.cost_model.is_minimal => {}
             Operator::Window { spec, outputs, .. } if self.can_select_percentiles(&spec, row_count) => {
                 relation.remove_operator();
                 self.select_percentiles(relation, &required, &spec, &outputs, is_collected)?;
