@@ -94,6 +94,8 @@ After [fixes for both](query-isolation.md#short-queries-beside-the-random-plans)
 
 Together they took the worker's mapped code from 34.8 to 35.7 MB, past its limit of 35. One codegen unit for five of our crates, `operators` among them, gave
 34.8 MB, but changed the code of the join's lookup. One unit for crates off that path, and for rustls, reqwest and clap, gives 34.2 MB, and the lookup has its old size.
+New kernels later took it to 35.36 MB. One unit for the HTTP and S3 clients, and `opt-level = "z"` for option parsing and logging, gave 34.68 MB.
+Packed relocations (`-z pack-relative-relocs`) would save most of their 2.2 MB, but need glibc 2.36, so they were not tried.
 
 Medians of `route_day` in `solo`, on the standard cluster, run in turn with 7eb0671:
 
@@ -104,3 +106,13 @@ Medians of `route_day` in `solo`, on the standard cluster, run in turn with 7eb0
 | Final, with the order of the builds reversed | 15 | 4.11 | 4.11 | 1.00 |
 
 Single runs ranged from 3.8 to 6.4 s, so a difference of 2% is neither shown nor excluded. The final build spills about 25 MB more, of 250.
+
+## Regressions that the random plans found later
+
+**Pages.** The encoder of packed rows reserved the length of all of a page's strings before it wrote each string column. At the second
+column that doubled the buffer, so spilling a long row took three copies where its table had reserved two. Two of 1,000 plans failed.
+
+**Plan sizes.** Run-time filters, hot-key branches and further histograms add stages, and each exchange adds 256 KiB to a query's minimum. Three
+random queries that had run then needed 64 to 98 MB of the 59 MB that a worker admits. Dropping only the filters would not suffice: without any, 2,000
+queries had the median stage count of 7eb0671, but one went from 33 stages to 199. A plan that exceeds a limit is therefore planned again without all
+optional stages. A budget shared by the rewrites would keep some of them, but the optimizer does not know the stage count.
