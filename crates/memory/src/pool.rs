@@ -36,6 +36,11 @@ const SPARE_DIVISOR: usize = 6;
 /// All [`PoolShare`]s together have `1 / SHARE_DIVISOR` of the pool.
 const SHARE_DIVISOR: usize = 10;
 
+/// A holder of less than this fraction of the pool may be a join table, whose whole probe input would then spill.
+/// It is revoked only for a waiter, and only after this many rounds of revocation have not sufficed.
+const SMALL_HOLDER_DIVISOR: usize = 256;
+const SMALL_HOLDER_ROUND_COUNT: usize = 16;
+
 thread_local! {
     static IS_REVOKING: Cell<bool> = const { Cell::new(false) };
 }
@@ -84,6 +89,8 @@ struct Ledger {
     scratch_entries: Vec<ScratchEntry>,
     committed_bytes: usize,
     next_id: u64,
+    /// The rounds of revocation since a waiter was last granted its bytes.
+    failed_round_count: usize,
 }
 
 impl Ledger {
@@ -182,7 +189,15 @@ impl MemoryPool {
     pub fn revoke_for_waiters(&self) {
         let holders =
             self.ledger.lock().list_holders(|_, account| account.used_bytes > account.minimum_bytes);
-        self.revoke_from(&holders, 0, || self.get_shortfall_bytes());
+        let round_count = self.ledger.lock().failed_round_count;
+        let exempt_bytes =
+            if round_count < SMALL_HOLDER_ROUND_COUNT { self.get_small_holder_bytes() } else { 0 };
+        self.revoke_from(&holders, exempt_bytes, || self.get_shortfall_bytes());
+        self.ledger.lock().failed_round_count += 1;
+    }
+
+    fn get_small_holder_bytes(&self) -> usize {
+        self.capacity_bytes / SMALL_HOLDER_DIVISOR
     }
 
     /// Revokes from each holder of more than `exempt_bytes` until `get_shortfall_bytes` returns 0.
@@ -235,6 +250,7 @@ impl MemoryPool {
                 let mut ledger = self.ledger.lock();
                 if ledger.committed_bytes + bytes <= self.capacity_bytes && try_grant(&mut ledger) {
                     ledger.committed_bytes += bytes;
+                    ledger.failed_round_count = 0;
                     break;
                 }
             }
@@ -433,7 +449,7 @@ impl QueryMemory {
             return false;
         }
         let get_shortfall_bytes = || (pool.get_reserved_bytes() + bytes).saturating_sub(limit_bytes);
-        pool.revoke_from(&less_urgent_holders, 0, get_shortfall_bytes);
+        pool.revoke_from(&less_urgent_holders, pool.get_small_holder_bytes(), get_shortfall_bytes);
         pool.revoke_from(&own_holders, 2 * (requester_bytes + bytes), get_shortfall_bytes);
         get_shortfall_bytes() == 0
     }

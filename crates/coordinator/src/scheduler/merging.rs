@@ -170,13 +170,11 @@ impl Scheduler {
             return true;
         }
         let is_due = |(unit_id, members): &(QueryId, Vec<QueryId>)| {
-            let mut times = members
-                .iter()
-                .map(|id| self.clock.convert_time(self.queries[id].submitted_at).as_micros() as u64);
+            let mut times = members.iter().map(|id| self.clock.convert_time(self.queries[id].submitted_at));
             *unit_id == leader_id
                 || may_yield
                     && times
-                        .any(|time| leader.get_priority().is_some_and(|priority| time <= priority.deadline))
+                        .any(|time| leader.priority_state.iter().any(|state| state.may_be_overtaken(time)))
         };
         units.sort_by_cached_key(|unit| !is_due(unit));
         let options = MergeOptions { is_forced: forced_count > 0, due_count: units.partition_point(is_due) };

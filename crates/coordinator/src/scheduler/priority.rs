@@ -101,8 +101,17 @@ impl PriorityState {
     /// Returns the time from the origin to the deadline.
     pub fn get_delay(&self) -> Duration {
         let factor = if self.class == QueryClass::Long { 1 } else { CHEAP_DEADLINE_FACTOR };
-        self.duration * factor
-            + PRIORITY_LEVEL_DELAY * (UserPriority::High as u32 - self.user_priority as u32)
+        self.duration * factor + self.get_level_delay()
+    }
+
+    fn get_level_delay(&self) -> Duration {
+        PRIORITY_LEVEL_DELAY * (UserPriority::High as u32 - self.user_priority as u32)
+    }
+
+    /// Whether a query of this user priority and of the given `origin` could have an earlier deadline.
+    pub fn may_be_overtaken(&self, origin: Duration) -> bool {
+        self.get_priority()
+            .is_some_and(|own| origin + self.get_level_delay() <= Duration::from_micros(own.deadline))
     }
 
     pub fn get_priority(&self) -> Option<Priority> {

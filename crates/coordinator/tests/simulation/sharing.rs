@@ -53,3 +53,21 @@ fn repeated_faults_shrink_a_group() {
     world.check_final_state();
     check_all_succeeded(&world);
 }
+
+#[test]
+fn a_leader_yields_only_to_queries_from_before_its_deadline() {
+    let mut world = start_world(1, 1);
+    // With this seed, a leader chooses any other query that it may.
+    let statement = Statement {
+        seed: 8,
+        estimated_cpu_ms: 4000,
+        estimated_memory_bytes: 1 << 30,
+        straggling_duration: Duration::from_secs(1),
+        ..SHARED
+    };
+    let query_ids = [(); 60].map(|()| {
+        world.run_for(Duration::from_millis(700));
+        submit_queries(&mut world, 1, "ann", statement)[0]
+    });
+    assert!(query_ids[..5].iter().all(|query_id| world.records[query_id].response == Some(Ok(()))));
+}
