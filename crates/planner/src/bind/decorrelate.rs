@@ -63,7 +63,12 @@ impl Binder<'_> {
             return Ok(());
         }
         self.skip_if_unreached(outer, &mut subquery)?;
-        self.delay_partial_predicates(&mut subquery, &outer_columns);
+        self.join_protected_row(outer, subquery)
+    }
+
+    /// Like [`Self::join_single_row`], for a `subquery` that has been through [`Self::skip_if_unreached`].
+    pub(super) fn join_protected_row(&mut self, outer: &mut Relation, mut subquery: Relation) -> Result<()> {
+        self.delay_partial_predicates(&mut subquery, &outer.collect_columns());
         if let Some(mut decorrelator) = Decorrelator::start(self, outer, &mut subquery) {
             let columns = decorrelator.group_by_parameters(&mut subquery)?;
             let conditions = decorrelator.build_conditions(&columns);

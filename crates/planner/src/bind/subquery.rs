@@ -250,7 +250,7 @@ impl Binder<'_> {
         let calls =
             [None, Some(renames[&comparison.element])].map(|column| (AggregateFunction::Count, column));
         let [row_count, value_count] = self.aggregate_all_rows(&mut counts, calls);
-        self.join_single_row(outer, counts)?;
+        self.join_protected_row(outer, counts)?;
         let is_empty = build_predicate(Function::Equal, [Expr::Column(row_count), build_bigint(0)]);
         let has_operand = build_predicate(Function::IsNotNull, [comparison.operand.clone()]);
         let has_no_null = build_comparison(Function::Equal, row_count, value_count);
