@@ -40,6 +40,13 @@ pub struct MergeOptions {
     pub due_count: usize,
 }
 
+/// Returns the first fan-out stage that waits for the subscribers of `stage`. If `stage` itself subscribes, it
+/// does so only once it has them all, so its sources wait for them too.
+pub fn find_first_waiting_fan_out(stage: StageId, stages: &[Stage]) -> StageId {
+    let sources = stages[stage].root.list_subscriptions(stages);
+    sources.first().map_or(stage, |&source| find_first_waiting_fan_out(source, stages))
+}
+
 impl Node {
     /// Returns the stages whose rows this tree reads, in the order in which it reads them.
     pub fn list_source_stages(&self) -> Vec<StageId> {
@@ -69,7 +76,7 @@ impl Node {
     }
 
     /// Returns the last fan-out stage that must finish before this tree starts. A fan-out stage waits for all its
-    /// subscribers, so each must subscribe only to later ones, and in index order.
+    /// subscribers, so each must subscribe only to later ones, in index order: see [`find_first_waiting_fan_out`].
     pub fn find_awaited_fan_out(&self, stages: &[Stage]) -> Option<StageId> {
         let (mut pending, mut last) =
             (std::collections::BTreeSet::from_iter(self.list_required_spools(stages)), None);

@@ -2,6 +2,7 @@
 
 use crate::plan::{Distribution, Node, NodeKind, Output, QueryPlan, RowOutput, Stage, StageId};
 use crate::routing::Hop;
+use crate::sharing::find_first_waiting_fan_out;
 use crate::{Result, bail};
 
 fn require_condition(is_met: bool, stage: StageId, defect: &str) -> Result<()> {
@@ -61,7 +62,9 @@ impl<'a> Validator<'a> {
             let awaited = stage.root.find_awaited_fan_out(&self.plan.stages);
             require_condition(
                 !matches!(stage.output, Output::Exchange { .. })
-                    && awaited.iter().chain(&subscriptions).is_sorted_by(|earlier, later| earlier < later),
+                    && awaited.iter().chain(&subscriptions).is_sorted_by(|&&earlier, &&later| {
+                        earlier < find_first_waiting_fan_out(later, &self.plan.stages)
+                    }),
                 id,
                 "might never reach a fan-out stage that waits for it",
             )?;

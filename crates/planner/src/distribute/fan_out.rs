@@ -131,7 +131,9 @@ impl Distributor<'_> {
 
     fn spool_late_subscriptions(&mut self, node: &mut Node, width: u32, last: &mut Option<StageId>) {
         match &node.kind {
-            NodeKind::Subscribe(subscription) if Some(subscription.stage) > *last => {
+            NodeKind::Subscribe(subscription)
+                if Some(sharing::find_first_waiting_fan_out(subscription.stage, &self.stages)) > *last =>
+            {
                 *last = Some(subscription.stage)
             }
             NodeKind::Subscribe(_) => {
