@@ -91,9 +91,9 @@ def test_an_error_costs_the_other_members_no_attempt(freight_cluster, freight_re
 @pytest.mark.parametrize(
     "runaway",
     [
-        "SELECT count(*) FROM scan_events WHERE md5(repeat(event_type || dwell_seconds, 20000)) = ''",
+        "SELECT count(*) FROM scan_events WHERE md5(repeat(event_type || dwell_seconds, 1000)) = ''",
         "SELECT count(*) FROM scan_events WHERE event_type > "
-        "(SELECT min(md5(repeat(name || value, 20000))) FROM customers, generate_series(1, 100) s(value))",
+        "(SELECT min(md5(repeat(name || value, 1000))) FROM customers, generate_series(1, 2000) s(value))",
     ],
     ids=["in the pass", "before the pass"],
 )

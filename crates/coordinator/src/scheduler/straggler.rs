@@ -13,6 +13,8 @@ const WINDOW_TICK_COUNT: u32 = 4;
 /// A partition is busy if it uses this much CPU time in a window, and idle with `1 / IDLE_DIVISOR` of the busiest's.
 const BUSY_CPU_MICROSECONDS: u64 = 400_000;
 const IDLE_DIVISOR: u64 = 8;
+/// If more than this fraction of the workers are busy, rounded, the execution only has an uneven end.
+const MAX_OCCUPIED_DIVISOR: usize = 4;
 
 #[derive(Default)]
 pub struct StragglerMonitor {
@@ -71,7 +73,9 @@ impl Scheduler {
 
             let occupied = &mut execution.stragglers.occupied;
             let is_occupying = match occupied.is_empty() {
-                true => most >= BUSY_CPU_MICROSECONDS && active.len() * 2 <= usable.len(),
+                true => {
+                    most >= BUSY_CPU_MICROSECONDS && active.len() <= (usable.len() + 2) / MAX_OCCUPIED_DIVISOR
+                }
                 // If new executions use an occupied worker after all, they would starve this one.
                 false => {
                     !active.is_empty()

@@ -1,9 +1,10 @@
 //! Chooses the shape of the next pass, and the units in it.
 //!
-//! For each shape, the units that fit are ordered so that each adds the least cost to those before it, and that
-//! order is cut into *batches* that minimize the sum of all completion times. The best shape's first batch runs next.
+//! For each shape and a few first units, the others that fit are ordered so that each saves the largest part of its
+//! cost by joining those before it. That order is cut into *batches* that minimize the sum of all completion times.
+//! The best order's first batch runs next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use plimsoll_protocol::Result;
@@ -33,8 +34,12 @@ const MAX_GROUP_FRACTION: f64 = 0.3;
 const STATE_FRACTION: f64 = 0.7;
 /// Spilling a row, which includes partitioning it and reading it back, costs as much as this many exchanges.
 const SPILL_COST_FACTOR: f64 = 2.0;
-/// A pass costs this much more if its members' own state would fill the pool.
-const MAX_CONTENTION: f64 = 0.6;
+/// A pass costs this much more if its members' own state would fill the pool, and competes with another kind of operator.
+const MIXED_CONTENTION: f64 = 1.0;
+/// The same, for each further pool of that state.
+const EXCESS_CONTENTION: f64 = 0.1;
+/// A join holds this many times its packed build rows while it builds its table.
+const BUILD_MEMORY_FACTOR: f64 = 3.0;
 const MAX_SHAPE_COUNT: usize = 8;
 /// Of one member's predicates and mask test, for each row of the pass.
 const MASK_COST: f64 = 0.3;
@@ -70,6 +75,8 @@ struct Demand {
     state_bytes: f64,
     minimum_bytes: f64,
     member_count: usize,
+    /// The members that only group the rows of one side.
+    grouping_count: usize,
 }
 
 impl Demand {
@@ -93,6 +100,7 @@ impl Demand {
         sum.state_bytes += other.state_bytes;
         sum.minimum_bytes += other.minimum_bytes;
         sum.member_count += other.member_count;
+        sum.grouping_count += other.grouping_count;
         sum
     }
 }
@@ -128,6 +136,7 @@ impl PassModel<'_> {
                 filter_count: f64::from(!site.scan.predicates.is_empty()),
             };
         }
+        let grouping = find_grouping(&query, 0, 0, &self.shape.convert_columns(&columns).concat());
         let (row_count, deferred_count) = match usage.join {
             Some(join) => (join.row_count, join.deferred_join_count as f64),
             None => (usage.iterate_scans().map(|(_, site)| site.row_count).sum(), 0.0),
@@ -142,9 +151,10 @@ impl PassModel<'_> {
                     .lock_estimator()
                     .get_row_bytes(site.scan.columns.iter().map(|(column, _)| *column)),
             });
-            demand.state_bytes = sizes.map(Size::get_state_bytes).sum();
+            demand.state_bytes = sizes.map(Size::get_state_bytes).sum::<f64>() * BUILD_MEMORY_FACTOR;
         } else {
-            demand.state_bytes = member.memory_bytes as f64;
+            demand.state_bytes = member.memory_bytes.min(self.cost_model.shape.pool_bytes) as f64;
+            demand.grouping_count = usize::from(grouping.is_some());
         }
         let step_cost = row_count * MEMBER_ROW_COST;
         demand.own_cost = ((member.cost - self.compute_cost(&demand)) / self.compute_slowdown(&demand))
@@ -152,7 +162,7 @@ impl PassModel<'_> {
             + step_cost * deferred_count;
         let is_nearly_complete =
             usage.iterate_scans().all(|(side, _)| demand.inputs[side].row_fraction >= MIN_COMMON_FRACTION);
-        if let Some(grouping) = find_grouping(&query, 0, 0, &self.shape.convert_columns(&columns).concat())
+        if let Some(grouping) = grouping
             && is_nearly_complete
         {
             let shared_cost =
@@ -197,7 +207,11 @@ impl PassModel<'_> {
     }
 
     fn compute_slowdown(&self, demand: &Demand) -> f64 {
-        1.0 + MAX_CONTENTION * (demand.state_bytes / self.cost_model.shape.pool_bytes as f64).min(1.0)
+        let pressure = demand.state_bytes / self.cost_model.shape.pool_bytes as f64;
+        let is_mixed = demand.join_inputs[0].row_fraction > 0.0
+            || (1..demand.member_count).contains(&demand.grouping_count);
+        1.0 + f64::from(is_mixed) * MIXED_CONTENTION * pressure.min(1.0)
+            + EXCESS_CONTENTION * (pressure - 1.0).max(0.0)
     }
 
     fn compute_shuffle_cost(&self, size: Size) -> f64 {
@@ -219,6 +233,7 @@ impl PassModel<'_> {
     }
 }
 
+#[derive(Clone)]
 struct Candidate<'a> {
     unit_index: usize,
     usages: Vec<Usage<'a>>,
@@ -261,24 +276,27 @@ pub fn choose_batch<'a>(
             .enumerate()
             .filter(|(index, _)| fitting.iter().all(|(fitting_index, _)| fitting_index != index));
         let other_costs = Vec::from_iter(others.flat_map(|(_, unit)| unit).map(|member| member.cost));
-        let mut candidates = order_candidates(fitting, &model, options);
-        let (score, length) = match options.is_forced {
-            true => score_forced_batch(&candidates, &model),
-            false => cut_into_batches(&candidates, &other_costs, &model),
-        };
-        if score < best.0 {
-            candidates.truncate(length);
-            // Members finish in this order.
-            candidates.sort_by(|left, right| left.cost.total_cmp(&right.cost));
-            let unit_indexes = candidates.iter().map(|candidate| candidate.unit_index).collect();
-            best = (
-                score,
-                Batch {
-                    shape,
-                    unit_indexes,
-                    usages: candidates.into_iter().flat_map(|candidate| candidate.usages).collect(),
-                },
-            );
+        let all_candidates = describe_candidates(fitting, &model);
+        for first_index in list_first_indexes(&all_candidates, options) {
+            let mut candidates = order_candidates(all_candidates.clone(), first_index, &model);
+            let (score, length) = match options.is_forced {
+                true => score_forced_batch(&candidates, &model),
+                false => cut_into_batches(&candidates, &other_costs, &model),
+            };
+            if score < best.0 {
+                candidates.truncate(length);
+                // Members finish in this order.
+                candidates.sort_by(|left, right| left.cost.total_cmp(&right.cost));
+                let unit_indexes = candidates.iter().map(|candidate| candidate.unit_index).collect();
+                best = (
+                    score,
+                    Batch {
+                        shape: shape.clone(),
+                        unit_indexes,
+                        usages: candidates.into_iter().flat_map(|candidate| candidate.usages).collect(),
+                    },
+                );
+            }
         }
     }
     Ok(best.1)
@@ -326,29 +344,43 @@ fn list_fitting_units<'a>(
     Ok(fitting)
 }
 
-fn order_candidates<'a>(
-    fitting: Vec<(usize, Vec<Usage<'a>>)>,
-    model: &PassModel,
-    options: MergeOptions,
-) -> Vec<Candidate<'a>> {
-    let mut candidates = Vec::from_iter(fitting.into_iter().map(|(unit_index, usages)| {
+fn describe_candidates<'a>(fitting: Vec<(usize, Vec<Usage<'a>>)>, model: &PassModel) -> Vec<Candidate<'a>> {
+    Vec::from_iter(fitting.into_iter().map(|(unit_index, usages)| {
         let demand = usages
             .iter()
             .fold(Demand::default(), |sum, usage| sum.combine_with(&model.describe_usage(usage)));
         let cost = if let [only] = &usages[..] { only.member.cost } else { model.compute_cost(&demand) };
         Candidate { unit_index, usages, demand, cost }
-    }));
+    }))
+}
+
+/// Returns the leader, and the due candidates of the least, the median and the greatest cost.
+fn list_first_indexes(candidates: &[Candidate], options: MergeOptions) -> BTreeSet<usize> {
+    let mut due = Vec::from_iter(
+        (0..candidates.len()).filter(|&index| candidates[index].unit_index < options.due_count),
+    );
+    due.sort_by(|&left, &right| candidates[left].cost.total_cmp(&candidates[right].cost));
+    [0, due[0], due[due.len() / 2], due[due.len() - 1]].into()
+}
+
+fn order_candidates<'a>(
+    mut candidates: Vec<Candidate<'a>>,
+    first_index: usize,
+    model: &PassModel,
+) -> Vec<Candidate<'a>> {
+    candidates.swap(0, first_index);
     let mut total = Demand::default();
-    for index in 0..candidates.len() {
-        let due_count =
-            candidates.iter().filter(|candidate| candidate.unit_index < options.due_count).count();
-        let end = if index == 0 { due_count } else { candidates.len() };
+    for index in 1..candidates.len() {
+        plimsoll_budget::check_budget();
+        total = total.combine_with(&candidates[index - 1].demand);
         let total_cost = model.compute_cost(&total);
-        candidates[index..end].sort_by_cached_key(|Candidate { demand, .. }| {
-            ((model.compute_cost(&total.combine_with(demand)) - total_cost) / demand.member_count as f64)
-                as u64
-        });
-        total = total.combine_with(&candidates[index].demand);
+        let compute_added_fraction = |Candidate { demand, .. }: &Candidate| {
+            (model.compute_cost(&total.combine_with(demand)) - total_cost) / model.compute_cost(demand)
+        };
+        let fractions = (index..).zip(candidates[index..].iter().map(compute_added_fraction));
+        let (best_index, _) =
+            fractions.min_by(|left, right| left.1.total_cmp(&right.1)).expect("a candidate remains");
+        candidates.swap(index, best_index);
     }
     candidates
 }

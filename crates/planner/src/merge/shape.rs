@@ -59,13 +59,23 @@ impl MergeableQuery {
                     .into(),
             )
         });
-        let stored_keys =
-            scans[largest].consumer_keys.iter().filter(|key| matches!(key, PositionalExpr::Column(_)));
+        let partition_side = |scan: usize| {
+            let keys =
+                scans[scan].consumer_keys.iter().filter(|key| matches!(key, PositionalExpr::Column(_)));
+            build_side(scan, keys.cloned().collect())
+        };
+        let first = partition_side(largest);
+        // Joins of other types share the shuffles of both their inputs.
+        let second = scans[largest].joined_scan.map(partition_side);
+        let pair = second
+            .filter(|second| {
+                !second.keys.is_empty()
+                    && second.keys.len() == scans[largest].consumer_keys.len()
+                    && second.keys.len() == first.keys.len()
+            })
+            .map(|second| vec![first.clone(), second]);
         joins
-            .chain(
-                [stored_keys.cloned().collect(), Vec::new()]
-                    .map(|keys| Shape(vec![build_side(largest, keys)])),
-            )
+            .chain(pair.into_iter().chain([vec![first], vec![build_side(largest, Vec::new())]]).map(Shape))
             .collect()
     }
 

@@ -25,6 +25,8 @@ pub struct ScanSite {
     pub definitions: HashMap<ColumnId, PositionalExpr>,
     /// The keys of the join, aggregation or window that the rows reach first.
     pub consumer_keys: Vec<PositionalExpr>,
+    /// The scan of the other input, if that consumer joins two scans.
+    pub joined_scan: Option<usize>,
     /// Whether a `LIMIT` may end the scan early.
     pub feeds_limit: bool,
     files: OnceCell<ScanFiles>,
@@ -137,6 +139,7 @@ impl Sites {
                         .map(|&(column, index)| (column, PositionalExpr::Column(index)))
                         .collect(),
                     consumer_keys: Vec::new(),
+                    joined_scan: None,
                     feeds_limit,
                     files: OnceCell::new(),
                 });
@@ -212,6 +215,12 @@ impl Sites {
                 streams,
                 keys.iter().flatten().map(|(operands, _)| operands[side].clone()),
             );
+        }
+        if let ([left], [right]) = (&inputs[0][..], &inputs[1][..])
+            && left.join_count + right.join_count == 0
+        {
+            (self.scans[left.scan].joined_scan, self.scans[right.scan].joined_scan) =
+                (Some(right.scan), Some(left.scan));
         }
         // Otherwise a left row whose matches all belong to other members would not be NULL-extended.
         let is_left_join = kind == JoinKind::Left
