@@ -27,6 +27,17 @@ def test_promises_hold_under_each_kind_of_fault(tmp_path):
     summary = json.loads(result.stdout.splitlines()[-1])
     assert summary["fault_count"] == 16
     assert min(summary["answer_count"], summary["retried_count"], summary["spilled_count"]) > 0
+    assert summary["reshared_answer_count"] > 0
+
+
+@pytest.mark.parametrize(
+    ("shared_attempts", "digest", "expected_count"),
+    [([1, 2], "digest", 1), ([1, 2], None, 0), ([1], "digest", 0), ([2], "digest", 0)],
+)
+def test_a_reshared_answer_needs_two_shared_attempts(shared_attempts, digest, expected_count):
+    request = Request("SELECT 1", "coordinator-0", 0, digest=digest, shared_attempts=shared_attempts)
+    request.attempt_times = [0, 1]
+    assert checker.count_reshared_answers([request]) == expected_count
 
 
 @pytest.mark.parametrize("listing_seconds", [0, 1])

@@ -9,7 +9,7 @@ from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
 
-from faults.checker import Checker
+from faults.checker import Checker, count_reshared_answers
 from faults.testbed import Testbed
 from harness.cluster import ClusterConfig
 from harness.process import run_plimsoll
@@ -47,14 +47,20 @@ def run_faults(checker: Checker, options: argparse.Namespace) -> None:
         if index % FAULTS_PER_RELEASE_CHECK == 0 or index == options.faults:
             checker.check_release()
     checker.check_record()
+    checker.check_shared_passes()
     checker.check_saved_results()
 
 
 def summarize_run(checker: Checker) -> dict[str, object]:
     requests = checker.clients.requests
+    answered = [request for request in requests if request.digest]
     return {
         "fault_count": len(checker.faults),
-        "answer_count": sum(request.digest is not None for request in requests),
+        "answer_count": len(answered),
+        "shared_answer_count": sum(request.is_last_attempt_shared() for request in answered),
+        "interrupted_pass_answer_count": sum(request.has_interrupted_pass() for request in answered),
+        "reshared_answer_count": count_reshared_answers(requests),
+        "separated_count": sum(request.is_separated for request in requests),
         "errors": Counter(request.sqlstate or "connection" for request in requests if request.error),
         "retried_count": sum(len(request.attempt_times) > 1 for request in requests),
         "spilled_count": sum(request.spilled_bytes > 0 for request in requests),

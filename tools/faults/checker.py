@@ -8,11 +8,21 @@ from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
 
-from faults.clients import Clients, Request, compute_expected_digests, send_request
+from faults.clients import (
+    DIVISION_BY_ZERO,
+    FAILING_SQL,
+    Clients,
+    Request,
+    compute_expected_digests,
+    draw_variant_statements,
+    draw_workload_statements,
+    send_request,
+)
 from faults.injection import Injector, list_open_files
 from faults.testbed import Testbed
 from harness.cluster import Coordinator
 from harness.process import Process, wait_until
+from harness.sharing import SEPARATION_REASON, list_merge_failures
 
 RECOVERY_SECONDS = 60
 RELEASE_SECONDS = 30
@@ -52,12 +62,19 @@ def list_stale_file_ages(worker: Process, disk: Path, oldest_start_time: float) 
     return ages
 
 
+def count_reshared_answers(requests: list[Request]) -> int:
+    """Count the answers that came from a shared pass after a fault had interrupted an earlier one."""
+    answered = [request for request in requests if request.digest]
+    return sum(request.has_interrupted_pass() and request.is_last_attempt_shared() for request in answered)
+
+
 class Checker:
     def __init__(self, testbed: Testbed, data_directory: Path, seed: int) -> None:
         self.testbed, self.cluster, self.rng = testbed, testbed.cluster, random.Random(seed)
         self.injector = Injector(testbed, self.rng)
-        self.expected_digests = compute_expected_digests(data_directory, self.rng)
-        self.clients = Clients(self.cluster.coordinators, list(self.expected_digests), seed)
+        workload, variants = draw_workload_statements(self.rng), draw_variant_statements(random.Random(seed))
+        self.expected_digests = compute_expected_digests(data_directory, workload + variants)
+        self.clients = Clients(self.cluster.coordinators, workload, variants, seed)
         self.faults: list[Fault] = []
         self.violations: list[str] = []
         self.peak_rss_bytes = 0
@@ -68,16 +85,20 @@ class Checker:
         print(f"VIOLATION: {message}", flush=True)
 
     def refresh_statistics(self, faulty_process: Process | None = None) -> None:
-        sql = "SELECT query_id, attempt_count, spilled_bytes, retry_reason FROM system.queries"
+        columns = "query_id, attempt_count, spilled_bytes, retry_reason, shared_with_count"
         requests = {request.query_id: request for request in self.clients.requests}
         for coordinator in self.cluster.coordinators:
             if coordinator is not faulty_process:
-                for query_id, attempt_count, spilled_bytes, retry_reason in coordinator.fetch_rows(sql):
+                rows = coordinator.fetch_rows(f"SELECT {columns} FROM system.queries")
+                for query_id, attempt_count, spilled_bytes, retry_reason, shared_with_count in rows:
                     if request := requests.get(query_id):
                         new_attempt_count = attempt_count - len(request.attempt_times)
                         request.attempt_times += [time.monotonic()] * new_attempt_count
                         request.spilled_bytes = max(request.spilled_bytes, spilled_bytes)
                         request.retry_reason = retry_reason or request.retry_reason
+                        request.is_separated |= retry_reason == SEPARATION_REASON
+                        if shared_with_count and attempt_count not in request.shared_attempts:
+                            request.shared_attempts.append(attempt_count)
 
     def run_fault(self, name: str, is_lasting: bool) -> None:
         """A lasting fault stays until the cluster has recovered, so that its repair cannot hide a hang."""
@@ -185,7 +206,7 @@ class Checker:
 
     def check_record(self) -> None:
         for request in self.clients.requests:
-            if request.digest not in (None, self.expected_digests[request.sql]):
+            if request.digest not in (None, self.expected_digests.get(request.sql)):
                 self.report_violation(f"wrong answer: {request}")
             if request.error and not self.is_error_allowed(request):
                 self.report_violation(
@@ -193,6 +214,12 @@ class Checker:
                 )
             if (seconds := self.compute_longest_attempt_seconds(request)) > RECOVERY_SECONDS:
                 self.report_violation(f"not ended or retried for {seconds:.0f} s: {request}")
+
+    def check_shared_passes(self) -> None:
+        for line in list_merge_failures(self.cluster):
+            self.report_violation(line)
+        if not count_reshared_answers(self.clients.requests):
+            self.report_violation("no member of an interrupted pass got its answer from another shared pass")
 
     def compute_longest_attempt_seconds(self, request: Request) -> float:
         """Count the wait for the first attempt as an attempt, and exclude the pauses of the coordinator."""
@@ -207,6 +234,8 @@ class Checker:
         )
 
     def is_error_allowed(self, request: Request) -> bool:
+        if request.sqlstate == DIVISION_BY_ZERO:
+            return request.sql == FAILING_SQL
         faults = [
             fault
             for fault in self.faults
@@ -231,5 +260,5 @@ class Checker:
                 self.rng.choice(self.cluster.coordinators), request.sql, [], request.query_id
             )
             may_be_absent = not request.digest or request.query_id in self.injector.corrupted_query_ids
-            if saved.digest != self.expected_digests[request.sql] and not (saved.error and may_be_absent):
+            if saved.digest != self.expected_digests.get(request.sql) and not (saved.error and may_be_absent):
                 self.report_violation(f"the saved result of {request.query_id} is wrong or lost: {saved}")

@@ -12,9 +12,15 @@ import psycopg
 from harness.cluster import Coordinator, Row
 from harness.digest import compute_digest
 from harness.reference import connect_duckdb
+from harness.variants import draw_variant
 from harness.workload import draw_query
 
-CLIENT_COUNT = 31
+WORKLOAD_CLIENT_COUNT = 31
+# The `force_group_size` of each client that also submits variants. With None, the planner chooses the groups.
+VARIANT_CLIENT_GROUP_SIZES = [None] * 4 + [3] * 8
+VARIANT_COUNT = 24
+FAILING_SQL = "SELECT sum(weight_grams / (depot_id - 1)) FROM scan_events JOIN parcels USING (parcel_id)"
+DIVISION_BY_ZERO = "22012"
 
 
 def digest_rows(rows: Iterable[Row], sql: str) -> str:
@@ -22,13 +28,27 @@ def digest_rows(rows: Iterable[Row], sql: str) -> str:
     return compute_digest((tuple(map(str, row)) for row in rows), is_ordered="ORDER BY" in sql)
 
 
-def compute_expected_digests(data_directory: Path, rng: random.Random) -> dict[str, str]:
-    """Return workload queries with DuckDB's digests. `route_day` keeps a sixteenth of its groups."""
+def draw_workload_statements(rng: random.Random) -> list[str]:
+    """`route_day` keeps a sixteenth of its groups."""
     sample = "SELECT * FROM ({}) AS totals WHERE (route_id + scan_count) % 16 = 0"
     statements = [sample.format(draw_query("route_day", rng).sql) for _ in range(3)]
     # `depot_day` is in the scheduler's short class, which has its own queue, memory and CPU share.
     names = ("parcel_rollup", "undelivered", "top_customers", "depot_day")
     statements += [draw_query(name, rng).sql for name in names]
+    return statements
+
+
+def draw_variant_statements(rng: random.Random) -> list[str]:
+    """A variant that groups by route or depot keeps a sixteenth of its groups."""
+    sample = "SELECT * FROM ({}) AS totals WHERE (coalesce(column_0, 0) + column_2) % 16 = 0"
+    variants = [draw_variant(rng) for _ in range(VARIANT_COUNT)]
+    return [
+        sample.format(variant.format_sql()) if variant.keys[0].endswith("_id") else variant.format_sql()
+        for variant in variants
+    ]
+
+
+def compute_expected_digests(data_directory: Path, statements: list[str]) -> dict[str, str]:
     reference = connect_duckdb(data_directory)
     return {sql: digest_rows(reference.execute(sql).fetchall(), sql) for sql in statements}
 
@@ -47,10 +67,24 @@ class Request:
     """When `system.queries` first showed each attempt."""
     spilled_bytes: int = 0
     retry_reason: str | None = None
+    shared_attempts: list[int] = field(default_factory=list)
+    """The attempts, numbered from 1, that `system.queries` showed in a shared pass."""
+    is_separated: bool = False
+    """Whether it had to run again alone, after an error that was not attributed to a worker."""
+
+    def is_last_attempt_shared(self) -> bool:
+        return len(self.attempt_times) in self.shared_attempts
+
+    def has_interrupted_pass(self) -> bool:
+        return not self.is_separated and any(each < len(self.attempt_times) for each in self.shared_attempts)
 
 
 def send_request(
-    coordinator: Coordinator, sql: str, record: list[Request], query_id: str | None = None
+    coordinator: Coordinator,
+    sql: str,
+    record: list[Request],
+    query_id: str | None = None,
+    group_size: int | None = None,
 ) -> Request:
     """Run `sql`, or read its saved result if `query_id` is given."""
     request = Request(sql, coordinator.log_path.stem, time.monotonic())
@@ -61,6 +95,8 @@ def send_request(
 
     try:
         with coordinator.connect() as connection:
+            if group_size:
+                connection.execute(f"SET force_group_size = {group_size}")
             connection.add_notice_handler(record_query_id)
             statement = f"SELECT * FROM query_result('{query_id}')" if query_id else sql
             request.digest = digest_rows(connection.execute(statement).fetchall(), sql)
@@ -73,16 +109,26 @@ def send_request(
 class Clients:
     """They submit queries while `is_submitting` is set."""
 
-    def __init__(self, coordinators: list[Coordinator], statements: list[str], seed: int) -> None:
+    def __init__(
+        self, coordinators: list[Coordinator], workload: list[str], variants: list[str], seed: int
+    ) -> None:
         self.requests: list[Request] = []
         self.is_submitting = threading.Event()
-        for index in range(CLIENT_COUNT):
-            arguments = (coordinators, statements, random.Random(f"{seed} {index}"))
+        for index, group_size in enumerate([*[None] * WORKLOAD_CLIENT_COUNT, *VARIANT_CLIENT_GROUP_SIZES]):
+            statements = workload if index < WORKLOAD_CLIENT_COUNT else [*workload, *variants, FAILING_SQL]
+            arguments = (coordinators, statements, group_size, random.Random(f"{seed} {index}"))
             threading.Thread(target=self.run_client, args=arguments, daemon=True).start()
 
-    def run_client(self, coordinators: list[Coordinator], statements: list[str], rng: random.Random) -> None:
+    def run_client(
+        self,
+        coordinators: list[Coordinator],
+        statements: list[str],
+        group_size: int | None,
+        rng: random.Random,
+    ) -> None:
         while self.is_submitting.wait():
-            if send_request(rng.choice(coordinators), rng.choice(statements), self.requests).error:
+            coordinator, sql = rng.choice(coordinators), rng.choice(statements)
+            if send_request(coordinator, sql, self.requests, group_size=group_size).error:
                 time.sleep(0.2)
 
     def list_unfinished(self) -> list[Request]:

@@ -101,8 +101,11 @@ def corrupt_files(paths: Iterable[Path], disk: Path) -> None:
                 status = os.fstat(descriptor)
                 if status.st_dev == disk.stat().st_dev:
                     with open(f"/proc/self/fd/{descriptor}", "r+b", buffering=0) as file:
-                        for offset in range(100, min(status.st_size, 8 << 20), CORRUPTION_INTERVAL_BYTES):
-                            os.pwrite(file.fileno(), b"\xa5", offset)
+                        # One write, because each system call waits for the GIL behind all clients.
+                        content = bytearray(file.read(8 << 20))
+                        for offset in range(100, len(content), CORRUPTION_INTERVAL_BYTES):
+                            content[offset] = 0xA5
+                        os.pwrite(file.fileno(), content, 0)
             finally:
                 os.close(descriptor)
 
