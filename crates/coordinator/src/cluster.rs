@@ -120,6 +120,10 @@ impl Cluster {
         self.shared.address
     }
 
+    pub fn abort_waiting_queries(&self, error: &plimsoll_protocol::Error) {
+        self.shared.update_state(|state, now| state.scheduler.abort_waiting_queries(error, now));
+    }
+
     pub fn list_workers(&self) -> Vec<WorkerInfo> {
         self.shared.update_state(|state, _| state.scheduler.list_workers())
     }

@@ -5,8 +5,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use plimsoll_coordinator::{MAX_ENDED_COUNT, QueryInfo};
-use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::QueryId;
+use plimsoll_protocol::{Result, error};
 use plimsoll_store::{Activity, Collector, QueryRecord};
 use tokio::time::{Instant, sleep};
 
@@ -14,6 +14,9 @@ use crate::{Identity, Service};
 
 /// Also bounds how long another coordinator's change to a user, or its cancellation, takes to apply.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
+/// Waiting queries fail after two consecutive synchronizations that each take this long to fail. A worker notices a
+/// hung store only when it writes a result, so a queue would otherwise wait for each worker's timeout in turn.
+const MIN_HANG_DURATION: Duration = Duration::from_secs(15);
 /// How many times activity is renewed, and collection runs, within one orphan timeout.
 const PASSES_PER_ORPHAN_TIMEOUT: u32 = 5;
 /// An activity object is rewritten often, so it holds only the start of each statement, and no stages.
@@ -138,13 +141,23 @@ impl Service {
     }
 }
 
-async fn run_flushes(service: Weak<Service>) -> Option<()> {
+async fn run_flushes(service: Weak<Service>) {
+    let mut previous_failure_duration = Duration::ZERO;
     loop {
         sleep(FLUSH_INTERVAL).await;
-        let service = service.upgrade()?;
-        if let Err(error) = service.synchronize_with_store().await {
-            tracing::warn!("cannot synchronize with the store: {error}");
+        let Some(service) = service.upgrade() else { return };
+        let start_time = Instant::now();
+        let Err(error) = service.synchronize_with_store().await else {
+            previous_failure_duration = Duration::ZERO;
+            continue;
+        };
+        tracing::warn!("cannot synchronize with the store: {error}");
+        if previous_failure_duration.min(start_time.elapsed()) >= MIN_HANG_DURATION {
+            service
+                .cluster
+                .abort_waiting_queries(&error!(InsufficientResources, "the store does not respond"));
         }
+        previous_failure_duration = start_time.elapsed();
     }
 }
 

@@ -160,6 +160,14 @@ impl Scheduler {
         self.dispatch_queued(now);
     }
 
+    /// Ends each query that is not running with `error`.
+    pub fn abort_waiting_queries(&mut self, error: &Error, now: Duration) {
+        for query_id in self.find_queries(Query::is_waiting) {
+            self.end_query(query_id, Err(error.clone()), now);
+        }
+        self.dispatch_queued(now);
+    }
+
     pub fn add_worker(&mut self, connection: ConnectionId, registration: Registration, now: Duration) {
         if let Some(previous) = self.membership.find_connection(registration.peer.worker_id) {
             self.remove_worker(previous, "it reconnected", now);
