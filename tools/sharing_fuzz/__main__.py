@@ -20,10 +20,13 @@ def main() -> int:
     parser.add_argument(
         "--refusal-probability", type=float, default=0.3, help="the share of memory requests refused"
     )
+    parser.add_argument("--work-dir", type=Path, help="an empty directory that keeps the tables and the logs")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         seeds = range(options.seed, options.seed + options.groups)
-        report = compare_groups(Path(directory), seeds, options.workers, options.refusal_probability)
+        report = compare_groups(
+            options.work_dir or Path(directory), seeds, options.workers, options.refusal_probability
+        )
     print(*report.differences, sep="\n\n")
     print("Shared:", ", ".join(f"{label} {count}" for label, count in sorted(report.shared_counts.items())))
     print(f"{report.member_count} members, {len(report.differences)} differences")

@@ -20,6 +20,7 @@ from harness.cluster import Cluster, ClusterConfig, Row
 from harness.process import wait_until
 from harness.reference import assert_same_rows, connect_duckdb, use_postgres_dialect
 from harness.session import watch_query_ids
+from harness.sharing import SEPARATION_REASON, list_merge_failures
 from sharing_fuzz.queries import Behavior, GroupGenerator, Member
 from sharing_fuzz.tables import append_facts, write_tables
 
@@ -27,6 +28,8 @@ Outcome = list[Row] | str | None
 """The rows, or the SQLSTATE of an error."""
 
 SQLSTATES = {Behavior.DIVISION: "22012", Behavior.OVERFLOW: "22003", Behavior.QUOTA: "53400"}
+OUTCOME_TIMEOUT_SECONDS = 120
+RERUN_LABEL = "rerun alone"
 MODE_PATTERNS = {
     "shared scan": r"Scan, shared",
     "shared shuffle": r"fan out.*\n  Receive, shared",
@@ -56,6 +59,12 @@ def fetch_outcome(connection: psycopg.Connection[Row], sql: str) -> Outcome:
         return error.sqlstate
 
 
+def classify_retry(query: Any) -> str:
+    if query["retry_reason"] != SEPARATION_REASON:
+        return "retried"
+    return RERUN_LABEL if query["attempt_count"] > 1 else "group not admitted"
+
+
 @dataclass
 class GroupRunner:
     cluster: Cluster
@@ -71,6 +80,13 @@ class GroupRunner:
             f"http://127.0.0.1:{self.cluster.coordinators[0].http_port}/api/queries/{query_id}"
         ) as response:
             return json.load(response)
+
+    def wait_until_started(self, query_id: str) -> None:
+        def has_started() -> bool:
+            query = self.describe_query(query_id)
+            return bool(query["attempt_count"] or query["state"] in ("finished", "failed"))
+
+        wait_until(has_started, f"query {query_id} has started", OUTCOME_TIMEOUT_SECONDS)
 
     def compute_expected(self, member: Member, options: str) -> Outcome:
         """DuckDB has other errors and no quota, so a member that may fail is also run alone instead."""
@@ -109,15 +125,18 @@ class GroupRunner:
                     announced_ids = watch_query_ids(connection)
                     futures.append(executor.submit(fetch_outcome, connection, member.sql))
                     query_ids.append(announced_ids.get(timeout=60))
-            for member, connection in zip(members, connections, strict=True):
+            for member, connection, query_id in zip(members, connections, query_ids, strict=True):
                 if member.behavior is Behavior.CANCELLATION:
+                    if seed % 2:
+                        self.wait_until_started(query_id)
                     time.sleep(rng.expovariate(20))
                     connection.cancel_safe()
-            outcomes = [future.result(timeout=120) for future in futures]
+            outcomes = [future.result(timeout=OUTCOME_TIMEOUT_SECONDS) for future in futures]
         for member, query_id, outcome, expected_outcome in zip(
             members, query_ids, outcomes, expected, strict=True
         ):
-            self.count_member(member, query_id, outcome, arrival_index < len(members))
+            query = self.describe_query(query_id)
+            self.count_member(member, query, outcome, arrival_index < len(members))
             try:
                 if isinstance(outcome, list) and isinstance(expected_outcome, list):
                     assert_same_rows(outcome, expected_outcome, ordered="ORDER BY 1, 2" in member.sql)
@@ -125,17 +144,18 @@ class GroupRunner:
                     "57014",
                     Behavior.CANCELLATION,
                 ):
-                    error = self.describe_query(query_id)["error"]
+                    error = query["error"]
                     raise AssertionError(
                         f"got {str(outcome)[:99]} ({error}), expected {str(expected_outcome)[:99]}"
                     )
+                if classify_retry(query) == RERUN_LABEL and outcome != SQLSTATES[Behavior.QUOTA]:
+                    raise AssertionError(f"query {query_id} ran again alone, but did not exceed the quota")
             except AssertionError as difference:
                 self.report.differences.append(f"seed {seed} ({options}): {member.sql}\n{difference}")
 
-    def count_member(self, member: Member, query_id: str, outcome: Outcome, has_arrival: bool) -> None:
+    def count_member(self, member: Member, query: Any, outcome: Outcome, has_arrival: bool) -> None:
         self.report.member_count += 1
-        query = self.describe_query(query_id)
-        labels = ["rerun alone"] if query["attempt_count"] > 1 else []
+        labels = [classify_retry(query)] if query["retry_reason"] else []
         if query["shared_with_count"]:
             labels += [mode for mode, pattern in MODE_PATTERNS.items() if re.search(pattern, query["plan"])]
             labels += ["any", member.shape, member.behavior.value, *["a file arrives"] * has_arrival]
@@ -162,6 +182,7 @@ def compare_groups(
         runner = GroupRunner(cluster, directory / "tables", reference)
         for seed in seeds:
             runner.run_group(seed)
+        runner.report.differences += list_merge_failures(cluster)
         cluster.wait_until_released()
         cluster.check_memory_cap()
     return runner.report
