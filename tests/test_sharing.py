@@ -1,7 +1,9 @@
 """Concurrent queries share a pass, and none of them can tell from its outcome."""
 
 import random
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from itertools import combinations
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -40,12 +42,14 @@ def fetch_counts(cluster, statements):
 
 
 def test_random_groups_equal_their_references(tmp_path):
+    """Seed 19 joins the hot key. Seed 52 joins the heavy key, which is striped if all growth is refused."""
     reports = [
         compare_groups(tmp_path / "resident", range(25), 4, 0),
-        compare_groups(tmp_path / "refused", range(25, 70), 4, 0.9),
+        compare_groups(tmp_path / "refused", range(25, 44), 4, 0.9),
+        compare_groups(tmp_path / "striped", [52], 4, 1),
     ]
     assert [difference for report in reports for difference in report.differences] == []
-    shared_counts = reports[0].shared_counts + reports[1].shared_counts
+    shared_counts = sum((report.shared_counts for report in reports), Counter())
     labels = [*MODE_PATTERNS, *(behavior.value for behavior in Behavior), "a file arrives", "22012"]
     assert [label for label in labels if not shared_counts[label]] == []
 
@@ -56,6 +60,27 @@ def test_variants_share_one_join(freight_cluster, freight_reference):
     for sql, rows in zip(statements, run_together(freight_cluster, statements), strict=True):
         assert_same_rows(rows, freight_reference.execute(sql).fetchall())
     assert fetch_counts(freight_cluster, statements) == [(1, 19)] * 20
+
+
+def test_a_left_join_keeps_unmatched_rows_among_more_predicates_than_mask_bits(tmp_path):
+    (tmp_path / "data").mkdir()
+    pq.write_table(pa.table({"k": range(2000)}), tmp_path / "data/fact.parquet")
+    names = [f"<{index}>" for index in range(1000)]
+    pq.write_table(pa.table({"k": range(1000), "name": names}), tmp_path / "data/parent.parquet")
+    # Each of the 66 pairs of inner joins has one predicate in common, which would need a bit of its own.
+    pairs = list(combinations(range(12), 2))
+    statements = ["SELECT count(*), count(name) FROM fact LEFT JOIN parent USING (k)"]
+    for member in range(12):
+        predicates = [f"name NOT LIKE '%<{index}>%'" for index, pair in enumerate(pairs) if member in pair]
+        statements.append(f"SELECT count(*) FROM fact JOIN parent USING (k) WHERE {' AND '.join(predicates)}")
+    with Cluster(ClusterConfig(data=tmp_path / "data"), tmp_path / "state") as cluster:
+        assert run_together(cluster, statements) == [[(2000, 1000)], *[[(989,)]] * 12]
+        assert fetch_counts(cluster, statements) == [(1, 12)] * 13
+
+
+def test_members_that_aggregate_one_side_and_join_the_other_do_not_deadlock(tmp_path):
+    report = compare_groups(tmp_path, [10785], 1, 0)
+    assert report.differences == [] and report.shared_counts["any"] > 0
 
 
 def test_a_plan_shows_nothing_of_the_other_members(freight_cluster):

@@ -173,7 +173,8 @@ impl Pass {
                 .push(build_connective(Function::Or, terms.into_iter().map(build_conjunction).collect()));
         }
         if bits.len() > MAX_MASK_BIT_COUNT {
-            bits = filters;
+            // A left join must not test side 1, whose mask is NULL in NULL-extended rows.
+            bits = filters.into_iter().filter(|(_, conjuncts)| !conjuncts.is_empty()).collect();
         }
         let tested =
             collect_columns(predicates.iter().chain(bits.iter().flat_map(|(_, conjuncts)| conjuncts)));
