@@ -96,7 +96,8 @@ def send_request(
     try:
         with coordinator.connect() as connection:
             if group_size:
-                connection.execute(f"SET force_group_size = {group_size}")
+                # The pass then uses all workers at any scale, so a fault of any one interrupts it.
+                connection.execute(f"SET force_group_size = {group_size}; SET force_distribution = hash")
             connection.add_notice_handler(record_query_id)
             statement = f"SELECT * FROM query_result('{query_id}')" if query_id else sql
             request.digest = digest_rows(connection.execute(statement).fetchall(), sql)
