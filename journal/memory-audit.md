@@ -112,7 +112,9 @@ Single runs ranged from 3.8 to 6.4 s, so a difference of 2% is neither shown nor
 **Pages.** The encoder of packed rows reserved the length of all of a page's strings before it wrote each string column. At the second
 column that doubled the buffer, so spilling a long row took three copies where its table had reserved two. Two of 1,000 plans failed.
 
-**Plan sizes.** Run-time filters, hot-key branches and further histograms add stages, and each exchange adds 256 KiB to a query's minimum. Three
-random queries that had run then needed 64 to 98 MB of the 59 MB that a worker admits. Dropping only the filters would not suffice: without any, 2,000
-queries had the median stage count of 7eb0671, but one went from 33 stages to 199. A plan that exceeds a limit is therefore planned again without all
-optional stages. A budget shared by the rewrites would keep some of them, but the optimizer does not know the stage count.
+**Plan sizes.** Three random queries that 7eb0671 runs needed 64 to 98 MB of the 59 MB that a worker admits. Each exchange adds 256 KiB to a
+query's minimum, so the first guess was the stages of run-time filters, hot-key branches and histograms. A plan that exceeds a limit is now planned
+again without those. A budget shared by the rewrites would keep some of them, but the optimizer does not know the stage count.
+
+That fixed one query. Another still had 187 stages instead of 33: the NULL check of `IN`, `ANY` and `ALL` guarded a subquery that
+was already guarded, which inlined copies of the outer query. Guarding it once fixed the other two.
