@@ -175,7 +175,7 @@ fn a_panic_in_a_revocation_fails_only_the_query_of_its_holder() {
 
     impl Revocable for PanickingHolder {
         fn get_revocable_bytes(&self) -> usize {
-            1
+            CAPACITY_BYTES
         }
 
         fn revoke(&self, _: usize) {

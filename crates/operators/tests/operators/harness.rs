@@ -68,8 +68,11 @@ impl Output for Collector<'_> {
             harness.urgent_query.as_ref().filter(|_| harness.yield_count.fetch_add(1, Relaxed) % 7 == 2)
         {
             // A request just above the free memory takes half of what the operator holds.
-            let bytes = urgent_query.get_uncontested_bytes() + harness.pool.get_reserved_bytes() / 2;
-            let _ = urgent_query.create_reservation(Usage::State).try_grow_revoking(bytes);
+            let kept_bytes = harness.pool.get_reserved_bytes() / 2;
+            let bytes = urgent_query.get_uncontested_bytes() + kept_bytes;
+            if !urgent_query.create_reservation(Usage::State).try_grow_revoking(bytes) {
+                harness.revoke_small_holders(urgent_query.get_pool_capacity_bytes() - kept_bytes);
+            }
         }
         Ok(())
     }
@@ -80,6 +83,16 @@ impl Output for Collector<'_> {
 }
 
 impl Harness {
+    /// The pool revokes these only for a query that has waited for its minimum of `bytes` for several rounds.
+    fn revoke_small_holders(&self, bytes: usize) {
+        const ROUND_COUNT: usize = 32;
+        let priority = Priority { class: QueryClass::Short, deadline: 0 };
+        let mut waiter = std::pin::pin!(self.pool.open_account(bytes, priority));
+        if waiter.as_mut().poll(&mut std::task::Context::from_waker(std::task::Waker::noop())).is_pending() {
+            (0..ROUND_COUNT).for_each(|_| self.pool.revoke_for_waiters());
+        }
+    }
+
     /// `tight_pool_bytes` is the pool of [`Mode::SmallPool`].
     pub fn new(mode: Mode, tight_pool_bytes: usize, seed: u64) -> Self {
         Self::with_max_extent_count(mode, tight_pool_bytes, seed, 1 << 20)
