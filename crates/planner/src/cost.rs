@@ -15,6 +15,9 @@ pub const STAGE_COST: f64 = 2e6;
 pub const PAIR_COST: f64 = 1e5;
 /// One operator is planned to use at most this part of a worker's pool, which other queries share.
 const POOL_FRACTION: f64 = 0.25;
+/// Beyond this part of the pool a join spills even on an idle worker, which adds the cost of this many exchanges.
+pub const MAX_POOL_FRACTION: f64 = 0.7;
+pub const CERTAIN_SPILL_WEIGHT: f64 = 2.0;
 /// A larger hash table does not stay in a core's cache.
 pub const CACHE_BYTES: f64 = (1 << 20) as f64;
 
@@ -140,9 +143,10 @@ impl CostModel {
             true => probe.get_probe_cost(Size { row_count: build.row_count / share, ..build }),
             false => probe.row_count * build.row_count * 2.0,
         };
-        let spilled_fraction = (1.0 - self.get_operator_bytes() / table_bytes).max(0.0);
-        let spill_cost =
-            spilled_fraction * (build.get_exchange_cost() * copy_count + probe.get_exchange_cost());
+        let get_excess_fraction = |limit_bytes: f64| (1.0 - limit_bytes / table_bytes).max(0.0);
+        let spill_weight = get_excess_fraction(self.get_operator_bytes())
+            + CERTAIN_SPILL_WEIGHT * get_excess_fraction(self.shape.pool_bytes as f64 * MAX_POOL_FRACTION);
+        let spill_cost = spill_weight * (build.get_exchange_cost() * copy_count + probe.get_exchange_cost());
         build.get_build_cost() * copy_count + match_cost + spill_cost
     }
 

@@ -71,3 +71,15 @@ fn a_leader_yields_only_to_queries_from_before_its_deadline() {
     });
     assert!(query_ids[..5].iter().all(|query_id| world.records[query_id].response == Some(Ok(()))));
 }
+
+#[test]
+fn the_members_of_a_group_that_overruns_run_alone() {
+    let mut world = start_world(1, 1);
+    let statement =
+        Statement { estimated_cpu_ms: 5000, straggling_duration: Duration::from_secs(65), ..SHARED };
+    submit_queries(&mut world, 6, "ann", statement);
+    world.run_for(Duration::from_secs(59));
+    assert!(find_largest_running_group(&world) > 2);
+    world.run_for(Duration::from_secs(4));
+    assert!(find_largest_running_group(&world) <= 2);
+}

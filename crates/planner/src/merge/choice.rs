@@ -17,7 +17,7 @@ use super::aggregation::{MIN_COMMON_FRACTION, find_grouping};
 use super::pass::{estimate_input_rows, find_entry};
 use super::shape::{Remainder, Shape, Usage};
 use crate::ClusterShape;
-use crate::cost::{CostModel, Size};
+use crate::cost::{CERTAIN_SPILL_WEIGHT, CostModel, MAX_POOL_FRACTION, Size};
 use crate::expression::collect_columns;
 use crate::relation::Expr;
 use crate::traffic::Traffic;
@@ -30,10 +30,6 @@ const KEPT_MINIMUM_FRACTION: f64 = 0.4;
 const FUTURE_QUERY_FACTOR: f64 = 1.0;
 /// More groups for each row than this are usually only an upper bound.
 const MAX_GROUP_FRACTION: f64 = 0.3;
-/// The part of the pool that the join gets before it spills.
-const STATE_FRACTION: f64 = 0.7;
-/// Spilling a row, which includes partitioning it and reading it back, costs as much as this many exchanges.
-const SPILL_COST_FACTOR: f64 = 2.0;
 /// A pass costs this much more if its members' own state would fill the pool, and competes with another kind of operator.
 const MIXED_CONTENTION: f64 = 1.0;
 /// The same, for each further pool of that state.
@@ -197,12 +193,14 @@ impl PassModel<'_> {
         let join_cost =
             build.get_build_cost() + probe.get_probe_cost(build) + self.cost_model.get_output_cost(output);
         let state_bytes = build.get_state_bytes() / f64::from(cluster.worker_count);
-        let spilled_fraction = (1.0 - cluster.pool_bytes as f64 * STATE_FRACTION / state_bytes).max(0.0);
+        let spilled_fraction = (1.0 - cluster.pool_bytes as f64 * MAX_POOL_FRACTION / state_bytes).max(0.0);
         let cost = input_costs.sum::<f64>()
             + join_cost
             + demand.own_cost
             + demand.aggregation_costs.iter().map(|(_, cost)| cost).sum::<f64>()
-            + spilled_fraction * (build.get_exchange_cost() + probe.get_exchange_cost()) * SPILL_COST_FACTOR;
+            + spilled_fraction
+                * (build.get_exchange_cost() + probe.get_exchange_cost())
+                * CERTAIN_SPILL_WEIGHT;
         cost * self.compute_slowdown(demand)
     }
 
