@@ -73,3 +73,11 @@ urgent compatible one reads.
 
 Revocation also took holders in order of registration, so a 60 KB table of `routes` went first and 1.3 GB of its probe rows spilled.
 Large holders now go first. That table still spilled in one later run, for a reason that is not known.
+
+## What the independent check found
+
+- With over 63 mask bits, a shared left join lost its unmatched rows.
+- An evicted member kept the others from a CPU. Its scan's filter rejected every row, and so yielded only each 256K rows. A scan now
+  also yields by time.
+- Members of a self-join that exclude a hot key on opposite sides make the pass join that key with itself. This was seen only in
+  forced groups. A group that overruns is now separated, which bounds the loss but does not avoid it.

@@ -59,7 +59,8 @@ def test_31_queries_run_at_once_if_memory_allows(generate_freight, tmp_path, mem
     barrier = threading.Barrier(len(queries))
 
     def check_query(query):
-        with cluster.connect("burst") as connection:
+        # A query that may share waits for its turn in a pass, whatever the memory.
+        with cluster.connect("burst", options=f"-csharing={not do_all_fit}") as connection:
             barrier.wait(60)
             assert_same_rows(connection.execute(query.sql).fetchall(), expected_rows[query])
 

@@ -11,6 +11,7 @@ use plimsoll_expr::{MAX_ROW_BYTES, build_array};
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, OVERSIZE_ROW_COPIES, get_decoded_width};
 use plimsoll_protocol::scan::{ColumnSource, RowGroup, ScanColumn};
 use plimsoll_protocol::{Error, Result, bail};
+use std::time::{Duration, Instant};
 
 use super::Scanner;
 use super::column::{ColumnReader, DictionaryFilter};
@@ -33,6 +34,8 @@ pub const INTERMEDIATE_BYTES: usize = 3 * MAX_BATCH_BYTES;
 
 /// The rows after which a scan reports to its caller, however few of them match.
 const MAX_STEP_ROWS: u64 = 256 << 10;
+/// A costly filter that rejects most rows would otherwise keep its CPU, and delay a cancellation, for seconds.
+const MAX_STEP_DURATION: Duration = Duration::from_millis(20);
 
 enum Column<'a, 'b> {
     /// An array of one value.
@@ -154,6 +157,7 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
     /// Returns the matching rows among the next ones, in batches within the limits, or one empty batch.
     pub fn read_batches(&mut self) -> Result<Vec<Batch>> {
         let (mut output_count, pause_row) = (0, self.end_row.min(self.row + MAX_STEP_ROWS));
+        let start_time = Instant::now();
         while self.row < pause_row {
             let (mut row_count, mut row_bytes, mut data_bytes) =
                 ((self.end_row - self.row) as usize, self.fixed_row_bytes, 0);
@@ -188,6 +192,9 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
             }
             output_count += selected_count;
             self.advance(row_count);
+            if start_time.elapsed() > MAX_STEP_DURATION {
+                break;
+            }
         }
         self.finish_batches(output_count)
     }
