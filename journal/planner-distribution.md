@@ -49,3 +49,9 @@ second branch reads nothing.
 
 They are rough. At scale 0.05, `parcel_rollup` is estimated at 529 MiB a worker against 120 measured, because footers
 make `parcel_id` look unique, and `undelivered` at 45 against 85. A partial aggregation's table is not counted.
+
+## A broadcast that cannot fit
+
+Spilling was priced only beyond a quarter of the pool, so a table of half the pool and one larger than the pool cost nearly the same.
+On 2 workers x 8 threads x 1 GiB, `route_day` spilled 3.5 GB and took 8.6 s. With a further cost beyond 0.7 of the pool, it spills
+nothing and takes 5.2 s (three and two runs, with builds on the other cores).

@@ -81,3 +81,14 @@ Large holders now go first. That table still spilled in one later run, for a rea
   also yields by time.
 - Members of a self-join that exclude a hot key on opposite sides make the pass join that key with itself. This was seen only in
   forced groups. A group that overruns is now separated, which bounds the loss but does not avoid it.
+
+## Results so far
+
+One run of 100 s each at eeffabd's policy, beside DuckDB with two queries at a time, while tests loaded the machine's other cores.
+Their answers were not checked, and they include all other changes since 7eb0671, so they do not isolate the gain of sharing.
+
+| Benchmark | Plimsoll, s (completions) | DuckDB | Ratio |
+|---|---|---|---|
+| `peak` `route_day` p95 | 17.9 (117) | 113.4 (24) | 0.16 |
+| `varied` `route_day` p95 | 50.7 (19) | 146.1 (9) | 0.35 |
+| `varied` variant p50 | 20.6 (89) | 123.7 (28) | 0.17 |
