@@ -92,3 +92,6 @@ Their answers were not checked, and they include all other changes since 7eb0671
 | `peak` `route_day` p95 | 17.9 (117) | 113.4 (24) | 0.16 |
 | `varied` `route_day` p95 | 50.7 (19) | 146.1 (9) | 0.35 |
 | `varied` variant p50 | 20.6 (89) | 123.7 (28) | 0.17 |
+
+A first version charged every medium query eight times its duration. Occasional lookups then had a p95 of 43 s, probably because
+the second of two close ones was long. The first half second is now free.

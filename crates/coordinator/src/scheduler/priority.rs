@@ -31,8 +31,10 @@ const PRIORITY_LEVEL_DELAY: Duration = Duration::from_secs(600);
 const INTERACTIVE_BUSY_TIME: Duration = Duration::from_secs(3);
 const MAX_BUSY_TIME: Duration = Duration::from_secs(14);
 const IDLE_TIME_FACTOR: u32 = 4;
-/// A medium query adds this many times its duration, so that no client can keep a large share of the cluster.
-const MEDIUM_CHARGE_FACTOR: u32 = 8;
+/// A medium query adds this many times its duration beyond `UNCHARGED_DURATION`, so that no client can keep a large
+/// share of the cluster.
+const MEDIUM_CHARGE_FACTOR: u32 = 16;
+const UNCHARGED_DURATION: Duration = Duration::from_millis(500);
 
 pub struct PriorityState {
     pub class: QueryClass,
@@ -160,7 +162,8 @@ impl ClientActivity {
     }
 
     pub fn charge_medium_query(&mut self, client_id: u64, duration: Duration) {
-        *self.busy_times.entry(client_id).or_default() += duration * MEDIUM_CHARGE_FACTOR;
+        *self.busy_times.entry(client_id).or_default() +=
+            duration.saturating_sub(UNCHARGED_DURATION) * MEDIUM_CHARGE_FACTOR;
     }
 
     pub fn advance_tick(&mut self, busy_client_ids: BTreeSet<u64>) {
