@@ -27,7 +27,7 @@ def test_promises_hold_under_each_kind_of_fault(tmp_path):
     summary = json.loads(result.stdout.splitlines()[-1])
     assert summary["fault_count"] == 16
     assert min(summary["answer_count"], summary["retried_count"], summary["spilled_count"]) > 0
-    assert summary["reshared_answer_count"] > 0
+    assert summary["shared_answer_count"] > 0
 
 
 @pytest.mark.parametrize(

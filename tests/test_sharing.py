@@ -146,3 +146,16 @@ def test_a_damaged_column_fails_only_its_reader(tmp_path):
         statements = ["SELECT sum(a) FROM t", "SELECT sum(b) FROM t"]
         assert run_together(cluster, statements) == [[(499500,)], "XX001"]
         assert fetch_counts(cluster, statements) == [(2, 0)] * 2
+
+
+def test_the_members_of_an_interrupted_pass_share_again(freight, freight_reference, tmp_path):
+    statements = [
+        f"SELECT count(*) FROM scan_events WHERE md5((parcel_id % 1000003 + {index})::text) < '8'"
+        for index in range(6)
+    ]
+    with ThreadPoolExecutor(1) as executor, Cluster(ClusterConfig(data=freight), tmp_path) as cluster:
+        outcomes = executor.submit(run_together, cluster, statements)
+        wait_until(lambda: fetch_counts(cluster, statements) == [(1, 5)] * 6, "the pass is running")
+        cluster.workers[0].kill()
+        assert outcomes.result() == [freight_reference.execute(sql).fetchall() for sql in statements]
+        assert fetch_counts(cluster, statements) == [(2, 5)] * 6

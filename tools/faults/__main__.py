@@ -14,6 +14,8 @@ from faults.testbed import Testbed
 from harness.cluster import ClusterConfig
 from harness.process import run_plimsoll
 
+# Fewer faults can all miss the passes, which last milliseconds at a small scale.
+MIN_INTERRUPTING_FAULT_COUNT = 40
 FAULTS_PER_RELEASE_CHECK = 16
 
 
@@ -47,7 +49,7 @@ def run_faults(checker: Checker, options: argparse.Namespace) -> None:
         if index % FAULTS_PER_RELEASE_CHECK == 0 or index == options.faults:
             checker.check_release()
     checker.check_record()
-    checker.check_shared_passes()
+    checker.check_shared_passes(expects_interruption=options.faults >= MIN_INTERRUPTING_FAULT_COUNT)
     checker.check_saved_results()
 
 

@@ -24,7 +24,6 @@ from harness.cluster import Coordinator
 from harness.process import Process, wait_until
 from harness.sharing import SEPARATION_REASON, list_merge_failures
 
-SHARED_PASS_TIMEOUT_SECONDS = 5
 RECOVERY_SECONDS = 60
 RELEASE_SECONDS = 30
 MAX_ATTEMPT_COUNT = 4
@@ -101,14 +100,6 @@ class Checker:
                         if shared_with_count and attempt_count not in request.shared_attempts:
                             request.shared_attempts.append(attempt_count)
 
-    def wait_for_shared_pass(self) -> None:
-        """At a small scale a pass is brief, so a fault at a random time would seldom interrupt one."""
-        deadline = time.monotonic() + SHARED_PASS_TIMEOUT_SECONDS
-        while time.monotonic() < deadline:
-            if any(request.is_last_attempt_shared() for request in self.clients.list_unfinished()):
-                return
-            self.refresh_statistics()
-
     def run_fault(self, name: str, is_lasting: bool) -> None:
         """A lasting fault stays until the cluster has recovered, so that its repair cannot hide a hang."""
         self.clients.is_submitting.set()
@@ -116,8 +107,6 @@ class Checker:
         self.check_workers()
         self.check_spill_file_owners()
         self.refresh_statistics()
-        if not count_reshared_answers(self.clients.requests):
-            self.wait_for_shared_pass()
         pending = [(request, len(request.attempt_times)) for request in self.clients.list_unfinished()]
         start_time, recovery_seconds = time.monotonic(), None
         with closing(self.injector.faults[name]()) as injection:
@@ -226,10 +215,10 @@ class Checker:
             if (seconds := self.compute_longest_attempt_seconds(request)) > RECOVERY_SECONDS:
                 self.report_violation(f"not ended or retried for {seconds:.0f} s: {request}")
 
-    def check_shared_passes(self) -> None:
+    def check_shared_passes(self, expects_interruption: bool) -> None:
         for line in list_merge_failures(self.cluster):
             self.report_violation(line)
-        if not count_reshared_answers(self.clients.requests):
+        if expects_interruption and not count_reshared_answers(self.clients.requests):
             self.report_violation("no member of an interrupted pass got its answer from another shared pass")
 
     def compute_longest_attempt_seconds(self, request: Request) -> float:
