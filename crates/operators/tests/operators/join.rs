@@ -247,8 +247,11 @@ impl Case {
         let Some(probe) = CachingProbe::try_new(&table_phase, 20 * self.build.len() as u64) else {
             return false;
         };
-        let mut batches =
-            harness.push_batches(&*probe, &build_batches(random, &self.types, &self.probe)).unwrap();
+        // The lanes end after each call, so that they cannot all pass a lane that is loading segments.
+        let mut batches: Vec<_> = build_batches(random, &self.types, &self.probe)
+            .chunks(4)
+            .flat_map(|chunk| harness.push_batches(&*probe, chunk).unwrap())
+            .collect();
         batches.extend(harness.drain_source(&*probe).unwrap());
         for source in list_final_sources(table_phase.probe_phase.clone()) {
             batches.extend(harness.drain_source(&*source).unwrap());
