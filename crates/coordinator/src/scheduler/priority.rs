@@ -55,24 +55,16 @@ impl PriorityState {
         user_priority: UserPriority,
         is_interactive: bool,
     ) -> Self {
-        let duration = estimated_cpu_time / thread_count;
-        let duration_limit = (duration * OVERRUN_FACTOR).max(MIN_OVERRUN_CPU_TIME / thread_count);
+        let long_state = Self::new_long(estimated_cpu_time, thread_count, user_priority);
+        let duration = long_state.duration;
         let min_priority = if is_interactive { UserPriority::Normal } else { UserPriority::High };
-        let (class, duration_limit) = if duration < SHORT_DURATION {
-            (QueryClass::Short, duration_limit)
+        if duration < SHORT_DURATION {
+            let duration_limit = (duration * OVERRUN_FACTOR).max(MIN_OVERRUN_CPU_TIME / thread_count);
+            Self { class: QueryClass::Short, duration_limit, ..long_state }
         } else if duration < MEDIUM_DURATION && user_priority >= min_priority {
-            (QueryClass::Medium, MAX_MEDIUM_DURATION)
+            Self { class: QueryClass::Medium, duration_limit: MAX_MEDIUM_DURATION, ..long_state }
         } else {
-            return Self::new_long(estimated_cpu_time, thread_count, user_priority);
-        };
-        Self {
-            class,
-            origin: None,
-            max_deadline: u64::MAX,
-            user_priority,
-            thread_count,
-            duration,
-            duration_limit,
+            long_state
         }
     }
 
