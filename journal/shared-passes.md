@@ -82,6 +82,9 @@ Large holders now go first. That table still spilled in one later run, for a rea
 - Members of a self-join that exclude a hot key on opposite sides make the pass join that key with itself. This was seen only in
   forced groups. A group that overruns is now separated, which bounds the loss but does not avoid it.
 
+A short fault run does not reliably interrupt a pass. Timing its faults to a pass until one was interrupted was tried and reverted.
+The check now requires that only of 40 or more faults, and `tests/test_sharing.py` interrupts a pass deterministically.
+
 ## Results so far
 
 One run of 100 s each at eeffabd's policy, beside DuckDB with two queries at a time, while tests loaded the machine's other cores.
