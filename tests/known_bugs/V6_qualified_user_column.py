@@ -1,0 +1,106 @@
+"""A qualified column named user, as in s.user, is replaced by the name of the session user. The control quotes the name.
+
+Exits 1 while the bug shows, 0 once it is fixed, and 2 if the set-up fails. `--control` leaves the trigger out.
+The expected rows are those of PostgreSQL 15.
+"""
+
+import sys
+import tempfile
+from decimal import Decimal, InvalidOperation
+from pathlib import Path
+
+import psycopg
+
+from harness.cluster import Cluster, ClusterConfig
+
+SETUP = [
+    "CREATE TABLE scans AS SELECT n AS id, 'driver ' || n % 3 AS \"user\", 'clerk ' || n % 2 AS \"session_user\" FROM generate_series(1, 30) AS n",
+    "CREATE TABLE staff AS SELECT 'driver ' || n AS name, n * 10 AS depot_id FROM generate_series(0, 2) AS n",
+]
+# Each case is (name, query, expected rows, control query, expected rows of the control).
+CASES = [
+    (
+        "output",
+        "SELECT s.user FROM scans s WHERE id <= 2 ORDER BY id",
+        [["driver 1"], ["driver 2"]],
+        'SELECT s."user" FROM scans s WHERE id <= 2 ORDER BY id',
+        [["driver 1"], ["driver 2"]],
+    ),
+    (
+        "filter",
+        "SELECT count(*) FROM scans s WHERE s.user = 'driver 1'",
+        [["10"]],
+        "SELECT count(*) FROM scans s WHERE s.\"user\" = 'driver 1'",
+        [["10"]],
+    ),
+    (
+        "groups",
+        "SELECT s.user, count(*) FROM scans s GROUP BY s.user ORDER BY 1",
+        [["driver 0", "10"], ["driver 1", "10"], ["driver 2", "10"]],
+        'SELECT s."user", count(*) FROM scans s GROUP BY s."user" ORDER BY 1',
+        [["driver 0", "10"], ["driver 1", "10"], ["driver 2", "10"]],
+    ),
+    (
+        "join",
+        "SELECT sum(depot_id) FROM scans s JOIN staff ON staff.name = s.user",
+        [["300"]],
+        'SELECT sum(depot_id) FROM scans s JOIN staff ON staff.name = s."user"',
+        [["300"]],
+    ),
+]
+RELATIVE_TOLERANCE = Decimal("1e-12")
+
+
+def fetch_text_rows(connection, sql):
+    try:
+        result = connection.execute(sql).pgresult
+    except psycopg.Error as error:
+        return f"error {error.sqlstate}: {error}"
+    values = [
+        [result.get_value(row, column) for column in range(result.nfields)] for row in range(result.ntuples)
+    ]
+    return [[None if value is None else value.decode() for value in row] for row in values]
+
+
+def are_values_equal(expected, actual):
+    if expected == actual or None in (expected, actual):
+        return expected == actual
+    try:
+        return abs(Decimal(expected) - Decimal(actual)) <= RELATIVE_TOLERANCE * abs(Decimal(expected))
+    except InvalidOperation:
+        return False
+
+
+def are_rows_equal(expected, actual):
+    if isinstance(actual, str) or len(expected) != len(actual):
+        return False
+    return all(all(map(are_values_equal, left, right)) for left, right in zip(expected, actual, strict=False))
+
+
+def run_cases(is_control):
+    failure_count = 0
+    with tempfile.TemporaryDirectory() as directory:
+        with (
+            Cluster(ClusterConfig(worker_count=2), Path(directory)) as cluster,
+            cluster.connect() as connection,
+        ):
+            for statement in SETUP:
+                connection.execute(statement)
+            for name, *variants in CASES:
+                sql, expected = variants[2:] if is_control else variants[:2]
+                actual = fetch_text_rows(connection, sql)
+                is_equal = are_rows_equal(expected, actual)
+                failure_count += not is_equal
+                print(
+                    f"{'ok' if is_equal else 'FAILED'}: {name}\n  {sql}\n  expected {expected}\n  got      {actual}"
+                )
+    return failure_count
+
+
+if __name__ == "__main__":
+    try:
+        exit_code = int(run_cases("--control" in sys.argv) > 0)
+    except Exception as error:
+        print(f"set-up failed: {error!r}")
+        exit_code = 2
+    sys.exit(exit_code)
