@@ -13,6 +13,8 @@ use crate::{RowFilter, Strings};
 pub const MAX_BATCH_ROWS: usize = 8192;
 /// The most decoded bytes that an operator emits in one batch, unless the batch is a single row.
 pub const MAX_BATCH_BYTES: usize = 512 << 10;
+/// The most decoded bytes in one row, and therefore in one value.
+pub const MAX_ROW_BYTES: usize = 8 << 20;
 /// How many copies of a row larger than a batch a task may hold at once.
 pub const OVERSIZE_ROW_COPIES: usize = 6;
 /// The memory of one array beyond its values.

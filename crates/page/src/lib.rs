@@ -20,7 +20,8 @@ mod simd;
 mod strings;
 
 pub use batch::{
-    ARRAY_OVERHEAD_BYTES, Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, OVERSIZE_ROW_COPIES, get_decoded_width,
+    ARRAY_OVERHEAD_BYTES, Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, MAX_ROW_BYTES, OVERSIZE_ROW_COPIES,
+    get_decoded_width,
 };
 pub use column::{
     BUFFER_OVERHEAD_BYTES, Column, Integer, MAX_INLINE_LENGTH, STRING_COPY_BYTES, Strings, StringsBuilder,

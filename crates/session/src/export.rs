@@ -17,6 +17,9 @@ use crate::{RowStream, Service};
 const ROW_GROUP_BYTES: usize = 32 << 20;
 
 pub fn check_parquet_types(schema: &Schema) -> Result<()> {
+    if schema.fields().is_empty() {
+        bail!(Unsupported, "Parquet cannot store rows that have no columns");
+    }
     match schema
         .fields()
         .iter()

@@ -1,7 +1,7 @@
 //! Saves one partition of a result as parts. It runs on a worker's compute threads, and blocks on storage.
 //!
 //! Between calls an Arrow part holds only its file's small buffer. A Parquet part also holds a row group and
-//! a footer, both reserved and revocable: when memory is refused it ends the row group, and then the part.
+//! a footer, both reserved before they grow, and revocable: when memory is refused it ends the row group, and then the part.
 //!
 //! Concurrent calls of a large result write several parts at once, each in a *slot*. Calls that do not overlap all use
 //! the first slot, so they keep their order.
@@ -15,30 +15,24 @@ use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::ipc::writer::StreamWriter;
 use parking_lot::{Mutex, MutexGuard};
-use parquet::arrow::ArrowWriter;
-use parquet::basic::Compression;
-use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use plimsoll_memory::{QueryMemory, Reservation, Revocable, Usage};
-use plimsoll_page::Batch;
+use plimsoll_page::{Batch, MAX_ROW_BYTES};
 use plimsoll_protocol::execution::AttemptId;
 use plimsoll_protocol::result::{ResultPart, ResultSpec, ResultTarget};
-use plimsoll_protocol::{Error, Result, error};
+use plimsoll_protocol::{Error, Result, bail, error};
 
 use crate::Store;
 use crate::manifest::check_quota;
+use crate::parquet_encoder::{ParquetEncoder, compute_scratch_bytes};
 use crate::part_file::{Destination, PartFile, get_attempt_prefix};
 
 /// A coordinator holds whole Arrow parts in memory while it delivers them.
 const ARROW_PART_BYTES: u64 = 8 << 20;
 const PARQUET_PART_BYTES: u64 = 128 << 20;
 const MEASUREMENT_INTERVAL_BYTES: u64 = 32 << 20;
-const ROW_GROUP_BYTES: usize = 16 << 20;
-const PARQUET_PAGE_BYTES: usize = 128 << 10;
-/// An upper bound on the heap that a finished column chunk takes until the footer is written.
-const CHUNK_METADATA_BYTES: usize = 1 << 10;
+/// A part ends at this bound on its footer, well within the 64 MiB that a scan accepts.
+const MAX_FOOTER_BYTES: usize = 32 << 20;
 const UNRESERVED_FOOTER_BYTES: usize = 64 << 10;
-/// Each dictionary starts with a hash table of tens of kilobytes, before anything can be reserved for it.
-const MAX_DICTIONARY_COLUMNS: usize = 24;
 const MAX_SLOT_COUNT: usize = 16;
 /// One more slot may be used each time that this much more has been written.
 const SLOT_INTERVAL_BYTES: u64 = 8 << 20;
@@ -79,7 +73,7 @@ struct State {
 
 enum Encoder {
     Arrow(Box<StreamWriter<PartFile>>),
-    Parquet(Box<ArrowWriter<PartFile>>),
+    Parquet(Box<ParquetEncoder<PartFile>>),
 }
 
 impl ResultWriter {
@@ -124,16 +118,22 @@ impl ResultWriter {
         Self(shared)
     }
 
+    /// Returns the scratch that a task needs to call [`Self::write`], beyond that of any operator.
+    pub fn get_scratch_bytes(&self) -> usize {
+        if self.0.destination.target == ResultTarget::Table {
+            compute_scratch_bytes(&self.0.schema)
+        } else {
+            0
+        }
+    }
+
     /// Appends rows. The result keeps the order of the calls, unless any overlap.
     pub fn write(&self, batch: Batch) -> Result<()> {
         if batch.row_count == 0 {
             return Ok(());
         }
-        let options = RecordBatchOptions::new().with_row_count(Some(batch.row_count));
-        let batch =
-            RecordBatch::try_new_with_options(self.0.schema.clone(), batch.compact().columns, &options)?;
         let slot = self.0.choose_slot();
-        let result = self.0.lock_slot(slot).update(|state| self.0.append(state, &batch));
+        let result = self.0.lock_slot(slot).update(|state| self.0.append(state, batch));
         self.0.slot_usage.lock().call_counts[slot] -= 1;
         result
     }
@@ -146,7 +146,7 @@ impl ResultWriter {
             && destination.partition == 0
             && self.0.part_count.load(Relaxed) == 0
         {
-            self.0.lock_slot(0).update(|state| self.0.open_part(state).map(drop))?;
+            self.0.lock_slot(0).update(|state| self.0.open_part(&mut state.encoder).map(drop))?;
         }
         let mut parts = Vec::new();
         for mut state in (0..MAX_SLOT_COUNT).map(|slot| self.0.lock_slot(slot)) {
@@ -182,43 +182,43 @@ impl SharedState {
         })
     }
 
-    fn open_part<'a>(&self, state: &'a mut State) -> Result<&'a mut Encoder> {
-        if let Some(encoder) = state.encoder.take() {
-            return Ok(state.encoder.insert(encoder));
+    fn open_part<'a>(&self, open_encoder: &'a mut Option<Encoder>) -> Result<&'a mut Encoder> {
+        if let Some(encoder) = open_encoder.take() {
+            return Ok(open_encoder.insert(encoder));
         }
         let file = PartFile::new(self.destination.clone(), self.part_count.fetch_add(1, Relaxed));
-        Ok(state.encoder.insert(match self.destination.target {
+        Ok(open_encoder.insert(match self.destination.target {
             ResultTarget::Client | ResultTarget::Memory => Encoder::Arrow(Box::new(
                 StreamWriter::try_new(file, &self.schema).map_err(build_write_error)?,
             )),
-            ResultTarget::Table => {
-                let properties = WriterProperties::builder()
-                    .set_compression(Compression::SNAPPY)
-                    .set_dictionary_enabled(self.schema.fields().len() <= MAX_DICTIONARY_COLUMNS)
-                    .set_dictionary_page_size_limit(PARQUET_PAGE_BYTES)
-                    .set_data_page_size_limit(PARQUET_PAGE_BYTES)
-                    .set_statistics_enabled(EnabledStatistics::Chunk)
-                    .set_offset_index_disabled(true);
-                let writer = ArrowWriter::try_new(file, self.schema.clone(), Some(properties.build()));
-                Encoder::Parquet(Box::new(writer.map_err(build_write_error)?))
-            }
+            ResultTarget::Table => Encoder::Parquet(Box::new(
+                ParquetEncoder::new(file, self.schema.clone()).map_err(build_write_error)?,
+            )),
         }))
     }
 
-    fn append(&self, state: &mut State, batch: &RecordBatch) -> Result<()> {
-        let (part_bytes, limit_bytes) = match self.open_part(state)? {
+    fn append(&self, state: &mut State, batch: Batch) -> Result<()> {
+        state.row_count += batch.row_count as u64;
+        let (part_bytes, is_part_full) = match self.open_part(&mut state.encoder)? {
             Encoder::Arrow(writer) => {
-                writer.write(batch).map_err(build_write_error)?;
-                (writer.get_ref().get_byte_count(), ARROW_PART_BYTES)
+                let options = RecordBatchOptions::new().with_row_count(Some(batch.row_count));
+                let batch = RecordBatch::try_new_with_options(
+                    self.schema.clone(),
+                    batch.compact().columns,
+                    &options,
+                )?;
+                writer.write(&batch).map_err(build_write_error)?;
+                let part_bytes = writer.get_ref().get_byte_count();
+                (part_bytes, part_bytes >= ARROW_PART_BYTES)
             }
-            Encoder::Parquet(writer) => {
-                writer.write(batch).map_err(build_write_error)?;
-                (writer.inner().get_byte_count(), PARQUET_PART_BYTES)
+            Encoder::Parquet(encoder) => {
+                let may_continue = append_table_rows(encoder, &mut state.reservation, batch)?;
+                let part_bytes = encoder.get_sink().get_byte_count();
+                (part_bytes, part_bytes >= PARQUET_PART_BYTES || !may_continue)
             }
         };
-        state.row_count += batch.num_rows() as u64;
         self.enforce_quota(state, part_bytes)?;
-        if part_bytes >= limit_bytes { state.close_part() } else { state.reserve_or_flush() }
+        if is_part_full { state.close_part() } else { Ok(()) }
     }
 
     /// Checks this partition's bytes on every call, and those of all partitions now and then.
@@ -246,23 +246,11 @@ impl State {
         })
     }
 
-    fn reserve_or_flush(&mut self) -> Result<()> {
-        let Some(Encoder::Parquet(writer)) = &mut self.encoder else { return Ok(()) };
-        let row_group_bytes = writer.memory_size();
-        if row_group_bytes < ROW_GROUP_BYTES
-            && self.reservation.try_resize(row_group_bytes + estimate_footer_bytes(writer))
-        {
-            return Ok(());
-        }
-        writer.flush().map_err(build_write_error)?;
-        if self.reservation.try_resize(estimate_footer_bytes(writer)) { Ok(()) } else { self.close_part() }
-    }
-
     fn close_part(&mut self) -> Result<()> {
         let file = match self.encoder.take() {
             None => return Ok(()),
             Some(Encoder::Arrow(writer)) => writer.into_inner().map_err(build_write_error)?,
-            Some(Encoder::Parquet(writer)) => writer.into_inner().map_err(build_write_error)?,
+            Some(Encoder::Parquet(encoder)) => encoder.finish().map_err(build_write_error)?,
         };
         self.reservation.shrink_to(0);
         self.parts.push(file.finish(std::mem::take(&mut self.row_count))?);
@@ -287,10 +275,25 @@ impl Revocable for SharedState {
     }
 }
 
-/// Returns the bytes of the footer so far that need a reservation.
-fn estimate_footer_bytes(writer: &ArrowWriter<PartFile>) -> usize {
-    let chunk_count: usize = writer.flushed_row_groups().iter().map(|group| group.num_columns()).sum();
-    (chunk_count * CHUNK_METADATA_BYTES).saturating_sub(UNRESERVED_FOOTER_BYTES)
+/// Returns whether the part's footer may grow further.
+fn append_table_rows(
+    encoder: &mut ParquetEncoder<PartFile>,
+    reservation: &mut Reservation,
+    batch: Batch,
+) -> Result<bool> {
+    if batch.bound_row_bytes() > MAX_ROW_BYTES
+        && let Some(bytes) = batch.compute_row_bytes().into_iter().find(|&bytes| bytes > MAX_ROW_BYTES)
+    {
+        bail!(LimitExceeded, "a row of {bytes} bytes exceeds the row size limit of {MAX_ROW_BYTES} bytes");
+    }
+    let mut try_reserve =
+        |bytes: usize| reservation.try_resize(bytes.saturating_sub(UNRESERVED_FOOTER_BYTES));
+    match try_reserve(encoder.bound_memory_bytes(Some(&batch))) {
+        true => encoder.buffer_batch(&batch),
+        false => encoder.write_last_batch(batch),
+    }
+    .map_err(build_write_error)?;
+    Ok(encoder.bound_footer_bytes() < MAX_FOOTER_BYTES && try_reserve(encoder.bound_memory_bytes(None)))
 }
 
 fn build_write_error(cause: impl std::fmt::Display) -> Error {

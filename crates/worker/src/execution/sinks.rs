@@ -78,4 +78,8 @@ impl Operator for ResultSink {
     fn push(&self, batch: Batch, _output: &mut dyn Output) -> Result<()> {
         self.0.write(batch)
     }
+
+    fn get_extra_scratch_bytes(&self) -> usize {
+        self.0.get_scratch_bytes()
+    }
 }

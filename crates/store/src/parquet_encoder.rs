@@ -1,0 +1,163 @@
+//! Writes a Parquet file in memory that follows from the shape of its rows, so that it can be reserved beforehand.
+//!
+//! The parquet crate's `ArrowWriter` keeps an encoder for every column, and does not report all their memory. This
+//! buffers a row group as batches instead, and encodes one column at a time.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::{FieldRef, Schema, SchemaRef};
+use parquet::arrow::ArrowSchemaConverter;
+use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowRowGroupWriterFactory, compute_leaves};
+use parquet::basic::Compression;
+use parquet::errors::Result;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::file::writer::SerializedFileWriter;
+use plimsoll_page::{Batch, Strings};
+
+const ROW_GROUP_BYTES: usize = 32 << 20;
+const PAGE_BYTES: usize = 128 << 10;
+/// A column chunk with a longer value has no statistics and no dictionary, which would hold whole copies of it.
+const MAX_SUMMARIZED_VALUE_BYTES: usize = PAGE_BYTES / 2;
+/// A column chunk with a longer value is not compressed, which would take three more copies of it.
+const MAX_COMPRESSED_VALUE_BYTES: usize = 2 * PAGE_BYTES;
+/// The dictionary of one column, and the copies of its open page.
+const COLUMN_ENCODER_BYTES: usize = 2 << 20;
+/// An upper bound on the heap that a finished column chunk takes until the footer is written.
+const CHUNK_METADATA_BYTES: usize = 1280;
+
+pub struct ParquetEncoder<W: Write> {
+    file: SerializedFileWriter<W>,
+    schema: SchemaRef,
+    /// The arrays of the open row group, by column.
+    columns: Vec<Vec<ArrayRef>>,
+    buffered_bytes: usize,
+    max_value_bytes: usize,
+    /// The metadata of one row group. Its encoding in the footer is smaller.
+    row_group_metadata_bytes: usize,
+}
+
+/// Returns the memory that an encoder needs to write one batch as a row group, apart from two copies of an oversize
+/// row and the metadata of earlier row groups.
+pub(crate) fn compute_scratch_bytes(schema: &Schema) -> usize {
+    COLUMN_ENCODER_BYTES + 3 * compute_metadata_bytes(schema)
+}
+
+fn compute_metadata_bytes(schema: &Schema) -> usize {
+    schema.fields().iter().map(|field| CHUNK_METADATA_BYTES + field.name().len()).sum()
+}
+
+fn get_max_value_bytes(arrays: &[ArrayRef]) -> usize {
+    let strings = arrays.iter().filter_map(|array| Strings::try_from_array(array));
+    strings.map(|strings| strings.get_max_length()).max().unwrap_or(0)
+}
+
+fn create_file<W: Write + Send>(
+    sink: W,
+    schema: &Schema,
+    max_value_bytes: usize,
+) -> Result<SerializedFileWriter<W>> {
+    let is_summarized = max_value_bytes <= MAX_SUMMARIZED_VALUE_BYTES;
+    let is_compressed = max_value_bytes <= MAX_COMPRESSED_VALUE_BYTES;
+    let properties = WriterProperties::builder()
+        .set_compression(if is_compressed { Compression::SNAPPY } else { Compression::UNCOMPRESSED })
+        .set_dictionary_enabled(is_summarized)
+        .set_dictionary_page_size_limit(PAGE_BYTES)
+        .set_data_page_size_limit(PAGE_BYTES)
+        .set_statistics_enabled(if is_summarized {
+            EnabledStatistics::Chunk
+        } else {
+            EnabledStatistics::None
+        })
+        .set_offset_index_disabled(true);
+    let root = ArrowSchemaConverter::new().convert(schema)?.root_schema_ptr();
+    SerializedFileWriter::new(sink, root, Arc::new(properties.build()))
+}
+
+/// Each array is freed once it is encoded, which makes room for the chunk's pages.
+fn encode_chunk(field: &FieldRef, arrays: Vec<ArrayRef>) -> Result<ArrowColumnChunk> {
+    // A factory creates the writers of all its columns at once, so each column gets its own.
+    let schema = Arc::new(Schema::new([field.clone()]));
+    let template = create_file(io::sink(), &schema, get_max_value_bytes(&arrays))?;
+    let mut writer = ArrowRowGroupWriterFactory::new(&template, schema).create_column_writers(0)?.remove(0);
+    for array in arrays {
+        compute_leaves(field, &array)?.iter().try_for_each(|leaf| writer.write(leaf))?;
+    }
+    writer.close()
+}
+
+impl<W: Write + Send> ParquetEncoder<W> {
+    /// `schema` has at least one column, and no nested type.
+    pub fn new(sink: W, schema: SchemaRef) -> Result<Self> {
+        Ok(Self {
+            file: create_file(sink, &schema, 0)?,
+            columns: vec![Vec::new(); schema.fields().len()],
+            buffered_bytes: 0,
+            max_value_bytes: 0,
+            row_group_metadata_bytes: compute_metadata_bytes(&schema),
+            schema,
+        })
+    }
+
+    pub fn get_sink(&mut self) -> &mut W {
+        self.file.inner_mut()
+    }
+
+    /// Returns the most memory that the encoder takes to buffer `next_batch`, if any, and to end its row group.
+    pub fn bound_memory_bytes(&self, next_batch: Option<&Batch>) -> usize {
+        // A compacted batch keeps up to twice its strings.
+        let (batch_bytes, value_bytes) = next_batch.map_or((0, 0), |batch| {
+            (2 * batch.get_decoded_bytes() + batch.get_overhead_bytes(), get_max_value_bytes(&batch.columns))
+        });
+        let row_group_bytes = match self.buffered_bytes + batch_bytes {
+            0 => 0,
+            bytes => bytes + compute_scratch_bytes(&self.schema) + 2 * value_bytes.max(self.max_value_bytes),
+        };
+        row_group_bytes + self.bound_footer_bytes()
+    }
+
+    /// Returns an upper bound on the metadata of the schema and the finished row groups, in memory or encoded.
+    pub fn bound_footer_bytes(&self) -> usize {
+        (1 + self.file.flushed_row_groups().len()) * self.row_group_metadata_bytes
+    }
+
+    /// Adds a copy of `batch` to the open row group, and ends that if it is full.
+    pub fn buffer_batch(&mut self, batch: &Batch) -> Result<()> {
+        let rows = Vec::from_iter(0..batch.row_count as u32);
+        let copy = batch.take_rows(&rows).map_err(io::Error::other)?.compact();
+        let buffer_bytes: usize = copy.columns.iter().map(|array| array.get_buffer_memory_size()).sum();
+        self.buffered_bytes += buffer_bytes.max(copy.get_decoded_bytes()) + copy.get_overhead_bytes();
+        self.max_value_bytes = self.max_value_bytes.max(get_max_value_bytes(&copy.columns));
+        self.add_arrays(copy);
+        if self.buffered_bytes >= ROW_GROUP_BYTES { self.end_row_group() } else { Ok(()) }
+    }
+
+    /// Ends the open row group with `batch`, which needs only [`compute_scratch_bytes`].
+    pub(crate) fn write_last_batch(&mut self, batch: Batch) -> Result<()> {
+        self.add_arrays(batch);
+        self.end_row_group()
+    }
+
+    /// Writes the remaining rows and the footer.
+    pub fn finish(mut self) -> Result<W> {
+        self.end_row_group()?;
+        self.file.into_inner()
+    }
+
+    fn add_arrays(&mut self, batch: Batch) {
+        self.columns.iter_mut().zip(batch.columns).for_each(|(arrays, array)| arrays.push(array));
+    }
+
+    fn end_row_group(&mut self) -> Result<()> {
+        if self.columns.iter().all(Vec::is_empty) {
+            return Ok(());
+        }
+        let mut row_group = self.file.next_row_group()?;
+        for (field, arrays) in self.schema.fields().iter().zip(&mut self.columns) {
+            encode_chunk(field, std::mem::take(arrays))?.append_to_row_group(&mut row_group)?;
+        }
+        (self.buffered_bytes, self.max_value_bytes) = (0, 0);
+        row_group.close().map(drop)
+    }
+}
