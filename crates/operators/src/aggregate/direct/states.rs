@@ -265,6 +265,8 @@ impl StateLayout {
                         limbs.any(|limb| (0..LIMB_BITS.into()).contains(&(position - i128::from(limb.base))))
                     }),
                     FieldKind::Sum => min >= 0 && count_bits(max) + min_headroom_bits < field.width,
+                    // Extremes are decoded in 64 bits, beyond which a field near either limit could reach.
+                    FieldKind::Max | FieldKind::Min if range.get_base_and_width().is_none() => false,
                     FieldKind::Max => min > 0 && count_bits(max) <= field.width,
                     FieldKind::Min => max < 0 && count_bits(min.saturating_neg()) <= field.width,
                 }
