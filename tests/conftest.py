@@ -3,10 +3,12 @@
 import fcntl
 import os
 
+import psycopg
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.minio import Minio
+from harness.postgres import PG_CTL_PATH, run_postgres
 from harness.process import run_plimsoll
 from harness.programs import require_program
 from harness.reference import connect_duckdb
@@ -78,6 +80,14 @@ def minio(tmp_path_factory):
     require_program("minio")
     with Minio(tmp_path_factory.mktemp("minio")) as server:
         yield server
+
+
+@pytest.fixture(scope="module")
+def postgres():
+    """A connection to a scratch PostgreSQL 15, the reference for SQL's semantics."""
+    require_program(PG_CTL_PATH)
+    with run_postgres() as conninfo, psycopg.connect(conninfo, autocommit=True) as connection:
+        yield connection
 
 
 @pytest.fixture

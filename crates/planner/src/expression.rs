@@ -110,6 +110,24 @@ pub fn has_identical_equals(data_type: &DataType) -> bool {
     !data_type.is_floating() && !matches!(data_type, DataType::Interval(_))
 }
 
+/// Returns a value that is equal only for identical values of `expr`, and that grouping and `min` do not normalize.
+pub fn encode_identity(expr: Expr, types: &[DataType]) -> Expr {
+    match expr.get_type(types) {
+        DataType::Interval(_) => build_named_call("encode_identity", [expr], DataType::Decimal128(38, 0)),
+        data_type if data_type.is_floating() => build_named_call("encode_identity", [expr], DataType::Int64),
+        _ => expr,
+    }
+}
+
+/// The inverse of [`encode_identity`] for a value of `data_type`.
+pub fn decode_identity(expr: Expr, data_type: &DataType) -> Expr {
+    if has_identical_equals(data_type) {
+        expr
+    } else {
+        build_named_call("decode_identity", [expr], data_type.clone())
+    }
+}
+
 /// Returns the comparison that gives the same result with its operands exchanged.
 pub fn mirror_comparison(function: &Function) -> Option<Function> {
     Some(match function {

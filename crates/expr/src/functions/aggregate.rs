@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray};
-use arrow::datatypes::{Int64Type, i256};
+use arrow::datatypes::{Int64Type, IntervalMonthDayNano, i256};
 use num_bigint::BigInt;
 use plimsoll_protocol::{Result, bail};
 
@@ -94,6 +94,28 @@ pub(super) const OVERLOADS: &[Overload] = &[
         .with_result(Bigint),
     define_decimal("get_interval_length", &[IntervalType], |row| {
         Ok(Decimal::new(row.get_interval(0).get_total_microseconds(), 0))
+    })
+    .mark_infallible(),
+    // Equal floats and intervals can differ, as 0 and -0 do. Their encodings are equal only if they are identical.
+    define_vectorized("encode_identity", &[Float], Bigint, |call| call.map_total(|bits: i64| bits))
+        .mark_infallible(),
+    define_float("decode_identity", &[Bigint], |row| Ok(f64::from_bits(row.get_integer(0) as u64)))
+        .mark_infallible(),
+    define_vectorized("encode_identity", &[IntervalType], Numeric, |call| {
+        call.map_total(|interval: IntervalMonthDayNano| {
+            let Interval { months, days, microseconds } = interval.into();
+            i128::from(microseconds) << 64 | i128::from(months as u32) << 32 | i128::from(days as u32)
+        })
+    })
+    .mark_infallible(),
+    define_vectorized("decode_identity", &[Numeric], IntervalType, |call| {
+        call.map_total(|bits: i128| {
+            IntervalMonthDayNano::new(
+                (bits >> 32) as i32,
+                bits as i32,
+                ((bits >> 64) as i64).wrapping_mul(1000),
+            )
+        })
     })
     .mark_infallible(),
     define_interval("build_interval", &[Numeric, Numeric, Numeric], |row| {

@@ -7,6 +7,8 @@
 //! otherwise from the *domain*, the distinct parameter values of the outer rows that reach the subquery. A partial
 //! or volatile expression always gets the domain, so that it is evaluated for exactly the rows that SQL says.
 
+use std::collections::HashMap;
+
 use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::Function;
@@ -15,11 +17,11 @@ use plimsoll_protocol::plan::AggregateFunction;
 use super::Binder;
 use super::window::{add_row_number, limit_groups};
 use crate::expression::{
-    build_bigint, build_comparison, build_predicate, collect_columns, get_call, get_equality,
-    is_speculatable, reads_any, reads_only,
+    build_bigint, build_comparison, build_predicate, collect_columns, decode_identity, encode_identity,
+    get_call, get_equality, has_identical_equals, is_speculatable, reads_any, reads_only,
 };
 use crate::guard::{apply_guard, split_operands};
-use crate::relation::{ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
+use crate::relation::{ColumnId, ColumnSet, ColumnTypes, Expr, JoinKind, Operator, Relation};
 
 impl Binder<'_> {
     /// Joins `outer` with `subquery`, which may read its columns.
@@ -131,6 +133,37 @@ fn pull_predicates(
     }
 }
 
+/// Parameters are grouped and joined by equality, but `subquery` can tell equal floats or intervals apart. This makes
+/// it read those of `outer` from encodings that are equal only for identical values.
+fn encode_parameters(subquery: &mut Relation, outer: &mut Relation, types: &mut ColumnTypes) {
+    let mut decodings = HashMap::new();
+    for &parameter in subquery.collect_outer_columns().intersection(&outer.collect_columns()) {
+        let data_type = types[parameter].clone();
+        if !has_identical_equals(&data_type) {
+            let column = types.compute_column(outer, encode_identity(Expr::Column(parameter), types));
+            decodings.insert(parameter, decode_identity(Expr::Column(column), &data_type));
+        }
+    }
+    let decode = |expr: &mut Expr| {
+        // An equality of floats gives equal parameters equal results, and may spare the domain.
+        let is_float_key =
+            |operand: &Expr| matches!(operand, &Expr::Column(column) if types[column].is_floating());
+        if !matches!(get_call(expr), Some((Function::Equal, operands)) if operands.iter().all(is_float_key)) {
+            *expr = expr
+                .replace_columns(&|column| decodings.get(&column).cloned().unwrap_or(Expr::Column(column)));
+        }
+    };
+    // Only these operators read the columns of an outer query.
+    subquery.visit_mut(&mut |relation| match &mut relation.operator {
+        _ if decodings.is_empty() => {}
+        Operator::Filter(exprs) | Operator::Join { conditions: exprs, .. } => {
+            exprs.iter_mut().for_each(decode)
+        }
+        Operator::Map(definitions) => definitions.iter_mut().for_each(|(_, expr)| decode(expr)),
+        _ => {}
+    });
+}
+
 fn match_parameters(function: &Function, left: &[ColumnId], right: &[ColumnId]) -> Vec<Expr> {
     left.iter().zip(right).map(|(&left, &right)| build_comparison(function.clone(), left, right)).collect()
 }
@@ -160,6 +193,7 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
                 }
             }
         });
+        encode_parameters(subquery, outer, &mut binder.types);
         let mut parameters = &subquery.collect_outer_columns() & &outer.collect_columns();
         if parameters.is_empty() {
             return None;

@@ -15,7 +15,8 @@ use plimsoll_protocol::{Result, bail, error};
 use super::{Binder, Scope};
 use crate::expression::{
     build_bigint, build_boolean, build_cast, build_comparison, build_conditional, build_named_call,
-    build_null, build_predicate, collect_columns, negate_function, split_conjuncts,
+    build_null, build_predicate, collect_columns, decode_identity, encode_identity, negate_function,
+    split_conjuncts,
 };
 use crate::guard::apply_guard;
 use crate::relation::{Aggregate, ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
@@ -267,12 +268,13 @@ impl Binder<'_> {
         mut value: Expr,
     ) -> Result<Expr> {
         if !is_single_row(&subquery) {
-            let column = self.types.compute_column(&mut subquery, value);
+            let data_type = value.get_type(&self.types);
+            let column = self.types.compute_column(&mut subquery, encode_identity(value, &self.types));
             let calls = [(AggregateFunction::Count, None), (AggregateFunction::Min, Some(column))];
             let [row_count, only_value] = self.aggregate_all_rows(&mut subquery, calls).map(Expr::Column);
             // The check is part of the value, so it fails only where the value is needed.
             let check = build_named_call("check_single_row", [row_count], DataType::Boolean);
-            value = build_conditional(check, only_value, &self.types);
+            value = build_conditional(check, decode_identity(only_value, &data_type), &self.types);
         }
         self.join_single_row(outer, subquery)?;
         Ok(value)

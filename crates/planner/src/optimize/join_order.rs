@@ -11,7 +11,7 @@ use plimsoll_protocol::{Result, bail};
 use super::join_graph::{JoinGraph, is_reorderable};
 use crate::cost::{CostModel, Size};
 use crate::estimate::Estimator;
-use crate::expression::{build_comparison, collect_columns, split_key};
+use crate::expression::{build_comparison, collect_columns, has_identical_equals, split_key};
 use crate::relation::{ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
 
 /// Bit `i` stands for [`JoinGraph::leaves`] at `i`.
@@ -55,7 +55,7 @@ pub fn order_joins(
     for leaf in &mut graph.leaves {
         order_joins(&mut leaf.relation, &leaf_required, types, estimator, cost_model)?;
         if !leaf.kind.emits_pairs() {
-            reduce_duplicates(&mut leaf.relation, &leaf.conditions, estimator);
+            reduce_duplicates(&mut leaf.relation, &leaf.conditions, types, estimator);
         }
     }
     let search = Search::new(&graph, required, estimator, cost_model);
@@ -66,13 +66,20 @@ pub fn order_joins(
 }
 
 /// Shrinks the right input of a join that asks only whether a match exists.
-fn reduce_duplicates(relation: &mut Relation, conditions: &[Expr], estimator: &Estimator) {
+fn reduce_duplicates(
+    relation: &mut Relation,
+    conditions: &[Expr],
+    types: &[DataType],
+    estimator: &Estimator,
+) {
     let columns = Vec::from_iter(&collect_columns(conditions) & &relation.collect_columns());
     let group_count = estimator.estimate_group_count(&columns, relation.row_count);
     if columns.is_empty() {
         relation.add_operator(Operator::Limit { order: vec![], offset: 0, count: Some(1) });
         relation.row_count = 1.0;
-    } else if group_count < relation.row_count * MAX_DEDUPLICATED_FRACTION {
+    } else if group_count < relation.row_count * MAX_DEDUPLICATED_FRACTION
+        && columns.iter().all(|&column| has_identical_equals(&types[column]))
+    {
         relation.add_distinct(&columns);
         relation.row_count = group_count;
     }

@@ -1,0 +1,49 @@
+"""Values that are equal but not identical, such as 0 and -0. PostgreSQL is the reference."""
+
+import pytest
+
+from harness.reference import assert_same_rows
+
+VIEWS = [
+    """periods AS SELECT * FROM (VALUES (1, INTERVAL '1 month'), (2, '30 days'), (3, '1 day'), (4, '24 hours'),
+        (5, '-1 month 31 days'), (6, NULL), (7, '1 month')) AS v (id, span)""",
+    """offsets AS SELECT id, y, y::real AS r FROM (VALUES (1, '0'::float8), (2, '-0'), (3, 'NaN'), (4, NULL),
+        (5, '1.5')) AS v (id, y)""",
+    "days AS SELECT n, TIMESTAMP '2026-03-01' - n * INTERVAL '1 day' AS day FROM generate_series(0, 40) n",
+]
+START = "TIMESTAMP '2026-03-01' - span"
+IDENTITY_QUERIES = [
+    f"SELECT id, (SELECT count(*) FROM days WHERE day >= {START}) FROM periods",
+    f"SELECT id, n FROM periods, LATERAL (SELECT n FROM days WHERE day >= {START} ORDER BY day LIMIT 1) d",
+    f"SELECT id FROM periods WHERE 29 NOT IN (SELECT n FROM days WHERE day >= {START})",
+    f"SELECT id FROM periods WHERE EXISTS (SELECT 1 FROM days WHERE day >= {START} HAVING count(*) > 29)",
+    "SELECT id, (SELECT max(p.span::text || q.id) FROM periods q WHERE q.span = p.span) FROM periods p",
+    "SELECT id, (SELECT count(*) FROM periods q WHERE q.span > p.span) FROM periods p",
+    """SELECT id, (SELECT max((SELECT min(span::text || e.n) FROM days e WHERE e.n > d.n)) FROM days d)
+        FROM periods""",
+    """SELECT id, label FROM periods, LATERAL (SELECT span::text AS label FROM days WHERE n < 2
+        UNION SELECT (span * 2)::text) l""",
+    "SELECT id, (SELECT max(atan2(y, -1) + n) FROM days) FROM offsets",
+    "SELECT id, (SELECT max(r::text || n) FROM days) FROM offsets",
+    "SELECT id, (SELECT max(o.y::text || p.id) FROM offsets p WHERE p.y = o.y) FROM offsets o",
+    "SELECT id, (SELECT count(*) FROM offsets p WHERE p.y = o.y) FROM offsets o",
+    "SELECT id, (SELECT y FROM offsets p WHERE p.id = o.id)::text FROM offsets o",
+    "SELECT n FROM days WHERE EXISTS (SELECT 1 FROM many_zeros WHERE atan2(y, n - 20) < -3)",
+]
+
+
+@pytest.fixture(scope="module")
+def connection(empty_cluster, postgres):
+    with empty_cluster.connect() as connection:
+        for endpoint in (connection, postgres):
+            for view in VIEWS:
+                endpoint.execute(f"CREATE VIEW {view}")
+            endpoint.execute("CREATE TABLE many_zeros AS SELECT y FROM offsets, days WHERE id <= 2")
+        yield connection
+
+
+@pytest.mark.parametrize("sql", IDENTITY_QUERIES)
+def test_equal_values_stay_distinguishable(connection, postgres, sql):
+    for distribution in ("off", "hash"):
+        connection.execute(f"SET force_distribution = {distribution}")
+        assert_same_rows(connection.execute(sql).fetchall(), postgres.execute(sql).fetchall())
