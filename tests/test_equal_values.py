@@ -5,8 +5,8 @@ import pytest
 from harness.reference import assert_same_rows
 
 VIEWS = [
-    """periods AS SELECT * FROM (VALUES (1, INTERVAL '1 month'), (2, '30 days'), (3, '1 day'), (4, '24 hours'),
-        (5, '-1 month 31 days'), (6, NULL), (7, '1 month')) AS v (id, span)""",
+    """periods AS SELECT * FROM (VALUES (1, INTERVAL '1 month'), (2, '30 days'), (3, '1 day'),
+        (4, '24 hours'), (5, '-1 month 31 days'), (6, NULL), (7, '1 month')) AS v (id, span)""",
     """offsets AS SELECT id, y, y::real AS r FROM (VALUES (1, '0'::float8), (2, '-0'), (3, 'NaN'), (4, NULL),
         (5, '1.5')) AS v (id, y)""",
     "days AS SELECT n, TIMESTAMP '2026-03-01' - n * INTERVAL '1 day' AS day FROM generate_series(0, 40) n",

@@ -1,7 +1,7 @@
 """Seeded columns that start in a narrow range and later cross a power of two, compared with DuckDB.
 
-Operators and pages choose a layout from the values of early batches. Each column here outgrows that layout, as
-an aggregate's argument, a group key, a join key, a sort key and a payload.
+Operators and pages choose a layout from the values of early batches. Each column here outgrows that layout,
+as an aggregate's argument, a group key, a join key, a sort key and a payload.
 """
 
 import random
