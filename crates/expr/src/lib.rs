@@ -41,5 +41,4 @@ pub use values::calendar::{CivilDate, MICROSECONDS_PER_DAY};
 pub use values::interval::generate_timestamps;
 pub use values::zone::Zone;
 
-/// The most decoded bytes in one row, and therefore in one value.
-pub const MAX_ROW_BYTES: usize = 8 << 20;
+pub use plimsoll_page::MAX_ROW_BYTES;
