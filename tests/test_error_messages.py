@@ -34,7 +34,7 @@ def test_wrong_arguments_name_the_signature(empty_cluster, call, signature):
     [
         "SELECT sum(1, 2)",
         "SELECT sum(sum(1))",
-        "SELECT sum(1) OVER (ROWS 1.5 PRECEDING)",
+        "SELECT sum(1) OVER (ROWS -1 PRECEDING)",
         "SELECT x + 1 FROM (VALUES (1)) t(x) GROUP BY x + 2",
         "SELECT grouping(1)",
         "SELECT * FROM generate_series(1, random())",

@@ -1,7 +1,7 @@
 //! Window frames. The offset of a RANGE frame becomes a column that holds each row's bound.
 
 use arrow::datatypes::{DataType, IntervalUnit};
-use datafusion::common::ScalarValue;
+use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{self as logical, SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits};
 use plimsoll_expr::{build_equality_key, evaluate_constant, get_exact_digits, is_deterministic};
 use plimsoll_protocol::expr::Scalar;
@@ -10,22 +10,22 @@ use plimsoll_protocol::{Result, bail};
 use super::Binder;
 use crate::expression::collect_columns;
 use crate::relation::{Expr, Frame, FrameBound, Relation, SortKey};
-use crate::scalar::{RANGE_OFFSETS, convert_argument};
+use crate::scalar::{COUNT_OFFSETS, RANGE_OFFSETS, convert_argument};
 use crate::simplify::simplify_expr;
 
 const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 /// A larger count is beyond every partition, and would overflow the operator's arithmetic.
 const MAX_OFFSET_COUNT: u64 = 1 << 60;
 
-/// Returns a window's own sort keys, and the offsets of its frame if that is a RANGE frame.
-pub fn split_range_offsets(order_by: &[SortExpr]) -> (&[SortExpr], &[logical::Expr]) {
+/// Returns a window's own sort keys, and the call that carries the offsets of its frame.
+pub fn split_range_offsets(order_by: &[SortExpr]) -> (&[SortExpr], Option<&ScalarFunction>) {
     match order_by {
         [keys @ .., SortExpr { expr: logical::Expr::ScalarFunction(call), .. }]
-            if call.name() == RANGE_OFFSETS =>
+            if [RANGE_OFFSETS, COUNT_OFFSETS].contains(&call.name()) =>
         {
-            (keys, &call.args)
+            (keys, Some(call))
         }
-        _ => (order_by, &[]),
+        _ => (order_by, None),
     }
 }
 
@@ -33,27 +33,30 @@ impl Binder<'_> {
     pub(super) fn bind_frame(
         &mut self,
         frame: &WindowFrame,
-        range_offsets: &[logical::Expr],
+        offsets: Option<&ScalarFunction>,
         order: &[SortKey],
         input: &mut Relation,
     ) -> Result<Frame> {
-        let mut range_offsets = range_offsets.iter();
+        let is_range = offsets.is_some_and(|call| call.name() == RANGE_OFFSETS);
+        let mut offsets = offsets.into_iter().flat_map(|call| &call.args);
         let mut bind_bound = |bound: &WindowFrameBound| {
-            let (offset, sign) = match bound {
-                WindowFrameBound::CurrentRow => (&ScalarValue::UInt64(Some(0)), 0),
+            let sign = match bound {
+                WindowFrameBound::CurrentRow => 0,
                 _ if bound.is_unbounded() => return Ok(FrameBound::Unbounded),
-                WindowFrameBound::Preceding(offset) => (offset, -1),
-                WindowFrameBound::Following(offset) => (offset, 1),
+                WindowFrameBound::Preceding(_) => -1,
+                WindowFrameBound::Following(_) => 1,
             };
-            if sign != 0
-                && let Some(offset) = range_offsets.next()
-            {
-                return self.bind_range_bound(offset, sign < 0, order, input);
-            }
-            let &ScalarValue::UInt64(Some(count)) = offset else {
-                bail!(Syntax, "RANGE with an offset requires exactly one ORDER BY expression")
+            let count = match (sign != 0).then(|| offsets.next()) {
+                None => 0,
+                Some(None) => bail!(Syntax, "RANGE with an offset requires exactly one ORDER BY expression"),
+                Some(Some(offset)) if is_range => {
+                    return self.bind_range_bound(offset, sign < 0, order, input);
+                }
+                Some(offset) => match self.evaluate_row_count("the offset of a window frame", offset)? {
+                    Some(count) => count.min(MAX_OFFSET_COUNT) as i64 * sign,
+                    None => bail!(InvalidArgument, "the offset of a window frame must not be NULL"),
+                },
             };
-            let count = count.min(MAX_OFFSET_COUNT) as i64 * sign;
             Ok(if frame.units == WindowFrameUnits::Rows {
                 FrameBound::Rows(count)
             } else {

@@ -175,13 +175,12 @@ impl Binder<'_> {
         let (name, call) = (call.func.name(), &call.params);
         if is_ordered_aggregate(name) {
             let call = &guard_ordered_call(call);
-            let (function, mut order) = match name {
-                "nth_value" => self.bind_array_element(call, scope, input)?,
-                _ => self.bind_ordered_aggregate(name, call, scope, input)?,
+            let input_order =
+                if call.order_by.is_empty() && !call.distinct { &calls.input_order[..] } else { &[] };
+            let (function, order) = match name {
+                "nth_value" => self.bind_array_element(call, input_order, scope, input)?,
+                _ => self.bind_ordered_aggregate(name, call, input_order, scope, input)?,
             };
-            if matches!(name, "string_agg" | "nth_value") && call.order_by.is_empty() && !call.distinct {
-                order.splice(..0, calls.input_order.iter().copied());
-            }
             let window = Window::new(vec![], order).merge_into(&mut calls.windows);
             let column = window.add_function(function, &mut self.types);
             let output = self.types.copy_column(column);

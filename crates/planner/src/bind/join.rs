@@ -16,10 +16,11 @@ impl Binder<'_> {
     pub(super) fn bind_join(&mut self, join: &Join) -> Result<Bound> {
         let (mut left, left_scope) = self.bind_input(&join.left)?;
         self.outer_scopes.push(left_scope.clone());
-        let (mut right, right_scope) = self.bind_input(&join.right)?;
+        let mut right = self.bind_correlated_plan(&join.right, &left_scope, &mut left.relation, &[])?;
+        let right_scope = Scope { schema: join.right.schema().clone(), columns: right.columns.clone() };
         self.outer_scopes.pop();
         let is_lateral =
-            right.relation.collect_outer_columns().iter().any(|column| left.columns.contains(column));
+            !right.relation.collect_outer_columns().is_disjoint(&left.relation.collect_columns());
         let kind = match join.join_type {
             JoinType::Inner => JoinKind::Inner,
             JoinType::Left => JoinKind::Left,

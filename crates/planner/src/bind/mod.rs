@@ -7,6 +7,7 @@ mod expression;
 mod frame;
 mod grouping;
 mod join;
+mod named_subquery;
 mod ordered;
 mod protection;
 mod regression;
@@ -14,16 +15,15 @@ mod subquery;
 mod window;
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
 
-use datafusion::common::DFSchemaRef;
-use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{DFSchemaRef, TableReference};
 use datafusion::datasource::source_as_provider;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{self as logical, Distinct, LogicalPlan, SubqueryAlias, TableScan};
+use datafusion::logical_expr::{self as logical, Distinct, LogicalPlan, TableScan};
 use plimsoll_protocol::{Result, bail};
 use tokio::runtime::Handle;
 
+use self::named_subquery::PlanIdentity;
 pub use self::regression::PAIR_AGGREGATES;
 pub use self::window::{Window, limit_groups, sees_ties};
 use crate::expression::build_cast;
@@ -48,6 +48,7 @@ pub fn bind_query(state: &SessionState, runtime: &Handle, plan: &LogicalPlan) ->
         inlined_shared_indexes: HashSet::new(),
         copied_operator_count: 0,
         named_subqueries: HashMap::new(),
+        view_marks: vec![],
     };
     let mut bound = binder.bind_plan(plan)?;
     let output = binder.convert_columns(&mut bound, plan.schema())?;
@@ -85,9 +86,6 @@ struct Scope {
     columns: Vec<ColumnId>,
 }
 
-/// A logical plan, and the addresses of its table sources, which equality of plans ignores.
-type PlanIdentity = (Arc<LogicalPlan>, Vec<usize>);
-
 struct Binder<'a> {
     state: &'a SessionState,
     runtime: &'a Handle,
@@ -107,6 +105,8 @@ struct Binder<'a> {
     is_in_subquery: bool,
     /// Each reference to a CTE or view has a copy of its plan. This finds the copies again.
     named_subqueries: HashMap<PlanIdentity, Bound>,
+    /// The marks of the views that enclose the plan being bound.
+    view_marks: Vec<TableReference>,
 }
 
 impl Binder<'_> {
@@ -165,6 +165,7 @@ impl Binder<'_> {
                 LogicalPlan::SubqueryAlias(shared) => self.bind_named_subquery(shared),
                 input => self.bind_plan(input),
             },
+            LogicalPlan::Subquery(repeated) => self.bind_repeated_plan(repeated),
             _ => bail!(Unsupported, "{} is not supported in a query", plan.display()),
         }
     }
@@ -227,30 +228,6 @@ impl Binder<'_> {
             (0..columns.len()).map(|index| inputs.iter().map(|input| input.columns[index]).collect());
         let operator = Operator::Union(columns.iter().copied().zip(sources).collect());
         Bound::new(Relation::new(operator, inputs.into_iter().map(|input| input.relation).collect()), columns)
-    }
-
-    fn bind_named_subquery(&mut self, alias: &SubqueryAlias) -> Result<Bound> {
-        let mut sources = Vec::new();
-        let visit = |plan: &LogicalPlan| {
-            if let LogicalPlan::TableScan(scan) = plan {
-                sources.push(Arc::as_ptr(&scan.source).addr());
-            }
-            Ok(TreeNodeRecursion::Continue)
-        };
-        alias.input.apply_with_subqueries(visit).map_err(convert_error)?;
-        let identity = (Arc::new(LogicalPlan::SubqueryAlias(alias.clone())), sources);
-        if let Some(known) = self.named_subqueries.get(&identity) {
-            let (relation, renames) = self.types.copy_relation(&known.relation);
-            let columns = known.columns.iter().map(|column| renames[column]).collect();
-            let order =
-                known.order.iter().map(|key| SortKey { column: renames[&key.column], ..*key }).collect();
-            return Ok(Bound { relation, columns, order });
-        }
-        let mut bound = self.bind_plan(&alias.input)?;
-        if self.share_relation(&mut bound.relation) {
-            self.named_subqueries.insert(identity, bound.clone());
-        }
-        Ok(bound)
     }
 
     /// Replaces `relation` by a read of a new shared relation, unless it is correlated.

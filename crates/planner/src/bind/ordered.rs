@@ -38,6 +38,7 @@ impl Binder<'_> {
     pub(super) fn bind_array_element(
         &mut self,
         call: &AggregateFunctionParams,
+        input_order: &[SortKey],
         scope: &Scope,
         input: &mut Relation,
     ) -> Result<(WindowFunction, Vec<SortKey>)> {
@@ -54,7 +55,7 @@ impl Binder<'_> {
         };
         let column = self.types.compute_column(input, value);
         // Rows that FILTER rejects come last, and the value breaks ties.
-        let mut order = self.bind_order(&call.order_by, scope, input)?;
+        let mut order = [input_order, &self.bind_order(&call.order_by, scope, input)?].concat();
         order.push(SortKey { column, is_descending: false, nulls_first: false });
         if let Some(filter) = &call.filter {
             let filter = self.bind_predicate(filter, scope, &mut [input])?;
@@ -71,6 +72,7 @@ impl Binder<'_> {
         &mut self,
         name: &str,
         call: &AggregateFunctionParams,
+        input_order: &[SortKey],
         scope: &Scope,
         input: &mut Relation,
     ) -> Result<(WindowFunction, Vec<SortKey>)> {
@@ -103,7 +105,7 @@ impl Binder<'_> {
                     );
                 }
                 // The value breaks ties, so that the result does not depend on the order of arrival.
-                order.splice(..0, self.bind_order(&call.order_by, scope, input)?);
+                order.splice(..0, [input_order, &self.bind_order(&call.order_by, scope, input)?].concat());
                 let delimiter = build_cast(delimiter, &DataType::Utf8View, &self.types);
                 let delimiter_column = self.types.compute_column(input, delimiter);
                 OrderedAggregate::StringAgg { column, delimiter_column, is_distinct: call.distinct }

@@ -136,7 +136,7 @@ impl Binder<'_> {
         inputs: &mut [&mut Relation],
     ) -> Result<Expr> {
         if let logical::Expr::ScalarSubquery(subquery) = expr {
-            let (relation, value) = self.bind_subquery(subquery, scope)?;
+            let (relation, value) = self.bind_subquery(subquery, scope, inputs)?;
             let input = self.choose_input(inputs, &relation, None)?;
             return self.join_scalar_subquery(input, relation, value);
         }
@@ -162,10 +162,18 @@ impl Binder<'_> {
     }
 
     /// Returns the subquery's relation and its first column.
-    fn bind_subquery(&mut self, subquery: &Subquery, scope: &Scope) -> Result<(Relation, Expr)> {
+    fn bind_subquery(
+        &mut self,
+        subquery: &Subquery,
+        scope: &Scope,
+        inputs: &mut [&mut Relation],
+    ) -> Result<(Relation, Expr)> {
         self.outer_scopes.push(scope.clone());
         let enclosing = (std::mem::take(&mut self.guard), std::mem::replace(&mut self.is_in_subquery, true));
-        let bound = self.bind_plan(&subquery.subquery)?;
+        let bound = match inputs {
+            [outer] => self.bind_correlated_plan(&subquery.subquery, scope, outer, &enclosing.0)?,
+            _ => self.bind_plan(&subquery.subquery)?,
+        };
         (self.guard, self.is_in_subquery) = enclosing;
         self.outer_scopes.pop();
         let value = bound.columns.first().map_or(build_null(&DataType::Null), |&column| Expr::Column(column));
@@ -184,7 +192,7 @@ impl Binder<'_> {
                 return Ok(quantified.map(|inner| Quantified { is_negated: !inner.is_negated, ..inner }));
             }
             logical::Expr::Exists(exists) => {
-                let (mut relation, _) = self.bind_subquery(&exists.subquery, scope)?;
+                let (mut relation, _) = self.bind_subquery(&exists.subquery, scope, inputs)?;
                 while matches!(
                     relation.operator,
                     Operator::Map(_) | Operator::Limit { offset: 0, count: Some(1..), .. }
@@ -203,7 +211,7 @@ impl Binder<'_> {
             _ => return Ok(None),
         };
         let operand = self.bind_expr(operand, scope, inputs)?;
-        let (mut relation, element) = self.bind_subquery(subquery, scope)?;
+        let (mut relation, element) = self.bind_subquery(subquery, scope, inputs)?;
         let (left, right) = (operand.get_type(&self.types), element.get_type(&self.types));
         let data_type = plimsoll_expr::get_common_type(&left, &right)
             .ok_or_else(|| error!(TypeMismatch, "cannot compare {left} with a subquery of {right}"))?;

@@ -1,9 +1,7 @@
 //! Window functions, and the clauses that are expressed with `row_number`.
 
-use arrow::datatypes::DataType;
-use datafusion::logical_expr::expr::{NullTreatment, WindowFunctionParams};
+use datafusion::logical_expr::expr::WindowFunctionParams;
 use datafusion::logical_expr::{self as logical, DistinctOn, WindowFunctionDefinition};
-use plimsoll_expr::get_exact_digits;
 use plimsoll_protocol::expr::{Function, Scalar};
 use plimsoll_protocol::{Result, bail};
 
@@ -185,9 +183,6 @@ impl Binder<'_> {
             let window = Window::new(partition_keys, order_keys).merge_into(&mut windows);
             let result_type = get_engine_type(field.data_type())?;
             let (name, input) = (call.fun.name(), &mut relation);
-            if call.params.null_treatment == Some(NullTreatment::IgnoreNulls) {
-                bail!(Unsupported, "IGNORE NULLS is not supported");
-            }
             results.push(if let WindowFunctionDefinition::AggregateUDF(_) = call.fun {
                 let filter = call.params.filter.as_deref();
                 let mut arguments =
@@ -255,6 +250,9 @@ impl Binder<'_> {
         if call.filter.is_some() {
             bail!(Unsupported, "FILTER is not supported for window function {name}");
         }
+        if call.distinct {
+            bail!(Unsupported, "DISTINCT is not supported for window function {name}");
+        }
         let arguments = self.bind_exprs(&call.args, scope, input)?;
         let get_integer = |index: usize, minimum: i64| match arguments.get(index) {
             None => Ok(1),
@@ -284,10 +282,8 @@ impl Binder<'_> {
             "last_value" => WindowFunction::LastValue { column, frame },
             "lag" | "lead" => {
                 let offset = get_integer(1, -i64::MAX)? * if name == "lag" { -1 } else { 1 };
-                let default = arguments
-                    .get(2)
-                    .map(|default| convert_default(default, column, name, types))
-                    .transpose()?;
+                let default =
+                    arguments.get(2).map(|default| build_cast(default.clone(), &types[column], types));
                 WindowFunction::Shift {
                     column,
                     offset,
@@ -297,26 +293,4 @@ impl Binder<'_> {
             _ => bail!(Unsupported, "window function {name} is not supported"),
         })
     }
-}
-
-/// Converts the default of `lag` or `lead` to the type of `column`, unless that would round it.
-fn convert_default(default: &Expr, column: ColumnId, name: &str, types: &ColumnTypes) -> Result<Expr> {
-    let (binder, target) = (plimsoll_expr::Binder { input_types: types, time_zone: "UTC" }, &types[column]);
-    let source = match (default, target) {
-        (Expr::Literal(Scalar::Text(_), _), DataType::Decimal128(..)) => {
-            binder.cast_to_numeric(default.clone())?.get_type(types)
-        }
-        _ => default.get_type(types),
-    };
-    let get_scale = |data_type: &DataType| get_exact_digits(data_type).map_or(i8::MAX, |(_, scale)| scale);
-    if source.is_numeric() && get_scale(&source) > get_scale(target)
-        || source.is_temporal() && source != *target
-        || (&source, target) == (&DataType::Float64, &DataType::Float32)
-    {
-        bail!(
-            Unsupported,
-            "a default of {name} with a wider type than its first argument is not supported; add a cast"
-        );
-    }
-    binder.cast(default.clone(), target)
 }

@@ -3,26 +3,93 @@
 use std::any::TypeId;
 use std::cell::Cell;
 
-use datafusion::sql::sqlparser::ast::{Expr, UnaryOperator};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, DataType, Expr, TypedString, UnaryOperator};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword::{
-    self, BETWEEN, BOTH, DISTINCT, FROM, IS, LEADING, NOT, SYMMETRIC, TRAILING, TRIM,
+    self, BETWEEN, BOTH, DISTINCT, ESCAPE, EXISTS, FROM, IN, INTERVAL, IS, LEADING, NOT, SYMMETRIC, TRAILING,
+    TRIM,
 };
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::syntax::{build_call, negate_if};
+use crate::sql::MAX_NESTING;
+
+/// The operator between a pattern and its escape character, if that is a parameter.
+pub(super) const ESCAPE_OPERATOR: &str = "ESCAPE";
 
 /// The parser backtracks, which takes exponential time on some nested input. The dialect therefore limits
 /// its steps, and lacks `supports_named_fn_args_with_expr_name`, which parses each argument twice.
 #[derive(Debug)]
 pub struct SqlDialect {
     remaining_operand_count: Cell<usize>,
+    /// The parser does not count an operand directly inside another, as in `INTERVAL INTERVAL ...`.
+    operand_depth: Cell<usize>,
+    /// Whether the next call of `parse_prefix` comes from `parse_operand`, which needs the parser's own rules.
+    is_delegating: Cell<bool>,
 }
 
 impl SqlDialect {
     pub fn new(sql: &str) -> Self {
-        Self { remaining_operand_count: Cell::new(10_000 + 2 * sql.len()) }
+        Self {
+            remaining_operand_count: Cell::new(10_000 + 2 * sql.len()),
+            operand_depth: Cell::new(0),
+            is_delegating: Cell::new(false),
+        }
+    }
+
+    fn parse_operand(&self, parser: &mut Parser) -> Result<Expr, ParserError> {
+        // A sign binds more tightly than `^`, and any other prefix operator less tightly than `+`.
+        let prefix = match parser.peek_token_ref().token {
+            Token::Minus => Some((UnaryOperator::Minus, Precedence::AtTz)),
+            Token::Tilde => Some((UnaryOperator::BitwiseNot, Precedence::PgOther)),
+            Token::AtSign => Some((UnaryOperator::PGAbs, Precedence::PgOther)),
+            Token::PGSquareRoot => Some((UnaryOperator::PGSquareRoot, Precedence::PgOther)),
+            Token::PGCubeRoot => Some((UnaryOperator::PGCubeRoot, Precedence::PgOther)),
+            _ => None,
+        };
+        if let Some((operator, precedence)) = prefix {
+            parser.advance_token();
+            let operand = parser.parse_subexpr(self.prec_value(precedence))?;
+            return Ok(Expr::UnaryOp { op: operator, expr: Box::new(operand) });
+        }
+        match [0, 1, 2, 3].map(|index| peek_keyword(parser, index)) {
+            // sqlparser binds this NOT more tightly than IS and `=`.
+            [NOT, EXISTS, ..] => {
+                parser.advance_token();
+                return Ok(match parser.parse_subexpr(self.prec_value(Precedence::UnaryNot))? {
+                    Expr::Exists { subquery, negated } => Expr::Exists { subquery, negated: !negated },
+                    operand => negate_if(true, operand),
+                });
+            }
+            [TRIM, _, side @ (LEADING | TRAILING | BOTH), FROM] => {
+                (0..4).for_each(|_| parser.advance_token());
+                let arguments = parser.parse_comma_separated(Parser::parse_expr)?;
+                parser.expect_token(&Token::RParen)?;
+                let name = match side {
+                    LEADING => "ltrim",
+                    TRAILING => "rtrim",
+                    _ => "btrim",
+                };
+                return Ok(build_call(name, arguments));
+            }
+            // sqlparser drops a precision or a field before the value, as in `INTERVAL(0) '1.6 s'`.
+            [INTERVAL, ..] => {
+                let has_modifier =
+                    |data_type: &DataType| *data_type != DataType::Interval { fields: None, precision: None };
+                let parse_modified_type = |parser: &mut Parser| match parser.parse_data_type()? {
+                    data_type if has_modifier(&data_type) => Ok(data_type),
+                    _ => parser.expected_ref("a precision", parser.peek_token_ref()),
+                };
+                if let Some(data_type) = parser.maybe_parse(parse_modified_type)? {
+                    let value = parser.parse_value()?;
+                    return Ok(Expr::TypedString(TypedString { data_type, value, uses_odbc_syntax: false }));
+                }
+            }
+            _ => {}
+        }
+        self.is_delegating.set(true);
+        parser.parse_prefix()
     }
 }
 
@@ -70,6 +137,7 @@ impl Dialect for SqlDialect {
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
         match parser.peek_token_ref().token {
             _ if is_next_isnull(parser) => Some(Ok(self.prec_value(Precedence::Is))),
+            _ if is_next_escape_parameter(parser) => Some(Ok(self.prec_value(Precedence::Like) + 1)),
             Token::Tilde
             | Token::TildeAsterisk
             | Token::ExclamationMarkTilde
@@ -86,45 +154,22 @@ impl Dialect for SqlDialect {
     }
 
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        if self.is_delegating.take() {
+            return None;
+        }
         plimsoll_budget::check_budget();
         let Some(remaining_count) = self.remaining_operand_count.get().checked_sub(1) else {
             return Some(Err(ParserError::RecursionLimitExceeded));
         };
         self.remaining_operand_count.set(remaining_count);
-        // A sign binds more tightly than `^`, and any other prefix operator less tightly than `+`.
-        let prefix = match parser.peek_token_ref().token {
-            Token::Minus => Some((UnaryOperator::Minus, Precedence::AtTz)),
-            Token::Tilde => Some((UnaryOperator::BitwiseNot, Precedence::PgOther)),
-            Token::AtSign => Some((UnaryOperator::PGAbs, Precedence::PgOther)),
-            Token::PGSquareRoot => Some((UnaryOperator::PGSquareRoot, Precedence::PgOther)),
-            Token::PGCubeRoot => Some((UnaryOperator::PGCubeRoot, Precedence::PgOther)),
-            _ => None,
-        };
-        if let Some((operator, precedence)) = prefix {
-            parser.advance_token();
-            let operand = parser.parse_subexpr(self.prec_value(precedence));
-            return Some(operand.map(|operand| Expr::UnaryOp { op: operator, expr: Box::new(operand) }));
+        let depth = self.operand_depth.get();
+        if depth == MAX_NESTING {
+            return Some(Err(ParserError::RecursionLimitExceeded));
         }
-        let get_keyword = |index| match &parser.peek_nth_token_ref(index).token {
-            Token::Word(word) => Some(word.keyword),
-            _ => None,
-        };
-        let name = match get_keyword(0)
-            .filter(|&first| first == TRIM)
-            .and_then(|_| get_keyword(2).zip(get_keyword(3)))?
-        {
-            (LEADING, FROM) => "ltrim",
-            (TRAILING, FROM) => "rtrim",
-            (BOTH, FROM) => "btrim",
-            _ => return None,
-        };
-        (0..4).for_each(|_| parser.advance_token());
-        let arguments = parser.parse_comma_separated(Parser::parse_expr);
-        Some(
-            arguments.and_then(|arguments| {
-                parser.expect_token(&Token::RParen).map(|_| build_call(name, arguments))
-            }),
-        )
+        self.operand_depth.set(depth + 1);
+        let operand = self.parse_operand(parser);
+        self.operand_depth.set(depth);
+        Some(operand)
     }
 
     fn parse_infix(
@@ -138,6 +183,22 @@ impl Dialect for SqlDialect {
         if is_next_isnull(parser) {
             parser.advance_token();
             return Some(Ok(Expr::IsNull(clone_left())));
+        }
+        if is_next_escape_parameter(parser) {
+            parser.advance_token();
+            let op = BinaryOperator::Custom(ESCAPE_OPERATOR.into());
+            let right = parser.parse_subexpr(precedence).map(Box::new);
+            return Some(right.map(|right| Expr::BinaryOp { left: clone_left(), op, right }));
+        }
+        let negated = peek_keyword(parser, 0) == NOT;
+        let start = usize::from(negated);
+        if peek_keyword(parser, start) == IN
+            && [1, 2]
+                .iter()
+                .all(|distance| parser.peek_nth_token_ref(start + distance).token == Token::LParen)
+        {
+            (0..start + 2).for_each(|_| parser.advance_token());
+            return Some(parse_in_operand(parser, clone_left(), negated));
         }
         // sqlparser takes everything to the right as the operand, including AND and OR.
         if parser.parse_keywords(&[IS, DISTINCT, FROM]) {
@@ -162,6 +223,31 @@ impl Dialect for SqlDialect {
             Ok(negate_if(is_negated, build_call("between symmetric", arguments)))
         })
     }
+}
+
+/// Parses what follows `IN (`. sqlparser takes a list that starts with a subquery for that subquery.
+fn parse_in_operand(parser: &mut Parser, expr: Box<Expr>, negated: bool) -> Result<Expr, ParserError> {
+    let parse_subquery = |parser: &mut Parser| {
+        let subquery = parser.parse_query()?;
+        parser.expect_token(&Token::RParen).map(|_| subquery)
+    };
+    if let Some(subquery) = parser.maybe_parse(parse_subquery)? {
+        return Ok(Expr::InSubquery { expr, subquery, negated });
+    }
+    let list = parser.parse_comma_separated(Parser::parse_expr)?;
+    parser.expect_token(&Token::RParen).map(|_| Expr::InList { expr, list, negated })
+}
+
+fn peek_keyword(parser: &Parser, index: usize) -> Keyword {
+    match &parser.peek_nth_token_ref(index).token {
+        Token::Word(word) => word.keyword,
+        _ => Keyword::NoKeyword,
+    }
+}
+
+/// sqlparser's own ESCAPE has no expression, so no parameter in it would be bound.
+fn is_next_escape_parameter(parser: &Parser) -> bool {
+    peek_keyword(parser, 0) == ESCAPE && matches!(parser.peek_nth_token_ref(1).token, Token::Placeholder(_))
 }
 
 fn is_next_isnull(parser: &Parser) -> bool {

@@ -16,11 +16,14 @@ use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::{Result, error};
 
 use super::lower::{check_node_count, convert_argument, count_nodes};
+use super::parameters::PARAMETER;
 use super::resolve::{build_timestamp_literal, get_time_zone};
 use super::wrap_error;
 
 /// Carries the offsets of a RANGE frame, in order, through DataFusion. It is never evaluated.
 pub const RANGE_OFFSETS: &str = "range offsets";
+/// The same for a ROWS or GROUPS frame.
+pub const COUNT_OFFSETS: &str = "count offsets";
 
 /// The operations that only [`super::rewrite_statement`] and the operator conversion call.
 const SYNTAX_NAMES: &[&str] = &[
@@ -39,6 +42,8 @@ const SYNTAX_NAMES: &[&str] = &[
     "numeric",
     "overlaps",
     "simple case",
+    COUNT_OFFSETS,
+    PARAMETER,
     RANGE_OFFSETS,
 ];
 
@@ -72,7 +77,8 @@ impl SqlFunction {
         let binder = Binder { input_types, time_zone: &self.time_zone };
         match (self.name.as_str(), arguments.as_slice()) {
             ("now", []) => Ok(Expr::Literal(Scalar::Null, plimsoll_expr::build_timestamptz_type())),
-            (RANGE_OFFSETS, _) => Ok(Expr::Literal(Scalar::Null, DataType::Boolean)),
+            (PARAMETER, _) => Ok(Expr::Literal(Scalar::Null, DataType::Null)),
+            (RANGE_OFFSETS | COUNT_OFFSETS, _) => Ok(Expr::Literal(Scalar::Null, DataType::Boolean)),
             ("numeric", [_]) => binder.cast_to_numeric(arguments.remove(0)),
             ("cast", [_, Expr::Literal(Scalar::Text(type_name), _)]) => {
                 let target = type_name
@@ -139,16 +145,7 @@ impl ScalarUDFImpl for SqlFunction {
 
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> DataFusionResult<FieldRef> {
         let types: Vec<_> = call.arg_fields.iter().map(|field| field.data_type().clone()).collect();
-        // A column of quoted literals may yet take the type of another input of its UNION. Lowering checks again.
-        let bind_untyped = |error| {
-            let untyped = ScalarValue::Utf8(None);
-            let literals =
-                call.scalar_arguments.iter().zip(&types).map(|(literal, data_type)| {
-                    literal.or((data_type == &DataType::Utf8).then_some(&untyped))
-                });
-            self.bind_template(&literals.collect::<Vec<_>>(), &types).map_err(|_| wrap_error(error))
-        };
-        let expr = self.bind_template(call.scalar_arguments, &types).or_else(bind_untyped)?;
+        let expr = self.bind_template(call.scalar_arguments, &types).map_err(wrap_error)?;
         Ok(Arc::new(Field::new(&self.name, expr.get_type(&types), true)))
     }
 

@@ -8,13 +8,14 @@ use datafusion::sql::sqlparser::ast::{
 };
 use plimsoll_protocol::{Result, bail};
 
+use super::parameters::PARAMETER;
 use super::sql_types::build_named_cast;
 use super::syntax::{
     build_call, build_null, build_text, get_function_name, list_arguments, remove_parentheses,
 };
 use crate::sql::build_number;
 
-/// The longest VALUES entry that is repeated to give its type to the quoted literals of its column.
+/// The longest element that is repeated to give its type to the quoted literals of its array.
 const MAX_MODEL_BYTES: usize = 200;
 const MAX_MODEL_COUNT: usize = 8;
 const MAX_FLOAT_DIGITS: usize = 17;
@@ -39,31 +40,57 @@ pub(super) fn rewrite_number(digits: String) -> Result<Expr> {
     Ok(build_named_cast(build_text(digits), "Float64"))
 }
 
-/// A field after the literal is the unit of a bare number, and the precision of the value.
-pub(super) fn rewrite_interval(interval: Interval) -> Expr {
-    let has_no_hours = interval.leading_field == Some(DateTimeField::Minute) && interval.last_field.is_some();
-    let unit = interval.last_field.or(interval.leading_field).map(|field| field.to_string().to_lowercase());
-    let value = match (*interval.value, &unit) {
-        (
-            Expr::Value(ValueWithSpan {
-                value: Value::SingleQuotedString(text) | Value::Number(text, _),
-                ..
-            }),
-            Some(unit),
-        ) if text.trim().parse::<f64>().is_ok() => build_text(format!("{text} {unit}")),
-        (Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }), _)
-            if has_no_hours && text.matches(':').count() == 1 =>
-        {
-            let (sign, clock) = text.split_at(text.rfind([' ', '+', '-']).map_or(0, |index| index + 1));
-            build_text(format!("{sign}0:{clock}"))
-        }
-        (value, _) => value,
-    };
-    let value = build_named_cast(value, "Interval(MonthDayNano)");
-    match unit.filter(|unit| !unit.starts_with("second") && !unit.starts_with("week")) {
-        Some(unit) => build_call("date_trunc", [build_text(unit), value]),
-        None => value,
+/// A field after the value is the unit of its last number, if that has none, and the precision of the result.
+pub(super) fn rewrite_interval(interval: Interval) -> Result<Expr> {
+    use DateTimeField::{Day, Hour, Minute, Month, Second, Year};
+    let Interval { value, leading_field, leading_precision, last_field, fractional_seconds_precision } =
+        interval;
+    if leading_precision.or(fractional_seconds_precision).is_some() {
+        bail!(Unsupported, "a precision in an interval literal is not supported");
     }
+    let cast = |text| build_named_cast(text, "Interval(MonthDayNano)");
+    let has_no_hours = leading_field == Some(Minute) && last_field.is_some();
+    let Some(field) = last_field.or(leading_field) else { return Ok(cast(*value)) };
+    let unit = field.to_string().to_lowercase();
+    let text = match *value {
+        Expr::Value(ValueWithSpan {
+            value: Value::SingleQuotedString(text) | Value::Number(text, _),
+            ..
+        }) => {
+            let is_standard = matches!(field, Year | Month | Day | Hour | Minute | Second);
+            build_text(match split_last_number(&text) {
+                Some(("", number)) => format!("{number} {unit}"),
+                // PostgreSQL takes the word for an alias.
+                _ if !is_standard => {
+                    bail!(Unsupported, "{field} is supported only after an interval that is one number")
+                }
+                Some((days, number)) if field == Hour && split_last_number(days).is_some() => {
+                    format!("{days} days {number} {unit}")
+                }
+                Some(_) => format!("{text} {unit}"),
+                None if has_no_hours && text.matches(':').count() == 1 => {
+                    let (sign, clock) =
+                        text.split_at(text.rfind([' ', '+', '-']).map_or(0, |index| index + 1));
+                    format!("{sign}0:{clock}")
+                }
+                None => text,
+            })
+        }
+        count => build_call("||", [count, build_text(format!(" {unit}"))]),
+    };
+    Ok(match unit.starts_with("second") || unit.starts_with("week") {
+        true => cast(text),
+        false => build_call("date_trunc", [build_text(unit), cast(text)]),
+    })
+}
+
+/// Splits `text` before the number that it ends with, unless that is part of a time, of `years-months` or of ISO 8601.
+fn split_last_number(text: &str) -> Option<(&str, &str)> {
+    let text = text.trim_ascii().trim_start_matches('@');
+    let start =
+        text.trim_end_matches(|character: char| character.is_ascii_digit() || "+-.:".contains(character));
+    let number = &text[start.len()..];
+    (number.parse::<f64>().is_ok() && !text.starts_with('P')).then_some((start.trim_ascii(), number))
 }
 
 /// Types the literals that are whole output columns, which no operator or function types.
@@ -80,18 +107,17 @@ pub(super) fn type_output_literals(body: &mut SetExpr) {
             }
         }
         SetExpr::Values(values) => {
-            for column in 0..values.rows.first().map_or(0, |row| row.len()) {
-                type_column(values.rows.iter_mut().filter_map(|row| row.get_mut(column)).collect());
-            }
+            values.rows.iter_mut().flat_map(|row| row.iter_mut()).for_each(type_integer)
         }
         _ => {}
     }
 }
 
 /// DataFusion makes every integer literal a `bigint`. As an operand, a small one is an `integer`.
-fn type_integer(expr: &mut Expr) {
+/// The result is the same expression as `1::integer`, which matters if one of them is a grouping key.
+pub fn type_integer(expr: &mut Expr) {
     if is_integer_literal(expr) {
-        *expr = build_call("+", [expr.clone()]);
+        *expr = build_named_cast(expr.clone(), "Int32");
     }
 }
 
@@ -122,13 +148,14 @@ pub(super) fn type_aggregate_literals(name: &str, function: &mut Function) {
     }
 }
 
-/// Gives the entries of a VALUES column PostgreSQL's common type, by making each share a CASE with *models*:
-/// a NULL of each type that an entry is cast to and, for a quoted literal, another entry.
+/// Gives the elements of an array PostgreSQL's common type, by making each share a CASE with *models*:
+/// a NULL of each type that an element is cast to and, for an untyped one, the other elements.
 pub(super) fn type_column(entries: Vec<&mut Expr>) {
     let is_model = |entry: &&&mut Expr| {
-        !is_quoted(entry) && ***entry != build_null() && entry.to_string().len() <= MAX_MODEL_BYTES
+        !is_untyped(entry) && ***entry != build_null() && entry.to_string().len() <= MAX_MODEL_BYTES
     };
-    let first_model = entries.iter().find(is_model).map(|entry| (**entry).clone());
+    let typed_entries: Vec<_> =
+        entries.iter().filter(is_model).take(MAX_MODEL_COUNT).map(|entry| (**entry).clone()).collect();
     let cast_types: BTreeSet<_> = entries.iter().filter_map(|entry| get_cast_type(entry)).collect();
     for entry in entries {
         let own_type = get_cast_type(entry);
@@ -136,7 +163,8 @@ pub(super) fn type_column(entries: Vec<&mut Expr>) {
         let nulls = other_types
             .take(MAX_MODEL_COUNT)
             .map(|cast_type| build_call("cast", [build_null(), cast_type.clone()]));
-        let models: Vec<_> = nulls.chain(first_model.iter().filter(|_| is_quoted(entry)).cloned()).collect();
+        let models: Vec<_> =
+            nulls.chain(typed_entries.iter().filter(|_| is_untyped(entry)).cloned()).collect();
         if models.is_empty() {
             type_integer(entry);
         } else {
@@ -152,6 +180,14 @@ fn get_cast_type(expr: &Expr) -> Option<Expr> {
     get_function_name(&function.name)
         .filter(|name| name == "cast")
         .and_then(|_| list_arguments(function)?.pop())
+}
+
+pub(super) fn is_parameter(expr: &Expr) -> bool {
+    matches!(expr, Expr::Function(function) if get_function_name(&function.name).is_some_and(|name| name == PARAMETER))
+}
+
+pub(super) fn is_untyped(expr: &Expr) -> bool {
+    is_quoted(expr) || is_parameter(expr)
 }
 
 pub(super) fn is_quoted(expr: &Expr) -> bool {

@@ -16,6 +16,7 @@ use plimsoll_protocol::{Result, bail};
 
 use super::function::SqlFunction;
 use super::operators::convert_operator;
+use super::parameters::get_placeholder;
 use crate::convert_error;
 
 /// BETWEEN, NULLIF and simple CASE repeat an operand, so nesting them grows an expression exponentially.
@@ -64,6 +65,9 @@ struct Lowering<'a> {
 impl Lowering<'_> {
     fn lower(&self, expr: &LogicalExpr) -> Result<Expr> {
         plimsoll_budget::check_budget();
+        if let Some(placeholder) = get_placeholder(expr) {
+            bail!(ProtocolViolation, "parameter {placeholder} has no value");
+        }
         match expr {
             LogicalExpr::Alias(alias) => self.lower(&alias.expr),
             LogicalExpr::Column(column) => Ok(Expr::Column(self.column_indexes[column.name()])),
@@ -78,9 +82,6 @@ impl Lowering<'_> {
                     Some(function) => self.lower_call(function, arguments),
                     None => bail!(Unsupported, "function {} is not supported in this query", function.name()),
                 }
-            }
-            LogicalExpr::Placeholder(parameter) => {
-                bail!(ProtocolViolation, "parameter {} has no value", parameter.id)
             }
             other => bail!(Unsupported, "{} expressions are not supported", other.variant_name()),
         }

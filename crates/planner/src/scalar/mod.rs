@@ -8,12 +8,14 @@
 //! 3. [`lower_expr`] binds the calls to the engine's expressions.
 
 mod coercion;
+mod common_type;
 mod dialect;
 mod function;
 mod literals;
 mod lower;
 mod operators;
 mod padding;
+mod parameters;
 mod resolve;
 mod row_comparison;
 mod series;
@@ -22,15 +24,18 @@ mod syntax;
 
 use std::sync::Arc;
 
+pub use common_type::{build_values, unify_exprs, unify_plans};
 use datafusion::common::DataFusionError;
 use datafusion::execution::SessionStateBuilder;
 pub use dialect::SqlDialect;
-pub use function::{RANGE_OFFSETS, build_call as build_logical_call};
-pub use literals::is_integer_literal;
+pub use function::{COUNT_OFFSETS, RANGE_OFFSETS, build_call as build_logical_call};
+pub use literals::{is_integer_literal, type_integer};
 pub use lower::{convert_argument, lower_expr};
 pub use operators::build_cast as build_logical_cast;
+pub use parameters::infer_parameter_types;
 pub use plimsoll_expr::get_engine_type;
 pub use resolve::{get_time_zone, resolve_types};
+pub use series::scan_table_function;
 pub use syntax::{build_call, list_arguments, rewrite_statement};
 
 /// Replaces DataFusion's scalar functions, operators and literal rules.

@@ -19,10 +19,7 @@ impl ExprPlanner for OperatorPlanner {
         expr: RawBinaryExpr,
         _schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
-        use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
-        // DataFusion infers a parameter's type from the other operand of its own comparisons.
-        let has_parameter =
-            [&expr.left, &expr.right].iter().any(|operand| matches!(operand, Expr::Placeholder(_)));
+        use BinaryOperator::{And, Or};
         Ok(match expr.op {
             And => PlannerResult::Original(expr),
             Or => PlannerResult::Planned(build_call(
@@ -33,7 +30,6 @@ impl ExprPlanner for OperatorPlanner {
                 name.last().map_or("", String::as_str),
                 vec![expr.left, expr.right],
             )),
-            Eq | NotEq | Lt | LtEq | Gt | GtEq if has_parameter => PlannerResult::Original(expr),
             operator => PlannerResult::Planned(build_call(
                 &operator.to_string().to_lowercase(),
                 vec![expr.left, expr.right],

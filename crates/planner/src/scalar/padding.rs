@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use plimsoll_protocol::{Result, bail};
 
+use super::literals::is_parameter;
 use super::sql_types::{build_named_cast, get_length};
 use super::syntax::{
     build_call, build_null, build_text, get_function_name, list_arguments, remove_parentheses,
@@ -46,7 +47,8 @@ fn get_padded_length(sql_type: &SqlType) -> Option<Option<u64>> {
 pub(super) fn check_padded_cast(operand: &Expr, sql_type: &SqlType) -> Result<()> {
     let Some(length) = get_padded_length(sql_type) else { return Ok(()) };
     match operand {
-        Expr::Value(ValueWithSpan { value: Value::Null | Value::Placeholder(_), .. }) => Ok(()),
+        Expr::Value(ValueWithSpan { value: Value::Null, .. }) => Ok(()),
+        _ if is_parameter(operand) => Ok(()),
         Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. })
             if !text.ends_with(' ') && length.is_none_or(|length| length == text.chars().count() as u64) =>
         {

@@ -4,43 +4,85 @@
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, TimestampMicrosecondArray};
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use datafusion::catalog::{MemTable, TableFunction, TableFunctionArgs, TableFunctionImpl, TableProvider};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{DFSchema, Result, ScalarValue, TableReference};
+use datafusion::datasource::provider_as_source;
+use datafusion::execution::SessionState;
 use datafusion::functions_table::generate_series::GenerateSeriesFunc;
-use datafusion::logical_expr::{Expr, lit};
-use datafusion::sql::sqlparser::ast::{FunctionArg, FunctionArgExpr, TableFactor};
+use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::utils::conjunction;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use plimsoll_expr::{
-    Binder, Zone, evaluate_constant, generate_timestamps, get_common_type, get_engine_type, get_type_name,
+    Binder, Zone, build_timestamptz_type, evaluate_constant, generate_timestamps, get_common_type,
+    get_engine_type, get_type_name,
 };
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{bail, error};
 
-use super::literals::{is_quoted, type_column};
-use super::sql_types::build_named_cast;
-use super::syntax::get_function_name;
+use super::common_type::{Candidate, describe_expr, find_common_type};
+use super::operators::build_cast;
+use super::parameters::has_parameter;
 use super::{convert_argument, get_time_zone, wrap_error};
 
 const NAME: &str = "generate_series";
 const MAX_TIMESTAMP_COUNT: usize = 1 << 20;
 
-pub(super) fn type_series_arguments(factor: &mut TableFactor) {
-    if let TableFactor::Table { name, args: Some(arguments), .. } = factor
-        && get_function_name(name).is_some_and(|name| name == NAME)
-    {
-        let exprs = arguments.args.iter_mut().filter_map(|argument| match argument {
-            FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
-            _ => None,
-        });
-        let mut exprs: Vec<_> = exprs.collect();
-        // A quoted bound has the type of the other bound, and a quoted step is an interval.
-        if let [start, end, step @ ..] = &mut exprs[..] {
-            type_column(vec![start, end]);
-            for step in step.iter_mut().filter(|step| is_quoted(step)) {
-                **step = build_named_cast(step.clone(), "Interval(MonthDayNano)");
-            }
-        }
+/// Returns a scan of the rows that `function` gives for `arguments`.
+pub fn scan_table_function(
+    state: &SessionState,
+    function: &TableFunction,
+    mut arguments: Vec<Expr>,
+) -> Result<LogicalPlan> {
+    if function.name() == NAME {
+        type_series_arguments(&mut arguments)?;
     }
+    let context = SimplifyContext::builder()
+        .with_config_options(state.config_options().clone())
+        .with_query_execution_start_time(state.execution_props().query_execution_start_time);
+    let simplifier = ExprSimplifier::new(context.build());
+    let evaluate =
+        |argument: &Expr| simplifier.simplify(simplifier.coerce(argument.clone(), &DFSchema::empty())?);
+    let values = arguments.iter().map(evaluate).collect::<Result<Vec<_>>>()?;
+    let provider = function.create_table_provider_with_args(TableFunctionArgs::new(&values, state))?;
+    // Equality of scans ignores their sources, so the name has the values.
+    let name = TableReference::partial(format!("{values:?}"), format!("{}()", function.name()));
+    let scan = LogicalPlanBuilder::scan(name, provider_as_source(provider), None)?;
+    // A plan with parameters is never run. It keeps them so that their types can be inferred.
+    match conjunction(arguments.into_iter().filter(has_parameter).map(Expr::is_not_null)) {
+        Some(predicate) => scan.filter(predicate)?.build(),
+        None => scan.build(),
+    }
+}
+
+/// Types the quoted literals and the parameters among `arguments`, which are the bounds and the step.
+fn type_series_arguments(arguments: &mut [Expr]) -> Result<()> {
+    let schema = DFSchema::empty();
+    let candidates =
+        arguments.iter().map(|argument| describe_expr(argument, &schema)).collect::<Result<Vec<_>>>()?;
+    let is_untyped = |(data_type, _): &Candidate| matches!(data_type, DataType::Utf8 | DataType::Null);
+    let typed: Vec<_> = candidates.iter().filter(|candidate| !is_untyped(candidate)).cloned().collect();
+    let (bound_type, step_type) = match &typed[..] {
+        [] => (DataType::Int32, DataType::Int32),
+        [(first, _), ..] if first.is_temporal() => {
+            let bound_type = if matches!(first, DataType::Timestamp(..)) {
+                first.clone()
+            } else {
+                build_timestamptz_type()
+            };
+            (bound_type, DataType::Interval(IntervalUnit::MonthDayNano))
+        }
+        _ => {
+            let Ok(common_type) = find_common_type(&typed, NAME) else { return Ok(()) };
+            (common_type.clone(), common_type)
+        }
+    };
+    let untyped_flags: Vec<_> = candidates.iter().map(is_untyped).collect();
+    for (index, argument) in arguments.iter_mut().enumerate().filter(|(index, _)| untyped_flags[*index]) {
+        *argument = build_cast(std::mem::take(argument), if index < 2 { &bound_type } else { &step_type });
+    }
+    Ok(())
 }
 
 pub(super) fn create_series_function() -> Arc<TableFunction> {

@@ -2,8 +2,8 @@
 
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use datafusion::sql::sqlparser::ast::{
-    Array, ArrayElemTypeDef, CastKind, CharacterLength, DataType as SqlType, ExactNumberInfo, Expr,
-    TimezoneInfo, Value, ValueWithSpan,
+    Array, ArrayElemTypeDef, CharacterLength, DataType as SqlType, ExactNumberInfo, Expr, TimezoneInfo,
+    Value, ValueWithSpan,
 };
 use plimsoll_expr::build_timestamptz_type;
 use plimsoll_protocol::{Result, bail};
@@ -30,18 +30,6 @@ pub(super) fn build_cast(expr: Expr, sql_type: SqlType) -> Result<Expr> {
     check_padded_cast(&expr, &sql_type)?;
     let target = convert_type(&sql_type)?;
     let expr = match expr {
-        // DataFusion infers a parameter's type from a cast of its own.
-        Expr::Value(ValueWithSpan { value: Value::Placeholder(_), .. })
-            if target.is_integer() || target == DataType::Date32 =>
-        {
-            Expr::Cast {
-                kind: CastKind::Cast,
-                expr: Box::new(expr),
-                data_type: sql_type.clone(),
-                array: false,
-                format: None,
-            }
-        }
         Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(ref word), .. })
             if target.is_temporal() =>
         {

@@ -4,17 +4,19 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, CastKind, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, Ident, LimitClause, ObjectName, Query, Select, Statement, Subscript, TableFactor,
-    TrimWhereField, UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut,
+    FunctionArguments, Ident, LimitClause, ObjectName, Query, Select, Statement, Subscript, TrimWhereField,
+    UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut,
 };
 use plimsoll_protocol::{Error, Result, bail, error};
 
+use super::dialect::ESCAPE_OPERATOR;
+use super::function::{COUNT_OFFSETS, list_functions};
 use super::literals::{
     is_quoted, rewrite_interval, rewrite_number, type_aggregate_literals, type_output_literals,
 };
 use super::padding::{check_padded_comparison, remove_padding};
+use super::parameters::PARAMETER;
 use super::row_comparison::{rewrite_comparison, test_distinctness, test_fields};
-use super::series::type_series_arguments;
 use super::sql_types::{build_cast, build_named_cast};
 use crate::sql::build_number;
 
@@ -43,11 +45,6 @@ impl VisitorMut for Rewriter {
             Ok(rewritten) => *expr = rewritten,
             Err(error) => return ControlFlow::Break(error),
         }
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        type_series_arguments(factor);
         ControlFlow::Continue(())
     }
 
@@ -140,12 +137,10 @@ fn rewrite_expr(expr: Expr) -> Result<Expr> {
         Expr::Value(ValueWithSpan { value: Value::HexStringLiteral(_), .. }) => {
             bail!(Unsupported, "bit strings are not supported; write bytes as '\\x1f'::bytea")
         }
-        Expr::Interval(interval)
-            if interval.leading_precision.or(interval.fractional_seconds_precision).is_some() =>
-        {
-            bail!(Unsupported, "a precision in an interval literal is not supported")
+        Expr::Interval(interval) => rewrite_interval(interval)?,
+        Expr::Value(ValueWithSpan { value: Value::Placeholder(name), .. }) => {
+            build_call(PARAMETER, [build_text(name)])
         }
-        Expr::Interval(interval) => rewrite_interval(interval),
         Expr::AtTimeZone { timestamp, time_zone } => build_call("timezone", [*time_zone, *timestamp]),
         Expr::Extract { field, expr, .. } => {
             build_call("extract", [build_text(field.to_string().trim_matches('\'').to_lowercase()), *expr])
@@ -205,9 +200,9 @@ fn enclose_logic(operand: Expr) -> Expr {
 }
 
 fn rewrite_string_syntax(expr: Expr) -> Expr {
-    let apply_escape = |pattern: Box<Expr>, escape: Option<ValueWithSpan>| match escape {
-        Some(escape) => build_call("like_escape", [*pattern, Expr::Value(escape)]),
-        None => *pattern,
+    let apply_escape = |pattern: Box<Expr>, escape| match split_escape(*pattern, escape) {
+        (pattern, Some(escape)) => build_call("like_escape", [pattern, escape]),
+        (pattern, None) => pattern,
     };
     match expr {
         Expr::Like { negated, any, expr, pattern, escape_char } => rewrite_like(
@@ -225,8 +220,8 @@ fn rewrite_string_syntax(expr: Expr) -> Expr {
             apply_escape(pattern, escape_char),
         ),
         Expr::SimilarTo { negated, expr, pattern, escape_char } => {
-            let regex =
-                build_call("similar_to_escape", [*pattern].into_iter().chain(escape_char.map(Expr::Value)));
+            let (pattern, escape) = split_escape(*pattern, escape_char);
+            let regex = build_call("similar_to_escape", [pattern].into_iter().chain(escape));
             negate_if(negated, build_call("~", [*expr, regex]))
         }
         Expr::Position { expr, r#in: text } => build_call("strpos", [*text, *expr]),
@@ -256,6 +251,18 @@ fn rewrite_string_syntax(expr: Expr) -> Expr {
             )
         }
         other => other,
+    }
+}
+
+/// Returns a pattern and its escape character, which is either `escape` or a parameter in `pattern`.
+fn split_escape(pattern: Expr, escape: Option<ValueWithSpan>) -> (Expr, Option<Expr>) {
+    match (pattern, escape) {
+        (Expr::BinaryOp { left, op: BinaryOperator::Custom(name), right }, None)
+            if name == ESCAPE_OPERATOR =>
+        {
+            (*left, Some(*right))
+        }
+        (pattern, escape) => (pattern, escape.map(Expr::Value)),
     }
 }
 
@@ -308,6 +315,7 @@ pub fn list_arguments(function: &Function) -> Option<Vec<Expr>> {
         _ => None,
     };
     match &function.args {
+        _ if has_clause(function) => None,
         FunctionArguments::List(list) => list.args.iter().map(get_expr).collect(),
         FunctionArguments::None => Some(Vec::new()),
         FunctionArguments::Subquery(_) => None,
@@ -329,8 +337,21 @@ fn rewrite_function(mut function: Function) -> Result<Expr> {
         "current_time" | "localtime" if !list_values()?.is_empty() => {
             bail!(Unsupported, "a precision for {name} is not supported")
         }
+        "current_timestamp"
+        | "transaction_timestamp"
+        | "statement_timestamp"
+        | "clock_timestamp"
+        | "current_date"
+        | "localtimestamp"
+            if !list_values()?.is_empty() =>
+        {
+            bail!(UndefinedFunction, "function {name} does not exist with these arguments")
+        }
         "current_timestamp" | "transaction_timestamp" | "statement_timestamp" | "clock_timestamp" => {
             build_call("now", [])
+        }
+        COUNT_OFFSETS => {
+            build_call(&name, list_values()?.into_iter().map(|count| build_named_cast(count, "Int64")))
         }
         "current_date" => build_now("Date32"),
         "localtimestamp" => build_now("Timestamp(µs)"),
@@ -358,13 +379,30 @@ fn rewrite_function(mut function: Function) -> Result<Expr> {
     })
 }
 
+fn has_clause(function: &Function) -> bool {
+    let Function {
+        name: _,
+        uses_odbc_syntax: _,
+        parameters: _,
+        args,
+        filter,
+        null_treatment,
+        over,
+        within_group,
+    } = function;
+    over.is_some()
+        || filter.is_some()
+        || null_treatment.is_some()
+        || !within_group.is_empty()
+        || matches!(args, FunctionArguments::List(list) if list.duplicate_treatment.is_some() || !list.clauses.is_empty())
+}
+
 /// DataFusion would ignore the clauses of an aggregate, as in `round(avg(x)) OVER ()`.
 fn check_scalar_call(name: &str, function: &Function) -> Result<()> {
-    let has_clause = function.over.is_some()
-        || function.filter.is_some()
-        || !function.within_group.is_empty()
-        || matches!(&function.args, FunctionArguments::List(list) if list.duplicate_treatment.is_some() || !list.clauses.is_empty());
-    if has_clause && (name == "date" || plimsoll_expr::list_function_names().contains(&name)) {
+    if has_clause(function)
+        && (matches!(name, "date" | "grouping")
+            || list_functions().iter().any(|scalar| scalar.name() == name))
+    {
         bail!(
             WrongObjectType,
             "{name} is not an aggregate or window function, so it cannot have OVER, FILTER, DISTINCT or ORDER BY"

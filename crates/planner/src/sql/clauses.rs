@@ -7,7 +7,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use plimsoll_protocol::{Result, bail};
 
-use super::syntax::build_number;
+use super::syntax::{build_number, normalize_name};
 
 const MARKER_CTE: &str = "?set operation?";
 
@@ -62,14 +62,42 @@ pub fn mark_set_operations(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
 
 pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
     query.with.take_if(|with| matches!(&with.cte_tables[..], [cte] if cte.alias.name.value == MARKER_CTE));
-    if !query.locks.is_empty() {
+    let ast::Query {
+        with,
+        body: _,
+        order_by,
+        limit_clause,
+        fetch: _,
+        locks,
+        for_clause,
+        settings,
+        format_clause,
+        pipe_operators,
+    } = &*query;
+    refuse_clauses([
+        ("INTERPOLATE", matches!(order_by, Some(ast::OrderBy { kind: _, interpolate: Some(_) }))),
+        (
+            "LIMIT BY",
+            matches!(limit_clause, Some(LimitClause::LimitOffset { limit: _, offset: _, limit_by }) if !limit_by.is_empty()),
+        ),
+        ("SETTINGS", settings.is_some()),
+        ("FORMAT", format_clause.is_some()),
+        ("the pipe operator", !pipe_operators.is_empty()),
+    ])?;
+    for ast::Cte { alias, query: _, from, materialized: _, closing_paren_token: _ } in
+        with.iter().flat_map(|with| &with.cte_tables)
+    {
+        refuse_clauses([("FROM after a CTE", from.is_some())])?;
+        check_alias(alias)?;
+    }
+    if !locks.is_empty() {
         bail!(Unsupported, "FOR UPDATE and FOR SHARE are not supported: tables are read-only");
     }
-    if let Some(clause) = &query.for_clause {
+    if let Some(clause) = for_clause {
         bail!(Syntax, "{clause} is not supported");
     }
-    if let Some(fetch) = query.fetch.take() {
-        if fetch.with_ties || fetch.percent {
+    if let Some(ast::Fetch { with_ties, percent, quantity }) = query.fetch.take() {
+        if with_ties || percent {
             bail!(Unsupported, "FETCH with PERCENT or WITH TIES is not supported");
         }
         let offset = match query.limit_clause.take() {
@@ -77,7 +105,7 @@ pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
             Some(LimitClause::LimitOffset { limit: None, offset, .. }) => offset,
             Some(_) => bail!(Syntax, "a query cannot have both LIMIT and FETCH"),
         };
-        let limit = fetch.quantity.or_else(|| Some(build_number(1)));
+        let limit = quantity.or_else(|| Some(build_number(1)));
         query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: vec![] });
     }
     merge_parenthesized_query(query)
@@ -111,27 +139,107 @@ fn merge_parenthesized_query(query: &mut ast::Query) -> Result<()> {
     Ok(())
 }
 
-pub fn check_table_factor(factor: &TableFactor) -> Result<()> {
-    match factor {
-        TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } => {
-            bail!(Unsupported, "TABLESAMPLE is not supported")
-        }
-        TableFactor::Table { with_ordinality: true, .. } => {
-            bail!(Unsupported, "WITH ORDINALITY is not supported")
-        }
-        _ => Ok(()),
+/// Each pair is the name of a clause, and whether the statement has it.
+///
+/// The callers destructure their nodes without `..`, so a field that a new parser version adds cannot be ignored.
+pub fn refuse_clauses<const N: usize>(clauses: [(&str, bool); N]) -> Result<()> {
+    match clauses.into_iter().find(|(_, is_present)| *is_present) {
+        Some((clause, _)) => bail!(Unsupported, "{clause} is not supported"),
+        None => Ok(()),
     }
 }
 
+fn check_alias(ast::TableAlias { explicit: _, name: _, columns, at }: &ast::TableAlias) -> Result<()> {
+    let has_type = columns.iter().any(|ast::TableAliasColumnDef { name: _, data_type }| data_type.is_some());
+    refuse_clauses([("a type in a list of column aliases", has_type), ("AT after an alias", at.is_some())])
+}
+
+/// The other kinds of `factor` are refused when they are planned.
+pub fn check_table_factor(factor: &TableFactor) -> Result<()> {
+    let alias = match factor {
+        TableFactor::Table {
+            name: _,
+            alias,
+            args,
+            with_hints,
+            version,
+            with_ordinality,
+            partitions,
+            json_path,
+            sample,
+            index_hints,
+        } => {
+            refuse_clauses([
+                ("TABLESAMPLE", sample.is_some()),
+                ("WITH ORDINALITY", *with_ordinality),
+                ("a table hint", !with_hints.is_empty() || !index_hints.is_empty()),
+                ("a table version", version.is_some()),
+                ("PARTITION in FROM", !partitions.is_empty()),
+                ("a JSON path in FROM", json_path.is_some()),
+                ("SETTINGS", matches!(args, Some(ast::TableFunctionArgs { args: _, settings: Some(_) }))),
+            ])?;
+            alias
+        }
+        TableFactor::Derived { lateral: _, subquery: _, alias, sample } => {
+            refuse_clauses([("TABLESAMPLE", sample.is_some())])?;
+            alias
+        }
+        TableFactor::UNNEST { alias, array_exprs: _, with_offset, with_offset_alias: _, with_ordinality } => {
+            refuse_clauses([("WITH OFFSET", *with_offset), ("WITH ORDINALITY", *with_ordinality)])?;
+            alias
+        }
+        TableFactor::NestedJoin { table_with_joins: _, alias } => alias,
+        _ => &None,
+    };
+    alias.iter().try_for_each(check_alias)
+}
+
 pub fn check_select(select: &ast::Select) -> Result<()> {
-    if select.into.is_some() {
+    let ast::Select {
+        select_token: _,
+        optimizer_hints: _,
+        distinct: _,
+        select_modifiers,
+        top,
+        top_before_distinct: _,
+        projection,
+        exclude,
+        into,
+        from: _,
+        lateral_views,
+        prewhere,
+        selection: _,
+        connect_by,
+        group_by: _,
+        cluster_by,
+        distribute_by,
+        sort_by,
+        having: _,
+        named_window: _,
+        qualify: _,
+        window_before_qualify: _,
+        value_table_mode,
+        flavor,
+    } = select;
+    if into.is_some() {
         bail!(Unsupported, "SELECT INTO is not supported; use CREATE TABLE AS");
     }
-    if !select.connect_by.is_empty() {
+    if !connect_by.is_empty() {
         bail!(Syntax, "CONNECT BY is not supported");
     }
+    refuse_clauses([
+        ("SELECT TOP", top.is_some()),
+        ("a SELECT modifier", select_modifiers.is_some() || value_table_mode.is_some()),
+        ("EXCLUDE in a SELECT list", exclude.is_some()),
+        ("LATERAL VIEW", !lateral_views.is_empty()),
+        ("PREWHERE", prewhere.is_some()),
+        ("CLUSTER BY", !cluster_by.is_empty()),
+        ("DISTRIBUTE BY", !distribute_by.is_empty()),
+        ("SORT BY", !sort_by.is_empty()),
+        ("FROM before SELECT", *flavor != ast::SelectFlavor::Standard),
+    ])?;
     // The parser takes the second of two adjacent strings for an alias.
-    for item in &select.projection {
+    for item in projection {
         if let ast::SelectItem::ExprWithAlias { alias, .. } = item
             && alias.quote_style == Some('\'')
         {
@@ -141,19 +249,48 @@ pub fn check_select(select: &ast::Select) -> Result<()> {
     Ok(())
 }
 
-/// DataFusion would take `count(name.*)` for `count(*)`, which also counts NULL-extended rows, and
-/// `count(DISTINCT *)` for the count of one constant.
+/// Refuses the parts of a call that DataFusion or the binder would ignore.
 pub fn check_expr(expr: &Expr) -> Result<()> {
-    if let Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), .. }) = expr
-        && let [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::QualifiedWildcard(name))] = &list.args[..]
-    {
-        bail!(Unsupported, "{name}.* is not supported as an argument; name a column");
+    let Expr::Function(ast::Function {
+        name,
+        uses_odbc_syntax: _,
+        parameters,
+        args,
+        filter: _,
+        null_treatment,
+        over: _,
+        within_group: _,
+    }) = expr
+    else {
+        return Ok(());
+    };
+    refuse_clauses([
+        ("IGNORE NULLS", *null_treatment == Some(ast::NullTreatment::IgnoreNulls)),
+        ("a second list of arguments", *parameters != ast::FunctionArguments::None),
+    ])?;
+    let ast::FunctionArguments::List(ast::FunctionArgumentList { duplicate_treatment, args, clauses }) = args
+    else {
+        return Ok(());
+    };
+    let name = name.0.last().and_then(|part| part.as_ident()).map(normalize_name).unwrap_or_default();
+    for clause in clauses {
+        // DataFusion would replace the first argument of a percentile by the sort key.
+        let ignores_order = name == "any_value" || name.starts_with("percentile_") && args.len() > 1;
+        if ignores_order || !matches!(clause, ast::FunctionArgumentClause::OrderBy(_)) {
+            bail!(Unsupported, "{clause} is not supported in the arguments of {name}");
+        }
     }
-    if let Expr::Function(ast::Function { args: ast::FunctionArguments::List(list), .. }) = expr
-        && list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct)
-        && list.args == [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Wildcard)]
-    {
-        bail!(Syntax, "DISTINCT * is not valid as an argument; name the columns");
+    // DataFusion would take `count(name.*)` for `count(*)`, which also counts NULL-extended rows, and
+    // `count(DISTINCT *)` for the count of one constant.
+    match &args[..] {
+        [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::QualifiedWildcard(name))] => {
+            bail!(Unsupported, "{name}.* is not supported as an argument; name a column")
+        }
+        [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Wildcard)]
+            if *duplicate_treatment == Some(ast::DuplicateTreatment::Distinct) =>
+        {
+            bail!(Syntax, "DISTINCT * is not valid as an argument; name the columns")
+        }
+        _ => Ok(()),
     }
-    Ok(())
 }

@@ -18,7 +18,7 @@ use super::scope::{
 };
 use super::syntax::{convert_to_flow, normalize_name, quote_name};
 use crate::convert_error;
-use crate::scalar::wrap_error;
+use crate::scalar::{unify_exprs, wrap_error};
 
 impl Planner<'_> {
     /// Plans `expr` for `clause`, which precedes grouping, as an expression of an operator over `inputs`.
@@ -83,7 +83,13 @@ impl Planner<'_> {
         add_definition(&mut level.aggregates, call, build_qualifier(depth, "aggregate"))
     }
 
-    fn add_window(&mut self, call: Expr) -> Result<Expr> {
+    fn add_window(&mut self, mut call: Expr) -> Result<Expr> {
+        if let Expr::WindowFunction(window) = &mut call
+            && let (name @ ("lag" | "lead"), [value, _, default]) =
+                (window.fun.name(), &mut window.params.args[..])
+        {
+            unify_exprs(vec![value, default], name).map_err(convert_error)?;
+        }
         let (qualifier, level) = (build_qualifier(self.get_depth(), "window"), self.get_level());
         if let Some(clause) = level.ungrouped_clause {
             bail!(Windowing, "window functions are not allowed in {clause}");

@@ -6,17 +6,17 @@ use datafusion::common::{DFSchema, JoinType, NullEquality, TableReference};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder};
-use datafusion::sql::parser::Statement;
 use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 use plimsoll_expr::{get_engine_type, get_type_name};
 use plimsoll_protocol::{Result, bail, error};
 
-use super::query::{NamedPlan, Planner, apply_column_aliases};
+use super::clauses::refuse_clauses;
+use super::query::{NamedPlan, Planner, VIEW_MARK, apply_column_aliases};
 use super::scope::{NamedValue, Scope, find_column};
-use super::syntax::{build_select_all, normalize_name};
+use super::syntax::normalize_name;
 use crate::convert_error;
-use crate::scalar::{build_logical_call, build_logical_cast};
+use crate::scalar::{build_logical_call, build_logical_cast, scan_table_function};
 
 pub struct FromItem {
     pub plan: LogicalPlan,
@@ -63,9 +63,9 @@ impl Planner<'_> {
 
     fn plan_joins(&mut self, table: ast::TableWithJoins) -> Result<FromItem> {
         let mut joined = self.plan_factor(table.relation)?;
-        for join in table.joins {
-            joined =
-                self.plan_join(joined, join.join_operator, |planner| planner.plan_factor(join.relation))?;
+        for ast::Join { relation, global, join_operator } in table.joins {
+            refuse_clauses([("GLOBAL JOIN", global)])?;
+            joined = self.plan_join(joined, join_operator, |planner| planner.plan_factor(relation))?;
         }
         Ok(joined)
     }
@@ -116,7 +116,7 @@ impl Planner<'_> {
         Ok(FromItem { plan: LogicalPlan::Join(join.map_err(convert_error)?), scope })
     }
 
-    fn plan_factor(&mut self, mut factor: TableFactor) -> Result<FromItem> {
+    fn plan_factor(&mut self, factor: TableFactor) -> Result<FromItem> {
         let (relation, name, alias) = match factor {
             TableFactor::NestedJoin { table_with_joins, alias: None } => {
                 return self.plan_joins(*table_with_joins);
@@ -129,9 +129,8 @@ impl Planner<'_> {
                 let (relation, name) = self.plan_table(convert_name(name)?)?;
                 (relation, Some(name), alias)
             }
-            TableFactor::Table { ref mut alias, .. } => {
-                let alias = alias.take();
-                (self.plan_table_function(factor)?, None, alias)
+            TableFactor::Table { name, alias, args: Some(arguments), .. } => {
+                (self.plan_table_function(convert_name(name)?, arguments.args)?, None, alias)
             }
             TableFactor::Derived { lateral, subquery, alias, .. } => {
                 let hidden_scopes =
@@ -159,7 +158,7 @@ impl Planner<'_> {
         let provider =
             provider.ok_or_else(|| error!(UndefinedTable, "relation \"{name}\" does not exist"))?;
         let plan = match provider.get_logical_plan() {
-            Some(view) => self.mark_shared(view.into_owned(), name.table())?,
+            Some(view) => self.mark_shared(view.into_owned(), VIEW_MARK, name.table())?,
             None => LogicalPlanBuilder::scan(name.clone(), provider_as_source(provider.clone()), None)
                 .and_then(LogicalPlanBuilder::build)
                 .map_err(convert_error)?,
@@ -169,10 +168,25 @@ impl Planner<'_> {
         Ok((NamedPlan::from_field_names(plan), full_name.into()))
     }
 
-    fn plan_table_function(&self, call: TableFactor) -> Result<NamedPlan> {
-        let statement = ast::Statement::Query(Box::new(build_select_all(call)?));
-        let planning = self.state.statement_to_plan(Statement::Statement(Box::new(statement)));
-        Ok(NamedPlan::from_field_names(self.runtime.block_on(planning).map_err(convert_error)?))
+    fn plan_table_function(
+        &mut self,
+        name: TableReference,
+        arguments: Vec<ast::FunctionArg>,
+    ) -> Result<NamedPlan> {
+        let is_built_in = name.schema().is_none_or(|schema| schema == "pg_catalog");
+        let Some(function) = self.state.table_functions().get(name.table()).filter(|_| is_built_in) else {
+            bail!(UndefinedTable, "table function '{name}' not found");
+        };
+        let plan_argument = |argument| match argument {
+            ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(expr)) => {
+                self.plan_clause("FROM", expr, &[])
+            }
+            _ => bail!(Syntax, "{name} takes only positional arguments"),
+        };
+        let arguments = arguments.into_iter().map(plan_argument).collect::<Result<_>>()?;
+        scan_table_function(self.state, function, arguments)
+            .map(NamedPlan::from_field_names)
+            .map_err(convert_error)
     }
 }
 

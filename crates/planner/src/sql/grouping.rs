@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::functions_aggregate::count::count;
 use datafusion::logical_expr::{Aggregate, Expr, GroupingSet, LogicalPlan, lit};
@@ -138,9 +139,15 @@ impl Planner<'_> {
             }
             GroupByExpr::All(modifiers) if modifiers.is_empty() => {
                 let Level { outputs, aggregates, .. } = self.get_level();
-                let indexes =
-                    (0..outputs.len()).filter(|&index| !reads_definition(&targets[index], aggregates));
-                (indexes.clone().collect(), vec![indexes.collect()])
+                let is_key = |value: &Expr| {
+                    list_references(value).into_iter().any(|reference| get_depth(reference) == Some(depth))
+                        && !reads_definition(value, aggregates)
+                };
+                let indexes: Vec<_> = (0..outputs.len()).filter(|&index| is_key(&targets[index])).collect();
+                if indexes.is_empty() && !has_having && aggregates.is_empty() {
+                    return Ok(None);
+                }
+                (indexes.clone(), vec![indexes])
             }
             _ => bail!(Unsupported, "{group_by} is not supported"),
         };
@@ -206,12 +213,16 @@ impl Planner<'_> {
 }
 
 impl Grouping {
+    /// Returns the first target among the keys that equal `value`.
+    fn find_key(&self, value: &Expr) -> Option<&Definition> {
+        self.keys.iter().filter(|key| key.1.value == *value).min_by_key(|key| key.0).map(|key| &key.1)
+    }
+
     /// A constant is never taken for an equal key.
     fn substitute_keys(&self, expr: Expr) -> datafusion::common::Result<Expr> {
         let replace = |mut expr: Expr| {
             plimsoll_budget::check_budget();
-            let key = self.keys.iter().filter(|key| key.1.value == expr).min_by_key(|key| key.0);
-            if let Some((_, key)) = key.filter(|_| !is_constant(&expr)) {
+            if let Some(key) = self.find_key(&expr).filter(|_| !is_constant(&expr)) {
                 return Ok(Transformed::new(key.reference.clone(), true, TreeNodeRecursion::Jump));
             }
             if let Expr::Exists(test) = &mut expr {
@@ -225,6 +236,16 @@ impl Grouping {
     /// Rewrites `expr`, of the query `level`, to read the groups.
     pub fn replace_keys(&self, expr: &mut Expr, level: &Level) -> Result<()> {
         *expr = self.substitute_keys(std::mem::take(expr)).map_err(convert_error)?;
+        // The keys of a window are targets, so a typed constant there does stand for an equal key.
+        if let Expr::WindowFunction(call) = expr {
+            let sort_keys = call.params.order_by.iter_mut().map(|key| &mut key.expr);
+            for value in call.params.partition_by.iter_mut().chain(sort_keys) {
+                let is_untyped = matches!(value, Expr::Literal(ScalarValue::Utf8(_) | ScalarValue::Null, _));
+                if let Some(key) = self.find_key(value).filter(|_| !is_untyped) {
+                    *value = key.reference.clone();
+                }
+            }
+        }
         let is_key = |reference: &Expr| {
             plimsoll_budget::check_budget();
             self.keys.iter().any(|key| key.1.reference == *reference)

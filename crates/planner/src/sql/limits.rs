@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, SetExpr, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use plimsoll_protocol::{Error, Result, bail, error};
 
@@ -46,6 +47,24 @@ pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
         }
     }
     Ok(tokens)
+}
+
+/// The parser counts the nesting only of expressions, queries and statements, and not that of types or column lists.
+/// Each of those nests in brackets or as `ARRAY<`.
+pub fn check_nesting(tokens: &[TokenWithSpan]) -> Result<()> {
+    let (mut depth, mut array_depth) = (0_usize, 0);
+    for token in tokens {
+        match &token.token {
+            Token::LParen | Token::LBracket | Token::LBrace => depth += 1,
+            Token::RParen | Token::RBracket | Token::RBrace => depth = depth.saturating_sub(1),
+            Token::Word(word) if word.keyword == Keyword::ARRAY => array_depth += 1,
+            Token::Lt => {}
+            _ => array_depth = 0,
+        }
+        check_count(depth, MAX_NESTING, "the statement's nesting")?;
+        check_count(array_depth, MAX_NESTING, "the statement's nesting")?;
+    }
+    Ok(())
 }
 
 /// Refuses arithmetic that must be too deep, before its tree takes hundreds of megabytes.

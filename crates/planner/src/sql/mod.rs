@@ -6,6 +6,7 @@ mod from;
 mod grouping;
 mod limits;
 mod outputs;
+mod parentheses;
 mod query;
 mod rewrite;
 mod scope;
@@ -18,16 +19,19 @@ mod windows;
 
 use std::sync::Arc;
 
+use crate::error::convert_parser_error;
 use datafusion::common::TableReference;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use datafusion::sql::parser::{DFParserBuilder, Statement};
+use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use limits::{MAX_NESTING, MAX_SQL_BYTES};
 use plimsoll_protocol::{Result, bail};
-pub use scope::get_subquery;
+pub use query::VIEW_MARK;
+pub use scope::{get_subquery, is_volatile_plan};
 pub use syntax::{build_number, convert_to_flow, normalize_name};
 use tokio::runtime::Handle;
 
@@ -46,18 +50,15 @@ pub fn parse_sql(sql: &str) -> Result<Vec<Statement>> {
     // Even dropping a tree that is too deep recurses.
     let required_bytes = NESTING_STACK_BYTES + sql.len() * (PLANNING_STACK_BYTES / MAX_SQL_BYTES);
     stacker::maybe_grow(required_bytes, PLANNING_STACK_BYTES, || {
-        let mut tokens = clauses::mark_set_operations(limits::tokenize(sql)?);
+        let mut tokens = parentheses::add_parentheses(clauses::mark_set_operations(limits::tokenize(sql)?));
+        limits::check_nesting(&tokens)?;
         expand_table_command(&mut tokens);
         let dialect = SqlDialect::new(sql);
-        let builder = DFParserBuilder::new(tokens).with_dialect(&dialect);
-        let mut parser = builder.with_recursion_limit(MAX_NESTING).build().map_err(convert_error)?;
-        let mut statements = Vec::from(parser.parse_statements().map_err(convert_error)?);
-        for statement in &mut statements {
-            if let Statement::Statement(statement) = statement {
-                limits::check_statement(statement)?;
-            }
-        }
-        Ok(statements)
+        let mut parser =
+            Parser::new(&dialect).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
+        let mut statements = parser.parse_statements().map_err(|source| convert_parser_error(&source))?;
+        statements.iter_mut().try_for_each(limits::check_statement)?;
+        Ok(statements.into_iter().map(|statement| Statement::Statement(Box::new(statement))).collect())
     })
 }
 

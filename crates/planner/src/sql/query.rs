@@ -1,13 +1,13 @@
 //! Plans a query: its CTEs, set operations, VALUES and LIMIT.
 
+use std::collections::HashMap;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, JoinConstraint, JoinType, NullEquality, TableReference};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{
-    Distinct, Expr, Join, Limit, LogicalPlan, LogicalPlanBuilder, SubqueryAlias, Union, lit,
-};
+use datafusion::logical_expr::{Distinct, Expr, Join, Limit, LogicalPlan, SubqueryAlias, Union, lit};
 use datafusion::sql::sqlparser::ast::{self, LimitClause, SetExpr, SetOperator, SetQuantifier};
 use plimsoll_protocol::{Result, bail};
 use tokio::runtime::Handle;
@@ -17,8 +17,13 @@ use super::scope::{
     Definition, NamedValue, Scope, build_qualifier, build_references, get_depth, is_volatile_plan,
     list_references,
 };
+use super::subqueries::build_subquery;
 use super::syntax::normalize_name;
 use crate::convert_error;
+use crate::scalar::{build_values, unify_plans};
+
+/// The schema in the name of a view's mark.
+pub const VIEW_MARK: &str = "view";
 
 pub struct Planner<'a> {
     pub state: &'a SessionState,
@@ -88,6 +93,24 @@ pub fn apply_column_aliases<'a>(
 
 pub fn build_alias_node(plan: LogicalPlan, alias: TableReference) -> Result<LogicalPlan> {
     SubqueryAlias::try_new(Arc::new(plan), alias).map(LogicalPlan::SubqueryAlias).map_err(convert_error)
+}
+
+/// Marks a correlated `query` that has several copies, which must have the same rows for each outer row. The mark is a
+/// `Subquery` node directly below that of [`Planner::mark_shared`].
+pub fn mark_repeated(query: NamedPlan) -> LogicalPlan {
+    if query.outer_references.is_empty() { query.plan } else { LogicalPlan::Subquery(build_subquery(query)) }
+}
+
+/// Returns how often each unqualified name is read as a relation in `query`.
+fn count_relation_names(query: &ast::Query) -> HashMap<String, usize> {
+    let mut counts = HashMap::new();
+    _ = ast::visit_relations(query, |relation| {
+        if let [ast::ObjectNamePart::Identifier(name)] = &relation.0[..] {
+            *counts.entry(normalize_name(name)).or_default() += 1;
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    counts
 }
 
 fn build_limit(plan: LogicalPlan, offset: Option<Expr>, count: Option<Expr>) -> LogicalPlan {
@@ -166,17 +189,22 @@ impl<'a> Planner<'a> {
 
     /// Marks `plan` so that the binder evaluates it once for all its copies, and for any equal plan unless it is
     /// volatile. The mark is an alias directly below that of [`Self::add_relation`].
-    pub fn mark_shared(&mut self, plan: LogicalPlan, name: &str) -> Result<LogicalPlan> {
+    pub fn mark_shared(&mut self, plan: LogicalPlan, schema: &str, name: &str) -> Result<LogicalPlan> {
         if !is_volatile_plan(&plan) {
-            return build_alias_node(plan, TableReference::bare(name));
+            return build_alias_node(plan, TableReference::partial(schema, name));
         }
         self.volatile_relation_count += 1;
-        build_alias_node(plan, TableReference::bare(format!("{name} {}", self.volatile_relation_count)))
+        build_alias_node(
+            plan,
+            TableReference::partial(schema, format!("{name} {}", self.volatile_relation_count)),
+        )
     }
 
     pub fn plan_query(&mut self, query: ast::Query) -> Result<NamedPlan> {
         self.plan_nested(|planner| {
-            query.with.map_or(Ok(()), |with| planner.plan_ctes(with))?;
+            let reference_counts =
+                query.with.as_ref().map(|_| count_relation_names(&query)).unwrap_or_default();
+            query.with.map_or(Ok(()), |with| planner.plan_ctes(with, &reference_counts))?;
             let sort_keys = match query.order_by.map(|order_by| order_by.kind) {
                 None => vec![],
                 Some(ast::OrderByKind::Expressions(keys)) => keys,
@@ -197,7 +225,7 @@ impl<'a> Planner<'a> {
         })
     }
 
-    fn plan_ctes(&mut self, with: ast::With) -> Result<()> {
+    fn plan_ctes(&mut self, with: ast::With, reference_counts: &HashMap<String, usize>) -> Result<()> {
         let names: Vec<_> = with.cte_tables.iter().map(|cte| normalize_name(&cte.alias.name)).collect();
         if with.recursive {
             self.get_level().ctes.extend(names.iter().map(|name| (name.clone(), None)));
@@ -211,7 +239,10 @@ impl<'a> Planner<'a> {
             if cte.materialized == Some(ast::CteAsMaterialized::Materialized) {
                 body.plan = build_limit(body.plan, Some(lit(0)), None);
             }
-            body.plan = self.mark_shared(body.plan, name)?;
+            if reference_counts.get(name) > Some(&1) {
+                body.plan = mark_repeated(body.clone());
+            }
+            body.plan = self.mark_shared(body.plan, "CTE", name)?;
             self.get_level().ctes.push((name.clone(), Some(body)));
         }
         Ok(())
@@ -253,19 +284,22 @@ impl<'a> Planner<'a> {
     }
 
     fn plan_values(&mut self, values: ast::Values) -> Result<NamedPlan> {
-        let rows = values.rows.into_iter().map(|row| {
+        let ast::Values { explicit_row: _, value_keyword: _, rows } = values;
+        if rows.iter().any(|row| row.len() != rows[0].len()) {
+            bail!(Syntax, "VALUES lists must all be the same length");
+        }
+        let rows = rows.into_iter().map(|row| {
             row.content.into_iter().map(|entry| self.plan_clause("VALUES", entry, &[])).collect::<Result<_>>()
         });
-        let builder = LogicalPlanBuilder::values(rows.collect::<Result<_>>()?);
-        Ok(NamedPlan::from_field_names(builder.and_then(LogicalPlanBuilder::build).map_err(convert_error)?))
+        Ok(NamedPlan::from_field_names(build_values(rows.collect::<Result<_>>()?).map_err(convert_error)?))
     }
 
     fn plan_set_operation(
         &mut self,
-        left: NamedPlan,
+        mut left: NamedPlan,
         operator: SetOperator,
         quantifier: SetQuantifier,
-        right: NamedPlan,
+        mut right: NamedPlan,
     ) -> Result<NamedPlan> {
         let (names, right_count) = (left.names.clone(), right.names.len());
         if names.len() != right_count {
@@ -278,6 +312,9 @@ impl<'a> Planner<'a> {
             }
             _ => bail!(Unsupported, "{operator} {quantifier} is not supported"),
         };
+        // Duplicates are removed after the conversion, which can make different values equal.
+        [left.plan, right.plan] =
+            unify_plans([left.plan, right.plan], &operator.to_string()).map_err(convert_error)?;
         let join_type = match operator {
             SetOperator::Union => {
                 let union = Union::try_new_with_loose_types(vec![Arc::new(left.plan), Arc::new(right.plan)]);

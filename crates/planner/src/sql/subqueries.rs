@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, ScalarValue, Spans};
+use datafusion::common::{ScalarValue, Spans};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
 use plimsoll_protocol::{Result, bail};
 
-use super::query::{NamedPlan, Planner};
+use super::query::{NamedPlan, Planner, mark_repeated};
 use super::scope::list_references;
 use super::syntax::take_expr;
 use crate::convert_error;
@@ -20,7 +20,7 @@ use crate::scalar::build_logical_call;
 const MAX_QUERY_COUNT: usize = 10_000;
 const ROW_COPY_COUNT: usize = 4;
 
-fn build_subquery(query: NamedPlan) -> Subquery {
+pub fn build_subquery(query: NamedPlan) -> Subquery {
     Subquery {
         subquery: Arc::new(query.plan),
         outer_ref_columns: query.outer_references,
@@ -105,7 +105,7 @@ impl Planner<'_> {
                 return Ok(None);
             }
         };
-        Ok(Some(planned.infer_placeholder_types(&DFSchema::empty()).map_err(convert_error)?.0))
+        Ok(Some(planned))
     }
 
     /// Returns the value of `query`, and the name of its column.
@@ -144,7 +144,7 @@ impl Planner<'_> {
                 "expanding row-valued IN subqueries exceeds the limit of {MAX_QUERY_COUNT} subqueries"
             );
         }
-        source.plan = self.mark_shared(source.plan, "row-valued IN")?;
+        source.plan = self.mark_shared(mark_repeated(source.clone()), "subquery", "row-valued IN")?;
         let mut filters = Vec::new();
         let nested = self.plan_nested(|planner| {
             planner.record_outer_references(&source.outer_references);

@@ -80,15 +80,6 @@ pub fn fill_template<T: VisitMut>(
     Ok(tree)
 }
 
-/// Returns `SELECT * FROM factor`.
-pub fn build_select_all(factor: ast::TableFactor) -> Result<ast::Query> {
-    let mut query = *fill_template("SELECT *", |parser| parser.parse_query(), &[])?;
-    if let ast::SetExpr::Select(select) = &mut *query.body {
-        select.from = vec![ast::TableWithJoins { relation: factor, joins: vec![] }];
-    }
-    Ok(query)
-}
-
 /// Calls `visit` with each expression in `tree` that is not inside a query, operands first.
 pub fn visit_own_exprs(tree: &mut impl VisitMut, mut visit: impl FnMut(&mut Expr)) {
     _ = tree.visit(&mut ExprVisitor { query_depth: 0, max_query_depth: 0, visit: &mut visit });

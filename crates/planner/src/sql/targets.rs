@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast::{self, UnaryOperator, Value};
 use datafusion::sql::sqlparser::tokenizer::Span;
 use plimsoll_protocol::{Result, bail};
 
+use super::clauses::refuse_clauses;
 use super::limits::check_lookup_cost;
 use super::query::{NamedPlan, Planner};
 use super::scope::find_output;
@@ -37,9 +38,7 @@ fn parse_position(key: &ast::Expr, clause: &str) -> Result<Option<i32>> {
     let is_literal = match key {
         ast::Expr::UnaryOp { op: UnaryOperator::Minus, expr } => is_number(expr),
         // The value of a parameter has no span.
-        ast::Expr::Value(literal) => {
-            is_number(key) || literal.span != Span::empty() && !matches!(literal.value, Value::Placeholder(_))
-        }
+        ast::Expr::Value(literal) => is_number(key) || literal.span != Span::empty(),
         _ => false,
     };
     match is_literal.then(|| key.to_string().parse()).transpose() {
@@ -89,11 +88,14 @@ impl Planner<'_> {
     ) -> Result<Targets> {
         let mut values: Vec<_> = self.get_level().outputs.iter().map(|output| output.value.clone()).collect();
         let (output_count, mut order) = (values.len(), Vec::<SortExpr>::new());
-        for ast::OrderByExpr { expr, options, .. } in sort_keys {
+        for ast::OrderByExpr { expr, options: ast::OrderByOptions { asc, nulls_first }, with_fill } in
+            sort_keys
+        {
+            refuse_clauses([("WITH FILL", with_fill.is_some())])?;
             let column = build_target_column(self.resolve_key(expr, "ORDER BY", &mut values)?);
-            let is_ascending = options.asc.unwrap_or(true);
+            let is_ascending = asc.unwrap_or(true);
             if order.iter().all(|key| key.expr != column) {
-                order.push(column.sort(is_ascending, options.nulls_first.unwrap_or(!is_ascending)));
+                order.push(column.sort(is_ascending, nulls_first.unwrap_or(!is_ascending)));
             }
         }
         let distinct = match distinct {

@@ -1,0 +1,119 @@
+//! PostgreSQL's common type, for the constructs that are not calls. They get it while they are planned, because
+//! everything above them reads their types.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Values};
+use plimsoll_expr::{Binder, get_engine_type};
+use plimsoll_protocol::expr::Expr as EngineExpr;
+
+use super::lower::convert_argument;
+use super::operators::build_cast;
+use super::parameters::get_placeholder;
+use super::wrap_error;
+use crate::projection::build_projection;
+
+/// A value whose type is to be unified with others: its type, and the value itself if it is a literal.
+pub(super) type Candidate<'a> = (DataType, Option<&'a ScalarValue>);
+
+pub(super) fn describe_expr<'a>(expr: &'a Expr, schema: &DFSchema) -> Result<Candidate<'a>> {
+    plimsoll_budget::check_budget();
+    Ok((expr.get_type(schema)?, expr.as_literal()))
+}
+
+pub(super) fn describe_column(plan: &LogicalPlan, index: usize) -> Candidate<'_> {
+    let literal = match plan {
+        LogicalPlan::SubqueryAlias(alias) => return describe_column(&alias.input, index),
+        LogicalPlan::Projection(projection) => match &projection.expr[index] {
+            Expr::Alias(alias) => alias.expr.as_literal(),
+            expr => expr.as_literal(),
+        },
+        _ => None,
+    };
+    (plan.schema().field(index).data_type().clone(), literal)
+}
+
+pub(super) fn find_common_type(candidates: &[Candidate], construct: &str) -> Result<DataType> {
+    plimsoll_budget::check_budget();
+    let input_types: Vec<_> = candidates.iter().map(|(data_type, _)| data_type.clone()).collect();
+    let convert = |(index, (_, literal)): (usize, &Candidate)| match literal {
+        Some(value @ (ScalarValue::Utf8(_) | ScalarValue::Int64(_))) => convert_argument(value),
+        _ => Ok(EngineExpr::Column(index)),
+    };
+    let exprs: Vec<_> =
+        candidates.iter().enumerate().map(convert).collect::<Result<_, _>>().map_err(wrap_error)?;
+    // No type depends on the time zone.
+    Binder { input_types: &input_types, time_zone: "UTC" }
+        .find_common_type(&exprs, construct)
+        .map_err(wrap_error)
+}
+
+/// A column of only NULLs stays untyped.
+fn find_column_type(candidates: &[Candidate], construct: &str) -> Result<DataType> {
+    match candidates.iter().all(|(data_type, _)| data_type.is_null()) {
+        true => Ok(DataType::Null),
+        false => find_common_type(candidates, construct),
+    }
+}
+
+pub(super) fn convert_expr(expr: Expr, schema: &DFSchema, target: &DataType) -> Result<Expr> {
+    plimsoll_budget::check_budget();
+    Ok(if &expr.get_type(schema)? == target { expr } else { build_cast(expr, target) })
+}
+
+pub(super) fn convert_columns(plan: Arc<LogicalPlan>, types: &[DataType]) -> Result<Arc<LogicalPlan>> {
+    let schema = plan.schema();
+    if schema.fields().iter().map(|field| field.data_type()).eq(types) {
+        return Ok(plan);
+    }
+    let convert = |(index, (column, target)): (usize, (Column, _))| {
+        // The cast gives a parameter its type only if it is the operand.
+        let value = match &*plan {
+            LogicalPlan::Projection(projection) if get_placeholder(&projection.expr[index]).is_some() => {
+                projection.expr[index].clone().unalias()
+            }
+            _ => Expr::Column(column.clone()),
+        };
+        Ok(convert_expr(value, schema, target)?.alias_qualified(column.relation, column.name))
+    };
+    let exprs = schema.columns().into_iter().zip(types).enumerate().map(convert).collect::<Result<_>>()?;
+    build_projection(exprs, plan).map(Arc::new)
+}
+
+/// Converts the operands of the set operation `construct`, which have equal numbers of columns.
+pub fn unify_plans(plans: [LogicalPlan; 2], construct: &str) -> Result<[LogicalPlan; 2]> {
+    let find_type =
+        |index| find_column_type(&plans.each_ref().map(|plan| describe_column(plan, index)), construct);
+    let types = (0..plans[0].schema().fields().len()).map(find_type).collect::<Result<Vec<_>>>()?;
+    let [left, right] = plans.map(|plan| convert_columns(Arc::new(plan), &types).map(Arc::unwrap_or_clone));
+    Ok([left?, right?])
+}
+
+/// Converts `exprs`, whose columns are references that carry their types, and returns the common type.
+pub fn unify_exprs(exprs: Vec<&mut Expr>, construct: &str) -> Result<DataType> {
+    let schema = DFSchema::empty();
+    let candidates = exprs.iter().map(|expr| describe_expr(expr, &schema)).collect::<Result<Vec<_>>>()?;
+    let common_type = find_column_type(&candidates, construct)?;
+    for expr in exprs {
+        // Lowering gives a literal its engine type, which spares long lists of strings a cast for each.
+        if expr
+            .as_literal()
+            .is_none_or(|value| get_engine_type(&value.data_type()).as_ref() != Ok(&common_type))
+        {
+            *expr = convert_expr(std::mem::take(expr), &schema, &common_type)?;
+        }
+    }
+    Ok(common_type)
+}
+
+/// Returns a VALUES list of `rows`, which have equal lengths.
+pub fn build_values(mut rows: Vec<Vec<Expr>>) -> Result<LogicalPlan> {
+    let mut fields = Vec::new();
+    for index in 0..rows.first().map_or(0, Vec::len) {
+        let data_type = unify_exprs(rows.iter_mut().map(|row| &mut row[index]).collect(), "VALUES")?;
+        fields.push(Field::new(format!("column{}", index + 1), data_type, true));
+    }
+    Ok(LogicalPlan::Values(Values { schema: Arc::new(Schema::new(fields).try_into()?), values: rows }))
+}

@@ -1,0 +1,168 @@
+//! The types of parameters that have no value yet. Each gets the type that a quoted literal would get in its place.
+//!
+//! Such a parameter is a call of [`PARAMETER`], of type `Null`. The binder converts that type as it does a quoted
+//! literal, so the cast that it puts around the parameter has the answer.
+
+use std::collections::HashMap;
+
+use arrow::datatypes::{DataType, IntervalUnit};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::expr::{InSubquery, ScalarFunction, SetComparison};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
+use plimsoll_protocol::expr::{Expr as EngineExpr, Function};
+
+use super::function::{RANGE_OFFSETS, SqlFunction};
+use super::operators::convert_operator;
+use super::wrap_error;
+use crate::bind::PAIR_AGGREGATES;
+
+/// Its argument is the placeholder's text, such as `$1`.
+pub(super) const PARAMETER: &str = "parameter";
+
+/// Returns the placeholder's text, if `expr` is a parameter.
+pub(super) fn get_placeholder(expr: &Expr) -> Option<&str> {
+    match expr {
+        Expr::Alias(alias) => get_placeholder(&alias.expr),
+        Expr::ScalarFunction(call) if call.name() == PARAMETER => {
+            call.args.first()?.as_literal()?.try_as_str()?
+        }
+        _ => None,
+    }
+}
+
+pub(super) fn has_parameter(expr: &Expr) -> bool {
+    expr.exists(|expr| Ok(get_placeholder(expr).is_some())).unwrap_or(true)
+}
+
+/// Returns types by the placeholder's text. As in PostgreSQL, the first use that implies a type decides.
+pub fn infer_parameter_types(plan: &LogicalPlan) -> plimsoll_protocol::Result<HashMap<String, DataType>> {
+    let mut inference = Inference::default();
+    inference.visit_plan(plan).map_err(crate::convert_error)?;
+    Ok(inference.types)
+}
+
+#[derive(Default)]
+struct Inference {
+    types: HashMap<String, DataType>,
+}
+
+impl Inference {
+    fn record_type<'a>(&mut self, exprs: impl IntoIterator<Item = &'a Expr>, data_type: &DataType) {
+        for placeholder in exprs.into_iter().filter_map(get_placeholder).filter(|_| !data_type.is_null()) {
+            self.types.entry(placeholder.into()).or_insert_with(|| data_type.clone());
+        }
+    }
+
+    /// Visits FROM, the SELECT list and then WHERE, which is PostgreSQL's order.
+    fn visit_plan(&mut self, plan: &LogicalPlan) -> Result<()> {
+        let (mut clauses, mut node) = (Vec::new(), plan);
+        while let [input] = node.inputs()[..]
+            && !matches!(node, LogicalPlan::SubqueryAlias(_))
+        {
+            clauses.push(std::mem::replace(&mut node, input));
+        }
+        node.inputs().into_iter().try_for_each(|input| self.visit_plan(input))?;
+        clauses.reverse();
+        clauses.sort_by_key(|clause| matches!(clause, LogicalPlan::Filter(_) | LogicalPlan::Limit(_)));
+        [node].into_iter().chain(clauses).try_for_each(|clause| self.visit_node(clause))
+    }
+
+    fn visit_node(&mut self, node: &LogicalPlan) -> Result<()> {
+        let schema = merge_schema(&node.inputs());
+        node.apply_expressions(|expr| {
+            match node {
+                LogicalPlan::Filter(_) | LogicalPlan::Join(_) => self.record_type([expr], &DataType::Boolean),
+                LogicalPlan::Limit(_) => self.record_type([expr], &DataType::Int64),
+                _ => {}
+            }
+            self.visit_expr(expr, &schema)
+        })
+        .map(drop)
+    }
+
+    fn visit_expr(&mut self, expr: &Expr, schema: &DFSchema) -> Result<TreeNodeRecursion> {
+        plimsoll_budget::check_budget();
+        let mut has_parameter_operand = false;
+        expr.apply_children(|operand| {
+            has_parameter_operand |= get_placeholder(operand).is_some();
+            self.visit_expr(operand, schema)
+        })?;
+        if let Some(subquery) = crate::sql::get_subquery(expr) {
+            self.visit_plan(&subquery.subquery)?;
+        }
+        if has_parameter_operand || matches!(expr, Expr::WindowFunction(_)) {
+            self.type_operands(&convert_operator(expr.clone()), schema)?;
+        }
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn type_operands(&mut self, expr: &Expr, schema: &DFSchema) -> Result<()> {
+        match expr {
+            Expr::ScalarFunction(call) => self.type_arguments(call, schema)?,
+            Expr::BinaryExpr(conjunction) => {
+                self.record_type([&*conjunction.left, &*conjunction.right], &DataType::Boolean)
+            }
+            Expr::Not(operand) if get_placeholder(operand).is_none() => {
+                self.type_operands(operand, schema)?
+            }
+            Expr::Not(operand) => self.record_type([&**operand], &DataType::Boolean),
+            Expr::InSubquery(InSubquery { expr: operand, subquery, .. })
+            | Expr::SetComparison(SetComparison { expr: operand, subquery, .. }) => {
+                self.record_type([&**operand], subquery.subquery.schema().field(0).data_type())
+            }
+            Expr::AggregateFunction(call) => {
+                self.type_aggregate(call.func.name(), &call.params.args, call.params.filter.as_deref())
+            }
+            Expr::WindowFunction(call) => {
+                self.type_aggregate(call.fun.name(), &call.params.args, call.params.filter.as_deref());
+                if let [key, last] = &call.params.order_by[..]
+                    && let Expr::ScalarFunction(offsets) = &last.expr
+                    && offsets.name() == RANGE_OFFSETS
+                {
+                    let offset_type = match key.expr.get_type(schema)? {
+                        DataType::Float32 => DataType::Float64,
+                        key_type if key_type.is_temporal() => DataType::Interval(IntervalUnit::MonthDayNano),
+                        key_type => key_type,
+                    };
+                    self.record_type(&offsets.args, &offset_type);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn type_arguments(&mut self, call: &ScalarFunction, schema: &DFSchema) -> Result<()> {
+        let Some(function) = call.func.inner().downcast_ref::<SqlFunction>() else { return Ok(()) };
+        let literals: Vec<Option<&ScalarValue>> = call.args.iter().map(Expr::as_literal).collect();
+        let types = call.args.iter().map(|argument| argument.get_type(schema)).collect::<Result<Vec<_>>>()?;
+        self.record_casts(&function.bind_template(&literals, &types).map_err(wrap_error)?, &call.args);
+        Ok(())
+    }
+
+    /// The columns of `template` stand for `arguments`.
+    fn record_casts(&mut self, template: &EngineExpr, arguments: &[Expr]) {
+        let EngineExpr::Call { function, arguments: operands, data_type } = template else { return };
+        match (function, &operands[..]) {
+            (Function::Cast, &[EngineExpr::Column(index)]) => {
+                self.record_type([&arguments[index]], data_type)
+            }
+            _ => operands.iter().for_each(|operand| self.record_casts(operand, arguments)),
+        }
+    }
+
+    /// Types the arguments of an aggregate or window function.
+    fn type_aggregate(&mut self, name: &str, arguments: &[Expr], filter: Option<&Expr>) {
+        match name {
+            "ntile" => self.record_type(arguments, &DataType::Int32),
+            "lag" | "lead" | "nth_value" => self.record_type(arguments.get(1), &DataType::Int32),
+            "percentile_cont" | "percentile_disc" => self.record_type(arguments.get(1), &DataType::Float64),
+            "bool_and" | "bool_or" | "every" => self.record_type(arguments, &DataType::Boolean),
+            _ if PAIR_AGGREGATES.contains(&name) => self.record_type(arguments, &DataType::Float64),
+            _ => {}
+        }
+        self.record_type(filter, &DataType::Boolean);
+    }
+}
