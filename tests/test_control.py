@@ -21,11 +21,9 @@ from harness.process import read_cpu_seconds, wait_until
 from harness.proxy import Proxy, add_proxied_worker, add_worker_with_s3_proxy
 from harness.reference import assert_same_rows
 from harness.session import raises_sqlstate, run_in_background, watch_query_ids
-from harness.workload import draw_query
+from harness.workload import ENDLESS_SQL, draw_query
 
 JOIN_SQL = draw_query("top_customers", random.Random(0)).sql
-# It compares 36 trillion pairs of rows, so it runs until it is cancelled.
-ENDLESS_SQL = "SELECT count(*) FROM scan_events a JOIN scan_events b ON a.depot_id + b.depot_id = -1"
 SPILLING = ("--refusal-probability=0.2",)
 CLIENT_COUNT = 6
 # Its rows take about 30 MB, which is more than the sockets buffer.
@@ -185,6 +183,7 @@ def test_lost_coordinator_costs_only_its_own_queries(config, expected_rows, tmp_
         try:
             wait_until_running(victim, ENDLESS_SQL)
             with run_load(survivor, expected_rows):
+                assert list_queries(victim, "state", ENDLESS_SQL) == [("running",)]
                 getattr(victim, fault)()
             survivor.wait_until_released()
             assert set(list_queries(survivor, "attempt_count")) == {(1,)}
@@ -317,6 +316,7 @@ def test_cancellation_releases_everything(config, tmp_path, method):
 def test_runaway_query_does_not_starve_later_queries(config, expected_rows, tmp_path):
     with Cluster(config, tmp_path) as cluster, run_endless_query(cluster):
         assert_same_rows(cluster.fetch_rows(JOIN_SQL), expected_rows, ordered=True)
+        assert list_queries(cluster, "state", ENDLESS_SQL) == [("running",)]
 
 
 def test_query_past_its_spill_quota_fails_alone(config, expected_rows, tmp_path):
