@@ -36,7 +36,8 @@ def run_crashing_query(cluster: Cluster, sql: str) -> None:
         crash_count, start_time = 0, time.monotonic()
         while (
             wait_until(
-                lambda: future.done() or read_query(cluster, query_id)[1] > crash_count, "an attempt starts"  # noqa: B023
+                lambda: future.done() or read_query(cluster, query_id)[1] > crash_count,  # noqa: B023
+                "an attempt starts",
             )
             and not future.done()
         ):
