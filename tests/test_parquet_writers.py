@@ -177,6 +177,28 @@ def test_wrong_statistics_lose_no_rows(connection, data, table):
             assert connection.execute(sql).fetchone() == (expected,), sql
 
 
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT min(delivered_at) FROM fastparquet2026_nat",
+        "SELECT count(*) FROM fastparquet2026_nat WHERE delivered_at < '2000-01-01'",
+    ],
+)
+def test_missing_time_outside_the_bounds_is_refused(cluster, sql):
+    with pytest.raises(psycopg.errors.DatetimeFieldOverflow, match="missing time"):
+        cluster.execute(sql)
+
+
+def test_bounds_of_an_unknown_writer_are_ignored(cluster, data):
+    options = {"compression": "none", "use_dictionary": False}
+    content = encode_file(pa.table({"v": [1000, 123456789]}), **options)
+    maximum = (123456789).to_bytes(8, "little")
+    # Thrift stores a bound after its length.
+    content = content.replace(b"\x08" + maximum, b"\x08" + (2000).to_bytes(8, "little"))
+    (data / "unknown_writer.parquet").write_bytes(content.replace(b"parquet-cpp-arrow", b"an-unknown-writer"))
+    assert cluster.fetch_rows("SELECT v FROM unknown_writer WHERE v > 5000") == [(123456789,)]
+
+
 def test_mistyped_field_is_skipped(cluster):
     assert cluster.fetch_rows("SELECT * FROM mistyped_field ORDER BY 1") == [(1,), (2,), (3,)]
 

@@ -179,6 +179,24 @@ def test_many_partitions_share_requests(bucket, bucket_cluster, large_day):
     assert len(prefixes) < 200
 
 
+@pytest.mark.parametrize(
+    "body",
+    [
+        b"<Error><Code>InternalError</Code></Error>",
+        b"<html><body>Bad gateway</body></html>",
+        b"<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+        b"<ListBucketResult><Contents><Key>tables/t/a",
+        b"",
+    ],
+)
+def test_invalid_listing_with_status_200_is_retried(bucket, bucket_cluster, body):
+    bucket.objects["tables/t/a.parquet"] = ONE_ROW
+    bucket_cluster.execute("CREATE EXTERNAL TABLE declared (v bigint) LOCATION 's3://bucket/tables/t'")
+    bucket.invalid_listings["tables/t/"] = [body, body]
+    assert bucket_cluster.fetch_value("SELECT count(*) FROM declared") == 1
+    assert bucket.invalid_listings["tables/t/"] == []
+
+
 def test_unusual_key_affects_only_the_queries_that_select_it(bucket, bucket_cluster):
     keys = ["/x", "tables//x", "tables/../x", "tables/a\tb", "tables/t/day=1/a & b", "tables/t/day=2//a"]
     bucket.objects = dict.fromkeys(keys, ONE_ROW) | {"tables/t//": b"", "tables/t/day=1/": b"marker"}

@@ -23,6 +23,8 @@ class MockBucket(ThreadingHTTPServer):
         self.objects: dict[str, bytes] = {}
         self.permit_listing: Callable[[str], bool] = lambda _prefix: True
         """It is called with the prefix before each page of a listing."""
+        self.invalid_listings: dict[str, list[bytes]] = {}
+        """By prefix, the bodies that the next listings return with status 200."""
         self.client_environment = {
             "AWS_ACCESS_KEY_ID": "key",
             "AWS_SECRET_ACCESS_KEY": "secret",
@@ -68,6 +70,9 @@ class RequestHandler(BaseHTTPRequestHandler):
         prefix, first_key = parameters.get("prefix", ""), parameters.get("continuation-token", "")
         if not self.server.permit_listing(prefix):
             self.send_error(HTTPStatus.FORBIDDEN)
+            return
+        if bodies := self.server.invalid_listings.get(prefix):
+            self.send_body(HTTPStatus.OK, bodies.pop(), {})
             return
         elements = {}
         for key, content in sorted(self.server.objects.items()):

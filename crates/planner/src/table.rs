@@ -70,10 +70,14 @@ pub async fn observe_listing<T>(
     listing.await.inspect(|_| report_listing(false))
 }
 
+/// Calls [`Table::check_name_usage`] for each table of `query`, from which no scan has been removed yet.
+pub async fn check_name_usage(query: &Query) -> plimsoll_protocol::Result<()> {
+    try_join_all(list_table_scans(query).iter().map(|scans| scans.table.check_name_usage())).await.map(drop)
+}
+
 /// Takes one snapshot of each table for all its scans in `query`, whose predicates have been pushed down.
 pub async fn freeze_tables(query: &Query) -> plimsoll_protocol::Result<()> {
-    let mut tables = Vec::new();
-    query.shared.iter().chain([&query.root]).for_each(|relation| collect_scans(relation, None, &mut tables));
+    let tables = list_table_scans(query);
     try_join_all(tables.iter().map(|scans| scans.table.freeze(&scans.specs, scans.row_limit))).await.map(drop)
 }
 
@@ -82,6 +86,12 @@ struct TableScans<'a> {
     table: &'a Arc<Table>,
     specs: Vec<ScanSpec>,
     row_limit: Option<u64>,
+}
+
+fn list_table_scans(query: &Query) -> Vec<TableScans<'_>> {
+    let mut tables = Vec::new();
+    query.shared.iter().chain([&query.root]).for_each(|relation| collect_scans(relation, None, &mut tables));
+    tables
 }
 
 /// `row_limit` is set if any that many rows of `relation` suffice.

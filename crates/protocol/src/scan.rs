@@ -48,6 +48,15 @@ pub struct RowGroup {
     pub columns: Vec<ColumnSource>,
     /// The indexes of the filter's conjuncts that statistics do not prove true for every row.
     pub conjuncts: Vec<usize>,
+    /// They cover all chunks of `columns`. Only the files of a managed table have them.
+    pub checksums: Option<BlockChecksums>,
+}
+
+/// The checksums of consecutive blocks of a file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BlockChecksums {
+    pub byte_range: Range<u64>,
+    pub values: Arc<[u32]>,
 }
 
 impl RowGroup {
@@ -81,7 +90,7 @@ pub struct ChunkGuarantees {
     /// Whether the writer's bounds and null counts are correct. Otherwise those in page headers are ignored too.
     pub has_correct_bounds: bool,
     pub has_correct_null_counts: bool,
-    /// Whether no date or time is out of range or in another calendar, so that the scan need not check each.
+    /// Whether no date or time is out of range or in another calendar.
     pub has_ordinary_times: bool,
 }
 
@@ -112,6 +121,8 @@ pub enum Calendar {
     /// The proleptic Gregorian calendar, which Parquet specifies.
     #[default]
     Gregorian,
+    /// The same in a managed table, whose values all came from the engine, however far they are from 1970.
+    Native,
     /// The Julian calendar before 1582-10-15.
     Hybrid,
     /// The same in a zone other than UTC, whose offset before 1900 was that of the writer's Java version.

@@ -4,6 +4,7 @@
 //! [`Scanner`] turns the resulting splits into batches, page by page.
 
 mod conjunct;
+mod duration;
 mod metadata;
 mod read;
 mod table;
@@ -18,6 +19,7 @@ pub use read::{
     CACHE_INDEX_BYTES_PER_BLOCK, InputCache, ReadAhead, RuntimeFilters, ScanOutcome, Scanner, SplitProgress,
 };
 pub use table::{
-    ColumnStatistics, CombinedScans, File, FileList, NameUsage, ScanEstimate, ScanFiles, Table, list_tables,
+    ColumnStatistics, CombinedScans, File, FileList, ManagedFiles, NameUsage, ScanEstimate, ScanFiles, Table,
+    list_tables,
 };
 pub use table_storage::TableStorage;

@@ -48,6 +48,8 @@ pub struct Interpretation {
 #[derive(Clone, Copy)]
 pub enum Obstacle {
     OutOfRange,
+    /// The smallest INT64, which is NumPy's NaT.
+    MissingTime,
     Nanoseconds,
     JulianLeapDay,
     UnknownCalendar,
@@ -85,7 +87,7 @@ impl TemporalFormat {
 
     fn get_first_ordinary_day(self) -> i128 {
         match self.calendar {
-            Calendar::Gregorian => -MAX_DAY,
+            Calendar::Gregorian | Calendar::Native => -MAX_DAY,
             Calendar::Hybrid | Calendar::Unknown => FIRST_GREGORIAN_DAY,
             Calendar::HybridInLocalZone => FIRST_ZONED_DAY,
         }
@@ -95,6 +97,8 @@ impl TemporalFormat {
     pub fn get_ordinary_range(self) -> RangeInclusive<i128> {
         match self.kind {
             Kind::Time => 0..=self.get_day_length(),
+            Kind::Date if self.calendar == Calendar::Native => i32::MIN.into()..=i32::MAX.into(),
+            _ if self.calendar == Calendar::Native => i64::MIN.into()..=i64::MAX.into(),
             _ => self.get_first_ordinary_day() * self.get_day_length()..=MAX_DAY * self.get_day_length(),
         }
     }
@@ -104,6 +108,9 @@ impl TemporalFormat {
         let (nanoseconds, day_length) = (self.convert_to_nanoseconds(stored), self.get_day_length());
         let mut value = nanoseconds.div_euclid(NANOSECONDS_PER_DAY / day_length);
         let refuse = |range, obstacle| Interpretation { range, obstacle: Some(obstacle) };
+        if stored == i64::MIN.into() && self.calendar != Calendar::Native {
+            return refuse(i64::MIN.into()..=i64::MAX.into(), Obstacle::MissingTime);
+        }
         if !self.get_ordinary_range().contains(&value) {
             let limit = MAX_DAY * day_length;
             if self.kind == Kind::Time || value.abs() > limit {
@@ -171,6 +178,9 @@ impl TemporalFormat {
     pub fn create_error(self, stored: i128, obstacle: Obstacle) -> Error {
         let reason = match obstacle {
             Obstacle::OutOfRange => "is out of range",
+            Obstacle::MissingTime => {
+                "stands for a missing time, which the file's writer did not store as NULL"
+            }
             Obstacle::Nanoseconds => "is not a whole number of microseconds",
             Obstacle::JulianLeapDay => "exists only in the Julian calendar of the file's writer",
             Obstacle::UnknownCalendar => {

@@ -8,6 +8,18 @@ use crate::metadata::FileMetadata;
 /// Java's names for the zones that have always been UTC.
 const UTC_NAMES: &[&str] = &["UTC", "Etc/UTC", "GMT", "Etc/GMT", "UCT", "Z", "+00:00", "GMT+00:00"];
 
+/// The writers whose bounds of signed integers are correct in every version.
+const SIGNED_BOUND_WRITERS: &[&str] = &[
+    "parquet-mr",
+    "parquet-mr-trino",
+    "parquet-cpp",
+    "parquet-cpp-arrow",
+    "parquet-rs",
+    "datafusion",
+    "DuckDB",
+    "Polars",
+];
+
 /// A major and a minor version.
 type Version = (u32, u32);
 
@@ -16,6 +28,7 @@ pub struct Writer<'a> {
     /// The first word of `created_by`, and the version in it or else 0.0.
     name: &'a str,
     version: Version,
+    is_managed: bool,
 }
 
 /// A kind of statistic. Bounds are divided by the comparison that computes them.
@@ -52,10 +65,11 @@ fn parse_version(text: &str) -> Version {
 }
 
 impl<'a> Writer<'a> {
-    pub fn identify(metadata: &'a FileMetadata) -> Self {
+    /// `is_managed` is whether the file belongs to a managed table.
+    pub fn identify(metadata: &'a FileMetadata, is_managed: bool) -> Self {
         let created_by = str::from_utf8(metadata.created_by).unwrap_or_default();
         let version = created_by.split_once(" version ").map_or((0, 0), |(_, text)| parse_version(text));
-        Self { metadata, name: created_by.split(' ').next().unwrap_or_default(), version }
+        Self { metadata, name: created_by.split(' ').next().unwrap_or_default(), version, is_managed }
     }
 
     /// Lists what each writer is known to get right, since most have at some time got something wrong.
@@ -63,10 +77,7 @@ impl<'a> Writer<'a> {
     pub fn is_correct(&self, statistic: Statistic, format: &ColumnFormat, has_dictionary: bool) -> bool {
         use Statistic::*;
         match (self.name, statistic) {
-            // fastparquet orders a categorical column by its categories, and Arrow2 has written too low a maximum.
-            ("fastparquet-python", _) if has_dictionary => false,
-            ("Arrow2", _) => false,
-            (_, SignedBounds) => true,
+            (name, SignedBounds) => SIGNED_BOUND_WRITERS.contains(&name),
             ("parquet-mr" | "parquet-mr-trino", NullCount) => self.version >= (1, 8),
             ("parquet-mr" | "parquet-mr-trino", _) => self.version >= (1, 10),
             (_, VariableDecimalBounds) => false,
@@ -83,6 +94,9 @@ impl<'a> Writer<'a> {
     }
 
     pub fn get_calendar(&self, physical_type: PhysicalType, stored_type: &DataType) -> Calendar {
+        if self.is_managed {
+            return Calendar::Native;
+        }
         let get_text =
             |key| self.metadata.get_property(key).map(|text| str::from_utf8(text).unwrap_or_default());
         let (is_int96, is_date) = (physical_type == PhysicalType::Int96, *stored_type == DataType::Date32);

@@ -23,7 +23,7 @@ use plimsoll_planner::{
 };
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_scan::Table;
+use plimsoll_scan::{ManagedFiles, Table};
 use plimsoll_store::{Definition, SpanKind};
 use tokio::sync::OnceCell;
 
@@ -155,10 +155,10 @@ impl<'a> Resolver<'a> {
     ) -> Result<Arc<dyn TableProvider>> {
         let service = &self.session.service;
         match definition {
-            Definition::Managed { directory, file_sizes } => {
+            Definition::Managed { directory, file_sizes, has_checksums } => {
                 let url = format!("{}/{directory}", service.store.get_url());
-                let Some(file_sizes) = file_sizes else { return self.open_table(&url, &[]).await };
-                let table = Table::open_with_files(&service.storage, &url, name, file_sizes).await?;
+                let files = ManagedFiles { sizes: file_sizes.as_ref(), has_checksums: *has_checksums };
+                let table = Table::open_with_files(&service.storage, &url, name, files).await?;
                 Ok(Arc::new(ParquetTable::new(table)))
             }
             Definition::External { location, columns } => {
@@ -223,11 +223,8 @@ impl<'a> Resolver<'a> {
     }
 
     async fn open_table(&self, url: &str, columns: &[Field]) -> Result<Arc<dyn TableProvider>> {
-        let storage = &self.session.service.storage;
-        let table = match columns {
-            [] => Table::open(storage, url).await?,
-            _ => Table::open_with_columns(storage, url, columns).await?,
-        };
+        let time_zone = self.state.config_options().execution.time_zone.as_deref().unwrap_or("UTC");
+        let table = Table::open_with_columns(&self.session.service.storage, url, columns, time_zone).await?;
         Ok(Arc::new(ParquetTable::new(table)))
     }
 

@@ -12,7 +12,7 @@ use object_store::client::{
 };
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use plimsoll_protocol::Result;
+use plimsoll_protocol::{Result, error};
 use serde::{Deserialize, Serialize};
 
 use crate::{Entries, FileEntry, convert_storage_error};
@@ -24,6 +24,26 @@ struct Page {
     common_prefixes: Vec<CommonPrefix>,
     #[serde(skip_serializing_if = "Option::is_none")]
     next_continuation_token: Option<String>,
+    is_truncated: bool,
+}
+
+/// The variant is the name of the body's root element. A response with status 200 can hold an error instead.
+#[derive(Deserialize)]
+enum Body {
+    ListBucketResult(Page),
+}
+
+/// The client retries an error of this kind.
+fn parse_page(body: &[u8]) -> Result<Page, HttpError> {
+    let build_error =
+        |cause: String| HttpError::new(HttpErrorKind::Interrupted, error!(Io, "invalid listing: {cause}"));
+    let Body::ListBucketResult(mut page) =
+        quick_xml::de::from_reader(body).map_err(|source| build_error(source.to_string()))?;
+    page.next_continuation_token.take_if(|token| token.is_empty());
+    if page.is_truncated && page.next_continuation_token.is_none() {
+        return Err(build_error("IsTruncated is true, but there is no NextContinuationToken".into()));
+    }
+    Ok(page)
 }
 
 #[derive(Clone, Deserialize, Serialize)]
@@ -69,8 +89,7 @@ impl HttpService for ListingClient {
             return Ok(response);
         }
         let (mut parts, body) = response.into_parts();
-        let page: Page = quick_xml::de::from_reader(&*body.bytes().await?)
-            .map_err(|source| HttpError::new(HttpErrorKind::Decode, source))?;
+        let page = parse_page(&body.bytes().await?)?;
         let is_kept = |key: &str| !omits_keys && Path::parse(key).is_ok();
         let filtered = Page {
             contents: page.contents.iter().filter(|object| is_kept(&object.key)).cloned().collect(),
@@ -80,7 +99,8 @@ impl HttpService for ListingClient {
                 .filter(|entry| is_kept(&entry.prefix))
                 .cloned()
                 .collect(),
-            next_continuation_token: page.next_continuation_token.clone().filter(|token| !token.is_empty()),
+            next_continuation_token: page.next_continuation_token.clone(),
+            is_truncated: page.is_truncated,
         };
         let body = quick_xml::se::to_string(&filtered)
             .map_err(|source| HttpError::new(HttpErrorKind::Decode, source))?;

@@ -3,6 +3,7 @@
 //! A URL is `s3://BUCKET/KEY`, `file:///PATH` or a bare path. Its path is literal: it is not percent-decoded.
 
 pub mod access;
+pub mod block_checksums;
 mod bucket_listing;
 mod file_system;
 mod listing;

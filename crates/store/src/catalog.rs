@@ -49,6 +49,9 @@ pub enum Definition {
         directory: String,
         /// The bytes of each file, by name. Tables that earlier builds created have no such record.
         file_sizes: Option<BTreeMap<String, u64>>,
+        /// Whether each file has its block checksums beside it.
+        #[serde(default)]
+        has_checksums: bool,
     },
     View {
         sql: String,

@@ -14,6 +14,7 @@ use object_store::path::Path;
 use plimsoll_budget::{Cached, Pool};
 use plimsoll_protocol::result::{ResultPart, ResultTarget};
 use plimsoll_protocol::{Result, bail, error};
+use plimsoll_storage::block_checksums::{compute_checksums, encode_checksums, get_checksum_path};
 use tokio::sync::Mutex;
 
 use crate::catalog::Definition;
@@ -169,7 +170,7 @@ impl Store {
         Ok(reader)
     }
 
-    /// Verifies every file of a new table, and returns its definition.
+    /// Verifies every file of a new table, saves its block checksums, and returns its definition.
     pub async fn verify_table(&self, manifest: &Manifest) -> Result<Definition> {
         let verifications =
             stream::iter(0..manifest.parts.len()).map(|index| self.verify_file(manifest, index));
@@ -181,6 +182,7 @@ impl Store {
         Ok(Definition::Managed {
             directory: get_attempt_prefix(manifest.target, manifest.attempt_id),
             file_sizes: Some(file_sizes.collect()),
+            has_checksums: true,
         })
     }
 
@@ -204,12 +206,22 @@ impl Store {
         let key = get_part_key(manifest.target, manifest.attempt_id, part.partition, part.sequence);
         let (path, mut digest) = (Path::from(key.as_str()), Digest::new(CrcAlgorithm::Crc64Nvme));
         let file_bytes = self.run_request(&key, self.objects.head(&path)).await?.size;
+        let mut checksums = Vec::new();
         for start in (0..file_bytes).step_by(VERIFY_RANGE_BYTES as usize) {
             let _permit = self.part_read_permits.acquire_many(count_read_permits(file_bytes - start)).await;
             let range = start..start + VERIFY_RANGE_BYTES;
-            digest.update(&self.run_request(&key, self.objects.get_range(&path, range)).await?);
+            let blocks = self.run_request(&key, self.objects.get_range(&path, range)).await?;
+            digest.update(&blocks);
+            checksums.extend(compute_checksums(&blocks));
         }
-        check_part(part, &key, digest.get_amount(), digest.finalize())
+        check_part(part, &key, digest.get_amount(), digest.finalize())?;
+        let key = get_checksum_path(&key);
+        self.run_request(
+            &key,
+            self.objects.put(&Path::from(key.as_str()), encode_checksums(&checksums).into()),
+        )
+        .await
+        .map(drop)
     }
 }
 

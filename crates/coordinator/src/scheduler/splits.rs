@@ -225,7 +225,14 @@ mod tests {
             let url = format!("s3://bucket/{}", index / 4).into();
             Split {
                 position: 0,
-                row_groups: vec![RowGroup { url, version, rows: 0..index, columns, conjuncts }],
+                row_groups: vec![RowGroup {
+                    url,
+                    version,
+                    rows: 0..index,
+                    columns,
+                    conjuncts,
+                    checksums: None,
+                }],
             }
         };
         let mut queue = SplitQueue::new(worker_ids.len(), worker_ids, reassignments.clone());

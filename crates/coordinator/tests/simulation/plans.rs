@@ -141,7 +141,14 @@ impl PlanBuilder {
             let (url, version, columns, conjuncts) = Default::default();
             Split {
                 position: 0,
-                row_groups: vec![RowGroup { url, version, rows: index..index + 1, columns, conjuncts }],
+                row_groups: vec![RowGroup {
+                    url,
+                    version,
+                    rows: index..index + 1,
+                    columns,
+                    conjuncts,
+                    checksums: None,
+                }],
             }
         };
         self.splits.push((first_row..first_row + split_count).map(build_split).collect());

@@ -20,7 +20,7 @@ use self::rewriter::Rewriter;
 use crate::cost::CostModel;
 use crate::estimate::Estimator;
 use crate::relation::Query;
-use crate::table::{freeze_tables, observe_listing};
+use crate::table::{check_name_usage, freeze_tables, observe_listing};
 
 /// Optimizes `query`, sets each relation's row count, and returns the estimates for its columns.
 pub fn optimize_query(
@@ -29,6 +29,7 @@ pub fn optimize_query(
     cost_model: &CostModel,
     runtime: &Handle,
 ) -> Result<Estimator> {
+    runtime.block_on(check_name_usage(query))?;
     columns::prune_columns(query);
     sharing::inline_shared_relations(query, true);
     predicates::push_predicates(query);

@@ -176,6 +176,7 @@ impl<'a> WindowReader<'a> {
             rows: self.rows.clone(),
             columns: columns.iter().map(|&index| self.row_group.columns[index].clone()).collect(),
             conjuncts: Vec::new(),
+            checksums: self.row_group.checksums.clone(),
         };
         (self.scanner.project_columns(columns, is_for_filter), row_group)
     }

@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayData, ArrayRef, BinaryViewArray, BooleanArray, Float32Array, Int32Array,
+    Array, ArrayData, ArrayRef, BinaryViewArray, BooleanArray, Float32Array, Int32Array, Int64Array,
     IntervalMonthDayNanoArray, PrimitiveArray, StringViewArray, make_array, new_null_array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
@@ -16,6 +16,7 @@ use plimsoll_protocol::{Result, error};
 
 use super::temporal;
 use super::values::Values;
+use crate::duration::convert_to_intervals;
 use crate::temporal::TemporalFormat;
 use crate::types::{advise_declaration, convert_array, format_type, get_engine_type, parse_decimal};
 
@@ -60,12 +61,13 @@ pub fn build_array(
                     // The literals of a date that is read as a timestamp have another unit.
                     let literals =
                         compared_literals.filter(|_| format.unit.is_some() || stored_type == data_type);
-                    let is_ordinary = chunk.guarantees.has_ordinary_times;
-                    let buffer =
-                        temporal::convert_values(values, nulls.as_ref(), format, is_ordinary, literals)?;
+                    let buffer = temporal::convert_values(values, nulls.as_ref(), format, literals)?;
                     build_typed(get_engine_type(stored_type)?, buffer, nulls)?
                 }
             }
+        }
+        (Values::Wide(values), &DataType::Duration(unit)) => {
+            convert_to_intervals(&Int64Array::new(values.into(), nulls), unit)?
         }
         (Values::Narrow(values), DataType::Boolean) => {
             Arc::new(BooleanArray::new(BooleanBuffer::collect_bool(row_count, |row| values[row] != 0), nulls))

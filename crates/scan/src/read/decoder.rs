@@ -8,6 +8,7 @@ use std::borrow::Cow;
 
 use arrow::buffer::Buffer;
 use plimsoll_expr::MAX_ROW_BYTES;
+use plimsoll_page::MAX_BATCH_BYTES;
 use plimsoll_protocol::scan::{ColumnChunk, PhysicalType};
 use plimsoll_protocol::{Result, bail};
 
@@ -23,6 +24,9 @@ use super::values::{Dictionary, Entries, PlainValues, Values};
 
 /// The rows or dictionary entries that are skipped or copied in one step hold about this many bytes.
 const STEP_BYTES: usize = 32 << 10;
+
+/// A segment of a smaller page is short enough whatever the lengths of its strings, unless they share prefixes.
+const MAX_UNMEASURED_PAGE_BYTES: usize = 4 << 20;
 
 pub struct ChunkDecoder<'a, 'b> {
     context: &'b ChunkContext<'a>,
@@ -144,6 +148,52 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
         header.uncompressed_bytes.div_ceil(header.value_count.max(1))
     }
 
+    /// Lowers `row_count`, the length of the next segment, until its strings fit in a batch or it has one row.
+    pub fn limit_segment(&mut self, row_count: usize) -> Result<usize> {
+        if !self.has_indexes() && self.is_measured(&self.page.header) {
+            self.skip_to_segment(row_count)?;
+        }
+        self.limit_step(row_count, MAX_BATCH_BYTES)
+    }
+
+    fn is_measured(&self, header: &PageHeader) -> bool {
+        self.chunk.format.physical_type == PhysicalType::ByteArray
+            && (header.uncompressed_bytes > MAX_UNMEASURED_PAGE_BYTES
+                || header.encoding == encoding::DELTA_BYTE_ARRAY)
+    }
+
+    /// Like [`Self::limit_segment`], for the next rows that the loaded page decodes.
+    fn limit_step(&mut self, row_count: usize, max_bytes: usize) -> Result<usize> {
+        if self.has_indexes() || !self.is_measured(&self.page.header) || self.pages.get_remaining_bytes() == 0
+        {
+            return Ok(row_count);
+        }
+        self.open_values_once()?;
+        self.count_fitting_strings(row_count, max_bytes)
+    }
+
+    /// Returns `count` if that many of the next strings, or all that remain, fit in `max_bytes`. Otherwise returns
+    /// how many do, and at least 1.
+    fn count_fitting_strings(&mut self, count: usize, max_bytes: usize) -> Result<usize> {
+        let mut total_bytes = 0;
+        let exceeds_limit = |length: usize| {
+            total_bytes += 4 + length;
+            total_bytes > max_bytes
+        };
+        let index = if let PageEncoding::Transcoded(transcoder) = &self.encoding {
+            transcoder.peek_lengths(self.pages.fetch(usize::MAX)?).take(count).position(exceeds_limit)
+        } else {
+            let mut bytes = self.pages.fetch(max_bytes + 4)?;
+            let peek_length = || {
+                let length = u32::from_le_bytes(*bytes.first_chunk()?) as usize;
+                bytes = bytes.get(4 + length..).unwrap_or_default();
+                Some(length)
+            };
+            std::iter::from_fn(peek_length).take(count).position(exceeds_limit)
+        };
+        Ok(index.map_or(count, |index| index.max(1)))
+    }
+
     /// Loads the dictionary if it is not loaded. No data page may be loaded at that point.
     pub fn load_dictionary(&mut self) -> Result<&Dictionary> {
         if self.dictionary.is_none() {
@@ -177,7 +227,10 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
         self.encoding = PageEncoding::Plain;
         let step_count = (STEP_BYTES * entry_count / page_bytes.max(1)).max(1);
         while values.get_count() < entry_count {
-            let count = step_count.min(entry_count - values.get_count());
+            let mut count = step_count.min(entry_count - values.get_count());
+            if self.is_measured(&page.header) {
+                count = self.count_fitting_strings(count, STEP_BYTES)?;
+            }
             self.locate_plain(count)?;
             values.append_plain(
                 &self.chunk.format,
@@ -238,7 +291,7 @@ impl<'a, 'b> ChunkDecoder<'a, 'b> {
         };
         let step_count = (STEP_BYTES / self.get_mean_value_bytes().max(4)).clamp(1, row_count.max(256));
         while decoded_row_count < self.page_row {
-            let count = step_count.min(self.page_row - decoded_row_count);
+            let count = self.limit_step(step_count.min(self.page_row - decoded_row_count), STEP_BYTES)?;
             self.decode_rows(count, RleDecoder::skip)?;
             decoded_row_count += count;
         }

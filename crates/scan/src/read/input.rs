@@ -1,18 +1,19 @@
 //! Reads the bytes of one row group, from exactly the file version that the split names.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::fs::{File, Metadata};
 use std::io::IoSliceMut;
 use std::os::unix::fs::FileExt;
 
-use plimsoll_protocol::scan::RowGroup;
+use plimsoll_protocol::scan::{BlockChecksums, RowGroup};
 use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_storage::block_checksums::{BLOCK_BYTES, align_to_blocks, verify_blocks};
 use plimsoll_storage::{is_local, open_version};
 use rustix::fs::{FsWord, fstatfs};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 use super::prefetch::{Prefetcher, Streams};
-use super::scratch::Scratch;
+use super::scratch::{Charge, Scratch};
 use crate::TableStorage;
 
 /// The file system type of tmpfs, which refuses `RWF_NOWAIT` although its files are in memory.
@@ -32,6 +33,15 @@ pub struct LocalFile<'a> {
     metadata: Metadata,
     /// It is set if the file system refuses `RWF_NOWAIT`.
     is_in_memory: OnceCell<bool>,
+    checksums: Option<&'a BlockChecksums>,
+    /// Holds a checksummed block of which a read needs only a part.
+    block: RefCell<Vec<u8>>,
+    _block_charge: Charge<'a>,
+}
+
+/// Returns the scratch with which a local file's checksums are verified.
+pub fn get_block_buffer_bytes(row_group: &RowGroup) -> usize {
+    row_group.checksums.as_ref().map_or(0, |_| BLOCK_BYTES as usize)
 }
 
 impl<'a> Input<'a> {
@@ -48,15 +58,25 @@ impl<'a> Input<'a> {
             let location = storage.resolve_url(&row_group.url)?;
             return Ok(Self::Remote(Prefetcher::start(storage, location, row_group, scratch, streams)?));
         }
+        let (block_bytes, mut charge) = (get_block_buffer_bytes(row_group), scratch.create_charge());
+        charge.grow_to(block_bytes)?;
         let _access = storage.start_access();
         let (file, metadata) = open_version(&row_group.url, &row_group.version)?;
-        Ok(Self::Local(LocalFile { storage, file: Some(file), metadata, is_in_memory: OnceCell::new() }))
+        Ok(Self::Local(LocalFile {
+            storage,
+            file: Some(file),
+            metadata,
+            is_in_memory: OnceCell::new(),
+            checksums: row_group.checksums.as_ref(),
+            block: vec![0; block_bytes].into(),
+            _block_charge: charge,
+        }))
     }
 
     pub fn read_at(&self, offset: u64, output: &mut [u8]) -> Result<()> {
         match self {
             Self::Unused => bail!(Internal, "the row group has no column chunk"),
-            Self::Local(file) => file.read_at(offset, output),
+            Self::Local(file) => file.read_and_verify(offset, output),
             Self::Remote(prefetcher) => prefetcher.read_at(offset, output),
         }
     }
@@ -76,6 +96,28 @@ impl<'a> Input<'a> {
 impl LocalFile<'_> {
     fn get_file(&self) -> &File {
         self.file.as_ref().expect("the file is open")
+    }
+
+    fn read_and_verify(&self, mut offset: u64, mut output: &mut [u8]) -> Result<()> {
+        let Some(checksums) = self.checksums else { return self.read_at(offset, output) };
+        let read_blocks = |offset, blocks: &mut [u8]| {
+            self.read_at(offset, blocks).and_then(|()| verify_blocks(checksums, offset, blocks))
+        };
+        while !output.is_empty() {
+            let range = align_to_blocks(checksums, offset..offset + 1);
+            let mut length = output.len() - output.len() % BLOCK_BYTES as usize;
+            if range.start == offset && length > 0 {
+                read_blocks(offset, &mut output[..length])?;
+            } else {
+                let mut buffer = self.block.borrow_mut();
+                let block = &mut buffer[..(range.end - range.start) as usize];
+                read_blocks(range.start, block)?;
+                length = output.len().min((range.end - offset) as usize);
+                output[..length].copy_from_slice(&block[(offset - range.start) as usize..][..length]);
+            }
+            (offset, output) = (offset + length as u64, &mut output[length..]);
+        }
+        Ok(())
     }
 
     /// Keeps the CPU if the bytes are in the page cache.

@@ -52,7 +52,7 @@ use plimsoll_storage::{is_local, name_file};
 pub use self::cache::{CACHE_INDEX_BYTES_PER_BLOCK, InputCache};
 use self::column_groups::WindowReader;
 pub(crate) use self::fetcher::{Fetcher, fetch_range};
-use self::input::Input;
+use self::input::{Input, get_block_buffer_bytes};
 use self::page::{ChunkContext, MAX_WHOLE_PAGE_BYTES};
 use self::prefetch::{Streams, compute_prefetch_bytes};
 pub use self::read_ahead::ReadAhead;
@@ -181,7 +181,12 @@ impl Scanner {
         let column_bytes: usize = row_group.list_chunks().map(estimate_column_bytes).sum();
         let string_bytes =
             row_group.list_chunks().map(estimate_copied_bytes).sum::<usize>().min(2 * MAX_BATCH_BYTES);
-        compute_batch_scratch_bytes(self, row_group) + shared_bytes + column_bytes + string_bytes
+        let block_bytes = get_block_buffer_bytes(row_group);
+        compute_batch_scratch_bytes(self, row_group)
+            + shared_bytes
+            + column_bytes
+            + string_bytes
+            + block_bytes
     }
 
     fn estimate_from_metadata(&self, split: &Split) -> usize {

@@ -12,6 +12,7 @@ use futures::FutureExt;
 use plimsoll_protocol::scan::RowGroup;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::Location;
+use plimsoll_storage::block_checksums::{self, align_to_blocks, verify_blocks};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::scratch::{Charge, Scratch};
@@ -41,6 +42,8 @@ pub struct Prefetcher<'a> {
 pub struct Streams(Vec<Stream>);
 
 struct Stream {
+    chunk_range: Range<u64>,
+    /// The bytes to request, which include `chunk_range`.
     range: Range<u64>,
     block_bytes: u64,
     block_count: usize,
@@ -82,16 +85,26 @@ fn plan_streams(row_group: &RowGroup, storage: &TableStorage) -> Vec<Stream> {
     // A server's cost is mostly by request, so a chunk that fits in an equal share is a single block.
     let max_whole_bytes =
         ((storage.prefetch_bytes / stream_count) as u64).clamp(MAX_BLOCK_BYTES / 4, 2 * MAX_BLOCK_BYTES);
-    let create_stream = |range: Range<u64>| {
+    let create_stream = |chunk_range: Range<u64>| {
+        // Each request is verified by itself.
+        let (range, alignment_bytes) = match &row_group.checksums {
+            Some(checksums) => {
+                (align_to_blocks(checksums, chunk_range.clone()), block_checksums::BLOCK_BYTES)
+            }
+            None => (chunk_range.clone(), 1),
+        };
         let length = range.end - range.start;
         let share_bytes = (storage.prefetch_bytes as f64 * length as f64 / total_bytes as f64) as u64;
         let block_bytes = if length <= max_whole_bytes {
             length.max(1)
         } else {
-            (share_bytes / 2).clamp(MIN_BLOCK_BYTES, MAX_BLOCK_BYTES).min(length)
+            (share_bytes / 2)
+                .clamp(MIN_BLOCK_BYTES, MAX_BLOCK_BYTES)
+                .next_multiple_of(alignment_bytes)
+                .min(length)
         };
         let block_count = (share_bytes / block_bytes).max(2).min(length.div_ceil(block_bytes)) as usize;
-        Stream { range, block_bytes, block_count, blocks: VecDeque::new() }
+        Stream { chunk_range, range, block_bytes, block_count, blocks: VecDeque::new() }
     };
     ranges.into_iter().map(create_stream).collect()
 }
@@ -159,7 +172,7 @@ impl<'a> Prefetcher<'a> {
         let end = offset + output.len() as u64;
         let is_within = |range: &Range<u64>| range.start <= offset && end <= range.end;
         let streams = &mut self.streams.borrow_mut().0;
-        let Some(stream) = streams.iter_mut().find(|stream| is_within(&stream.range)) else {
+        let Some(stream) = streams.iter_mut().find(|stream| is_within(&stream.chunk_range)) else {
             bail!(Internal, "bytes {offset}..{end} are outside the column chunks")
         };
         while !output.is_empty() {
@@ -185,6 +198,9 @@ impl<'a> Prefetcher<'a> {
                     // The task keeps its CPU if the block has arrived.
                     let result = request.now_or_never().unwrap_or_else(|| self.storage.block_on(request));
                     let bytes = result.map_err(|source| error!(Io, "{source}"))??;
+                    if let Some(checksums) = &self.row_group.checksums {
+                        verify_blocks(checksums, range.start, &bytes)?;
+                    }
                     if let Some(cache) = &self.storage.input_cache {
                         cache.write_block(cache.compute_key(self.row_group, range), &bytes);
                     }
@@ -234,6 +250,7 @@ mod tests {
             rows: 0..1,
             columns: chunks.map(create_column).collect(),
             conjuncts: vec![],
+            checksums: None,
         }
     }
 

@@ -177,7 +177,11 @@ impl<'a, 'b> RowGroupReader<'a, 'b> {
                 self.advance(row_count);
                 continue;
             }
-            let row_count = row_count.min(capacity - output_count);
+            row_count = row_count.min(capacity - output_count);
+            for column in &mut self.columns {
+                let Column::Stored(reader) = column else { continue };
+                row_count = access_column(reader, |reader| reader.decoder.limit_segment(row_count))?;
+            }
             let mut selection = self.filter_segment(row_count)?;
             if self.tests_keys {
                 let filters = &self.scanner.runtime_filters;

@@ -40,18 +40,16 @@ pub fn convert_values(
     values: Values,
     nulls: Option<&NullBuffer>,
     format: TemporalFormat,
-    has_ordinary_bounds: bool,
     compared_literals: Option<&[i128]>,
 ) -> Result<Buffer> {
     let (min, max) = format.get_ordinary_range().into_inner();
     let (min, max) = (min as i64, max as i64);
     let are_ordinary = |values: &[i64], factor: i64| {
-        has_ordinary_bounds || test_all(values, |value| (min / factor..=max / factor).contains(&value))
+        let range = min / factor..=max / factor;
+        test_all(values, |value| range.contains(&value))
     };
     Ok(match (values, format.unit) {
-        (Values::Narrow(days), None)
-            if has_ordinary_bounds || test_all(&days, |day| (min as i32..=max as i32).contains(&day)) =>
-        {
+        (Values::Narrow(days), None) if test_all(&days, |day| (min as i32..=max as i32).contains(&day)) => {
             days.into()
         }
         (Values::Wide(values), Some(TimeUnit::Microsecond)) if are_ordinary(&values, 1) => values.into(),

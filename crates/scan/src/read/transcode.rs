@@ -54,6 +54,18 @@ impl Transcoder {
         })
     }
 
+    /// Returns the lengths of the strings that remain, as far as the page is valid.
+    pub fn peek_lengths<'a>(&self, page: &'a [u8]) -> impl Iterator<Item = usize> + 'a {
+        let (mut prefixes, mut suffixes) = match self {
+            Self::Strings { prefixes, suffixes, .. } => (*prefixes, *suffixes),
+            _ => Default::default(),
+        };
+        std::iter::from_fn(move || {
+            let prefix_length = prefixes.as_mut().map_or(Some(0), |decoder| decoder.read_length(page))?;
+            Some(prefix_length + suffixes.read_length(page)?)
+        })
+    }
+
     /// Writes the next `count` values to `output`, which the caller leaves unchanged between calls, and returns
     /// their range. If `has_lengths`, each string follows its length.
     pub fn transcode(
@@ -92,8 +104,7 @@ impl Transcoder {
                 *previous = (0, previous.1 - previous.0);
                 let (start, length_bytes) = (previous.1, if has_lengths { 4 } else { 0 });
                 for _ in 0..count {
-                    let read_length =
-                        |decoder: &mut DeltaDecoder| Some(decoder.read_value(page)? as u32 as usize);
+                    let read_length = |decoder: &mut DeltaDecoder| decoder.read_length(page);
                     let prefix_length = prefixes.as_mut().map_or(Some(0), read_length);
                     let suffix =
                         read_length(suffixes).and_then(|length| page.get(*position..*position + length));
@@ -158,6 +169,10 @@ impl DeltaDecoder {
             self.start_miniblock(page)?;
         }
         Some(self.position)
+    }
+
+    fn read_length(&mut self, page: &[u8]) -> Option<usize> {
+        Some(self.read_value(page)? as u32 as usize)
     }
 
     #[inline]

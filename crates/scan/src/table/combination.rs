@@ -23,9 +23,7 @@ pub struct ScanFiles {
 impl Table {
     /// Whether the two tables read equal rows from equal files.
     pub fn has_same_definition(&self, other: &Self) -> bool {
-        self.root.url == other.root.url
-            && self.schema == other.schema
-            && self.declared_names == other.declared_names
+        self.root.url == other.root.url && self.schema == other.schema && self.rules == other.rules
     }
 
     /// Returns a value that is equal for tables with the same definition.
@@ -80,7 +78,7 @@ impl<'a> CombinedScans<'a> {
             root: first.root.clone(),
             snapshot: Snapshot::from_directories(first.root.clone(), directories).into(),
             schema: first.schema.clone(),
-            declared_names: first.declared_names.clone(),
+            rules: first.rules.clone(),
             unseen_names: Vec::new(),
             estimated_row_count: first.estimated_row_count,
             may_lack_columns: self.scans.iter().any(|scan| scan.table.may_lack_columns),

@@ -7,13 +7,14 @@ use std::sync::{Arc, Weak};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use plimsoll_protocol::{Result, bail, error};
+use plimsoll_protocol::{ErrorKind, Result, bail, error};
+use plimsoll_storage::block_checksums::get_checksum_path;
 use plimsoll_storage::{Entries, FileEntry, is_local, normalize_url};
 use tokio::sync::OnceCell;
 
 use super::batch_listing::list_in_batches;
 use super::commit_markers::remove_uncommitted_files;
-use super::file::{File, run_in_parallel};
+use super::file::{File, Origin, run_in_parallel};
 use super::footer::MAGIC;
 use super::formats::{check_ancestors, check_directory};
 use super::stream_log::{CommittedTree, STREAM_LOG_NAME};
@@ -34,6 +35,8 @@ pub struct Directory {
     is_root: bool,
     /// What the stream log of an ancestor has committed in this directory.
     committed: Option<Arc<CommittedTree>>,
+    /// It is set for a managed table, and sorted by name.
+    checksum_files: Option<Vec<FileEntry>>,
     listing: OnceCell<Listing>,
 }
 
@@ -47,6 +50,14 @@ pub struct Listing {
     /// As in [`Entries`].
     pub is_atomic: bool,
     pub change_times: [i128; 2],
+}
+
+/// What the catalog records of a managed table's files. Earlier releases recorded less.
+#[derive(Clone, Copy)]
+pub struct ManagedFiles<'a> {
+    /// The bytes of each file, by name.
+    pub sizes: Option<&'a BTreeMap<String, u64>>,
+    pub has_checksums: bool,
 }
 
 /// The latest files of each directory that a statement still uses. Statements that list the same files share them.
@@ -72,7 +83,14 @@ impl SharedEntries {
 
 impl Directory {
     fn create_root(url: String, committed: Option<Arc<CommittedTree>>) -> Self {
-        Self { url, partition: Arc::default(), is_root: true, committed, listing: OnceCell::new() }
+        Self {
+            url,
+            partition: Arc::default(),
+            is_root: true,
+            committed,
+            checksum_files: None,
+            listing: OnceCell::new(),
+        }
     }
 
     /// Opens a directory, or the parent of a single file as a directory of that file alone.
@@ -98,30 +116,45 @@ impl Directory {
         Ok(Arc::new(Self { listing: listing.into(), ..root }))
     }
 
-    /// Opens a directory that Plimsoll wrote. Also describes each entry in which it differs from `file_sizes`, the
-    /// expected bytes by file name.
+    /// Opens a directory that Plimsoll wrote. Also describes each entry in which it differs from `expected`.
     pub async fn open_managed(
         storage: &TableStorage,
         url: &str,
-        file_sizes: &BTreeMap<String, u64>,
+        expected: ManagedFiles<'_>,
     ) -> Result<(Arc<Self>, Vec<String>)> {
         let root = Self::create_root(normalize_url(url)?, None);
         let mut entries = storage.list_directory(&root.url).await?.unwrap_or_default();
+        let checksum_files = Vec::from_iter(entries.files.extract_if(.., |file| !is_data_file(file)));
         remove_hidden_entries(&mut entries);
-        let added_files =
-            entries.files.iter().map(|file| &*file.name).filter(|&name| !file_sizes.contains_key(name));
-        let added = added_files.chain(entries.directories.iter().map(String::as_str));
-        let differences = describe_damaged_files(&entries.files, file_sizes)
-            .chain(added.map(|name| format!("{name} is unexpected")))
-            .collect();
-        let listing = root.build_listing(storage, entries, 0, None)?.into();
-        Ok((Arc::new(Self { listing, ..root }), differences))
+        let mut differences = Vec::new();
+        if let Some(file_sizes) = expected.sizes {
+            let added_files =
+                entries.files.iter().map(|file| &*file.name).filter(|&name| !file_sizes.contains_key(name));
+            let added = added_files.chain(entries.directories.iter().map(String::as_str));
+            differences.extend(describe_damaged_files(&entries.files, file_sizes));
+            differences.extend(added.map(|name| format!("{name} is unexpected")));
+        }
+        for file in entries.files.iter().filter(|_| expected.has_checksums) {
+            if find_checksum_file(&checksum_files, file).is_none() {
+                differences.push(format!("file {} is missing", get_checksum_path(&file.name)));
+            }
+        }
+        // The table never changes, so no later listing has to confirm this one.
+        let listing = root.build_listing(storage, Entries { is_atomic: true, ..entries }, 0, None)?.into();
+        Ok((Arc::new(Self { listing, checksum_files: Some(checksum_files), ..root }), differences))
     }
 
     /// Returns the same directory, not yet listed.
     pub fn clone_unlisted(&self) -> Arc<Self> {
         let (url, partition, committed) = (self.url.clone(), self.partition.clone(), self.committed.clone());
-        Arc::new(Self { url, partition, is_root: self.is_root, committed, listing: OnceCell::new() })
+        Arc::new(Self {
+            url,
+            partition,
+            is_root: self.is_root,
+            committed,
+            checksum_files: None,
+            listing: OnceCell::new(),
+        })
     }
 
     pub async fn load_listing(&self, storage: &TableStorage) -> Result<&Listing> {
@@ -145,7 +178,11 @@ impl Directory {
     }
 
     pub fn get_file(&self, index: usize) -> File {
-        File::new(&self.url, &self.get_files()[index], self.partition.clone())
+        let entry = &self.get_files()[index];
+        let origin = self.checksum_files.as_ref().map_or(Origin::Source, |files| Origin::Managed {
+            checksum_file: find_checksum_file(files, entry).cloned(),
+        });
+        File { origin, ..File::new(&self.url, entry, self.partition.clone()) }
     }
 
     /// Compares in scan order, which is depth-first.
@@ -201,6 +238,7 @@ impl Directory {
                 partition: self.partition.iter().cloned().chain(parse_partition(&name)?).collect(),
                 is_root: false,
                 committed: committed.map(|committed| committed.get_subtree(&name)),
+                checksum_files: None,
                 listing: OnceCell::new(),
             }))
         };
@@ -240,6 +278,11 @@ impl Directory {
         selected.sort_by(|left, right| left.compare_url(&right.url));
         Ok(selected)
     }
+}
+
+fn find_checksum_file<'a>(checksum_files: &'a [FileEntry], file: &FileEntry) -> Option<&'a FileEntry> {
+    let name = get_checksum_path(&file.name);
+    checksum_files.binary_search_by(|other| (*other.name).cmp(&name)).ok().map(|index| &checksum_files[index])
 }
 
 enum Root {
@@ -327,7 +370,11 @@ pub async fn list_tables(storage: &TableStorage, url: &str) -> Result<Vec<(Strin
         let file = File::new(&url, entry, Partition::default());
         let name = match entry.name.rsplit_once('.') {
             Some((stem, "parquet" | "parq")) => stem,
-            None if file.read_start(storage, 4).await.is_ok_and(|bytes| bytes == MAGIC) => &entry.name,
+            None => match file.read_start(storage, 4).await {
+                Ok(bytes) if bytes == MAGIC => &entry.name,
+                Err(error) if error.kind == ErrorKind::Io => return Err(error),
+                _ => continue,
+            },
             _ => continue,
         };
         tables.push((name.to_owned(), file.url.to_string()));

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
+use plimsoll_protocol::scan::BlockChecksums;
 use plimsoll_protocol::{Result, error};
+use plimsoll_storage::block_checksums::decode_checksums;
 use plimsoll_storage::{FileEntry, is_local, limit_file_request, limit_request, name_file, read_local_range};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -24,12 +26,28 @@ pub struct File {
     pub version: Arc<str>,
     pub bytes: u64,
     pub(super) partition: Partition,
+    pub(super) origin: Origin,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Origin {
+    Source,
+    /// `checksum_file` is `None` if an earlier release wrote the table.
+    Managed {
+        checksum_file: Option<FileEntry>,
+    },
 }
 
 impl File {
     pub(super) fn new(directory_url: &str, entry: &FileEntry, partition: Partition) -> Self {
         let url = format!("{directory_url}/{}", entry.name).into();
-        Self { url, version: entry.version.clone(), bytes: entry.bytes, partition }
+        Self { url, version: entry.version.clone(), bytes: entry.bytes, partition, origin: Origin::Source }
+    }
+
+    pub(super) async fn read_checksums(&self, storage: &TableStorage) -> Result<Option<BlockChecksums>> {
+        let Origin::Managed { checksum_file: Some(entry) } = &self.origin else { return Ok(None) };
+        let file = Self::new(self.url.rsplit_once('/').unwrap_or_default().0, entry, Partition::default());
+        decode_checksums(&file.read_start(storage, entry.bytes).await?, self.bytes).map(Some)
     }
 
     pub(super) async fn read_range(&self, storage: &TableStorage, range: Range<u64>) -> Result<Vec<u8>> {

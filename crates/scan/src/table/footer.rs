@@ -1,13 +1,16 @@
 //! Reads, checks and caches footers.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use plimsoll_protocol::expr::Scalar;
+use plimsoll_protocol::scan::BlockChecksums;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::add_checksum;
+use plimsoll_storage::block_checksums::{align_to_blocks, verify_blocks};
 use tokio::sync::Semaphore;
 
-use super::file::File;
+use super::file::{File, Origin};
 use super::summary::{ChunkSummary, FileColumn, Footer, RowGroupSummary, summarize_file};
 use crate::TableStorage;
 use crate::metadata::FileMetadata;
@@ -52,7 +55,9 @@ impl quick_cache::Weighter<(Arc<str>, Arc<str>), Arc<Footer>> for FooterWeighter
             size_of::<ChunkSummary>() + bound_bytes
         });
         let row_group_bytes = footer.row_groups.len() * (size_of::<RowGroupSummary>() + ALLOCATION_BYTES);
-        (ENTRY_BYTES + url.len() + row_group_bytes + columns.chain(chunks).sum::<usize>()) as u64
+        let checksum_bytes = footer.checksums.as_ref().map_or(0, |checksums| size_of_val(&*checksums.values));
+        (ENTRY_BYTES + url.len() + row_group_bytes + checksum_bytes + columns.chain(chunks).sum::<usize>())
+            as u64
     }
 }
 
@@ -91,18 +96,38 @@ impl FooterCache {
 
     async fn read_footer(&self, storage: &TableStorage, file: &File) -> Result<Arc<Footer>> {
         let (_permit, file_bytes) = (self.reads.acquire().await, file.bytes);
-        let tail = file.read_range(storage, file_bytes.saturating_sub(TAIL_BYTES)..file_bytes).await?;
+        let (checksums, is_managed) = (file.read_checksums(storage).await?, file.origin != Origin::Source);
+        let tail_range = file_bytes.saturating_sub(TAIL_BYTES)..file_bytes;
+        let tail = read_verified_range(storage, file, checksums.as_ref(), tail_range).await?;
         let version = add_checksum(&file.url, &file.version, &tail);
         let (tail, footer_bytes) = parse_trailer(&tail, file_bytes)?;
         let data_end = file_bytes - TRAILER_BYTES - footer_bytes;
         if let Some(start) = tail.len().checked_sub(footer_bytes as usize) {
-            return parse_footer(&tail[start..], data_end, version);
+            return parse_footer(&tail[start..], data_end, version, is_managed, checksums);
         }
         let _permit = self.large_reads.acquire_many(footer_bytes as u32).await;
-        let bytes = file.read_range(storage, data_end..data_end + footer_bytes).await?;
-        let parsing = tokio::task::spawn_blocking(move || parse_footer(&bytes, data_end, version));
+        let bytes =
+            read_verified_range(storage, file, checksums.as_ref(), data_end..data_end + footer_bytes).await?;
+        let parsing = tokio::task::spawn_blocking(move || {
+            parse_footer(&bytes, data_end, version, is_managed, checksums)
+        });
         parsing.await.map_err(|source| error!(Internal, "{source}"))?
     }
+}
+
+async fn read_verified_range(
+    storage: &TableStorage,
+    file: &File,
+    checksums: Option<&BlockChecksums>,
+    range: Range<u64>,
+) -> Result<Vec<u8>> {
+    let Some(checksums) = checksums else { return file.read_range(storage, range).await };
+    let block_range = align_to_blocks(checksums, range.clone());
+    let mut bytes = file.read_range(storage, block_range.clone()).await?;
+    verify_blocks(checksums, block_range.start, &bytes)?;
+    bytes.truncate((range.end - block_range.start) as usize);
+    bytes.drain(..(range.start - block_range.start) as usize);
+    Ok(bytes)
 }
 
 /// Returns `tail` without the trailer, and the footer's length.
@@ -124,8 +149,14 @@ fn parse_trailer(tail: &[u8], file_bytes: u64) -> Result<(&[u8], u64)> {
     }
 }
 
-fn parse_footer(bytes: &[u8], data_end: u64, version: Arc<str>) -> Result<Arc<Footer>> {
+fn parse_footer(
+    bytes: &[u8],
+    data_end: u64,
+    version: Arc<str>,
+    is_managed: bool,
+    checksums: Option<BlockChecksums>,
+) -> Result<Arc<Footer>> {
     let metadata =
         FileMetadata::parse(bytes).ok_or_else(|| error!(DataCorrupted, "the footer is invalid"))?;
-    summarize_file(&metadata, data_end, version).map(Arc::new)
+    Ok(Arc::new(Footer { checksums, ..summarize_file(&metadata, data_end, version, is_managed)? }))
 }

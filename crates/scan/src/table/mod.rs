@@ -24,7 +24,6 @@ mod statistics;
 mod stream_log;
 mod summary;
 
-use std::collections::BTreeMap;
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 
@@ -41,7 +40,7 @@ use tokio::sync::OnceCell;
 pub use self::combination::{CombinedScans, ScanFiles};
 use self::directory::Directory;
 pub(crate) use self::directory::SharedEntries;
-pub use self::directory::list_tables;
+pub use self::directory::{ManagedFiles, list_tables};
 pub use self::estimate::ScanEstimate;
 use self::file::load_footers;
 pub use self::file::{File, FileList};
@@ -49,6 +48,7 @@ pub(crate) use self::footer::FooterCache;
 pub(crate) use self::prune::{Domain, Pruner, ValueSet};
 pub(crate) use self::row_sample::SampleCache;
 use self::sample::{SampleLimits, visit_sample};
+use self::schema::ColumnRules;
 pub use self::schema::NameUsage;
 use self::selector::Selector;
 use self::snapshot::Snapshot;
@@ -62,8 +62,7 @@ pub struct Table {
     root: Arc<Directory>,
     snapshot: OnceCell<Snapshot>,
     schema: SchemaRef,
-    /// The columns whose types were declared, and not inferred.
-    declared_names: Arc<[String]>,
+    rules: Arc<ColumnRules>,
     /// The declared columns that no sampled file has.
     unseen_names: Vec<String>,
     /// Whether the columns were inferred without reading every footer.
@@ -81,26 +80,30 @@ impl std::fmt::Debug for Table {
 impl Table {
     /// Opens a directory or a single file, and infers its columns.
     pub async fn open(storage: &TableStorage, url: &str) -> Result<Arc<Self>> {
-        Self::open_with_columns(storage, url, &[]).await
+        Self::open_with_columns(storage, url, &[], "UTC").await
     }
 
     /// Like [`Self::open`], but with declared `columns`. If all are partition columns, the rest are inferred.
+    /// `time_zone` is that of partition values.
     pub async fn open_with_columns(
         storage: &TableStorage,
         url: &str,
         columns: &[Field],
+        time_zone: &str,
     ) -> Result<Arc<Self>> {
-        Self::open_directory(storage, Directory::open_root(storage, url).await?, columns).await.map(Arc::new)
+        Self::open_directory(storage, Directory::open_root(storage, url).await?, columns, time_zone)
+            .await
+            .map(Arc::new)
     }
 
-    /// Like [`Self::open`], but fails unless the directory has exactly the files of `file_sizes`.
+    /// Like [`Self::open`], for a managed table. It fails unless the directory has exactly `files`.
     pub async fn open_with_files(
         storage: &TableStorage,
         url: &str,
         table_name: &str,
-        file_sizes: &BTreeMap<String, u64>,
+        files: ManagedFiles<'_>,
     ) -> Result<Arc<Self>> {
-        let (root, differences) = Directory::open_managed(storage, url, file_sizes).await?;
+        let (root, differences) = Directory::open_managed(storage, url, files).await?;
         if let Some(first) = differences.first() {
             bail!(
                 DataCorrupted,
@@ -108,10 +111,15 @@ impl Table {
                 differences.len()
             );
         }
-        Self::open_directory(storage, root, &[]).await.map(Arc::new)
+        Self::open_directory(storage, root, &[], "UTC").await.map(Arc::new)
     }
 
-    async fn open_directory(storage: &TableStorage, root: Arc<Directory>, columns: &[Field]) -> Result<Self> {
+    async fn open_directory(
+        storage: &TableStorage,
+        root: Arc<Directory>,
+        columns: &[Field],
+        time_zone: &str,
+    ) -> Result<Self> {
         let (mut sample, mut omissions) = (Vec::new(), sample::Omissions::default());
         // The sampled directories may all be empty.
         for limits in [SampleLimits::DEFAULT, SampleLimits::ALL_DIRECTORIES] {
@@ -133,8 +141,7 @@ impl Table {
             _ => {}
         }
         let (fields, is_inferred) = schema::choose_fields(&root, &sample, columns)?;
-        let declared_names: Arc<[_]> = columns.iter().map(|column| column.name().clone()).collect();
-        let mut unseen_names = declared_names.to_vec();
+        let mut unseen_names: Vec<_> = columns.iter().map(|column| column.name().clone()).collect();
         unseen_names
             .retain(|name| !sample.iter().any(|(file, footer)| schema::has_column(file, footer, name)));
         let row_groups = sample.iter().flat_map(|(_, footer)| &footer.row_groups);
@@ -145,8 +152,8 @@ impl Table {
             storage: storage.clone(),
             root,
             snapshot: OnceCell::new(),
+            rules: Arc::new(ColumnRules::new(&sample, &fields, columns, time_zone)),
             schema: Arc::new(Schema::new(fields)),
-            declared_names,
             unseen_names,
             may_lack_columns: is_inferred && is_partial,
             name_usage: Mutex::default(),
@@ -168,8 +175,25 @@ impl Table {
         if self.may_lack_columns {
             let mut total = self.name_usage.lock();
             total.names.extend(usage.names.iter().cloned());
+            total
+                .outer_names
+                .extend(usage.outer_names.iter().filter(|name| self.schema.index_of(name).is_err()).cloned());
             total.has_natural_join |= usage.has_natural_join;
         }
+    }
+
+    /// A column of any file can be a key of a natural join, or hide a column of an outer query, also if the scans
+    /// then skip that file. So this checks those in every footer.
+    pub async fn check_name_usage(&self) -> Result<()> {
+        let NameUsage { outer_names, has_natural_join, .. } = self.name_usage.lock().clone();
+        if !has_natural_join && outer_names.is_empty() {
+            return Ok(());
+        }
+        let is_needed = |name: &str| has_natural_join || outer_names.contains(name);
+        let check_file = |file, footer: Arc<_>| {
+            schema::check_no_other_column(&file, &footer, &self.schema, is_needed).map(Continue)
+        };
+        visit_sample(&self.storage, &self.root, SampleLimits::ALL_FILES, check_file).await.map(drop)
     }
 
     /// Fixes the files of `scans`, which are all the statement's scans of the table, unless an earlier call has.
@@ -190,7 +214,6 @@ impl Table {
             };
             let snapshot = Snapshot::create(&self.storage, &self.root, &is_selected, row_limit).await?;
             self.check_declared_columns(&snapshot.root, scans).await?;
-            self.check_natural_join(&snapshot.root).await?;
             Ok(snapshot)
         };
         self.snapshot.get_or_try_init(create_snapshot).await
@@ -218,17 +241,6 @@ impl Table {
             ),
             _ => Ok(()),
         }
-    }
-
-    /// A column of any file can be a key of a natural join, also if the scans skip that file.
-    async fn check_natural_join(&self, root: &Arc<Directory>) -> Result<()> {
-        if !self.name_usage.lock().has_natural_join {
-            return Ok(());
-        }
-        let check_file = |file, footer: Arc<_>| {
-            schema::check_no_other_column(&file, &footer, &self.schema, |_| true).map(Continue)
-        };
-        visit_sample(&self.storage, root, SampleLimits::ALL_FILES, check_file).await.map(drop)
     }
 
     /// Returns the snapshot's files in the partitions that `spec` selects.
@@ -311,6 +323,6 @@ impl Table {
     }
 
     fn create_selector(&self, spec: &ScanSpec, runtime_predicate: Option<Expr>) -> Result<Selector> {
-        Selector::new(spec, runtime_predicate, self.declared_names.clone())
+        Selector::new(spec, runtime_predicate, self.rules.clone())
     }
 }

@@ -3,28 +3,60 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use arrow::array::StringArray;
-use arrow::datatypes::{DataType, Field, Schema};
-use plimsoll_expr::get_scalar;
-use plimsoll_protocol::expr::Scalar;
+use arrow::datatypes::{DataType, Field, IntervalUnit, Schema, TimeUnit};
+use plimsoll_expr::{Binder, evaluate_constant};
+use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::scan::{ColumnFormat, PhysicalType, ScanColumn};
 use plimsoll_protocol::{Result, bail, error};
 
 use super::directory::{Directory, Partition};
 use super::file::File;
 use super::summary::{FileColumn, Footer};
-use crate::types::{convert_array, get_engine_type, is_convertible, is_exact_declaration, widen_types};
+use crate::types::{
+    advise_declaration, format_type, get_engine_type, is_convertible, is_exact_declaration, widen_types,
+};
 
 /// How older versions of DuckDB name the partition of NULL. In a column of text it is an ordinary value.
 const NULL_LITERAL: &str = "NULL";
 
+const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+
 type SampledFile = (File, Arc<Footer>);
 
+/// What decides the values of a table's columns, besides their types.
+#[derive(PartialEq)]
+pub struct ColumnRules {
+    /// The columns whose types were declared, and not inferred.
+    declared_names: Vec<String>,
+    /// The zone of a `timestamptz` partition value that has no offset.
+    time_zone: String,
+    /// The unit of each column of durations in the sampled files, by name in lower case.
+    duration_units: HashMap<String, TimeUnit>,
+}
+
+impl ColumnRules {
+    pub fn new(files: &[SampledFile], fields: &[Field], declared: &[Field], time_zone: &str) -> Self {
+        // Sessions in different zones can share the scans of other tables.
+        let has_instants =
+            fields.iter().any(|field| matches!(field.data_type(), DataType::Timestamp(_, Some(_))));
+        let columns = files.iter().flat_map(|(_, footer)| &footer.columns);
+        Self {
+            declared_names: declared.iter().map(|field| field.name().clone()).collect(),
+            time_zone: if has_instants { time_zone } else { "UTC" }.into(),
+            duration_units: columns
+                .filter_map(|column| column.duration_unit.map(|unit| (column.name.to_lowercase(), unit)))
+                .collect(),
+        }
+    }
+}
+
 /// The parts of a statement whose meaning depends on which columns a table lacks.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct NameUsage {
     /// Unqualified names, which may have resolved to an outer query's column or to an alias instead.
     pub names: HashSet<String>,
+    /// Those of `names` that a subquery's own tables lack.
+    pub outer_names: HashSet<String>,
     pub has_natural_join: bool,
 }
 
@@ -58,7 +90,7 @@ pub fn choose_fields(
 /// Returns columns in order of first appearance. A column whose files disagree keeps the first type, so that only
 /// the queries that use it fail.
 fn infer_file_fields(files: &[SampledFile]) -> Vec<Field> {
-    let mut columns: Vec<(&str, Vec<&ColumnFormat>)> = Vec::new();
+    let mut columns: Vec<(&str, Vec<&FileColumn>)> = Vec::new();
     let mut indexes: HashMap<String, Vec<usize>> = HashMap::new();
     let mut previous: &[FileColumn] = &[];
     for (_, footer) in files {
@@ -77,13 +109,19 @@ fn infer_file_fields(files: &[SampledFile]) -> Vec<Field> {
                 candidates.push(columns.len() - 1);
                 columns.len() - 1
             });
-            columns[index].1.extend(column.storage.as_ref().ok().map(|(_, format)| format));
+            columns[index].1.push(column);
         }
     }
-    columns.into_iter().map(|(name, formats)| Field::new(name, merge_formats(formats), true)).collect()
+    columns.into_iter().map(|(name, stored)| Field::new(name, merge_formats(&stored), true)).collect()
 }
 
-fn merge_formats(mut formats: Vec<&ColumnFormat>) -> DataType {
+fn merge_formats(columns: &[&FileColumn]) -> DataType {
+    let mut units = columns.iter().filter_map(|column| column.duration_unit);
+    if units.next().is_some_and(|first| units.any(|unit| unit != first)) {
+        return INTERVAL;
+    }
+    let mut formats =
+        Vec::from_iter(columns.iter().flat_map(|column| &column.storage).map(|(_, format)| format));
     // A planner could replace a column of type `Null` by a constant, and never scan it.
     if formats.is_empty() {
         return DataType::Utf8View;
@@ -128,6 +166,27 @@ fn parse_canonical(text: &str, data_type: &DataType) -> Option<Scalar> {
     Some(Scalar::Integer(integer))
 }
 
+/// Parses `text` as a cast in SQL does, unless that rounds it.
+fn parse_exactly(text: &str, data_type: &DataType, time_zone: &str) -> Option<Scalar> {
+    const MICROSECOND_DIGITS: usize = 6;
+    let binder = Binder { input_types: &[], time_zone };
+    let literal: Expr = Expr::Literal(Scalar::Text(text.into()), DataType::Utf8);
+    let value = binder.cast(literal.clone(), data_type).ok()?;
+    let is_exact = match data_type {
+        DataType::Decimal128(..) => {
+            let comparison =
+                binder.bind_call("=", vec![value.clone(), binder.cast_to_numeric(literal).ok()?]);
+            evaluate_constant(&comparison.ok()?).ok()? == Scalar::Boolean(true)
+        }
+        DataType::Time64(_) | DataType::Timestamp(..) | DataType::Interval(_) => {
+            let fraction = text.rsplit_once('.').unwrap_or_default().1.bytes().take_while(u8::is_ascii_digit);
+            fraction.skip(MICROSECOND_DIGITS).all(|digit| digit == b'0')
+        }
+        _ => true,
+    };
+    evaluate_constant(&value).ok().filter(|_| is_exact)
+}
+
 fn is_same_name(left: &str, right: &str) -> bool {
     left.chars().flat_map(char::to_lowercase).eq(right.chars().flat_map(char::to_lowercase))
 }
@@ -137,7 +196,7 @@ pub fn get_partition_value(
     url: &str,
     partition: &Partition,
     column: &ScanColumn,
-    declared_names: &[String],
+    rules: &ColumnRules,
 ) -> Result<Option<Scalar>> {
     let mut values =
         partition.iter().filter(|(key, _)| is_same_name(key, &column.name)).map(|(_, value)| value);
@@ -149,52 +208,59 @@ pub fn get_partition_value(
     let value = match &column.data_type {
         DataType::Utf8View => Some(Scalar::Text(text.clone())),
         _ if text == NULL_LITERAL => Some(Scalar::Null),
-        inferred @ (DataType::Int64 | DataType::Date32) if !declared_names.contains(&column.name) => {
+        inferred @ (DataType::Int64 | DataType::Date32) if !rules.declared_names.contains(&column.name) => {
             parse_canonical(text, inferred)
         }
-        other => convert_array(Arc::new(StringArray::from(vec![text.as_str()])), other)
-            .ok()
-            .map(|array| get_scalar(&array, 0)),
+        other => parse_exactly(text, other, &rules.time_zone),
     };
     let ScanColumn { name, data_type } = column;
     value.map(Some).ok_or_else(|| {
         error!(
             TypeMismatch,
-            "partition value \"{text}\" of {url} is not of type {data_type}: declare the type of column \"{name}\" \
-             in CREATE EXTERNAL TABLE"
+            "partition value \"{text}\" of {url} is not exactly a value of type {}: declare the type of column \
+             \"{name}\" in CREATE EXTERNAL TABLE",
+            format_type(data_type)
         )
     })
 }
 
 /// Returns the chunk index and format of `column` in a file, or `None` if the file lacks it.
-pub fn find_column<'a>(
-    footer: &'a Footer,
+pub fn find_column(
+    footer: &Footer,
     column: &ScanColumn,
-    declared_names: &[String],
-) -> Result<Option<&'a (usize, ColumnFormat)>> {
+    rules: &ColumnRules,
+) -> Result<Option<(usize, ColumnFormat)>> {
     let ScanColumn { name, data_type } = column;
     let has_exact_name = footer.columns.iter().any(|stored| stored.name == *name);
     let mut matches = footer.columns.iter().filter(|stored| {
         if has_exact_name { stored.name == *name } else { is_same_name(&stored.name, name) }
     });
-    match (matches.next().map(|stored| &stored.storage), matches.next()) {
-        (None, _) => Ok(None),
-        (_, Some(_)) => bail!(AmbiguousColumn, "several columns of the file match the name \"{name}\""),
-        (Some(Err(type_name)), _) => {
-            bail!(Unsupported, "column \"{name}\" has an unsupported type: {type_name}")
+    let Some(stored) = matches.next() else { return Ok(None) };
+    if matches.next().is_some() {
+        bail!(AmbiguousColumn, "several columns of the file match the name \"{name}\"");
+    }
+    let (index, mut format) = (stored.storage.clone())
+        .map_err(|type_name| error!(Unsupported, "column \"{name}\" has an unsupported type: {type_name}"))?;
+    match stored.duration_unit {
+        Some(unit) if *data_type == INTERVAL => format.stored_type = DataType::Duration(unit),
+        Some(unit) if rules.duration_units.get(&name.to_lowercase()).is_some_and(|&other| other != unit) => {
+            bail!(
+                TypeMismatch,
+                "column \"{name}\" holds durations in another unit in this file, {unit:?}, than in others: {}",
+                advise_declaration("interval")
+            )
         }
-        (Some(Ok(storage)), _) if is_convertible(&storage.1, data_type) => Ok(Some(storage)),
-        (Some(Ok(storage)), _)
-            if is_exact_declaration(&storage.1, data_type) && declared_names.contains(name) =>
-        {
-            Ok(Some(storage))
-        }
-        (Some(Ok((_, format))), _) => bail!(
+        _ => {}
+    }
+    let is_declared = rules.declared_names.contains(name);
+    if !(is_convertible(&format, data_type) || is_declared && is_exact_declaration(&format, data_type)) {
+        bail!(
             TypeMismatch,
             "column \"{name}\" has type {} in this file, but {data_type} in the table",
             format.stored_type
-        ),
+        );
     }
+    Ok(Some((index, format)))
 }
 
 /// Returns whether the file, or its path, has the column `name`.

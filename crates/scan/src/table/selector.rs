@@ -9,12 +9,13 @@ use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::scan::{ColumnFormat, ColumnSource, RowGroup, ScanColumn, ScanSpec};
+use plimsoll_storage::block_checksums::select_checksums;
 use plimsoll_storage::name_file;
 
 use super::directory::Directory;
 use super::file::File;
 use super::prune::{Domain, Pruner, ValueSet};
-use super::schema::{find_column, get_partition_value};
+use super::schema::{ColumnRules, find_column, get_partition_value};
 use super::splits::divide_row_group;
 use super::summary::{ChunkSummary, Footer, RowGroupSummary};
 use crate::conjunct::Conjunct;
@@ -27,7 +28,7 @@ pub struct Selector {
     /// It excludes directories and row groups, and is not applied to rows.
     runtime_predicate: Option<Expr>,
     filter_columns: BTreeSet<usize>,
-    declared_names: Arc<[String]>,
+    rules: Arc<ColumnRules>,
     /// The conjunct that last excluded a directory or a row group, or `usize::MAX`.
     last_failed_index: AtomicUsize,
 }
@@ -40,18 +41,18 @@ pub struct SelectedRowGroup<'a> {
     pub columns: Vec<SelectedColumn<'a>>,
     /// The conjuncts that are not proven true.
     conjuncts: Vec<usize>,
-    version: &'a Arc<str>,
+    footer: &'a Footer,
 }
 
 pub enum SelectedColumn<'a> {
     Constant(Scalar),
-    Stored { format: &'a ColumnFormat, chunk: &'a ChunkSummary, domain: Domain },
+    Stored { format: ColumnFormat, chunk: &'a ChunkSummary, domain: Domain },
 }
 
 /// Where a column is in every row group of one file.
-enum Placement<'a> {
+enum Placement {
     Constant(Scalar),
-    Stored(&'a (usize, ColumnFormat)),
+    Stored((usize, ColumnFormat)),
 }
 
 impl SelectedColumn<'_> {
@@ -80,11 +81,7 @@ impl SelectedColumn<'_> {
 }
 
 impl Selector {
-    pub fn new(
-        spec: &ScanSpec,
-        runtime_predicate: Option<Expr>,
-        declared_names: Arc<[String]>,
-    ) -> Result<Self> {
+    pub fn new(spec: &ScanSpec, runtime_predicate: Option<Expr>, rules: Arc<ColumnRules>) -> Result<Self> {
         let conjuncts = Conjunct::split_filter(spec)?;
         let mut filter_columns =
             BTreeSet::from_iter(conjuncts.iter().flat_map(|conjunct| conjunct.columns.clone()));
@@ -98,7 +95,7 @@ impl Selector {
             conjuncts,
             runtime_predicate,
             filter_columns,
-            declared_names,
+            rules,
             last_failed_index: usize::MAX.into(),
         })
     }
@@ -111,7 +108,7 @@ impl Selector {
                 &directory.url,
                 &directory.partition,
                 &self.spec.columns[index],
-                &self.declared_names,
+                &self.rules,
             )? {
                 domains[index] = Domain::from_constant(&value);
             }
@@ -148,9 +145,9 @@ impl Selector {
             return Ok(Vec::new());
         }
         let place_column =
-            |column| match get_partition_value(&file.url, &file.partition, column, &self.declared_names)? {
+            |column| match get_partition_value(&file.url, &file.partition, column, &self.rules)? {
                 Some(value) => Ok(Placement::Constant(value)),
-                None => find_column(footer, column, &self.declared_names)
+                None => find_column(footer, column, &self.rules)
                     .map(|storage| storage.map_or(Placement::Constant(Scalar::Null), Placement::Stored))
                     .map_err(|error| name_file(&file.url, error)),
             };
@@ -176,7 +173,7 @@ impl Selector {
                 row_count: row_group.row_count,
                 columns,
                 conjuncts,
-                version: &footer.version,
+                footer,
             })
         };
         Ok(footer.row_groups.iter().enumerate().filter_map(select_row_group).collect())
@@ -193,26 +190,32 @@ impl Selector {
         let describe_column = |(index, column): (usize, &SelectedColumn)| match column {
             _ if !self.is_column_needed(row_group, index) => ColumnSource::Constant(Scalar::Null),
             SelectedColumn::Constant(value) => ColumnSource::Constant(value.clone()),
-            &SelectedColumn::Stored { format, chunk, .. } => {
+            SelectedColumn::Stored { format, chunk, .. } => {
                 ColumnSource::Chunk(chunk.describe_chunk(format, &self.types[index]))
             }
         };
         let columns = Vec::from_iter(row_group.columns.iter().enumerate().map(describe_column));
         let has_equal_rows = row_group.conjuncts.is_empty()
             && columns.iter().all(|column| matches!(column, ColumnSource::Constant(_)));
-        divide_row_group(RowGroup {
+        let mut described = RowGroup {
             url: file.url.clone(),
-            version: row_group.version.clone(),
+            version: row_group.footer.version.clone(),
             rows: 0..if has_equal_rows && self.spec.ignores_duplicates { 1 } else { row_group.row_count },
             columns,
             conjuncts: row_group.conjuncts.clone(),
-        })
+            checksums: None,
+        };
+        let ranges = described.list_chunks().map(|chunk| chunk.byte_range.clone());
+        let range = ranges.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end));
+        described.checksums =
+            row_group.footer.checksums.as_ref().zip(range).map(|(all, range)| select_checksums(all, range));
+        divide_row_group(described)
     }
 }
 
 fn select_column<'a>(
     column: &ScanColumn,
-    placement: &Placement<'a>,
+    placement: &Placement,
     row_group: &'a RowGroupSummary,
 ) -> SelectedColumn<'a> {
     let (chunk, format) = match placement {
@@ -222,11 +225,12 @@ fn select_column<'a>(
     let stored_type = get_engine_type(&format.stored_type).expect("a readable column has an engine type");
     let values = match &chunk.bounds {
         _ if stored_type.is_null() => return SelectedColumn::Constant(Scalar::Null),
+        _ if matches!(format.stored_type, DataType::Duration(_)) => ValueSet::Any,
         Some((min, max)) => ValueSet::Between(min.clone(), max.clone()),
         None if chunk.null_count == Some(row_group.row_count) => ValueSet::Empty,
         None => ValueSet::Any,
     };
     let domain =
         Domain { may_be_null: chunk.null_count != Some(0), values }.convert(&stored_type, &column.data_type);
-    SelectedColumn::Stored { format, chunk, domain }
+    SelectedColumn::Stored { format: format.clone(), chunk, domain }
 }

@@ -51,7 +51,10 @@ impl CommittedTree {
     ) -> Result<Arc<Self>> {
         let log_url = format!("{url}/{STREAM_LOG_NAME}");
         let (mut batches, mut first_id) = (BTreeMap::new(), 0);
-        for entry in storage.list_directory(&log_url).await?.unwrap_or_default().files {
+        let Some(entries) = storage.list_directory(&log_url).await? else {
+            bail!(SourceChanged, "the commit log {log_url} was removed during the query")
+        };
+        for entry in entries.files {
             let compact_id = entry.name.strip_suffix(".compact");
             let Ok(id) = compact_id.unwrap_or(&entry.name).parse::<u64>() else { continue };
             if compact_id.is_some() {

@@ -1,14 +1,18 @@
 //! Reduces a file's metadata to what planning and scanning need.
 
 use std::borrow::Cow;
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
 use plimsoll_protocol::expr::Scalar;
-use plimsoll_protocol::scan::{ChunkGuarantees, ChunkSizes, Codec, ColumnChunk, ColumnFormat, PhysicalType};
+use plimsoll_protocol::scan::{
+    BlockChecksums, ChunkGuarantees, ChunkSizes, Codec, ColumnChunk, ColumnFormat, PhysicalType,
+};
 use plimsoll_protocol::{Result, bail};
 
 use super::prune::compare_scalars;
+use crate::duration::list_duration_units;
 use crate::metadata::{ChunkMetadata, FileMetadata, SchemaElement, Statistics};
 use crate::temporal::{TemporalFormat, convert_integer_bounds};
 use crate::types::{describe_column, parse_decimal};
@@ -25,6 +29,7 @@ pub struct Footer {
     pub version: Arc<str>,
     pub columns: Vec<FileColumn>,
     pub row_groups: Vec<RowGroupSummary>,
+    pub checksums: Option<BlockChecksums>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -32,6 +37,8 @@ pub struct FileColumn {
     pub name: String,
     /// The column's index in [`RowGroupSummary::chunks`] and its format, or the name of an unsupported type.
     pub storage: Result<(usize, ColumnFormat), String>,
+    /// It is set if the column is an INT64 that holds durations.
+    pub duration_unit: Option<TimeUnit>,
 }
 
 #[derive(Debug)]
@@ -73,7 +80,7 @@ impl ChunkSummary {
             byte_range: self.byte_range.clone(),
             sizes: self.sizes,
             guarantees: ChunkGuarantees {
-                has_correct_bounds: self.bounds.is_some(),
+                has_correct_bounds: self.bounds.is_some() && !matches!(stored_type, DataType::Duration(_)),
                 has_correct_null_counts: self.null_count.is_some(),
                 has_ordinary_times,
             },
@@ -82,7 +89,12 @@ impl ChunkSummary {
 }
 
 /// `data_end` is the offset of the footer.
-pub fn summarize_file(metadata: &FileMetadata, data_end: u64, version: Arc<str>) -> Result<Footer> {
+pub fn summarize_file(
+    metadata: &FileMetadata,
+    data_end: u64,
+    version: Arc<str>,
+    is_managed: bool,
+) -> Result<Footer> {
     let Some((fields, leaf_count)) = list_fields(&metadata.schema) else {
         bail!(DataCorrupted, "the footer's schema is not a tree")
     };
@@ -93,7 +105,8 @@ pub fn summarize_file(metadata: &FileMetadata, data_end: u64, version: Arc<str>)
     if row_groups.clone().any(|(_, chunks)| chunks.len() != leaf_count) {
         bail!(DataCorrupted, "a row group does not have the schema's {leaf_count} columns");
     }
-    let writer = Writer::identify(metadata);
+    let writer = Writer::identify(metadata, is_managed);
+    let duration_units = HashMap::<_, _>::from_iter(list_duration_units(metadata).unwrap_or_default());
     let (mut columns, mut leaves) = (Vec::with_capacity(fields.len()), Vec::new());
     for (element, leaf) in fields {
         let format = match row_groups.clone().find_map(|(_, chunks)| describe_unreadable_chunk(&chunks[leaf]))
@@ -101,11 +114,13 @@ pub fn summarize_file(metadata: &FileMetadata, data_end: u64, version: Arc<str>)
             Some(description) => Err(description.into()),
             None => describe_column(element, &writer),
         };
+        let is_integer = format.as_ref().is_ok_and(|format| format.stored_type == DataType::Int64);
+        let duration_unit = duration_units.get(element.name).copied().filter(|_| is_integer);
         let storage = format.map(|format| {
             leaves.push((leaf, format.clone(), element.name));
             (leaves.len() - 1, format)
         });
-        columns.push(FileColumn { name: element.name.to_owned(), storage });
+        columns.push(FileColumn { name: element.name.to_owned(), storage, duration_unit });
     }
     let mut summaries = Vec::with_capacity(metadata.row_groups.len());
     for (row_count, stored_chunks) in row_groups {
@@ -123,7 +138,7 @@ pub fn summarize_file(metadata: &FileMetadata, data_end: u64, version: Arc<str>)
         }
         summaries.push(RowGroupSummary { row_count, chunks });
     }
-    Ok(Footer { version, columns, row_groups: summaries })
+    Ok(Footer { version, columns, row_groups: summaries, checksums: None })
 }
 
 /// A top-level column, and the index of its first leaf.

@@ -115,14 +115,15 @@ fn declared_columns_override_inference() {
     let columns = columns.map(|(name, data_type)| Field::new(name, data_type, true));
     let table = fixture
         .runtime
-        .block_on(Table::open_with_columns(&fixture.storage, fixture.get_url(), &columns))
+        .block_on(Table::open_with_columns(&fixture.storage, fixture.get_url(), &columns, "UTC"))
         .unwrap();
     assert_eq!(
         format_rows(&fixture.scan_table(&table, &select_all(&table)).unwrap()),
         ["7|1|NULL", "8|NULL|new"]
     );
 
-    let partition_columns = Table::open_with_columns(&fixture.storage, fixture.get_url(), &columns[..1]);
+    let partition_columns =
+        Table::open_with_columns(&fixture.storage, fixture.get_url(), &columns[..1], "UTC");
     assert_eq!(
         list_types(&fixture.runtime.block_on(partition_columns).unwrap()),
         [DataType::Int32, DataType::Utf8View, DataType::Int32]
@@ -291,8 +292,9 @@ fn estimates_distinct_counts_of_overlapping_and_disjoint_row_groups() {
 fn missing_directory_and_link_loop_are_errors() {
     let fixture = Fixture::new();
     let columns = [Field::new("id", DataType::Int32, true)];
-    let open_table =
-        |url: &str| fixture.runtime.block_on(Table::open_with_columns(&fixture.storage, url, &columns));
+    let open_table = |url: &str| {
+        fixture.runtime.block_on(Table::open_with_columns(&fixture.storage, url, &columns, "UTC"))
+    };
     let empty = open_table(fixture.get_url()).unwrap();
     assert_eq!(fixture.scan_table(&empty, &select_all(&empty)).unwrap().row_count, 0);
     assert_eq!(

@@ -7,7 +7,11 @@ use super::*;
 pub fn build_table_change(name: &str, directory: &str) -> Change {
     let relation = Relation {
         owner: "analyst".into(),
-        definition: Definition::Managed { directory: directory.into(), file_sizes: None },
+        definition: Definition::Managed {
+            directory: directory.into(),
+            file_sizes: None,
+            has_checksums: false,
+        },
     };
     Change::SetRelation { name: name.into(), relation: Some(Arc::new(relation)) }
 }

@@ -44,6 +44,7 @@ async fn format_1_is_readable() {
         Definition::Managed {
             directory: get_table_directory(&store, &*read_manifest(&store, 3).await).await,
             file_sizes: None,
+            has_checksums: false,
         },
         Definition::View {
             sql: "TABLE managed".into(),

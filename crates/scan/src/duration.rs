@@ -1,0 +1,53 @@
+//! Durations, for which Parquet has no type: an INT64 whose unit is only in the file's Arrow schema.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array};
+use arrow::datatypes::{IntervalMonthDayNano, IntervalMonthDayNanoType, TimeUnit};
+use arrow::ipc;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use plimsoll_protocol::{Result, error};
+
+use crate::metadata::FileMetadata;
+use crate::types::advise_declaration;
+
+/// Returns the name and the unit of each duration column.
+pub fn list_duration_units(metadata: &FileMetadata) -> Option<Vec<(String, TimeUnit)>> {
+    const CONTINUATION_MARKER: &[u8] = &[0xff; 4];
+    let encoded = BASE64_STANDARD.decode(metadata.get_property("ARROW:schema")?).ok()?;
+    // The marker precedes the message's length.
+    let message =
+        encoded.strip_prefix(CONTINUATION_MARKER).map_or(Some(&encoded[..]), |rest| rest.get(4..))?;
+    let fields = ipc::root_as_message(message).ok()?.header_as_schema()?.fields()?;
+    let describe_field = |field: ipc::Field| {
+        let unit = match field.type_as_duration()?.unit() {
+            ipc::TimeUnit::SECOND => TimeUnit::Second,
+            ipc::TimeUnit::MILLISECOND => TimeUnit::Millisecond,
+            ipc::TimeUnit::MICROSECOND => TimeUnit::Microsecond,
+            _ => TimeUnit::Nanosecond,
+        };
+        Some((field.name()?.to_owned(), unit))
+    };
+    Some(fields.iter().filter_map(describe_field).collect())
+}
+
+/// Fails on a duration that an interval cannot hold exactly.
+pub fn convert_to_intervals(durations: &Int64Array, unit: TimeUnit) -> Result<ArrayRef> {
+    let (unit_nanoseconds, symbol) = match unit {
+        TimeUnit::Second => (1_000_000_000, "s"),
+        TimeUnit::Millisecond => (1_000_000, "ms"),
+        TimeUnit::Microsecond => (1000, "us"),
+        TimeUnit::Nanosecond => (1, "ns"),
+    };
+    let convert = |value: i64| {
+        let nanoseconds = value.checked_mul(unit_nanoseconds).filter(|nanoseconds| nanoseconds % 1000 == 0);
+        nanoseconds.map(|nanoseconds| IntervalMonthDayNano::new(0, 0, nanoseconds)).ok_or_else(|| {
+            error!(
+                DatetimeOverflow,
+                "an interval cannot hold the duration of {value} {symbol}: for the files of one unit, {}",
+                advise_declaration("bigint")
+            )
+        })
+    };
+    Ok(Arc::new(durations.try_unary::<_, IntervalMonthDayNanoType, _>(convert)?))
+}

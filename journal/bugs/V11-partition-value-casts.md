@@ -1,0 +1,11 @@
+# Partition values got the wrong day, hour or precision
+
+**Found by:** the tables tester (a model).
+
+**Symptom.** `day=2024-01-01 00:00:00+01:00`, declared `date`, read as 2023-12-31. A `timestamptz` without an offset ignored the session's zone, and nanoseconds and decimals were cut.
+
+**Cause.** `get_partition_value` used Arrow's cast, whose rules are not SQL's.
+
+**Fix.** It uses the engine's cast in the session's zone, and refuses a value that the cast would round. The zone is part of a table's definition if it has a `timestamptz` column, so sessions in different zones no longer share a pass over such a table.
+
+**Test.** `test_partition_value_is_cast_as_in_sql` and `test_partition_value_is_never_rounded` in `tests/test_stored_values.py`.

@@ -1,0 +1,17 @@
+# One flipped bit in a managed table gave other rows
+
+**Found by:** the tester of documented caveats (a model).
+
+**Symptom.** 15 of 20 single-bit changes to a `CREATE TABLE AS` file gave a wrong sum and no error.
+
+**Cause.** Files were verified once, before the commit. The Parquet writer writes no page checksums, and those would cover neither page headers nor the footer.
+
+**Fix.** The coordinator's verification, which reads every byte anyway, saves a CRC-32 for each 32 KiB block in `_NAME.crc`. A footer read verifies its blocks,
+and each split carries the checksums of its row groups' blocks. A worker verifies the very bytes that it decodes: a local read widens to whole blocks, and an
+S3 request is aligned to them. Rejected: checksums in the catalog (32 MB for a table at the quota), and one checksum for each column chunk (it needs a second
+read, whose bytes are not the decoded ones). The underscore hides the file from 73f8706, so both releases share a store.
+
+Cost: one more object for each file, one more request when a footer is not cached, and a CRC of each byte read. Tables of earlier releases have no checksums, and none
+can be derived for them.
+
+**Test.** `tests/session/test_managed_tables.py`, on a directory and on S3.

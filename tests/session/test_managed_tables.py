@@ -1,0 +1,42 @@
+"""A managed table returns the values that were stored in it, or an error."""
+
+import random
+
+import psycopg
+
+from harness.session import raises_sqlstate
+
+TABLE_SQL = """CREATE TABLE charges AS SELECT n, n * 2654435761 % 1000000007 AS amount, md5(n::text) AS digest
+    FROM generate_series(1, 100000::bigint) series(n)"""
+QUERY_SQL = "SELECT count(*), sum(n), sum(amount), sum(ascii(right(digest, 1))), max(digest) FROM charges"
+
+
+def test_damaged_byte_never_changes_the_rows(start_cluster, store):
+    generator = random.Random(0)
+    with start_cluster(worker_count=1) as cluster:
+        cluster.execute(TABLE_SQL)
+        expected = cluster.fetch_rows(QUERY_SQL)
+        for key in store.list_keys("tables"):
+            original = store.read_object(key)
+            # The last 600 bytes of a Parquet file are in its footer.
+            offsets = generator.sample(range(len(original)), min(12, len(original)))
+            for offset in offsets + generator.sample(range(max(-600, -len(original)), 0), 4):
+                damaged = bytearray(original)
+                damaged[offset] ^= 1 << generator.randrange(8)
+                store.write_object(key, bytes(damaged))
+                # A coordinator keeps the checksums that it has read.
+                try:
+                    assert cluster.fetch_rows(QUERY_SQL) == expected and key.endswith(".crc"), (key, offset)
+                except psycopg.errors.DataCorrupted as error:
+                    assert "fails its checksum" in str(error)
+            store.write_object(key, original)
+        assert cluster.fetch_rows(QUERY_SQL) == expected
+
+
+def test_lost_checksums_fail_the_query(start_cluster, store):
+    with start_cluster(worker_count=1) as cluster:
+        cluster.execute(TABLE_SQL)
+        key = next(key for key in store.list_keys("tables") if key.endswith(".crc"))
+        store.filesystem.delete_file(key)
+        with raises_sqlstate("XX001", key.rpartition("/")[2]):
+            cluster.execute(QUERY_SQL)
