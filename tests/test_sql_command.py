@@ -5,11 +5,16 @@ import os
 import pty
 import re
 import select
+import signal
+import socket
+import socketserver
 import subprocess
+import threading
 import time
 from contextlib import contextmanager
 from datetime import UTC, date, datetime
 from decimal import Decimal
+from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
@@ -78,6 +83,64 @@ def test_script_stops_at_its_first_error_and_leaves_no_file(run_sql, tmp_path):
     assert not list(tmp_path.iterdir())
 
 
+def test_script_stops_at_ctrl_c(freight_cluster):
+    command = [get_binary_path("plimsoll"), "sql", f"--port={freight_cluster.port}"]
+    pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+    with subprocess.Popen(command, **pipes) as process:
+        # The first result exceeds the pipe's buffer, so nothing is left to cancel at the signal.
+        process.stdin.write(b"SELECT repeat('x', 200000);" + b"SELECT 1;" * 10)
+        process.stdin.write(b"CREATE VIEW after_interrupt AS SELECT 1")
+        process.stdin.close()
+        process.stdout.read(1)
+        process.send_signal(signal.SIGINT)
+        status = Path(f"/proc/{process.pid}/status")
+        wait_until(lambda: re.search(r"ShdPnd:\s+0+\n", status.read_text()), "the signal is delivered")
+        process.stdout.read()
+        assert process.wait(60) == 1
+    assert not freight_cluster.fetch_rows("SELECT 1 FROM system.relations WHERE name = 'after_interrupt'")
+
+
+@pytest.mark.parametrize(("format_name", "expected"), [("parquet", Decimal("1.75")), ("json", 1.75)])
+def test_types_are_those_of_the_rows_if_the_relation_is_replaced(
+    freight_cluster, tmp_path, format_name, expected
+):
+    """A proxy replaces the view just before the command sends its first simple query."""
+    output, view = tmp_path / "result", f"rates_{format_name}"
+    first_type = "numeric(10, 0)" if format_name == "parquet" else "text"
+    freight_cluster.execute(f"CREATE VIEW {view} AS SELECT 1::{first_type} AS rate")
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self):
+            with socket.create_connection(("127.0.0.1", freight_cluster.port)) as server:
+                while content := (source := select.select([self.request, server], [], [])[0][0]).recv(65_536):
+                    if source is self.request and content.startswith(b"Q") and view.encode() in content:
+                        freight_cluster.execute(
+                            f"CREATE OR REPLACE VIEW {view} AS SELECT 1.75::numeric(10, 2) AS rate"
+                        )
+                    (server if source is self.request else self.request).sendall(content)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as proxy:
+        threading.Thread(target=proxy.serve_forever).start()
+        try:
+            run_plimsoll(
+                "sql", "-p", proxy.server_address[1], "-f", format_name, "-o", output, f"TABLE {view}"
+            )
+        finally:
+            proxy.shutdown()
+    [row] = (
+        pq.read_table(output).to_pylist() if format_name == "parquet" else [json.loads(output.read_text())]
+    )
+    assert row == {"rate": expected}
+
+
+def test_commit_of_a_failed_transaction_is_an_error(freight_cluster, tmp_path):
+    with open_shell(freight_cluster.port, tmp_path) as type_and_expect:
+        type_and_expect("BEGIN; SAVEPOINT first; TABLE missing;\r", "42P01.*plimsoll> ")
+        type_and_expect("ROLLBACK TO first; COMMIT; SELECT 6 * 7;\r", r"\| 42 .*plimsoll> ")
+        type_and_expect("BEGIN; TABLE missing;\r", "42P01.*plimsoll> ")
+        type_and_expect("COMMIT;\r", "Error.*nothing was committed.*plimsoll> ")
+
+
 def test_unreachable_coordinator_is_named():
     port = find_free_port()
     assert f"127.0.0.1:{port}" in run_plimsoll("sql", "--port", port, "SELECT 1", check=False).stderr
@@ -140,6 +203,29 @@ def test_shell_reconnects_after_a_restart(freight, tmp_path):
         coordinator.start()
         coordinator.wait_for_port(cluster.port)
         type_and_expect("SELECT count(*) FROM routes;\r", "new session.*4000.*plimsoll> ")
+
+
+def test_shell_does_not_continue_a_lost_transaction_or_session(tmp_path):
+    with (
+        Cluster(ClusterConfig(worker_count=0), tmp_path) as cluster,
+        open_shell(cluster.port, tmp_path) as type_and_expect,
+    ):
+        [coordinator] = cluster.coordinators
+
+        def restart_coordinator():
+            coordinator.kill()
+            coordinator.start()
+            coordinator.wait_for_port(cluster.port)
+
+        type_and_expect("CREATE VIEW totals AS SELECT 1; BEGIN;\r", "rows in.*rows in.*plimsoll> ")
+        restart_coordinator()
+        for _ in range(2):
+            type_and_expect("DROP VIEW totals;\r", "Error.*until ROLLBACK.*plimsoll> ")
+        type_and_expect("COMMIT;\r", "Error.*nothing was committed.*plimsoll> ")
+        type_and_expect("SET default_transaction_read_only = on;\r", "rows in.*plimsoll> ")
+        restart_coordinator()
+        type_and_expect("DROP VIEW totals;\r", "Error.*settings were lost.*plimsoll> ")
+        type_and_expect("DROP VIEW totals;\r", "rows in.*plimsoll> ")
 
 
 def test_statement_finishes_while_its_coordinator_shuts_down(freight, tmp_path):

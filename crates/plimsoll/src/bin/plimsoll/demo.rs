@@ -10,7 +10,7 @@ use clap::Args;
 use crate::cluster::{ClusterOptions, DISK_TEMP_DIRECTORY, LocalCluster, add_worker_options};
 use crate::generate::{GenerateConfig, generate_data};
 use crate::listen_for_shutdown;
-use crate::sql::client::{Client, parse_size};
+use crate::sql::client::{Client, InterruptListener, parse_size};
 use crate::sql::connection::ConnectionConfig;
 use crate::sql::output::{Format, create_writer};
 
@@ -73,7 +73,9 @@ async fn run_demo_in(directory: &Path, scale: f64) -> Result<()> {
 async fn run_main_job(mut client: Client) -> Result<()> {
     let sql = format!("{}ORDER BY 1, 2", MAIN_JOB.replace("{depot_id}", "1"));
     println!("\n{sql}\n");
-    let summary = client.execute(&sql, create_writer(Format::Table, SHOWN_ROW_COUNT, &mut stdout())).await?;
+    let mut output = stdout();
+    let writer = create_writer(Format::Table, SHOWN_ROW_COUNT, &mut output);
+    let summary = client.execute(&sql, writer, &mut InterruptListener::new()?).await?;
     println!("{summary}\n");
     let sql = "SELECT pid, peak_rss_bytes, memory_cap_bytes FROM system.workers ORDER BY pid";
     for (index, row) in client.fetch_rows(sql).await?.iter().enumerate() {

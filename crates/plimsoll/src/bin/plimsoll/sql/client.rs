@@ -4,21 +4,55 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use indicatif::ProgressBar;
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
 use tokio_postgres::{SimpleQueryMessage, SimpleQueryRow};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use super::connection::{ConnectionConfig, describe_error, open_connection};
+use super::connection::{ConnectionConfig, ServerError, describe_error, open_connection};
 use super::output::ResultWriter;
+use super::statement_kind::{StatementKind, classify_statement};
 use crate::progress::create_progress_bar;
 
 const QUERY_ID_PREFIX: &str = "query id: ";
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const PROGRESS_STEP_COUNT: u64 = 1_000;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TransactionState {
+    Idle,
+    Open,
+    Failed,
+    /// The transaction belonged to a previous connection, and the user has not ended it yet.
+    Lost,
+}
+
+/// Remembers a Ctrl-C that arrives at any time after its creation.
+pub struct InterruptListener {
+    signal: Signal,
+    is_received: bool,
+}
+
+impl InterruptListener {
+    pub fn new() -> Result<Self> {
+        Ok(Self { signal: signal(SignalKind::interrupt())?, is_received: false })
+    }
+
+    pub fn is_received(&mut self) -> bool {
+        tokio::task::unconstrained(self.wait_for_signal()).now_or_never().is_some()
+    }
+
+    async fn wait_for_signal(&mut self) {
+        if !self.is_received {
+            self.signal.recv().await;
+            self.is_received = true;
+        }
+    }
+}
 
 pub struct Client {
     connection: tokio_postgres::Client,
@@ -26,6 +60,10 @@ pub struct Client {
     monitor: tokio_postgres::Client,
     query_id: watch::Receiver<Option<String>>,
     tls: MakeRustlsConnect,
+    transaction_state: TransactionState,
+    has_changed_settings: bool,
+    /// Whether `connection` may still run a statement that could not be cancelled.
+    is_abandoned: bool,
 }
 
 impl Client {
@@ -38,24 +76,77 @@ impl Client {
                 None => eprintln!("NOTICE: {notice}"),
             });
         let (connection, monitor) = tokio::try_join!(connection, open_connection(config, &tls, |_| ()))?;
-        Ok(Self { connection, monitor, query_id, tls })
+        Ok(Self {
+            connection,
+            monitor,
+            query_id,
+            tls,
+            transaction_state: TransactionState::Idle,
+            has_changed_settings: false,
+            is_abandoned: false,
+        })
     }
 
-    /// Returns whether either connection has ended.
-    pub fn is_closed(&self) -> bool {
-        self.connection.is_closed() || self.monitor.is_closed()
+    /// Starts a new session if the current one has ended. Fails if that discards the user's settings.
+    pub async fn reconnect_if_closed(&mut self, config: &ConnectionConfig) -> Result<()> {
+        if !self.connection.is_closed() && !self.is_abandoned {
+            return Ok(());
+        }
+        let previous = std::mem::replace(self, Self::connect(config).await?);
+        eprintln!("The connection was lost. This is a new session, with default settings.");
+        if previous.transaction_state != TransactionState::Idle {
+            self.transaction_state = TransactionState::Lost;
+        } else if previous.has_changed_settings {
+            bail!("the statement was not run, because the session's settings were lost");
+        }
+        Ok(())
     }
 
     /// Writes the result of `sql` to `writer`, and returns a line that summarizes it. Ctrl-C cancels the query.
-    pub async fn execute(&mut self, sql: &str, mut writer: Box<dyn ResultWriter + '_>) -> Result<String> {
-        if writer.needs_types() {
-            writer.set_types(self.connection.prepare(sql).await.map_err(describe_error)?.columns());
-        }
+    pub async fn execute(
+        &mut self,
+        sql: &str,
+        writer: Box<dyn ResultWriter + '_>,
+        interrupt: &mut InterruptListener,
+    ) -> Result<String> {
+        use TransactionState::{Failed, Idle, Lost, Open};
+        let (kind, previous_state) = (classify_statement(sql), self.transaction_state);
+        let ends_transaction = matches!(kind, StatementKind::Commit | StatementKind::Rollback);
+        ensure!(
+            previous_state != Lost || ends_transaction,
+            "the transaction was rolled back when its connection was lost; statements are refused until ROLLBACK"
+        );
+        let outcome = self.run_statement(sql, kind, writer, interrupt).await;
+        self.has_changed_settings |= kind == StatementKind::Set && outcome.is_ok();
+        self.transaction_state = match (kind, &outcome) {
+            _ if ends_transaction => Idle,
+            (StatementKind::Begin | StatementKind::RollbackToSavepoint, Ok(_)) => Open,
+            (_, Err(error)) if previous_state == Open && error.is::<ServerError>() => Failed,
+            _ => previous_state,
+        };
+        let summary = outcome?;
+        ensure!(
+            kind != StatementKind::Commit || matches!(previous_state, Idle | Open),
+            "the transaction was rolled back, and nothing was committed"
+        );
+        Ok(summary)
+    }
+
+    async fn run_statement(
+        &mut self,
+        sql: &str,
+        kind: StatementKind,
+        mut writer: Box<dyn ResultWriter + '_>,
+        interrupt: &mut InterruptListener,
+    ) -> Result<String> {
         self.query_id.mark_unchanged();
         let (start, progress) = (Instant::now(), create_progress_bar("Running"));
         let row_count = tokio::select! {
-            result = self.receive_rows(sql, writer.as_mut(), &progress) => result?,
-            error = self.cancel_on_interrupt() => return Err(error),
+            result = self.write_result(sql, kind, writer.as_mut(), &progress) => result?,
+            error = self.cancel_on_interrupt(interrupt) => {
+                self.is_abandoned = true;
+                return Err(error);
+            }
             never = self.show_progress(&progress) => match never {},
         };
         let seconds = start.elapsed().as_secs_f64();
@@ -79,6 +170,29 @@ impl Client {
         Ok(rows.collect())
     }
 
+    /// Returns the row count.
+    async fn write_result(
+        &self,
+        sql: &str,
+        kind: StatementKind,
+        writer: &mut dyn ResultWriter,
+        progress: &ProgressBar,
+    ) -> Result<u64> {
+        if !writer.needs_types() {
+            return self.receive_rows(sql, writer, progress).await;
+        }
+        // A query's types can change between its description and its execution. Those of a cursor cannot.
+        let (mut sql, mut epilogue) = (sql.to_owned(), String::new());
+        if kind == StatementKind::Query {
+            let cursor = format!("result_{:x}", rand::random::<u64>());
+            let declaration = format!("DECLARE {cursor} CURSOR WITH HOLD FOR {sql}");
+            self.connection.batch_execute(&declaration).await.map_err(describe_error)?;
+            (sql, epilogue) = (format!("FETCH ALL FROM {cursor}"), format!("; CLOSE {cursor}"));
+        }
+        writer.set_types(self.connection.prepare(&sql).await.map_err(describe_error)?.columns());
+        self.receive_rows(&(sql + &epilogue), writer, progress).await
+    }
+
     async fn receive_rows(
         &self,
         sql: &str,
@@ -96,22 +210,21 @@ impl Client {
                 SimpleQueryMessage::Row(row) => {
                     writer.write_row(&(0..row.len()).map(|index| row.get(index)).collect::<Vec<_>>())?;
                 }
-                SimpleQueryMessage::CommandComplete(count) => row_count = count,
+                SimpleQueryMessage::CommandComplete(count) => row_count += count,
                 _ => {}
             }
         }
         Ok(row_count)
     }
 
-    /// Returns only if Ctrl-C cannot be passed on.
-    async fn cancel_on_interrupt(&self) -> anyhow::Error {
+    /// Returns only if Ctrl-C cannot be passed on. The request is repeated, since it can overtake its statement.
+    async fn cancel_on_interrupt(&self, interrupt: &mut InterruptListener) -> anyhow::Error {
+        interrupt.wait_for_signal().await;
         loop {
-            if let Err(error) = tokio::signal::ctrl_c().await {
-                return error.into();
-            }
             if let Err(error) = self.connection.cancel_token().cancel_query(self.tls.clone()).await {
                 return describe_error(error).context("cannot cancel the query");
             }
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 

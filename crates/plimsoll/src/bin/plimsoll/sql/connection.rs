@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use tokio_postgres::AsyncMessage;
 use tokio_postgres::config::SslMode;
+use tokio_postgres::error::DbError;
 use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::CertificateDer;
@@ -69,9 +70,21 @@ pub async fn open_connection(
     Ok(client)
 }
 
+/// An error that the coordinator reported. It aborts an open transaction.
+#[derive(Debug)]
+pub struct ServerError(DbError);
+
+impl std::fmt::Display for ServerError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{} (SQLSTATE {})", self.0.message(), self.0.code().code())
+    }
+}
+
+impl std::error::Error for ServerError {}
+
 pub fn describe_error(error: tokio_postgres::Error) -> anyhow::Error {
     match error.as_db_error() {
-        Some(cause) => anyhow!("{} (SQLSTATE {})", cause.message(), cause.code().code()),
+        Some(cause) => ServerError(cause.clone()).into(),
         None => error.into(),
     }
 }

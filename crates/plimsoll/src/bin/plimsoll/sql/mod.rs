@@ -4,6 +4,7 @@ pub mod client;
 pub mod connection;
 pub mod output;
 mod parquet_output;
+mod statement_kind;
 
 use std::fs::Permissions;
 use std::io::{BufWriter, IsTerminal, stdin, stdout};
@@ -16,7 +17,7 @@ use rustyline::error::ReadlineError;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::{Token, Tokenizer};
 
-use self::client::Client;
+use self::client::{Client, InterruptListener};
 use self::connection::ConnectionConfig;
 use self::output::{Format, Output, create_writer};
 
@@ -50,7 +51,7 @@ pub async fn run_sql(config: SqlConfig) -> Result<()> {
     run_script(&mut client, &config, script.trim_start_matches('\u{feff}')).await
 }
 
-/// Runs each statement of `script`, and stops at the first error.
+/// Runs each statement of `script`, and stops at the first error or Ctrl-C.
 async fn run_script(client: &mut Client, config: &SqlConfig, script: &str) -> Result<()> {
     let (mut statements, remainder) = split_statements(script);
     statements.extend(remainder);
@@ -59,11 +60,13 @@ async fn run_script(client: &mut Client, config: &SqlConfig, script: &str) -> Re
         config.format != Format::Parquet || count == 1,
         "--format parquet takes one statement, not {count}"
     );
+    let mut interrupt = InterruptListener::new()?;
     let mut run_statements = async |output: Output| -> Result<()> {
         let mut output = BufWriter::new(output);
-        for sql in &statements {
+        for (sql, number) in statements.iter().zip(1..) {
             let writer = create_writer(config.format, config.max_rows, &mut output);
-            eprintln!("{}", client.execute(sql, writer).await?);
+            eprintln!("{}", client.execute(sql, writer, &mut interrupt).await?);
+            ensure!(!interrupt.is_received(), "interrupted after statement {number} of {count} completed");
         }
         Ok(())
     };
@@ -111,10 +114,7 @@ async fn run_shell(config: &SqlConfig) -> Result<()> {
 
 /// Runs `script`, in a new session if the last one has ended. A statement that was interrupted is not repeated.
 async fn run_shell_input(client: &mut Client, config: &SqlConfig, script: &str) -> Result<()> {
-    if client.is_closed() {
-        *client = Client::connect(&config.connection).await?;
-        eprintln!("The connection was lost. This is a new session, with default settings.");
-    }
+    client.reconnect_if_closed(&config.connection).await?;
     run_script(client, config, script).await
 }
 
