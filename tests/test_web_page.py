@@ -2,6 +2,7 @@
 
 import re
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import psycopg
 import pytest
@@ -36,6 +37,7 @@ def test_queued_and_running_queries_can_be_cancelled(page, freight, tmp_path):
     config = ClusterConfig(data=freight, coordinator_arguments=["--max-running-queries-per-user=1"])
     with ThreadPoolExecutor() as executor, Cluster(config, tmp_path) as cluster:
         page.goto(get_url(cluster))
+        page.on("dialog", lambda dialog: dialog.accept())
         rows = page.locator("#live-queries tr")
         running = executor.submit(cluster.execute, ENDLESS_SQL)
         expect(rows.filter(has=page.locator("progress"))).to_have_count(1)
@@ -48,6 +50,30 @@ def test_queued_and_running_queries_can_be_cancelled(page, freight, tmp_path):
         rows.get_by_role("button", name="Cancel").click()
         assert isinstance(running.exception(), psycopg.errors.QueryCanceled)
         expect(page.locator("#ended-queries .state-cancelled")).to_have_count(2)
+
+
+@pytest.mark.parametrize("device", ["mouse", "keyboard"])
+def test_cancel_button_stays_with_its_query(page, freight_cluster, device):
+    messages = []
+    page.on("dialog", lambda dialog: (messages.append(dialog.message), dialog.accept()))
+    with ExitStack() as stack:
+        connections = [stack.enter_context(freight_cluster.connect(name)) for name in ("ann", "bob", "cy")]
+        futures = [stack.enter_context(run_in_background(client, ENDLESS_SQL))[1] for client in connections]
+        page.goto(get_url(freight_cluster))
+        buttons = page.get_by_role("button", name="Cancel")
+        expect(buttons).to_have_count(3)
+        buttons.nth(1).hover() if device == "mouse" else buttons.nth(1).focus()
+        connections[0].cancel_safe()
+        expect(buttons).to_have_count(2)
+        if device == "mouse":
+            page.mouse.down()
+            page.mouse.up()
+        else:
+            page.keyboard.press("Enter")
+        expect(buttons).to_have_count(1)
+        assert [message.splitlines()[0] for message in messages] == ["Cancel this query of bob?"]
+        assert isinstance(futures[1].exception(30), psycopg.errors.QueryCanceled)
+        assert not futures[2].done()
 
 
 def test_history_and_plan_survive_a_restart_and_stay_text(page, freight, tmp_path):

@@ -43,13 +43,17 @@ const QUERY_COLUMNS = [
 const LIVE_COLUMNS = [
   ...QUERY_COLUMNS,
   ["Progress", (query) => query.wait_reason ?? createElement("progress", { value: query.progress })],
-  ["", ({ query_id }) => createElement("button", { value: query_id, onclick: cancelQuery }, "Cancel")],
+  ["", (query) => (query.has_ended ? "" : createElement("button", { value: query.query_id, onclick: () => cancelQuery(query) }, "Cancel"))],
 ];
 const ENDED_COLUMNS = [...QUERY_COLUMNS, ["Submitted", (query) => new Date(query.submitted_at_ms).toLocaleString()]];
 
-async function cancelQuery(event) {
+/** The rows of the table of live queries. */
+let shownLiveQueries = [];
+
+async function cancelQuery({ query_id, user_name, sql }) {
+  if (!confirm(`Cancel this query of ${user_name}?\n\n${sql}`)) return;
   const options = { method: "POST", headers: { "X-Plimsoll-Request": "1" } };
-  await request(`api/queries/${event.target.value}/cancel`, options).catch((error) => alert(error.message));
+  await request(`api/queries/${query_id}/cancel`, options).catch((error) => alert(error.message));
 }
 
 function renderWorkers({ workers, sample_count, period_seconds }) {
@@ -74,7 +78,12 @@ function renderWorkers({ workers, sample_count, period_seconds }) {
 }
 
 function renderQueries({ live, ended }) {
-  renderTable("live-queries", LIVE_COLUMNS, live, "No queries");
+  // While the table has the pointer or the focus, a query that ends keeps its row, so that no button moves.
+  const pinned = getElement("live-queries").matches(":hover, :focus-within") ? shownLiveQueries : [];
+  const findQuery = (queries, { query_id }) => queries.find((query) => query.query_id === query_id);
+  const refreshQuery = (query) => findQuery(live, query) ?? { ...query, state: "ended", ...findQuery(ended, query), has_ended: true };
+  shownLiveQueries = [...pinned.map(refreshQuery), ...live.filter((query) => !findQuery(pinned, query))];
+  renderTable("live-queries", LIVE_COLUMNS, shownLiveQueries, "No queries");
   renderTable("ended-queries", ENDED_COLUMNS, ended, "No queries");
 }
 
