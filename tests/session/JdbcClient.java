@@ -38,6 +38,14 @@ public class JdbcClient {
                 print("lookup", lookup.executeQuery(), "price", "shipped_on", "weight");
             }
 
+            // The driver reuses a named statement's description, and prepares it again if the server asks.
+            PreparedStatement replaced = connection.prepareStatement("SELECT * FROM replaced");
+            for (String columns : new String[] {"1::bigint a, 2::bigint b", "12.5::float8 a, 2::bigint b"}) {
+                connection.createStatement().execute("CREATE OR REPLACE VIEW replaced AS SELECT " + columns);
+                for (int execution = 0; execution < 7; execution++) print("replaced", replaced.executeQuery(), "a");
+            }
+            connection.createStatement().execute("DROP VIEW replaced");
+
             connection.setAutoCommit(false);
             Statement statement = connection.createStatement();
             statement.setFetchSize(7000);

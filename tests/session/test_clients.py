@@ -69,6 +69,30 @@ def test_catalog_answers_correlated_subqueries(connection):
     assert connection.execute(sql).fetchall() == [("numbers", 1, 0), ("prices", 1, 0), ("shipments", 7, 0)]
 
 
+@pytest.mark.parametrize(
+    ("expression", "expected"),
+    [
+        ("count(*) FROM pg_attribute WHERE attrelid = 'SHIPMENTS'::regclass", 7),
+        ("count(*) FROM pg_attribute WHERE attrelid = ' Public . \"shipments\"'::regclass", 7),
+        ("count(*) FROM pg_attribute WHERE attrelid = 'information_schema.schemata'::regclass", 3),
+        ("'public.numbers'::regclass::text", "numbers"),
+        ("'pg_catalog.pg_class'::regclass", "pg_class"),
+        ("to_regclass('numbers')", "numbers"),
+        ("to_regclass('\"NUMBERS\"')", None),
+        ("to_regclass('other.numbers')", None),
+        ("'INT'::regtype::text", "integer"),
+        ("pg_size_pretty(10239::bigint) || pg_size_pretty(10240::bigint)", "10239 bytes10 kB"),
+        ("pg_size_pretty(123456789::bigint) || pg_size_pretty(-10485248::bigint)", "118 MB-10 MB"),
+        ("(SELECT 1 FROM pg_trigger ORDER BY count(*))", 1),
+        ("(SELECT 1 FROM pg_trigger GROUP BY ())", 1),
+        ("1 <> ALL (SELECT oid FROM pg_trigger)", True),
+        ("1 = ANY (SELECT oid FROM pg_trigger)", False),
+    ],
+)
+def test_catalog_expression(connection, expression, expected):
+    assert connection.execute(f"SELECT {expression}").fetchall() == [(expected,)]
+
+
 def test_pandas_through_sqlalchemy(cluster):
     engine = sqlalchemy.create_engine(f"postgresql+psycopg://analyst@127.0.0.1:{cluster.port}/any")
     inspector = sqlalchemy.inspect(engine)
@@ -109,6 +133,8 @@ def test_jdbc(cluster):
         "types: true",
         "session: public 2",
         *["lookup: 12.50 2026-03-01 1.5;"] * 7,
+        *["replaced: 1;"] * 7,
+        *["replaced: 12.5;"] * 7,
         f"sum: {sum(range(300_000))} int8",
     ]
 

@@ -103,3 +103,34 @@ def test_only_supported_actions_are_listed(plain_client):
     assert names == ["CreatePreparedStatement", "ClosePreparedStatement"]
     with pytest.raises(pa.ArrowNotImplementedError, match="0A000"):
         list(plain_client.do_action("BeginTransaction"))
+
+
+@pytest.mark.parametrize(
+    "list_type", [pa.list_(pa.string()), pa.large_list(pa.string()), pa.list_(pa.string(), 2)]
+)
+def test_list_parameter(flight_client, list_type):
+    with flight_client.cursor() as cursor:
+        cursor.execute(
+            "SELECT 'a' = ANY($1), 'b' = ANY($1)",
+            pa.record_batch([pa.array([["a\v", "b"]], list_type)], ["1"]),
+        )
+        assert cursor.fetchall() == [(False, True)]
+
+
+@pytest.mark.parametrize(
+    ("value", "value_type", "sqlstate"),
+    [
+        (1_500, pa.timestamp("ns"), "22008"),
+        (1_500, pa.time64("ns"), "22008"),
+        ([1_500], pa.list_(pa.duration("ns")), "22008"),
+        ([None] * 200_000, pa.list_(pa.null()), "54000"),
+        ([[1]], pa.list_(pa.list_(pa.int8())), "0A000"),
+    ],
+    ids=lambda value: str(value)[:30],
+)
+def test_parameter_that_no_literal_can_hold_is_refused(flight_client, value, value_type, sqlstate):
+    with flight_client.cursor() as cursor:
+        cursor.execute("SELECT $1::text", pa.record_batch([pa.array([2_000], pa.timestamp("ns"))], ["1"]))
+        assert cursor.fetchall() == [("1970-01-01 00:00:00.000002",)]
+        with pytest.raises(flight_sql.Error, match=sqlstate):
+            cursor.execute("SELECT $1 IS NULL", pa.record_batch([pa.array([value], value_type)], ["1"]))

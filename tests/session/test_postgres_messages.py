@@ -9,7 +9,7 @@ import struct
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.wire import STARTUP, SYNC, build_message, build_parse, list_sqlstates
+from harness.wire import STARTUP, SYNC, RawSession, build_message, build_parse, list_sqlstates
 
 BIND = build_message(b"B", b"\0\0" + bytes(6))
 
@@ -142,11 +142,40 @@ def test_portal_ends_with_its_transaction(cluster):
     assert exchange_messages(cluster, STARTUP + request) == ("12DDsZEZ", ["34000"])
 
 
-def test_described_columns_cannot_change_silently(cluster):
-    def build_definition(value):
-        return build_message(b"Q", b"CREATE OR REPLACE VIEW drifting AS SELECT " + value + b" AS value\0")
+@pytest.mark.parametrize(
+    "columns",
+    [b"'one' AS a, 2 AS b, 1.5 AS c", b"2 AS b, 1 AS a, 1.5 AS c", b"1 AS a, 2 AS b, 1.25 AS c"],
+)
+@pytest.mark.parametrize("target", ["statement", "portal", "cursor"])
+def test_described_columns_cannot_change_silently(cluster, target, columns):
+    def build_definition(columns):
+        sql = b"CREATE OR REPLACE VIEW drifting AS SELECT " + columns
+        return build_message(b"Q", sql + b"; CLOSE ALL; DECLARE c CURSOR WITH HOLD FOR TABLE drifting\0")
 
-    prepare = build_message(b"P", b"s\0SELECT * FROM drifting\0\0\0") + build_message(b"D", b"Ss\0") + SYNC
-    execute = build_message(b"B", b"\0s\0" + bytes(6)) + build_execute() + SYNC
-    request = STARTUP + build_definition(b"1") + prepare + build_definition(b"'one'") + execute
-    assert exchange_messages(cluster, request) == ("CZ1tTZCZ2EZ", ["0A000"])
+    bind = build_message(b"B", b"\0s\0" + bytes(6))
+    request = STARTUP + build_definition(b"1 AS a, 2 AS b, 1.5 AS c")
+    request += build_parse(b"FETCH c" if target == "cursor" else b"TABLE drifting", b"s")
+    request += (
+        bind + build_message(b"D", b"P\0") + build_execute()
+        if target == "portal"
+        else build_message(b"D", b"Ss\0")
+    )
+    execute = bind + build_execute() + SYNC
+    tags, sqlstates = exchange_messages(cluster, request + execute + build_definition(columns) + execute)
+    assert (tags.endswith("2DCZCCCZ2EZ"), sqlstates) == (True, ["0A000"]), tags
+
+
+def test_parameter_values_do_not_change_the_described_columns(cluster):
+    request = STARTUP + build_message(b"P", b"s\0SELECT $1, $2\0" + struct.pack("!H2I", 2, 25, 1700))
+    values = struct.pack("!HHi1si4sH", 0, 2, 1, b"a", 4, b"1.25", 0)
+    request += build_message(b"D", b"Ss\0") + build_message(b"B", b"\0s\0" + values) + build_execute() + SYNC
+    assert exchange_messages(cluster, request) == ("1tT2DCZ", [])
+
+
+def test_commit_fails_rather_than_discard_the_rows_of_its_tag(cluster):
+    with contextlib.closing(RawSession(cluster.port)) as session:
+        parse = build_parse(b"CREATE TABLE IF NOT EXISTS contended AS SELECT 1")
+        session.socket.sendall(parse + BIND + build_execute() + build_message(b"H"))
+        assert (b"C", b"SELECT 1\0") in session.read_replies()
+        cluster.execute("CREATE TABLE contended AS SELECT 2")
+        assert session.exchange_messages(SYNC) == ["40001"]

@@ -54,6 +54,39 @@ def test_array_parameters(connection, placeholder):
     assert fetch_ids("city <> ALL", []) == [1, 2]
 
 
+@pytest.mark.parametrize("placeholder", ["%t", "%b"])
+@pytest.mark.parametrize(
+    ("expression", "values", "expected"),
+    [
+        ("0.1::real = ANY({}::real[])", [0.1, 0.2], True),
+        ("0.1::real <> ALL(CAST({} AS real[]))", [0.1, 0.2], False),
+        ("2 = ANY(({}::numeric(3, 1)[])::int[])", [Decimal("1.46")], True),
+        ("date '2026-03-01' = ANY({}::date[])", [datetime(2026, 3, 1, 12)], True),
+        ("'Paris' = ANY({})", ["Paris\xa0", "\u2003Paris"], False),
+        ("'Paris' = ANY('{{Paris\xa0}}') OR 1 = ANY({})", [2], False),
+        ("max(id) = ANY({}::int[]) FROM shipments", [], False),
+        ("max(id) <> ALL({}) FROM shipments", [], True),
+        ("max(id) <> ALL({}) FROM shipments", None, None),
+        ("max(id) > ALL('{{}}') AND 1 = ANY({}) FROM shipments", [1], True),
+    ],
+)
+def test_array_parameter_behaves_as_a_literal(connection, placeholder, expression, values, expected):
+    assert connection.execute(f"SELECT {expression.format(placeholder)}", [values]).fetchall() == [
+        (expected,)
+    ]
+
+
+@pytest.mark.parametrize(
+    "name", ["user", "session_user", "current_user", "current_catalog", "current_date", "localtimestamp"]
+)
+def test_qualified_keyword_is_a_column(connection, name):
+    source = f'(SELECT id AS "{name}" FROM shipments) s'
+    cursor = connection.execute(
+        f"SELECT s.{name}, count(*) FROM {source} WHERE s.{name} = 2 GROUP BY s.{name}"
+    )
+    assert (cursor.description[0].name, cursor.fetchall()) == (name, [(2, 1)])
+
+
 def test_describe_infers_parameter_types(connection):
     connection.pgconn.prepare(
         b"lookup", b"SELECT city, price FROM shipments WHERE id = $1 AND shipped_on < $2"
@@ -181,6 +214,19 @@ def test_failed_transaction_refuses_statements_until_rollback(connection):
         ("SET client_encoding = 'LATIN1'", "0A000"),
         ("BEGIN ISOLATION LEVEL SERIALIZABLE", "0A000"),
         ("BEGIN READ ONLY; CREATE VIEW refused AS SELECT 1", "25006"),
+        ("BEGIN READ ONLY; RESET ALL; CREATE VIEW refused AS SELECT 1", "25006"),
+        ("BEGIN READ ONLY; DISCARD ALL; CREATE VIEW refused AS SELECT 1", "25001"),
+        ("BEGIN READ ONLY; SELECT 1; SET TRANSACTION READ WRITE", "25001"),
+        ("BEGIN READ ONLY; SELECT 1; RESET transaction_read_only", "25001"),
+        ("SET DateStyle = 'ISO, YMD'", "0A000"),
+        ("SELECT nosuch = ANY('{}')", "42703"),
+        ("SELECT version(1)", "42883"),
+        ("SELECT other.version()", "42883"),
+        ("SELECT 'missing'::regclass", "42P01"),
+        ("COPY numbers TO STDOUT (FORMAT csv, FORMAT text)", "42601"),
+        ("EXPLAIN (COSTS off) SELECT 1", "0A000"),
+        ("CREATE USER twice PASSWORD 'a password' ROLE administrator ROLE reader", "42601"),
+        ("CREATE USER hashed PASSWORD 'SCRAM-SHA-256$4096:c2FsdA==$a2V5:a2V5'", "0A000"),
         ("DECLARE c SCROLL CURSOR FOR SELECT 1", "0A000"),
         ("DECLARE c CURSOR FOR SELECT 1; FETCH c; FETCH 0 c", "0A000"),
         ("SELECT $1", "42P02"),
@@ -193,6 +239,20 @@ def test_failed_transaction_refuses_statements_until_rollback(connection):
 def test_refused_statement(connection, sql, sqlstate):
     with raises_sqlstate(sqlstate):
         connection.execute(sql)
+
+
+def test_default_mode_applies_when_a_transaction_begins(connection):
+    connection.execute("SET default_transaction_read_only = on")
+    assert connection.execute("SHOW transaction_read_only").fetchall() == [("on",)]
+    with raises_sqlstate("25006"):
+        connection.execute("BEGIN; SET default_transaction_read_only = off; CREATE VIEW refused AS SELECT 1")
+    connection.execute("ROLLBACK")
+    connection.execute("BEGIN; SET TRANSACTION READ WRITE; CREATE VIEW undone AS SELECT 1; ROLLBACK")
+
+
+def test_unknown_startup_parameter_is_refused(cluster):
+    with pytest.raises(psycopg.OperationalError, match="unrecognized configuration parameter"):
+        cluster.connect(replication="database")
 
 
 def test_reports_have_the_fields_of_postgres_15(connection):

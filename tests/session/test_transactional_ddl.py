@@ -7,7 +7,8 @@ import pytest
 from psycopg.pq import TransactionStatus
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.session import raises_sqlstate
+from harness.process import wait_until
+from harness.session import raises_sqlstate, run_in_background
 
 
 @pytest.fixture(scope="module")
@@ -245,3 +246,19 @@ def test_uncommitted_files_last_as_long_as_their_block(start_cluster, store):
         assert first.fetch_rows("SELECT sql FROM system.queries WHERE state <> 'finished'") == []
         for session in [committed, rolled_back, truncated, crashed, late]:
             session.close()
+
+
+def test_discarded_rows_are_not_counted_in_the_tag(cluster, other, connection):
+    [worker], sql = cluster.workers, "CREATE TABLE IF NOT EXISTS e AS TABLE numbers"
+    worker.pause()
+    with run_in_background(connection, sql) as (query_id, future):
+        try:
+            state_sql = (
+                f"SELECT 1 FROM system.queries WHERE query_id = '{query_id}' AND timeline LIKE '%queueing%'"
+            )
+            wait_until(lambda: cluster.fetch_rows(state_sql), "the query is submitted")
+            other.execute("CREATE EXTERNAL TABLE e LOCATION 'shipments.parquet'")
+        finally:
+            worker.resume()
+        assert future.result(60).statusmessage == "CREATE TABLE AS"
+    assert other.fetch_value("SELECT count(*) FROM e") == 2

@@ -40,7 +40,7 @@ fn cast_array(array: &dyn Array, data_type: &DataType) -> Result<ArrayRef> {
     Ok(cast_with_options(array, data_type, &CastOptions { safe: false, ..CastOptions::default() })?)
 }
 
-fn cast_values<T: ArrowPrimitiveType>(array: &dyn Array) -> Result<ScalarBuffer<T::Native>> {
+pub(crate) fn cast_values<T: ArrowPrimitiveType>(array: &dyn Array) -> Result<ScalarBuffer<T::Native>> {
     Ok(cast_array(array, &T::DATA_TYPE)?.as_primitive::<T>().values().clone())
 }
 

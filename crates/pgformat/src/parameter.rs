@@ -1,16 +1,21 @@
 //! Statement parameters, decoded to the text that a SQL literal would have.
 
-use arrow::array::Array;
+use arrow::array::{Array, AsArray, ListArray};
+use arrow::buffer::OffsetBuffer;
+use arrow::datatypes::{DataType, Int64Type, IntervalMonthDayNanoType, IntervalUnit, TimeUnit};
 use plimsoll_expr::{MICROSECONDS_PER_DAY, Zone, format};
 use plimsoll_protocol::{Result, bail, error};
 use postgres_types::{Kind, Type};
 
-use crate::column::{Column, quote_tail};
+use crate::column::{Column, cast_values, quote_tail};
 use crate::numeric::NUMERIC_NEGATIVE;
 use crate::{POSTGRES_EPOCH_DAYS, ValueFormat, get_postgres_type};
 
 /// Bounds the text that a binary `numeric` of a few bytes may expand to.
 const MAX_NUMERIC_DIGITS: i32 = 100;
+
+/// Bounds the text of an Arrow list, whose NULL elements take no bytes in a request.
+const MAX_LIST_LENGTH: usize = 1 << 17;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Parameter {
@@ -41,6 +46,9 @@ impl Parameter {
 
     /// Converts the first value of `array`.
     pub fn from_array(array: &dyn Array) -> Result<Self> {
+        let list = convert_to_list(array)?;
+        let array = list.as_ref().map_or(array, |list| list);
+        check_scalar_values(list.as_ref().map_or(array, |list| list.values()))?;
         let (column, mut text) = (Column::new(array, Zone::UTC)?, Vec::new());
         let content = (!column.is_null(0)).then(|| column.write_text(&mut text, 0)).map(|()| &text[..]);
         let value_type =
@@ -56,15 +64,15 @@ impl Parameter {
             _ => Type::UNKNOWN,
         };
         let build_error = || error!(InvalidText, "malformed array literal: \"{text}\"");
-        let body = text.trim().strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
-        let mut rest = body.ok_or_else(build_error)?.trim();
+        let body = text.trim_ascii().strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
+        let mut rest = body.ok_or_else(build_error)?.trim_ascii();
         let mut elements = Vec::new();
         while !rest.is_empty() {
             let (text, tail) = parse_element(rest).ok_or_else(build_error)?;
             elements.push(Self { value_type: value_type.clone(), text });
-            rest = match tail.trim_start().strip_prefix(',').map(str::trim_start) {
+            rest = match tail.trim_ascii_start().strip_prefix(',').map(str::trim_ascii_start) {
                 Some(next) if !next.is_empty() => next,
-                None if tail.trim().is_empty() => "",
+                None if tail.trim_ascii().is_empty() => "",
                 _ => bail!(InvalidText, "{}", build_error()),
             };
         }
@@ -72,12 +80,64 @@ impl Parameter {
     }
 }
 
+/// Returns the first value of `array` as a `List`, if it is a list of any layout.
+fn convert_to_list(array: &dyn Array) -> Result<Option<ListArray>> {
+    let (field, elements) = match array.data_type() {
+        DataType::List(field) => (field, array.as_list::<i32>().value(0)),
+        DataType::LargeList(field) => (field, array.as_list::<i64>().value(0)),
+        DataType::ListView(field) => (field, array.as_list_view::<i32>().value(0)),
+        DataType::LargeListView(field) => (field, array.as_list_view::<i64>().value(0)),
+        DataType::FixedSizeList(field, _) => (field, array.as_fixed_size_list().value(0)),
+        _ => return Ok(None),
+    };
+    if elements.len() > MAX_LIST_LENGTH {
+        bail!(
+            LimitExceeded,
+            "a list parameter has {} elements; the limit is {MAX_LIST_LENGTH}",
+            elements.len()
+        );
+    }
+    let field = field.as_ref().clone().with_nullable(true).into();
+    let (offsets, nulls) = (OffsetBuffer::from_lengths([elements.len()]), array.slice(0, 1).logical_nulls());
+    Ok(Some(ListArray::try_new(field, offsets, elements, nulls)?))
+}
+
+/// Fails for values that no SQL literal has: nested ones, and times that are not whole microseconds.
+fn check_scalar_values(array: &dyn Array) -> Result<()> {
+    use DataType::{Dictionary, Duration, Interval, Time64, Timestamp};
+    use TimeUnit::Nanosecond;
+    let nanoseconds = match array.data_type() {
+        Dictionary(..) if array.as_any_dictionary().values().len() <= MAX_LIST_LENGTH => {
+            return check_scalar_values(array.as_any_dictionary().values());
+        }
+        Time64(Nanosecond) | Timestamp(Nanosecond, _) | Duration(Nanosecond) => {
+            cast_values::<Int64Type>(array)?
+        }
+        Interval(IntervalUnit::MonthDayNano) => {
+            let intervals = array.as_primitive::<IntervalMonthDayNanoType>().values();
+            intervals.iter().map(|interval| interval.nanoseconds).collect()
+        }
+        other if other.is_nested() || matches!(other, Dictionary(..) | DataType::RunEndEncoded(..)) => {
+            bail!(Unsupported, "a parameter of type {other} is not supported")
+        }
+        _ => return Ok(()),
+    };
+    if nanoseconds.iter().enumerate().any(|(index, count)| array.is_valid(index) && count % 1_000 != 0) {
+        bail!(
+            DatetimeOverflow,
+            "a parameter of type {} is not a whole number of microseconds",
+            array.data_type()
+        );
+    }
+    Ok(())
+}
+
 /// Returns the array element at the start of `text`, and what follows it.
 fn parse_element(text: &str) -> Option<(Option<String>, &str)> {
     let Some(quoted) = text.strip_prefix('"') else {
         let (word, rest) = text.split_at(text.find(',').unwrap_or(text.len()));
-        let word =
-            Some(word.trim()).filter(|word| !word.is_empty() && !word.contains(['{', '}', '"', '\\']))?;
+        let word = Some(word.trim_ascii())
+            .filter(|word| !word.is_empty() && !word.contains(['{', '}', '"', '\\']))?;
         return Some(((!word.eq_ignore_ascii_case("null")).then(|| word.to_owned()), rest));
     };
     let (mut value, mut characters) = (String::new(), quoted.chars());

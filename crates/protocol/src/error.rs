@@ -51,6 +51,7 @@ define_error_kinds! {
     InvalidEscape = "22025",
     InvalidText = "22P02",
     InvalidBinary = "22P03",
+    ActiveTransaction = "25001",
     ReadOnlyTransaction = "25006",
     NoActiveTransaction = "25P01",
     FailedTransaction = "25P02",

@@ -9,13 +9,13 @@ use datafusion::common::TableReference;
 use datafusion::sql::parser::Statement as PlannerStatement;
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, FunctionArg, FunctionArgExpr,
-    FunctionArguments, Ident, SelectItem, SetExpr, TableFactor, TimezoneInfo, Value, ValueWithSpan, VisitMut,
-    VisitorMut,
+    self, ArrayElemTypeDef, BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, FunctionArg,
+    FunctionArgExpr, FunctionArguments, Ident, Select, SelectItem, TableFactor, TimezoneInfo, Value,
+    ValueWithSpan, VisitMut, VisitorMut,
 };
 use plimsoll_budget::{PlanningBudget, check_budget};
 use plimsoll_pgformat::{Parameter, Type};
-use plimsoll_planner::{convert_error, convert_to_flow};
+use plimsoll_planner::{convert_error, convert_to_flow, normalize_name};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, Result, bail, error};
 
@@ -39,6 +39,8 @@ pub struct BoundQuery {
     pub untyped_array_numbers: Vec<usize>,
     /// The query whose saved result this one returns unchanged.
     pub whole_result_id: Option<QueryId>,
+    /// The relations that it names as values of `regclass`.
+    required_relations: Vec<String>,
 }
 
 impl Statement {
@@ -93,7 +95,14 @@ impl Session {
             backend_pid: self.backend_pid,
         };
         let sql = sql.to_owned();
-        budget.run_parsing_task(text_bytes, move || context.bind_tree(parse_tree(&sql)?)).await
+        let query = budget.run_parsing_task(text_bytes, move || context.bind_tree(parse_tree(&sql)?)).await?;
+        if !query.required_relations.is_empty() {
+            let namespace = self.read_namespace().await?;
+            if let Some(name) = query.required_relations.iter().find(|name| !namespace.has_relation(name)) {
+                bail!(UndefinedTable, "relation \"{name}\" does not exist");
+            }
+        }
+        Ok(query)
     }
 }
 
@@ -110,15 +119,17 @@ impl BindingContext {
             reads_catalog: false,
         };
         tree.visit(&mut binder).break_value().map_or(Ok(()), Err)?;
-        if binder.reads_catalog || !binder.has_relations {
-            pg_catalog::rewrite_query(&mut tree)?;
-        }
+        let required_relations = match binder.reads_catalog || !binder.has_relations {
+            true => pg_catalog::rewrite_query(&mut tree)?,
+            false => Vec::new(),
+        };
         let statement = PlannerStatement::Statement(Box::new(ast::Statement::Query(tree)));
         let (references, _) = resolve_table_references(&statement, true).map_err(convert_error)?;
         Ok(BoundQuery {
             whole_result_id: find_whole_result(&statement, &references),
             statement,
             references,
+            required_relations,
             untyped_array_numbers: binder.untyped_array_numbers,
         })
     }
@@ -129,30 +140,69 @@ impl BindingContext {
 
     /// Returns the value of `expr` if it calls a function whose value depends only on the session.
     fn evaluate_function(&self, expr: &Expr) -> Result<Option<(String, Value)>> {
-        let (name, arguments) = match expr {
-            Expr::Function(function) => {
-                (function.name.0.last().and_then(|part| part.as_ident()), Some(&function.args))
-            }
-            Expr::Identifier(name) if name.quote_style.is_none() => (Some(name), None),
-            _ => return Ok(None),
-        };
-        let name = name.map(|name| name.value.to_ascii_lowercase()).unwrap_or_default();
+        let Some((name, arguments)) = parse_plain_call(expr) else { return Ok(None) };
+        let is_function = matches!(expr, Expr::Function(_));
         let value = match (name.as_str(), arguments) {
-            ("current_user" | "session_user" | "current_role", _) | ("user", Some(_)) => &self.user_name,
-            ("current_catalog", _) | ("current_database", Some(_)) => CATALOG_NAME,
-            ("current_schema", _) => self.settings.get_current_schema(),
-            ("pg_backend_pid", Some(_)) => {
+            ("current_user" | "session_user" | "current_role", []) => &self.user_name,
+            ("user", []) if is_function => &self.user_name,
+            ("current_catalog", []) => CATALOG_NAME,
+            ("current_database", []) if is_function => CATALOG_NAME,
+            ("current_schema", []) => self.settings.get_current_schema(),
+            ("pg_backend_pid", []) if is_function => {
                 return Ok(Some((name, Value::Number(self.backend_pid.to_string(), false))));
             }
-            ("version", Some(_)) => &format!("PostgreSQL {SERVER_VERSION}"),
-            ("current_setting", Some(FunctionArguments::List(list))) => match get_string_argument(&list.args)
-            {
+            ("version", []) if is_function => &format!("PostgreSQL {SERVER_VERSION}"),
+            ("current_setting", _) if is_function => match get_string_argument(arguments) {
                 Some(setting) => self.settings.get_entry(setting)?.1,
                 None => bail!(Unsupported, "current_setting takes one string literal"),
             },
             _ => return Ok(None),
         };
         Ok(Some((name, Value::SingleQuotedString(value.into()))))
+    }
+}
+
+/// Returns the name and the arguments of an unquoted word, or of a call of a built-in function that has no clauses.
+fn parse_plain_call(expr: &Expr) -> Option<(String, &[FunctionArg])> {
+    let (name, arguments) = match expr {
+        Expr::Identifier(name) if name.quote_style.is_none() => return Some((normalize_name(name), &[])),
+        Expr::Function(ast::Function {
+            name,
+            args,
+            uses_odbc_syntax: _,
+            parameters: FunctionArguments::None,
+            filter: None,
+            null_treatment: None,
+            over: None,
+            within_group,
+        }) if within_group.is_empty() => (name, args),
+        _ => return None,
+    };
+    let arguments = match arguments {
+        FunctionArguments::List(ast::FunctionArgumentList { duplicate_treatment: None, args, clauses })
+            if clauses.is_empty() =>
+        {
+            Some(&args[..])
+        }
+        FunctionArguments::None => None,
+        _ => return None,
+    };
+    let parts: Vec<_> =
+        name.0.iter().map(|part| part.as_ident().map(normalize_name)).collect::<Option<_>>()?;
+    match (&parts[..], arguments) {
+        ([name], _) => Some((name.clone(), arguments.unwrap_or_default())),
+        ([schema, name], Some(arguments)) if schema == "pg_catalog" => Some((name.clone(), arguments)),
+        _ => None,
+    }
+}
+
+/// The parser takes `user` or `current_date` for a call without parentheses even after a dot, where it is a column.
+fn restore_qualified_column(expr: &mut Expr) {
+    if let Expr::Function(ast::Function { name, args: FunctionArguments::None, .. }) = expr
+        && name.0.len() > 1
+        && let Some(parts) = name.0.iter().map(|part| part.as_ident().cloned()).collect()
+    {
+        *expr = Expr::CompoundIdentifier(parts);
     }
 }
 
@@ -164,7 +214,7 @@ pub fn get_string_argument(arguments: &[FunctionArg]) -> Option<&str> {
     }
 }
 
-fn get_string_literal(expr: &Expr) -> Option<&str> {
+pub fn get_string_literal(expr: &Expr) -> Option<&str> {
     match expr {
         Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => Some(text),
         Expr::Cast { expr, data_type: DataType::Text | DataType::Varchar(None), .. } | Expr::Nested(expr) => {
@@ -185,8 +235,9 @@ struct Binder<'a> {
 impl VisitorMut for Binder<'_> {
     type Break = Error;
 
-    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
-        convert_to_flow(self.name_columns(&mut query.body))
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        self.name_columns(select);
+        ControlFlow::Continue(())
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
@@ -200,6 +251,7 @@ impl VisitorMut for Binder<'_> {
     /// An array parameter is bound before its placeholder is reached, and everything else afterwards.
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         check_budget();
+        restore_qualified_column(expr);
         convert_to_flow(self.bind_array_comparison(expr))
     }
 
@@ -210,16 +262,20 @@ impl VisitorMut for Binder<'_> {
 
 impl<'a> Binder<'a> {
     /// Gives the output columns that become literals the names that they would otherwise have.
-    fn name_columns(&self, body: &mut SetExpr) -> Result<()> {
-        let SetExpr::Select(select) = body else { return Ok(()) };
+    fn name_columns(&self, select: &mut Select) {
         for item in &mut select.projection {
-            if let SelectItem::UnnamedExpr(expr) = item
-                && let Ok(Some((name, _))) = self.context.evaluate_function(expr)
-            {
-                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
+            let SelectItem::UnnamedExpr(expr) = item else { continue };
+            let mut inner = &*expr;
+            while let Expr::Nested(operand) | Expr::Collate { expr: operand, .. } = inner {
+                inner = operand;
             }
+            let name = match self.context.evaluate_function(inner) {
+                Ok(Some((name, _))) => name,
+                _ if get_parameter_number(inner).is_some() => "?column?".into(),
+                _ => continue,
+            };
+            *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
         }
-        Ok(())
     }
 
     fn bind_expr(&mut self, expr: &mut Expr) -> Result<()> {
@@ -233,30 +289,27 @@ impl<'a> Binder<'a> {
         Ok(())
     }
 
-    /// Turns `x = ANY($1)` and `x <> ALL($1)` into lists.
+    /// Turns the array parameter of `x = ANY($1)` or `x <> ALL($1)` into an array literal.
     fn bind_array_comparison(&mut self, expr: &mut Expr) -> Result<()> {
-        let (left, mut right, negated) = match &*expr {
-            Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => (left, right, false),
-            Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } => (left, right, true),
-            _ => return Ok(()),
+        let (Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, is_some: _ }
+        | Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right }) = expr
+        else {
+            return Ok(());
         };
-        while let Expr::Nested(inner) | Expr::Cast { expr: inner, .. } = &**right {
-            right = inner;
+        let (operand, element_types) = split_array_casts(right);
+        let Some(parameter) = self.find_parameter(operand)? else { return Ok(()) };
+        let cast_element = |element| element_types.iter().rev().cloned().fold(element, build_cast);
+        if self.context.is_placeholder_kept(parameter) {
+            self.untyped_array_numbers.extend(get_parameter_number(operand));
+            let right = Box::new(cast_element(operand.clone()));
+            *expr = Expr::BinaryOp { left: left.clone(), op: BinaryOperator::Eq, right };
+            return Ok(());
         }
-        let Some(parameter) = self.find_parameter(right)? else { return Ok(()) };
-        *expr = match parameter.list_elements()? {
-            None if self.context.is_placeholder_kept(parameter) => {
-                self.untyped_array_numbers.extend(get_parameter_number(right));
-                Expr::BinaryOp { left: left.clone(), op: BinaryOperator::Eq, right: right.clone() }
-            }
-            None => build_cast(Value::Null, DataType::Boolean),
-            Some(elements) if elements.is_empty() => Expr::value(Value::Boolean(negated)),
-            Some(elements) => {
-                let list =
-                    elements.iter().map(|element| self.build_literal(element)).collect::<Result<_>>()?;
-                Expr::InList { expr: left.clone(), list, negated }
-            }
-        };
+        // A comparison with a NULL array is NULL, as is one with an array of one NULL.
+        let elements = parameter.list_elements()?;
+        let elements = elements.unwrap_or_else(|| Parameter::build_nulls(&[Type::UNKNOWN]));
+        let elements = elements.iter().map(|element| self.build_literal(element).map(cast_element));
+        **right = Expr::Array(ast::Array { elem: elements.collect::<Result<_>>()?, named: true });
         Ok(())
     }
 
@@ -294,7 +347,7 @@ impl<'a> Binder<'a> {
             Type::BYTEA => DataType::Bytea,
             _ => bail!(Unsupported, "a parameter of type {value_type} is not supported here"),
         };
-        Ok(build_cast(value, data_type))
+        Ok(build_cast(Expr::value(value), data_type))
     }
 }
 
@@ -308,14 +361,37 @@ pub fn get_parameter_number(expr: &Expr) -> Option<usize> {
     }
 }
 
-fn build_cast(value: Value, data_type: DataType) -> Expr {
-    Expr::Cast {
-        kind: CastKind::Cast,
-        expr: Box::new(Expr::value(value)),
-        data_type,
-        array: false,
-        format: None,
+/// Returns `expr` without its parentheses and array casts, and the element type of each cast, outermost first.
+fn split_array_casts(mut expr: &Expr) -> (&Expr, Vec<DataType>) {
+    let mut element_types = Vec::new();
+    loop {
+        expr = match expr {
+            Expr::Nested(inner) => inner,
+            Expr::Cast {
+                kind: CastKind::Cast | CastKind::DoubleColon,
+                expr: inner,
+                data_type,
+                array,
+                format: None,
+            } => {
+                match (data_type, array) {
+                    (DataType::Array(ArrayElemTypeDef::SquareBracket(element_type, _)), false) => {
+                        element_types.push((**element_type).clone())
+                    }
+                    (_, true) => element_types.push(data_type.clone()),
+                    // An array parameter is already text.
+                    (DataType::Text | DataType::Varchar(None), false) if !element_types.is_empty() => {}
+                    _ => return (expr, element_types),
+                }
+                inner
+            }
+            _ => return (expr, element_types),
+        };
     }
+}
+
+fn build_cast(operand: Expr, data_type: DataType) -> Expr {
+    Expr::Cast { kind: CastKind::Cast, expr: Box::new(operand), data_type, array: false, format: None }
 }
 
 /// Returns the smallest decimal type that holds the number in `text` exactly.

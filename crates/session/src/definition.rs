@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use datafusion::common::TableReference;
+use parking_lot::Mutex;
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::{Catalog, Change, Definition, Relation, Role, SpanKind};
@@ -136,8 +137,10 @@ impl Execution<'_> {
         let manifest = self.run_plan(&plan, spec).await?.manifest;
         self.handle.begin_span(SpanKind::Verification);
         let definition = self.run_cancellable(service.store.verify_table(&manifest)).await?;
-        self.add_relation(target, definition).await?;
-        Ok(format!("SELECT {}", manifest.get_row_count()))
+        Ok(match self.add_relation(target, definition).await? {
+            true => format!("SELECT {}", manifest.get_row_count()),
+            false => "CREATE TABLE AS".into(),
+        })
     }
 
     /// Fails early if the commit would fail now. Returns false if `IF NOT EXISTS` leaves nothing to do.
@@ -153,11 +156,17 @@ impl Execution<'_> {
         }
     }
 
-    async fn add_relation(&self, target: &NewRelation, definition: Definition) -> Result<()> {
+    /// Returns false if `IF NOT EXISTS` has discarded the relation.
+    async fn add_relation(&self, target: &NewRelation, definition: Definition) -> Result<bool> {
         let (target, query_id) = (target.clone(), self.handle.get_id().to_string());
         let identity = self.session.identity.clone();
         let data_tables = self.filter_data_tables(get_dependencies(&definition)).await?;
         let relation = Arc::new(Relation { owner: identity.user_name.clone(), definition });
+        let outcome = Arc::new(Mutex::new(false));
+        // In a transaction, the client has the row count before the commit plans the changes again.
+        let is_row_count_final =
+            self.session.transaction.is_some() && matches!(relation.definition, Definition::Managed { .. });
+        let latest_outcome = outcome.clone();
         let plan_changes = move |catalog: &Catalog| {
             let name = &target.name;
             let mut changes = Vec::new();
@@ -179,13 +188,18 @@ impl Execution<'_> {
                     bail!(UndefinedTable, "relation \"{used}\" does not exist");
                 }
             }
-            if check_replacement(&identity, catalog, &target, is_view(&relation.definition))? {
+            let is_added = check_replacement(&identity, catalog, &target, is_view(&relation.definition))?;
+            let was_added = std::mem::replace(&mut *latest_outcome.lock(), is_added);
+            if is_row_count_final && was_added && !is_added {
+                bail!(SourceChanged, "another transaction has created relation \"{name}\"");
+            }
+            if is_added {
                 changes.push(Change::SetRelation { name: name.clone(), relation: Some(relation.clone()) });
             }
             Ok(changes)
         };
         self.handle.begin_span(SpanKind::Publication);
-        self.session.change_catalog(plan_changes).await.map(drop)
+        self.session.change_catalog(plan_changes).await.map(|_| *outcome.lock())
     }
 
     /// Returns those of `names` that are tables in `--data`.

@@ -158,7 +158,7 @@ impl Session {
             self.check_transaction()?;
         }
         self.refresh_identity()?;
-        self.count_statement();
+        self.count_statement(&statement.command);
         let tag = match &statement.command {
             Command::Transaction(command) => self.control_transaction(command).await?,
             Command::Set { assignments, is_local } => {

@@ -49,7 +49,7 @@ const DEFINITIONS: &[Definition] = &[
     define("bytea_output", "hex", Kind::Fixed(&["hex"]), false),
     define("client_encoding", "UTF8", Kind::Fixed(&["utf8", "unicode", "sqlascii"]), true),
     define("client_min_messages", "notice", Kind::Choice(MESSAGE_LEVELS), false),
-    define("DateStyle", "ISO, MDY", Kind::Fixed(&["iso", "isomdy", "isoymd"]), true),
+    define("DateStyle", "ISO, MDY", Kind::Fixed(&["iso", "isomdy"]), true),
     define("default_table_access_method", "parquet", Kind::ReadOnly, false),
     define("default_transaction_isolation", "read committed", ISOLATION, false),
     define("default_transaction_read_only", "off", Kind::Boolean, true),
@@ -169,6 +169,10 @@ impl Settings {
         }
     }
 
+    pub fn are_warnings_enabled(&self) -> bool {
+        self.values.get("client_min_messages").is_none_or(|level| level != "error")
+    }
+
     pub fn are_notices_enabled(&self) -> bool {
         !matches!(self.values.get("client_min_messages").map(String::as_str), Some("warning" | "error"))
     }
@@ -179,9 +183,15 @@ impl Settings {
         value.is_some_and(|value| value == "on")
     }
 
+    /// Makes the transaction's mode independent of `default_transaction_read_only`.
+    pub(crate) fn set_read_only(&mut self, is_read_only: bool) {
+        self.values.insert("transaction_read_only", format_boolean(is_read_only).into());
+    }
+
     fn get_value(&self, definition: &Definition) -> &str {
         match definition.kind {
             Kind::Priority => self.get_priority().get_name(),
+            _ if definition.name == "transaction_read_only" => format_boolean(self.is_read_only()),
             _ => self.values.get(definition.name).map_or(definition.default, String::as_str),
         }
     }
@@ -203,7 +213,7 @@ impl Definition {
             Kind::Choice(choices) => {
                 Some(value.to_lowercase()).filter(|value| choices.contains(&value.as_str()))
             }
-            Kind::Boolean => Some(if parse_boolean(name, value)? { "on" } else { "off" }.into()),
+            Kind::Boolean => Some(format_boolean(parse_boolean(name, value)?).into()),
             Kind::Count => value.parse::<u8>().ok().map(|count| count.to_string()),
             Kind::Duration => parse_duration(value).map(format_duration),
             Kind::TimeZone => normalize_time_zone(value),
@@ -228,6 +238,10 @@ impl Definition {
 fn find_definition(name: &str) -> Result<&'static Definition> {
     let found = DEFINITIONS.iter().find(|definition| definition.name.eq_ignore_ascii_case(name));
     found.ok_or_else(|| error!(UndefinedObject, "unrecognized configuration parameter \"{name}\""))
+}
+
+fn format_boolean(value: bool) -> &'static str {
+    if value { "on" } else { "off" }
 }
 
 pub(crate) fn parse_boolean(name: &str, value: &str) -> Result<bool> {

@@ -3,7 +3,7 @@
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{Catalog, Change};
 
-use crate::command::TransactionCommand;
+use crate::command::{Command, TransactionCommand};
 use crate::{Identity, Notice, Session, Settings};
 
 const MAX_SAVEPOINT_COUNT: usize = 1000;
@@ -48,6 +48,8 @@ pub(crate) struct Transaction {
     has_failed: bool,
     scope: TransactionScope,
     statement_count: u64,
+    /// Whether a statement has read or written data.
+    has_queried: bool,
 }
 
 impl Session {
@@ -72,7 +74,14 @@ impl Session {
         }
         self.discard_changes();
         let savepoints = vec![self.build_savepoint("")];
-        self.transaction = Some(Transaction { savepoints, has_failed: false, scope, statement_count: 0 });
+        self.transaction = Some(Transaction {
+            savepoints,
+            has_failed: false,
+            scope,
+            statement_count: 0,
+            has_queried: false,
+        });
+        self.settings.current.set_read_only(self.settings.current.is_read_only());
     }
 
     /// Commits a transaction that has no `BEGIN`, or rolls it back if it has failed.
@@ -87,9 +96,15 @@ impl Session {
         Ok(())
     }
 
-    pub(crate) fn count_statement(&mut self) {
+    pub(crate) fn count_statement(&mut self, command: &Command) {
         match &mut self.transaction {
-            Some(transaction) => transaction.statement_count += 1,
+            Some(transaction) => {
+                transaction.statement_count += 1;
+                transaction.has_queried |= !matches!(
+                    command,
+                    Command::Transaction(_) | Command::Set { .. } | Command::Reset(_) | Command::Show(_)
+                );
+            }
             None => self.discard_changes(),
         }
     }
@@ -161,10 +176,13 @@ impl Session {
         Ok(())
     }
 
-    /// Restores the settings with which the session started.
+    /// Restores the settings with which the session started. An open transaction keeps its mode.
     pub fn reset_settings(&mut self) {
-        let defaults = &self.default_settings;
+        let (defaults, is_read_only) = (&self.default_settings, self.settings.current.is_read_only());
         self.settings = ScopedSettings { current: defaults.clone(), committed: defaults.clone() };
+        if self.transaction.is_some() {
+            self.settings.current.set_read_only(is_read_only);
+        }
     }
 
     pub(crate) fn assign_settings(
@@ -178,11 +196,21 @@ impl Session {
                 Some(value) => settings.current.set_value(name, value)?,
                 None => settings.current.copy_value(name, &self.default_settings)?,
             }
-            if !is_local && !name.starts_with("transaction_") {
+            if !is_local && !name.to_ascii_lowercase().starts_with("transaction_") {
                 settings.committed.copy_value(name, &settings.current)?;
             }
         }
-        if self.transaction.is_none() {
+        if let Some(transaction) = &self.transaction {
+            let is_read_only = settings.current.is_read_only();
+            let is_mode_final = transaction.has_queried || transaction.savepoints.len() > 1;
+            if is_mode_final && self.settings.current.is_read_only() && !is_read_only {
+                bail!(
+                    ActiveTransaction,
+                    "READ WRITE must be set before any query or savepoint of a transaction"
+                );
+            }
+            settings.current.set_read_only(is_read_only);
+        } else {
             settings.current = settings.committed.clone();
         }
         self.settings = settings;
@@ -260,7 +288,7 @@ impl Session {
     fn restore_savepoint(&mut self, savepoint: &Savepoint) {
         self.settings = savepoint.settings.clone();
         self.catalog_transaction.lock().truncate_steps(savepoint.step_count);
-        if savepoint.export_count != self.export_count {
+        if savepoint.export_count != self.export_count && self.get_settings().are_warnings_enabled() {
             self.send_notice(Notice::Warning("ROLLBACK does not remove the files that COPY has written"));
         }
     }

@@ -37,7 +37,13 @@ pub(super) fn rewrite_comparison(expr: Expr, repeated_bytes: &mut usize) -> Resu
             let Some(list) = list_array_elements(right)? else { return Ok(expr) };
             array_elements = list;
             match (compare_op, matches!(expr, Expr::AnyOp { .. })) {
-                (Eq, true) | (NotEq, false) if !array_elements.is_empty() => {
+                // The operand stays, because it may be the query's only aggregate.
+                (_, is_any) if array_elements.is_empty() => {
+                    let mut terms =
+                        [test_fields("is null", (**left).clone()), Expr::value(Value::Boolean(!is_any))];
+                    return Ok(connect_all(&mut terms, if is_any { &And } else { &Or }));
+                }
+                (Eq, true) | (NotEq, false) => {
                     return Ok(build_in(left, &array_elements, compare_op == &NotEq));
                 }
                 (_, is_any) => {
@@ -102,7 +108,7 @@ fn check_row_lengths(left: &[Expr], right: &[Expr]) -> Result<()> {
 pub(super) fn list_array_elements(expr: &Expr) -> Result<Option<Vec<Expr>>> {
     let text = match remove_parentheses(expr) {
         Expr::Array(array) => return Ok(Some(array.elem.clone())),
-        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => text.trim(),
+        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => text.trim_ascii(),
         _ => return Ok(None),
     };
     let Some(list) = text.strip_prefix('{').and_then(|text| text.strip_suffix('}')) else {
@@ -114,12 +120,12 @@ pub(super) fn list_array_elements(expr: &Expr) -> Result<Option<Vec<Expr>>> {
             "quoted and nested elements in an array literal are not supported: use ARRAY[...]"
         );
     }
-    if !list.trim().is_empty() && list.split(',').any(|element| element.trim().is_empty()) {
+    if !list.trim_ascii().is_empty() && list.split(',').any(|element| element.trim_ascii().is_empty()) {
         bail!(InvalidText, "malformed array literal: an element is empty");
     }
     let convert_element =
         |element: &str| if element.eq_ignore_ascii_case("null") { build_null() } else { build_text(element) };
-    Ok(Some(list.trim().split_terminator(',').map(str::trim).map(convert_element).collect()))
+    Ok(Some(list.trim_ascii().split_terminator(',').map(str::trim_ascii).map(convert_element).collect()))
 }
 
 /// Joins `terms` in a balanced tree, so that a long list does not nest deeply.

@@ -15,7 +15,8 @@ use plimsoll_session::Statement;
 
 use super::connection::{Connection, run_while_connected};
 use super::delivery::{Description, expand_formats};
-use super::portals::{PortalState, list_column_types};
+use super::described_columns::DescribedColumns;
+use super::portals::PortalState;
 
 const MAX_PREPARED_BYTES: usize = 8 << 20;
 /// Counted for each prepared statement, so that their number is limited too.
@@ -26,12 +27,10 @@ pub(super) struct PreparedStatement {
     /// An empty query has none.
     statement: Option<Arc<Statement>>,
     parameter_types: Vec<Type>,
-    described_types: Option<Vec<Type>>,
+    described_columns: DescribedColumns,
     byte_count: usize,
     /// For `statement`, which portals share.
     charge: Arc<Charge>,
-    /// For `described_types`.
-    description_charge: Option<Arc<Charge>>,
 }
 
 impl Connection {
@@ -113,10 +112,9 @@ impl Connection {
             PreparedStatement {
                 statement,
                 parameter_types,
-                described_types: None,
+                described_columns: DescribedColumns::new(parameter_count > 0),
                 byte_count,
                 charge: Arc::new(charge),
-                description_charge: None,
             },
         );
         self.writer.queue_message(ParseComplete::new())
@@ -135,12 +133,9 @@ impl Connection {
         let types = &prepared.parameter_types;
         let nulls = Parameter::build_nulls(types);
         let schema = self.describe_statement(prepared.statement.as_deref(), &nulls).await?;
-        let type_bytes = schema.as_ref().map_or(0, |schema| schema.fields().len() * size_of::<Type>());
-        prepared.description_charge = Some(Arc::new(self.session.account.charge_bytes(type_bytes)?));
-        self.check_headroom(&name)?;
         self.writer.queue_message(ParameterDescription::new(types.iter().map(Type::oid).collect()))?;
         self.queue_description(Description::Always, schema.as_deref(), &[])?;
-        prepared.described_types = schema.as_ref().map(list_column_types);
+        prepared.described_columns.record_or_verify(Description::Always, schema.as_deref())?;
         self.statements.insert(name, prepared);
         Ok(())
     }
@@ -174,7 +169,7 @@ impl Connection {
         let state = PortalState::Bound { statement: prepared.statement, parameters };
         let mut portal = self.create_portal(&name, state, bind.result_column_format_codes)?;
         portal.charges.push(prepared.charge);
-        portal.described_types = prepared.described_types;
+        portal.described_columns = prepared.described_columns.derive_for_portal();
         self.portals.insert(name, portal);
         self.writer.queue_message(BindComplete::new())
     }

@@ -5,6 +5,7 @@
 
 mod connection;
 mod delivery;
+mod described_columns;
 mod extended;
 mod portals;
 mod startup;

@@ -7,7 +7,7 @@ use arrow::datatypes::SchemaRef;
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::EmptyQueryResponse;
 use plimsoll_budget::Charge;
-use plimsoll_pgformat::{Parameter, Type, get_postgres_type};
+use plimsoll_pgformat::Parameter;
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_session::{
     Command, ConnectionCommand, Interrupt, Response, RowStream, Statement, TransactionStatus,
@@ -15,6 +15,7 @@ use plimsoll_session::{
 
 use super::connection::{Connection, run_while_connected};
 use super::delivery::Description;
+use super::described_columns::DescribedColumns;
 
 const MAX_PORTAL_COUNT: usize = 64;
 /// The fraction of the sessions' pool that named statements and portals leave free, for running statements.
@@ -23,8 +24,7 @@ const NAMED_OBJECT_HEADROOM: f64 = 0.125;
 pub(super) struct Portal {
     state: PortalState,
     format_codes: Vec<i16>,
-    /// The column types that the client was told earlier, and will decode the rows with.
-    pub described_types: Option<Vec<Type>>,
+    pub described_columns: DescribedColumns,
     /// Whether it outlives its transaction.
     is_held: bool,
     pub charges: Vec<Arc<Charge>>,
@@ -44,12 +44,14 @@ pub(super) enum PortalState {
 
 impl Portal {
     pub fn new(state: PortalState, format_codes: Vec<i16>) -> Self {
-        Self { state, format_codes, described_types: None, is_held: false, charges: Vec::new() }
+        Self {
+            state,
+            format_codes,
+            described_columns: DescribedColumns::default(),
+            is_held: false,
+            charges: Vec::new(),
+        }
     }
-}
-
-pub fn list_column_types(schema: &SchemaRef) -> Vec<Type> {
-    schema.fields().iter().map(|field| get_postgres_type(field.data_type())).collect()
 }
 
 fn build_boolean_row(name: &str, value: bool) -> Result<RowStream> {
@@ -128,7 +130,7 @@ impl Connection {
             }
         };
         self.queue_description(Description::Always, schema.as_deref(), &portal.format_codes)?;
-        portal.described_types = schema.as_ref().map(list_column_types);
+        portal.described_columns.record_or_verify(Description::Always, schema.as_deref())?;
         self.portals.insert(name.into(), portal);
         Ok(())
     }
@@ -142,6 +144,7 @@ impl Connection {
         let (mut portal, interrupt) = (self.take_portal(name)?, self.start_statement());
         let response = match portal.state {
             PortalState::Open { rows, tag } => {
+                self.session.refresh_identity()?;
                 self.session.check_transaction().map(|()| Response::Rows { rows, tag })?
             }
             PortalState::Bound { statement: None, .. } => {
@@ -158,6 +161,12 @@ impl Connection {
                 Command::Connection(command) => {
                     self.session.check_transaction()?;
                     self.session.refresh_identity()?;
+                    if let ConnectionCommand::Fetch { .. } = command {
+                        let schema = self.describe_statement(Some(&statement), &[]).await?;
+                        if schema.is_some() {
+                            portal.described_columns.record_or_verify(description, schema.as_deref())?;
+                        }
+                    }
                     let output = (description, &portal.format_codes[..]);
                     let tag = self.run_connection_command(command, &parameters, output, &interrupt).await?;
                     return self.queue_tag(tag);
@@ -180,11 +189,7 @@ impl Connection {
                 return self.queue_tag(format!("COPY {row_count}"));
             }
         };
-        let is_changed =
-            portal.described_types.take().is_some_and(|types| types != list_column_types(&rows.schema));
-        if is_changed && description == Description::Omitted {
-            bail!(Unsupported, "cached plan must not change result type");
-        }
+        portal.described_columns.record_or_verify(description, Some(&rows.schema))?;
         self.queue_description(description, Some(&rows.schema), &portal.format_codes)?;
         let row_count = self.send_rows(&mut rows, row_limit, &portal.format_codes, &interrupt).await?;
         self.portals.insert(name.into(), Portal { state: PortalState::Open { rows, tag }, ..portal });
@@ -238,6 +243,9 @@ impl Connection {
                 "DEALLOCATE ALL"
             }
             ConnectionCommand::DiscardAll => {
+                if self.session.get_transaction_status() != TransactionStatus::Idle {
+                    bail!(ActiveTransaction, "DISCARD ALL cannot run inside a transaction block");
+                }
                 (self.portals, self.statements) = Default::default();
                 self.session.reset_settings();
                 "DISCARD ALL"

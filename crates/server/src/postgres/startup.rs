@@ -16,7 +16,7 @@ use pgwire::messages::startup::{
 };
 use pgwire::tokio::server::negotiate_tls;
 use plimsoll_protocol::execution::UserPriority;
-use plimsoll_protocol::{ErrorKind, Result, bail, error};
+use plimsoll_protocol::{Result, bail, error};
 use plimsoll_session::{Identity, SCRAM_ITERATION_COUNT, Service, Settings};
 use plimsoll_store::Role;
 use socket2::{SockRef, TcpKeepalive};
@@ -160,10 +160,8 @@ impl Handshake<'_> {
 fn build_settings(user_priority: UserPriority, parameters: &BTreeMap<String, String>) -> Result<Settings> {
     let mut settings = Settings::new(user_priority);
     for (name, value) in parameters {
-        match settings.set_value(name, value) {
-            // The others are the user and database names, and settings of other servers.
-            Err(error) if error.kind != ErrorKind::UndefinedObject => return Err(error),
-            _ => {}
+        if !["user", "database", "options"].contains(&name.as_str()) && !name.starts_with("_pq_.") {
+            settings.set_value(name, value)?;
         }
     }
     let options = parameters.get("options").map_or(String::new(), |text| text.replace("\\ ", "\0"));

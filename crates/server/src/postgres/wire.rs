@@ -12,6 +12,8 @@ use plimsoll_budget::{Account, Charge};
 use plimsoll_protocol::{Error, Result, bail, error};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 
+use super::described_columns::CHANGED_RESULT_MESSAGE;
+
 const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// The limit until the client has authenticated.
 const MAX_STARTUP_MESSAGE_BYTES: usize = 10_000;
@@ -249,5 +251,7 @@ fn build_report(severity: &str, sqlstate: &str, message: &str) -> ErrorInfo {
     let text = message[..message.floor_char_boundary(MAX_TEXT_BYTES)].replace('\0', "\\0");
     let mut report = ErrorInfo::new(severity.into(), sqlstate.into(), text);
     report.severity_nonlocalized = Some(severity.into());
+    // Drivers prepare a statement again only if the error names this function of PostgreSQL.
+    report.routine = (message == CHANGED_RESULT_MESSAGE).then(|| "RevalidateCachedQuery".into());
     report
 }

@@ -98,9 +98,9 @@ fn parse_set(tokens: &mut Tokens) -> Result<Command> {
             tokens.take_any(&["=", "to"]).map(|_| name).ok_or_else(|| tokens.build_error("TO"))?
         }
     };
-    let value = match tokens.take_any(&["default", "local"]) {
-        Some(_) => None,
-        None => Some(tokens.parse_separated(",", Tokens::parse_value)?.join(", ")),
+    let value = match tokens.take_words("default") || name == "timezone" && tokens.take_words("local") {
+        true => None,
+        false => Some(tokens.parse_separated(",", Tokens::parse_value)?.join(", ")),
     };
     Ok(Command::Set { assignments: vec![(name, value)], is_local })
 }

@@ -7,8 +7,8 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use plimsoll_pgformat::{DelimitedFormat, RowFormat};
 use plimsoll_protocol::{Result, bail};
 
-use super::parse_query;
 use super::tokens::Tokens;
+use super::{check_not_repeated, parse_query};
 use crate::command::Command;
 use crate::settings::parse_boolean;
 
@@ -44,18 +44,22 @@ fn quote_names(names: Vec<String>, separator: &str) -> String {
 /// Accepts the list in parentheses, and the older syntax of bare keywords.
 fn parse_options(tokens: &mut Tokens) -> Result<Options> {
     tokens.take_words("with");
-    let mut options: Options = tokens.parse_list(Tokens::parse_option)?.into_iter().collect();
+    let mut options = tokens.parse_list(Tokens::parse_option)?;
     while !tokens.is_at_end() {
         tokens.take_words("stored as");
         let name = tokens.parse_identifier()?;
         tokens.take_words("as");
-        match name.as_str() {
-            "csv" | "binary" | "parquet" => options.insert("format".into(), name),
-            "header" => options.insert(name, "true".into()),
-            _ => options.insert(name, tokens.parse_string()?),
-        };
+        options.push(match name.as_str() {
+            "csv" | "binary" | "parquet" => ("format".into(), name),
+            "header" => (name, "true".into()),
+            _ => (name, tokens.parse_string()?),
+        });
     }
-    Ok(options)
+    let mut distinct_options = Options::new();
+    for (name, value) in options {
+        check_not_repeated(&name, distinct_options.insert(name.clone(), value))?;
+    }
+    Ok(distinct_options)
 }
 
 /// Returns `None` for Parquet, which is the default for a file whose name does not end in `.csv`.

@@ -4,8 +4,8 @@ use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::Role;
 
-use super::parse_query;
 use super::tokens::Tokens;
+use super::{check_not_repeated, parse_query};
 use crate::command::{Command, DropRelations, NewRelation, UserCommand};
 
 pub fn parse_command(tokens: &mut Tokens) -> Result<Option<Command>> {
@@ -55,7 +55,7 @@ fn parse_external_table(tokens: &mut Tokens, target: NewRelation) -> Result<Comm
     let (mut columns, mut location) = (tokens.parse_list(Tokens::parse_column)?, None);
     while let Some(clause) = tokens.take_any(&["stored as", "partitioned by", "location"]) {
         match clause {
-            "location" => location = Some(tokens.parse_string()?),
+            "location" => check_not_repeated(clause, location.replace(tokens.parse_string()?))?,
             "stored as" => match tokens.parse_identifier()?.as_str() {
                 "parquet" => {}
                 format => bail!(Unsupported, "tables stored as {format} are not supported; use Parquet"),
@@ -77,20 +77,36 @@ fn parse_user(tokens: &mut Tokens, is_new: bool) -> Result<UserCommand> {
         tokens.take_any(&["password", "role", "priority", "set priority", "reset priority"])
     {
         match clause {
-            "password" => password = Some(tokens.parse_string()?),
-            "reset priority" => priority = Some(UserPriority::default()),
-            "priority" | "set priority" => priority = Some(parse_priority(tokens)?),
+            "password" => check_not_repeated(clause, password.replace(tokens.parse_string()?))?,
+            "reset priority" => check_not_repeated("priority", priority.replace(UserPriority::default()))?,
+            "priority" | "set priority" => {
+                check_not_repeated("priority", priority.replace(parse_priority(tokens)?))?
+            }
             _ => {
-                role = Some(match tokens.take_any(&["reader", "writer", "administrator"]) {
+                let new_role = match tokens.take_any(&["reader", "writer", "administrator"]) {
                     Some("reader") => Role::Reader,
                     Some("writer") => Role::Writer,
                     Some(_) => Role::Administrator,
                     None => return Err(tokens.build_error("reader, writer or administrator")),
-                })
+                };
+                check_not_repeated(clause, role.replace(new_role))?
             }
         }
     }
+    if password.as_deref().is_some_and(is_password_verifier) {
+        bail!(
+            Unsupported,
+            "a SCRAM or MD5 verifier is not supported as a PASSWORD; give the password itself"
+        );
+    }
     Ok(UserCommand::Set { name, is_new, password, role, priority })
+}
+
+/// Returns whether PostgreSQL would take `text` for the hash of a password.
+fn is_password_verifier(text: &str) -> bool {
+    let is_md5_digest =
+        |digest: &str| digest.len() == 32 && digest.bytes().all(|byte| byte.is_ascii_hexdigit());
+    text.starts_with("SCRAM-SHA-256$") || text.strip_prefix("md5").is_some_and(is_md5_digest)
 }
 
 fn parse_priority(tokens: &mut Tokens) -> Result<UserPriority> {

@@ -17,6 +17,7 @@ use self::tokens::Tokens;
 use crate::Session;
 use crate::binding::count_parameters;
 use crate::command::{Command, Query, Statement};
+use crate::settings::parse_boolean;
 
 impl Session {
     /// Parses all statements in `sql`, so that a syntax error in one prevents all from running.
@@ -61,6 +62,13 @@ fn parse_query(sql: &str) -> Result<Query> {
     Ok(Query { sql: sql.into(), parameter_count: count_parameters(&*parse_tree(sql)?) })
 }
 
+fn check_not_repeated<T>(option_name: &str, previous_value: Option<T>) -> Result<()> {
+    match previous_value {
+        Some(_) => bail!(Syntax, "option \"{option_name}\" is given more than once"),
+        None => Ok(()),
+    }
+}
+
 fn parse_command(tokens: &mut Tokens) -> Result<Command> {
     for parse in [control::parse_command, definition::parse_command] {
         if let Some(command) = parse(tokens)? {
@@ -83,8 +91,11 @@ fn parse_explain(tokens: &mut Tokens) -> Result<Command> {
     if !["( select", "( with", "( ("].iter().any(|words| tokens.starts_with(words)) {
         for (name, value) in tokens.parse_list(Tokens::parse_option)? {
             match (name.as_str(), value.to_lowercase().as_str()) {
-                ("analyze" | "analyse", value) => is_analyzed = super::settings::parse_boolean(&name, value)?,
-                ("verbose" | "costs" | "timing" | "summary" | "buffers", _) | ("format", "text") => {}
+                ("analyze" | "analyse", value) => is_analyzed = parse_boolean(&name, value)?,
+                // A plan always has all its details, and there are no buffers to count.
+                ("verbose" | "buffers", value) => _ = parse_boolean(&name, value)?,
+                ("costs" | "timing" | "summary", value) if parse_boolean(&name, value)? => {}
+                ("format", "text") => {}
                 _ => bail!(Unsupported, "EXPLAIN option {name} {value} is not supported"),
             }
         }

@@ -158,6 +158,17 @@ CREATE TABLE information_schema.referential_constraints (
 );
 CREATE TABLE information_schema.routines (routine_schema text, routine_name text, routine_type text);
 
+-- Each relation that a regclass can name, with its text. A table of --data also has its name in lower case.
+CREATE VIEW pg_catalog."$relations" AS
+SELECT id AS "$id", name AS "$name", is_folded AS "$is_folded", schema_name AS "$schema",
+    CASE WHEN schema_name = 'information_schema' THEN 'information_schema.' ELSE '' END
+        || CASE WHEN name ~ '^[a-z_][a-z0-9_]*$' THEN name ELSE '"' || replace(name, '"', '""') || '"' END AS "$text"
+FROM (
+    SELECT relation_id, name, owner_id = 10, 'public' FROM system.relations
+    UNION ALL SELECT relation_id, name, false, 'information_schema' FROM system.builtin_relations
+    UNION ALL SELECT id, name, false, 'pg_catalog' FROM pg_catalog."$catalog_relations"
+) AS relations (id, name, is_folded, schema_name);
+
 CREATE FUNCTION format_type RETURN
 CASE $1 WHEN 16 THEN 'boolean' WHEN 17 THEN 'bytea' WHEN 19 THEN 'name' WHEN 20 THEN 'bigint'
     WHEN 21 THEN 'smallint' WHEN 23 THEN 'integer' WHEN 25 THEN 'text' WHEN 26 THEN 'oid' WHEN 700 THEN 'real'
@@ -180,20 +191,37 @@ CREATE FUNCTION pg_get_viewdef RETURN (
     ) AS "$t" ("$id", "$sql")
     WHERE "$id" = $1
 );
-CREATE FUNCTION regclassout RETURN (
-    SELECT max("$name") FROM (SELECT relation_id, name FROM system.relations) AS "$t" ("$id", "$name")
-    WHERE "$id" = $1
-);
+CREATE FUNCTION regclassout RETURN (SELECT max("$text") FROM pg_catalog."$relations" WHERE "$id" = $1);
+-- The last part of a qualified name, and the part before it or an empty string.
+CREATE FUNCTION "$parse_name" RETURN CASE WHEN $1 ~ '"\s*$'
+    THEN replace(regexp_replace($1, '^(?:(?:"[^"]*"|[^".]*)\s*\.)*\s*"((?:[^"]|"")*)"\s*$', '\1'), '""', '"')
+    ELSE lower(trim(regexp_replace($1, '^.*\.', '')))
+END;
+CREATE FUNCTION "$parse_schema" RETURN
+"$parse_name"(regexp_replace($1, '\.?\s*(?:"(?:[^"]|"")*"|[^".]*)\s*$', ''));
 CREATE FUNCTION to_regclass RETURN (
-    SELECT max("$id") FROM (SELECT relation_id, name FROM system.relations) AS "$t" ("$id", "$name")
-    WHERE replace($1::text, '"', '') IN ("$name", 'public.' || "$name", "$id"::text)
+    SELECT coalesce(max("$id") FILTER (WHERE NOT "$is_folded" OR "$name" = lower("$name")), max("$id"))
+    FROM pg_catalog."$relations"
+    WHERE $1::text = "$id"::text
+        OR "$parse_name"($1::text) IN ("$name", CASE WHEN "$is_folded" THEN lower("$name") END)
+        AND "$parse_schema"($1::text) IN ("$schema", CASE WHEN "$schema" <> 'information_schema' THEN '' END)
 );
 CREATE FUNCTION to_regtype RETURN (
     SELECT max("$id") FROM (SELECT oid, typname FROM pg_catalog.pg_type) AS "$t" ("$id", "$name")
-    WHERE $1::text IN ("$name", format_type("$id", -1))
+    WHERE lower($1::text) IN ("$name", format_type("$id", -1), "$id"::text,
+        CASE "$name" WHEN 'int4' THEN 'int' WHEN 'numeric' THEN 'decimal' WHEN 'float8' THEN 'float' END)
 );
 CREATE FUNCTION array_to_string RETURN $1::text;
-CREATE FUNCTION pg_size_pretty RETURN $1::text || ' bytes';
+-- $2 is half of the unit.
+CREATE FUNCTION "$format_size" RETURN (($1::bigint / $2 + CASE WHEN $1::bigint < 0 THEN -1 ELSE 1 END) / 2)::text || $3;
+CREATE FUNCTION pg_size_pretty RETURN CASE
+    WHEN abs($1::bigint) < 10240 THEN $1::text || ' bytes'
+    WHEN abs($1::bigint) / 512 < 20479 THEN "$format_size"($1, 512, ' kB')
+    WHEN abs($1::bigint) / 524288 < 20479 THEN "$format_size"($1, 524288, ' MB')
+    WHEN abs($1::bigint) / 536870912 < 20479 THEN "$format_size"($1, 536870912, ' GB')
+    WHEN abs($1::bigint) / 549755813888 < 20479 THEN "$format_size"($1, 549755813888, ' TB')
+    ELSE "$format_size"($1, 562949953421312, ' PB')
+END;
 CREATE FUNCTION pg_encoding_to_char RETURN CASE $1 WHEN 6 THEN 'UTF8' ELSE '' END;
 CREATE FUNCTION pg_is_in_recovery RETURN false;
 CREATE FUNCTION pg_type_is_visible, pg_function_is_visible, pg_collation_is_visible RETURN true;

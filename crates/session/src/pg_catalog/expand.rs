@@ -4,27 +4,107 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
-    self, AccessExpr, BinaryOperator, CaseWhen, DataType, Expr, Ident, Select, SelectItem, Subscript, Value,
-    VisitMut, VisitorMut,
+    self, AccessExpr, BinaryOperator, CaseWhen, DataType, Expr, Ident, Select, SelectItem, SetExpr,
+    Subscript, Value, VisitMut, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use plimsoll_planner::{build_number, convert_to_flow, list_arguments};
-use plimsoll_protocol::{Error, Result, bail};
+use plimsoll_protocol::{Error, Result, bail, error};
 
-use super::{DEFINITIONS, get_base_name, get_column_name};
+use super::{DEFINITIONS, get_base_name, get_column_name, parse_expr};
 use crate::USER_SCHEMA;
-use crate::binding::get_parameter_number;
+use crate::binding::{get_parameter_number, get_string_literal};
+use crate::namespace::get_relation_name;
+use crate::parser::tokens::split_statements;
 
 /// A macro may repeat its arguments, so nested calls could grow without this limit.
 const MAX_EXPANDED_BYTES: usize = 256 << 10;
 
-pub fn expand_query(query: &mut ast::Query) -> Result<()> {
-    query.visit(&mut Expander { expanded_bytes: 0 }).break_value().map_or(Ok(()), Err)
+/// Returns the names of the users' relations that the query casts to `regclass`, which must exist.
+pub fn expand_query(query: &mut ast::Query) -> Result<Vec<String>> {
+    if let SetExpr::Select(select) = &mut *query.body {
+        for item in &mut select.projection {
+            if let SelectItem::UnnamedExpr(expr) = item
+                && find_output_function(expr).is_some()
+            {
+                let alias = Ident::with_quote(
+                    '"',
+                    get_object_type_name(expr).unwrap_or_else(|| get_column_name(expr)),
+                );
+                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+            }
+            if let SelectItem::ExprWithAlias { expr, .. } = item {
+                convert_id_to_name(expr)?;
+            }
+        }
+    }
+    let mut expander = Expander { expanded_bytes: 0, required_relations: Vec::new() };
+    query.visit(&mut expander).break_value().map_or(Ok(expander.required_relations), Err)
 }
 
 struct Expander {
     expanded_bytes: usize,
+    required_relations: Vec<String>,
+}
+
+fn get_type_name(data_type: &DataType) -> Option<String> {
+    match data_type {
+        DataType::Regclass => Some("regclass".into()),
+        DataType::Custom(name, modifiers) if modifiers.is_empty() => Some(get_base_name(name)),
+        _ => None,
+    }
+}
+
+/// A column holds an id, and is cast to `regclass` or `regtype` to show its name. Anything else is a name to look up.
+fn is_column(expr: &Expr) -> bool {
+    matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
+}
+
+/// Returns the type of a cast that looks up a name.
+fn get_object_type_name(expr: &Expr) -> Option<String> {
+    match expr {
+        Expr::Nested(inner) => get_object_type_name(inner),
+        Expr::Cast { expr: operand, data_type, .. } if !is_column(operand) => get_type_name(data_type),
+        _ => None,
+    }
+}
+
+/// Returns the macro that gives the text of `expr`, if that looks up the id of a relation or type.
+fn find_output_function(expr: &Expr) -> Option<&'static str> {
+    let name = match expr {
+        Expr::Function(function) => get_base_name(&function.name).strip_prefix("to_")?.into(),
+        _ => get_object_type_name(expr)?,
+    };
+    [("regclass", "regclassout"), ("regtype", "format_type")]
+        .into_iter()
+        .find_map(|(type_name, function_name)| (type_name == name).then_some(function_name))
+}
+
+fn convert_id_to_name(expr: &mut Expr) -> Result<()> {
+    let Some(function_name) = find_output_function(expr) else { return Ok(()) };
+    let mut call = parse_expr(&format!("{function_name}($1)"))?;
+    _ = ast::visit_expressions_mut(&mut call, |argument| {
+        if get_parameter_number(argument).is_some() {
+            std::mem::swap(argument, expr);
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    *expr = call;
+    Ok(())
+}
+
+/// Returns the relation that the text of a `regclass` names, unless that is an id or a built-in relation.
+fn parse_user_relation(text: &str) -> Result<Option<String>> {
+    if text.parse::<u32>().is_ok() {
+        return Ok(None);
+    }
+    let statements = <[_; 1]>::try_from(split_statements(text)?);
+    let [mut tokens] = statements.map_err(|_| error!(Syntax, "invalid relation name \"{text}\""))?;
+    let parts = tokens.parse_qualified_name()?;
+    tokens.expect_end()?;
+    let is_builtin = matches!(&parts[..], [name] if name.starts_with("pg_"));
+    Ok(get_relation_name(parts).ok().filter(|_| !is_builtin))
 }
 
 impl VisitorMut for Expander {
@@ -41,6 +121,23 @@ impl VisitorMut for Expander {
             }
         }
         ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        match expr {
+            Expr::Cast { expr: operand, data_type, .. }
+                if matches!(
+                    data_type,
+                    DataType::Text | DataType::Varchar(_) | DataType::CharacterVarying(_)
+                ) || get_type_name(data_type).is_some_and(|name| name == "name") =>
+            {
+                convert_to_flow(convert_id_to_name(operand))
+            }
+            Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
+                convert_to_flow(convert_id_to_name(left).and_then(|()| convert_id_to_name(right)))
+            }
+            _ => ControlFlow::Continue(()),
+        }
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
@@ -98,16 +195,14 @@ impl Expander {
     }
 
     fn translate_cast(&mut self, operand: &Expr, data_type: &mut DataType) -> Result<Option<Expr>> {
-        let type_name = match &*data_type {
-            DataType::Regclass => "regclass".into(),
-            DataType::Custom(name, modifiers) if modifiers.is_empty() => get_base_name(name),
-            _ => return Ok(None),
-        };
-        // A column holds an id, and is cast to show its name. Anything else is a name to look up.
-        let is_column = matches!(operand, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+        let Some(type_name) = get_type_name(data_type) else { return Ok(None) };
+        let is_column = is_column(operand);
         let arguments = std::slice::from_ref(operand);
         let sql_type = match type_name.as_str() {
             "regclass" => {
+                if let Some(text) = get_string_literal(operand) {
+                    self.required_relations.extend(parse_user_relation(text)?);
+                }
                 return self.expand_macro(if is_column { "regclassout" } else { "to_regclass" }, arguments);
             }
             "regtype" => {

@@ -23,6 +23,9 @@ use plimsoll_protocol::{Result, error};
 use crate::namespace::INFORMATION_SCHEMA;
 use crate::parser::tokens::{Tokens, split_statements};
 
+/// The `regclass` of the first relation of `pg_catalog`.
+const FIRST_CATALOG_ID: i32 = 12_001;
+
 static DEFINITIONS: LazyLock<Definitions> =
     LazyLock::new(|| Definitions::parse(include_str!("definitions.sql")).expect("definitions.sql is valid"));
 
@@ -42,6 +45,11 @@ impl Definitions {
     fn parse(source: &str) -> Result<Self> {
         let mut definitions = Self::default();
         split_statements(source)?.into_iter().try_for_each(|tokens| definitions.add_statement(tokens))?;
+        let names = definitions.views.keys().filter_map(|name| name.strip_prefix("pg_catalog.pg_"));
+        let rows: Vec<_> =
+            names.zip(FIRST_CATALOG_ID..).map(|(name, id)| format!("({id}, 'pg_{name}')")).collect();
+        let sql = format!("SELECT * FROM (VALUES {}) AS v (id, name)", rows.join(", "));
+        definitions.views.insert("pg_catalog.$catalog_relations".into(), View { sql, is_empty: false });
         Ok(definitions)
     }
 
@@ -50,10 +58,7 @@ impl Definitions {
         if kind == Some("create function") {
             let names = tokens.parse_separated(",", Tokens::parse_identifier)?;
             tokens.expect_words("return")?;
-            let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(tokens.take_rest());
-            let body = parser
-                .and_then(|mut parser| parser.parse_expr())
-                .map_err(|source| error!(Syntax, "{source}"))?;
+            let body = parse_expr(tokens.take_rest())?;
             self.macros.extend(names.into_iter().map(|name| (name, body.clone())));
             return Ok(());
         }
@@ -74,6 +79,11 @@ impl Definitions {
     fn find_view(&self, schema: Option<&str>, name: &str) -> Option<&View> {
         self.views.get(&format!("{}.{name}", schema.unwrap_or("pg_catalog")))
     }
+}
+
+fn parse_expr(sql: &str) -> Result<Expr> {
+    let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql);
+    parser.and_then(|mut parser| parser.parse_expr()).map_err(|source| error!(Syntax, "{source}"))
 }
 
 /// Returns the query of a relation of the two schemas.
@@ -115,7 +125,8 @@ fn find_named_view(name: &ObjectName) -> Option<&'static View> {
 }
 
 /// Rewrites a query that reads the catalog into SQL that the planner supports.
-pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {
+/// Returns the names of the relations that must exist, although the query does not read them.
+pub fn rewrite_query(query: &mut ast::Query) -> Result<Vec<String>> {
     prune::prune_query(query);
     expand::expand_query(query)
 }

@@ -1,16 +1,17 @@
 //! Replaces each `SELECT` over a catalog relation that is always empty by one that reads nothing.
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident, JoinOperator, Select,
-    SelectItem, SetExpr, TableFactor, TableWithJoins, Value, VisitMut, VisitorMut,
+    SelectItem, SetExpr, TableFactor, TableWithJoins, Value, Visit, VisitMut, VisitorMut,
 };
 
 use super::{find_named_view, get_base_name, get_column_name};
 
 pub fn prune_query(query: &mut ast::Query) {
-    _ = query.visit(&mut Pruner);
+    _ = VisitMut::visit(query, &mut Pruner::default());
 }
 
 /// How the names of aggregates start, unless they end in `_agg`. A scalar function that matches is harmless.
@@ -33,13 +34,29 @@ const AGGREGATE_PREFIXES: &[&str] = &[
     "var",
 ];
 
-struct Pruner;
+/// Nodes are identified by their addresses, which do not change until they have been visited.
+#[derive(Default)]
+struct Pruner {
+    /// The `SELECT`s that have an aggregate in the `ORDER BY` of their query.
+    aggregated_selects: HashSet<*const Select>,
+    /// The operands of `ANY` and `ALL`, where a subquery is a set and not a value.
+    set_operands: HashSet<*const Expr>,
+}
 
 impl VisitorMut for Pruner {
     type Break = ();
 
     /// Pruning stops at a CTE that hides a catalog relation, because the name no longer says what is read.
     fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<()> {
+        let mut body = &*query.body;
+        while let SetExpr::Query(inner) = body {
+            body = &inner.body;
+        }
+        if let SetExpr::Select(select) = body
+            && has_aggregate(&query.order_by)
+        {
+            self.aggregated_selects.insert(&**select);
+        }
         let mut ctes = query.with.iter().flat_map(|with| &with.cte_tables);
         match ctes.any(|cte| find_named_view(&vec![cte.alias.name.clone()].into()).is_some()) {
             true => ControlFlow::Break(()),
@@ -48,8 +65,9 @@ impl VisitorMut for Pruner {
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        let is_sorted_by_aggregate = self.aggregated_selects.remove(&std::ptr::from_ref(select));
         if select.from.iter().any(is_empty_join) {
-            prune_select(select);
+            prune_select(select, is_sorted_by_aggregate);
         }
         ControlFlow::Continue(())
     }
@@ -62,8 +80,21 @@ impl VisitorMut for Pruner {
         ControlFlow::Continue(())
     }
 
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        if let Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } = expr {
+            let mut operand = &**right;
+            while let Expr::Nested(inner) = operand {
+                operand = inner;
+            }
+            self.set_operands.insert(operand);
+        }
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        let is_set_operand = self.set_operands.remove(&std::ptr::from_ref(expr));
         let is_empty = match expr {
+            _ if is_set_operand => false,
             Expr::Subquery(query) => is_empty_body(&query.body),
             // An empty array is NULL, as are the catalog's.
             Expr::Function(ast::Function { args: FunctionArguments::Subquery(query), .. }) => {
@@ -79,7 +110,7 @@ impl VisitorMut for Pruner {
 }
 
 /// A wildcard needs the relation's columns, and an aggregate with no groups returns a row. Both stay.
-fn prune_select(select: &mut Select) {
+fn prune_select(select: &mut Select, is_sorted_by_aggregate: bool) {
     let is_grouped = matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if is_plain_grouping(keys));
     let build_null_item = |item: &SelectItem| {
         let (expr, alias) = match item {
@@ -91,7 +122,12 @@ fn prune_select(select: &mut Select) {
         (is_grouped || !has_aggregate(expr)).then_some(item)
     };
     let projection = select.projection.iter().map(build_null_item).collect::<Option<_>>();
-    if let Some(projection) = projection.filter(|_| is_grouped || select.having.is_none()) {
+    let is_aggregated = is_sorted_by_aggregate
+        || select.having.is_some()
+        || has_aggregate(&select.distinct)
+        || has_aggregate(&select.named_window)
+        || matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if !keys.is_empty());
+    if let Some(projection) = projection.filter(|_| is_grouped || !is_aggregated) {
         (select.projection, select.from, select.distinct, select.having) =
             (projection, Vec::new(), None, None);
         select.group_by = GroupByExpr::Expressions(Vec::new(), Vec::new());
@@ -100,10 +136,10 @@ fn prune_select(select: &mut Select) {
 }
 
 /// Looks outside subqueries only.
-fn has_aggregate(expr: &Expr) -> bool {
-    let mut own_expr = expr.clone();
-    _ = own_expr.visit(&mut SubqueryRemover);
-    let found = ast::visit_expressions(&own_expr, |expr| match expr {
+fn has_aggregate(node: &(impl Visit + VisitMut + Clone)) -> bool {
+    let mut own_node = node.clone();
+    _ = VisitMut::visit(&mut own_node, &mut SubqueryRemover);
+    let found = ast::visit_expressions(&own_node, |expr| match expr {
         Expr::Function(function) if function.over.is_none() && is_aggregate(function) => {
             ControlFlow::Break(())
         }
@@ -143,6 +179,7 @@ fn is_empty_body(body: &SetExpr) -> bool {
             let is_null = |item: &SelectItem| matches!(item, SelectItem::ExprWithAlias { expr, .. } if is_literal(expr, Value::Null));
             select.projection.iter().all(is_null)
                 && select.having.is_none()
+                && matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty())
                 && select.selection.as_ref().is_some_and(|filter| is_literal(filter, Value::Boolean(false)))
         }
         SetExpr::Query(query) => is_empty_body(&query.body),

@@ -1,0 +1,51 @@
+//! A client decodes rows with the last description that it got, which may predate the replacement of a table.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+
+use arrow::datatypes::Schema;
+use parking_lot::Mutex;
+use plimsoll_pgformat::{get_postgres_type, get_type_modifier};
+use plimsoll_protocol::{Result, bail};
+
+use super::delivery::Description;
+
+pub const CHANGED_RESULT_MESSAGE: &str = "cached plan must not change result type";
+
+/// The hashes of the descriptions that the client has for one prepared statement or portal.
+#[derive(Clone, Default)]
+pub struct DescribedColumns {
+    /// Shared by a statement and its portals: JDBC reuses the description of one portal for the later ones.
+    statement_hash: Arc<Mutex<Option<u64>>>,
+    portal_hash: Option<u64>,
+    /// The precision and scale of a column can depend on the value of a parameter.
+    ignores_modifiers: bool,
+}
+
+impl DescribedColumns {
+    pub fn new(has_parameters: bool) -> Self {
+        Self { ignores_modifiers: has_parameters, ..Self::default() }
+    }
+
+    /// Returns the state of a new portal of this statement.
+    pub fn derive_for_portal(&self) -> Self {
+        Self { portal_hash: *self.statement_hash.lock(), ..self.clone() }
+    }
+
+    /// Records `schema` if the client is told of it. Otherwise fails if the client was told of other columns.
+    pub fn record_or_verify(&mut self, description: Description, schema: Option<&Schema>) -> Result<()> {
+        let mut hasher = DefaultHasher::new();
+        for field in schema.iter().flat_map(|schema| schema.fields()) {
+            let modifier = (!self.ignores_modifiers).then(|| get_type_modifier(field.data_type()));
+            (field.name(), get_postgres_type(field.data_type()).oid(), modifier).hash(&mut hasher);
+        }
+        let hash = hasher.finish();
+        if description != Description::Omitted {
+            self.portal_hash = Some(hash);
+            *self.statement_hash.lock() = Some(hash);
+        } else if self.portal_hash.is_some_and(|described_hash| described_hash != hash) {
+            bail!(Unsupported, "{CHANGED_RESULT_MESSAGE}");
+        }
+        Ok(())
+    }
+}
