@@ -10,6 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use plimsoll_protocol::preemption::run_with_check;
 use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
@@ -128,7 +129,11 @@ impl PlanningBudget {
             thread_net_bytes: get_net_bytes(),
             thread_cpu_time: read_thread_cpu_time(),
         }));
-        let outcome = catch_unwind(AssertUnwindSafe(work));
+        let check = || {
+            check_budget();
+            Ok(())
+        };
+        let outcome = catch_unwind(AssertUnwindSafe(|| run_with_check(check, work)));
         let mut task = CURRENT_TASK.take().expect("tasks do not nest");
         task.record_usage();
         match outcome.map_err(|payload| payload.downcast::<Error>()) {

@@ -4,6 +4,7 @@ use arrow::array::{ArrayRef, new_null_array};
 use arrow::datatypes::DataType;
 use plimsoll_page::get_decoded_width;
 use plimsoll_protocol::expr::{Expr, Function};
+use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, bail};
 
 use crate::conditional::Conditional;
@@ -11,7 +12,10 @@ use crate::kernels::{Plan, cast, plan_call, row_list};
 use crate::operand::{Call, Kernel, Operand};
 use crate::properties::is_volatile_function;
 use crate::scalar::build_array;
-use crate::text_writer::TextBudget;
+use crate::text_writer::{TextBudget, count_buffer_bytes};
+
+/// The fixed cost of calling a kernel.
+const CALL_STEP_COUNT: usize = 256;
 
 /// One or more rows. A column that the expression does not read may have another length.
 pub(crate) struct Input<'a> {
@@ -127,6 +131,9 @@ impl Node {
                 }
                 let is_scalar = !is_volatile && operands.iter().all(|operand| operand.is_scalar);
                 let row_count = if is_scalar { 1 } else { input.row_count };
+                let string_bytes: usize =
+                    operands.iter().map(|operand| count_buffer_bytes(&operand.array)).sum();
+                report_steps(CALL_STEP_COUNT + row_count + string_bytes)?;
                 let call = Call {
                     arguments: &operands,
                     row_count,

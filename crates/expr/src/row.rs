@@ -9,11 +9,12 @@ use arrow::compute::take;
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
 use num_traits::NumCast;
 use plimsoll_page::{hash_rows, match_physical_type};
+use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, error};
 
 use crate::functions::TokenCache;
 use crate::operand::{Call, Kernel, Operand, build_primitive_array};
-use crate::text_writer::TextWriter;
+use crate::text_writer::{TextWriter, count_buffer_bytes};
 use crate::types::{get_scale, get_type_name};
 use crate::values::decimal::Decimal;
 use crate::values::interval::Interval;
@@ -253,7 +254,13 @@ fn visit_rows(
     }
     let mut row = Row::new(call);
     let mut validity: Option<Vec<bool>> = None;
+    // Every row reads all of a constant argument, so the size of the batch does not bound the work.
+    let scalars = call.arguments.iter().filter(|operand| operand.is_scalar);
+    let scalar_bytes: usize = scalars.map(|operand| count_buffer_bytes(&operand.array)).sum();
     for index in 0..call.row_count {
+        if scalar_bytes > 0 {
+            report_steps(scalar_bytes)?;
+        }
         row.index = order.map_or(index, |order| order[index] as usize);
         visit(skipped.as_ref().is_none_or(|skipped| skipped.is_valid(index)).then_some(&row))?;
         if row.is_result_null.take() {

@@ -11,6 +11,7 @@ pub mod expr;
 mod id;
 pub mod partition_map;
 pub mod plan;
+pub mod preemption;
 pub mod result;
 pub mod routing;
 pub mod runtime_filter;

@@ -6,6 +6,7 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, StringViewArray};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::comparison::{ends_with, starts_with};
 use memchr::memmem::Finder;
+use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, bail};
 
 use super::Type::{Boolean, Text};
@@ -18,8 +19,8 @@ use crate::row::{Row, RowFunction};
 /// The longest pattern that is split into searchers, each of which takes a few hundred bytes.
 const MAX_SPLIT_PATTERN_BYTES: usize = 256;
 
-/// A match can take a step for each pair of text and pattern bytes, and cannot be cancelled. A longer pattern
-/// may therefore meet only a text that is shorter in proportion.
+/// A match can take a step for each pair of text and pattern bytes. A longer pattern may therefore meet only a
+/// text that is shorter in proportion.
 pub(crate) const MAX_UNCHECKED_PATTERN_BYTES: usize = 256;
 
 pub(super) const OVERLOADS: &[Overload] = &[
@@ -114,8 +115,8 @@ fn match_row(row: &Row, is_same: impl Fn(char, char) -> bool) -> Result<bool> {
         );
     }
     match text.is_ascii() && pattern.is_ascii() {
-        true => match_characters(iterate_ascii(text), iterate_ascii(pattern), is_same),
-        false => match_characters(text.chars(), pattern.chars(), is_same),
+        true => match_characters(iterate_ascii(text), iterate_ascii(pattern), pattern.len(), is_same),
+        false => match_characters(text.chars(), pattern.chars(), pattern.len(), is_same),
     }
 }
 
@@ -128,6 +129,7 @@ fn iterate_ascii(text: &str) -> impl Iterator<Item = char> + Clone {
 fn match_characters<I: Iterator<Item = char> + Clone>(
     mut text: I,
     mut pattern: I,
+    pattern_bytes: usize,
     is_same: impl Fn(char, char) -> bool,
 ) -> Result<bool> {
     let mut retry = None;
@@ -154,6 +156,7 @@ fn match_characters<I: Iterator<Item = char> + Clone>(
         };
         if !is_matched {
             let Some((retry_text, retry_pattern)) = &mut retry else { return Ok(false) };
+            report_steps(pattern_bytes)?;
             let first = retry_pattern.clone().next().filter(|symbol| !matches!(symbol, '_' | '\\'));
             retry_text.next();
             while first

@@ -1,6 +1,7 @@
 //! String functions. Positions and lengths count characters, from 1.
 
 use memchr::memmem;
+use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, bail, error};
 
 use super::Type::{Integer, Text};
@@ -46,20 +47,16 @@ pub(super) const OVERLOADS: &[Overload] = &[
     })
     .mark_infallible(),
     define_text("btrim", &[Text, Text], |row, output| {
-        output.push_str(row.get_text(0).trim_matches(match_trimmed(row)))
+        output.push_str(trim_end(row, trim_start(row, row.get_text(0))?)?)
     })
     .with_optional(1)
     .mark_infallible(),
-    define_text("ltrim", &[Text, Text], |row, output| {
-        output.push_str(row.get_text(0).trim_start_matches(match_trimmed(row)))
-    })
-    .with_optional(1)
-    .mark_infallible(),
-    define_text("rtrim", &[Text, Text], |row, output| {
-        output.push_str(row.get_text(0).trim_end_matches(match_trimmed(row)))
-    })
-    .with_optional(1)
-    .mark_infallible(),
+    define_text("ltrim", &[Text, Text], |row, output| output.push_str(trim_start(row, row.get_text(0))?))
+        .with_optional(1)
+        .mark_infallible(),
+    define_text("rtrim", &[Text, Text], |row, output| output.push_str(trim_end(row, row.get_text(0))?))
+        .with_optional(1)
+        .mark_infallible(),
     define_text("lpad", &[Text, Integer, Text], |row, output| write_padded(row, true, output))
         .with_optional(1),
     define_text("rpad", &[Text, Integer, Text], |row, output| write_padded(row, false, output))
@@ -84,7 +81,10 @@ pub(super) const OVERLOADS: &[Overload] = &[
             Some((before, _)) => split_after(row.get_text(2), count_characters(before)).1.chars().next(),
             None => Some(character),
         };
-        row.get_text(0).chars().filter_map(translate).try_for_each(|character| output.push_char(character))
+        row.get_text(0).chars().try_for_each(|character| {
+            report_steps(row.get_text(1).len())?;
+            translate(character).map_or(Ok(()), |character| output.push_char(character))
+        })
     }),
     define_text("overlay", &[Text, Text, Integer, Integer], |row, output| {
         let (text, inserted, start) = (row.get_text(0), row.get_text(1), row.get_integer(2));
@@ -188,11 +188,24 @@ fn write_substring(row: &Row, output: &mut TextWriter) -> Result<()> {
     }
 }
 
-fn match_trimmed(row: &Row) -> impl Fn(char) -> bool {
+fn trim_start<'a>(row: &Row, text: &'a str) -> Result<&'a str> {
+    Ok(&text[count_trimmed_bytes(row, text.chars())?..])
+}
+
+fn trim_end<'a>(row: &Row, text: &'a str) -> Result<&'a str> {
+    Ok(&text[..text.len() - count_trimmed_bytes(row, text.chars().rev())?])
+}
+
+/// Returns the bytes of the leading `characters` that occur in the row's second argument.
+fn count_trimmed_bytes(row: &Row, characters: impl Iterator<Item = char>) -> Result<usize> {
     let trimmed = row.get_or(1, Row::get_text, " ");
-    move |character| {
+    let is_trimmed = |&character: &char| {
         if trimmed.len() == 1 { trimmed.starts_with(character) } else { trimmed.contains(character) }
-    }
+    };
+    characters
+        .take_while(is_trimmed)
+        .map(|character| report_steps(trimmed.len()).map(|()| character.len_utf8()))
+        .sum()
 }
 
 fn write_padded(row: &Row, is_left: bool, output: &mut TextWriter) -> Result<()> {

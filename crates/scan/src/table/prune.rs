@@ -2,15 +2,21 @@
 //!
 //! Every answer errs towards "possible": a wrong "impossible" would lose or invent rows.
 
+use std::cell::Cell;
 use std::cmp::Ordering;
 
 use arrow::datatypes::DataType;
 use plimsoll_expr::{build_array, get_scalar, is_deterministic};
+use plimsoll_protocol::error;
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
+use plimsoll_protocol::preemption::run_with_check;
 
 use super::monotonic::{bound_call, find_monotonic_operand};
 use crate::conjunct::Conjunct;
 use crate::types::{convert_array, widen_types};
+
+/// The preemption checks after which an evaluation on partition values is given up. Compiling a pattern takes one.
+const MAX_CHECK_COUNT: u32 = 32;
 
 /// The values that a column or an expression may take in a set of rows.
 #[derive(Clone, Debug, PartialEq)]
@@ -122,14 +128,15 @@ impl Pruner<'_> {
         };
         let arrays = conjunct.columns.iter().map(build_constant).collect::<Option<_>>()?;
         is_deterministic(&conjunct.expr).then(|| {
-            Some(
-                conjunct
-                    .evaluate(arrays, 1, &mut |_| {
-                        Err(plimsoll_protocol::error!(OutOfMemory, "pruning has no scratch for long strings"))
-                    })
-                    .ok()?
-                    .value(0),
-            )
+            // Listing runs on a thread that nothing can cancel, so a costly predicate is left to the scan too.
+            let check_count = Cell::new(0);
+            let limit_work = move || match check_count.replace(check_count.get() + 1) {
+                ..MAX_CHECK_COUNT => Ok(()),
+                _ => Err(error!(Cancelled, "the predicate is too costly for pruning")),
+            };
+            let require_scratch =
+                &mut |_| Err(error!(OutOfMemory, "pruning has no scratch for long strings"));
+            Some(run_with_check(limit_work, || conjunct.evaluate(arrays, 1, require_scratch)).ok()?.value(0))
         })?
     }
 

@@ -180,8 +180,7 @@ impl Lanes {
                         })?;
                     Ok((outcome, Some(progress)))
                 };
-                let kind = TaskKind::Scan(execution.task_group.get_priority().class);
-                let result = self.run_pipeline(lane, kind, scan_bytes, 0, produce).await;
+                let result = self.run_pipeline(lane, TaskKind::Scan, scan_bytes, 0, produce).await;
                 (outcome, progress) = result.map_err(|error| match (error.kind, &url) {
                     (ErrorKind::OutOfMemory, Some(url)) => {
                         error!(OutOfMemory, "while reading {url}: {error}")

@@ -12,13 +12,14 @@ use plimsoll_operators::pipeline::{OPERATOR_SCRATCH_BYTES, Operator, Output, Sou
 use plimsoll_operators::spool::Spool;
 use plimsoll_page::format::MAX_PAGE_BYTES;
 use plimsoll_page::{Batch, OVERSIZE_ROW_COPIES};
+use plimsoll_protocol::preemption::run_with_check;
 use plimsoll_protocol::{Error, ErrorKind, Result, error};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use super::coalescer::{BatchTarget, Coalescer};
 use super::fan_out::{Branch, Subscriber};
-use crate::scheduler::Task;
+use crate::scheduler::{Task, preempt_task};
 
 /// How long a task waits for credit while it keeps another from starting. After that it spills its output.
 const CREDIT_TIMEOUT: Duration = Duration::from_millis(250);
@@ -310,7 +311,10 @@ fn push_to_branches<'task>(
         let Some(rows) = rows else { continue };
         let outer_subscriber = state.subscriber.replace(subscriber);
         let (producer, nodes) = (&*subscriber.context, &pipeline.nodes[..]);
-        let result = ChainOutput { producer, nodes, coalescers: &mut [], is_source: false, state }.emit(rows);
+        let mut output = ChainOutput { producer, nodes, coalescers: &mut [], is_source: false, state };
+        let checked = subscriber.clone();
+        let check = move || checked.check_progress().and_then(|()| preempt_task());
+        let result = run_with_check(check, || output.emit(rows));
         state.subscriber = outer_subscriber;
         if let Err(error) = result {
             subscriber.close_branch(error);

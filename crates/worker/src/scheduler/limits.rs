@@ -1,21 +1,23 @@
 //! The limits on live tasks and their scratch, which decide whether a queued task may start.
 //!
-//! A live task may keep its thread and its scratch for seconds. So that this does not delay short queries, a *reserve*
-//! is kept from ordinary tasks: [`RESERVE_TASK_COUNT`] threads, and half of the pool. A short query that has no
-//! live task may start one in the reserve.
+//! A live task may keep its thread and its scratch for hours, even while it gets no CPU. So that this does not stop
+//! more urgent queries, a *reserve* is kept from ordinary tasks: some threads, and half of the pool. A query that is
+//! short, or more urgent than one with a live task, may start one drain and one other task in the reserve.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use plimsoll_memory::{Reservation, ScratchRequest, Usage};
-use plimsoll_protocol::execution::QueryClass;
+use plimsoll_protocol::execution::{Priority, QueryClass};
 use tokio::sync::Notify;
 
 use super::{TaskGroup, TaskKind, TaskSpec};
 
 /// The static scratch that scans leave for the tasks that drain their output.
 const DRAIN_SCRATCH_BYTES: usize = 4 << 20;
-const RESERVE_TASK_COUNT: usize = 4;
+/// The threads of the reserve: one for each so many bytes of the pool up to a maximum, and more for short queries.
+const POOL_BYTES_PER_RESERVE_TASK: usize = 8 << 20;
+const MAX_RESERVE_TASK_COUNT: usize = 128;
+const SHORT_RESERVE_TASK_COUNT: usize = 4;
 /// An oversize task that would borrow more than this fraction of the pool claims all its scratch instead. While such
 /// tasks queue for the pool nothing can be borrowed, so the others need the static scratch.
 const OVERSIZE_BORROWING_DIVISOR: usize = 16;
@@ -38,6 +40,20 @@ pub struct Scratch {
     _claim: Option<ScratchRequest>,
 }
 
+/// The live tasks of one group.
+struct LiveGroup {
+    task_group: Arc<TaskGroup>,
+    scan_count: usize,
+    drain_count: usize,
+    produce_count: usize,
+}
+
+struct ReserveTask {
+    task_group: Arc<TaskGroup>,
+    is_drain: bool,
+    sequence: u64,
+}
+
 pub struct TaskLimits {
     thread_count: usize,
     max_static_bytes: usize,
@@ -45,10 +61,8 @@ pub struct TaskLimits {
     /// The scratch that live tasks have taken from free pool memory.
     borrowed_bytes: usize,
     live_task_count: usize,
-    /// By [`QueryClass`].
-    live_scan_counts: [usize; QueryClass::ALL.len()],
-    /// The group and sequence of each task in the reserve.
-    reserve_tasks: Vec<(Arc<TaskGroup>, u64)>,
+    live_groups: Vec<LiveGroup>,
+    reserve_tasks: Vec<ReserveTask>,
 }
 
 impl TaskLimits {
@@ -59,7 +73,7 @@ impl TaskLimits {
             free_static_bytes: scratch_bytes,
             borrowed_bytes: 0,
             live_task_count: 0,
-            live_scan_counts: Default::default(),
+            live_groups: Vec::new(),
             reserve_tasks: Vec::new(),
         }
     }
@@ -89,51 +103,90 @@ impl TaskLimits {
             return None;
         };
         self.live_task_count += 1;
-        spec.task_group.live_task_count.fetch_add(1, Relaxed);
-        if let TaskKind::Scan(class) = spec.kind {
-            self.live_scan_counts[class as usize] += 1;
-        }
+        *self.get_live_count(spec) += 1;
         Some(scratch)
     }
 
     pub fn finish_task(&mut self, spec: &TaskSpec, sequence: u64, scratch: Scratch) {
         self.live_task_count -= 1;
-        spec.task_group.live_task_count.fetch_sub(1, Relaxed);
-        if let TaskKind::Scan(class) = spec.kind {
-            self.live_scan_counts[class as usize] -= 1;
-        }
+        *self.get_live_count(spec) -= 1;
+        self.live_groups.retain(|live| live.scan_count + live.drain_count + live.produce_count > 0);
         self.free_static_bytes += scratch.static_bytes;
         self.borrowed_bytes -= scratch.reservation.map_or(0, |reservation| reservation.get_bytes());
         self.leave_reserve(sequence);
     }
 
+    /// Returns the number of live tasks with the group and kind of `spec`.
+    fn get_live_count(&mut self, spec: &TaskSpec) -> &mut usize {
+        let found = self.live_groups.iter().position(|live| Arc::ptr_eq(&live.task_group, &spec.task_group));
+        let index = found.unwrap_or_else(|| {
+            let task_group = spec.task_group.clone();
+            self.live_groups.push(LiveGroup { task_group, scan_count: 0, drain_count: 0, produce_count: 0 });
+            self.live_groups.len() - 1
+        });
+        let live = &mut self.live_groups[index];
+        match spec.kind {
+            TaskKind::Scan => &mut live.scan_count,
+            TaskKind::Drain => &mut live.drain_count,
+            TaskKind::Produce => &mut live.produce_count,
+        }
+    }
+
     pub fn leave_reserve(&mut self, sequence: u64) {
-        self.reserve_tasks.retain(|(_, other)| *other != sequence);
+        self.reserve_tasks.retain(|task| task.sequence != sequence);
     }
 
     /// Returns whether the task is in the reserve now.
-    fn try_enter_reserve(&mut self, TaskSpec { task_group, .. }: &TaskSpec, sequence: u64) -> bool {
-        if let Some((_, holder)) = self.reserve_tasks.iter().find(|(other, _)| Arc::ptr_eq(other, task_group))
-        {
-            return *holder == sequence;
+    fn try_enter_reserve(&mut self, spec: &TaskSpec, sequence: u64) -> bool {
+        let (task_group, is_drain) = (&spec.task_group, spec.kind == TaskKind::Drain);
+        let is_equivalent =
+            |other: &ReserveTask| Arc::ptr_eq(&other.task_group, task_group) && other.is_drain == is_drain;
+        if let Some(holder) = self.reserve_tasks.iter().find(|other| is_equivalent(other)) {
+            return holder.sequence == sequence;
         }
-        let is_admitted = self.reserve_tasks.len() < RESERVE_TASK_COUNT
-            && task_group.live_task_count.load(Relaxed) == 0
-            && task_group.is_short();
-        self.reserve_tasks.extend(is_admitted.then(|| (task_group.clone(), sequence)));
+        let has_live_task = self.live_groups.iter().any(|live| {
+            let count = if is_drain { live.drain_count } else { live.scan_count + live.produce_count };
+            Arc::ptr_eq(&live.task_group, task_group) && count > 0
+        });
+        let max_count = (task_group.memory.get_pool_capacity_bytes() / POOL_BYTES_PER_RESERVE_TASK)
+            .min(MAX_RESERVE_TASK_COUNT);
+        let (count, priority) = (self.reserve_tasks.len(), task_group.get_priority());
+        let is_admitted = !has_live_task
+            && match task_group.is_short() {
+                true => count < max_count + SHORT_RESERVE_TASK_COUNT,
+                false => {
+                    count < max_count
+                        && self.live_groups.iter().any(|live| priority < live.task_group.get_priority())
+                }
+            };
+        self.reserve_tasks.extend(is_admitted.then(|| ReserveTask {
+            task_group: task_group.clone(),
+            is_drain,
+            sequence,
+        }));
         is_admitted
     }
 
     fn has_free_thread(&self, spec: &TaskSpec) -> bool {
-        let is_within_scan_limit = match spec.kind {
-            // A suspended scan holds its decoders, so only one set of long scans may wait behind the running set.
-            TaskKind::Scan(class) if !spec.task_group.is_cancelled() => {
-                let set_count = if class == QueryClass::Long { 2 } else { 1 };
-                self.live_scan_counts[class as usize] < set_count * self.thread_count
+        self.live_task_count < 4 * self.thread_count + 4
+            && (spec.kind != TaskKind::Scan
+                || spec.task_group.is_cancelled()
+                || self.may_start_scan(spec.task_group.get_priority()))
+    }
+
+    /// A suspended scan holds its decoders, so only one set of long scans may wait behind the running set. The scans
+    /// of less urgent queries count only towards the total, which leaves threads for drains.
+    fn may_start_scan(&self, priority: Priority) -> bool {
+        let (mut total_count, mut preceding_count) = (0, 0);
+        for live in self.live_groups.iter().filter(|live| live.scan_count > 0) {
+            let other = live.task_group.get_priority();
+            total_count += live.scan_count;
+            if other.class == priority.class && other <= priority {
+                preceding_count += live.scan_count;
             }
-            _ => true,
-        };
-        is_within_scan_limit && self.live_task_count < 4 * self.thread_count + 4
+        }
+        let set_count = if priority.class == QueryClass::Long { 2 } else { 1 };
+        preceding_count < set_count * self.thread_count && total_count < 4 * self.thread_count
     }
 
     /// Takes static scratch, and from free pool memory what that lacks.
@@ -141,7 +194,7 @@ impl TaskLimits {
         let kept_bytes = match spec.kind {
             TaskKind::Drain => 0,
             TaskKind::Produce if spec.scratch_bytes <= self.free_static_bytes => 0,
-            TaskKind::Produce | TaskKind::Scan(_) => DRAIN_SCRATCH_BYTES,
+            TaskKind::Produce | TaskKind::Scan => DRAIN_SCRATCH_BYTES,
         };
         let static_bytes = spec.scratch_bytes.min(self.free_static_bytes.saturating_sub(kept_bytes));
         let (memory, pool_bytes) = (&spec.task_group.memory, spec.scratch_bytes - static_bytes);
@@ -167,7 +220,6 @@ impl TaskLimits {
 mod tests {
     use futures::FutureExt;
     use plimsoll_memory::MemoryPool;
-    use plimsoll_protocol::execution::Priority;
     use plimsoll_protocol::plan::StageId;
 
     use super::*;
@@ -177,13 +229,13 @@ mod tests {
     fn create_scan(pool: &Arc<MemoryPool>, class: QueryClass, scratch_bytes: usize) -> TaskSpec {
         let priority = Priority { class, deadline: 0 };
         let task_group = TaskGroup::new(pool.create_account(priority), priority);
-        TaskSpec { task_group, kind: TaskKind::Scan(class), stage: StageId(0), scratch_bytes }
+        TaskSpec { task_group, kind: TaskKind::Scan, stage: StageId(0), scratch_bytes }
     }
 
     #[test]
     fn takes_from_the_pool_only_what_the_static_scratch_lacks() {
         let (mut limits, pool) = (TaskLimits::new(3, 10 * MIB), MemoryPool::new(64 * MIB));
-        let scan = TaskKind::Scan(QueryClass::Long);
+        let scan = TaskKind::Scan;
         let started = [(scan, 0), (scan, 4), (TaskKind::Drain, 5)].map(|(kind, expected_mib)| {
             let spec = TaskSpec { kind, ..create_scan(&pool, QueryClass::Long, 5 * MIB) };
             let scratch = limits.try_start(&spec, 0, &mut StartRequest::default()).unwrap();
@@ -201,14 +253,30 @@ mod tests {
             let (mut limits, pool) = (TaskLimits::new(thread_count, 12 * MIB), MemoryPool::new(64 * MIB));
             limits.borrowed_bytes = 32 * MIB;
             let (mut sequences, mut live) = (0.., Vec::new());
-            let started_counts = [(); 6].map(|()| {
+            let started_counts = [(); 14].map(|()| {
                 let (spec, live_count) = (create_scan(&pool, QueryClass::Short, scratch_bytes), live.len());
                 let start_task = |sequence| limits.try_start(&spec, sequence, &mut StartRequest::default());
                 live.extend(sequences.by_ref().take(5).filter_map(start_task));
                 live.len() - live_count
             });
-            assert_eq!(started_counts, [2, 1, 1, 1, 1, 0]);
+            assert_eq!(started_counts[..], [&[2][..], &[1; 12], &[0]].concat());
         }
+    }
+
+    #[test]
+    fn the_scans_of_less_urgent_queries_never_stop_a_scan_or_a_drain() {
+        let (mut limits, pool) = (TaskLimits::new(2, 256 * MIB), MemoryPool::new(256 * MIB));
+        let mut sequences = 0..;
+        let started_counts = [6, 5, 4, 3, 2, 7].map(|deadline| {
+            let scan = create_scan(&pool, QueryClass::Medium, MIB);
+            scan.task_group.set_priority(Priority { class: QueryClass::Long, deadline });
+            let drain = TaskSpec { kind: TaskKind::Drain, task_group: scan.task_group.clone(), ..scan };
+            [scan, drain].map(|spec| {
+                let start_task = |sequence| limits.try_start(&spec, sequence, &mut StartRequest::default());
+                sequences.by_ref().take(2).filter_map(start_task).count()
+            })
+        });
+        assert_eq!(started_counts, [[2, 2], [2, 2], [2, 2], [1, 1], [1, 1], [0, 0]]);
     }
 
     #[test]

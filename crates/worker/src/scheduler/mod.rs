@@ -2,8 +2,9 @@
 //!
 //! A *task* is a closure on a thread of its own. It starts when it gets both a CPU and its scratch, so a
 //! queued task holds nothing. It keeps the scratch until it returns. It gives up the CPU when it blocks on
-//! storage ([`release_cpu`]), and between batches if a better task waits ([`Task::yield_cpu`]). After blocking
-//! it carries on without a CPU until its next yield, so it never waits for one while it holds a lock.
+//! storage ([`release_cpu`]), and between batches or within a long expression if a better task waits
+//! ([`Task::yield_cpu`], [`preempt_task`]). After blocking it carries on without a CPU until its next yield, so it
+//! never waits for one while it holds a lock.
 //!
 //! Scans and drains alternate every few milliseconds. Waking another thread for that would leave a core idle
 //! each time, so a yielding scan runs the drain on its own thread.
@@ -32,6 +33,7 @@ use plimsoll_memory::audit::Owner;
 use plimsoll_memory::{MemoryPool, QueryMemory, ScratchRequest};
 use plimsoll_protocol::execution::{Priority, QueryClass};
 use plimsoll_protocol::plan::StageId;
+use plimsoll_protocol::preemption::run_with_check;
 use plimsoll_protocol::{Result, bail, error};
 use tokio::sync::oneshot;
 
@@ -62,13 +64,18 @@ pub fn release_cpu() {
     }
 }
 
+/// Like [`Task::yield_cpu`] for the calling task, from within an expression. No other task runs on its thread
+/// meanwhile, since the expression may be using the thread's state.
+pub fn preempt_task() -> Result<()> {
+    CURRENT_TASK.with_borrow(Clone::clone).map_or(Ok(()), |task| task.offer_cpu(false))
+}
+
 /// The tasks of one execution, which share its memory account, priority and cancellation.
 pub struct TaskGroup {
     pub memory: QueryMemory,
     priority: Mutex<Priority>,
     is_cancelled: AtomicBool,
     cpu_nanoseconds: AtomicU64,
-    live_task_count: AtomicU64,
     start_time: Instant,
 }
 
@@ -79,7 +86,6 @@ impl TaskGroup {
             priority: Mutex::new(priority),
             is_cancelled: false.into(),
             cpu_nanoseconds: 0.into(),
-            live_task_count: 0.into(),
             start_time: Instant::now(),
         })
     }
@@ -108,8 +114,8 @@ impl TaskGroup {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum TaskKind {
-    /// Reads a split, for a query that was of this class when it was submitted.
-    Scan(QueryClass),
+    /// Reads a split.
+    Scan,
     /// Consumes an exchange, which lets the tasks of other workers release their scratch.
     Drain,
     /// Emits an operator's state.
@@ -311,7 +317,7 @@ fn run_task<T>(
     let task = Rc::new(task);
     let outer_task = CURRENT_TASK.replace(Some(task.clone()));
     task.slice_start_cpu_time.set(read_thread_cpu_time());
-    let notify = job(&task);
+    let notify = run_with_check(preempt_task, || job(&task));
     CURRENT_TASK.set(outer_task);
     let mut state = task.end_slice();
     state.queue.limits.finish_task(&task.spec, task.sequence, scratch);
@@ -387,12 +393,16 @@ impl Task {
 
     /// Returns holding a CPU, after any better task has had its turn.
     pub fn yield_cpu(&self) -> Result<()> {
+        self.offer_cpu(self.spec.kind == TaskKind::Scan)
+    }
+
+    fn offer_cpu(&self, may_nest: bool) -> Result<()> {
         if self.slice_start.get().is_none_or(|start| start.elapsed() >= TIME_SLICE) {
             let had_cpu = self.slice_start.get().is_some();
-            let mut turn = self.requeue(self.end_slice());
+            let mut turn = self.requeue(self.end_slice(), may_nest);
             let is_uninterrupted = had_cpu && matches!(turn, Turn::Own);
             while let Turn::Nested(launch) = turn {
-                turn = run_task(*launch, |_, state| self.requeue(state));
+                turn = run_task(*launch, |_, state| self.requeue(state, may_nest));
             }
             if matches!(turn, Turn::Queued) {
                 self.resumption.wait_for_signal();
@@ -406,14 +416,14 @@ impl Task {
     }
 
     /// Queues for a CPU. If that goes to a task that may run nested, leaves the queue again.
-    fn requeue(&self, mut state: MutexGuard<State>) -> Turn {
+    fn requeue(&self, mut state: MutexGuard<State>, may_nest: bool) -> Turn {
         let is_boosted = self.spec.kind == TaskKind::Drain && self.get_cpu_time() < MAX_BOOST_TIME;
         let (spec, action) = (self.spec.clone(), Action::Resume(self.resumption.clone()));
         state.queue.push(Waiter { spec, sequence: self.sequence, start: None, is_boosted, action });
         let (turn, popped) = match state.queue.pop(Instant::now()) {
             Some((waiter, _)) if waiter.sequence == self.sequence => (Turn::Own, None),
             Some((Waiter { action: Action::Start(job), spec, sequence, .. }, Some(scratch)))
-                if self.can_nest(&spec) =>
+                if may_nest && self.can_nest(&spec) =>
             {
                 state.queue.remove(self.sequence);
                 (Turn::Nested((job, Task::new(&self.scheduler, spec, sequence, true), scratch).into()), None)
@@ -424,9 +434,9 @@ impl Task {
         turn
     }
 
-    /// Whether this task may wait for all of another. No drain depends on a scan, so the wait ends.
+    /// Whether this scan may wait for all of another task. No drain depends on a scan, so the wait ends.
     fn can_nest(&self, other: &TaskSpec) -> bool {
-        matches!((self.spec.kind, other.kind), (TaskKind::Scan(_), TaskKind::Drain))
+        other.kind == TaskKind::Drain
             && other.task_group.get_priority() <= self.spec.task_group.get_priority()
     }
 

@@ -139,7 +139,6 @@ mod tests {
     use crate::scheduler::{MAX_SHORT_CPU_TIME, TaskKind};
 
     const MIB: usize = 1 << 20;
-    const LONG_SCAN: TaskKind = TaskKind::Scan(QueryClass::Long);
 
     fn submit(
         queue: &mut Queue<&'static str>,
@@ -168,9 +167,9 @@ mod tests {
     #[test]
     fn runs_drains_first_and_then_by_deadline() {
         let mut queue = Queue::new(3, 64 * MIB);
-        submit(&mut queue, "late scan", QueryClass::Long, 2, LONG_SCAN, MIB);
-        submit(&mut queue, "latest scan", QueryClass::Long, 3, LONG_SCAN, MIB);
-        submit(&mut queue, "early scan", QueryClass::Long, 1, LONG_SCAN, MIB);
+        submit(&mut queue, "late scan", QueryClass::Long, 2, TaskKind::Scan, MIB);
+        submit(&mut queue, "latest scan", QueryClass::Long, 3, TaskKind::Scan, MIB);
+        submit(&mut queue, "early scan", QueryClass::Long, 1, TaskKind::Scan, MIB);
         submit(&mut queue, "drain", QueryClass::Long, 4, TaskKind::Drain, MIB);
         let names: Vec<_> = std::iter::from_fn(|| pop_name(&mut queue)).collect();
         assert_eq!(names, ["drain", "early scan", "late scan"]);
@@ -213,7 +212,7 @@ mod tests {
     #[test]
     fn starts_a_short_scan_before_the_suspended_scan_of_an_underestimated_query() {
         for (cpu_time, expected_name) in [(Duration::ZERO, "earlier"), (2 * MAX_SHORT_CPU_TIME, "later")] {
-            let (mut queue, kind) = (Queue::new(1, 64 * MIB), TaskKind::Scan(QueryClass::Short));
+            let (mut queue, kind) = (Queue::new(1, 64 * MIB), TaskKind::Scan);
             submit(&mut queue, "earlier", QueryClass::Short, 0, kind, MIB);
             submit(&mut queue, "later", QueryClass::Short, 1, kind, MIB);
             let (waiter, _) = queue.pop(Instant::now()).unwrap();
@@ -231,8 +230,8 @@ mod tests {
     #[test]
     fn keeps_scratch_for_draining_while_scans_wait_for_credit() {
         let mut queue = Queue::new(2, 10 * MIB);
-        submit(&mut queue, "first scan", QueryClass::Long, 0, LONG_SCAN, 5 * MIB);
-        submit(&mut queue, "second scan", QueryClass::Long, 1, LONG_SCAN, 5 * MIB);
+        submit(&mut queue, "first scan", QueryClass::Long, 0, TaskKind::Scan, 5 * MIB);
+        submit(&mut queue, "second scan", QueryClass::Long, 1, TaskKind::Scan, 5 * MIB);
         assert_eq!([pop_name(&mut queue), pop_name(&mut queue)], [Some("first scan"), None]);
         assert!(queue.is_starved());
         submit(&mut queue, "drain", QueryClass::Long, 2, TaskKind::Drain, 4 * MIB);

@@ -10,6 +10,7 @@ use std::cell::{LazyCell, RefCell};
 use std::ops::Range;
 use std::str::Chars;
 
+use plimsoll_protocol::preemption::{CHECK_STEP_COUNT, report_steps};
 use plimsoll_protocol::{Result, bail};
 
 use self::pattern::Pattern;
@@ -99,6 +100,7 @@ pub fn clear_pattern_cache() {
 #[inline]
 fn apply_pattern<T>(row: &Row, flags: &str, apply: impl FnOnce(&Pattern) -> Result<T>) -> Result<T> {
     let (pattern, letter_blocks) = (row.get_text(1), LazyCell::new(|| find_letter_blocks(row.get_text(0))));
+    report_steps(row.get_text(0).len() * pattern.len())?;
     CACHE.with_borrow_mut(|cache| {
         match cache.iter().position(|cached| {
             cached.pattern == pattern
@@ -108,6 +110,7 @@ fn apply_pattern<T>(row: &Row, flags: &str, apply: impl FnOnce(&Pattern) -> Resu
             Some(0) => {}
             Some(index) => cache[..=index].rotate_right(1),
             None => {
+                report_steps(CHECK_STEP_COUNT)?;
                 cache.truncate(CACHED_PATTERN_COUNT - 1);
                 let regex = Pattern::compile(pattern, flags, *letter_blocks)?;
                 cache
@@ -244,6 +247,7 @@ fn replace_matches(
                 continue;
             }
             output.push_str(&text[copied_end..found.start])?;
+            report_steps(row.get_text(2).len())?;
             copied_end = found.end;
             let (mut rest, groups) =
                 (row.get_text(2), LazyCell::new(|| regex.find_groups(text, found.clone())));

@@ -9,6 +9,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::HashMap;
 use std::ops::Range;
 
+use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Error, Result, bail, error};
 use regex_automata::meta::{Config, Regex};
 use regex_automata::nfa::thompson::WhichCaptures;
@@ -121,6 +122,7 @@ impl Pattern {
     }
 
     pub fn find_match(&self, text: &str, start: usize) -> Result<Option<Range<usize>>> {
+        report_steps(text.len() - start)?;
         let Some(found) = self.regex.find(Input::new(text).range(start..)) else { return Ok(None) };
         let Some(root) = &self.root else { return Ok(Some(found.range())) };
         let end =
@@ -189,6 +191,7 @@ impl Pattern {
         range: Range<usize>,
         is_shortest: bool,
     ) -> Result<Option<usize>> {
+        report_steps(range.len())?;
         let input = Input::new(text).range(range).anchored(Anchored::Yes).earliest(is_shortest);
         Ok(self.get_program(expression)?.search_half(&input).map(|end| end.offset()))
     }

@@ -1,0 +1,18 @@
+# H3: a cancelled expression kept computing
+
+**Found by** the memory tester (a model). After 57014, `md5(repeat(label, 240000))` in a filter or one quadratic `regexp_count` kept
+its CPU and reservations for hours. Two such statements without a table blocked `SELECT 1`.
+
+**Cause.** Tasks yielded and saw cancellations only between batches, and a batch or a single row can cost any amount.
+
+**Fix.** `plimsoll_protocol::preemption`: kernels report their work, and every 65,536 steps the thread's check runs. A worker's task
+yields and sees its cancellation there, a branch of a shared pass also its member's, and a planning thread calls `check_budget`.
+Each kernel call reports, as do rows with a constant string, and the loops of regular expressions, `LIKE`, `translate` and the trims.
+Pruning by partition values runs on an I/O thread, so it gives up after 32 checks and leaves the predicate to the scan.
+
+A task that is suspended inside an expression runs no drain on its thread, because the pattern cache is borrowed.
+
+**Left.** One search of the `regex` crates cannot be interrupted. It is linear in the text, but a text of megabytes and a pattern of
+thousands of states can take minutes.
+
+**Test.** `tests/test_costly_queries.py::test_costly_expression_yields_and_stops`.

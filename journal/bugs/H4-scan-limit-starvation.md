@@ -1,0 +1,15 @@
+# H4: costly scans starved the other queries of their class
+
+**Found by** the memory tester (a model). Beside one underestimated medium query, another got no CPU at all.
+
+**Cause.** The limit on live scans counted each by the class that its query had when the split started. A scan keeps its thread
+for its whole split, even after a demotion and while it gets no CPU. The reserve had four threads, for short queries only.
+
+**Fix.** A scan is limited only by the scans of queries that are at present at least as urgent, and by the total. The reserve is open
+to any query that is more urgent than one with a live task, for one drain and one other task, and grows with the pool.
+
+**Cost.** More scans can be suspended at once, within the same total and the same half of the pool. A query in the reserve runs on one lane.
+
+**Left.** Each suspended task keeps its scratch, so enough costly queries still fill the reserve: 17 threads at a cap of 200 MB.
+
+**Tests.** `tests/test_costly_queries.py::test_underestimated_queries_starve_no_other`, and the tests of `worker/src/scheduler/limits.rs`.
