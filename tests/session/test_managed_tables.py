@@ -1,6 +1,7 @@
 """A managed table returns the values that were stored in it, or an error."""
 
 import random
+from pathlib import Path
 
 import psycopg
 
@@ -40,3 +41,20 @@ def test_lost_checksums_fail_the_query(start_cluster, store):
         store.filesystem.delete_file(key)
         with raises_sqlstate("XX001", key.rpartition("/")[2]):
             cluster.execute(QUERY_SQL)
+
+
+def test_infinite_times_of_an_earlier_release_read_as_they_did(start_cluster, store):
+    """7eb0671 wrote the fixture, from a file with the values -infinity, 2026-01-01 and infinity."""
+    fixture = Path(__file__).parent / "infinite_times_store"
+    for path in filter(Path.is_file, fixture.rglob("*")):
+        store.write_object(str(path.relative_to(fixture)), path.read_bytes())
+    with start_cluster(worker_count=1) as cluster:
+        cluster.execute("CREATE TABLE copied AS TABLE periods")
+        for table in ["periods", "copied"]:
+            assert cluster.fetch_rows(f"SELECT day::text, instant::text FROM {table} ORDER BY id") == [
+                ("5877642-06-24 BC", "290309-12-21 19:59:05.224193+00 BC"),
+                ("2026-01-01", "2026-01-01 00:00:00+00"),
+                ("5881580-07-11", "294247-01-10 04:00:54.775807+00"),
+            ]
+            sql = f"SELECT id FROM {table} WHERE day > '3000-01-01' AND moment > '3000-01-01'"
+            assert cluster.fetch_rows(sql) == [(3,)]
