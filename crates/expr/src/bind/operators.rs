@@ -6,7 +6,8 @@ use plimsoll_protocol::{Result, bail};
 
 use super::{Binder, build_equality_key, build_named_call};
 use crate::types::{
-    INTERVAL, MAX_PRECISION, TIMESTAMP, build_decimal_type, get_common_type, get_exact_digits, get_type_name,
+    INTERVAL, MAX_PRECISION, TIMESTAMP, build_decimal_type, build_timestamptz_type, get_common_type,
+    get_exact_digits, get_type_name,
 };
 use crate::values::zone::Zone;
 
@@ -101,8 +102,20 @@ impl Binder<'_> {
                     vec![bind_range(first, second)?, bind_range(second, first)?],
                 ))
             }
-            ("overlaps", [first_start, first_end, second_start, second_end]) => {
-                self.bind_overlaps([first_start, first_end], [second_start, second_end])
+            ("overlaps", [_, _, _, _]) => {
+                let mut known_types = self.list_known_types(&arguments)?;
+                known_types.retain(|data_type| matches!(data_type, Timestamp(..) | Time64(_)));
+                let bound_type =
+                    known_types.iter().try_fold(Null, |left, right| get_common_type(&left, right));
+                let bound_type = bound_type
+                    .filter(|data_type| !data_type.is_null())
+                    .unwrap_or_else(build_timestamptz_type);
+                let bounds = self.coerce_untyped(arguments, &bound_type)?;
+                self.bind_overlaps([&bounds[0], &bounds[1]], [&bounds[2], &bounds[3]])
+            }
+            ("&" | "|" | "#" | "gcd" | "lcm", [_, _]) => {
+                let integer_type = self.list_known_types(&arguments)?.into_iter().find(DataType::is_integer);
+                self.bind_overload(name, self.coerce_untyped(arguments, &integer_type.unwrap_or(Int32))?)
             }
             ("case", _) if arguments.len() % 2 == 1 => self.bind_case(arguments),
             ("simple case", [value, branches @ .., otherwise]) if branches.len() % 2 == 0 => {
@@ -146,6 +159,19 @@ impl Binder<'_> {
             }
             _ => self.bind_overload(name, arguments),
         }
+    }
+
+    /// Gives the quoted literals and NULLs among `arguments` the type `target`.
+    fn coerce_untyped<C: ColumnReference>(
+        &self,
+        arguments: Vec<Expr<C>>,
+        target: &DataType,
+    ) -> Result<Vec<Expr<C>>> {
+        let coerce = |argument| match self.get_known_type(&argument)? {
+            Null => self.coerce(argument, target),
+            _ => Ok(argument),
+        };
+        arguments.into_iter().map(coerce).collect()
     }
 
     /// Gives quoted literals the type text, where nothing else decides.

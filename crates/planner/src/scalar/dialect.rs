@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::syntax::{build_call, negate_if};
-use crate::sql::MAX_NESTING;
+use crate::sql::{MAX_NESTING, clone_unchecked_expr};
 
 /// The operator between a pattern and its escape character, if that is a parameter.
 pub(super) const ESCAPE_OPERATOR: &str = "ESCAPE";
@@ -90,6 +90,42 @@ impl SqlDialect {
         }
         self.is_delegating.set(true);
         parser.parse_prefix()
+    }
+
+    /// Returns `None` if the parser's own rules apply to the operator after `left`.
+    fn parse_operator(parser: &mut Parser, left: &Expr, precedence: u8) -> Result<Option<Expr>, ParserError> {
+        let clone_left = || clone_unchecked_expr(left).map(Box::new);
+        let parse_right = |parser: &mut Parser| parser.parse_subexpr(precedence).map(Box::new);
+        let negated = peek_keyword(parser, 0) == NOT;
+        let start = usize::from(negated);
+        let is_parenthesis = |index| parser.peek_nth_token_ref(index).token == Token::LParen;
+        let expr =
+            if peek_keyword(parser, start) == IN && is_parenthesis(start + 1) && is_parenthesis(start + 2) {
+                (0..start + 2).for_each(|_| parser.advance_token());
+                parse_in_operand(parser, clone_left()?, negated)?
+            } else if is_next_isnull(parser) {
+                parser.advance_token();
+                Expr::IsNull(clone_left()?)
+            } else if is_next_escape_parameter(parser) {
+                parser.advance_token();
+                let op = BinaryOperator::Custom(ESCAPE_OPERATOR.into());
+                Expr::BinaryOp { left: clone_left()?, op, right: parse_right(parser)? }
+            } else if parser.parse_keywords(&[IS, DISTINCT, FROM]) {
+                // sqlparser takes everything to the right as the operand, including AND and OR.
+                Expr::IsDistinctFrom(clone_left()?, parse_right(parser)?)
+            } else if parser.parse_keywords(&[IS, NOT, DISTINCT, FROM]) {
+                Expr::IsNotDistinctFrom(clone_left()?, parse_right(parser)?)
+            } else if parser.parse_keywords(&[NOT, BETWEEN, SYMMETRIC][1 - start..]) {
+                let first = parse_right(parser)?;
+                parser.expect_keyword_is(Keyword::AND)?;
+                negate_if(
+                    negated,
+                    build_call("between symmetric", [*clone_left()?, *first, *parse_right(parser)?]),
+                )
+            } else {
+                return Ok(None);
+            };
+        Ok(Some(expr))
     }
 }
 
@@ -179,49 +215,7 @@ impl Dialect for SqlDialect {
         precedence: u8,
     ) -> Option<Result<Expr, ParserError>> {
         plimsoll_budget::check_budget();
-        let clone_left = || Box::new(left.clone());
-        if is_next_isnull(parser) {
-            parser.advance_token();
-            return Some(Ok(Expr::IsNull(clone_left())));
-        }
-        if is_next_escape_parameter(parser) {
-            parser.advance_token();
-            let op = BinaryOperator::Custom(ESCAPE_OPERATOR.into());
-            let right = parser.parse_subexpr(precedence).map(Box::new);
-            return Some(right.map(|right| Expr::BinaryOp { left: clone_left(), op, right }));
-        }
-        let negated = peek_keyword(parser, 0) == NOT;
-        let start = usize::from(negated);
-        if peek_keyword(parser, start) == IN
-            && [1, 2]
-                .iter()
-                .all(|distance| parser.peek_nth_token_ref(start + distance).token == Token::LParen)
-        {
-            (0..start + 2).for_each(|_| parser.advance_token());
-            return Some(parse_in_operand(parser, clone_left(), negated));
-        }
-        // sqlparser takes everything to the right as the operand, including AND and OR.
-        if parser.parse_keywords(&[IS, DISTINCT, FROM]) {
-            return Some(
-                parser
-                    .parse_subexpr(precedence)
-                    .map(|right| Expr::IsDistinctFrom(clone_left(), Box::new(right))),
-            );
-        }
-        if parser.parse_keywords(&[IS, NOT, DISTINCT, FROM]) {
-            return Some(
-                parser
-                    .parse_subexpr(precedence)
-                    .map(|right| Expr::IsNotDistinctFrom(clone_left(), Box::new(right))),
-            );
-        }
-        let is_negated = parser.parse_keywords(&[NOT, BETWEEN, SYMMETRIC]);
-        (is_negated || parser.parse_keywords(&[BETWEEN, SYMMETRIC])).then(|| {
-            let first = parser.parse_subexpr(precedence)?;
-            parser.expect_keyword_is(Keyword::AND)?;
-            let arguments = [left.clone(), first, parser.parse_subexpr(precedence)?];
-            Ok(negate_if(is_negated, build_call("between symmetric", arguments)))
-        })
+        Self::parse_operator(parser, left, precedence).transpose()
     }
 }
 

@@ -3,8 +3,11 @@
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, SetExpr, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, Expr, SetExpr, Visit, VisitMut, Visitor, VisitorMut,
+};
 use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use plimsoll_protocol::{Error, Result, bail, error};
 
@@ -26,6 +29,10 @@ const MAX_EXPANDED_COLUMN_COUNT: usize = i16::MAX as usize;
 const MAX_LOOKUP_COST: usize = 50_000_000;
 /// Twice what the literals and parameters of a statement can have.
 const MAX_COPIED_TEXT_BYTES: usize = 32 << 20;
+/// Far above [`MAX_EXPRESSION_DEPTH`], because chains of AND and OR are not yet balanced during parsing.
+const MAX_CLONED_DEPTH: usize = 10_000;
+/// The stack for cloning a relation or a set operation, in multiples of that for an expression.
+const RELATION_DEPTH: usize = 10;
 const MAX_CUBE_LENGTH: usize = 12;
 const MAX_ARRAY_DIMENSIONS: usize = 6;
 
@@ -89,7 +96,16 @@ fn check_arithmetic_chains(tokens: &[TokenWithSpan]) -> Result<()> {
 
 /// Also balances chains of AND and of OR, so that they can have any length.
 pub fn check_statement(statement: &mut ast::Statement) -> Result<()> {
-    statement.visit(&mut Checker::default()).break_value().map_or(Ok(()), Err)
+    VisitMut::visit(statement, &mut Checker::default()).break_value().map_or(Ok(()), Err)
+}
+
+/// Clones `expr`, which [`check_statement`] has not seen. The parser builds a chain of any length without recursion,
+/// but cloning it recurses.
+pub fn clone_unchecked_expr(expr: &Expr) -> Result<Expr, ParserError> {
+    match Visit::visit(expr, &mut DepthChecker { depths: vec![] }) {
+        ControlFlow::Continue(()) => Ok(expr.clone()),
+        ControlFlow::Break(()) => Err(ParserError::RecursionLimitExceeded),
+    }
 }
 
 pub fn check_output_count(output_count: usize) -> Result<()> {
@@ -212,6 +228,52 @@ impl VisitorMut for Checker {
     fn post_visit_expr(&mut self, _expr: &mut Expr) -> ControlFlow<Error> {
         self.expression_depth -= 1;
         ControlFlow::Continue(())
+    }
+}
+
+struct DepthChecker {
+    /// The depth at each enclosing node.
+    depths: Vec<usize>,
+}
+
+impl DepthChecker {
+    fn enter_node(&mut self, added_depth: usize) -> ControlFlow<()> {
+        let depth = self.depths.last().unwrap_or(&0) + added_depth;
+        self.depths.push(depth);
+        if depth > MAX_CLONED_DEPTH { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    fn leave_node(&mut self) -> ControlFlow<()> {
+        self.depths.pop();
+        ControlFlow::Continue(())
+    }
+}
+
+impl Visitor for DepthChecker {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        self.enter_node(RELATION_DEPTH * measure_set_operations(&query.body))
+    }
+
+    fn post_visit_query(&mut self, _query: &ast::Query) -> ControlFlow<()> {
+        self.leave_node()
+    }
+
+    fn pre_visit_table_factor(&mut self, _factor: &ast::TableFactor) -> ControlFlow<()> {
+        self.enter_node(RELATION_DEPTH)
+    }
+
+    fn post_visit_table_factor(&mut self, _factor: &ast::TableFactor) -> ControlFlow<()> {
+        self.leave_node()
+    }
+
+    fn pre_visit_expr(&mut self, _expr: &Expr) -> ControlFlow<()> {
+        self.enter_node(1)
+    }
+
+    fn post_visit_expr(&mut self, _expr: &Expr) -> ControlFlow<()> {
+        self.leave_node()
     }
 }
 

@@ -28,7 +28,7 @@ use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
-pub use limits::{MAX_NESTING, MAX_SQL_BYTES};
+pub use limits::{MAX_NESTING, MAX_SQL_BYTES, clone_unchecked_expr};
 use plimsoll_protocol::{Result, bail};
 pub use query::VIEW_MARK;
 pub use scope::{get_subquery, is_volatile_plan};
