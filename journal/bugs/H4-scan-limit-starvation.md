@@ -10,6 +10,6 @@ to any query that is more urgent than one with a live task, for one drain and on
 
 **Cost.** More scans can be suspended at once, within the same total and the same half of the pool. A query in the reserve runs on one lane.
 
-**Left.** Each suspended task keeps its scratch, so enough costly queries still fill the reserve: 17 threads at a cap of 200 MB.
+**Left.** Each suspended task keeps its scratch, so enough costly queries still fill the reserve: 18 threads at a cap of 200 MB.
 
 **Tests.** `tests/test_costly_queries.py::test_underestimated_queries_starve_no_other`, and the tests of `worker/src/scheduler/limits.rs`.

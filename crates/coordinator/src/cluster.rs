@@ -10,11 +10,11 @@ use parking_lot::Mutex;
 use plimsoll_link::{Channel, Link, Listener, encode_message};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::control::{
-    ClusterShape, ConnectionId, Greeting, LEASE_TICK_COUNT, Registration, TICK_INTERVAL,
+    ClusterShape, ConnectionId, Greeting, LEASE_TICK_COUNT, Registration, TICK_INTERVAL, WorkerMessage,
 };
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_store::Store;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -23,6 +23,8 @@ use crate::registry::Registry;
 use crate::scheduler::{
     Directive, Effect, QueueLimits, Scheduler, WORKER_WAIT_TIMEOUT, WorkerInfo, build_no_worker_error,
 };
+
+const SHAPE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct ClusterConfig {
     /// The address to which workers connect.
@@ -74,7 +76,6 @@ pub(crate) struct Shared {
     address: SocketAddr,
     /// One instant, and the time since the Unix epoch at that instant.
     clock_origin: (Instant, Duration),
-    worker_registered: Notify,
 }
 
 impl Shared {
@@ -110,7 +111,6 @@ impl Cluster {
             store,
             address: listener.get_address(),
             clock_origin: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
-            worker_registered: Notify::new(),
         });
         tokio::spawn(serve_workers(Arc::downgrade(&shared), listener));
         Ok(Self { shared })
@@ -128,18 +128,18 @@ impl Cluster {
         self.shared.update_state(|state, _| state.scheduler.list_workers())
     }
 
-    /// Returns the shape that a new query would be planned for. It waits briefly if no worker is usable.
+    /// Returns the shape that a new query would be planned for. If no worker is usable, it waits as long as a query.
     pub async fn get_shape(&self) -> Result<ClusterShape> {
-        let wait_for_shape = async {
-            loop {
-                let registered = self.shared.worker_registered.notified();
-                if let Some(shape) = self.shared.update_state(|state, _| state.scheduler.get_shape()) {
-                    return shape;
-                }
-                registered.await;
+        let deadline = Instant::now() + WORKER_WAIT_TIMEOUT;
+        loop {
+            match self.shared.update_state(|State { scheduler, .. }, _| {
+                (scheduler.get_shape(), scheduler.has_worker_wait_expired())
+            }) {
+                (Some(shape), _) => return Ok(shape),
+                (None, true) if Instant::now() >= deadline => return Err(build_no_worker_error()),
+                (None, _) => tokio::time::sleep(SHAPE_POLL_INTERVAL).await,
             }
-        };
-        timeout(WORKER_WAIT_TIMEOUT, wait_for_shape).await.map_err(|_| build_no_worker_error())
+        }
     }
 }
 
@@ -184,8 +184,9 @@ async fn serve_worker(
         state.connections.insert(connection, (sender, closed.clone().drop_guard()));
         state.scheduler.add_worker(connection, registration, now);
     });
-    cluster.upgrade()?.worker_registered.notify_waiters();
     let exchange = channel.run(frames, |message| {
+        // A long message from the worker delays its answers too.
+        let message = message.unwrap_or(WorkerMessage::Receiving);
         if let Some(shared) = cluster.upgrade() {
             shared.update_state(|state, now| state.scheduler.handle_message(connection, message, now));
         }

@@ -1,8 +1,9 @@
 //! The messages on the connection that each worker keeps open to each coordinator.
 //!
 //! The connection is the lease. Each side closes it after [`LEASE_TICK_COUNT`] of its own ticks without a
-//! heartbeat, and both then drop every execution that was requested on it. Counting ticks instead of reading a
-//! clock means that a process that was paused does not blame its peers for the pause.
+//! heartbeat, or progress of the messages that delay it. Both then drop every execution that was requested on it.
+//! Counting ticks instead of reading a clock means that a process that was paused does not blame its peers for
+//! the pause.
 //!
 //! ```text
 //! coordinator                       worker
@@ -44,6 +45,8 @@ pub struct SlotRequest {
     pub estimated_memory_bytes: u64,
     /// A worker runs at most one such execution at a time.
     pub is_isolated: bool,
+    /// The query had a slot before a fault. It goes before all other requests, and needs room only for its minimum.
+    pub is_restart: bool,
 }
 
 /// What all workers of an execution need in order to run it. Each finds its own partition in `peers`.
@@ -78,6 +81,8 @@ pub struct Registration {
     /// The other workers that it has memory to be connected to.
     pub max_peer_count: u64,
     pub has_input_cache: bool,
+    /// Whether its last connection to this coordinator ended while the coordinator was still sending heartbeats.
+    pub was_reset: bool,
     pub cluster_time: Duration,
     pub status: WorkerStatus,
 }
@@ -118,6 +123,8 @@ pub enum WorkerMessage {
         cluster_time: Duration,
         status: WorkerStatus,
     },
+    /// Stands in for the answer to a heartbeat that is queued behind messages which are still arriving.
+    Receiving,
     /// Sent between heartbeats if a flag of the status changes.
     Status(WorkerStatus),
     Speeds(Speeds),

@@ -63,11 +63,11 @@ impl Scheduler {
         let shape = self.get_shape();
         let Some(query) = self.queries.get_mut(&query_id) else { return Ok(()) };
         let client_ids = identify_clients(&query.submission, &plan);
-        let Phase::Planning { worker_count } = query.phase else {
+        let Phase::Planning { shape: planned_shape } = query.phase else {
             unreachable!("a plan answers a directive")
         };
         let estimated_cpu_time =
-            query.plan.insert(Plan::new(plan, worker_count, sharing_keys)).get_estimated_cpu_time();
+            query.plan.insert(Plan::new(plan, planned_shape, sharing_keys)).get_estimated_cpu_time();
         self.arrival_count += 1;
         if query.priority_state.is_some() {
             self.place_query(query_id, now);
@@ -114,9 +114,11 @@ impl Scheduler {
             return;
         }
         let usable = self.membership.list_usable();
+        let shape = self.membership.get_shape(&usable);
         for query_id in self.find_queries(|query| match (&query.phase, &query.plan, &query.placement) {
             (Phase::Requesting { .. }, Some(plan), Some(placement)) => {
-                !plan.suits_workers(usable.len())
+                !plan.suits_workers(shape)
+                    || placement.is_restart != self.is_restart_urgent(query)
                     || placement.is_isolated != query.needs_isolation(now)
                     || placement
                         .connections
@@ -130,18 +132,17 @@ impl Scheduler {
         self.dispatch_queued(now);
     }
 
+    pub(super) fn get_worker_wait_timeout(&self) -> Duration {
+        if self.membership.has_stalled_worker() { STALLED_WORKER_WAIT_TIMEOUT } else { WORKER_WAIT_TIMEOUT }
+    }
+
     /// Fails the queries that have waited long enough for the cluster to have a usable worker.
     pub(super) fn expire_unplaceable(&mut self, now: Duration) {
         self.workerless_duration = match self.get_shape() {
             Some(_) => Duration::ZERO,
             None => self.workerless_duration + TICK_INTERVAL,
         };
-        let timeout = if self.membership.has_stalled_worker() {
-            STALLED_WORKER_WAIT_TIMEOUT
-        } else {
-            WORKER_WAIT_TIMEOUT
-        };
-        if self.workerless_duration < timeout {
+        if !self.has_worker_wait_expired() {
             return;
         }
         for query_id in
@@ -158,22 +159,22 @@ impl Scheduler {
     /// Asks for slots, or first waits for a retry's turn, for workers, or for a plan that suits them.
     pub(super) fn place_query(&mut self, query_id: QueryId, now: Duration) {
         let usable = self.membership.list_usable();
+        let shape = self.membership.get_shape(&usable);
         let query = self.queries.get_mut(&query_id).expect("a placed query exists");
         let is_delayed = query.is_retry_delayed(now);
         let is_rejoin_expected = query.restart.pending.as_ref().is_some_and(|restart| {
             now < restart.failed_at + REJOIN_WAIT_TIMEOUT && usable.len() * 2 < restart.failed_width
         });
-        if query.is_group() && query.plan.as_ref().is_some_and(|plan| !plan.suits_workers(usable.len())) {
+        if query.is_group() && query.plan.as_ref().is_some_and(|plan| !plan.suits_workers(shape)) {
             self.arrival_count += 1;
             return self.list_members(query_id).into_iter().for_each(|member| self.place_query(member, now));
         }
-        let Some(shape) = self.membership.get_shape(&usable).filter(|_| !is_rejoin_expected && !is_delayed)
-        else {
+        let Some(shape) = shape.filter(|_| !is_rejoin_expected && !is_delayed) else {
             let placement = query.placement.take();
             self.set_phase(query_id, if is_delayed { Phase::AwaitingRetry } else { Phase::AwaitingWorkers });
             return self.release_slots(placement);
         };
-        match query.plan.as_ref().filter(|plan| plan.suits_workers(usable.len())) {
+        match query.plan.as_ref().filter(|plan| plan.suits_workers(Some(shape))) {
             Some(plan) => {
                 let connections = self.membership.choose_workers(&usable, plan.width);
                 if let Err(error) = self.request_slots(query_id, connections, now) {
@@ -181,7 +182,7 @@ impl Scheduler {
                 }
             }
             None => {
-                self.set_phase(query_id, Phase::Planning { worker_count: usable.len() });
+                self.set_phase(query_id, Phase::Planning { shape });
                 self.effects.push(Effect::Direct(query_id, Directive::Plan(shape)));
             }
         }
@@ -193,6 +194,7 @@ impl Scheduler {
         connections: Vec<ConnectionId>,
         now: Duration,
     ) -> Result<()> {
+        let is_restart = self.is_restart_urgent(&self.queries[&query_id]);
         let query = self.queries.get_mut(&query_id).expect("a placed query exists");
         let (Some(plan), Some(priority)) = (&query.plan, query.get_priority()) else {
             unreachable!("a planned query is placed only after it has left the queue");
@@ -214,14 +216,25 @@ impl Scheduler {
         let execution_id = ExecutionId((query_id.0 as u64).wrapping_add(query.placement_count.into()));
         let estimated_memory_bytes = plan.decoded.estimated_memory_bytes;
         let is_isolated = query.needs_isolation(now);
-        let request =
-            SlotRequest { execution_id, priority, minimum_bytes, estimated_memory_bytes, is_isolated };
+        let request = SlotRequest {
+            execution_id,
+            priority,
+            minimum_bytes,
+            estimated_memory_bytes,
+            is_isolated,
+            is_restart,
+        };
         self.effects.push(Effect::Send(connections.clone(), CoordinatorMessage::Request(request)));
         self.query_ids.insert(execution_id, query_id);
         let phase = Phase::Requesting { is_granted: vec![false; connections.len()], granted_count: 0 };
         let partitions = connections.iter().copied().zip(0..).collect();
-        let previous =
-            query.placement.replace(Placement { execution_id, connections, partitions, is_isolated });
+        let previous = query.placement.replace(Placement {
+            execution_id,
+            connections,
+            partitions,
+            is_isolated,
+            is_restart,
+        });
         self.set_phase(query_id, phase);
         self.release_slots(previous);
         Ok(())

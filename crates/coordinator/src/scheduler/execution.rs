@@ -104,7 +104,7 @@ impl Scheduler {
             query.statistics = query.build_statistics(now);
             query.statistics.attempt_count += 1;
             query.statistics.shared_with_count = members.len() as u32 - 1;
-            query.restart.pending = None;
+            query.restart.answered = query.restart.pending.take();
             query.placement_count += u32::from(query_id != unit_id);
             results[member_index] = Some((
                 AttemptId { query_id, attempt: query.placement_count },

@@ -68,7 +68,7 @@ impl Scheduler {
             Vec::from_iter(units.iter().filter_map(|(unit_id, _)| Some(&self.queries[&(*unit_id)?])));
         let Some(first) = present.first() else { return false };
         let (mut group, shape) = (Query::new(first.submission.clone(), now), request.shape);
-        let mut plan = Plan::new(plan, shape.worker_count as usize, Default::default());
+        let mut plan = Plan::new(plan, shape, Default::default());
         for unit in present {
             plan.sharing_keys.extend(unit.plan.iter().flat_map(|plan| &plan.sharing_keys));
             deadline = unit.get_priority().map_or(deadline, |priority| priority.deadline.min(deadline));
@@ -102,7 +102,10 @@ impl Scheduler {
             members.into_iter().enumerate().filter_map(|(index, id)| Some((index, id?)))
         {
             let query = self.queries.get_mut(&query_id).expect("a member exists");
-            query.statistics.attempt_count -= u32::from(!query.is_waiting());
+            if !query.is_waiting() {
+                query.statistics.attempt_count -= 1;
+                query.restart.pending = query.restart.answered.take();
+            }
             query.statistics.shared_with_count = 0;
             self.set_phase(query_id, Phase::Grouped { group_id, member_index, is_running: false });
         }
@@ -141,6 +144,7 @@ impl Scheduler {
         for query_id in members {
             let query = self.queries.get_mut(&query_id).expect("a member exists");
             query.merging.max_member_count = 1;
+            query.restart.answered = None;
             query
                 .priority_state
                 .iter_mut()

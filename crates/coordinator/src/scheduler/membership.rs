@@ -10,17 +10,11 @@ use plimsoll_protocol::partition_map::{FULL_WEIGHT, Weight};
 use plimsoll_protocol::speed::Speeds;
 use serde::Serialize;
 
+use super::faults::{FaultKind, FaultLog};
 use super::speed::{Rates, SpeedMonitor, compute_median_rates};
 
 /// A worker is *unresponsive* once a heartbeat has been unanswered for this many ticks. Its lease still holds.
 const UNRESPONSIVE_TICK_COUNT: u64 = 4;
-/// How long a fault or a slow resource first keeps a worker out of new executions.
-const FAULT_EXCLUSION: Duration = Duration::from_secs(8);
-const SLOW_EXCLUSION: Duration = Duration::from_secs(30);
-/// If it recurs within `RECURRENCE_WINDOW` of the exclusion's end, the next lasts this many times as long.
-const EXCLUSION_FACTOR: u32 = 4;
-const RECURRENCE_WINDOW: Duration = Duration::from_secs(120);
-const MAX_EXCLUSION: Duration = Duration::from_secs(960);
 /// How long a lost worker stays listed.
 const LOST_RETENTION: Duration = Duration::from_secs(600);
 
@@ -67,18 +61,11 @@ struct Member {
     speed: SpeedMonitor,
 }
 
-struct Fault {
-    reported_at: Duration,
-    duration: Duration,
-    is_active: bool,
-    kind: FaultKind,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum FaultKind {
-    /// Queries can still finish on the worker.
-    Slowness,
-    Failure,
+struct LostWorker {
+    info: WorkerInfo,
+    /// When it leaves the list.
+    expiry_time: Duration,
+    speed: SpeedMonitor,
 }
 
 impl Member {
@@ -113,15 +100,15 @@ impl Member {
 pub struct Membership {
     members: BTreeMap<ConnectionId, Member>,
     connections: BTreeMap<WorkerId, ConnectionId>,
-    /// Each lost worker, with the time at which it leaves the list.
-    lost: BTreeMap<WorkerId, (WorkerInfo, Duration)>,
-    /// Each (reporter, peer) pair that could not talk. Any other fault pairs a worker with itself.
-    faults: BTreeMap<(ConnectionId, ConnectionId), Fault>,
+    lost: BTreeMap<WorkerId, LostWorker>,
+    faults: FaultLog,
     /// As of the last tick.
     median_rates: Rates,
     tick: u64,
     /// The tick of the last heartbeat.
     heartbeat_tick: u64,
+    /// See [`Self::is_coordinator_suspected`].
+    suspicion_end_tick: u64,
     rotation: usize,
 }
 
@@ -134,29 +121,32 @@ impl Membership {
         &self.members[&connection].registration.peer
     }
 
+    /// A worker that returns keeps its weight and its faults.
     pub fn add_worker(&mut self, connection: ConnectionId, registration: Registration) {
-        self.lost.remove(&registration.peer.worker_id);
+        let speed = self.lost.remove(&registration.peer.worker_id).map(|lost| lost.speed).unwrap_or_default();
         self.connections.insert(registration.peer.worker_id, connection);
         self.members.insert(
             connection,
-            Member {
-                registration,
-                unanswered_tick: None,
-                is_unresponsive: false,
-                speed: SpeedMonitor::default(),
-            },
+            Member { registration, unanswered_tick: None, is_unresponsive: false, speed },
         );
     }
 
     /// Returns the worker, and whether it was healthy until now.
     pub fn remove_worker(&mut self, connection: ConnectionId, now: Duration) -> Option<(Peer, bool)> {
         let member = self.members.remove(&connection)?;
-        let state = WorkerState::Lost;
+        let (state, was_healthy) = (WorkerState::Lost, member.is_healthy());
         let info =
             WorkerInfo { state, rss_bytes: 0, reserved_bytes: 0, spill_bytes: 0, ..member.build_info(false) };
         self.connections.remove(&info.worker_id);
-        self.lost.insert(info.worker_id, (info, now + LOST_RETENTION));
-        Some((member.registration.peer.clone(), member.is_healthy()))
+        self.lost.insert(
+            info.worker_id,
+            LostWorker { info, expiry_time: now + LOST_RETENTION, speed: member.speed },
+        );
+        Some((member.registration.peer, was_healthy))
+    }
+
+    pub fn is_draining(&self, connection: ConnectionId) -> bool {
+        self.members.get(&connection).is_some_and(|member| member.registration.status.is_draining)
     }
 
     pub fn has_member(&self, connection: ConnectionId) -> bool {
@@ -175,10 +165,18 @@ impl Membership {
         let previous = (member.is_healthy(), member.registration.status.is_occupied);
         member.registration.status = status;
         if let Some(tick) = tick {
-            member.unanswered_tick = (tick < self.heartbeat_tick).then_some(tick + 1);
+            let unanswered_tick = member.unanswered_tick.unwrap_or(0).max(tick + 1);
+            member.unanswered_tick = (tick < self.heartbeat_tick).then_some(unanswered_tick);
             member.is_unresponsive &= member.count_unanswered_ticks(self.tick) >= UNRESPONSIVE_TICK_COUNT;
         }
         previous != (member.is_healthy(), status.is_occupied)
+    }
+
+    /// Restarts the timeout of a heartbeat that other messages delay. Returns whether the worker was unresponsive.
+    pub fn record_progress(&mut self, connection: ConnectionId) -> bool {
+        let member = self.members.get_mut(&connection).expect("a message comes from a member");
+        member.unanswered_tick = member.unanswered_tick.and(Some(self.tick));
+        std::mem::take(&mut member.is_unresponsive)
     }
 
     /// If the worker has become an outlier, records that as a fault and returns the name of its slow resource.
@@ -190,33 +188,29 @@ impl Membership {
     ) -> Option<&'static str> {
         let resource =
             self.members.get_mut(&connection)?.speed.record_speeds(speeds, self.median_rates, now)?;
-        self.exclude_pair((connection, connection), FaultKind::Slowness, now);
+        let worker_id = self.get_peer(connection).worker_id;
+        self.faults.record_fault([worker_id; 2], FaultKind::Slowness, now);
         Some(resource)
     }
 
     pub fn record_fault(&mut self, reporter: ConnectionId, peer: ConnectionId, now: Duration) {
-        self.exclude_pair((reporter, peer), FaultKind::Failure, now);
+        let pair = [reporter, peer].map(|connection| self.get_peer(connection).worker_id);
+        self.faults.record_fault(pair, FaultKind::Failure, now);
     }
 
-    fn exclude_pair(&mut self, pair: (ConnectionId, ConnectionId), kind: FaultKind, now: Duration) {
-        let min_duration = if kind == FaultKind::Slowness { SLOW_EXCLUSION } else { FAULT_EXCLUSION };
-        let earlier_faults = [pair, (pair.1, pair.0)].into_iter().filter_map(|pair| self.faults.get(&pair));
-        let duration = earlier_faults
-            .map(|fault| fault.duration * if fault.is_active { 1 } else { EXCLUSION_FACTOR })
-            .fold(min_duration, Duration::max)
-            .min(MAX_EXCLUSION);
-        self.faults.insert(pair, Fault { reported_at: now, duration, is_active: true, kind });
-    }
-
-    /// Returns the connections whose lease has expired, and those that are unresponsive.
-    pub fn advance_tick(&mut self, now: Duration) -> (Vec<ConnectionId>, Vec<ConnectionId>) {
+    /// Returns the connections whose lease has expired, and those that are unresponsive. Faults since
+    /// `retention_time` are remembered, however old they are.
+    pub fn advance_tick(
+        &mut self,
+        now: Duration,
+        retention_time: Duration,
+    ) -> (Vec<ConnectionId>, Vec<ConnectionId>) {
         self.tick += 1;
-        self.faults.retain(|_, fault| {
-            fault.is_active = now < fault.reported_at + fault.duration;
-            now < fault.reported_at + fault.duration + RECURRENCE_WINDOW
-        });
+        let is_known =
+            |worker_id: &_| self.connections.contains_key(worker_id) || self.lost.contains_key(worker_id);
+        self.faults.expire_faults(now, retention_time, is_known);
         self.median_rates = compute_median_rates(self.members.values().map(|member| &member.speed), now);
-        self.lost.retain(|_, (_, expiry)| now < *expiry);
+        self.lost.retain(|_, lost| now < lost.expiry_time);
         let (mut expired, mut unresponsive) = (Vec::new(), Vec::new());
         for (&connection, member) in &mut self.members {
             if member.count_unanswered_ticks(self.tick) >= LEASE_TICK_COUNT.into() {
@@ -225,6 +219,9 @@ impl Membership {
                 member.is_unresponsive = true;
                 unresponsive.push(connection);
             }
+        }
+        if unresponsive.len() * 2 > self.members.len() - expired.len() {
+            self.suspicion_end_tick = self.tick + UNRESPONSIVE_TICK_COUNT;
         }
         (expired, unresponsive)
     }
@@ -239,9 +236,10 @@ impl Membership {
         })
     }
 
-    /// If most workers seem unresponsive, the fault is probably the coordinator's own.
-    pub fn is_mostly_unresponsive(&self) -> bool {
-        self.members.values().filter(|member| member.is_unresponsive).count() * 2 > self.members.len()
+    /// If most workers seem unresponsive, the fault is probably the coordinator's own. When that ends, they do not
+    /// all answer at once, so the rest get a new timeout.
+    pub fn is_coordinator_suspected(&self) -> bool {
+        self.tick < self.suspicion_end_tick
     }
 
     pub fn has_stalled_worker(&self) -> bool {
@@ -257,7 +255,7 @@ impl Membership {
     }
 
     pub fn list_workers(&self) -> Vec<WorkerInfo> {
-        let lost = self.lost.values().map(|(info, _)| info.clone());
+        let lost = self.lost.values().map(|lost| lost.info.clone());
         let reliable = self.list_reliable();
         let build_info = |(connection, member): (_, &Member)| {
             member.build_info(reliable.binary_search(connection).is_ok())
@@ -277,34 +275,13 @@ impl Membership {
     }
 
     /// Returns the healthy workers, less enough of them that no reported fault lies within the rest.
-    ///
-    /// At least half stay, because a fault that so many workers share is not theirs. The newest fault therefore
-    /// goes first, and slowness last. Of its two workers, the one in more reports is left out, and on a tie the one
-    /// that was reported.
     fn list_reliable(&self) -> Vec<ConnectionId> {
         let healthy = self.members.iter().filter(|(_, member)| member.is_healthy());
-        let mut usable: Vec<_> = healthy.map(|(connection, _)| *connection).collect();
-        for _ in 0..usable.len() / 2 {
-            let mut scores = BTreeMap::<ConnectionId, (u32, u32)>::new();
-            let is_usable = |connection| usable.binary_search(connection).is_ok();
-            let faults = self.faults.iter().filter(|((reporter, peer), fault)| {
-                fault.is_active && is_usable(reporter) && is_usable(peer)
-            });
-            let Some(((reporter, peer), _)) =
-                faults.clone().max_by_key(|(_, fault)| (fault.kind, fault.reported_at))
-            else {
-                break;
-            };
-            for ((reporter, peer), _) in faults {
-                scores.entry(*reporter).or_default().0 += 1;
-                let (report_count, reported_count) = scores.entry(*peer).or_default();
-                *report_count += 1;
-                *reported_count += 1;
-            }
-            let excluded = *std::cmp::max_by_key(reporter, peer, |connection| scores[connection]);
-            usable.retain(|connection| *connection != excluded);
-        }
-        usable
+        let excluded = self.faults.list_excluded(healthy.clone().count(), |worker_id| {
+            self.find_connection(worker_id).is_some_and(|connection| self.members[&connection].is_healthy())
+        });
+        let reliable = healthy.filter(|(_, member)| !excluded.contains(&member.registration.peer.worker_id));
+        reliable.map(|(connection, _)| *connection).collect()
     }
 
     /// Describes `workers` by the smallest of them. Returns `None` if there are none.

@@ -105,7 +105,7 @@ impl Query {
     /// Whether the execution is expected to keep the bottleneck of its kind of query busy on all workers.
     fn is_saturating(&self) -> bool {
         matches!((&self.phase, &self.plan), (Phase::Running(execution), Some(plan))
-            if execution.driver.is_reading() && !execution.stragglers.is_occupying() && plan.width == plan.worker_count)
+            if execution.driver.is_reading() && !execution.stragglers.is_occupying() && plan.width == plan.shape.worker_count as usize)
     }
 }
 
@@ -113,9 +113,9 @@ impl Scheduler {
     /// Starts the most urgent unit that has all its slots and nothing to wait for, and returns whether there was one.
     /// The units that it passes over wait for a compatible execution or for a merge.
     pub(super) fn start_next_granted(&mut self, now: Duration) -> bool {
-        for unit_id in self
-            .find_queries(|unit| unit.has_all_grants() || unit.may_share() && unit.has_barely_started(now))
-        {
+        for unit_id in self.find_queries(|unit| {
+            unit.has_all_grants() || unit.may_share() && self.may_stop_for_merge(unit, now)
+        }) {
             let is_waiting = self.queries[&unit_id].may_share()
                 && (self.is_held(unit_id) || self.request_merge(unit_id, now));
             if !is_waiting && self.queries[&unit_id].has_all_grants() {
@@ -126,13 +126,18 @@ impl Scheduler {
         false
     }
 
+    fn may_stop_for_merge(&self, unit: &Query, now: Duration) -> bool {
+        unit.has_barely_started(now) && !self.is_restart_overdue(unit)
+    }
+
     /// Behind a more urgent compatible execution, a unit would hardly progress, and could no longer be merged.
     fn is_held(&self, unit_id: QueryId) -> bool {
         let unit = &self.queries[&unit_id];
+        let may_wait = !unit.is_running() && !self.is_restart_overdue(unit);
         self.queries.values().any(|other| {
             let mut offered = other.merging.pending.iter().flat_map(|(request, _)| &request.units);
             offered.any(|(id, _)| *id == unit_id)
-                || !unit.is_running()
+                || may_wait
                     && (other.is_saturating()
                         || other.merging.is_chosen && matches!(other.phase, Phase::Requesting { .. }))
                     && unit.is_compatible(other)
@@ -147,10 +152,10 @@ impl Scheduler {
             return false;
         }
         let forced_count = if let SharingMode::Forced(count) = leader.submission.sharing { count } else { 0 };
-        let may_yield = !leader.is_running() && !leader.merging.is_chosen;
+        let may_yield = !leader.is_running() && !leader.merging.is_chosen && !self.is_restart_overdue(leader);
         // A leader that must run next would hold up a more urgent unit, which leads a merge of its own.
         let placed = self.find_queries(|unit| {
-            (matches!(unit.phase, Phase::Requesting { .. }) || unit.has_barely_started(now))
+            (matches!(unit.phase, Phase::Requesting { .. }) || self.may_stop_for_merge(unit, now))
                 && leader.is_compatible(unit)
                 && (may_yield || unit.get_priority() >= leader.get_priority())
         });

@@ -12,7 +12,7 @@
 //! A query that is queued, requesting or running may also be [merged](merging) into a [group](groups).
 //!
 //! Only a running query holds anything on the workers. A query that goes back keeps its priority, skips the queue,
-//! and is planned again if the number of usable workers requires it. Invariants:
+//! and is planned again if the usable workers require it. Invariants:
 //!
 //! - Only the latest execution's messages count, and only from the connections on which it was requested.
 //! - Every request is followed by a release, or by the loss of its connection.
@@ -21,6 +21,7 @@
 mod admission;
 mod affinity;
 mod execution;
+mod faults;
 mod groups;
 mod membership;
 mod merging;
@@ -58,6 +59,7 @@ pub use query::{Completion, Submission};
 use query::{Phase, Query};
 use queue::FairQueue;
 pub use queue::QueueLimits;
+use restart::RestartKind;
 pub use splits::{SPLIT_BATCH_LENGTH, SPLIT_TIMER_INTERVAL};
 pub use timeline::TimelineEvent;
 
@@ -139,6 +141,11 @@ impl Scheduler {
         self.membership.get_shape(&self.membership.list_usable())
     }
 
+    /// Whether no worker has been usable for so long that waiting queries fail.
+    pub fn has_worker_wait_expired(&self) -> bool {
+        self.workerless_duration >= self.get_worker_wait_timeout()
+    }
+
     pub fn get_statistics(&self, query_id: QueryId, now: Duration) -> Option<QueryStatistics> {
         let query = self.queries.get(&query_id)?;
         let mut statistics =
@@ -174,20 +181,26 @@ impl Scheduler {
         }
         tracing::info!(address = %registration.peer.exchange_address, registration.pid, "worker registered");
         self.clock.observe_time(registration.cluster_time, now);
+        let (worker_id, was_reset) = (registration.peer.worker_id, registration.was_reset);
         self.membership.add_worker(connection, registration);
+        if self.refund_crash(worker_id) && was_reset {
+            self.membership.record_fault(connection, connection, now);
+        }
         self.revisit_waiting(now);
     }
 
     /// Closes the connection, and restarts the queries that used it.
     pub fn remove_worker(&mut self, connection: ConnectionId, reason: &str, now: Duration) {
+        let kind =
+            if self.membership.is_draining(connection) { RestartKind::Drain } else { RestartKind::Fault };
         let Some((peer, was_healthy)) = self.membership.remove_worker(connection, now) else { return };
         let error = error!(ConnectionFailure, "worker {} was lost: {reason}", peer.exchange_address);
         tracing::info!("{error}");
         self.effects.push(Effect::Close(connection));
         if was_healthy {
-            self.charge_crash(connection, &error, now);
+            self.charge_crash(connection, peer.worker_id, &error, now);
         }
-        self.restart_queries(&[connection], &error, now);
+        self.restart_queries(&[connection], kind, &error, now);
         self.revisit_waiting(now);
     }
 
@@ -200,11 +213,21 @@ impl Scheduler {
                 self.clock.observe_time(cluster_time, now);
                 self.handle_status(connection, Some(tick), status, now);
             }
+            WorkerMessage::Receiving => {
+                if self.membership.record_progress(connection) {
+                    self.revisit_waiting(now);
+                }
+            }
             WorkerMessage::Status(status) => self.handle_status(connection, None, status, now),
             WorkerMessage::Speeds(speeds) => {
                 if let Some(resource) = self.membership.record_speeds(connection, speeds, now) {
                     tracing::warn!(address = %self.membership.get_peer(connection).exchange_address, resource, "leaving out a slow worker");
-                    self.avoid_worker(connection, &format!("has a slow {resource}"), now);
+                    self.avoid_worker(
+                        connection,
+                        RestartKind::Slowness,
+                        &format!("has a slow {resource}"),
+                        now,
+                    );
                     self.revisit_waiting(now);
                 }
             }
@@ -216,18 +239,18 @@ impl Scheduler {
     }
 
     pub fn handle_tick(&mut self, now: Duration) {
-        let (expired, unresponsive) = self.membership.advance_tick(now);
+        let (expired, unresponsive) = self.membership.advance_tick(now, self.find_fault_retention_time(now));
         for connection in expired {
             self.remove_worker(connection, "its lease expired", now);
         }
-        if !unresponsive.is_empty() && !self.membership.is_mostly_unresponsive() {
+        if !unresponsive.is_empty() && !self.membership.is_coordinator_suspected() {
             for connection in unresponsive {
                 self.membership.record_fault(connection, connection, now);
-                self.avoid_worker(connection, "does not respond", now);
+                self.avoid_worker(connection, RestartKind::Fault, "does not respond", now);
             }
         }
         for (workers, error) in std::mem::take(&mut self.new_link_failures) {
-            self.restart_queries(&workers, &error, now);
+            self.restart_queries(&workers, RestartKind::Fault, &error, now);
         }
         if let Some(tick) = self.membership.begin_heartbeat(!self.queries.is_empty()) {
             let heartbeat =
@@ -238,6 +261,8 @@ impl Scheduler {
         self.tick_executions(now);
         self.detect_stragglers();
         self.expire_unplaceable(now);
+        self.refund_outlived_crashes();
+        self.expire_restarts(now);
         self.expire_merges(now);
         self.refresh_queued_phases();
         self.revisit_waiting(now);
@@ -257,13 +282,13 @@ impl Scheduler {
 
     /// Moves queries away from a worker for which a fault has just been recorded. The caller then calls
     /// [`Self::revisit_waiting`].
-    fn avoid_worker(&mut self, connection: ConnectionId, symptom: &str, now: Duration) {
+    fn avoid_worker(&mut self, connection: ConnectionId, kind: RestartKind, symptom: &str, now: Duration) {
         let error = error!(
             ConnectionFailure,
             "worker {} {symptom}",
             self.membership.get_peer(connection).exchange_address
         );
-        self.restart_queries(&[connection], &error, now);
+        self.restart_queries(&[connection], kind, &error, now);
     }
 
     /// Returns the query of an execution that is requesting or running.

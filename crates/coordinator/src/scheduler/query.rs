@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use plimsoll_protocol::control::ConnectionId;
+use plimsoll_protocol::control::{ClusterShape, ConnectionId};
 use plimsoll_protocol::execution::{
     AttemptId, ExecutionId, ExecutionMetrics, NodeMetrics, Priority, QueryId, UserPriority,
 };
@@ -46,31 +46,29 @@ pub(super) struct Plan {
     pub encoded: Bytes,
     /// The width of the widest stage.
     pub width: usize,
-    /// The number of workers that it was planned for.
-    pub worker_count: usize,
+    /// The workers that it was planned for.
+    pub shape: ClusterShape,
     /// Queries can share a pass only if they have one of these in common.
     pub sharing_keys: BTreeSet<u64>,
 }
 
 impl Plan {
-    pub fn new(plan: Arc<QueryPlan>, worker_count: usize, sharing_keys: BTreeSet<u64>) -> Self {
+    pub fn new(plan: Arc<QueryPlan>, shape: ClusterShape, sharing_keys: BTreeSet<u64>) -> Self {
         let width = plan.stages.iter().map(|stage| stage.width as usize).max().unwrap_or(1);
-        Self {
-            encoded: plimsoll_link::encode_message(&*plan),
-            decoded: plan,
-            width,
-            worker_count,
-            sharing_keys,
-        }
+        Self { encoded: plimsoll_link::encode_message(&*plan), decoded: plan, width, shape, sharing_keys }
     }
 
     pub fn get_estimated_cpu_time(&self) -> Duration {
         Duration::from_millis(self.decoded.estimated_cpu_ms.min(u32::MAX.into()))
     }
 
-    /// Whether the plan fits on `worker_count` workers, and a new one would not use more of them.
-    pub fn suits_workers(&self, worker_count: usize) -> bool {
-        self.width == worker_count || self.width < worker_count.min(self.worker_count)
+    /// Whether the plan fits on the workers of `shape`, and a new one would not use more of them.
+    pub fn suits_workers(&self, shape: Option<ClusterShape>) -> bool {
+        let Some(ClusterShape { worker_count, thread_count, pool_bytes }) = shape else { return false };
+        let width = self.width as u32;
+        (width == worker_count || width < worker_count.min(self.shape.worker_count))
+            && thread_count == self.shape.thread_count
+            && pool_bytes >= self.shape.pool_bytes
     }
 }
 
@@ -81,6 +79,7 @@ pub(super) struct Placement {
     pub connections: Vec<ConnectionId>,
     pub partitions: BTreeMap<ConnectionId, u32>,
     pub is_isolated: bool,
+    pub is_restart: bool,
 }
 
 pub(super) struct Execution {
@@ -95,7 +94,7 @@ pub(super) struct Execution {
 
 pub(super) enum Phase {
     AwaitingWorkers,
-    Planning { worker_count: usize },
+    Planning { shape: ClusterShape },
     Queued { is_at_user_limit: bool },
     AwaitingRetry,
     Requesting { is_granted: Vec<bool>, granted_count: usize },

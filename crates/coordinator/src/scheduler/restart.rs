@@ -2,12 +2,14 @@
 //!
 //! A *restart* places the query again, with its priority. It is *charged* only if the query may be the cause: if
 //! its storage or a spill disk fails, or a healthy worker crashes while the query is computing. A pause, a cut, a
-//! drain or a slow worker is never charged. After any of these functions, the caller calls
-//! [`Scheduler::revisit_waiting`].
+//! drain or a slow worker is never charged. A closed connection counts as a crash until its worker registers again,
+//! and a crash is charged only until an attempt has got well past it.
+//!
+//! After any of these functions, the caller calls [`Scheduler::revisit_waiting`].
 
 use std::time::Duration;
 
-use plimsoll_protocol::control::ConnectionId;
+use plimsoll_protocol::control::{ConnectionId, TICK_INTERVAL};
 use plimsoll_protocol::execution::{QueryId, WorkerId};
 use plimsoll_protocol::plan::StageId;
 use plimsoll_protocol::sharing::MemberSet;
@@ -21,7 +23,13 @@ const MAX_CHARGE_COUNT: u32 = 4;
 /// A query runs alone after this many charges, which another member of its group may have caused.
 const MAX_SHARED_CHARGE_COUNT: u32 = 2;
 /// Ends a query that takes longer than the time between faults.
-const MAX_ATTEMPT_COUNT: u32 = 16;
+const MAX_FAULT_COUNT: u32 = 16;
+/// After this many restarts for slow workers, a query stays where it is.
+const MAX_MOVE_COUNT: u32 = 3;
+/// After the first of these waits, a restart no longer lets other queries go first. After the second, it fails.
+/// Together with the 15 s that a fault may take to be noticed, that keeps the promised 60 s.
+const OVERDUE_WAIT_DURATION: Duration = Duration::from_secs(15);
+const RESTART_TIMEOUT: Duration = Duration::from_secs(40);
 /// How long a last attempt waits to run without the last attempts of other queries. It then starts regardless.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// The delay before the first retry after a storage error. It doubles with each charge.
@@ -32,28 +40,68 @@ const MAX_STREAK_DURATION: Duration = Duration::from_secs(40);
 const MAX_STREAK_GAP: Duration = Duration::from_secs(12);
 /// A crash is charged to the queries that were computing on the worker this recently.
 const CRASH_WINDOW: Duration = Duration::from_secs(2);
+/// A crash was not a query's doing once an attempt has got twice as far, and this much further.
+const CRASH_MARGIN: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct RestartState {
     /// From a restart until the next execution starts.
     pub pending: Option<Restart>,
+    /// The one that the running execution has answered. It is pending again if a merge stops that execution.
+    pub answered: Option<Restart>,
+    fault_count: u32,
+    move_count: u32,
     charge_count: u32,
-    crash_count: u32,
+    /// The crashes among the charges.
+    crashes: Vec<Crash>,
+    /// The CPU time for each thread that the latest execution had used at its last tick.
+    used_duration: Duration,
     /// The worker that a peer could not reach, and when the query last computed. Peers may notice a crash first.
     unreachable: Option<(ConnectionId, Duration)>,
 }
 
+struct Crash {
+    worker_id: WorkerId,
+    used_duration: Duration,
+}
+
+impl RestartState {
+    /// Takes back the charges for the matching crashes. Returns whether there were any.
+    fn refund_crashes(&mut self, predicate: impl Fn(&Crash) -> bool) -> bool {
+        let refund_count = self.crashes.extract_if(.., |crash| predicate(crash)).count();
+        self.charge_count -= refund_count as u32;
+        refund_count > 0
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RestartKind {
+    Fault,
+    /// A worker's `--drain-timeout` has passed. Like slowness, that counts towards no limit that fails a query.
+    Drain,
+    Slowness,
+}
+
 pub(super) struct Restart {
+    kind: RestartKind,
+    /// The time since the failure, counted in ticks, so that it leaves out the coordinator's own pauses.
+    age: Duration,
     pub cause: Error,
     pub failed_at: Duration,
     pub failed_width: usize,
+}
+
+impl Restart {
+    fn is_overdue(&self) -> bool {
+        self.age >= OVERDUE_WAIT_DURATION
+    }
 }
 
 impl Query {
     /// Returns whether a worker has crashed in each attempt but the last. The query then either kills workers, or
     /// has shared them with one that does. Such queries run one at a time, so that only the former fails.
     pub(super) fn needs_isolation(&self, now: Duration) -> bool {
-        self.restart.crash_count == MAX_CHARGE_COUNT - 1
+        self.restart.crashes.len() == MAX_CHARGE_COUNT as usize - 1
             && self
                 .restart
                 .pending
@@ -74,6 +122,50 @@ impl Query {
 }
 
 impl Scheduler {
+    fn has_restart(&self, unit: &Query, predicate: impl Fn(&Restart) -> bool) -> bool {
+        let members = unit.members.iter().flatten().map(|member| &self.queries[member]);
+        members
+            .chain([unit])
+            .any(|query| query.restart.pending.iter().chain(&query.restart.answered).any(&predicate))
+    }
+
+    /// Whether the unit must neither wait for a shared pass nor be stopped for one, because of a member's restart.
+    pub(super) fn is_restart_overdue(&self, unit: &Query) -> bool {
+        self.has_restart(unit, Restart::is_overdue)
+    }
+
+    /// Whether the unit's request goes before all others. After a storage error it first lets them have their turn.
+    pub(super) fn is_restart_urgent(&self, unit: &Query) -> bool {
+        self.has_restart(unit, |restart| restart.cause.kind != ErrorKind::Io || restart.is_overdue())
+    }
+
+    /// Fails the queries whose restart has not started in time.
+    pub(super) fn expire_restarts(&mut self, now: Duration) {
+        for RestartState { pending, answered, .. } in
+            self.queries.values_mut().map(|query| &mut query.restart)
+        {
+            pending.iter_mut().chain(answered).for_each(|restart| restart.age += TICK_INTERVAL);
+        }
+        let has_expired =
+            |restart: &Restart| restart.kind == RestartKind::Fault && restart.age >= RESTART_TIMEOUT;
+        for query_id in self.find_queries(|query| query.restart.pending.as_ref().is_some_and(has_expired)) {
+            let query = &self.queries[&query_id];
+            let Some((restart, reason)) = query.restart.pending.as_ref().zip(self.describe_wait(query))
+            else {
+                continue;
+            };
+            let message =
+                format!("{}; the retry has not started within {RESTART_TIMEOUT:?}: {reason}", restart.cause);
+            self.end_query(query_id, Err(Error::new(restart.cause.kind, message)), now);
+        }
+    }
+
+    /// Returns the time since which faults must be remembered, because a query that one interrupted may meet it again.
+    pub(super) fn find_fault_retention_time(&self, now: Duration) -> Duration {
+        let interrupted = self.queries.values().filter(|query| query.restart.fault_count > 0);
+        interrupted.map(|query| query.submitted_at).fold(now, Duration::min)
+    }
+
     /// Handles the failure that the worker `reporter` reports for a running query.
     pub(super) fn handle_failure(
         &mut self,
@@ -128,7 +220,7 @@ impl Scheduler {
         if is_worker_fault || error.kind == ErrorKind::Io {
             let charged = members.iter().filter(|_| error.kind != ErrorKind::ConnectionFailure);
             charged.for_each(|&member| self.charge_query(member, &error, now));
-            self.restart_members(members, &error, now);
+            self.restart_members(members, RestartKind::Fault, &error, now);
         } else if !query.is_group() || owners.is_power_of_two() && error.kind.is_data_exception() {
             members.into_iter().for_each(|member| self.end_query(member, Err(error.clone()), now));
         } else {
@@ -138,7 +230,13 @@ impl Scheduler {
     }
 
     /// Charges the crash of a worker to the queries that may have caused it.
-    pub(super) fn charge_crash(&mut self, worker: ConnectionId, error: &Error, now: Duration) {
+    pub(super) fn charge_crash(
+        &mut self,
+        worker: ConnectionId,
+        worker_id: WorkerId,
+        error: &Error,
+        now: Duration,
+    ) {
         let find_last_use = |query: &Query| match self.find_unit(query).0 {
             unit @ Query { phase: Phase::Running(execution), .. } if unit.is_running_on(worker) => {
                 Some(execution.last_active_time)
@@ -148,14 +246,39 @@ impl Scheduler {
         for query_id in self.find_queries(|query| {
             !query.is_group() && find_last_use(query).is_some_and(|time| now < time + CRASH_WINDOW)
         }) {
+            let restart = &mut self.queries.get_mut(&query_id).expect("a charged query exists").restart;
+            restart.crashes.push(Crash { worker_id, used_duration: restart.used_duration });
             self.charge_query(query_id, error, now);
+        }
+    }
+
+    /// Takes back the charges for a worker that has turned out to be alive. Returns whether there were any.
+    pub(super) fn refund_crash(&mut self, worker_id: WorkerId) -> bool {
+        let restarts = self.queries.values_mut().map(|query| &mut query.restart);
+        restarts.fold(false, |is_refunded, restart| {
+            is_refunded | restart.refund_crashes(|crash| crash.worker_id == worker_id)
+        })
+    }
+
+    /// Records how far each running query has got, and takes back the charges for the crashes that it is well past.
+    pub(super) fn refund_outlived_crashes(&mut self) {
+        let progress = Vec::from_iter(self.queries.iter().filter_map(|(query_id, query)| {
+            let Query { phase: Phase::Running(execution), plan: Some(plan), .. } = self.find_unit(query).0
+            else {
+                return None;
+            };
+            Some((*query_id, execution.cpu_time / (plan.width as u32 * plan.shape.thread_count)))
+        }));
+        for (query_id, used_duration) in progress {
+            let restart = &mut self.queries.get_mut(&query_id).expect("a running query exists").restart;
+            restart.used_duration = used_duration;
+            restart.refund_crashes(|crash| used_duration > crash.used_duration * 2 + CRASH_MARGIN);
         }
     }
 
     fn charge_query(&mut self, query_id: QueryId, error: &Error, now: Duration) {
         let restart = &mut self.queries.get_mut(&query_id).expect("a charged query exists").restart;
         restart.charge_count += 1;
-        restart.crash_count += u32::from(error.kind == ErrorKind::ConnectionFailure);
         if restart.charge_count == MAX_CHARGE_COUNT {
             let message =
                 format!("{error}; the query has failed {MAX_CHARGE_COUNT} times and is not retried");
@@ -164,8 +287,19 @@ impl Scheduler {
     }
 
     /// Restarts the queries that run on all of `workers`, if one of those is now left out.
-    pub(super) fn restart_queries(&mut self, workers: &[ConnectionId], cause: &Error, now: Duration) {
-        let affected = self.find_queries(|query| workers.iter().all(|worker| query.is_running_on(*worker)));
+    pub(super) fn restart_queries(
+        &mut self,
+        workers: &[ConnectionId],
+        kind: RestartKind,
+        cause: &Error,
+        now: Duration,
+    ) {
+        let mut affected =
+            self.find_queries(|query| workers.iter().all(|worker| query.is_running_on(*worker)));
+        if kind == RestartKind::Slowness {
+            let may_move = |member: &QueryId| self.queries[member].restart.move_count < MAX_MOVE_COUNT;
+            affected.retain(|unit_id| self.list_members(*unit_id).iter().all(may_move));
+        }
         if affected.is_empty() {
             return;
         }
@@ -173,12 +307,12 @@ impl Scheduler {
         if workers.iter().any(|worker| usable.binary_search(worker).is_err()) {
             affected
                 .into_iter()
-                .for_each(|query_id| self.restart_members(self.list_members(query_id), cause, now));
+                .for_each(|query_id| self.restart_members(self.list_members(query_id), kind, cause, now));
         }
     }
 
     /// Each fault after a query's first halves the groups that it joins, so that one fits between two faults.
-    fn restart_members(&mut self, members: Vec<QueryId>, cause: &Error, now: Duration) {
+    fn restart_members(&mut self, members: Vec<QueryId>, kind: RestartKind, cause: &Error, now: Duration) {
         self.arrival_count += 1;
         for &query_id in &members {
             let Some(query) = self.queries.get_mut(&query_id) else { continue };
@@ -187,19 +321,21 @@ impl Scheduler {
             } else if query.statistics.attempt_count > 1 {
                 query.merging.max_member_count = members.len().div_ceil(2);
             }
-            self.restart_query(query_id, cause.clone(), now);
+            self.restart_query(query_id, kind, cause.clone(), now);
         }
     }
 
     /// Does nothing if the query has ended.
-    fn restart_query(&mut self, query_id: QueryId, mut cause: Error, now: Duration) {
+    fn restart_query(&mut self, query_id: QueryId, kind: RestartKind, mut cause: Error, now: Duration) {
         let Some(query) = self.queries.get_mut(&query_id) else { return };
         let attempt_count = query.statistics.attempt_count;
-        if attempt_count == MAX_ATTEMPT_COUNT {
-            cause.message += &format!("; faults have interrupted the query {attempt_count} times");
+        query.restart.move_count += u32::from(kind == RestartKind::Slowness);
+        query.restart.fault_count += u32::from(kind == RestartKind::Fault);
+        if query.restart.fault_count == MAX_FAULT_COUNT {
+            cause.message += &format!("; faults have interrupted the query {MAX_FAULT_COUNT} times");
             return self.end_query(query_id, Err(cause), now);
         }
-        if cause.kind == ErrorKind::ConnectionFailure {
+        if kind == RestartKind::Fault && cause.kind == ErrorKind::ConnectionFailure {
             let streak = self.failure_streak.take().filter(|streak| now < streak.end + MAX_STREAK_GAP);
             let start_time = streak.map_or(now, |streak| streak.start);
             self.failure_streak = Some(start_time..now);
@@ -224,7 +360,9 @@ impl Scheduler {
             state.reset_origin(self.clock.convert_time(now));
         }
         let failed_width = query.plan.as_ref().map_or(0, |plan| plan.width);
-        query.restart.pending = Some(Restart { cause, failed_at: now, failed_width });
+        query.restart.pending =
+            Some(Restart { kind, age: Duration::ZERO, cause, failed_at: now, failed_width });
+        query.restart.answered = None;
         self.place_query(query_id, now);
     }
 }

@@ -16,7 +16,7 @@ use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::{Result, error};
 use rand::Rng;
 
-use crate::environment::{Environment, Upstream};
+use crate::environment::{Environment, Fault, Upstream};
 use crate::plans::{Rows, Statement, build_plan};
 use crate::store::{Outcome, Store};
 
@@ -32,6 +32,8 @@ pub struct QueryRecord {
     /// When the scheduler ended the query, or its coordinator crashed.
     pub ended_at: Option<Duration>,
     pub statistics: QueryStatistics,
+    /// The last fault that hit the query, its attempts at that time, and that time.
+    pub interruption: Option<(Fault, u32, Duration)>,
     /// `Ok` once the result has been reported as saved.
     pub response: Option<Result<()>>,
     /// Each answer of the store about who holds the query's key.
@@ -55,6 +57,8 @@ pub struct Coordinator {
     /// The manifest or tombstone that each query is proposing.
     commits: BTreeMap<QueryId, LocalBoxFuture<'static, Result<Outcome>>>,
     next_tick_time: Duration,
+    /// While it is set, no plan is ready.
+    pub is_planning_delayed: bool,
 }
 
 impl Coordinator {
@@ -70,6 +74,7 @@ impl Coordinator {
             listings: BTreeMap::new(),
             commits: BTreeMap::new(),
             next_tick_time: Duration::ZERO,
+            is_planning_delayed: false,
         }
     }
 
@@ -128,7 +133,8 @@ impl Coordinator {
             }
         }
         for (query_id, directive) in std::mem::take(&mut self.directives) {
-            match environment.random.random_bool(0.5) {
+            let is_delayed = self.is_planning_delayed && matches!(directive, Directive::Plan(_));
+            match environment.random.random_bool(0.5) && !is_delayed {
                 true => self.follow_directive(query_id, directive, environment, records),
                 false => self.directives.push_back((query_id, directive)),
             }

@@ -30,6 +30,8 @@ pub enum Fault {
     },
     FillDisk(usize),
     CutPeers(usize, usize),
+    /// Cuts a worker off from all others. Only it notices, when it sends its rows to one of them after computing.
+    CutSender(usize),
     /// Holds up what a worker sends to a coordinator.
     CutUpstream {
         worker: usize,
@@ -40,6 +42,26 @@ pub enum Fault {
         coordinator: usize,
     },
     StoreOutage,
+    /// Closes the control connections of a worker, which keeps running.
+    ResetConnections(usize),
+}
+
+impl Fault {
+    /// Returns a worker whose queries the fault may interrupt.
+    pub fn get_worker(self) -> Option<usize> {
+        match self {
+            Self::CrashWorker(worker)
+            | Self::PowerOffWorker(worker)
+            | Self::PauseWorker(worker)
+            | Self::StallDisk(worker)
+            | Self::FillDisk(worker)
+            | Self::CutPeers(worker, _)
+            | Self::CutSender(worker)
+            | Self::CutUpstream { worker, .. }
+            | Self::CutDownstream { worker, .. } => Some(worker),
+            _ => None,
+        }
+    }
 }
 
 /// A defect that the simulation must detect.

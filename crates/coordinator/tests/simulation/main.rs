@@ -8,6 +8,7 @@ mod coordinator;
 mod environment;
 mod executor;
 mod plans;
+mod recovery;
 mod scenarios;
 mod scheduling;
 mod sharing;
@@ -38,6 +39,7 @@ fn draw_statement(random: &mut StdRng, may_share: bool) -> Statement {
         estimated_cpu_ms: [1, 1000, 100_000][random.random_range(0..3)],
         estimated_memory_bytes: [0, 0, 30 << 20, 1 << 30][random.random_range(0..4)],
         straggling_duration: Duration::from_secs(if random.random_ratio(1, 30) { 6 } else { 0 }),
+        computing_duration: Duration::ZERO,
         width: random.random_range(1..10),
         table: may_share.then_some(seed as u8 % 2),
     }

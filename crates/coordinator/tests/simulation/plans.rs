@@ -42,6 +42,8 @@ pub struct Statement {
     pub estimated_memory_bytes: u64,
     /// How long partition 0 computes before it does anything else.
     pub straggling_duration: Duration,
+    /// How long every partition computes before it reads a split.
+    pub computing_duration: Duration,
     /// The width of the last stage, if the cluster has that many workers.
     pub width: u32,
     /// Statements with an equal table also read its splits, and can share that scan.

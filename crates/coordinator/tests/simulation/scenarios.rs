@@ -19,6 +19,7 @@ pub const WIDE: Statement = Statement {
     estimated_cpu_ms: 100_000,
     estimated_memory_bytes: 0,
     straggling_duration: Duration::ZERO,
+    computing_duration: Duration::ZERO,
     width: u32::MAX,
     table: None,
 };
@@ -54,7 +55,7 @@ pub fn check_all_succeeded(world: &World) {
     );
 }
 
-fn get_error_message(record: &QueryRecord, expected_kind: ErrorKind) -> &str {
+pub fn get_error_message(record: &QueryRecord, expected_kind: ErrorKind) -> &str {
     let error = record.response.as_ref().unwrap().as_ref().unwrap_err();
     assert_eq!(error.kind, expected_kind, "{error}");
     &error.message

@@ -27,6 +27,7 @@ pub struct Worker {
     state: ControlState,
     /// By coordinator.
     connections: Vec<Option<ConnectionId>>,
+    was_reset: Vec<bool>,
     pub executions: BTreeMap<ExecutionId, Execution>,
     next_tick_time: Duration,
     next_sample_time: Duration,
@@ -43,6 +44,7 @@ impl Worker {
             worker_id,
             state: ControlState::new(POOL_BYTES),
             connections: vec![None; environment.accepted.len()],
+            was_reset: vec![false; environment.accepted.len()],
             executions: BTreeMap::new(),
             next_tick_time: environment.now,
             next_sample_time: Duration::ZERO,
@@ -70,6 +72,11 @@ impl Worker {
                 .for_each(|(id, execution)| self.state.handle_metrics(*id, execution.metrics));
             self.apply_effects(environment);
         }
+        if environment.has_fault(Fault::ResetConnections(self.index)) {
+            for id in self.connections.iter().flatten() {
+                environment.get_connection(*id).downstream.push_front(None);
+            }
+        }
         for coordinator in 0..self.connections.len() {
             if self.connections[coordinator].is_none() && environment.random.random_bool(0.2) {
                 self.register(coordinator, environment);
@@ -79,7 +86,10 @@ impl Worker {
             {
                 match message {
                     Some(message) => self.state.handle_message(id, message, environment.now),
-                    None => self.state.remove_connection(id),
+                    None => {
+                        self.was_reset[coordinator] = true;
+                        self.state.remove_connection(id);
+                    }
                 }
                 self.apply_effects(environment);
             }
@@ -114,6 +124,7 @@ impl Worker {
             // Executions without this one worker place their splits by affinity.
             max_peer_count: MAX_PEER_COUNT,
             has_input_cache: self.index != 2,
+            was_reset: std::mem::take(&mut self.was_reset[coordinator]),
             status: self.measure_status(environment),
         };
         environment.get_connection(id).upstream.push_back(Upstream::Register(registration));
@@ -187,13 +198,22 @@ impl Worker {
                 execution.metrics.cpu_microseconds += STEP_DURATION.as_micros() as u64;
                 continue;
             }
+            let mut statements = execution.list_members().into_iter().map(|id| environment.statements[&id]);
+            let used_duration = Duration::from_micros(execution.metrics.cpu_microseconds);
+            if statements.any(|statement| used_duration < statement.computing_duration) {
+                execution.metrics.cpu_microseconds += STEP_DURATION.as_micros() as u64;
+                continue;
+            }
+            let mut peer_ids = execution.start.peers.iter().map(|peer| peer.worker_id);
+            let receiver_id = peer_ids.find(|peer_id| *peer_id != self.worker_id);
+            let sender_cut = Some(Fault::CutSender(self.index)).filter(|cut| environment.has_fault(*cut));
             let cut = cuts.iter().find_map(|&(cut, peer_index)| {
                 let mut peer_ids = execution.start.peers.iter().map(|peer| peer.worker_id);
                 Some((cut, peer_ids.find(|peer_id| environment.worker_indexes[peer_id] == peer_index)?))
             });
             let events = if !environment.random.random_bool(0.5) {
                 Vec::new()
-            } else if let Some((cut, peer)) = cut {
+            } else if let Some((cut, peer)) = cut.or(sender_cut.zip(receiver_id)) {
                 let failure = StageEvent::Failed {
                     error: error!(ConnectionFailure, "no reply"),
                     stage: None,

@@ -18,6 +18,7 @@ pub const STEP_DURATION: Duration = Duration::from_millis(10);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a query may stay on a failed worker. If most workers fail at once, it takes the lease.
 const DETECTION_TIMEOUT: Duration = Duration::from_secs(12);
+const RESTART_TIMEOUT: Duration = Duration::from_secs(60);
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub fn parse_limits(arguments: &[&str]) -> QueueLimits {
@@ -73,6 +74,19 @@ impl World {
     pub fn inject_fault(&mut self, fault: Fault, duration: Duration) {
         let now = self.environment.now;
         self.environment.faults.entry(fault).or_insert((now, now + duration));
+        let Some(worker) = fault.get_worker() else { return };
+        for coordinator in self.coordinators.iter().flatten() {
+            for query_id in &coordinator.live {
+                let record = self.records.get_mut(query_id).unwrap();
+                if let Some(statistics) =
+                    coordinator.scheduler.get_statistics(*query_id, coordinator.read_clock(now))
+                    && statistics.wait_reason.is_none()
+                    && record.starts.last().is_some_and(|(_, workers)| workers.contains(&worker))
+                {
+                    record.interruption = Some((fault, statistics.attempt_count, now));
+                }
+            }
+        }
     }
 
     /// Returns the coordinator, unless it is down or paused.
@@ -98,6 +112,7 @@ impl World {
             attempt_ids: Default::default(),
             ended_at: None,
             statistics: Default::default(),
+            interruption: None,
             response: None,
             outcomes: Vec::new(),
         };
@@ -174,6 +189,7 @@ impl World {
         }
         self.check_release();
         self.check_detection();
+        self.check_restarts();
     }
 
     fn check_release(&self) {
@@ -214,6 +230,30 @@ impl World {
                     let uses_worker =
                         self.records[query_id].starts.last().is_some_and(|start| start.1.contains(&worker));
                     assert!(!(is_running && uses_worker), "a query still runs despite {fault:?}");
+                }
+            }
+        }
+    }
+
+    /// Checks that no query is still waiting for its next attempt 60 s after a fault hit it. A full disk or a cut
+    /// between workers hits a query only when it writes or sends, which is at most `DETECTION_TIMEOUT` before it stops.
+    fn check_restarts(&mut self) {
+        let now = self.environment.now;
+        for coordinator in self.coordinators.iter().flatten() {
+            for query_id in &coordinator.live {
+                let interruption = &mut self.records.get_mut(query_id).unwrap().interruption;
+                let Some((fault, attempt_count, fault_time)) = interruption else { continue };
+                let statistics = coordinator.scheduler.get_statistics(*query_id, coordinator.read_clock(now));
+                match statistics.filter(|it| it.attempt_count == *attempt_count).map(|it| it.wait_reason) {
+                    Some(Some(reason)) => assert!(
+                        now < coordinator.active_since.max(*fault_time) + RESTART_TIMEOUT,
+                        "a query is neither restarted nor failed {RESTART_TIMEOUT:?} after {fault:?}: {reason}"
+                    ),
+                    Some(None) if self.environment.has_fault(*fault) => {
+                        *fault_time = now.saturating_sub(DETECTION_TIMEOUT).max(*fault_time);
+                    }
+                    Some(None) if now > *fault_time + 2 * DETECTION_TIMEOUT => *interruption = None,
+                    _ => {}
                 }
             }
         }

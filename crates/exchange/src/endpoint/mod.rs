@@ -52,8 +52,12 @@ pub struct TransportMetrics {
     pub sent_frame_count: u64,
     pub sent_payload_bytes: u64,
     pub sent_message_count: u64,
-    /// Sums over the large frames received: of their bytes, of the times that they used the link, and of their
-    /// bytes multiplied by the bytes per second that their connections delivered between grant and arrival.
+    pub received_bytes: u64,
+    /// Sums over the timed frames: of their bytes, of the times that they used the link, and of their bytes
+    /// multiplied by the bytes per second that their connections delivered between grant and arrival.
+    ///
+    /// A large frame is timed unless the last one had the same sender. The frames of a single sender cannot tell
+    /// its link from this worker's.
     pub timed_bytes: u64,
     pub transfer_duration: Duration,
     pub weighted_rate_sum: f64,
@@ -270,6 +274,7 @@ pub(crate) struct Endpoint {
     blocked_grants: ByClass<VecDeque<ReceivedGrant>>,
     blocked_inboxes: ByClass<VecDeque<ExchangeId>>,
     metrics: TransportMetrics,
+    last_timed_sender: Option<WorkerId>,
     /// The driver sets it before each call. Only the metrics depend on it.
     pub(crate) now: Duration,
     effects: Effects,
@@ -289,6 +294,7 @@ impl Endpoint {
             blocked_grants: ByClass::default(),
             blocked_inboxes: ByClass::default(),
             metrics: TransportMetrics::default(),
+            last_timed_sender: None,
             now: Duration::ZERO,
             effects: Effects::default(),
         }
@@ -447,6 +453,22 @@ impl Endpoint {
             self.close_connection(&handle, &error!(ConnectionFailure, "the peer does not respond"));
         }
         while self.try_close_unused_connection(IDLE_TICK_COUNT) {}
+        self.abandon_unused_dials();
+    }
+
+    /// Ends the queued dials that no open outbox can use. Those to lost workers would each hold up others for a timeout.
+    fn abandon_unused_dials(&mut self) {
+        let dials =
+            self.connections.iter().filter(|(_, connection)| connection.phase == ConnectionPhase::Queued);
+        let mut handles = BTreeMap::from_iter(dials.map(|(id, connection)| (*id, connection.handle.clone())));
+        if handles.is_empty() {
+            return;
+        }
+        let channels = self.outboxes.values().flat_map(|outbox| &outbox.channels);
+        channels.for_each(|channel| _ = handles.remove(&channel.get_connection_id()));
+        for handle in handles.values() {
+            self.close_connection(handle, &error!(ConnectionFailure, "no exchange needs the connection"));
+        }
     }
 
     /// Closes the connection that has been unused for longest, if that is at least `min_tick_count`.

@@ -335,7 +335,11 @@ impl Endpoint {
         self.grant_budget.used_bytes -= compute_frame_cost(grant.byte_count);
 
         let duration = self.now - grant.issued_at;
-        if header.byte_count >= MIN_TIMED_FRAME_BYTES && !duration.is_zero() {
+        self.metrics.received_bytes += u64::from(header.byte_count);
+        if header.byte_count >= MIN_TIMED_FRAME_BYTES
+            && !duration.is_zero()
+            && self.last_timed_sender.replace(connection_id.worker_id) != Some(connection_id.worker_id)
+        {
             self.metrics.timed_bytes += u64::from(header.byte_count);
             self.metrics.transfer_duration +=
                 duration.min(MAX_PAYLOAD_DELAY_FACTOR * (self.now - started_at));

@@ -389,3 +389,34 @@ fn decoder_returns_only_a_prefix_of_the_messages_whatever_the_damage() {
         assert_eq!(decoded, messages[..intact_count], "seed {seed}");
     }
 }
+
+#[test]
+fn a_queued_dial_ends_with_its_last_outbox() {
+    let mut fixture = Fixture::new();
+    (0..2).for_each(|producer| fixture.open_outbox(producer, WorkerId(2), QueryClass::Long, 1));
+    let (_, handle) = fixture.endpoint.take_effects().dials.pop().unwrap();
+    let closures = [0, 1].map(|producer| {
+        fixture.endpoint.remove_outbox(create_channel_id(producer).exchange_id);
+        fixture.endpoint.handle_tick();
+        handle.closed.is_cancelled()
+    });
+    assert_eq!(closures, [false, true]);
+}
+
+#[test]
+fn the_frames_of_a_single_sender_do_not_time_the_link() {
+    for (sender_count, expected_count) in [(1, 1), (2, 6)] {
+        let mut fixture = Fixture::create_large(1);
+        fixture.open_inbox(0);
+        let handles =
+            [fixture.handle.clone(), fixture.endpoint.accept_connection(WorkerId(2).into()).unwrap()];
+        for index in 0..6 {
+            fixture.handle = handles[index % sender_count].clone();
+            let (channel_id, byte_count) = (create_channel_id(0), SEGMENT_BYTES as u32);
+            fixture.receive_message(Message::Announce { channel_id, backlog_bytes: byte_count }).unwrap();
+            fixture.endpoint.now += Duration::from_secs(1);
+            fixture.receive_message(Message::Frame(create_frame(channel_id, byte_count))).unwrap();
+        }
+        assert_eq!(fixture.endpoint.get_metrics().timed_bytes, expected_count * SEGMENT_BYTES as u64);
+    }
+}

@@ -6,6 +6,8 @@
 //! - Its expected memory fits beside the *claims* of the executions of its class that have earlier deadlines, or
 //!   there are none. This avoids spilling. Any others yield their memory to it, or it to them.
 //!
+//! A restart goes first and needs only the former, since it must start within a fixed time.
+//!
 //! A running execution that no longer fits beside earlier running ones is *suspended*: it takes no further splits,
 //! since it would only spill their rows.
 //!
@@ -51,6 +53,10 @@ pub struct Slot {
 impl Slot {
     pub fn is_running(&self) -> bool {
         self.state == GrantState::Running
+    }
+
+    fn is_restarting(&self) -> bool {
+        self.request.is_restart && !self.is_running()
     }
 }
 
@@ -168,7 +174,7 @@ impl Slots {
         let mut is_isolation_granted = isolated.clone().any(|slot| slot.state != GrantState::Waiting);
         let mut is_isolation_planned = isolated.clone().any(Slot::is_running);
         let mut slots = Vec::from_iter(self.slots.values_mut());
-        slots.sort_by_key(|slot| (slot.priority.deadline, slot.request.execution_id));
+        slots.sort_by_key(|slot| (!slot.is_restarting(), slot.priority.deadline, slot.request.execution_id));
 
         let (mut class_claims, mut effects) = ([[Claims::default(); 2]; QueryClass::ALL.len()], Vec::new());
         for slot in slots {
@@ -183,6 +189,7 @@ impl Slots {
                 false => expected_bytes.min(slot.used_bytes + self.pool_bytes / OVERLAP_DIVISOR),
             };
             let mut fits = !slot.is_reading
+                || slot.is_restarting()
                 || self.capacity.is_small(&SlotRequest { priority: slot.priority, ..slot.request })
                 || claims.bytes + needed_bytes <= self.pool_bytes;
             if !is_silent(slot.connection) {

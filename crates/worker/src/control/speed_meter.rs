@@ -60,12 +60,13 @@ impl SpeedMeter {
         [self.measure_cpu(cpu, thread_count), self.measure_disk(disk), self.measure_link(link)]
     }
 
-    /// The rate is a core's speed, times the share of the time in which a task that wanted a core had one.
+    /// The rate is a core's speed, times the share of the time in which a task that wanted a core had one. It is
+    /// that of one thread, so that a worker is not slow for having fewer threads than others.
     fn measure_cpu(&mut self, current: CpuCounters, thread_count: u32) -> Option<Speed> {
         let held_time = current.held_time - self.cpu.1.held_time;
         let cpu_time = current.cpu_time - self.cpu.1.cpu_time;
         self.cpu.take_sample(current, held_time / thread_count, |_| {
-            f64::from(thread_count) * cpu_time.div_duration_f64(held_time) / time_fixed_work().as_secs_f64()
+            cpu_time.div_duration_f64(held_time) / time_fixed_work().as_secs_f64()
         })
     }
 
@@ -82,8 +83,9 @@ impl SpeedMeter {
     /// exact for a saturated link, so such a link never looks slower beside the others than it is.
     fn measure_link(&mut self, current: TransportMetrics) -> Option<Speed> {
         let previous = self.link.1;
-        let byte_count = (current.timed_bytes - previous.timed_bytes) as f64;
-        let frame_rate = (current.weighted_rate_sum - previous.weighted_rate_sum) / byte_count;
+        let byte_count = (current.received_bytes - previous.received_bytes) as f64;
+        let frame_rate = (current.weighted_rate_sum - previous.weighted_rate_sum)
+            / (current.timed_bytes - previous.timed_bytes) as f64;
         self.link.take_sample(current, current.transfer_duration - previous.transfer_duration, |elapsed| {
             frame_rate.max(byte_count / elapsed.as_secs_f64())
         })
@@ -98,4 +100,22 @@ fn time_fixed_work() -> Duration {
         read_thread_cpu_time() - start_time
     };
     (0..3).map(time_once).fold(Duration::MAX, Duration::min).max(Duration::from_micros(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_number_of_threads_does_not_change_the_cpu_speed() {
+        let [small_rate, large_rate] = [1, 10_000].map(|thread_count| {
+            let mut meter = SpeedMeter::default();
+            meter.cpu.0 -= MIN_PERIOD;
+            let counters =
+                CpuCounters { held_time: MIN_PERIOD * thread_count, cpu_time: MIN_PERIOD * thread_count };
+            meter.measure_cpu(counters, thread_count).unwrap().rate
+        });
+        // The margin is for the timing of the fixed work.
+        assert!(large_rate < 100.0 * small_rate, "{small_rate} and {large_rate}");
+    }
 }

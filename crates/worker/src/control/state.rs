@@ -31,12 +31,18 @@ pub enum Effect {
     Drop(ExecutionId),
 }
 
+/// The ticks since a connection's last input, and since its last heartbeat.
+#[derive(Clone, Copy, Default)]
+struct Lease {
+    silent_tick_count: u32,
+    heartbeat_age: u32,
+}
+
 pub struct ControlState {
     pub clock: ClusterClock,
     slots: Slots,
     status: WorkerStatus,
-    /// The ticks since each connection's last message.
-    silent_tick_counts: BTreeMap<ConnectionId, u32>,
+    leases: BTreeMap<ConnectionId, Lease>,
     effects: Vec<Effect>,
 }
 
@@ -46,7 +52,7 @@ impl ControlState {
             clock: ClusterClock::default(),
             slots: Slots::new(pool_bytes),
             status: WorkerStatus::default(),
-            silent_tick_counts: BTreeMap::new(),
+            leases: BTreeMap::new(),
             effects: Vec::new(),
         }
     }
@@ -65,12 +71,12 @@ impl ControlState {
     }
 
     pub fn add_connection(&mut self, connection: ConnectionId) {
-        self.silent_tick_counts.insert(connection, 0);
+        self.leases.insert(connection, Lease::default());
     }
 
     /// Closes the connection, and drops its executions.
     pub fn remove_connection(&mut self, connection: ConnectionId) {
-        if self.silent_tick_counts.remove(&connection).is_some() {
+        if self.leases.remove(&connection).is_some() {
             self.effects.push(Effect::Close(connection));
             let slots = self.slots.list_slots().filter(|slot| slot.connection == connection);
             for execution_id in Vec::from_iter(slots.map(|slot| slot.request.execution_id)) {
@@ -80,12 +86,18 @@ impl ControlState {
         }
     }
 
+    /// Records that a part of a long message has arrived.
+    pub fn handle_progress(&mut self, connection: ConnectionId) {
+        self.leases.entry(connection).and_modify(|lease| lease.silent_tick_count = 0);
+    }
+
     /// `now` is the time on any monotonic clock.
     pub fn handle_message(&mut self, connection: ConnectionId, message: CoordinatorMessage, now: Duration) {
-        let Some(silent_tick_count) = self.silent_tick_counts.get_mut(&connection) else { return };
-        *silent_tick_count = 0;
+        let Some(lease) = self.leases.get_mut(&connection) else { return };
+        lease.silent_tick_count = 0;
         match message {
             CoordinatorMessage::Heartbeat { tick, cluster_time } => {
+                lease.heartbeat_age = 0;
                 self.clock.observe_time(cluster_time, now);
                 let (cluster_time, status) = (self.clock.convert_time(now), self.status);
                 let heartbeat = WorkerMessage::Heartbeat { tick, cluster_time, status };
@@ -122,10 +134,15 @@ impl ControlState {
     }
 
     pub fn handle_tick(&mut self, status: WorkerStatus) {
-        for (connection, silent_tick_count) in self.silent_tick_counts.clone() {
-            self.silent_tick_counts.insert(connection, silent_tick_count + 1);
+        for (connection, Lease { silent_tick_count, heartbeat_age }) in self.leases.clone() {
+            self.leases.insert(
+                connection,
+                Lease { silent_tick_count: silent_tick_count + 1, heartbeat_age: heartbeat_age + 1 },
+            );
             if silent_tick_count == LEASE_TICK_COUNT {
                 self.remove_connection(connection);
+            } else if silent_tick_count == 0 && heartbeat_age > 0 {
+                self.effects.push(Effect::Send(connection, WorkerMessage::Receiving));
             }
         }
         self.set_status(status);
@@ -148,7 +165,7 @@ impl ControlState {
         let get_flags =
             |status: WorkerStatus| (status.is_draining, status.is_storage_stalled, status.is_occupied);
         if get_flags(std::mem::replace(&mut self.status, status)) != get_flags(status) {
-            let connections = self.silent_tick_counts.keys();
+            let connections = self.leases.keys();
             self.effects.extend(
                 connections.map(|&connection| Effect::Send(connection, WorkerMessage::Status(status))),
             );
@@ -163,7 +180,8 @@ impl ControlState {
     fn update_slots(&mut self) {
         self.set_status(self.status);
         self.effects.extend(
-            self.slots.decide_grants(|connection| self.silent_tick_counts[&connection] > SILENT_TICK_COUNT),
+            self.slots
+                .decide_grants(|connection| self.leases[&connection].silent_tick_count > SILENT_TICK_COUNT),
         );
     }
 }

@@ -146,7 +146,7 @@ impl Worker {
         &self.executor.get().expect("a worker registers after it has attached the store").1
     }
 
-    pub fn build_registration(&self) -> Registration {
+    pub fn build_registration(&self, was_reset: bool) -> Registration {
         let status = self.measure_status();
         let state = &self.control.lock().state;
         Registration {
@@ -159,6 +159,7 @@ impl Worker {
             cluster_time: state.clock.convert_time(self.start_time.elapsed()),
             max_peer_count: self.budget.max_peer_count as u64,
             has_input_cache: self.config.input_cache_size.as_u64() > 0,
+            was_reset,
             status,
         }
     }

@@ -1,17 +1,15 @@
-"""A query that crashes workers must fail alone (F7): the query beside it is retried.
+"""A query that crashes workers must fail alone: the queries beside it are retried.
 
-The crashes are `kill -9` of one worker 0.3 s into each attempt of the second query. The worker restarts at once.
-The first query takes minutes, and must still be in progress when the second has failed.
-
-- By default the second query is submitted once. It fails the first at its fourth attempt, 30 s after its third.
-- With `--resubmit` the second query is cheaper, so its last attempt goes first, and it is submitted twice.
-- `--control` is `--resubmit` with one submission.
+The crashes are `kill -9` of one worker 0.3 s into each attempt of the last query. The worker restarts at
+once. Two other queries take minutes. One gets its last attempt alone, but the other's starts together with
+that of the crashing query. `--control` has only one other query.
 """
 
 import sys
 import tempfile
 import time
 import traceback
+from contextlib import ExitStack
 from pathlib import Path
 
 import pyarrow as pa
@@ -20,6 +18,8 @@ import pyarrow.parquet as pq
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
 from harness.session import ENDLESS_QUERY, run_in_background
+
+IS_DETERMINISTIC = False
 
 
 def read_query(cluster: Cluster, query_id: str) -> tuple[str, int]:
@@ -56,19 +56,19 @@ def run_case(directory: Path) -> int:
         pq.write_table(
             pa.table({"value": range(index, 600_000, 16)}), directory / f"data/numbers/{index}.parquet"
         )
-    is_cheaper = "--resubmit" in sys.argv or "--control" in sys.argv
-    with (
-        Cluster(ClusterConfig(data=directory / "data", worker_count=4, thread_count=1), directory) as cluster,
-        cluster.connect("first") as connection,
-        run_in_background(connection, ENDLESS_QUERY) as (query_id, future),
-    ):
-        wait_until(lambda: read_query(cluster, query_id)[0] == "running", "the first query runs")
-        for _ in range(2 if "--resubmit" in sys.argv else 1):
-            run_crashing_query(cluster, ENDLESS_QUERY + " AND b.value < 60000" * is_cheaper)
-            time.sleep(2)
-        outcome = f"failed: {future.exception()}" if future.done() else "in progress"
-        print(f"first query\n  expected: in progress\n  got: {outcome}")
-        return int(future.done())
+    config = ClusterConfig(data=directory / "data", worker_count=4, thread_count=1)
+    with Cluster(config, directory) as cluster, ExitStack() as stack:
+        futures = []
+        for _ in range(1 if "--control" in sys.argv else 2):
+            connection = stack.enter_context(cluster.connect("first", options="-csharing=off"))
+            query_id, future = stack.enter_context(run_in_background(connection, ENDLESS_QUERY))
+            wait_until(lambda: read_query(cluster, query_id)[1] == 1, "the query runs")  # noqa: B023
+            futures.append(future)
+        run_crashing_query(cluster, ENDLESS_QUERY)
+        time.sleep(2)
+        errors = [future.exception() for future in futures if future.done()]
+        print(f"failures of the other queries\n  expected: []\n  got: {errors}")
+        return int(bool(errors))
 
 
 if __name__ == "__main__":

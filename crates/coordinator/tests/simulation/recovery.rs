@@ -1,0 +1,191 @@
+//! Faults that hit long queries: which worker is left out, and how soon each query runs again.
+
+use std::time::Duration;
+
+use plimsoll_protocol::ErrorKind;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::environment::Fault;
+use crate::plans::Statement;
+use crate::scenarios::{HOUR, WIDE, check_all_succeeded, get_error_message, start_world, submit_queries};
+use crate::world::{World, parse_limits};
+
+fn build_long_statement(seconds: u64) -> Statement {
+    Statement {
+        computing_duration: Duration::from_secs(seconds),
+        estimated_cpu_ms: seconds * 100_000,
+        ..WIDE
+    }
+}
+
+/// Runs a few long queries, each more urgent than the one before, and then gives one worker a lasting fault.
+fn simulate_one_fault(seed: u64) {
+    let random = &mut StdRng::seed_from_u64(seed);
+    let (coordinator_count, worker_count) = (random.random_range(1..=2), random.random_range(2..=20));
+    let mut world = World::start(seed, (coordinator_count, worker_count), parse_limits(&[]), None);
+    let query_count = random.random_range(1..=3);
+    for index in 0..query_count {
+        let statement = Statement {
+            seed: random.random(),
+            estimated_cpu_ms: 100_000_000 >> (4 * index),
+            estimated_memory_bytes: [0, 1 << 30][random.random_range(0..2)],
+            table: random.random_bool(0.5).then_some(0),
+            ..build_long_statement(random.random_range(20..150))
+        };
+        world.submit_query(random.random_range(0..coordinator_count), &format!("user{index}"), statement);
+        world.run_for(Duration::from_secs(3));
+    }
+    let worker = random.random_range(0..worker_count);
+    let faults = [
+        Fault::CrashWorker(worker),
+        Fault::PowerOffWorker(worker),
+        Fault::FillDisk(worker),
+        Fault::StallDisk(worker),
+        Fault::CutSender(worker),
+    ];
+    world.inject_fault(faults[random.random_range(0..faults.len())], HOUR);
+    world.run_for(Duration::from_secs(900));
+    world.check_final_state();
+    check_all_succeeded(&world);
+}
+
+#[test]
+fn one_fault_of_one_worker_fails_no_long_query_and_each_restarts_in_time() {
+    for seed in crate::get_seeds().step_by(5) {
+        println!("seed {seed}");
+        simulate_one_fault(seed);
+    }
+}
+
+#[test]
+fn a_restart_waits_neither_for_the_pass_nor_for_the_memory_of_a_more_urgent_query() {
+    for (table, estimated_memory_bytes) in [(Some(0), 0), (None, 1 << 30)] {
+        let mut world = start_world(1, 4);
+        let statement = Statement { table, estimated_memory_bytes, ..build_long_statement(100) };
+        for user_name in ["ann", "high"] {
+            submit_queries(&mut world, 1, user_name, statement);
+            world.run_for(Duration::from_secs(3));
+        }
+        submit_queries(&mut world, 1, "bob", statement);
+        world.inject_fault(Fault::CrashWorker(1), HOUR);
+        world.check_final_state();
+        check_all_succeeded(&world);
+    }
+}
+
+#[test]
+fn a_cut_sender_is_left_out_however_long_an_attempt_takes_to_notice() {
+    for seconds in [1, 10, 150] {
+        let mut world = start_world(1, 20);
+        world.inject_fault(Fault::CutSender(12), HOUR);
+        let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(seconds))[0];
+        world.check_final_state();
+        check_all_succeeded(&world);
+        let starts = &world.records[&query_id].starts;
+        assert!(starts.len() == 3 && starts[2].1.len() == 19 && !starts[2].1.contains(&12), "{starts:?}");
+    }
+}
+
+fn delay_planning(world: &mut World, is_delayed: bool) {
+    world.coordinators[0].as_mut().unwrap().is_planning_delayed = is_delayed;
+}
+
+#[test]
+fn a_restart_that_cannot_start_in_time_fails() {
+    let mut world = start_world(1, 4);
+    let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(100))[0];
+    world.run_for(Duration::from_secs(3));
+    delay_planning(&mut world, true);
+    world.inject_fault(Fault::CrashWorker(1), HOUR);
+    world.check_final_state();
+    let message = get_error_message(&world.records[&query_id], ErrorKind::ConnectionFailure);
+    assert!(message.ends_with("the retry has not started within 40s: planning"), "{message}");
+}
+
+#[test]
+fn a_worker_whose_connection_is_reset_is_left_out() {
+    let mut world = start_world(1, 4);
+    let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(30))[0];
+    for _ in 0..20 {
+        world.run_for(Duration::from_secs(1));
+        // The worker is back before the query is planned again.
+        delay_planning(&mut world, true);
+        world.inject_fault(Fault::ResetConnections(1), Duration::from_millis(20));
+        world.run_for(Duration::from_secs(1));
+        delay_planning(&mut world, false);
+    }
+    world.check_final_state();
+    check_all_succeeded(&world);
+    assert_eq!(world.records[&query_id].starts.len(), 2);
+}
+
+#[test]
+fn neither_resets_nor_pauses_of_the_coordinator_count_as_crashes() {
+    for is_pause in [false, true] {
+        let mut world = start_world(1, 8);
+        let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(30))[0];
+        for _ in 0..6 {
+            world.run_for(Duration::from_secs(2));
+            let worker = world.records[&query_id].starts.last().unwrap().1[0];
+            match is_pause {
+                true => world.inject_fault(Fault::PauseCoordinator(0), Duration::from_secs(12)),
+                false => world.inject_fault(Fault::ResetConnections(worker), Duration::from_millis(20)),
+            }
+            world.run_for(Duration::from_secs(13));
+        }
+        world.check_final_state();
+        check_all_succeeded(&world);
+        let starts = &world.records[&query_id].starts;
+        assert_eq!(starts.len(), 7);
+    }
+}
+
+#[test]
+fn slow_workers_move_a_query_three_times_and_never_fail_it() {
+    let mut world = start_world(1, 60);
+    let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(20))[0];
+    for worker in 0..25 {
+        world.inject_fault(Fault::SlowResource { worker, resource: 0 }, Duration::from_secs(10));
+        world.run_for(Duration::from_secs(4));
+    }
+    world.check_final_state();
+    check_all_succeeded(&world);
+    assert_eq!(world.records[&query_id].starts.len(), 4);
+}
+
+#[test]
+fn a_rolling_restart_of_many_workers_fails_no_query() {
+    let mut world = start_world(1, 24);
+    let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(30))[0];
+    for worker in 0..24 {
+        world.run_for(Duration::from_secs(2));
+        world.inject_fault(Fault::DrainWorker(worker), Duration::from_secs(3));
+        world.run_for(Duration::from_secs(2));
+        // Its `--drain-timeout` has passed.
+        world.inject_fault(Fault::CrashWorker(worker), Duration::from_secs(1));
+    }
+    world.check_final_state();
+    check_all_succeeded(&world);
+    assert!(world.records[&query_id].starts.len() > 20);
+}
+
+#[test]
+fn a_long_query_outlives_a_query_that_kills_workers() {
+    let mut world = start_world(1, 8);
+    let neighbour = submit_queries(&mut world, 1, "high", build_long_statement(100))[0];
+    let killer = submit_queries(&mut world, 1, "ann", build_long_statement(100))[0];
+    while world.records[&killer].response.is_none() {
+        if let Some((start_time, workers)) = world.records[&killer].starts.last()
+            && world.environment.now >= *start_time + Duration::from_millis(300)
+        {
+            world.inject_fault(Fault::CrashWorker(workers[0]), HOUR);
+        }
+        world.step();
+    }
+    world.check_final_state();
+    assert!(
+        get_error_message(&world.records[&killer], ErrorKind::ConnectionFailure).contains("failed 4 times")
+    );
+    assert_eq!(world.records[&neighbour].response, Some(Ok(())));
+}
