@@ -4,6 +4,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 
+import pyarrow.parquet as pq
 import pytest
 from pyarrow import flight
 
@@ -136,4 +137,13 @@ def test_concurrent_large_statements_wait_for_memory(cluster):
     sql = f"SELECT count(*) FROM numbers WHERE value IN ({','.join(map(str, range(60_000)))})"
     with ThreadPoolExecutor(24) as executor:
         assert list(executor.map(cluster.fetch_value, [sql] * 24)) == [60_000] * 24
+    check_budget_and_other_sessions(cluster)
+
+
+def test_parquet_export_of_long_values_in_many_columns(cluster, tmp_path):
+    template = "CASE WHEN value = {0} THEN repeat(md5(value::text), 100000) END AS c{0}"
+    columns = ", ".join(map(template.format, range(120)))
+    cluster.execute(f"COPY (SELECT {columns} FROM numbers WHERE value < 120) TO 'long.parquet'")
+    values = pq.read_table(tmp_path / "store/exports/long.parquet", columns=["c119"])["c119"].to_pylist()
+    assert [len(value) for value in values if value] == [3_200_000]
     check_budget_and_other_sessions(cluster)

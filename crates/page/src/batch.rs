@@ -87,6 +87,16 @@ impl Batch {
         self
     }
 
+    /// Like [`Self::compact`], but copies the other values too, so that no buffer has spare capacity.
+    pub fn copy_rows(&self) -> Result<Self> {
+        self.take_rows(&Vec::from_iter(0..self.row_count as u32)).map(Self::compact)
+    }
+
+    /// Returns the capacity of the buffers that the batch keeps alive.
+    pub fn get_buffer_bytes(&self) -> usize {
+        self.columns.iter().map(|column| column.get_buffer_memory_size()).sum()
+    }
+
     /// Returns the size of the rows if every string were copied, whatever buffers they share now.
     pub fn get_decoded_bytes(&self) -> usize {
         let string_bytes: usize = self.list_strings().iter().map(Strings::get_total_length).sum();

@@ -2,19 +2,17 @@
 
 use arrow::datatypes::{DataType, Schema};
 use futures::TryStreamExt;
-use parquet::arrow::ArrowWriter;
-use parquet::basic::Compression;
-use parquet::file::properties::WriterProperties;
+use plimsoll_budget::Reservation;
+use plimsoll_page::Batch;
 use plimsoll_pgformat::{RowEncoder, RowFormat};
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_store::{FileUpload, SpanKind};
+use plimsoll_store::{FileUpload, ParquetEncoder, SpanKind};
 
 use crate::command::Query;
+use crate::memory::compute_file_writer_bytes;
 use crate::query::Execution;
 use crate::resolver::get_column_names;
 use crate::{RowStream, Service};
-
-const ROW_GROUP_BYTES: usize = 32 << 20;
 
 pub fn check_parquet_types(schema: &Schema) -> Result<()> {
     if schema.fields().is_empty() {
@@ -52,7 +50,7 @@ impl Execution<'_> {
         let rows = self.fetch_rows(&plan).await?;
         self.handle.begin_span(SpanKind::Delivery);
         let time_zone = self.session.get_settings().get_time_zone();
-        let _reservation = self.run_cancellable(service.memory.reserve_file_writer()).await?;
+        let reservation = self.run_cancellable(service.memory.reserve_file_writer()).await?;
         // A link may have appeared while the query ran.
         let url = service.locations.resolve_writable(location).await?;
         let mut upload = FileUpload::start(&service.storage, &url).await?;
@@ -67,7 +65,7 @@ impl Execution<'_> {
                     )
                     .await
                 }
-                None => write_parquet(&mut upload, rows).await,
+                None => write_parquet(&mut upload, rows, reservation).await,
             }
         };
         let outcome = self.run_cancellable(writing).await;
@@ -90,25 +88,28 @@ async fn write_encoded(
     upload.write(encoder.encode_trailer()).await.map(|()| delivery.row_count)
 }
 
-/// Returns the row count.
-pub async fn write_parquet(upload: &mut FileUpload, rows: RowStream) -> Result<u64> {
-    let properties = WriterProperties::builder()
-        .set_compression(Compression::SNAPPY)
-        .set_max_row_group_bytes(Some(ROW_GROUP_BYTES));
-    // Without Arrow's schema in the footer, readers choose their own representation of text.
-    let options = parquet::arrow::arrow_writer::ArrowWriterOptions::new()
-        .with_properties(properties.build())
-        .with_skip_arrow_metadata(true);
-    let mut writer =
-        ArrowWriter::try_new_with_options(Vec::new(), rows.schema.clone(), options).map_err(build_error)?;
-    let mut batches = rows.into_batches();
+/// Returns the row count. `reservation` grows if the encoder needs more.
+pub async fn write_parquet(
+    upload: &mut FileUpload,
+    rows: RowStream,
+    mut reservation: Reservation,
+) -> Result<u64> {
+    let mut encoder = ParquetEncoder::new(Vec::new(), rows.schema.clone()).map_err(build_error)?;
+    let (mut batches, mut row_count) = (rows.into_batches(), 0);
     while let Some(batch) = batches.try_next().await? {
-        let encoding = tokio::task::spawn_blocking(move || writer.write(&batch).map(|()| writer));
-        writer = encoding.await.map_err(build_error)?.map_err(build_error)?;
-        upload.write(std::mem::take(writer.inner_mut())).await?;
+        let batch = Batch::new(batch.columns().to_vec(), batch.num_rows());
+        row_count += batch.row_count as u64;
+        // The footer is encoded in memory too.
+        let encoder_bytes = encoder.bound_memory_bytes(Some(&batch)) + encoder.bound_footer_bytes() / 4;
+        reservation.resize(compute_file_writer_bytes(encoder_bytes))?;
+        let encoding = tokio::task::spawn_blocking(move || {
+            encoder.buffer_batch(&batch).map(|()| (encoder, reservation))
+        });
+        (encoder, reservation) = encoding.await.map_err(build_error)?.map_err(build_error)?;
+        upload.write(std::mem::take(encoder.get_sink())).await?;
     }
-    let row_count = writer.finish().map_err(build_error)?.file_metadata().num_rows();
-    upload.write(std::mem::take(writer.inner_mut())).await.map(|()| row_count as u64)
+    let encoding = tokio::task::spawn_blocking(move || encoder.finish());
+    upload.write(encoding.await.map_err(build_error)?.map_err(build_error)?).await.map(|()| row_count)
 }
 
 fn build_error(cause: impl std::fmt::Display) -> Error {

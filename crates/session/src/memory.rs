@@ -8,8 +8,15 @@ use crate::local::LOCAL_EXECUTOR_BYTES;
 
 /// The least with which the largest row can be delivered.
 const MIN_BUDGET: ByteSize = ByteSize::mib(640);
-/// A Parquet row group, and the chunks of an upload.
-const FILE_WRITER_BYTES: usize = 64 << 20;
+/// An encoded Parquet row group, and the chunks of its upload.
+const UPLOAD_BYTES: usize = 40 << 20;
+/// What a Parquet encoder needs, unless the rows are very wide or long, or the file is very large.
+const MIN_ENCODER_BYTES: usize = 40 << 20;
+
+/// Returns the memory for writing a file with an encoder of `encoder_bytes`.
+pub fn compute_file_writer_bytes(encoder_bytes: usize) -> usize {
+    UPLOAD_BYTES + encoder_bytes.max(MIN_ENCODER_BYTES)
+}
 
 pub struct MemoryPools {
     /// Parsing, planning and exports.
@@ -36,6 +43,6 @@ impl MemoryPools {
 
     /// Waits for the memory that the coordinator needs to write a result as a file.
     pub async fn reserve_file_writer(&self) -> Result<Reservation> {
-        self.statements.reserve(FILE_WRITER_BYTES).await
+        self.statements.reserve(compute_file_writer_bytes(0)).await
     }
 }

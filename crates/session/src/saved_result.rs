@@ -87,10 +87,10 @@ impl Session {
             return Ok(Arc::new(build_memory_table(rows.into_batches().try_collect().await?)?));
         }
         check_parquet_types(&schema)?;
-        let _reservation = service.memory.reserve_file_writer().await?;
+        let reservation = service.memory.reserve_file_writer().await?;
         let url = service.store.create_temporary_url(reader);
         let mut upload = FileUpload::start(&service.storage, &url).await?;
-        let outcome = write_parquet(&mut upload, rows).await;
+        let outcome = write_parquet(&mut upload, rows, reservation).await;
         upload.finish(outcome).await?;
         Ok(Arc::new(ParquetTable::new(Table::open(&service.storage, &url).await?)))
     }

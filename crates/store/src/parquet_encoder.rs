@@ -124,10 +124,9 @@ impl<W: Write + Send> ParquetEncoder<W> {
 
     /// Adds a copy of `batch` to the open row group, and ends that if it is full.
     pub fn buffer_batch(&mut self, batch: &Batch) -> Result<()> {
-        let rows = Vec::from_iter(0..batch.row_count as u32);
-        let copy = batch.take_rows(&rows).map_err(io::Error::other)?.compact();
-        let buffer_bytes: usize = copy.columns.iter().map(|array| array.get_buffer_memory_size()).sum();
-        self.buffered_bytes += buffer_bytes.max(copy.get_decoded_bytes()) + copy.get_overhead_bytes();
+        let copy = batch.copy_rows().map_err(io::Error::other)?;
+        self.buffered_bytes +=
+            copy.get_buffer_bytes().max(copy.get_decoded_bytes()) + copy.get_overhead_bytes();
         self.max_value_bytes = self.max_value_bytes.max(get_max_value_bytes(&copy.columns));
         self.add_arrays(copy);
         if self.buffered_bytes >= ROW_GROUP_BYTES { self.end_row_group() } else { Ok(()) }

@@ -63,7 +63,8 @@ impl Coalescer {
         }
         self.row_count += batch.row_count;
         self.bytes += bytes;
-        self.batches.push(batch.compact());
+        // A scan allocates a full batch, however few rows a row group yields.
+        self.batches.push(if batch.get_buffer_bytes() > 2 * bytes { batch.copy_rows()? } else { batch });
         let is_ready = self.row_count >= min_row_count || self.bytes > max_bytes;
         Ok([if is_ready { self.flush()? } else { None }, None])
     }
