@@ -1,6 +1,5 @@
 """The requests of start-up and collection do not grow with the history or with the catalog's log."""
 
-import json
 import time
 from functools import partial
 
@@ -9,25 +8,10 @@ import pytest
 from harness.cluster import Cluster, ClusterConfig
 from harness.memory_bucket import MemoryBucket, StoredObject
 from harness.process import wait_until
+from harness.store_documents import decode_document, encode_document
 
 DAY_SECONDS = 86400
 SEGMENT_COUNT = 250_000
-
-
-def compute_crc_entry(value):
-    for _ in range(8):
-        value = value >> 1 ^ (0x9A6C9329AC4BC9B5 if value & 1 else 0)
-    return value
-
-
-CRC_TABLE = [compute_crc_entry(value) for value in range(256)]
-
-
-def encode_document(kind, document):
-    content, checksum = json.dumps(document).encode(), 2**64 - 1
-    for byte in content:
-        checksum = checksum >> 8 ^ CRC_TABLE[checksum & 255 ^ byte]
-    return f"plimsoll {kind} 1 {checksum ^ 2**64 - 1:016x}\n".encode() + content
 
 
 def encode_segment(index):
@@ -99,7 +83,7 @@ def test_catalog_is_replayed_only_after_its_checkpoint(bucket, tmp_path):
     add_versions(bucket, range(1, 3001))
     with start_coordinator(bucket, tmp_path):
         checkpoint = wait_until(lambda: bucket.objects.get("store/checkpoint"), "a checkpoint exists", 20)
-    assert len(json.loads(checkpoint.read_content().partition(b"\n")[2])["end_versions"]) == 1000
+    assert len(decode_document(checkpoint.read_content())["end_versions"]) == 1000
     add_versions(bucket, [3001])
     bucket.requests.clear()
     with start_coordinator(bucket, tmp_path) as cluster:

@@ -1,21 +1,29 @@
-"""Stores that the previous release wrote, or is still using.
+"""Stores that earlier releases wrote, or are still using.
 
-`released_store/` is what the binaries of commit 7eb0671 left after running `released_store.sql`.
+`released_store/` is what the binaries of commit 7eb0671 left after running `released_store.sql`. For
+`released_store_73f8706/`, those of that commit also set rita's priority, restarted, and set walter's.
 """
 
 import os
 from pathlib import Path
 
+import pytest
+
 from harness.process import wait_until
 from harness.session import fetch_with_id, raises_sqlstate
+from harness.store_documents import decode_document, encode_document
 
-FIXTURE = Path(__file__).parent / "released_store"
+DIRECTORY = Path(__file__).parent
 
 
-def test_released_store_opens_whole(start_cluster, store):
-    for path in filter(Path.is_file, FIXTURE.rglob("*")):
-        store.write_object(str(path.relative_to(FIXTURE)), path.read_bytes())
-    script = FIXTURE.with_suffix(".sql").read_text().split(";\n")[:-1]
+@pytest.mark.parametrize(
+    ("name", "priorities"),
+    [("released_store", ["normal", "normal"]), ("released_store_73f8706", ["low", "high"])],
+)
+def test_released_store_opens_whole(start_cluster, store, name, priorities):
+    for path in filter(Path.is_file, (DIRECTORY / name).rglob("*")):
+        store.write_object(str(path.relative_to(DIRECTORY / name)), path.read_bytes())
+    script = (DIRECTORY / "released_store.sql").read_text().split(";\n")[:-1]
     # The second start reads the checkpoint that the first one wrote.
     for is_first_start in [True, False]:
         with start_cluster(admin_password="admin-password", worker_count=1) as cluster:
@@ -37,8 +45,8 @@ def test_released_store_opens_whole(start_cluster, store):
                 ("summary", "view", None),
             ]
             assert cluster.fetch_rows("TABLE system.users") == [
-                ("rita", "reader", "normal"),
-                ("walter", "writer", "normal"),
+                ("rita", "reader", priorities[0]),
+                ("walter", "writer", priorities[1]),
             ]
             with cluster.connect("rita", password="rita-password") as reader:
                 assert reader.execute("SELECT total, city FROM summary").fetchall() == [(5050, "Zürich")]
@@ -48,6 +56,22 @@ def test_released_store_opens_whole(start_cluster, store):
                 store.wait_for_collection(cluster)
             assert len(store.list_table_directories()) == 2
             assert b"summary" in store.read_object("checkpoint")
+
+
+def test_earlier_release_keeps_the_attributes_that_it_does_not_know(start_cluster, store):
+    with start_cluster(worker_count=0) as cluster:
+        cluster.execute("CREATE USER batch PASSWORD 'first-password' PRIORITY low")
+    [change] = decode_document(store.read_object(f"catalog/{1:020}"))["changes"]
+    user = {"role": "writer", "salt": [1], "salted_password": [2]}
+    transaction = {"nonce": 2, "changes": [change | {"user": user}]}
+    store.write_object(f"catalog/{2:020}", encode_document("catalog", transaction))
+    checkpoint = {"version": 2, "nonce": 2, "users": {"batch": user}}
+    checkpoint |= {"relations": {}, "pending_query_ids": [], "end_versions": {}}
+    store.write_object("checkpoint", encode_document("checkpoint", checkpoint))
+    with start_cluster(worker_count=0) as cluster:
+        assert cluster.fetch_rows("TABLE system.users") == [("batch", "writer", "low")]
+        cluster.execute("DROP USER batch; CREATE USER batch PASSWORD 'second-password'")
+        assert cluster.fetch_rows("TABLE system.users") == [("batch", "reader", "normal")]
 
 
 def test_previous_and_new_coordinators_share_a_store(start_cluster, store):

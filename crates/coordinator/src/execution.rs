@@ -12,6 +12,7 @@ use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::execution::{ExecutionId, NodeMetrics, QueryId};
 use plimsoll_protocol::expr::Expr;
 use plimsoll_protocol::plan::{QueryPlan, ScanId};
+use plimsoll_protocol::result::ResultTarget;
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::sharing::MergeOptions;
 use plimsoll_protocol::{Result, error};
@@ -83,6 +84,8 @@ struct Execution<'a> {
     listings: HashMap<(ExecutionId, ScanId), SplitBatches>,
     /// Whether a result may exist that has not been published.
     needs_tombstone: bool,
+    /// Where the query's parts are, until its publication starts and a manifest may name them.
+    discardable_target: Option<ResultTarget>,
 }
 
 impl Cluster {
@@ -106,7 +109,14 @@ impl Cluster {
             }
         })?;
         let (shared, listings) = (&self.shared, HashMap::new());
-        let mut execution = Execution { shared, query_id, planned: None, listings, needs_tombstone: false };
+        let mut execution = Execution {
+            shared,
+            query_id,
+            planned: None,
+            listings,
+            needs_tombstone: false,
+            discardable_target: Some(submission.result.target),
+        };
         let Completion { attempt_id, parts, plan, member_index, node_metrics } =
             execution.execute_directives(directives, replan).await?;
 
@@ -115,6 +125,7 @@ impl Cluster {
         let schema = planned.schema.clone();
         let plan_text =
             execution.set_plan_text((planned.format_plan)(&plan, member_index, Some(&node_metrics)));
+        execution.discardable_target = None;
         let manifest = shared
             .store
             .publish(attempt_id, &submission.user_name, &submission.result, schema, parts)
@@ -137,6 +148,7 @@ fn spawn_group_task(
             planned,
             listings: HashMap::new(),
             needs_tombstone: false,
+            discardable_target: None,
         };
         let replan = |_| std::future::ready(Err(error!(Internal, "a group is never planned again")));
         _ = execution.execute_directives(directives, replan).await;
@@ -261,6 +273,14 @@ impl Drop for Execution<'_> {
             state.mergeable_plans.remove(&query_id);
             state.scheduler.abort_query(query_id, error!(Cancelled, "the query was abandoned"), now);
         });
+        if let Some(target) = self.discardable_target.filter(|_| self.needs_tombstone) {
+            let store = self.shared.store.clone();
+            tokio::spawn(async move {
+                if let Err(error) = store.discard_query(target, query_id).await {
+                    tracing::warn!(%query_id, %error, "cannot delete the parts of a query");
+                }
+            });
+        }
         if self.needs_tombstone {
             let store = self.shared.store.clone();
             tokio::spawn(async move {

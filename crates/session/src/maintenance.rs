@@ -8,7 +8,7 @@ use plimsoll_coordinator::{MAX_ENDED_COUNT, QueryInfo};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, error};
 use plimsoll_store::{Activity, Collector, QueryRecord};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Identity, Service};
 
@@ -17,6 +17,8 @@ const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 /// Waiting queries fail after two consecutive synchronizations that each take this long to fail. A worker notices a
 /// hung store only when it writes a result, so a queue would otherwise wait for each worker's timeout in turn.
 const MIN_HANG_DURATION: Duration = Duration::from_secs(15);
+/// How long a statement's confirmation waits for the store to record that it has ended.
+const END_RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 /// How many times activity is renewed, and collection runs, within one orphan timeout.
 const PASSES_PER_ORPHAN_TIMEOUT: u32 = 5;
 /// An activity object is rewritten often, so it holds only the start of each statement, and no stages.
@@ -34,6 +36,7 @@ impl Service {
     pub(crate) async fn start_maintenance(self: &Arc<Self>) -> Result<()> {
         self.restore_history(self.store.read_history(MAX_ENDED_COUNT).await?.into_iter().rev());
         tokio::spawn(run_flushes(Arc::downgrade(self)));
+        tokio::spawn(run_history_writes(Arc::downgrade(self)));
         let collector = Collector::new(self.store.clone(), self.config.get_retention());
         tokio::spawn(run_collections(Arc::downgrade(self), collector, self.get_pass_interval()));
         Ok(())
@@ -52,19 +55,48 @@ impl Service {
         unsaved.drain(..excess);
     }
 
-    /// Saves the queries that have ended, and then claims those that have not, and the files that sessions need.
+    /// Notes that a live query will write a file or change the catalog, so that its result does not tell its outcome.
+    pub(crate) fn register_writing_query(&self, query_id: QueryId) {
+        self.writing_query_ids.lock().insert(query_id.to_string());
+    }
+
+    /// Removes an ended query from the stored activity, which would enter the history as lost if this process were.
+    pub(crate) async fn flush_ended_query(self: &Arc<Self>, query_id: QueryId) {
+        let service = self.clone();
+        let flush = tokio::spawn(async move {
+            let is_listed = service.activity.lock().await.query_ids.contains(&query_id.to_string());
+            if is_listed { service.flush_history().await } else { Ok(()) }
+        });
+        // The periodic flushes repeat it, and report their errors.
+        _ = timeout(END_RECORD_TIMEOUT, flush).await;
+    }
+
+    /// Saves the queries that have ended, and claims those that have not, and the files that sessions need.
     pub async fn flush_history(&self) -> Result<()> {
-        let mut written = self.activity.lock().await;
-        // A query takes its claims before it ends, so in this order it is in at least one of the two.
-        let (live_queries, claimed_query_ids) =
-            (self.list_live_records(), self.store.list_claimed_query_ids());
+        let (saving, renewal) = tokio::join!(self.save_history(), self.renew_activity());
+        saving.and(renewal)
+    }
+
+    async fn save_history(&self) -> Result<()> {
+        let _guard = self.history_write_lock.lock().await;
         let ended = std::mem::take(&mut *self.unsaved_history.lock());
         let saving = self.store.append_history(&ended).await;
-        saving.inspect_err(|_| _ = self.unsaved_history.lock().splice(..0, ended))?;
+        saving.inspect_err(|_| _ = self.unsaved_history.lock().splice(..0, ended))
+    }
+
+    async fn renew_activity(&self) -> Result<()> {
+        let mut written = self.activity.lock().await;
+        let (live_queries, writing_query_ids) = {
+            let (mut writing_ids, live_queries) = (self.writing_query_ids.lock(), self.list_live_records());
+            writing_ids.retain(|query_id| live_queries.iter().any(|record| record.query_id == *query_id));
+            (live_queries, writing_ids.clone())
+        };
+        // A query takes its claims before it ends, so in this order it is in at least one of the two.
+        let claimed_query_ids = self.store.list_claimed_query_ids();
         let query_ids: Vec<_> = live_queries.iter().map(|record| record.query_id.clone()).collect();
         let is_due = written.written_at.is_some_and(|instant| instant.elapsed() >= self.get_pass_interval());
         if query_ids != written.query_ids || claimed_query_ids != written.claimed_query_ids || is_due {
-            let activity = self.build_activity(live_queries, claimed_query_ids.clone());
+            let activity = self.build_activity(live_queries, claimed_query_ids.clone(), writing_query_ids);
             self.store.write_activity(self.coordinator_id, activity).await?;
             let is_empty = query_ids.is_empty() && claimed_query_ids.is_empty();
             *written =
@@ -77,6 +109,7 @@ impl Service {
         &self,
         mut live_queries: Vec<QueryRecord>,
         claimed_query_ids: BTreeSet<String>,
+        writing_query_ids: BTreeSet<String>,
     ) -> Activity {
         let find_record = |query_id: &String| {
             let info = query_id.parse().ok().and_then(|query_id| self.cluster.find_query(query_id));
@@ -95,12 +128,12 @@ impl Service {
             Arc::make_mut(&mut record.timeline).limit_stages(0);
             record.plan_text = None;
         }
-        Activity { live_queries, uncommitted_queries, claimed_query_ids }
+        Activity { live_queries, uncommitted_queries, claimed_query_ids, writing_query_ids }
     }
 
     async fn synchronize_with_store(&self) -> Result<()> {
         let catalog = self.store.read_catalog().await;
-        self.flush_history().await?;
+        self.renew_activity().await?;
         if !self.activity.lock().await.query_ids.is_empty() {
             for query_id in self.store.list_cancellations().await? {
                 self.cluster.cancel_query(query_id);
@@ -158,6 +191,16 @@ async fn run_flushes(service: Weak<Service>) {
                 .abort_waiting_queries(&error!(InsufficientResources, "the store does not respond"));
         }
         previous_failure_duration = start_time.elapsed();
+    }
+}
+
+/// Runs apart from [`run_flushes`], so that claims are renewed while the history fails or hangs.
+async fn run_history_writes(service: Weak<Service>) -> Option<()> {
+    loop {
+        sleep(FLUSH_INTERVAL).await;
+        if let Err(error) = service.upgrade()?.save_history().await {
+            tracing::warn!("cannot save the history: {error}");
+        }
     }
 }
 

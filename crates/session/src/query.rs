@@ -82,6 +82,9 @@ impl Session {
         }
         .await;
         self.service.record_query(handle.finish(response.as_ref().map(drop)));
+        if let Ok(Response::Done(_)) = response {
+            self.service.flush_ended_query(handle.get_id()).await;
+        }
         if let Ok(Response::Rows { rows, .. } | Response::Copy { rows, .. }) = &mut response
             && !self.omits_saved_rows
         {
@@ -148,7 +151,10 @@ impl Execution<'_> {
                 let rows = build_plan_rows(&self.explain_query(query, *is_analyzed).await?)?;
                 Ok(Response::Rows { rows: rows.charge_account(&self.session.account)?, tag: Some("EXPLAIN") })
             }
-            _ => self.run_writing_command(command).await.map(Response::Done),
+            _ => {
+                self.session.service.register_writing_query(self.handle.get_id());
+                self.run_writing_command(command).await.map(Response::Done)
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 //! What all sessions of one coordinator share.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -96,6 +97,9 @@ pub struct Service {
     pub(crate) builtin_relations: OnceCell<Vec<RelationInfo>>,
     pub(crate) coordinator_id: u64,
     pub(crate) unsaved_history: Mutex<Vec<QueryRecord>>,
+    /// Keeps the segments of the history in order.
+    pub(crate) history_write_lock: tokio::sync::Mutex<()>,
+    pub(crate) writing_query_ids: Mutex<BTreeSet<String>>,
     pub(crate) activity: tokio::sync::Mutex<WrittenActivity>,
 }
 
@@ -120,6 +124,8 @@ impl Service {
             builtin_relations: OnceCell::new(),
             coordinator_id: rand::random(),
             unsaved_history: Mutex::default(),
+            history_write_lock: Default::default(),
+            writing_query_ids: Mutex::default(),
             activity: Default::default(),
             config,
             cluster,

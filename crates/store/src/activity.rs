@@ -19,6 +19,8 @@ pub struct Activity {
     pub uncommitted_queries: Vec<QueryRecord>,
     /// From [`Store::list_claimed_query_ids`].
     pub claimed_query_ids: BTreeSet<String>,
+    /// The live queries whose effect is not their result, but a file or a change of the catalog.
+    pub writing_query_ids: BTreeSet<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -32,6 +34,8 @@ pub(crate) struct StoredActivity {
     uncommitted_count: usize,
     #[serde(default)]
     pub claimed_query_ids: BTreeSet<String>,
+    #[serde(default)]
+    pub writing_query_ids: BTreeSet<String>,
 }
 
 impl Document for StoredActivity {
@@ -53,6 +57,7 @@ impl Store {
             uncommitted_count: activity.uncommitted_queries.len(),
             queries: [activity.live_queries, activity.uncommitted_queries].concat(),
             claimed_query_ids: activity.claimed_query_ids,
+            writing_query_ids: activity.writing_query_ids,
         };
         match stored.queries.is_empty() && stored.claimed_query_ids.is_empty() {
             true => self.delete_object(&key).await,

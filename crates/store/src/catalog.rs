@@ -1,31 +1,19 @@
-//! The catalog of relations and users: a log of transactions, one object for each version.
-//!
-//! A transaction is validated against version `n` and commits by creating `catalog/<n + 1>`. If that key
-//! exists, the transaction is validated again. Versions are never deleted, so no key is created twice.
+//! The catalog of relations and users, at one version of its log.
 //!
 //! A table's files are written before the catalog refers to them. Its query is *pending* meanwhile, and the
 //! table commits only if it still is. The collector ends that state before it deletes the files.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
-use futures::TryStreamExt;
-use futures::future::try_join_all;
 use plimsoll_protocol::execution::UserPriority;
-use plimsoll_protocol::{Error, Result, error};
 use serde::{Deserialize, Serialize};
-
-use crate::Store;
-use crate::document::Document;
-use crate::layout::{CATALOG_PREFIX, CHECKPOINT_KEY};
-use crate::objects::READ_CONCURRENCY;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
     pub version: u64,
     /// That of the transaction that made `version`.
-    nonce: u64,
+    pub(crate) nonce: u64,
     pub relations: BTreeMap<String, Arc<Relation>>,
     pub users: BTreeMap<String, User>,
     pub pending_query_ids: BTreeSet<String>,
@@ -111,24 +99,7 @@ pub enum Change {
     SetPending { query_id: String, is_pending: bool },
 }
 
-#[derive(Serialize, Deserialize)]
-struct Transaction {
-    /// Distinguishes equal changes by two processes when a key is read back.
-    nonce: u64,
-    changes: Vec<Change>,
-}
-
-impl Document for Transaction {
-    const KIND: &'static str = "catalog";
-}
-
 impl Catalog {
-    fn apply_transaction(&mut self, transaction: Transaction) {
-        self.version += 1;
-        self.nonce = transaction.nonce;
-        transaction.changes.into_iter().for_each(|change| self.apply_change(change));
-    }
-
     pub(crate) fn apply_change(&mut self, change: Change) {
         match change {
             Change::SetRelation { name, relation: Some(relation) } => {
@@ -165,129 +136,5 @@ impl Catalog {
             .filter_map(|relation| relation.definition.get_query_id())
             .map(String::from)
             .collect()
-    }
-}
-
-fn get_version_key(version: u64) -> String {
-    format!("{CATALOG_PREFIX}/{version:020}")
-}
-
-impl Store {
-    /// Returns the newest version that this process has seen.
-    pub fn get_cached_catalog(&self) -> Arc<Catalog> {
-        self.catalog.lock().clone()
-    }
-
-    /// Returns a catalog with every transaction that committed before the call.
-    pub async fn read_catalog(&self) -> Result<Arc<Catalog>> {
-        if let Some(error) = self.catalog_error.lock().clone() {
-            return Err(error);
-        }
-        self.read_new_versions().await
-    }
-
-    async fn read_new_versions(&self) -> Result<Arc<Catalog>> {
-        let known = self.get_cached_catalog();
-        let (mut catalog, mut request_count) = (known.clone(), 1);
-        loop {
-            let last_version = catalog.version + request_count as u64;
-            let keys: Vec<_> = (catalog.version + 1..=last_version).map(get_version_key).collect();
-            let transactions = try_join_all(keys.iter().map(|key| self.read_document(key))).await?;
-            for transaction in transactions.into_iter().map_while(|found| found) {
-                Arc::make_mut(&mut catalog).apply_transaction(transaction);
-            }
-            if catalog.version < last_version {
-                break;
-            }
-            request_count = READ_CONCURRENCY.min(4 * request_count);
-        }
-        if catalog.version > known.version {
-            self.sync_directory(&get_version_key(catalog.version)).await?;
-            self.verify_version(&known).await?;
-        }
-        Ok(self.install_catalog(catalog))
-    }
-
-    /// Loads the catalog, from the checkpoint on, and fails if the store has lost a version since the checkpoint:
-    /// one that this process has read, or one that later ones follow.
-    /// Reading stops at such a gap, which would hide the later tables until a new transaction filled it.
-    ///
-    /// After a loss is found, [`Self::read_catalog`] fails until this succeeds.
-    pub async fn verify_catalog(&self) -> Result<()> {
-        if self.get_cached_catalog().version == 0 {
-            self.load_checkpoint().await?;
-        }
-        let (known, checkpoint_version) = (self.get_cached_catalog(), self.checkpoint_version.load(Relaxed));
-        let offset = get_version_key(checkpoint_version).into();
-        let objects: Vec<_> = self.stream_objects(CATALOG_PREFIX, Some(&offset)).try_collect().await?;
-        let versions: BTreeSet<u64> =
-            objects.iter().filter_map(|object| object.location.filename()?.parse().ok()).collect();
-        if let Some(version) =
-            (checkpoint_version + 1..=known.version).find(|version| !versions.contains(version))
-        {
-            return Err(self.record_loss(version));
-        }
-        self.verify_version(&known).await?;
-        let next_version = self.read_new_versions().await?.version + 1;
-        if versions.last().is_some_and(|last_version| *last_version > next_version) {
-            return Err(self.record_loss(next_version));
-        }
-        *self.catalog_error.lock() = None;
-        Ok(())
-    }
-
-    /// Fails unless the store still holds the transaction that made `catalog`.
-    pub(crate) async fn verify_version(&self, catalog: &Catalog) -> Result<()> {
-        if catalog.version == 0 {
-            return Ok(());
-        }
-        match self.read_document::<Transaction>(&get_version_key(catalog.version)).await? {
-            Some(transaction) if transaction.nonce == catalog.nonce => Ok(()),
-            _ => Err(self.record_loss(catalog.version)),
-        }
-    }
-
-    fn record_loss(&self, version: u64) -> Error {
-        let alternative = match version == self.checkpoint_version.load(Relaxed) {
-            true => format!(", or delete {CHECKPOINT_KEY} and restart to continue without it"),
-            false => String::new(),
-        };
-        let error = error!(
-            DataCorrupted,
-            "store {} has lost the committed transaction {}: restore it from a backup{alternative}",
-            self.url,
-            get_version_key(version)
-        );
-        self.catalog_error.lock().insert(error).clone()
-    }
-
-    /// Commits the changes that `plan_changes` returns for the current catalog, atomically and durably.
-    /// Returns the catalog that they result in.
-    pub async fn update_catalog(
-        &self,
-        plan_changes: impl Fn(&Catalog) -> Result<Vec<Change>>,
-    ) -> Result<Arc<Catalog>> {
-        loop {
-            let mut catalog = self.read_catalog().await?;
-            let transaction = Transaction { nonce: rand::random(), changes: plan_changes(&catalog)? };
-            if transaction.changes.is_empty() {
-                return Ok(catalog);
-            }
-            self.verify_version(&catalog).await?;
-            if self.create_document(&get_version_key(catalog.version + 1), &transaction).await?.is_none() {
-                Arc::make_mut(&mut catalog).apply_transaction(transaction);
-                self.install_catalog(catalog.clone());
-                return Ok(catalog);
-            }
-        }
-    }
-
-    /// Returns the newer of `catalog` and the cached one, and caches it.
-    pub(crate) fn install_catalog(&self, catalog: Arc<Catalog>) -> Arc<Catalog> {
-        let mut cached = self.catalog.lock();
-        if catalog.version > cached.version {
-            *cached = catalog;
-        }
-        cached.clone()
     }
 }

@@ -4,32 +4,55 @@
 //! version, and a store without one is whole.
 //!
 //! A build omits the fields of the log that it does not know. A release that adds a field to the catalog must therefore
-//! also change [`CHECKPOINT_KEY`], so that it never reads a checkpoint from an earlier release.
+//! raise [`CATALOG_REVISION`], so that it replays the log instead of reading a checkpoint from an earlier release.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use plimsoll_protocol::Result;
+use serde::{Deserialize, Serialize};
 
+use crate::catalog_log::relocate_export;
 use crate::document::{Document, skip_unreadable};
 use crate::layout::CHECKPOINT_KEY;
 use crate::{Catalog, Store};
 
 /// For how many versions an ended query without files is remembered. A paused worker may still write some.
 const ENDED_QUERY_VERSION_COUNT: u64 = 1000;
+const CATALOG_REVISION: u32 = 1;
 
-impl Document for Catalog {
+#[derive(Serialize, Deserialize)]
+struct Checkpoint {
+    #[serde(default)]
+    revision: u32,
+    store_url: Option<String>,
+    #[serde(flatten)]
+    catalog: Arc<Catalog>,
+}
+
+impl Document for Checkpoint {
     const KIND: &'static str = "checkpoint";
 }
 
 impl Store {
     pub(crate) async fn load_checkpoint(&self) -> Result<()> {
-        if let Some(catalog) = skip_unreadable(self.read_document::<Catalog>(CHECKPOINT_KEY).await)?.flatten()
-        {
-            self.checkpoint_version.fetch_max(catalog.version, Relaxed);
-            self.install_catalog(Arc::new(catalog));
+        let Some(Checkpoint { revision, store_url, mut catalog }) =
+            skip_unreadable(self.read_document(CHECKPOINT_KEY).await)?.flatten()
+        else {
+            return Ok(());
+        };
+        for relation in Arc::make_mut(&mut catalog).relations.values_mut() {
+            relocate_export(relation, store_url.as_deref(), &self.url);
         }
+        let is_outdated = revision < CATALOG_REVISION;
+        if is_outdated {
+            // The checkpoint is still installed if the log has a gap before it.
+            skip_unreadable(self.read_new_versions().await)?;
+        }
+        // An outdated checkpoint is rewritten even if no version follows it.
+        self.checkpoint_version.fetch_max(catalog.version.saturating_sub(is_outdated.into()), Relaxed);
+        self.install_catalog(catalog);
         Ok(())
     }
 
@@ -54,8 +77,10 @@ impl Store {
             });
             cached.clone()
         };
-        self.overwrite_document(CHECKPOINT_KEY, &*catalog).await?;
-        self.checkpoint_version.fetch_max(catalog.version, Relaxed);
+        let checkpoint =
+            Checkpoint { revision: CATALOG_REVISION, store_url: Some(self.url.to_string()), catalog };
+        self.overwrite_document(CHECKPOINT_KEY, &checkpoint).await?;
+        self.checkpoint_version.fetch_max(checkpoint.catalog.version, Relaxed);
         Ok(())
     }
 }

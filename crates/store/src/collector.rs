@@ -7,12 +7,13 @@
 
 use std::collections::{HashMap, HashSet};
 use std::future::ready;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use plimsoll_protocol::execution::{AttemptId, QueryId};
 use plimsoll_protocol::result::ResultTarget;
-use plimsoll_protocol::{Result, error};
+use plimsoll_protocol::{Error, Result, error};
 use tokio::time::Instant;
 
 use crate::activity::StoredActivity;
@@ -20,7 +21,8 @@ use crate::clock::is_expired;
 use crate::document::skip_unreadable;
 use crate::layout::{ACTIVITY_PREFIX, CANCELLATION_PREFIX, DOCUMENT_PREFIXES, MANIFEST_PREFIX};
 use crate::objects::READ_CONCURRENCY;
-use crate::part_file::{get_attempt_prefix, get_parts_root};
+use crate::part_file::get_attempt_prefix;
+use crate::reserve::ReserveUser;
 use crate::{Catalog, Change, Definition, Outcome, QueryRecord, Store};
 
 const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
@@ -47,6 +49,7 @@ pub struct Collector {
     /// this also runs while the store refuses writes, so that a full store frees space.
     expired: HashMap<AttemptId, Instant>,
     next_expiry: Instant,
+    was_unwritable: bool,
 }
 
 /// What one pass knows.
@@ -75,6 +78,7 @@ impl Collector {
             published: HashSet::new(),
             expired: HashMap::new(),
             next_expiry: Instant::now(),
+            was_unwritable: false,
         }
     }
 
@@ -109,13 +113,16 @@ impl Collector {
         if is_expiry_due && let Err(error) = self.write_checkpoint().await {
             tracing::warn!("cannot write the catalog's checkpoint: {error}");
         }
+        if is_expiry_due && let Err(error) = self.store.refill_reserve().await {
+            tracing::warn!("cannot refill the reserve: {error}");
+        }
         Ok(lost_queries)
     }
 
     /// Returns the time since the previous pass in which a coordinator could have renewed its claim. It cannot
     /// while the store serves reads and blocks or refuses writes, as a frozen or full file system does.
     async fn measure_writable_time(&mut self) -> Duration {
-        let is_counted = !self.candidate_ages.is_empty() && self.store.is_writable().await;
+        let is_counted = !self.candidate_ages.is_empty() && self.probe_store().await;
         let elapsed = std::mem::replace(&mut self.previous_pass_time, Instant::now()).elapsed();
         if is_counted {
             elapsed.min(self.retention.orphan_timeout / MIN_ORPHAN_PASS_COUNT)
@@ -124,13 +131,24 @@ impl Collector {
         }
     }
 
+    /// Returns whether the store accepts writes. A query that fills it soon fails and frees it, so the reserve is used
+    /// only from the second refusal on.
+    async fn probe_store(&mut self) -> bool {
+        let is_writable = match self.was_unwritable {
+            true => self.store.ensure_writable(ReserveUser::Collector).await,
+            false => self.store.is_writable().await,
+        };
+        self.was_unwritable = !is_writable;
+        is_writable
+    }
+
     /// Checks the newest version in each pass, and all since the checkpoint before the next is written or once a loss
     /// is known.
     async fn verify_catalog(&self, is_checkpoint_due: bool) -> Result<()> {
         let is_loss_known = self.store.catalog_error.lock().is_some();
         match is_loss_known || is_checkpoint_due {
             true => self.store.verify_catalog().await,
-            false => self.store.verify_version(&self.store.get_cached_catalog()).await,
+            false => self.store.verify_log_end(&self.store.get_cached_catalog()).await.map(drop),
         }
     }
 
@@ -161,22 +179,47 @@ impl Collector {
             }
             queries.retain(|query| !pass.live_query_ids.contains(&query.query_id));
             for query in &mut queries {
-                let outcome = skip_unreadable(self.store.write_tombstone(query.query_id.parse()?).await)?;
-                if !matches!(outcome, Some(Outcome::Published(manifest)) if manifest.target == ResultTarget::Client)
-                {
-                    query.error = Some(error!(ConnectionFailure, "the query's coordinator was lost"));
-                }
+                let is_writing = activity.writing_query_ids.contains(&query.query_id);
+                query.error = self.end_lost_query(&query.query_id, is_writing).await?;
             }
-            self.store.append_history(&queries).await?;
+            if let Err(error) = self.store.append_history(&queries).await {
+                tracing::warn!("cannot record the queries of a lost coordinator: {error}");
+                continue;
+            }
             self.store.delete_object(key).await?;
             lost_queries.extend(queries);
         }
         Ok(lost_queries)
     }
 
+    /// Prevents the query from publishing a result or committing a table. Returns its error, unless it has done so.
+    async fn end_lost_query(&self, query_id: &str, is_writing: bool) -> Result<Option<Error>> {
+        let outcome = skip_unreadable(self.store.write_tombstone(query_id.parse()?).await)?;
+        let catalog = self.end_pending_query(query_id).await?;
+        let has_succeeded = if catalog.end_versions.contains_key(query_id) {
+            self.store.has_committed_table(&catalog, query_id).await?
+        } else if is_writing {
+            return Ok(Some(error!(
+                CommitOutcomeUnknown,
+                "the query's coordinator was lost before it confirmed the statement, whose effect is either complete or absent"
+            )));
+        } else {
+            matches!(outcome, Some(Outcome::Published(manifest)) if manifest.target == ResultTarget::Client)
+        };
+        Ok((!has_succeeded).then(|| error!(ConnectionFailure, "the query's coordinator was lost")))
+    }
+
+    async fn end_pending_query(&self, query_id: &str) -> Result<Arc<Catalog>> {
+        let plan_changes = |catalog: &Catalog| {
+            let query_id = catalog.pending_query_ids.get(query_id).cloned();
+            Ok(Vec::from_iter(query_id.map(|query_id| Change::SetPending { query_id, is_pending: false })))
+        };
+        self.store.update_catalog(plan_changes).await
+    }
+
     async fn write_checkpoint(&self) -> Result<()> {
         let listed_version = self.store.get_cached_catalog().version;
-        let attempts = self.list_attempts(ResultTarget::Table).await?;
+        let attempts = self.store.list_attempts(ResultTarget::Table).await?;
         let query_ids = attempts.iter().map(|attempt_id| attempt_id.query_id.to_string()).collect();
         self.store.write_checkpoint(query_ids, listed_version).await
     }
@@ -205,8 +248,8 @@ impl Collector {
         let mut retained_ids = HashSet::new();
         let expired = self.store.stream_objects(prefix, None).try_filter(|object| {
             let query_id = object.location.filename().unwrap_or_default();
-            let has_expired = is_expired(object.last_modified, now, self.retention.results)
-                && !pass.claimed_query_ids.contains(query_id);
+            let has_expired =
+                is_expired(object.last_modified, now, self.retention.results) && !pass.is_needed(query_id);
             if !has_expired {
                 retained_ids.extend(query_id.parse::<QueryId>());
             }
@@ -217,7 +260,7 @@ impl Collector {
     }
 
     async fn collect_results(&mut self, pass: &Pass) -> Result<()> {
-        let mut attempts = self.list_attempts(ResultTarget::Client).await?;
+        let mut attempts = self.store.list_attempts(ResultTarget::Client).await?;
         self.published.retain(|attempt_id| attempts.remove(attempt_id));
         self.expired.retain(|attempt_id, _| attempts.contains(attempt_id));
         for (attempt_id, unclaimed_since) in &mut self.expired {
@@ -256,17 +299,13 @@ impl Collector {
     }
 
     async fn collect_tables(&mut self, pass: &Pass) -> Result<()> {
-        let attempts = self.list_attempts(ResultTarget::Table).await?;
+        let attempts = self.store.list_attempts(ResultTarget::Table).await?;
         for query_id in self.store.read_catalog().await?.pending_query_ids.clone() {
             let outcome = skip_unreadable(self.store.read_outcome(query_id.parse()?).await)?.flatten();
-            if outcome == Some(Outcome::Aborted) || self.is_orphan(pass, query_id.clone()) {
-                let plan_changes = |catalog: &Catalog| {
-                    let query_id = catalog.pending_query_ids.get(&query_id).cloned();
-                    Ok(Vec::from_iter(
-                        query_id.map(|query_id| Change::SetPending { query_id, is_pending: false }),
-                    ))
-                };
-                self.store.update_catalog(plan_changes).await?;
+            if (outcome == Some(Outcome::Aborted) || self.is_orphan(pass, query_id.clone()))
+                && self.store.ensure_writable(ReserveUser::Collector).await
+            {
+                self.end_pending_query(&query_id).await?;
             }
         }
         let catalog = self.store.get_cached_catalog();
@@ -286,15 +325,6 @@ impl Collector {
             }
         }
         Ok(())
-    }
-
-    async fn list_attempts(&self, target: ResultTarget) -> Result<HashSet<AttemptId>> {
-        let parse_name = |name: &str| {
-            let (query_id, attempt) = name.split_once('.')?;
-            Some(AttemptId { query_id: query_id.parse().ok()?, attempt: attempt.parse().ok()? })
-        };
-        let directories = self.store.list_directories(get_parts_root(target)).await?;
-        Ok(directories.iter().filter_map(|directory| parse_name(directory.filename()?)).collect())
     }
 }
 

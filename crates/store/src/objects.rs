@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use crate::claims::Claim;
 use crate::document::{Document, FORMAT_VERSION};
 use crate::layout::{FORMAT_KEY, PROBE_KEY, RESULT_PREFIX, TABLE_PREFIX};
+use crate::reserve::is_store_full;
 use crate::{Catalog, commit_content};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -95,12 +96,20 @@ impl Store {
                 creation.map_err(|source| self.build_error(key, source))?;
             }
         }
-        self.put_new(key, Marker {}.encode()?).await?;
+        if self.read_document::<Marker>(key).await?.is_none() {
+            self.put_new(key, Marker {}.encode()?).await?;
+        }
         self.sync_directory(key).await?;
         self.read_document::<Marker>(key).await?;
-        match self.put_new(key, Marker {}.encode()?).await? {
-            false => Ok(()),
-            true => bail!(
+        match self.put_new(key, Marker {}.encode()?).await {
+            Ok(false) => Ok(()),
+            // Only a running coordinator can free space.
+            Err(error) if is_store_full(&error) => {
+                tracing::warn!("the store is full: {error}");
+                Ok(())
+            }
+            Err(error) => Err(error),
+            Ok(true) => bail!(
                 Unsupported,
                 "store {} overwrote an object despite If-None-Match; format {FORMAT_VERSION} needs conditional create",
                 self.url

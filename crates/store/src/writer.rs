@@ -8,7 +8,7 @@
 
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
@@ -33,6 +33,8 @@ const MEASUREMENT_INTERVAL_BYTES: u64 = 32 << 20;
 /// A part ends at this bound on its footer, well within the 64 MiB that a scan accepts.
 const MAX_FOOTER_BYTES: usize = 32 << 20;
 const UNRESERVED_FOOTER_BYTES: usize = 64 << 10;
+/// A partition with fewer bytes may never access the store, and leaves deletions to others.
+const MIN_STORED_BYTES: u64 = 32 << 10;
 const MAX_SLOT_COUNT: usize = 16;
 /// One more slot may be used each time that this much more has been written.
 const SLOT_INTERVAL_BYTES: u64 = 8 << 20;
@@ -52,6 +54,7 @@ struct SharedState {
     written_bytes: AtomicU64,
     /// The value of `written_bytes` when the parts of all partitions were last measured.
     measured_at_bytes: AtomicU64,
+    is_finished: AtomicBool,
 }
 
 struct SlotUsage {
@@ -111,6 +114,7 @@ impl ResultWriter {
             part_count: 0.into(),
             written_bytes: 0.into(),
             measured_at_bytes: 0.into(),
+            is_finished: false.into(),
         });
         if spec.target == ResultTarget::Table {
             memory.register_holder(Arc::downgrade(&shared) as Weak<dyn Revocable>);
@@ -154,6 +158,7 @@ impl ResultWriter {
             parts.append(&mut state.parts);
         }
         parts.sort_unstable_by_key(|part| part.sequence);
+        self.0.is_finished.store(true, Relaxed);
         Ok(parts)
     }
 }
@@ -221,19 +226,44 @@ impl SharedState {
         if is_part_full { state.close_part() } else { Ok(()) }
     }
 
-    /// Checks this partition's bytes on every call, and those of all partitions now and then.
+    fn is_stored(&self, written_bytes: u64) -> bool {
+        written_bytes >= MIN_STORED_BYTES && self.destination.target != ResultTarget::Memory
+    }
+
+    /// Checks this partition's bytes on every call, and those of all partitions now and then. A retry first frees the
+    /// space of the earlier attempts.
     fn enforce_quota(&self, state: &mut State, open_part_bytes: u64) -> Result<()> {
         let slot_bytes = open_part_bytes + state.parts.iter().map(|part| part.byte_count).sum::<u64>();
         let added_bytes = slot_bytes - std::mem::replace(&mut state.counted_bytes, slot_bytes);
         let own_bytes = self.written_bytes.fetch_add(added_bytes, Relaxed) + added_bytes;
+        let Destination { store, target, attempt_id, .. } = &self.destination;
+        if attempt_id.attempt > 1 && self.is_stored(own_bytes) && !self.is_stored(own_bytes - added_bytes) {
+            store.storage.block_on(store.discard_earlier_attempts(*target, *attempt_id))?;
+        }
         let measured_at_bytes = self.measured_at_bytes.load(Relaxed);
         if own_bytes >= measured_at_bytes + MEASUREMENT_INTERVAL_BYTES.max(measured_at_bytes / 8) {
             self.measured_at_bytes.store(own_bytes, Relaxed);
-            let Destination { store, target, attempt_id, .. } = &self.destination;
             let prefix = get_attempt_prefix(*target, *attempt_id);
             check_quota(store.storage.block_on(store.measure_directory(&prefix))?, self.quota_bytes)?;
         }
         check_quota(own_bytes, self.quota_bytes)
+    }
+}
+
+/// The attempt cannot be published without this partition, and its coordinator may be lost.
+impl Drop for SharedState {
+    fn drop(&mut self) {
+        if self.is_finished.load(Relaxed) || !self.is_stored(self.written_bytes.load(Relaxed)) {
+            return;
+        }
+        let Destination { store, target, attempt_id, partition, .. } = self.destination.clone();
+        let part_count = self.part_count.load(Relaxed);
+        // If this fails, a collector deletes the parts.
+        self.destination
+            .store
+            .storage
+            .get_runtime()
+            .spawn(async move { store.discard_partition(target, attempt_id, partition, part_count).await });
     }
 }
 

@@ -43,9 +43,12 @@ async fn files_of_old_queries_are_collected_after_a_checkpoint() {
     create_table(&store, "kept", 3).await;
     drop_table(&store, "dropped_before").await;
     let last_version = store.update_catalog(|_| Ok(vec![build_end_change(4)])).await.unwrap().version;
-    let get_path = |version| directory.path().join(format!("catalog/{version:020}"));
+    // The transactions of an earlier release name no parent, so one can be repeated.
+    let json =
+        format!(r#"{{"nonce":0,"changes":[{}]}}"#, serde_json::to_string(&build_end_change(4)).unwrap());
+    let content = format!("plimsoll catalog 1 {:016x}\n{json}", crc_fast::crc64_nvme(json.as_bytes()));
     for version in last_version + 1..1100 {
-        std::fs::hard_link(get_path(last_version), get_path(version)).unwrap();
+        std::fs::write(directory.path().join(format!("catalog/{version:020}")), &content).unwrap();
     }
     collect(&store, FOREVER, FOREVER, &[]).await;
 

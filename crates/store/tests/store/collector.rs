@@ -4,7 +4,7 @@ use plimsoll_protocol::ErrorKind;
 use plimsoll_protocol::result::ResultTarget::{Client, Table};
 use plimsoll_store::{Activity, Change, Collector, Outcome, QueryRecord, Retention};
 
-use super::catalog::build_table_change;
+use super::catalog::{build_table_change, create_table, drop_table};
 use super::*;
 
 pub const FOREVER: Duration = Duration::from_secs(1 << 30);
@@ -42,7 +42,7 @@ async fn parts_go_only_when_the_manifest_key_excludes_them() {
     let store = open_store(directory.path()).await;
     let write =
         |query_id, attempt| write_parts(&store, build_attempt_id(query_id, attempt), Client, 0, 0..2000);
-    let [_, published, _, _, orphaned] = [write(1, 1), write(1, 2), write(2, 1), write(3, 1), write(4, 1)];
+    let [published, _, _, _, orphaned] = [write(1, 2), write(1, 1), write(2, 1), write(3, 1), write(4, 1)];
     let manifest = publish_parts(&store, build_attempt_id(1, 2), Client, published).await.unwrap();
     store.write_tombstone(QueryId(2)).await.unwrap();
     store.write_activity(7, build_activity(&[1, 4])).await.unwrap();
@@ -92,6 +92,29 @@ async fn table_files_go_only_when_the_catalog_excludes_them() {
     collect(&store, Duration::ZERO, Duration::ZERO, &[2]).await;
     assert_eq!(list_attempts(directory.path(), "tables"), ["1.1", "2.1", "4.1"]);
     assert!(store.read_catalog().await.unwrap().pending_query_ids.iter().eq([&QueryId(2).to_string()]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_outcome_of_a_lost_writing_query_is_not_that_of_its_result() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path()).await;
+    for (query_id, target) in [(1, Table), (2, Table), (3, Table), (4, Client)] {
+        publish_parts(&store, build_attempt_id(query_id, 1), target, vec![]).await.unwrap();
+    }
+    create_table(&store, "kept", 1).await;
+    create_table(&store, "dropped", 2).await;
+    drop_table(&store, "dropped").await;
+    let begin = Change::SetPending { query_id: QueryId(3).to_string(), is_pending: true };
+    store.update_catalog(|_| Ok(vec![begin.clone()])).await.unwrap();
+    let writing_query_ids = (1..=4).map(|query_id| QueryId(query_id).to_string()).collect();
+    store.write_activity(7, Activity { writing_query_ids, ..build_activity(&[1, 2, 3, 4]) }).await.unwrap();
+
+    let lost_queries = collect(&store, FOREVER, Duration::ZERO, &[]).await;
+    let errors: Vec<_> = lost_queries.into_iter().map(|query| query.error.map(|error| error.kind)).collect();
+    assert_eq!(
+        errors,
+        [None, None, Some(ErrorKind::ConnectionFailure), Some(ErrorKind::CommitOutcomeUnknown)]
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -97,6 +97,25 @@ async fn the_quota_counts_the_parts_of_other_partitions() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_writer_deletes_earlier_attempts_and_its_own_unfinished_parts() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, results) = (open_store(directory.path()).await, directory.path().join("results"));
+    write_parts(&store, build_attempt_id(1, 1), Client, 0, 0..2000);
+    write_parts(&store, build_attempt_id(1, 2), Client, 0, 0..2000);
+    let writer = create_writer(&store, build_attempt_id(1, 2), 1, &build_spec(Client), &create_memory(0));
+    write_rows(&writer, 0..400_000).unwrap();
+    let [attempt] = &list_entries(&results)[..] else { panic!("the first attempt remains") };
+    assert_eq!(list_entries(attempt).len(), 4);
+    drop(writer);
+    let wait_for_deletion = async {
+        while list_entries(attempt) != [attempt.join("0000-000000.v1.arrows")] {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), wait_for_deletion).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_table_is_written_whole_with_any_memory() {
     let mut row_group_counts = Vec::new();
     for pool_bytes in [0, 64 << 20] {

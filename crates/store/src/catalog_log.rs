@@ -1,0 +1,323 @@
+//! The catalog's log: a chain of transactions, one object for each version.
+//!
+//! A transaction is validated against version `n` and commits by creating `catalog/<n + 1>`. If that key
+//! exists, the transaction is validated again. Versions are never deleted, so no key is created twice.
+//!
+//! A store can lose an object, and a missing version looks like the end of the log. Each transaction therefore names its
+//! parent, and the *head* names a version that the log has reached.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::future::try_join_all;
+use futures::{TryStreamExt, try_join};
+use object_store::ObjectStoreExt;
+use plimsoll_protocol::{Error, Result, error};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::commit_queue::QueuePosition;
+use crate::document::{Document, skip_unreadable};
+use crate::layout::{CATALOG_PREFIX, CHECKPOINT_KEY, EXPORT_PREFIX, HEAD_KEY, PROBE_KEY};
+use crate::objects::READ_CONCURRENCY;
+use crate::reserve::ReserveUser;
+use crate::{Catalog, Change, Definition, Relation, Store};
+
+#[derive(Serialize, Deserialize)]
+struct Transaction {
+    /// Distinguishes equal changes by two processes when a key is read back.
+    nonce: u64,
+    /// That of the previous version. Earlier releases omit it.
+    parent_nonce: Option<u64>,
+    /// Where the store was. Earlier releases omit it.
+    store_url: Option<String>,
+    /// Each is a [`Change`], without the fields that its writer did not know.
+    changes: Vec<Value>,
+}
+
+impl Document for Transaction {
+    const KIND: &'static str = "catalog";
+}
+
+/// Overwritten after each commit. Writes can fail or overtake each other, so it is a lower bound.
+#[derive(Default, Serialize, Deserialize)]
+struct Head {
+    version: u64,
+    nonce: u64,
+}
+
+impl Document for Head {
+    const KIND: &'static str = "head";
+}
+
+impl Catalog {
+    fn apply_transaction(&mut self, transaction: Transaction, store_url: &str) -> serde_json::Result<()> {
+        self.version += 1;
+        self.nonce = transaction.nonce;
+        for mut change in transaction.changes {
+            // An earlier release that changes a user leaves out the attributes that it does not know.
+            let previous = change["name"].as_str().and_then(|name| self.users.get(name));
+            if let (Some(previous), Some(Value::Object(user))) = (previous, change.get_mut("user"))
+                && let Value::Object(attributes) = serde_json::to_value(previous)?
+            {
+                attributes.into_iter().for_each(|(name, value)| _ = user.entry(name).or_insert(value));
+            }
+            let mut change = serde_json::from_value(change)?;
+            if let Change::SetRelation { relation: Some(relation), .. } = &mut change {
+                relocate_export(relation, transaction.store_url.as_deref(), store_url);
+            }
+            self.apply_change(change);
+        }
+        Ok(())
+    }
+
+    fn is_table_dropped(&self, change: &Change) -> bool {
+        let Change::SetRelation { name, relation: None } = change else { return false };
+        self.relations.get(name).is_some_and(|relation| relation.definition.get_query_id().is_some())
+    }
+}
+
+/// Makes an external table over the exports of a store at `previous_url` follow the store to `store_url`.
+pub(crate) fn relocate_export(relation: &mut Arc<Relation>, previous_url: Option<&str>, store_url: &str) {
+    if let Definition::External { location, .. } = &mut Arc::make_mut(relation).definition
+        && let Some(key) = previous_url.and_then(|url| location.strip_prefix(url)?.strip_prefix('/'))
+        && key.split('/').next() == Some(EXPORT_PREFIX)
+    {
+        *location = format!("{store_url}/{key}");
+    }
+}
+
+fn get_version_key(version: u64) -> String {
+    format!("{CATALOG_PREFIX}/{version:020}")
+}
+
+fn build_format_error(version: u64, source: serde_json::Error) -> Error {
+    error!(DataCorrupted, "store object {} is corrupted: {source}", get_version_key(version))
+}
+
+impl Store {
+    /// Returns the newest version that this process has seen.
+    pub fn get_cached_catalog(&self) -> Arc<Catalog> {
+        self.catalog.lock().clone()
+    }
+
+    /// Returns a catalog with every transaction that committed before the call.
+    pub async fn read_catalog(&self) -> Result<Arc<Catalog>> {
+        if let Some(error) = self.catalog_error.lock().clone() {
+            return Err(error);
+        }
+        match self.read_new_versions().await? {
+            (catalog, false) => Ok(catalog),
+            (catalog, true) => Err(self.record_loss(catalog.version)),
+        }
+    }
+
+    /// Reads until a version is missing or has another parent. Also returns whether it was the latter.
+    pub(crate) async fn read_new_versions(&self) -> Result<(Arc<Catalog>, bool)> {
+        let known = self.get_cached_catalog();
+        let (mut catalog, mut request_count, mut is_forked) = (known.clone(), 1, false);
+        loop {
+            let last_version = catalog.version + request_count as u64;
+            let reads = (catalog.version + 1..=last_version).map(|version| self.read_transaction(version));
+            for transaction in try_join_all(reads).await?.into_iter().map_while(|found| found) {
+                is_forked = transaction.parent_nonce.is_some_and(|nonce| nonce != catalog.nonce);
+                if is_forked {
+                    break;
+                }
+                let catalog = Arc::make_mut(&mut catalog);
+                catalog
+                    .apply_transaction(transaction, &self.url)
+                    .map_err(|source| build_format_error(catalog.version, source))?;
+            }
+            if catalog.version < last_version {
+                break;
+            }
+            request_count = READ_CONCURRENCY.min(4 * request_count);
+        }
+        if catalog.version > known.version {
+            self.sync_directory(&get_version_key(catalog.version)).await?;
+            self.verify_version(known.version, known.nonce).await?;
+        }
+        Ok((self.install_catalog(catalog), is_forked))
+    }
+
+    /// Loads the catalog, from the checkpoint on, and fails if the store has lost a version since the checkpoint:
+    /// one that this process has read, that the head includes, or that later ones follow.
+    ///
+    /// After a loss is found, [`Self::read_catalog`] fails until this succeeds.
+    pub async fn verify_catalog(&self) -> Result<()> {
+        let is_starting = self.get_cached_catalog().version == 0;
+        if is_starting {
+            self.load_checkpoint().await?;
+        }
+        let head = self.read_head().await?;
+        let (known, checkpoint_version) = (self.get_cached_catalog(), self.checkpoint_version.load(Relaxed));
+        let offset = get_version_key(checkpoint_version).into();
+        let objects: Vec<_> = self.stream_objects(CATALOG_PREFIX, Some(&offset)).try_collect().await?;
+        let mut versions: BTreeSet<u64> =
+            objects.iter().filter_map(|object| object.location.filename()?.parse().ok()).collect();
+        if let Some(version) =
+            (checkpoint_version + 1..=known.version).find(|version| !versions.contains(version))
+        {
+            return Err(self.record_loss(version));
+        }
+        self.verify_version(known.version, known.nonce).await?;
+        let (catalog, is_forked) = self.read_new_versions().await?;
+        let lost_version = if is_forked { catalog.version } else { catalog.version + 1 };
+        if catalog.version < head.version || (is_forked && head.version == 0) {
+            return Err(self.record_loss(lost_version));
+        }
+        if head.version >= checkpoint_version {
+            self.verify_version(head.version, head.nonce).await?;
+        }
+        let later_versions = versions.split_off(&(catalog.version + 1));
+        if !(later_versions.is_empty() || is_starting && self.trim_backup(later_versions).await?) {
+            return Err(self.record_loss(lost_version));
+        }
+        *self.catalog_error.lock() = None;
+        Ok(())
+    }
+
+    /// Renames `versions`, which do not continue the log, if the store is a backup that no coordinator has used.
+    /// Returns whether it is.
+    ///
+    /// A directory is not listed in order, so a copy can have any subset of the versions that were committed while it was
+    /// made. Its destination can also hold the end of another log. A backup has no probe, and a store in use does.
+    async fn trim_backup(&self, versions: BTreeSet<u64>) -> Result<bool> {
+        for version in versions.into_iter().rev() {
+            // Another coordinator that is starting may have renamed it.
+            let Some(transaction) = self.read_transaction(version).await? else { continue };
+            // An earlier release may have used the store without writing a probe.
+            if transaction.parent_nonce.is_none() || self.read_metadata(PROBE_KEY).await?.is_some() {
+                return Ok(false);
+            }
+            let key = get_version_key(version);
+            let new_key = format!("{key}.discarded-{:016x}", transaction.nonce);
+            tracing::warn!(
+                "renaming {key} to {new_key}, because it is after the end of this backup's catalog"
+            );
+            self.run_request(&key, self.objects.rename(&key.as_str().into(), &new_key.into())).await?;
+        }
+        Ok(true)
+    }
+
+    /// Returns false if later versions than `catalog` were found. Fails if the store has lost its version or the next.
+    pub(crate) async fn verify_log_end(&self, catalog: &Catalog) -> Result<bool> {
+        let later_key = get_version_key(catalog.version + 2);
+        let (head, later_object, ()) = try_join!(
+            self.read_head(),
+            self.read_metadata(&later_key),
+            self.verify_version(catalog.version, catalog.nonce)
+        )?;
+        if head.version == catalog.version && head.nonce != catalog.nonce {
+            return Err(self.record_loss(catalog.version));
+        }
+        let reached_version = head.version.max(later_object.map_or(0, |_| catalog.version + 2));
+        if reached_version <= catalog.version {
+            return Ok(true);
+        }
+        match self.read_catalog().await?.version {
+            version if version < reached_version => Err(self.record_loss(version + 1)),
+            _ => Ok(false),
+        }
+    }
+
+    async fn verify_version(&self, version: u64, nonce: u64) -> Result<()> {
+        if version == 0 || self.read_transaction(version).await?.is_some_and(|found| found.nonce == nonce) {
+            return Ok(());
+        }
+        Err(self.record_loss(version))
+    }
+
+    async fn read_transaction(&self, version: u64) -> Result<Option<Transaction>> {
+        self.read_document(&get_version_key(version)).await
+    }
+
+    async fn read_head(&self) -> Result<Head> {
+        Ok(skip_unreadable(self.read_document(HEAD_KEY).await)?.flatten().unwrap_or_default())
+    }
+
+    fn record_loss(&self, version: u64) -> Error {
+        let error = error!(
+            DataCorrupted,
+            "store {} has lost the committed transaction {}: restore it from a backup, or delete all later versions, \
+             {HEAD_KEY} and {CHECKPOINT_KEY}, and restart every coordinator to continue without them",
+            self.url,
+            get_version_key(version)
+        );
+        self.catalog_error.lock().insert(error).clone()
+    }
+
+    /// Commits the changes that `plan_changes` returns for the current catalog, atomically and durably.
+    /// Returns the catalog that they result in.
+    ///
+    /// No commit is in doubt during a call of `plan_changes`, and it is called repeatedly while this waits for others.
+    pub async fn update_catalog(
+        &self,
+        plan_changes: impl Fn(&Catalog) -> Result<Vec<Change>>,
+    ) -> Result<Arc<Catalog>> {
+        let mut position = QueuePosition::new(self);
+        loop {
+            let mut catalog = self.read_catalog().await?;
+            let changes = plan_changes(&catalog)?;
+            if changes.is_empty() {
+                return Ok(catalog);
+            }
+            if changes.iter().any(|change| catalog.is_table_dropped(change)) {
+                self.ensure_writable(ReserveUser::DropTable).await;
+            }
+            let (is_newest, predecessor_count) =
+                try_join!(self.verify_log_end(&catalog), position.count_predecessors())?;
+            if is_newest && predecessor_count == 0 && self.append_version(&mut catalog, &changes).await? {
+                self.install_catalog(catalog.clone());
+                let head = Head { version: catalog.version, nonce: catalog.nonce };
+                if let Err(error) = self.overwrite_document(HEAD_KEY, &head).await {
+                    tracing::warn!("cannot record the catalog's head: {error}");
+                }
+                return Ok(catalog);
+            }
+            position.wait_for_retry(catalog.version, predecessor_count).await;
+        }
+    }
+
+    /// Commits `changes` and applies them to `catalog`. Returns false if another transaction has taken the version.
+    async fn append_version(&self, catalog: &mut Arc<Catalog>, changes: &[Change]) -> Result<bool> {
+        let version = catalog.version + 1;
+        let convert_error = |source| build_format_error(version, source);
+        let changes =
+            changes.iter().map(serde_json::to_value).collect::<Result<_, _>>().map_err(convert_error)?;
+        let transaction = Transaction {
+            nonce: rand::random(),
+            parent_nonce: Some(catalog.nonce),
+            store_url: Some(self.url.to_string()),
+            changes,
+        };
+        if self.create_document(&get_version_key(version), &transaction).await?.is_some() {
+            return Ok(false);
+        }
+        Arc::make_mut(catalog).apply_transaction(transaction, &self.url).map(|()| true).map_err(convert_error)
+    }
+
+    /// Returns whether the transaction in which `query_id` ceased to be pending committed its table.
+    pub(crate) async fn has_committed_table(&self, catalog: &Catalog, query_id: &str) -> Result<bool> {
+        let Some(&version) = catalog.end_versions.get(query_id) else { return Ok(false) };
+        let transaction = skip_unreadable(self.read_transaction(version).await)?.flatten();
+        let mut changes = transaction.into_iter().flat_map(|transaction| transaction.changes);
+        Ok(changes.any(|change| match serde_json::from_value(change) {
+            Ok(Change::SetRelation { relation: Some(relation), .. }) => {
+                relation.definition.get_query_id() == Some(query_id)
+            }
+            _ => false,
+        }))
+    }
+
+    /// Returns the newer of `catalog` and the cached one, and caches it.
+    pub(crate) fn install_catalog(&self, catalog: Arc<Catalog>) -> Arc<Catalog> {
+        let mut cached = self.catalog.lock();
+        if catalog.version > cached.version {
+            *cached = catalog;
+        }
+        cached.clone()
+    }
+}

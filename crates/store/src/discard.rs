@@ -1,0 +1,58 @@
+//! Deletes parts that can no longer be published. Unlike a collector, the process that knows this needs no write first,
+//! so it works on a full store.
+
+use std::collections::HashSet;
+
+use plimsoll_protocol::Result;
+use plimsoll_protocol::execution::{AttemptId, QueryId};
+use plimsoll_protocol::result::ResultTarget;
+
+use crate::Store;
+use crate::part_file::{get_attempt_prefix, get_part_key, get_parts_root};
+
+impl Store {
+    /// Deletes the parts of a query that has ended without a call of [`Self::publish`].
+    pub async fn discard_query(&self, target: ResultTarget, query_id: QueryId) -> Result<()> {
+        for attempt_id in self.list_attempts(target).await? {
+            if attempt_id.query_id == query_id {
+                self.delete_directory(&get_attempt_prefix(target, attempt_id)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the parts of the attempts before `attempt_id`. An attempt starts only once those have failed.
+    pub(crate) async fn discard_earlier_attempts(
+        &self,
+        target: ResultTarget,
+        attempt_id: AttemptId,
+    ) -> Result<()> {
+        for attempt in 1..attempt_id.attempt {
+            self.delete_directory(&get_attempt_prefix(target, AttemptId { attempt, ..attempt_id })).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the parts of a partition whose writer has not reported them.
+    pub(crate) async fn discard_partition(
+        &self,
+        target: ResultTarget,
+        attempt_id: AttemptId,
+        partition: u32,
+        part_count: u32,
+    ) -> Result<()> {
+        for sequence in 0..part_count {
+            self.delete_object(&get_part_key(target, attempt_id, partition, sequence)).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn list_attempts(&self, target: ResultTarget) -> Result<HashSet<AttemptId>> {
+        let parse_name = |name: &str| {
+            let (query_id, attempt) = name.split_once('.')?;
+            Some(AttemptId { query_id: query_id.parse().ok()?, attempt: attempt.parse().ok()? })
+        };
+        let directories = self.list_directories(get_parts_root(target)).await?;
+        Ok(directories.iter().filter_map(|directory| parse_name(directory.filename()?)).collect())
+    }
+}

@@ -1,0 +1,72 @@
+//! Space that is set aside for the small writes that must precede a deletion, so that a full store can free itself.
+
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use plimsoll_protocol::{Error, Result};
+
+use crate::Store;
+use crate::layout::{PROBE_KEY, RESERVE_PREFIX};
+use crate::objects::Marker;
+
+const BLOCK_BYTES: usize = 256 << 10;
+const BLOCK_COUNT: usize = 6;
+/// Other writes use up what a collector releases, so the remaining blocks are kept for `DROP TABLE`.
+const COLLECTOR_BLOCK_COUNT: usize = 3;
+/// ENOSPC and EDQUOT, and their equivalents on S3 servers. `object_store` has no variant for them.
+const FULL_STORE_MESSAGES: [&str; 4] =
+    ["space left on device", "(os error 122)", "507 Insufficient Storage", "QuotaExceeded</Code>"];
+
+#[derive(Clone, Copy)]
+pub(crate) enum ReserveUser {
+    Collector,
+    DropTable,
+}
+
+pub(crate) fn is_store_full(error: &Error) -> bool {
+    FULL_STORE_MESSAGES.iter().any(|message| error.message.contains(message))
+}
+
+fn get_block_key(index: usize) -> String {
+    format!("{RESERVE_PREFIX}/{index}")
+}
+
+impl Store {
+    /// Returns whether the store accepts a small write, after deleting as much of the reserve as that takes.
+    pub(crate) async fn ensure_writable(&self, user: ReserveUser) -> bool {
+        let block_count = match user {
+            ReserveUser::Collector => COLLECTOR_BLOCK_COUNT,
+            ReserveUser::DropTable => BLOCK_COUNT,
+        };
+        let mut keys = (0..block_count).rev().map(get_block_key);
+        loop {
+            match self.overwrite_document(PROBE_KEY, &Marker {}).await {
+                Err(error) if is_store_full(&error) && self.delete_first(&mut keys).await == Ok(true) => {}
+                outcome => return outcome.is_ok(),
+            }
+        }
+    }
+
+    /// Writes the blocks that are missing, starting with those that only `DROP TABLE` may use.
+    pub(crate) async fn refill_reserve(&self) -> Result<()> {
+        let blocks = self.list_objects(RESERVE_PREFIX).await?;
+        for key in (0..BLOCK_COUNT).rev().map(get_block_key) {
+            if blocks.iter().all(|block| block.location.as_ref() != key) {
+                // Random bytes take their space on a file system that compresses.
+                let mut content = vec![0u8; BLOCK_BYTES];
+                rand::fill(&mut content[..]);
+                self.run_request(&key, self.objects.put(&Path::from(key.as_str()), content.into())).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the first of `keys` that exists, and returns whether there was one.
+    async fn delete_first(&self, keys: &mut impl Iterator<Item = String>) -> Result<bool> {
+        for key in keys {
+            if self.read_metadata(&key).await?.is_some() {
+                return self.delete_object(&key).await.map(|()| true);
+            }
+        }
+        Ok(false)
+    }
+}

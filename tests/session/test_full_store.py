@@ -1,0 +1,85 @@
+"""A full store frees its own space. The store, or MinIO's disk, is a small tmpfs."""
+
+import ctypes
+import shutil
+from contextlib import ExitStack, suppress
+
+import psycopg
+import pytest
+
+from harness.minio import Minio
+from harness.process import run_command, wait_until
+from harness.session import Store
+
+CLONE_NEWNS = 0x20000
+LARGE_SQL = "SELECT md5(value || '-' || n) FROM numbers, generate_series(1, {}) n"
+
+
+@pytest.fixture
+def disk(tmp_path):
+    """A file system of 64 MiB, which only this thread and its children see."""
+    assert ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0
+    run_command("mount", "--make-rprivate", "/")
+    (directory := tmp_path / "objects").mkdir()
+    run_command("mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", directory)
+    yield directory
+    run_command("umount", "--lazy", directory)
+
+
+@pytest.fixture
+def store(request, disk):
+    with ExitStack() as stack:
+        is_bucket = getattr(request, "param", None) == "s3"
+        yield Store.create(disk / "store", stack.enter_context(Minio(disk.parent)) if is_bucket else None)
+
+
+@pytest.fixture
+def cluster(start_cluster, store):
+    with start_cluster() as cluster:
+        cluster.execute("CREATE TABLE small AS SELECT 1 AS one")
+        yield cluster
+
+
+def fill_disk(disk):
+    with suppress(OSError), open(disk / "filler", "ab", buffering=0) as file:
+        while True:
+            file.write(bytes(4096))
+
+
+def restart_on_full_disk(cluster, disk):
+    cluster.coordinators[0].kill()
+    fill_disk(disk)
+    cluster.coordinators[0].start()
+    cluster.wait_until_whole()
+
+
+def wait_until_usable(cluster, disk, min_free_bytes):
+    wait_until(lambda: shutil.disk_usage(disk).free > min_free_bytes, "the space is free", 60)
+    assert cluster.fetch_rows("TABLE small") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    ("store", "prefix"),
+    [("directory", ""), ("directory", "CREATE TABLE large AS "), ("s3", "")],
+    indirect=["store"],
+)
+def test_statement_that_fills_the_store_is_deleted(cluster, disk, prefix):
+    with pytest.raises(psycopg.Error, match=r"No space left|cannot access results"):
+        cluster.execute(prefix + LARGE_SQL.format(10))
+    wait_until_usable(cluster, disk, 48 << 20)
+
+
+def test_table_of_a_lost_coordinator_is_collected(cluster, store, disk):
+    with cluster.connect() as connection:
+        connection.execute(f"BEGIN; CREATE TABLE uncommitted AS {LARGE_SQL.format(2)}")
+        wait_until(lambda: store.is_claimed("uncommitted"), "the table is claimed")
+        restart_on_full_disk(cluster, disk)
+        connection.close()
+    wait_until_usable(cluster, disk, 10 << 20)
+
+
+def test_table_is_dropped(cluster, disk):
+    cluster.execute(f"CREATE TABLE large AS {LARGE_SQL.format(2)}")
+    restart_on_full_disk(cluster, disk)
+    cluster.execute("DROP TABLE large")
+    wait_until_usable(cluster, disk, 10 << 20)

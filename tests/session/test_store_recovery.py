@@ -1,0 +1,211 @@
+"""Lost catalog versions, backups, contended commits, and the history of a lost coordinator."""
+
+import re
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from itertools import count
+from threading import Event
+
+import psycopg
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig, Coordinator
+from harness.process import REPOSITORY_ROOT, wait_until
+from harness.proxy import Proxy
+from harness.session import Store, raises_sqlstate, run_in_background
+
+
+def list_documented_names():
+    """Return the names in the first sentence of the section on backups."""
+    text = (REPOSITORY_ROOT / "docs/store.md").read_text()
+    return re.findall(r"`(\w+)/?`", text.partition("## Backup and restore")[2].partition(". ")[0])
+
+
+def copy_objects(source, destination, names):
+    for name in names:
+        for key in source.list_keys(""):
+            if key.partition("/")[0] == name and "#" not in key:
+                destination.write_object(key, source.read_object(key))
+
+
+def list_versions(store):
+    return store.list_keys("catalog")
+
+
+def list_views(endpoint):
+    return [name for (name,) in endpoint.fetch_rows("SELECT name FROM system.relations WHERE kind = 'view'")]
+
+
+def start_on_store(store, directory, **options):
+    return Cluster(ClusterConfig(store=store.url, environment=store.environment, **options), directory)
+
+
+def check_start_is_refused(store, directory, lost_key):
+    config = ClusterConfig(store=store.url, environment=store.environment)
+    coordinator = Coordinator(config, directory, 9)
+    try:
+        wait_until(lambda: not coordinator.is_running(), "the coordinator exits")
+        assert f"has lost the committed transaction {lost_key}" in coordinator.read_log()
+    finally:
+        coordinator.close()
+
+
+def count_rows(endpoint, name):
+    with suppress(psycopg.errors.DataCorrupted):
+        return endpoint.fetch_value(f"SELECT count(*) FROM {name}")
+
+
+@pytest.mark.parametrize("lost_count", [1, 2, 3])
+def test_number_of_a_lost_version_is_not_reused(start_cluster, store, lost_count):
+    with start_cluster(coordinator_count=2, worker_count=1) as cluster:
+        first, second = cluster.coordinators
+        second.pause()
+        first.execute("CREATE TABLE totals AS SELECT n FROM generate_series(1, 1000) n")
+        for name in ["a", "b"]:
+            first.execute(f"CREATE VIEW {name} AS TABLE totals")
+        lost_objects = {key: store.read_object(key) for key in list_versions(store)[1:][:lost_count]}
+        for key in lost_objects:
+            store.filesystem.delete_file(key)
+        second.resume()
+        with raises_sqlstate("XX001", "has lost the committed transaction"):
+            second.execute("CREATE VIEW c AS SELECT 1")
+        for key, content in lost_objects.items():
+            store.write_object(key, content)
+        wait_until(lambda: count_rows(first, "b") == count_rows(second, "b") == 1000, "the table is back")
+
+
+def test_loss_of_the_newest_version_is_noticed_after_a_restart(start_cluster, store, tmp_path):
+    with start_cluster(worker_count=0) as cluster:
+        wait_until(lambda: "probe" in store.list_keys(""), "the first collection has started")
+        for name in ["a", "b"]:
+            cluster.execute(f"CREATE VIEW {name} AS SELECT 1")
+    lost_key = list_versions(store)[-1]
+    for key in {lost_key, "checkpoint"}.intersection(store.list_keys("")):
+        store.filesystem.delete_file(key)
+    check_start_is_refused(store, tmp_path, lost_key)
+    store.filesystem.delete_file("catalog_head")
+    with start_cluster(worker_count=0) as cluster:
+        assert list_views(cluster) == ["a"]
+
+
+def test_backup_under_load_restores_on_the_other_kind_of_store(start_cluster, store, minio, tmp_path_factory):
+    backup = Store.create(tmp_path_factory.mktemp("backup"), None if "://" in store.url else minio)
+    names = list_documented_names()
+    with start_cluster(worker_count=1) as cluster:
+        cluster.execute(f"""CREATE USER ada PASSWORD 'ada-password' PRIORITY low;
+            CREATE TABLE saved AS TABLE numbers;
+            COPY saved TO 'monthly/january.parquet';
+            CREATE EXTERNAL TABLE monthly (value bigint) LOCATION '{store.url}/exports/monthly';
+            CREATE VIEW both_tables AS SELECT * FROM saved UNION ALL SELECT * FROM monthly""")
+        copy_objects(store, backup, names[: names.index("catalog")])
+        for name in ["listed", "missed", "listed_after_the_gap"]:
+            cluster.execute(f"CREATE VIEW {name} AS SELECT 1")
+        copy_objects(store, backup, names[names.index("catalog") :])
+    backup.filesystem.delete_file(list_versions(backup)[-2])
+    store.filesystem.delete_dir("exports")
+    # The second start reads the checkpoint that the first one wrote.
+    for _ in range(2):
+        with start_on_store(backup, tmp_path_factory.mktemp("restored"), worker_count=1) as restored:
+            assert restored.fetch_value("SELECT count(*) FROM both_tables") == 600_000
+            assert restored.fetch_rows("TABLE system.users") == [("ada", "reader", "low")]
+            for name in ["new_a", "new_b"]:
+                restored.execute(f"CREATE OR REPLACE VIEW {name} AS SELECT 1")
+            assert sorted(list_views(restored)) == ["both_tables", "listed", "new_a", "new_b"]
+            wait_until(lambda: "checkpoint" in backup.list_keys(""), "a checkpoint exists")
+
+
+def test_backup_that_lacks_an_earlier_version_is_refused(start_cluster, store, create_store, tmp_path):
+    with start_cluster(worker_count=0) as cluster:
+        for name in ["a", "b", "c"]:
+            cluster.execute(f"CREATE VIEW {name} AS SELECT 1")
+    copy_objects(store, backup := create_store(), set(list_documented_names()) - {"checkpoint"})
+    backup.filesystem.delete_file(lost_key := list_versions(backup)[1])
+    check_start_is_refused(backup, tmp_path, lost_key)
+
+
+def test_backup_over_that_of_another_lineage_restores_only_its_own(store, create_store, tmp_path):
+    fork, backup = create_store(), create_store()
+    names = [name for name in list_documented_names() if name != "checkpoint"]
+    with start_on_store(store, tmp_path, worker_count=0) as cluster:
+        cluster.execute("CREATE VIEW common AS SELECT 1")
+        copy_objects(store, fork, names)
+        for name in ["abandoned_a", "abandoned_b"]:
+            cluster.execute(f"CREATE VIEW {name} AS SELECT 1")
+    copy_objects(store, backup, names)
+    with start_on_store(fork, tmp_path, worker_count=0) as cluster:
+        cluster.execute("CREATE VIEW forked AS SELECT 1")
+    copy_objects(fork, backup, names)
+    with start_on_store(backup, tmp_path, worker_count=0) as cluster:
+        assert sorted(list_views(cluster)) == ["common", "forked"]
+
+
+def test_distant_coordinator_commits_beside_a_busy_one(minio, tmp_path):
+    has_ended, indexes = Event(), count()
+    store = Store.create(tmp_path, minio)
+
+    def create_views():
+        deadline = time.monotonic() + 60
+        with cluster.connect() as connection:
+            while not has_ended.is_set():
+                assert time.monotonic() < deadline, "the distant coordinator starves"
+                connection.execute(f"CREATE OR REPLACE VIEW busy AS SELECT {next(indexes)}")
+
+    with (
+        Proxy(minio.port, 0.05) as proxy,
+        start_on_store(store, tmp_path, worker_count=0) as cluster,
+        ThreadPoolExecutor(2) as executor,
+    ):
+        endpoint = {"AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
+        distant = cluster.add_coordinator(environment={**store.environment, **endpoint})
+        loads = [executor.submit(create_views) for _ in range(2)]
+        try:
+            wait_until(lambda: list_views(cluster), "the load has started")
+            for index in range(2):
+                distant.execute(f"CREATE VIEW report_{index} AS SELECT 1")
+        finally:
+            has_ended.set()
+        for load in loads:
+            load.result()
+
+
+def test_claims_are_renewed_while_the_history_fails(data, tmp_path):
+    store = Store.create(tmp_path / "store", None)
+    config = ClusterConfig(data=data, worker_count=1, coordinator_arguments=["--orphan-timeout=3s"])
+    with Cluster(config, tmp_path, 2) as cluster, cluster.connect() as connection:
+        store.write_object("history", b"a file in place of the directory")
+        connection.execute("BEGIN; CREATE TABLE created AS TABLE numbers")
+        store.wait_for_collection(cluster.coordinators[1])
+        connection.execute("COMMIT")
+        assert count_rows(cluster, "created") == 300_000
+
+
+@pytest.mark.parametrize(
+    ("sql", "is_confirmed"),
+    [
+        ("CREATE TABLE created AS SELECT count(*) FROM numbers", True),
+        ("COPY (SELECT count(*) FROM numbers) TO 'count.csv'", True),
+        ("COPY (SELECT md5(value || '-' || n) FROM numbers, generate_series(1, 10) n) TO 'long.csv'", False),
+    ],
+)
+def test_history_of_a_killed_coordinator_has_the_real_outcome(data, tmp_path, sql, is_confirmed):
+    store = Store.create(tmp_path / "store", None)
+    config = ClusterConfig(data=data, worker_count=1, coordinator_arguments=["--orphan-timeout=3s"])
+    with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:
+        cluster.workers[0].pause()
+        with run_in_background(connection, sql) as (query_id, future):
+            wait_until(lambda: store.is_claimed(query_id), "the query is listed as live")
+            cluster.workers[0].resume()
+            if is_confirmed:
+                future.result()
+            else:
+                wait_until(lambda: store.list_keys("exports"), "the export starts")
+            cluster.coordinators[0].kill()
+            future.exception()
+        survivor = cluster.add_coordinator()
+        state_sql = f"SELECT state FROM system.queries WHERE query_id = '{query_id}'"
+        wait_until(
+            lambda: not store.is_claimed(query_id) and survivor.fetch_rows(state_sql), "it is recorded"
+        )
+        has_effect = is_confirmed or "exports/long.csv" in store.list_keys("exports")
+        assert survivor.fetch_value(state_sql) == ("finished" if has_effect else "failed")

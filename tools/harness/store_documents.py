@@ -1,0 +1,24 @@
+"""The envelope of a store's objects, for tests that write them as another release would."""
+
+import json
+from typing import Any
+
+
+def compute_crc_entry(value: int) -> int:
+    for _ in range(8):
+        value = value >> 1 ^ (0x9A6C9329AC4BC9B5 if value & 1 else 0)
+    return value
+
+
+CRC_TABLE = [compute_crc_entry(value) for value in range(256)]
+
+
+def encode_document(kind: str, document: object) -> bytes:
+    content, checksum = json.dumps(document).encode(), 2**64 - 1
+    for byte in content:
+        checksum = checksum >> 8 ^ CRC_TABLE[checksum & 255 ^ byte]
+    return f"plimsoll {kind} 1 {checksum ^ 2**64 - 1:016x}\n".encode() + content
+
+
+def decode_document(content: bytes) -> Any:
+    return json.loads(content.partition(b"\n")[2])
