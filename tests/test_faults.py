@@ -72,4 +72,24 @@ def test_only_crashes_and_disk_errors_may_exhaust_attempts(fault_name, attempt_c
     faults = [checker.Fault(fault_name, "worker-0", start, start + 1, None, []) for start in range(4)]
     request = Request("SELECT 1", "coordinator-0", 0, end_time=5, error="the query has failed 4 times")
     request.attempt_times = list(range(attempt_count))
-    assert checker.Checker.is_error_allowed(SimpleNamespace(faults=faults), request) == is_allowed
+    state = SimpleNamespace(faults=faults, injector=SimpleNamespace(corrupted_query_ids=set()))
+    assert checker.Checker.is_error_allowed(state, request) == is_allowed
+
+
+@pytest.mark.parametrize(
+    ("fault_name", "target", "query_id", "sqlstate", "is_expected"),
+    [
+        ("corrupt results", None, "damaged", "XX001", True),
+        ("corrupt results", None, "intact", "XX001", False),
+        ("hang store", None, "intact", "58030", True),
+        ("hang store", None, "intact", "XX000", False),
+        ("kill coordinator", "coordinator-0", "intact", None, True),
+        ("kill coordinator", "coordinator-1", "intact", None, False),
+        ("pause coordinator", "coordinator-0", "intact", "40001", True),
+        ("pause coordinator", "coordinator-0", "intact", "08006", False),
+    ],
+)
+def test_each_fault_permits_only_its_own_errors(fault_name, target, query_id, sqlstate, is_expected):
+    request = Request("SELECT 1", "coordinator-0", 0, query_id, sqlstate=sqlstate)
+    fault = checker.Fault(fault_name, target, 0, 1, None, [])
+    assert checker.is_error_expected(request, fault, {"damaged"}) == is_expected

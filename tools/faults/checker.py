@@ -31,8 +31,6 @@ LEASE_EXPIRY_SECONDS = 13
 # A query may fail this long after a fault's repair, because a timeout had already started.
 REPAIR_GRACE_SECONDS = 2
 SAVED_RESULT_SAMPLES_PER_FAULT = 15
-# These faults may fail any query. Those of a coordinator may fail its own, and those of a worker none.
-STORE_FAULTS = ("corrupt results", "hang store")
 # Only these faults of a worker count towards `MAX_ATTEMPT_COUNT`. Pauses, cuts, drains and slowness do not.
 CHARGED_FAULTS = ("kill worker", "fill spill disk", "hang spill disk", "corrupt spill files")
 
@@ -66,6 +64,21 @@ def count_reshared_answers(requests: list[Request]) -> int:
     """Count the answers that came from a shared pass after a fault had interrupted an earlier one."""
     answered = [request for request in requests if request.digest]
     return sum(request.has_interrupted_pass() and request.is_last_attempt_shared() for request in answered)
+
+
+def is_error_expected(request: Request, fault: Fault, corrupted_query_ids: set[str]) -> bool:
+    """Return whether `fault` by itself permits the error of `request`. No fault of one worker permits any."""
+    match fault.name:
+        case "corrupt results":
+            return request.sqlstate == "XX001" and request.query_id in corrupted_query_ids
+        case "hang store":
+            return request.sqlstate in ("40003", "53000", "58030")
+        case "kill coordinator" if fault.target == request.coordinator:
+            return request.sqlstate is None
+        case "pause coordinator" if fault.target == request.coordinator:
+            # A login can time out, and another coordinator can collect the files of a query.
+            return request.sqlstate == ("40001" if request.query_id else None)
+    return False
 
 
 class Checker:
@@ -248,7 +261,7 @@ class Checker:
             and f"failed {MAX_ATTEMPT_COUNT} times" in str(request.error)
         )
         return has_used_all_attempts or any(
-            fault.name in STORE_FAULTS or fault.target == request.coordinator for fault in faults
+            is_error_expected(request, fault, self.injector.corrupted_query_ids) for fault in faults
         )
 
     def check_saved_results(self) -> None:
