@@ -98,9 +98,8 @@ impl Service {
         if query_ids != written.query_ids || claimed_query_ids != written.claimed_query_ids || is_due {
             let activity = self.build_activity(live_queries, claimed_query_ids.clone(), writing_query_ids);
             self.store.write_activity(self.coordinator_id, activity).await?;
-            let is_empty = query_ids.is_empty() && claimed_query_ids.is_empty();
-            *written =
-                WrittenActivity { query_ids, claimed_query_ids, written_at: (!is_empty).then(Instant::now) };
+            // An empty activity is renewed too, because an earlier request may take effect after this one.
+            *written = WrittenActivity { query_ids, claimed_query_ids, written_at: Some(Instant::now()) };
         }
         Ok(())
     }
@@ -170,7 +169,10 @@ impl Service {
     }
 
     fn restore_history(&self, records: impl IntoIterator<Item = QueryRecord>) {
-        records.into_iter().for_each(|record| self.cluster.restore_query(record));
+        let known_ids: BTreeSet<_> =
+            self.cluster.list_queries().into_iter().map(|info| info.record.query_id).collect();
+        let unknown_records = records.into_iter().filter(|record| !known_ids.contains(&record.query_id));
+        unknown_records.for_each(|record| self.cluster.restore_query(record));
     }
 }
 
@@ -209,6 +211,7 @@ async fn run_collections(service: Weak<Service>, mut collector: Collector, inter
         let live_query_ids =
             service.upgrade()?.list_live_records().into_iter().map(|record| record.query_id).collect();
         match collector.collect(live_query_ids).await {
+            Ok(lost_queries) if lost_queries.is_empty() => {}
             Ok(lost_queries) => service.upgrade()?.restore_history(lost_queries),
             Err(error) => tracing::warn!("cannot collect unused objects: {error}"),
         }

@@ -6,7 +6,7 @@ use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::QueryId;
 use serde::{Deserialize, Serialize};
 
-use crate::document::Document;
+use crate::document::{Document, skip_unreadable};
 use crate::history::Records;
 use crate::layout::{ACTIVITY_PREFIX, CANCELLATION_PREFIX};
 use crate::objects::Marker;
@@ -69,7 +69,8 @@ impl Store {
     pub async fn read_activity(&self) -> Result<Vec<QueryRecord>> {
         let mut queries = Vec::new();
         for object in self.list_objects(ACTIVITY_PREFIX).await? {
-            let activity = self.read_document::<StoredActivity>(object.location.as_ref()).await?;
+            let activity = self.read_document::<StoredActivity>(object.location.as_ref()).await;
+            let activity = skip_unreadable(activity)?.flatten();
             queries.extend(activity.iter().flat_map(StoredActivity::get_live_queries).cloned());
         }
         Ok(queries)

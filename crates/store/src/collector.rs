@@ -166,11 +166,14 @@ impl Collector {
         let mut lost_queries = Vec::new();
         for object in self.store.list_objects(ACTIVITY_PREFIX).await? {
             let key = object.location.as_ref();
-            let Some(activity) =
-                skip_unreadable(self.store.read_document::<StoredActivity>(key).await)?.flatten()
+            let Some(activity) = skip_unreadable(self.store.read_document::<StoredActivity>(key).await)?
             else {
+                if self.is_abandoned(pass, format!("{key}@{}", object.last_modified)) {
+                    self.store.delete_object(key).await?;
+                }
                 continue;
             };
+            let Some(activity) = activity else { continue };
             let mut queries = activity.get_live_queries().to_vec();
             if !self.is_abandoned(pass, format!("{key}@{}", activity.nonce)) {
                 pass.live_query_ids.extend(queries.into_iter().map(|query| query.query_id));

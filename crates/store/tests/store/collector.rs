@@ -118,6 +118,19 @@ async fn the_outcome_of_a_lost_writing_query_is_not_that_of_its_result() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_activity_hides_no_other_and_is_collected() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, path) = (open_store(directory.path()).await, directory.path().join("activity/damaged"));
+    store.write_activity(7, build_activity(&[1])).await.unwrap();
+    std::fs::write(&path, "").unwrap();
+    assert_eq!(store.read_activity().await.unwrap(), [build_record(1)]);
+    for (orphan_timeout, is_kept) in [(FOREVER, true), (Duration::ZERO, false)] {
+        collect(&store, FOREVER, orphan_timeout, &[]).await;
+        assert_eq!(path.exists(), is_kept);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_claim_does_not_expire_while_the_store_refuses_writes() {
     const TIMEOUT: Duration = Duration::from_millis(20);
     let directory = tempfile::tempdir().unwrap();
@@ -171,7 +184,11 @@ async fn a_running_process_notices_a_lost_catalog_version() {
         let (path, backup) = (directory.path().join(&key), directory.path().join("backup"));
         std::fs::rename(&path, &backup).unwrap();
         if is_reused {
+            // An earlier release neither reads nor writes the head.
+            let head_path = directory.path().join("catalog_head");
+            std::fs::rename(&head_path, backup.with_extension("head")).unwrap();
             create_table(&open_store(directory.path()).await, "other").await.unwrap();
+            std::fs::rename(backup.with_extension("head"), &head_path).unwrap();
         }
         if lost_version == 2 {
             assert_eq!(create_table(&store, "c").await.unwrap_err().kind, ErrorKind::DataCorrupted);

@@ -125,7 +125,8 @@ async fn a_table_is_written_whole_with_any_memory() {
         let writer = create_writer(&store, attempt_id, 0, &build_spec(Table), &memory);
         write_rows(&writer, 0..200_000).unwrap();
         let manifest = publish_parts(&store, attempt_id, Table, writer.finish().unwrap()).await.unwrap();
-        let files = list_entries(&directory.path().join(get_table_directory(&store, &manifest).await));
+        let mut files = list_entries(&directory.path().join(get_table_directory(&store, &manifest).await));
+        files.retain(|path| path.extension().is_some_and(|extension| extension == "parquet"));
         let open_file =
             |path| ParquetRecordBatchReaderBuilder::try_new(std::fs::File::open(path).unwrap()).unwrap();
         let batches = files.iter().flat_map(|path| open_file(path).build().unwrap().map(Result::unwrap));
