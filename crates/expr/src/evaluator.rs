@@ -7,6 +7,7 @@ use plimsoll_protocol::expr::{Expr, Function};
 use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, bail};
 
+use crate::binding::Binding;
 use crate::conditional::Conditional;
 use crate::kernels::{Plan, cast, plan_call, row_list};
 use crate::operand::{Call, Kernel, Operand};
@@ -36,6 +37,7 @@ enum NodeKind {
     Literal(ArrayRef),
     Call { kernel: Kernel, arguments: Vec<Node>, is_volatile: bool },
     Conditional(Conditional),
+    Binding(Binding),
 }
 
 impl Node {
@@ -62,6 +64,11 @@ impl Node {
                 };
                 let lookup = Self::from_plan(lookup, data_type, false, input_types)?;
                 Ok(Self::from_conditional(Conditional::from_fallback(lookup, node, expr), data_type))
+            }
+            Expr::Call { function: Function::Let, arguments, data_type } => {
+                let binding = Binding::compile(arguments, input_types)?;
+                let peak_row_bytes = binding.count_peak_row_bytes();
+                Ok(Self { kind: NodeKind::Binding(binding), data_type: data_type.clone(), peak_row_bytes })
             }
             Expr::Call { function, arguments, data_type } => {
                 let plan = plan_call(function, arguments, data_type, input_types)?;
@@ -124,6 +131,7 @@ impl Node {
             NodeKind::Conditional(conditional) => {
                 Operand::from_array(conditional.evaluate(input, &self.data_type)?)
             }
+            NodeKind::Binding(binding) => binding.evaluate(input)?,
             NodeKind::Call { kernel, arguments, is_volatile } => {
                 let mut operands = Vec::with_capacity(arguments.len());
                 for argument in arguments {

@@ -6,6 +6,7 @@
 //! - [`ExactSum`] adds floats without rounding.
 
 mod bind;
+mod binding;
 mod conditional;
 mod element;
 mod evaluator;
@@ -23,13 +24,13 @@ mod text_writer;
 mod types;
 mod values;
 
-pub use bind::{Binder, build_equality_key, list_function_names};
+pub use bind::{Binder, Forms, LARGE_NUMBER, WideForm, build_equality_key, list_function_names};
 pub use exact_sum::{CompactSum, ExactSum, UNIT_EXPONENT};
 pub use functions::clear_pattern_cache;
-pub use functions::numeric_cast::{relax_operand_cast, relax_rounded_cast};
+pub use functions::numeric_cast::relax_operand_cast;
 pub use kernels::bits::{pack_bits, retain_rows};
 pub use projection::{CompiledExpr, Projection, RequireScratch, evaluate_constant};
-pub use properties::{is_deterministic, is_infallible, is_volatile_name};
+pub use properties::{is_deterministic, is_infallible, is_partial, is_volatile_name};
 pub use ranking::{find_tile, interpolate_percentile};
 pub use scalar::{build_array, get_scalar};
 pub use text_writer::BATCH_BUDGET_BYTES;

@@ -5,8 +5,8 @@ use plimsoll_page::Strings;
 use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar};
 
 use crate::functions::like::MAX_UNCHECKED_PATTERN_BYTES;
-use crate::functions::{Behavior, get_behavior};
-use crate::types::{get_exact_digits, is_lossless_cast};
+use crate::functions::{Behavior, has_behavior, select_overload};
+use crate::types::{get_engine_type, get_exact_digits, is_lossless_cast};
 
 /// Returns whether no input can make `expr` fail, so that it may run on rows that a filter would drop.
 pub fn is_infallible<C: ColumnReference>(expr: &Expr<C>, input_types: &[DataType]) -> bool {
@@ -17,7 +17,55 @@ pub fn is_infallible<C: ColumnReference>(expr: &Expr<C>, input_types: &[DataType
 
 /// Returns whether `expr` always gives the same value for the same input.
 pub fn is_deterministic<C: ColumnReference>(expr: &Expr<C>) -> bool {
-    check_calls(expr, &|function, _, _| !is_volatile_function(function))
+    // A variable stands for a volatile value, and cannot leave its `Let`.
+    check_calls(expr, &|function, _, _| {
+        !is_volatile_function(function) && !matches!(function, Function::Variable(_))
+    })
+}
+
+/// Returns whether some ordinary value is outside the domain of `expr`, as for a division or a cast from text.
+pub fn is_partial<C: ColumnReference>(expr: &Expr<C>, input_types: &[DataType]) -> bool {
+    !check_calls(expr, &|function, arguments, data_type| {
+        !is_partial_call(function, arguments, data_type, input_types)
+    })
+}
+
+fn is_partial_call<C: ColumnReference>(
+    function: &Function,
+    arguments: &[Expr<C>],
+    data_type: &DataType,
+    input_types: &[DataType],
+) -> bool {
+    let may_be_invalid = |argument: &Expr<C>| match argument {
+        Expr::Literal(value, _) => matches!(value, Scalar::Integer(0) | Scalar::Float(0)),
+        _ => true,
+    };
+    match function {
+        Function::Divide | Function::Remainder => may_be_invalid(&arguments[1]),
+        Function::Cast => is_partial_cast(&arguments[0].get_type(input_types), data_type),
+        Function::Named(name) => {
+            let types = arguments.iter().map(|argument| get_engine_type(&argument.get_type(input_types)));
+            let overload =
+                types.collect::<Result<Vec<_>, _>>().and_then(|types| select_overload(name, &types, false));
+            match overload.map_or(Behavior::Partial, |(overload, _)| overload.behavior) {
+                Behavior::Infallible | Behavior::Overflowing | Behavior::Volatile => false,
+                Behavior::PartialIn(indexes) => {
+                    indexes.iter().filter_map(|&index| arguments.get(index)).any(may_be_invalid)
+                }
+                Behavior::Partial => true,
+            }
+        }
+        _ => false,
+    }
+}
+
+fn is_partial_cast(source: &DataType, target: &DataType) -> bool {
+    // No decimal holds a float's NaN.
+    let is_widest = matches!(target, DataType::Decimal128(38, _)) && !source.is_floating()
+        || *target == DataType::Float64;
+    (source.is_string() || source.is_numeric() && target.is_numeric() && !is_widest)
+        && !target.is_string()
+        && !is_lossless_cast(source, target)
 }
 
 /// Returns whether evaluating `expr` costs about as little as selecting its input rows would. It then computes no string.
@@ -49,7 +97,7 @@ pub(crate) fn is_cheap(expr: &Expr, input_types: &[DataType]) -> bool {
 
 /// Returns whether the function `name` gives a new value on each call.
 pub fn is_volatile_name(name: &str) -> bool {
-    get_behavior(name) == Behavior::Volatile
+    has_behavior(name, Behavior::Volatile)
 }
 
 pub(crate) fn is_volatile_function(function: &Function) -> bool {
@@ -92,7 +140,7 @@ fn is_infallible_call<C: ColumnReference>(
         Function::Named(name) if name == "like" || name == "ilike" => {
             matches!(&arguments[1..], [Expr::Literal(Scalar::Text(pattern), _)] if pattern.len() <= MAX_UNCHECKED_PATTERN_BYTES && !pattern.ends_with('\\'))
         }
-        Function::Named(name) => get_behavior(name) == Behavior::Infallible,
+        Function::Named(name) => has_behavior(name, Behavior::Infallible),
         _ => true,
     }
 }

@@ -1,11 +1,11 @@
 //! Calls every function, operator and cast with extreme arguments. None may panic, and a row's result may
-//! not depend on the rest of its batch or on whether an argument is a literal.
+//! not depend on the rest of its batch or on whether an argument is a literal. Each fails only as it is declared to.
 
 use arrow::datatypes::DataType::{self, *};
 use arrow::datatypes::{IntervalUnit, TimeUnit};
 use plimsoll_expr::{
     Binder, CompiledExpr, build_array, build_timestamptz_type, evaluate_constant, get_scalar,
-    is_deterministic, is_infallible, list_function_names,
+    is_deterministic, is_infallible, is_partial, list_function_names,
 };
 use plimsoll_page::Batch;
 use plimsoll_protocol::ErrorKind;
@@ -128,10 +128,20 @@ fn check_expr(expr: &Expr, types: &[DataType], random: &mut StdRng) -> usize {
                 rows.push(row);
                 expected.push(normalize_scalar(value));
             }
-            Err(error) => assert!(
-                error.kind != ErrorKind::Internal && !is_infallible(expr, types),
-                "{constant:?}: {error}"
-            ),
+            Err(error) => {
+                assert!(
+                    error.kind != ErrorKind::Internal && !is_infallible(expr, types),
+                    "{constant:?}: {error}"
+                );
+                let is_overflow = matches!(
+                    error.kind,
+                    ErrorKind::NumericOverflow | ErrorKind::DatetimeOverflow | ErrorKind::LimitExceeded
+                );
+                assert!(
+                    is_overflow || is_partial(expr, types),
+                    "{constant:?} is not declared partial: {error}"
+                );
+            }
         }
     }
     let build_column = |(index, data_type)| {

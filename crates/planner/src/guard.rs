@@ -4,77 +4,14 @@
 //! text. Plans change shape only for those. One that can merely overflow is protected where that is free.
 
 use arrow::datatypes::DataType;
-use plimsoll_expr::{is_infallible, is_lossless_cast};
-use plimsoll_protocol::expr::{Function, Scalar};
+use plimsoll_expr::is_infallible;
+pub use plimsoll_expr::is_partial;
+use plimsoll_protocol::expr::Function;
 
 use crate::expression::{
     build_boolean, build_conditional, build_conjunction, build_predicate, get_equality, mirror_comparison,
 };
 use crate::relation::{Expr, Operator, Relation};
-
-const PARTIAL_FUNCTIONS: &[&str] = &[
-    "acos",
-    "asin",
-    "check_single_row",
-    "chr",
-    "convert_from",
-    "decode",
-    "ln",
-    "log",
-    "make_date",
-    "make_time",
-    "make_timestamp",
-    "make_timestamptz",
-    "power",
-    "sqrt",
-    "timestamptz_in",
-    "to_date",
-    "to_timestamp",
-];
-/// These are total in one argument, such as the text, but not in the others, such as a pattern or a length.
-const PARAMETERIZED_FUNCTIONS: &[(&str, usize)] = &[
-    ("date_bin", 1),
-    ("div", 0),
-    ("overlay", 0),
-    ("regexp_count", 0),
-    ("regexp_instr", 0),
-    ("regexp_like", 0),
-    ("regexp_replace", 0),
-    ("regexp_substr", 0),
-    ("repeat", 0),
-    ("split_part", 0),
-    ("substr", 0),
-    ("substring", 0),
-    ("timezone", 1),
-    ("width_bucket", 0),
-];
-
-pub fn is_partial(expr: &Expr, types: &[DataType]) -> bool {
-    let Expr::Call { function, arguments, data_type } = expr else { return false };
-    let is_partial_call = match function {
-        Function::Divide | Function::Remainder => {
-            matches!(
-                arguments[1],
-                Expr::Column(_) | Expr::Call { .. } | Expr::Literal(Scalar::Integer(0) | Scalar::Float(0), _)
-            )
-        }
-        Function::Cast => is_partial_cast(&arguments[0].get_type(types), data_type),
-        Function::Named(name) => match PARAMETERIZED_FUNCTIONS.iter().find(|entry| entry.0 == name) {
-            Some(&(_, total_index)) => (0..arguments.len())
-                .any(|index| index != total_index && !matches!(arguments[index], Expr::Literal(..))),
-            None => PARTIAL_FUNCTIONS.contains(&name.as_str()),
-        },
-        _ => false,
-    };
-    is_partial_call || arguments.iter().any(|argument| is_partial(argument, types))
-}
-
-fn is_partial_cast(source: &DataType, target: &DataType) -> bool {
-    let is_widest = matches!(target, DataType::Decimal128(38, _) | DataType::Float64);
-    (source.is_string() || source.is_numeric() && target.is_numeric() && !is_widest)
-        && !target.is_string()
-        && !is_lossless_cast(source, target)
-}
 
 /// Returns a predicate that is never NULL, and tells whether `condition` is true.
 pub fn build_truth_test(condition: Expr) -> Expr {

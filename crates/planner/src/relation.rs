@@ -16,7 +16,7 @@ use plimsoll_protocol::scan::{ScanColumn, ScanSpec};
 use plimsoll_protocol::{define_id, expr, plan, window};
 use plimsoll_scan::Table;
 
-use crate::expression::{build_conjunction, collect_columns, resolve_columns};
+use crate::expression::{build_conjunction, collect_columns, detach_wide_form, resolve_columns};
 
 define_id! {
     /// An index into [`Query::types`].
@@ -63,13 +63,22 @@ impl Query {
 
 /// The type of each column, by [`ColumnId`].
 #[derive(Clone, Default)]
-pub struct ColumnTypes(Vec<DataType>);
+pub struct ColumnTypes {
+    types: Vec<DataType>,
+    /// For a `numeric` column, the column that has its [wide form](plimsoll_expr::WideForm), and `is_rounded`. It is
+    /// usable wherever a relation still emits both.
+    wide_columns: HashMap<ColumnId, (ColumnId, bool)>,
+}
 
 impl ColumnTypes {
     pub fn add_column(&mut self, data_type: DataType) -> ColumnId {
         plimsoll_budget::check_budget();
-        self.0.push(data_type);
-        ColumnId::from_index(self.0.len() - 1)
+        self.types.push(data_type);
+        ColumnId::from_index(self.types.len() - 1)
+    }
+
+    pub fn get_wide_column(&self, column: ColumnId) -> Option<(ColumnId, bool)> {
+        self.wide_columns.get(&column).copied()
     }
 
     /// Adds a column of the same type as `column`.
@@ -77,8 +86,26 @@ impl ColumnTypes {
         self.add_column(self[column].clone())
     }
 
-    /// Extends `relation` with the values of `exprs`, and returns their columns.
+    /// Extends `relation` with the values of `exprs`, and returns their columns. An expression from
+    /// [`attach_wide_form`](crate::expression::attach_wide_form) also defines a wide column.
     pub fn compute_columns(&mut self, relation: &mut Relation, exprs: Vec<Expr>) -> Vec<ColumnId> {
+        let (mut exprs, wide_forms): (Vec<_>, Vec<_>) = exprs.into_iter().map(detach_wide_form).unzip();
+        let column_count = exprs.len();
+        let mut owners = Vec::new();
+        for (index, wide) in
+            wide_forms.into_iter().enumerate().filter_map(|(index, wide)| Some((index, wide?)))
+        {
+            owners.push((index, wide.is_rounded));
+            exprs.push(wide.expr);
+        }
+        let mut columns = self.define_columns(relation, exprs);
+        for ((index, is_rounded), wide) in owners.into_iter().zip(columns.split_off(column_count)) {
+            self.wide_columns.insert(columns[index], (wide, is_rounded));
+        }
+        columns
+    }
+
+    fn define_columns(&mut self, relation: &mut Relation, exprs: Vec<Expr>) -> Vec<ColumnId> {
         let mut definitions: Vec<(ColumnId, Expr)> = Vec::new();
         let own_columns = relation.collect_columns();
         let define = |expr: Expr| {
@@ -123,6 +150,17 @@ impl ColumnTypes {
             keys.push(self.compute_column(relation, build_equality_key(Expr::Column(input), self)));
             aggregates.push((output, Aggregate { function: AggregateFunction::Min, column: Some(input) }));
         }
+        // So is the wide form of a key.
+        for key in &keys {
+            if let Some((input, is_rounded)) = self.get_wide_column(*key)
+                && relation.collect_columns().contains(&input)
+            {
+                let output = self.copy_column(input);
+                aggregates
+                    .push((output, Aggregate { function: AggregateFunction::Min, column: Some(input) }));
+                self.wide_columns.insert(*key, (output, is_rounded));
+            }
+        }
         relation.add_operator(Operator::Aggregate { keys, aggregates });
     }
 
@@ -134,6 +172,13 @@ impl ColumnTypes {
                 renames.insert(column, self.copy_column(column));
             }
         });
+        for (column, copy) in &renames {
+            if let Some((wide, is_rounded)) = self.get_wide_column(*column)
+                && let Some(&wide_copy) = renames.get(&wide)
+            {
+                self.wide_columns.insert(*copy, (wide_copy, is_rounded));
+            }
+        }
         let mut copy = relation.clone();
         copy.visit_mut(&mut |relation| relation.operator.rename_columns(&renames));
         (copy, renames)
@@ -153,7 +198,7 @@ impl std::ops::Deref for ColumnTypes {
     type Target = [DataType];
 
     fn deref(&self) -> &[DataType] {
-        &self.0
+        &self.types
     }
 }
 

@@ -70,6 +70,10 @@ pub enum Function {
     BuildMask,
     /// Keeps these bits of a mask.
     SelectBits(i64),
+    /// Takes values and then a body, which is the result. Each value is evaluated once for a row.
+    Let,
+    /// The value at this index of the innermost `Let` whose body this call is in.
+    Variable(usize),
     /// A function from the allowlist of the `expr` crate.
     Named(String),
 }

@@ -6,15 +6,17 @@
 
 mod conversion;
 mod operators;
+mod wide;
 
 use arrow::datatypes::DataType;
 use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar};
 use plimsoll_protocol::{Result, bail};
 
+pub use self::wide::{Forms, WideForm};
 use crate::functions::fields::get_field_scale;
 use crate::functions::{Type, list_public_names, select_overload};
 use crate::types::{
-    TIMESTAMP, build_decimal_type, build_timestamptz_type, get_engine_type, get_exact_digits,
+    MAX_PRECISION, TIMESTAMP, build_decimal_type, build_timestamptz_type, get_engine_type, get_exact_digits,
 };
 use crate::values::calendar::MIN_DATE;
 use crate::values::unit::Unit;
@@ -36,8 +38,15 @@ const ALIASES: &[(&str, &str)] = &[
     ("~~*", "ilike"),
 ];
 
+/// Takes the text of a literal that has over 38 digits. Its fixed form is a float.
+pub const LARGE_NUMBER: &str = "large number";
+
 /// The functions that the binder composes from others.
-const COMPOSED_NAMES: &[&str] = &["coalesce", "date_part", "nullif", "+", "-"];
+const COMPOSED_NAMES: &[&str] = &["coalesce", "date_part", "nullif", "+", "-", LARGE_NUMBER];
+
+fn resolve_alias(name: &str) -> &str {
+    ALIASES.iter().find(|(alias, _)| *alias == name).map_or(name, |(_, name)| name)
+}
 
 /// Lists the names by which SQL can call functions.
 pub fn list_function_names() -> Vec<&'static str> {
@@ -74,17 +83,30 @@ pub fn build_equality_key<C: ColumnReference>(expr: Expr<C>, input_types: &[Data
 impl Binder<'_> {
     /// Binds a function, an operator such as `+`, or a keyword construct such as `case` or `between`.
     pub fn bind_call<C: ColumnReference>(&self, name: &str, arguments: Vec<Expr<C>>) -> Result<Expr<C>> {
-        let name = ALIASES.iter().find(|(alias, _)| *alias == name).map_or(name, |(_, name)| name);
+        let name = resolve_alias(name);
         match (name, arguments.len()) {
             ("extract", 2) => self.bind_extract(arguments),
             ("date_part", 2) => self.bind_date_part(arguments),
-            ("power", 2) => self.bind_power(arguments),
+            ("sqrt" | "ln" | "log", 1) | ("power" | "log", 2) => self.bind_irrational(name, arguments),
+            (LARGE_NUMBER, 1) => self.cast(arguments[0].clone(), &DataType::Float64),
             ("date_trunc", 2) => self.bind_date_trunc(arguments),
             ("abs", 1) if self.get_known_type(&arguments[0])? == DataType::Float32 => {
                 self.cast(self.bind_overload(name, arguments)?, &DataType::Float32)
             }
             ("to_char", 2) if self.get_known_type(&arguments[0])? == DataType::Float32 => {
                 self.bind_overload("to_char real", arguments)
+            }
+            ("let", 1..) => {
+                let data_type = self.get_known_type(&arguments[arguments.len() - 1])?;
+                Ok(Expr::build_call(Function::Let, arguments, data_type))
+            }
+            // The second argument gives only the type.
+            ("variable", 2) if let Expr::Literal(Scalar::Integer(index), DataType::Int32) = arguments[0] => {
+                Ok(Expr::build_call(
+                    Function::Variable(index as usize),
+                    vec![],
+                    self.get_known_type(&arguments[1])?,
+                ))
             }
             ("row key", 1..) => self.bind_row_key(arguments),
             ("concat" | "concat_ws" | "format", _) => self.bind_overload(
@@ -113,7 +135,12 @@ impl Binder<'_> {
             arguments.into_iter().zip(&types).map(|(argument, target)| self.coerce(argument, target));
         let mut arguments = arguments.collect::<Result<Vec<_>>>()?;
         let first_type = arguments.first().map_or(DataType::Null, |first| first.get_type(self.input_types));
-        let data_type = match (overload.result, get_exact_digits(&first_type)) {
+        // The wide form of a quotient, for one, can need more digits before the point than its type has.
+        let digits = match first_type {
+            DataType::Decimal128(MAX_PRECISION, scale) => Some((MAX_PRECISION.into(), scale)),
+            _ => get_exact_digits(&first_type),
+        };
+        let data_type = match (overload.result, digits) {
             (Type::Rounded, Some((digits, scale))) => match arguments.get(1) {
                 None => build_decimal_type(digits + 1, 0),
                 Some(Expr::Literal(Scalar::Integer(scale), _)) => {
@@ -154,19 +181,6 @@ impl Binder<'_> {
             fields.into_iter().map(convert).collect::<Result<_>>()?,
             DataType::BinaryView,
         ))
-    }
-
-    /// A small integer power of a decimal is exact.
-    fn bind_power<C: ColumnReference>(&self, arguments: Vec<Expr<C>>) -> Result<Expr<C>> {
-        match (self.get_known_type(&arguments[0])?, &arguments[1]) {
-            (
-                DataType::Decimal128(..),
-                &Expr::Literal(Scalar::Integer(exponent @ 1..=4), DataType::Int32),
-            ) => (1..exponent).try_fold(arguments[0].clone(), |product, _| {
-                self.bind_call("*", vec![product, arguments[0].clone()])
-            }),
-            _ => self.bind_overload("power", arguments),
-        }
     }
 
     fn bind_extract<C: ColumnReference>(&self, mut arguments: Vec<Expr<C>>) -> Result<Expr<C>> {

@@ -1,5 +1,6 @@
 //! Functions from which the planner composes aggregates, subqueries and comparisons. SQL cannot call them.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray};
@@ -14,6 +15,7 @@ use super::{
 use crate::element::Halves;
 use crate::exact_sum::{ExactSum, SumValue, UNIT_EXPONENT, parse_narrow, round_narrow_ratio, round_ratio};
 use crate::kernels::arithmetic::check_float;
+use crate::kernels::decimal::divide_sums;
 use crate::operand::Call;
 use crate::ranking::{find_tile, interpolate_percentile};
 use crate::row::Row;
@@ -22,11 +24,12 @@ use crate::values::decimal::{Decimal, build_overflow_error};
 use crate::values::interval::Interval;
 
 pub(super) const OVERLOADS: &[Overload] = &[
-    define_float("finish_float_sum", &[Bytes], |row| divide_sum(row.get_bytes(0), 1)),
+    define_float("finish_float_sum", &[Bytes], |row| divide_sum(row.get_bytes(0), 1)).mark_overflowing(),
     define_float("finish_float_avg", &[Bytes, Bigint], |row| match row.get_integer(1) {
         0 => row.return_null(),
         count => divide_sum(row.get_bytes(0), count),
-    }),
+    })
+    .mark_overflowing(),
     // The two parts add up to the exact product.
     define_vectorized("product_high", &[Float, Float], Float, |call| map_float_pairs(call, |x, y| x * y))
         .mark_infallible(),
@@ -36,24 +39,47 @@ pub(super) const OVERLOADS: &[Overload] = &[
     .mark_infallible(),
     define_float("finish_variance", &[Bigint, Bytes, Bytes, Bytes, Boolean], |row| {
         Ok(finish_float_covariance(row, [1, 1, 2, 3])?.clamp(0.0, f64::INFINITY))
-    }),
+    })
+    .mark_overflowing(),
     define_float("finish_covariance", &[Bigint, Bytes, Bytes, Bytes, Bytes, Boolean], |row| {
         finish_float_covariance(row, [1, 2, 3, 4])
-    }),
+    })
+    .mark_overflowing(),
     define_float("finish_decimal_variance", &[Bigint, Numeric, Numeric, Boolean], |row| {
         finish_decimal_variance(row, row.get_decimal(2).unscaled.into())
-    }),
+    })
+    .mark_overflowing(),
     define_float("finish_decimal_variance", &[Bigint, Numeric, Numeric, Numeric, Boolean], |row| {
-        let [high, low] = [2, 3].map(|argument| BigInt::from(row.get_decimal(argument).unscaled));
-        finish_decimal_variance(row, (high << 64) + low)
-    }),
+        finish_decimal_variance(row, join_words(row, 2..4))
+    })
+    .mark_overflowing(),
+    // The arguments are the count, the scale, the sums of the values' 2 words and of their squares' 4, and `is_sample`.
+    define_float(
+        "finish_split_variance",
+        &[Bigint, Bigint, Numeric, Numeric, Numeric, Numeric, Numeric, Numeric, Boolean],
+        |row| {
+            let unit = BigInt::from(10).pow(2 * row.get_integer(1) as u32);
+            finish_covariance(row, join_words(row, 2..4).pow(2), join_words(row, 4..8), unit)
+        },
+    )
+    .mark_overflowing(),
+    // The second argument is the index of an unsigned 64-bit word, from the lowest.
+    define_vectorized("get_square_word", &[Numeric, Bigint], Numeric, |call| {
+        call.map_binary_exact(|value: i128, index: i64| {
+            let square = i256::from_i128(value).wrapping_mul(i256::from_i128(value));
+            Ok(i128::from((square >> (64 * index) as u8).as_i128() as u64))
+        })
+    })
+    .mark_infallible(),
+    define_vectorized("divide_sum", &[Numeric, Numeric], Numeric, divide_sums).mark_partial_in(&[1]),
     define_text("add_float_sums", &[Bytes, Bytes], |row, output| {
         let (mut sum, mut bytes) = (ExactSum::default(), Vec::new());
         (0..2).for_each(|argument| sum.merge_serialized(row.get_bytes(argument)));
         sum.serialize(&mut bytes);
         output.push_bytes(&bytes)
     })
-    .with_result(Bytes),
+    .with_result(Bytes)
+    .mark_overflowing(),
     // An unscaled decimal is `(high << 64) + low`. Both words are signed, so a small value has no high word.
     define_vectorized("get_high_word", &[Numeric], Bigint, |call| {
         call.map_total(|value: Halves| value.high.wrapping_sub(value.low >> 63))
@@ -66,7 +92,8 @@ pub(super) const OVERLOADS: &[Overload] = &[
             let sum = (i256::from_i128(high) << 64u8).wrapping_add(i256::from_i128(low));
             Decimal::new(sum.to_i128().ok_or_else(build_overflow_error)?, 0).rescale(0)
         })
-    }),
+    })
+    .mark_overflowing(),
     define_vectorized("rescale_saturating", &[Numeric], Numeric, |call| {
         let (source_scale, scale) = (get_scale(call.arguments[0].get_type()), get_scale(call.data_type));
         call.map_total(|value: i128| Decimal::new(value, source_scale).rescale_saturating(scale))
@@ -76,22 +103,28 @@ pub(super) const OVERLOADS: &[Overload] = &[
         let [number, row_count, tile_count] = [0, 1, 2].map(|argument| row.get_integer(argument) as usize);
         Ok(find_tile(number - 1, row_count, tile_count) as i64 + 1)
     })
-    .with_result(Bigint),
+    .with_result(Bigint)
+    .mark_overflowing(),
     define_float("interpolate", &[Float, Float, Float], |row| {
         Ok(interpolate_percentile(row.get_float(0), row.get_float(1), row.get_float(2)))
-    }),
+    })
+    .mark_overflowing(),
     define_vectorized("check_single_row", &[Bigint], Boolean, |call| {
         let counts = call.arguments[0].array.as_primitive::<Int64Type>();
         if arrow::compute::max(counts).is_some_and(|count| count > 1) {
             bail!(CardinalityViolation, "more than one row returned by a subquery used as an expression");
         }
         Ok(Arc::new(BooleanArray::from(vec![true; call.row_count])))
-    }),
+    })
+    .mark_partial(),
     // Intervals are summed field by field, and ordered by their length.
-    define_integer("get_interval_months", &[IntervalType], |row| Ok(row.get_interval(0).months.into())),
-    define_integer("get_interval_days", &[IntervalType], |row| Ok(row.get_interval(0).days.into())),
+    define_integer("get_interval_months", &[IntervalType], |row| Ok(row.get_interval(0).months.into()))
+        .mark_overflowing(),
+    define_integer("get_interval_days", &[IntervalType], |row| Ok(row.get_interval(0).days.into()))
+        .mark_overflowing(),
     define_integer("get_interval_microseconds", &[IntervalType], |row| Ok(row.get_interval(0).microseconds))
-        .with_result(Bigint),
+        .with_result(Bigint)
+        .mark_overflowing(),
     define_decimal("get_interval_length", &[IntervalType], |row| {
         Ok(Decimal::new(row.get_interval(0).get_total_microseconds(), 0))
     })
@@ -121,7 +154,8 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_interval("build_interval", &[Numeric, Numeric, Numeric], |row| {
         let [months, days, microseconds] = [0, 1, 2].map(|argument| row.get_decimal(argument).unscaled);
         Interval::from_wide(months, days, microseconds)
-    }),
+    })
+    .mark_overflowing(),
 ];
 
 fn divide_sum(serialized: &[u8], count: i64) -> Result<f64> {
@@ -186,6 +220,11 @@ fn finish_narrow_covariance(row: &Row, arguments: [usize; 4]) -> Option<f64> {
 
 fn count_degrees_of_freedom(row: &Row) -> i64 {
     row.get_integer(0) - i64::from(row.get_boolean(row.get_argument_count() - 1))
+}
+
+/// `arguments` are the sums of 64-bit words, from the highest.
+fn join_words(row: &Row, arguments: Range<usize>) -> BigInt {
+    arguments.fold(BigInt::ZERO, |high, argument| (high << 64) + row.get_decimal(argument).unscaled)
 }
 
 fn finish_decimal_variance(row: &Row, squares: BigInt) -> Result<f64> {

@@ -21,16 +21,21 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_integer("length", &[Bytes], count_bytes).mark_infallible(),
     define_integer("octet_length", &[Text], count_bytes).mark_infallible(),
     define_integer("octet_length", &[Bytes], count_bytes).mark_infallible(),
-    define_integer("bit_length", &[Text], |row| Ok(8 * count_bytes(row)?)),
+    define_integer("bit_length", &[Text], |row| Ok(8 * count_bytes(row)?)).mark_overflowing(),
     define_text("||", &[Bytes, Bytes], |row, output| {
         (0..2).try_for_each(|argument| output.push_bytes(row.get_bytes(argument)))
     })
-    .with_result(Bytes),
-    define_text("row key", &[FirstArgument], write_row_key).with_result(Bytes).mark_variadic(),
-    define_text("md5", &[Text], write_md5),
-    define_text("md5", &[Bytes], write_md5),
+    .with_result(Bytes)
+    .mark_overflowing(),
+    define_text("row key", &[FirstArgument], write_row_key)
+        .with_result(Bytes)
+        .mark_variadic()
+        .mark_overflowing(),
+    define_text("md5", &[Text], write_md5).mark_overflowing(),
+    define_text("md5", &[Bytes], write_md5).mark_overflowing(),
     define_text("sha256", &[Bytes], |row, output| output.push_bytes(&Sha256::digest(row.get_bytes(0))))
-        .with_result(Bytes),
+        .with_result(Bytes)
+        .mark_overflowing(),
     define_text("encode", &[Bytes, Text], |row, output| match is_base64(row.get_text(1))? {
         true => row.get_bytes(0).chunks(BASE64_LINE_BYTES).try_for_each(|line| {
             write!(
@@ -41,24 +46,28 @@ pub(super) const OVERLOADS: &[Overload] = &[
             )
         }),
         false => output.push_hexadecimal(row.get_bytes(0)),
-    }),
+    })
+    .mark_partial_in(&[1]),
     define_text("decode", &[Text, Text], |row, output| match is_base64(row.get_text(1))? {
         true => parse_base64(row.get_text(0), output),
         false => parse_hex(row.get_text(0), output),
     })
-    .with_result(Bytes),
+    .with_result(Bytes)
+    .mark_partial(),
     define_text("convert_to", &[Text, Text], |row, output| {
         require_utf8(row.get_text(1))?;
         output.push_str(row.get_text(0))
     })
-    .with_result(Bytes),
+    .with_result(Bytes)
+    .mark_partial_in(&[1]),
     define_text("convert_from", &[Bytes, Text], |row, output| {
         require_utf8(row.get_text(1))?;
         let text = str::from_utf8(row.get_bytes(0));
         output.push_str(
             text.map_err(|source| error!(InvalidData, "invalid byte sequence for encoding UTF8: {source}"))?,
         )
-    }),
+    })
+    .mark_partial(),
 ];
 
 fn count_bytes(row: &Row) -> Result<i64> {

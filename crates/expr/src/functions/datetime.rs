@@ -17,37 +17,51 @@ use crate::values::zone::{Zone, parse_offset};
 const POSTGRES_EPOCH: i128 = 946_684_800_000_000;
 
 pub(super) const OVERLOADS: &[Overload] = &[
-    define_integer("date_bin", &[Type::Interval, Timestamp, Timestamp], find_bin).with_result(Timestamp),
+    define_integer("date_bin", &[Type::Interval, Timestamp, Timestamp], find_bin)
+        .with_result(Timestamp)
+        .mark_partial_in(&[0]),
     define_integer("date_bin", &[Type::Interval, TimestampTz, TimestampTz], find_bin)
-        .with_result(TimestampTz),
-    define_integer("round timestamp", &[Timestamp, Integer], round_timestamp).with_result(Timestamp),
-    define_integer("round timestamp", &[TimestampTz, Integer], round_timestamp).with_result(TimestampTz),
+        .with_result(TimestampTz)
+        .mark_partial_in(&[0]),
+    define_integer("round timestamp", &[Timestamp, Integer], round_timestamp)
+        .with_result(Timestamp)
+        .mark_partial_in(&[1]),
+    define_integer("round timestamp", &[TimestampTz, Integer], round_timestamp)
+        .with_result(TimestampTz)
+        .mark_partial_in(&[1]),
     define_integer("timezone", &[Text, TimestampTz], |row| {
         row.get_zone(0)?.convert_to_local(row.get_integer(1))
     })
-    .with_result(Timestamp),
+    .with_result(Timestamp)
+    .mark_partial_in(&[0]),
     define_integer("timezone", &[Text, Timestamp], |row| row.get_zone(0)?.convert_to_utc(row.get_integer(1)))
-        .with_result(TimestampTz),
+        .with_result(TimestampTz)
+        .mark_partial_in(&[0]),
     define_integer("timezone", &[Type::Interval, TimestampTz], |row| {
         get_zone_offset(row)?.add_to_timestamp(row.get_integer(1))
     })
-    .with_result(Timestamp),
+    .with_result(Timestamp)
+    .mark_partial_in(&[0]),
     define_integer("timezone", &[Type::Interval, Timestamp], |row| {
         get_zone_offset(row)?.negate()?.add_to_timestamp(row.get_integer(1))
     })
-    .with_result(TimestampTz),
+    .with_result(TimestampTz)
+    .mark_partial_in(&[0]),
     define_integer("timestamptz_pl_interval", &[SessionZone, TimestampTz, Type::Interval], |row| {
         row.get_interval(2).add_in_zone(row.get_integer(1), row.get_zone(0)?)
     })
-    .with_result(TimestampTz),
+    .with_result(TimestampTz)
+    .mark_overflowing(),
     define_integer("timestamptz_in", &[SessionZone, Text], |row| {
         parse_timestamp(row.get_text(1), Some(row.get_zone(0)?))
     })
-    .with_result(TimestampTz),
+    .with_result(TimestampTz)
+    .mark_partial(),
     define_text("timestamptz_out", &[SessionZone, TimestampTz], |row, output| {
         let zone = row.get_zone(0)?;
         output.push_formatted(|text| write_timestamp(text, row.get_integer(1), Some(zone)))
-    }),
+    })
+    .mark_overflowing(),
     define_integer("to_timestamp", &[Float], |row| match row.get_float(0) {
         seconds if seconds.is_nan() => bail!(DatetimeOverflow, "timestamp cannot be NaN"),
         seconds => {
@@ -55,13 +69,17 @@ pub(super) const OVERLOADS: &[Overload] = &[
             check_timestamp(POSTGRES_EPOCH.saturating_add(offset as i128))
         }
     })
-    .with_result(TimestampTz),
-    define_integer("make_date", &[Integer; 3], |row| make_date(row, 0)).with_result(Date),
-    define_integer("make_time", &[Integer, Integer, Float], |row| make_time(row, 0)).with_result(Time),
+    .with_result(TimestampTz)
+    .mark_partial(),
+    define_integer("make_date", &[Integer; 3], |row| make_date(row, 0)).with_result(Date).mark_partial(),
+    define_integer("make_time", &[Integer, Integer, Float], |row| make_time(row, 0))
+        .with_result(Time)
+        .mark_partial(),
     define_integer("make_timestamp", &[Integer, Integer, Integer, Integer, Integer, Float], |row| {
         make_timestamp(row, 0)
     })
-    .with_result(Timestamp),
+    .with_result(Timestamp)
+    .mark_partial(),
     define_integer(
         "make_timestamptz",
         &[SessionZone, Integer, Integer, Integer, Integer, Integer, Float, Text],
@@ -79,7 +97,8 @@ pub(super) const OVERLOADS: &[Overload] = &[
         },
     )
     .with_optional(1)
-    .with_result(TimestampTz),
+    .with_result(TimestampTz)
+    .mark_partial(),
     define_interval("make_interval", &[Integer, Integer, Integer, Integer, Integer, Integer, Float], |row| {
         let [years, months, weeks, days, hours, minutes] =
             [0, 1, 2, 3, 4, 5].map(|argument| i128::from(row.get_or(argument, Row::get_integer, 0)));
@@ -88,21 +107,28 @@ pub(super) const OVERLOADS: &[Overload] = &[
         Interval::from_wide(12 * years + months, 7 * weeks + days, (60 * hours + minutes) * 60_000_000)?
             .add(seconds)
     })
-    .with_optional(7),
+    .with_optional(7)
+    .mark_overflowing(),
     define_interval("age", &[Timestamp, Timestamp], |row| {
         Interval::compute_age(row.get_integer(0), row.get_integer(1))
-    }),
+    })
+    .mark_overflowing(),
     define_interval("age", &[SessionZone, TimestampTz, TimestampTz], |row| {
         let zone = row.get_zone(0)?;
         Interval::compute_age(
             zone.convert_to_local(row.get_integer(1))?,
             zone.convert_to_local(row.get_integer(2))?,
         )
-    }),
-    define_interval("justify_hours", &[Type::Interval], |row| row.get_interval(0).justify(true, false)),
-    define_interval("justify_days", &[Type::Interval], |row| row.get_interval(0).justify(false, true)),
-    define_interval("justify_interval", &[Type::Interval], |row| row.get_interval(0).justify(true, true)),
-    define_boolean("isfinite", &[TimestampTz], |row| Ok(is_valid_timestamp(row.get_integer(0)))),
+    })
+    .mark_overflowing(),
+    define_interval("justify_hours", &[Type::Interval], |row| row.get_interval(0).justify(true, false))
+        .mark_overflowing(),
+    define_interval("justify_days", &[Type::Interval], |row| row.get_interval(0).justify(false, true))
+        .mark_overflowing(),
+    define_interval("justify_interval", &[Type::Interval], |row| row.get_interval(0).justify(true, true))
+        .mark_overflowing(),
+    define_boolean("isfinite", &[TimestampTz], |row| Ok(is_valid_timestamp(row.get_integer(0))))
+        .mark_overflowing(),
 ];
 
 fn get_zone_offset(row: &Row) -> Result<Interval> {

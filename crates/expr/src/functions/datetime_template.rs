@@ -26,7 +26,8 @@ pub(super) const OVERLOADS: &[Overload] = &[
         format_timestamps(call, true, |row, output| {
             Moment::new(check_timestamp(row.get_integer(0).into())?).write(row, output)
         })
-    }),
+    })
+    .mark_partial_in(&[1]),
     define_vectorized("to_char", &[SessionZone, TimestampTz, Text], Text, |call| {
         let is_utc = Zone::parse(call.arguments[0].array.as_string_view().value(0)) == Ok(Zone::UTC);
         format_timestamps(call, is_utc, |row, output| {
@@ -34,24 +35,29 @@ pub(super) const OVERLOADS: &[Overload] = &[
             Moment { zone: Some((zone, instant)), ..Moment::new(zone.convert_to_local(instant)?) }
                 .write(row, output)
         })
-    }),
+    })
+    .mark_partial_in(&[2]),
     define_text("to_char", &[Type::Interval, Text], |row, output| {
         let interval = row.get_interval(0);
         let civil = CivilDate { year: interval.months / 12, month: interval.months % 12, day: interval.days };
         Moment { civil, date: None, time: interval.microseconds, zone: None }.write(row, output)
-    }),
+    })
+    .mark_partial_in(&[1]),
     define_text("to_char", &[Time, Text], |row, output| {
         let civil = CivilDate { year: 0, month: 0, day: 0 };
         Moment { civil, date: None, time: row.get_integer(0), zone: None }.write(row, output)
-    }),
+    })
+    .mark_partial_in(&[1]),
     define_integer("to_date", &[Text, Text], |row| {
         ParsedFields::parse(row.get_text(0), row.get_text(1))?.build_date()
     })
-    .with_result(Date),
+    .with_result(Date)
+    .mark_partial(),
     define_integer("to_timestamp", &[SessionZone, Text, Text], |row| {
         ParsedFields::parse(row.get_text(1), row.get_text(2))?.build_instant(row.get_zone(0)?)
     })
-    .with_result(TimestampTz),
+    .with_result(TimestampTz)
+    .mark_partial(),
 ];
 
 /// Formats one timestamp of each period that the template tells apart. Unless `is_local`, periods are not aligned.

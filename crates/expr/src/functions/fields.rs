@@ -11,7 +11,8 @@ use crate::operand::{Call, Operand, concatenate_arrays};
 use crate::types::{get_scale, get_type_name};
 use crate::values::calendar::{
     CivilDate, MICROSECONDS_PER_DAY, MICROSECONDS_PER_HOUR, MICROSECONDS_PER_MINUTE, MIN_DATE, check_date,
-    convert_timestamp_to_date, count_days_since_monday, get_iso_week, is_valid_date,
+    check_timestamp, convert_timestamp_to_date, count_days_since_monday, get_iso_week, is_valid_date,
+    is_valid_timestamp,
 };
 use crate::values::decimal::Decimal;
 use crate::values::interval::{DAYS_PER_MONTH, Interval};
@@ -19,23 +20,30 @@ use crate::values::unit::Unit;
 use crate::values::zone::Zone;
 
 pub(super) const OVERLOADS: &[Overload] = &[
-    define_vectorized("extract", &[Text, Date], Numeric, |call| apply_unit(call, extract_from_dates)),
+    define_vectorized("extract", &[Text, Date], Numeric, |call| apply_unit(call, extract_from_dates))
+        .mark_partial_in(&[0]),
     define_vectorized("extract", &[Text, Timestamp], Numeric, |call| {
         apply_unit(call, extract_from_timestamps)
-    }),
-    define_vectorized("extract", &[Text, Time], Numeric, |call| apply_unit(call, extract_from_timestamps)),
+    })
+    .mark_partial_in(&[0]),
+    define_vectorized("extract", &[Text, Time], Numeric, |call| apply_unit(call, extract_from_timestamps))
+        .mark_partial_in(&[0]),
     define_vectorized("extract", &[Text, Type::Interval], Numeric, |call| {
         apply_unit(call, extract_from_intervals)
-    }),
+    })
+    .mark_partial_in(&[0]),
     define_vectorized("date_trunc", &[Text, Timestamp], Timestamp, |call| {
         apply_unit(call, truncate_timestamps)
-    }),
+    })
+    .mark_partial_in(&[0]),
     define_vectorized("date_trunc", &[Text, Type::Interval], Type::Interval, |call| {
         apply_unit(call, truncate_intervals)
-    }),
+    })
+    .mark_partial_in(&[0]),
     define_vectorized("date_trunc", &[Text, TimestampTz, Text], TimestampTz, |call| {
         apply_text(call, 2, &truncate_in_zone)
-    }),
+    })
+    .mark_partial_in(&[0, 2]),
 ];
 
 /// Calls `kernel` with a text argument: once if that is a constant, and otherwise for each row.
@@ -227,6 +235,11 @@ fn extract_from_intervals(call: &Call, unit: Unit) -> Result<ArrayRef> {
 }
 
 fn truncate_timestamps(call: &Call, unit: Unit) -> Result<ArrayRef> {
+    // A file can hold any 64-bit value, and one near the least would wrap.
+    call.map_unary(
+        |timestamp: i64| (timestamp, is_valid_timestamp(timestamp)),
+        |timestamp| check_timestamp(timestamp.into()),
+    )?;
     let truncate = |timestamp: i64, step: i64| timestamp.wrapping_sub(timestamp.rem_euclid(step));
     macro_rules! map_dates {
         ($date:ident => $truncated:expr) => {

@@ -24,10 +24,11 @@ const MAX_SPLIT_PATTERN_BYTES: usize = 256;
 pub(crate) const MAX_UNCHECKED_PATTERN_BYTES: usize = 256;
 
 pub(super) const OVERLOADS: &[Overload] = &[
-    define_vectorized("like", &[Text, Text], Boolean, evaluate_like),
+    define_vectorized("like", &[Text, Text], Boolean, evaluate_like).mark_partial_in(&[1]),
     define_boolean("ilike", &[Text, Text], |row| {
         match_row(row, |left, right| left == right || fold_case(left) == fold_case(right))
-    }),
+    })
+    .mark_partial_in(&[1]),
     // Rewrites a pattern that has another escape character, or none, to use the backslash.
     define_text("like_escape", &[Text, Text], |row, output| {
         let escape = parse_escape(row.get_text(1))?;
@@ -41,7 +42,8 @@ pub(super) const OVERLOADS: &[Overload] = &[
                 _ => output.push_char(character),
             }
         })
-    }),
+    })
+    .mark_partial_in(&[1]),
 ];
 
 pub(super) fn parse_escape(text: &str) -> Result<Option<char>> {

@@ -35,6 +35,7 @@ macro_rules! define_partial {
             }
             result => Ok(result),
         })
+        .mark_partial()
     };
 }
 
@@ -48,12 +49,14 @@ macro_rules! define_integer_operator {
 
 pub(super) const OVERLOADS: &[Overload] = &[
     define_integer("abs", &[Integer], |row| narrow_unsigned(row.get_integer(0).unsigned_abs().into()))
-        .with_result(FirstArgument),
+        .with_result(FirstArgument)
+        .mark_overflowing(),
     define_decimal("abs", &[Numeric], |row| {
         let value = row.get_decimal(0);
         Ok(Decimal::new(value.unscaled.abs(), value.scale))
     })
-    .with_result(FirstArgument),
+    .with_result(FirstArgument)
+    .mark_overflowing(),
     define_total!("abs", f64::abs),
     define_total!("sign", |x| if x > 0.0 {
         1.0
@@ -63,54 +66,72 @@ pub(super) const OVERLOADS: &[Overload] = &[
         0.0
     }),
     define_decimal("sign", &[Numeric], |row| Ok(Decimal::new(row.get_decimal(0).unscaled.signum(), 0)))
-        .with_result(Rounded),
+        .with_result(Rounded)
+        .mark_overflowing(),
     define_total!("round", f64::round_ties_even),
-    define_vectorized("round", &[Numeric, Integer], Rounded, round_decimals).with_optional(1),
-    define_float("round", &[OnlyFloat, Integer], |row| Ok(round_float(row, f64::round))),
+    define_vectorized("round", &[Numeric, Integer], Rounded, round_decimals)
+        .with_optional(1)
+        .mark_overflowing(),
+    define_float("round", &[OnlyFloat, Integer], |row| Ok(round_float(row, f64::round))).mark_overflowing(),
     define_total!("trunc", f64::trunc),
     define_decimal("trunc", &[Numeric, Integer], |row| {
         Ok(row.get_decimal(0).truncate(row.get_or(1, Row::get_integer, 0)))
     })
     .with_optional(1)
-    .with_result(Rounded),
-    define_float("trunc", &[OnlyFloat, Integer], |row| Ok(round_float(row, f64::trunc))),
+    .with_result(Rounded)
+    .mark_overflowing(),
+    define_float("trunc", &[OnlyFloat, Integer], |row| Ok(round_float(row, f64::trunc))).mark_overflowing(),
     define_total!("floor", f64::floor),
-    define_decimal("floor", &[Numeric], |row| Ok(row.get_decimal(0).round_down())).with_result(Rounded),
+    define_decimal("floor", &[Numeric], |row| Ok(row.get_decimal(0).round_down()))
+        .with_result(Rounded)
+        .mark_overflowing(),
     define_total!("ceil", f64::ceil),
     define_decimal("ceil", &[Numeric], |row| Ok(row.get_decimal(0).negate().round_down().negate()))
-        .with_result(Rounded),
+        .with_result(Rounded)
+        .mark_overflowing(),
     define_decimal("div", &[Numeric, Numeric], |row| {
         row.get_decimal(0).divide_to_integer(row.get_decimal(1))
-    }),
+    })
+    .mark_partial_in(&[1]),
     define_integer("gcd", &[Integer, Integer], |row| narrow_unsigned(compute_gcd(row).into()))
-        .with_result(WidestArgument),
+        .with_result(WidestArgument)
+        .mark_overflowing(),
     define_integer("lcm", &[Integer, Integer], |row| {
         let product = (i128::from(row.get_integer(0)) * i128::from(row.get_integer(1))).unsigned_abs();
         narrow_unsigned(product / u128::from(compute_gcd(row).max(1)))
     })
-    .with_result(WidestArgument),
+    .with_result(WidestArgument)
+    .mark_overflowing(),
     define_vectorized("sqrt", &[Float], Float, |call| {
         call.map_unary(|x: f64| (x.sqrt(), x >= 0.0), |x| compute_power(x, 0.5).map(|_| x.sqrt()))
-    }),
+    })
+    .mark_partial(),
     define_total!("cbrt", f64::cbrt),
-    define_float("power", &[Float, Float], |row| compute_power(row.get_float(0), row.get_float(1))),
+    define_float("power", &[Float, Float], |row| compute_power(row.get_float(0), row.get_float(1)))
+        .mark_partial(),
     define_float("exp", &[Float], |row| {
         let is_infinite = row.get_float(0).is_infinite();
         check_float(row.get_float(0).exp(), is_infinite, is_infinite)
-    }),
+    })
+    .mark_overflowing(),
     define_vectorized("ln", &[Float], Float, |call| {
         call.map_unary(|x: f64| (x.ln(), x > 0.0), |x| check_logarithm_argument(x).map(f64::ln))
-    }),
-    define_float("log", &[Float], |row| check_logarithm_argument(row.get_float(0)).map(f64::log10)),
+    })
+    .mark_partial(),
+    define_float("log", &[Float], |row| check_logarithm_argument(row.get_float(0)).map(f64::log10))
+        .mark_partial(),
     define_float("log", &[Float, Float], |row| match check_logarithm_argument(row.get_float(0))? {
         1.0 => bail!(DivisionByZero, "division by zero"),
         10.0 => Ok(check_logarithm_argument(row.get_float(1))?.log10()),
         base => Ok(check_logarithm_argument(row.get_float(1))?.log2() / base.log2()),
-    }),
+    })
+    .mark_partial(),
     define_float("pi", &[], |_| Ok(PI)).mark_infallible(),
     define_float("random", &[], |_| Ok(rand::random())).mark_volatile(),
-    define_float("degrees", &[Float], |row| scale_angle(row, |angle| angle / (PI / 180.0))),
-    define_float("radians", &[Float], |row| scale_angle(row, |angle| angle * (PI / 180.0))),
+    define_float("degrees", &[Float], |row| scale_angle(row, |angle| angle / (PI / 180.0)))
+        .mark_overflowing(),
+    define_float("radians", &[Float], |row| scale_angle(row, |angle| angle * (PI / 180.0)))
+        .mark_overflowing(),
     define_partial!("sin", f64::sin),
     define_partial!("cos", f64::cos),
     define_partial!("tan", f64::tan),
@@ -129,7 +150,8 @@ pub(super) const OVERLOADS: &[Overload] = &[
         find_bucket(row, [value, start, end], is_valid, |count| {
             (count as f64 * (value - start) / (end - start)) as i64
         })
-    }),
+    })
+    .mark_partial(),
     define_integer("width_bucket", &[Numeric, Numeric, Numeric, Integer], |row| {
         let scale = (0..3).map(|argument| row.get_decimal(argument).scale).max().unwrap_or(0);
         let [value, start, end] =
@@ -138,15 +160,20 @@ pub(super) const OVERLOADS: &[Overload] = &[
         find_bucket(row, [value, start, end], true, |count| {
             (i256::from(count) * (value - start) / (end - start)).as_i128() as i64
         })
-    }),
+    })
+    .mark_partial_in(&[1, 2, 3]),
     define_integer_operator!("&", &),
     define_integer_operator!("|", |),
     define_integer_operator!("#", ^),
-    define_integer("~", &[Integer], |row| Ok(!row.get_integer(0))).with_result(FirstArgument),
+    define_integer("~", &[Integer], |row| Ok(!row.get_integer(0)))
+        .with_result(FirstArgument)
+        .mark_overflowing(),
     define_integer("<<", &[Integer, Integer], |row| Ok(shift_bits(row, i64::wrapping_shl)))
-        .with_result(FirstArgument),
+        .with_result(FirstArgument)
+        .mark_overflowing(),
     define_integer(">>", &[Integer, Integer], |row| Ok(shift_bits(row, i64::wrapping_shr)))
-        .with_result(FirstArgument),
+        .with_result(FirstArgument)
+        .mark_overflowing(),
     define_vectorized("greatest", &[FirstArgument], FirstArgument, |call| select_extreme(call, true))
         .mark_variadic()
         .mark_infallible(),

@@ -12,6 +12,7 @@ mod number_template;
 pub(crate) mod numeric_cast;
 mod regex;
 mod string;
+mod wide;
 
 use std::sync::LazyLock;
 
@@ -64,10 +65,17 @@ pub(crate) enum Type {
     Rounded,
 }
 
+/// What the planner may assume when it moves, copies or merges a call.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Behavior {
-    Fallible,
     Infallible,
+    /// Fails only if a value passes a limit on its range or size.
+    Overflowing,
+    /// Also fails for ordinary values of the arguments at these indexes, such as a pattern or a divisor.
+    PartialIn(&'static [usize]),
+    /// Also fails for ordinary values of any argument.
+    Partial,
+    /// Gives a new value on each call.
     Volatile,
 }
 
@@ -77,8 +85,9 @@ enum Implementation {
     Vector(fn(&Call) -> Result<ArrayRef>),
 }
 
+/// The constructors give an `Overload<()>`, which enters the allowlist only once a `mark_` method has declared its behavior.
 #[derive(Clone, Copy)]
-pub(crate) struct Overload {
+pub(crate) struct Overload<Declared = Behavior> {
     name: &'static str,
     pub parameters: &'static [Type],
     pub result: Type,
@@ -86,7 +95,7 @@ pub(crate) struct Overload {
     optional_count: usize,
     /// Whether the last parameter repeats. Such a function also sees its NULL arguments.
     is_variadic: bool,
-    behavior: Behavior,
+    pub behavior: Declared,
 }
 
 /// Defines a constructor for the overloads of one kind of [`RowFunction`].
@@ -96,7 +105,7 @@ macro_rules! define_constructor {
             name: &'static str,
             parameters: &'static [Type],
             function: $function,
-        ) -> Overload {
+        ) -> Overload<()> {
             Overload::new(
                 name,
                 parameters,
@@ -118,26 +127,18 @@ const fn define_vectorized(
     parameters: &'static [Type],
     result: Type,
     function: fn(&Call) -> Result<ArrayRef>,
-) -> Overload {
+) -> Overload<()> {
     Overload::new(name, parameters, result, Implementation::Vector(function))
 }
 
-impl Overload {
+impl Overload<()> {
     const fn new(
         name: &'static str,
         parameters: &'static [Type],
         result: Type,
         implementation: Implementation,
     ) -> Self {
-        Self {
-            name,
-            parameters,
-            result,
-            implementation,
-            optional_count: 0,
-            is_variadic: false,
-            behavior: Behavior::Fallible,
-        }
+        Self { name, parameters, result, implementation, optional_count: 0, is_variadic: false, behavior: () }
     }
 
     const fn with_result(self, result: Type) -> Self {
@@ -153,14 +154,34 @@ impl Overload {
         Self { is_variadic: true, ..self }
     }
 
-    const fn mark_infallible(self) -> Self {
-        Self { behavior: Behavior::Infallible, ..self }
+    const fn mark_infallible(self) -> Overload {
+        self.declare_behavior(Behavior::Infallible)
     }
 
-    const fn mark_volatile(self) -> Self {
-        Self { behavior: Behavior::Volatile, ..self }
+    const fn mark_overflowing(self) -> Overload {
+        self.declare_behavior(Behavior::Overflowing)
     }
 
+    const fn mark_partial_in(self, arguments: &'static [usize]) -> Overload {
+        self.declare_behavior(Behavior::PartialIn(arguments))
+    }
+
+    const fn mark_partial(self) -> Overload {
+        self.declare_behavior(Behavior::Partial)
+    }
+
+    const fn mark_volatile(self) -> Overload {
+        self.declare_behavior(Behavior::Volatile)
+    }
+
+    const fn declare_behavior(self, behavior: Behavior) -> Overload {
+        let Self { name, parameters, result, implementation, optional_count, is_variadic, behavior: () } =
+            self;
+        Overload { name, parameters, result, implementation, optional_count, is_variadic, behavior }
+    }
+}
+
+impl Overload {
     pub fn uses_session_zone(&self) -> bool {
         self.parameters.first() == Some(&Type::SessionZone)
     }
@@ -239,6 +260,7 @@ static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
         number_template::OVERLOADS,
         numeric_cast::OVERLOADS,
         regex::OVERLOADS,
+        wide::OVERLOADS,
     ];
     for overload in groups.into_iter().flatten() {
         overloads.entry(overload.name).or_default().push(overload);
@@ -249,16 +271,20 @@ static OVERLOADS: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
 /// Lists the functions that SQL may call.
 pub(crate) fn list_public_names() -> impl Iterator<Item = &'static str> {
     OVERLOADS.keys().copied().filter(|&name| {
-        let private = [aggregate::OVERLOADS, buckets::OVERLOADS, numeric_cast::OVERLOADS];
+        let private = [aggregate::OVERLOADS, buckets::OVERLOADS, numeric_cast::OVERLOADS, wide::OVERLOADS];
         !private.into_iter().flatten().any(|overload| overload.name == name)
     })
 }
 
-/// Returns the weakest guarantee among the overloads of `name`.
-pub(crate) fn get_behavior(name: &str) -> Behavior {
-    let Some(overloads) = OVERLOADS.get(name) else { return Behavior::Fallible };
-    let mut behaviors = overloads.iter().map(|overload| overload.behavior);
-    behaviors.find(|&behavior| behavior != Behavior::Infallible).unwrap_or(Behavior::Infallible)
+pub(crate) fn is_defined(name: &str) -> bool {
+    OVERLOADS.contains_key(name)
+}
+
+/// Returns whether there is a function `name`, and all its overloads have `behavior`.
+pub(crate) fn has_behavior(name: &str, behavior: Behavior) -> bool {
+    OVERLOADS
+        .get(name)
+        .is_some_and(|overloads| overloads.iter().all(|overload| overload.behavior == behavior))
 }
 
 /// Returns the first overload that needs the cheapest conversions, and the converted argument types.

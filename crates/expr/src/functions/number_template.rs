@@ -14,9 +14,12 @@ pub(super) const OVERLOADS: &[Overload] = &[
         let template = Template::parse(row.get_text(1))?;
         let rounded = row.get_decimal(0).round(template.fraction_count as i64)?;
         template.write(&rounded.to_string(), output)
-    }),
-    define_text("to_char", &[OnlyFloat, Text], |row, output| write_float(row, f64::DIGITS, output)),
-    define_text("to_char real", &[OnlyFloat, Text], |row, output| write_float(row, f32::DIGITS, output)),
+    })
+    .mark_partial_in(&[1]),
+    define_text("to_char", &[OnlyFloat, Text], |row, output| write_float(row, f64::DIGITS, output))
+        .mark_partial(),
+    define_text("to_char real", &[OnlyFloat, Text], |row, output| write_float(row, f32::DIGITS, output))
+        .mark_partial(),
 ];
 
 /// The template loses its fraction digits after the `digit_count` that the value's type holds.

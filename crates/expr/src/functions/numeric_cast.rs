@@ -7,7 +7,7 @@ use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar};
 use super::Type::{Boolean, Float, Text};
 use super::{Overload, define_decimal};
 use crate::row::Row;
-use crate::types::{MAX_PRECISION, get_exact_digits, get_scale};
+use crate::types::{MAX_PRECISION, get_scale};
 use crate::values::decimal::{Decimal, Rounding, format_significant_digits};
 
 /// The scale of a quotient. It holds all 15 digits of every float from 10^-6 to 10^18.
@@ -15,24 +15,22 @@ const FLOAT_SCALE: i8 = 20;
 /// It leaves room for every 64-bit integer.
 const TEXT_SCALE: i8 = 18;
 
-/// The second argument is whether digits beyond the result's scale cannot matter, and the third whether they may be
-/// rounded like those of a product.
+/// The second argument is whether digits beyond the result's scale may be rounded like those of a product.
 pub(super) const OVERLOADS: &[Overload] = &[
-    define_decimal("text_to_numeric", &[Text, Boolean, Boolean], |row| parse_number(row, row.get_text(0))),
-    define_decimal("real_to_numeric", &[Float, Boolean, Boolean], |row| {
+    define_decimal("text_to_numeric", &[Text, Boolean], |row| parse_number(row, row.get_text(0)))
+        .mark_partial(),
+    define_decimal("real_to_numeric", &[Float, Boolean], |row| {
         parse_number(row, &format_significant_digits(row.get_float(0) as f32))
-    }),
-    define_decimal("double_to_numeric", &[Float, Boolean, Boolean], |row| {
+    })
+    .mark_partial(),
+    define_decimal("double_to_numeric", &[Float, Boolean], |row| {
         parse_number(row, &format_significant_digits(row.get_float(0)))
-    }),
+    })
+    .mark_partial(),
 ];
 
 fn parse_number(row: &Row, text: &str) -> Result<Decimal> {
-    let rounding = match (row.get_boolean(1), row.get_boolean(2)) {
-        (true, _) => Rounding::TowardZero,
-        (_, true) => Rounding::NearestUnlessUnderflow,
-        _ => Rounding::Refused,
-    };
+    let rounding = if row.get_boolean(1) { Rounding::NearestUnlessUnderflow } else { Rounding::Refused };
     Decimal::parse_with_rounding(text, get_scale(row.result_type), rounding)
 }
 
@@ -43,8 +41,7 @@ pub(crate) fn build_numeric_cast<C: ColumnReference>(expr: Expr<C>, source: &Dat
         DataType::Float64 => ("double_to_numeric", FLOAT_SCALE),
         _ => ("text_to_numeric", TEXT_SCALE),
     };
-    let flag = Expr::Literal(Scalar::Boolean(false), DataType::Boolean);
-    let arguments = vec![expr, flag.clone(), flag];
+    let arguments = vec![expr, Expr::Literal(Scalar::Boolean(false), DataType::Boolean)];
     Expr::build_call(Function::Named(name.into()), arguments, DataType::Decimal128(MAX_PRECISION, scale))
 }
 
@@ -53,25 +50,14 @@ pub fn relax_operand_cast<C: ColumnReference>(operand: &mut Expr<C>) {
     if let Expr::Call { function: Function::Named(name), arguments, .. } = operand
         && OVERLOADS.iter().any(|overload| overload.name == name)
     {
-        arguments[2] = Expr::Literal(Scalar::Boolean(true), DataType::Boolean);
+        arguments[1] = Expr::Literal(Scalar::Boolean(true), DataType::Boolean);
     }
 }
 
-/// If `expr` rounds such a cast, as `round(x::numeric, 2)` does, lets the cast drop the digits that cannot affect it.
-pub fn relax_rounded_cast<C: ColumnReference>(mut expr: Expr<C>) -> Expr<C> {
-    let Expr::Call { function, arguments, data_type } = &mut expr else { return expr };
-    use Function::{Add, Coalesce, Divide, Multiply, Named, Subtract};
-    if matches!(function, Add | Subtract | Multiply | Divide | Coalesce | Named(_)) {
+/// Applies [`relax_operand_cast`] to the arguments of `expr`, if it is a computation.
+pub(crate) fn relax_operand_casts<C: ColumnReference>(mut expr: Expr<C>) -> Expr<C> {
+    if let Expr::Call { function: Function::Coalesce | Function::Named(_), arguments, .. } = &mut expr {
         arguments.iter_mut().for_each(relax_operand_cast);
-    }
-    let is_rounding = matches!(function, Function::Named(name) if name == "round" || name == "trunc");
-    if (is_rounding || *function == Function::Cast)
-        && let Some(Expr::Call { function: Function::Named(name), arguments, data_type: cast_type }) =
-            arguments.first_mut()
-        && OVERLOADS.iter().any(|overload| overload.name == name)
-        && get_exact_digits(data_type).is_some_and(|(_, scale)| scale < get_scale(cast_type))
-    {
-        arguments[1] = Expr::Literal(Scalar::Boolean(true), DataType::Boolean);
     }
     expr
 }

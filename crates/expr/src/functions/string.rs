@@ -11,8 +11,8 @@ use crate::text_writer::TextWriter;
 
 pub(super) const OVERLOADS: &[Overload] = &[
     define_integer("length", &[Text], |row| Ok(count_characters(row.get_text(0)))).mark_infallible(),
-    define_text("||", &[Text, Text], concatenate),
-    define_text("concat", &[Text], concatenate).mark_variadic(),
+    define_text("||", &[Text, Text], concatenate).mark_overflowing(),
+    define_text("concat", &[Text], concatenate).mark_variadic().mark_overflowing(),
     define_text("concat_ws", &[Text, Text], |row, output| {
         if row.is_null(0) {
             return row.return_null();
@@ -23,8 +23,9 @@ pub(super) const OVERLOADS: &[Overload] = &[
             output.push_str(row.get_text(argument))
         })
     })
-    .mark_variadic(),
-    define_text("format", &[Text], format_arguments).mark_variadic(),
+    .mark_variadic()
+    .mark_overflowing(),
+    define_text("format", &[Text], format_arguments).mark_variadic().mark_partial_in(&[0]),
     define_text("upper", &[Text], |row, output| convert_case(row.get_text(0), true, output))
         .mark_infallible(),
     define_text("lower", &[Text], |row, output| convert_case(row.get_text(0), false, output))
@@ -35,9 +36,12 @@ pub(super) const OVERLOADS: &[Overload] = &[
             let is_first = !std::mem::replace(&mut is_in_word, character.is_alphanumeric());
             output.push_char(convert_character_case(character, is_first))
         })
-    }),
-    define_text("substr", &[Text, Integer, Integer], write_substring).with_optional(1),
-    define_text("substring", &[Text, Integer, Integer], write_substring).with_optional(1),
+    })
+    .mark_overflowing(),
+    define_text("substr", &[Text, Integer, Integer], write_substring).with_optional(1).mark_partial_in(&[2]),
+    define_text("substring", &[Text, Integer, Integer], write_substring)
+        .with_optional(1)
+        .mark_partial_in(&[2]),
     define_text("left", &[Text, Integer], |row, output| {
         output.push_str(split_signed(row.get_text(0), row.get_integer(1), row.get_integer(1) < 0).0)
     })
@@ -58,15 +62,19 @@ pub(super) const OVERLOADS: &[Overload] = &[
         .with_optional(1)
         .mark_infallible(),
     define_text("lpad", &[Text, Integer, Text], |row, output| write_padded(row, true, output))
-        .with_optional(1),
+        .with_optional(1)
+        .mark_overflowing(),
     define_text("rpad", &[Text, Integer, Text], |row, output| write_padded(row, false, output))
-        .with_optional(1),
+        .with_optional(1)
+        .mark_overflowing(),
     define_text("repeat", &[Text, Integer], |row, output| {
         output.push_repeated(row.get_text(0), row.get_integer(1).max(0) as usize)
-    }),
+    })
+    .mark_partial_in(&[1]),
     define_text("reverse", &[Text], |row, output| {
         row.get_text(0).chars().rev().try_for_each(|character| output.push_char(character))
-    }),
+    })
+    .mark_overflowing(),
     define_text("replace", &[Text, Text, Text], |row, output| {
         let (mut rest, target) = (row.get_text(0), row.get_text(1));
         while let Some(start) = find_text(rest, target).filter(|_| !target.is_empty()) {
@@ -75,7 +83,8 @@ pub(super) const OVERLOADS: &[Overload] = &[
             rest = &rest[start + target.len()..];
         }
         output.push_str(rest)
-    }),
+    })
+    .mark_overflowing(),
     define_text("translate", &[Text, Text, Text], |row, output| {
         let translate = |character| match row.get_text(1).split_once(character) {
             Some((before, _)) => split_after(row.get_text(2), count_characters(before)).1.chars().next(),
@@ -85,7 +94,8 @@ pub(super) const OVERLOADS: &[Overload] = &[
             report_steps(row.get_text(1).len())?;
             translate(character).map_or(Ok(()), |character| output.push_char(character))
         })
-    }),
+    })
+    .mark_overflowing(),
     define_text("overlay", &[Text, Text, Integer, Integer], |row, output| {
         let (text, inserted, start) = (row.get_text(0), row.get_text(1), row.get_integer(2));
         if start < 1 {
@@ -94,10 +104,12 @@ pub(super) const OVERLOADS: &[Overload] = &[
         let end = (start - 1).saturating_add(row.get_or(3, Row::get_integer, count_characters(inserted)));
         write!(output, "{}{inserted}{}", split_after(text, start - 1).0, split_after(text, end).1)
     })
-    .with_optional(1),
+    .with_optional(1)
+    .mark_partial_in(&[2]),
     define_text("split_part", &[Text, Text, Integer], |row, output| {
         output.push_str(find_part(row)?.unwrap_or(""))
-    }),
+    })
+    .mark_partial_in(&[2]),
     define_integer("strpos", &[Text, Text], |row| {
         let text = row.get_text(0);
         Ok(find_text(text, row.get_text(1)).map_or(0, |start| count_characters(&text[..start]) + 1))
@@ -115,12 +127,15 @@ pub(super) const OVERLOADS: &[Overload] = &[
             character
                 .ok_or_else(|| error!(LimitExceeded, "{code} is not the code of a permitted character"))?,
         )
-    }),
+    })
+    .mark_partial(),
     define_text("to_hex", &[Integer], |row, output| match row.get_argument_type(0).primitive_width() {
         Some(8) => write!(output, "{:x}", row.get_integer(0)),
         _ => write!(output, "{:x}", row.get_integer(0) as i32),
-    }),
-    define_text("quote_literal", &[Text], |row, output| write_literal(row.get_text(0), output)),
+    })
+    .mark_overflowing(),
+    define_text("quote_literal", &[Text], |row, output| write_literal(row.get_text(0), output))
+        .mark_overflowing(),
 ];
 
 #[inline]

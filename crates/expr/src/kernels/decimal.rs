@@ -48,6 +48,15 @@ pub(super) fn compute_decimals(function: &Function, call: &Call) -> Result<Array
     result.map_or_else(|| call.map_binary_exact(exact), Ok)
 }
 
+/// Divides a sum by a count. Terms that nearly cancel leave a small average, which is no underflow.
+pub(crate) fn divide_sums(call: &Call) -> Result<ArrayRef> {
+    let (dividend, quotient) = (get_scale(call.arguments[0].get_type()), get_scale(call.data_type));
+    let exact =
+        |sum, count| Decimal::new(sum, dividend).divide_unless_overflow(Decimal::new(count, 0), quotient);
+    try_divide(call, Scales { dividend, divisor: 0, quotient })
+        .map_or_else(|| call.map_binary_exact(exact), Ok)
+}
+
 fn try_add(call: &Call, left_factor: i128, right_factor: i128) -> Option<ArrayRef> {
     // Each scaled term is below half of the limit on the sum.
     let get_limits = |sum_bits: u32| {

@@ -4,7 +4,7 @@ pub(crate) mod arithmetic;
 pub(crate) mod bits;
 pub(crate) mod cast;
 pub(crate) mod comparison;
-mod decimal;
+pub(crate) mod decimal;
 pub(crate) mod distinct;
 mod division;
 mod mask;

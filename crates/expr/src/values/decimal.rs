@@ -97,16 +97,21 @@ fn divide_wide(dividend: i256, divisor: i128, exponent: i32) -> Option<u128> {
     dividend.checked_add(divisor >> 1u8)?.checked_div(divisor)?.to_i128().map(i128::unsigned_abs)
 }
 
+#[inline(always)]
+pub(crate) fn has_too_few_digits(unscaled: i128) -> bool {
+    unscaled.abs() < POWERS_OF_TEN[MIN_SIGNIFICANT_DIGITS - 1]
+}
+
 /// Returns whether `rounded`, the result of [`divide_scaled`] for the other arguments, is inexact and has too few digits.
 #[inline(always)]
 fn is_underflow(rounded: i128, dividend: i256, divisor: i128, exponent: i32) -> bool {
-    rounded.abs() < POWERS_OF_TEN[MIN_SIGNIFICANT_DIGITS - 1]
+    has_too_few_digits(rounded)
         && shift_left(i256::from_i128(rounded) * i256::from_i128(divisor), -exponent)
             != shift_left(dividend, exponent)
 }
 
 #[cold]
-fn build_underflow_error(operation: fmt::Arguments, scale: i8) -> Error {
+pub(crate) fn build_underflow_error(operation: fmt::Arguments, scale: i8) -> Error {
     error!(
         NumericOverflow,
         "numeric value out of range: {operation} has fewer than {MIN_SIGNIFICANT_DIGITS} significant digits in \
@@ -118,8 +123,8 @@ fn build_underflow_error(operation: fmt::Arguments, scale: i8) -> Error {
 #[inline(always)]
 pub(crate) fn choose_quotient_scale<Group: PartialOrd>(
     groups: [(i32, Group); 2],
-    min_scale: i8,
-    max_scale: i8,
+    min_scale: impl Into<i32>,
+    max_scale: impl Into<i32>,
 ) -> i32 {
     let weight = groups[0].0 - groups[1].0 - i32::from(groups[0].1 <= groups[1].1);
     (16 - 4 * weight).max(min_scale.into()).min(max_scale.into())
@@ -193,6 +198,16 @@ impl Decimal {
     /// Rounds at the digit where PostgreSQL does, which leaves at least 16 significant digits, or at
     /// `scale` if that comes first.
     pub fn divide(self, divisor: Self, scale: i8) -> Result<i128> {
+        let quotient = self.divide_unless_overflow(divisor, scale)?;
+        let exponent = i32::from(scale) - i32::from(self.scale) + i32::from(divisor.scale);
+        if is_underflow(quotient, i256::from_i128(self.unscaled), divisor.unscaled, exponent) {
+            return Err(build_underflow_error(format_args!("{self} / {divisor}"), scale));
+        }
+        Ok(quotient)
+    }
+
+    /// Like [`Self::divide`], however few digits remain.
+    pub fn divide_unless_overflow(self, divisor: Self, scale: i8) -> Result<i128> {
         if divisor.unscaled == 0 {
             return Err(build_division_error());
         }
@@ -200,11 +215,6 @@ impl Decimal {
         let rounding_scale = choose_quotient_scale(groups, self.scale.max(divisor.scale), scale);
         let exponent = rounding_scale - i32::from(self.scale) + i32::from(divisor.scale);
         let quotient = divide_scaled(i256::from_i128(self.unscaled), divisor.unscaled, exponent);
-        if quotient.as_ref().is_ok_and(|&rounded| {
-            is_underflow(rounded, i256::from_i128(self.unscaled), divisor.unscaled, exponent)
-        }) {
-            return Err(build_underflow_error(format_args!("{self} / {divisor}"), scale));
-        }
         quotient.and_then(|quotient| Self::new(quotient, rounding_scale as i8).rescale(scale)).map_err(|_| {
             error!(
                 NumericOverflow,
@@ -323,7 +333,6 @@ pub(crate) enum Rounding {
     Nearest,
     /// An error if fewer than [`MIN_SIGNIFICANT_DIGITS`] would remain of more.
     NearestUnlessUnderflow,
-    TowardZero,
     Refused,
 }
 
@@ -343,7 +352,7 @@ impl fmt::Display for Decimal {
 
 /// The parts of a number's text, of any length.
 pub(crate) struct DecimalLiteral<'a> {
-    is_negative: bool,
+    pub is_negative: bool,
     integer: &'a str,
     fraction: &'a str,
     exponent: i64,
@@ -370,7 +379,7 @@ impl<'a> DecimalLiteral<'a> {
         }
     }
 
-    fn iterate_significant_digits(&self) -> impl Iterator<Item = u8> {
+    pub fn iterate_significant_digits(&self) -> impl Iterator<Item = u8> {
         self.integer
             .bytes()
             .chain(self.fraction.bytes())

@@ -8,4 +8,6 @@ pub(crate) mod interval;
 pub(crate) mod interval_input;
 pub(crate) mod text;
 pub(crate) mod unit;
+pub(crate) mod wide_decimal;
+mod wide_powers;
 pub(crate) mod zone;

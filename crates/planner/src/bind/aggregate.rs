@@ -2,20 +2,25 @@
 
 use arrow::datatypes::DataType;
 use datafusion::logical_expr as logical;
-use plimsoll_expr::{get_exact_digits, is_deterministic};
+use plimsoll_expr::{Forms, WideForm, get_exact_digits, is_deterministic};
 use plimsoll_protocol::expr::{Function, Scalar};
 use plimsoll_protocol::plan::AggregateFunction;
 use plimsoll_protocol::{Result, bail};
 
 use super::regression::{PAIR_AGGREGATES, compose_pair_aggregate};
 use super::{Binder, Scope};
-use crate::expression::{build_boolean, build_cast, build_conditional, build_named_call};
+use crate::expression::{
+    attach_wide_form, build_bigint, build_boolean, build_cast, build_conditional, build_named_call,
+    detach_wide_form,
+};
 use crate::guard::build_truth_test;
 use crate::relation::{ColumnTypes, Expr, Relation};
 use crate::simplify::remove_widening_cast;
 
 /// Any 10^13 values of this many digits add up without overflow, in any order.
 const MAX_UNSPLIT_DIGITS: i32 = 25;
+/// The square of a value of this many digits is a decimal too.
+const MAX_SQUARED_DIGITS: i32 = 19;
 
 /// Returns the result of a primitive aggregate over an argument, or over all rows.
 pub type Accumulate<'a> = dyn FnMut(&mut ColumnTypes, AggregateFunction, Option<Expr>) -> Expr + 'a;
@@ -29,13 +34,14 @@ pub fn ignores_duplicates(name: &str) -> bool {
 pub fn get_distinct_argument(name: &str, arguments: &[Expr]) -> Result<Expr> {
     match arguments {
         [] => Ok(build_boolean(true)),
-        [argument] => Ok(argument.clone()),
+        [argument] => Ok(detach_wide_form(argument.clone()).0),
         _ => bail!(Unsupported, "DISTINCT is not supported in {name} with several arguments"),
     }
 }
 
 impl Binder<'_> {
     /// Returns the aggregate's arguments, which are NULL where its FILTER rejects the row. Counting rows needs none.
+    /// An argument can have a wide form attached, whose `is_rounded` tells whether a term of a sum may have underflowed.
     pub(super) fn bind_aggregate_arguments(
         &mut self,
         name: &str,
@@ -44,12 +50,19 @@ impl Binder<'_> {
         scope: &Scope,
         input: &mut Relation,
     ) -> Result<Vec<Expr>> {
-        let filter = filter.map(|filter| self.bind_predicate(filter, scope, &mut [input])).transpose()?;
+        let mut filter = filter.map(|filter| self.bind_predicate(filter, scope, &mut [input])).transpose()?;
+        // The guard and each argument read the filter.
+        if let Some(filter) = filter.as_mut().filter(|filter| !is_deterministic(filter)) {
+            *filter = Expr::Column(self.types.compute_column(input, filter.clone()));
+        }
         self.guard.extend(filter.clone().map(build_truth_test));
         let arguments = match arguments {
             [] => vec![build_boolean(true)],
             #[expect(deprecated, reason = "DataFusion can still represent count(*) this way")]
             [logical::Expr::Wildcard { .. }] => vec![build_boolean(true)],
+            _ if matches!(name, "sum" | "avg" | "min" | "max") => {
+                self.bind_definitions(arguments, scope, input)?
+            }
             _ => self.bind_exprs(arguments, scope, input)?,
         };
         self.guard.clear();
@@ -59,7 +72,20 @@ impl Binder<'_> {
         {
             return Ok(vec![]);
         }
-        let convert = |mut argument: Expr| {
+        let convert = |argument: Expr| {
+            let (mut argument, mut wide) = detach_wide_form(argument);
+            if let Some(wide) = &mut wide {
+                if let Some(filter) = &filter {
+                    wide.expr = build_conditional(filter.clone(), wide.expr.clone(), &self.types);
+                }
+                if matches!(name, "sum" | "avg") && wide.is_rounded && can_round_term(&argument) {
+                    wide.expr = Expr::Column(self.types.compute_column(input, wide.expr.clone()));
+                    argument =
+                        build_named_call("wide_to_term", [wide.expr.clone()], argument.get_type(&self.types));
+                } else {
+                    wide.is_rounded = false;
+                }
+            }
             if matches!(name, "sum" | "avg" | "count") {
                 argument = remove_widening_cast(&argument, &self.types).clone();
             }
@@ -78,9 +104,18 @@ impl Binder<'_> {
             {
                 argument = Expr::Column(self.types.compute_column(input, argument));
             }
-            argument
+            attach_wide_form(Forms { fixed: argument, wide }, &self.types)
         };
         Ok(arguments.into_iter().map(convert).collect())
+    }
+}
+
+/// Whether `term` is a rounded product or is converted from a wide form, and so is not vectorized in any case.
+fn can_round_term(term: &Expr) -> bool {
+    let Expr::Call { function, arguments, data_type: DataType::Decimal128(..) } = term else { return false };
+    match function {
+        Function::Coalesce => can_round_term(&arguments[0]),
+        _ => matches!(function, Function::Multiply | Function::Named(_)),
     }
 }
 
@@ -97,9 +132,9 @@ pub fn compose_aggregate(
     accumulate: &mut Accumulate,
 ) -> Result<Expr> {
     use AggregateFunction::{Count, ExactFloatSum, Max, Min, Sum};
-    let value = match arguments {
+    let (value, wide) = match arguments {
         [] => return Ok(accumulate(types, Count, None)),
-        [value] => value.clone(),
+        [value] => detach_wide_form(value.clone()),
         [y, x] if PAIR_AGGREGATES.contains(&name) => {
             return compose_pair_aggregate(name, [y, x], types, accumulate);
         }
@@ -115,18 +150,57 @@ pub fn compose_aggregate(
     if let ("sum" | "avg", Some(digits)) = (name, get_exact_digits(&value.get_type(types))) {
         let terms = split_wide_decimal(value.clone(), digits.0 + i32::from(digits.1)).into_iter();
         let mut sums: Vec<_> = terms.map(|term| accumulate(types, Sum, Some(term))).collect();
-        let sum = match sums.len() {
+        let sum_type = DataType::Decimal128(38, digits.1);
+        let mut sum = match sums.len() {
             1 => sums.remove(0),
-            _ => build_named_call("join_word_sums", sums, DataType::Decimal128(38, digits.1)),
+            _ => build_named_call("join_word_sums", sums, sum_type.clone()),
         };
-        return Ok(match name {
-            "sum" => build_cast(sum, result_type, types),
-            _ => Expr::build_call(
-                Function::Divide,
-                vec![sum, accumulate(types, Count, Some(value))],
-                result_type.clone(),
-            ),
+        if let Some(wide) = wide.as_ref().filter(|wide| wide.is_rounded) {
+            let is_underflow =
+                build_named_call("is_underflow", [wide.expr.clone(), value.clone()], DataType::Boolean);
+            sum = build_named_call(
+                "check_sum_underflow",
+                [sum, accumulate(types, Max, Some(is_underflow))],
+                sum_type,
+            );
+        }
+        // An average reads the scales of its terms only if those are not vectorized in any case.
+        let wide_sum = wide.filter(|wide| name == "sum" || wide.is_rounded).map(|wide| {
+            let scale = build_named_call("get_wide_scale", [wide.expr], DataType::Int32);
+            build_named_call(
+                "wide round",
+                [sum.clone(), accumulate(types, Max, Some(scale))],
+                DataType::BinaryView,
+            )
         });
+        let forms = if name == "sum" {
+            let wide = wide_sum.map(|expr| WideForm { expr, is_rounded: false });
+            Forms { fixed: build_cast(sum, result_type, types), wide }
+        } else {
+            let count = accumulate(types, Count, Some(value));
+            let expr = build_named_call(
+                "wide /",
+                [wide_sum.unwrap_or(sum.clone()), count.clone()],
+                DataType::BinaryView,
+            );
+            let fixed = build_named_call("divide_sum", [sum, count], result_type.clone());
+            Forms { fixed, wide: Some(WideForm { expr, is_rounded: true }) }
+        };
+        return Ok(attach_wide_form(forms, types));
+    }
+    if let ("min" | "max", Some(wide), DataType::Decimal128(..)) = (name, wide, value.get_type(types)) {
+        let function = if name == "min" { Min } else { Max };
+        let key = build_named_call("add_sort_prefix", [wide.expr, value.clone()], DataType::BinaryView);
+        let expr = build_named_call(
+            "remove_sort_prefix",
+            [accumulate(types, function, Some(key))],
+            DataType::BinaryView,
+        );
+        let fixed = build_cast(accumulate(types, function, Some(value)), result_type, types);
+        return Ok(attach_wide_form(
+            Forms { fixed, wide: Some(WideForm { expr, is_rounded: false }) },
+            types,
+        ));
     }
     let float = build_cast(value.clone(), &DataType::Float64, types);
     let mut apply = |function, argument: &Expr| accumulate(types, function, Some(argument.clone()));
@@ -154,12 +228,11 @@ pub fn compose_aggregate(
 /// Returns the terms to sum for `value`: itself or, if a partial sum could overflow, its high and low words.
 /// Only the total then decides whether a sum overflows.
 fn split_wide_decimal(value: Expr, digit_count: i32) -> Vec<Expr> {
-    if digit_count <= MAX_UNSPLIT_DIGITS {
-        return vec![value];
-    }
-    ["get_high_word", "get_low_word"]
-        .map(|name| build_named_call(name, [value.clone()], DataType::Int64))
-        .into()
+    if digit_count <= MAX_UNSPLIT_DIGITS { vec![value] } else { split_into_words(&value).into() }
+}
+
+fn split_into_words(value: &Expr) -> [Expr; 2] {
+    ["get_high_word", "get_low_word"].map(|name| build_named_call(name, [value.clone()], DataType::Int64))
 }
 
 /// Returns two floats that add up to the exact product of `factors`.
@@ -175,8 +248,21 @@ fn compose_variance(
     types: &mut ColumnTypes,
     accumulate: &mut Accumulate,
 ) -> Expr {
+    let mut arguments = vec![accumulate(types, AggregateFunction::Count, Some(value.clone()))];
     let (name, function, terms) = match get_exact_digits(&value.get_type(types)) {
-        Some((digits, scale @ ..=9)) => {
+        Some((digits, scale)) if digits + i32::from(scale) > MAX_SQUARED_DIGITS => {
+            let get_word = |index| {
+                build_named_call(
+                    "get_square_word",
+                    [value.clone(), build_bigint(index)],
+                    DataType::Decimal128(20, 0),
+                )
+            };
+            let terms = split_into_words(value).into_iter().chain([3, 2, 1, 0].map(get_word));
+            arguments.push(build_bigint(scale.into()));
+            ("finish_split_variance", AggregateFunction::Sum, terms.collect())
+        }
+        Some((digits, scale)) => {
             let square = Expr::build_call(
                 Function::Multiply,
                 vec![value.clone(); 2],
@@ -192,7 +278,6 @@ fn compose_variance(
             ("finish_variance", AggregateFunction::ExactFloatSum, vec![float, high, low])
         }
     };
-    let mut arguments = vec![accumulate(types, AggregateFunction::Count, Some(value.clone()))];
     arguments.extend(terms.into_iter().map(|term| accumulate(types, function, Some(term))));
     arguments.push(build_boolean(is_sample));
     build_named_call(name, arguments, DataType::Float64)

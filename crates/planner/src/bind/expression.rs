@@ -1,18 +1,19 @@
 //! Scalar expressions. Each subquery becomes a join on an input relation.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::{self as logical, ExprSchemable, SortExpr};
+use plimsoll_expr::{Forms, WideForm};
 use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::{Result, bail};
 
 use super::{Binder, Scope};
 use crate::convert_error;
-use crate::expression::{build_boolean, build_cast, build_predicate, reads_any};
+use crate::expression::{attach_wide_form, build_boolean, build_cast, build_predicate, reads_any};
 use crate::guard::build_truth_test;
 use crate::relation::{ColumnId, Expr, PositionalExpr, Relation, SortKey};
 use crate::scalar::{get_engine_type, lower_expr};
@@ -40,6 +41,16 @@ impl Binder<'_> {
         scope: &Scope,
         inputs: &mut [&mut Relation],
     ) -> Result<Expr> {
+        Ok(self.bind_forms(expr, scope, inputs)?.fixed)
+    }
+
+    /// Like [`Self::bind_expr`], with the wide form of a `numeric`.
+    pub(super) fn bind_forms(
+        &mut self,
+        expr: &logical::Expr,
+        scope: &Scope,
+        inputs: &mut [&mut Relation],
+    ) -> Result<Forms<ColumnId>> {
         let (mut fields, mut leaves) = (Vec::new(), Vec::new());
         let replace_leaf = |expr: logical::Expr| {
             let is_column =
@@ -59,17 +70,37 @@ impl Binder<'_> {
             ))
         };
         let rewritten = expr.clone().transform_down(replace_leaf).map_err(convert_error)?;
+        let mut wide_leaves = HashMap::new();
+        for index in 0..leaves.len() {
+            if let logical::Expr::Column(name) = &leaves[index].expr
+                && let Some((column, is_rounded)) =
+                    scope.find_column(name).and_then(|column| self.types.get_wide_column(column))
+                && inputs.iter().any(|input| input.collect_columns().contains(&column))
+            {
+                wide_leaves
+                    .insert(index, WideForm { expr: PositionalExpr::Column(leaves.len()), is_rounded });
+                let (expr, data_type) = (leaves[index].expr.clone(), DataType::BinaryView);
+                fields.push(Arc::new(Field::new(leaves.len().to_string(), data_type.clone(), true)));
+                leaves.push(Leaf { expr, data_type, value: Some(Expr::Column(column)) });
+            }
+        }
         let schema = DFSchema::try_from(Schema::new(fields)).map_err(convert_error)?;
-        let lowered = lower_expr(&rewritten.data, &schema)?;
+        let Forms { fixed, wide } = lower_expr(&rewritten.data, &schema, &wide_leaves)?;
         let subqueries =
             (0..leaves.len()).filter(|&index| get_subquery(&leaves[index].expr).is_some()).collect();
-        let bound = self.bind_leaves(lowered, &subqueries, &mut |binder, index| {
-            // BETWEEN and NULLIF repeat an operand, whose first occurrence is evaluated whenever a later one is.
-            let leaf = &mut leaves[index];
-            let value = leaf.value.take().map_or_else(|| binder.bind_leaf(leaf, scope, inputs), Ok)?;
-            Ok(leaf.value.insert(value).clone())
-        })?;
-        Ok(simplify_expr(bound, &self.types))
+        let mut bind = |lowered| -> Result<Expr> {
+            let bound = self.bind_leaves(lowered, &subqueries, &mut |binder, index| {
+                // BETWEEN and NULLIF repeat an operand, whose first occurrence is evaluated whenever a later one is.
+                let leaf = &mut leaves[index];
+                let value = leaf.value.take().map_or_else(|| binder.bind_leaf(leaf, scope, inputs), Ok)?;
+                Ok(leaf.value.insert(value).clone())
+            })?;
+            Ok(simplify_expr(bound, &self.types))
+        };
+        let fixed = bind(fixed)?;
+        let wide =
+            wide.map(|WideForm { expr, is_rounded }| bind(expr).map(|expr| WideForm { expr, is_rounded }));
+        Ok(Forms { fixed, wide: wide.transpose()? })
     }
 
     /// Replaces each column of `expr` by the result of `bind_leaf`, in the order of evaluation. For those in
@@ -160,6 +191,17 @@ impl Binder<'_> {
         exprs.into_iter().map(|expr| self.bind_expr(expr, scope, &mut [input])).collect()
     }
 
+    /// Like [`Self::bind_exprs`], for expressions that define columns, which then have wide forms too.
+    pub(super) fn bind_definitions<'e>(
+        &mut self,
+        exprs: impl IntoIterator<Item = &'e logical::Expr>,
+        scope: &Scope,
+        input: &mut Relation,
+    ) -> Result<Vec<Expr>> {
+        let bind = |expr| Ok(attach_wide_form(self.bind_forms(expr, scope, &mut [input])?, &self.types));
+        exprs.into_iter().map(bind).collect()
+    }
+
     pub(super) fn bind_predicate(
         &mut self,
         expr: &logical::Expr,
@@ -178,7 +220,7 @@ impl Binder<'_> {
         scope: &Scope,
         input: &mut Relation,
     ) -> Result<Vec<ColumnId>> {
-        let exprs = self.bind_exprs(exprs, scope, input)?;
+        let exprs = self.bind_definitions(exprs, scope, input)?;
         Ok(self.types.compute_columns(input, exprs))
     }
 

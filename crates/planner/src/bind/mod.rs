@@ -122,7 +122,7 @@ impl Binder<'_> {
             LogicalPlan::Values(values) => self.bind_values(values),
             LogicalPlan::Projection(projection) => {
                 let (mut bound, scope) = self.bind_input(&projection.input)?;
-                let exprs = self.bind_exprs(&projection.expr, &scope, &mut bound.relation)?;
+                let exprs = self.bind_definitions(&projection.expr, &scope, &mut bound.relation)?;
                 self.protect_outputs(&exprs, &mut bound.relation);
                 bound.columns = self.types.compute_columns(&mut bound.relation, exprs);
                 Ok(bound)

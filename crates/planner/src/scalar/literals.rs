@@ -37,7 +37,7 @@ pub(super) fn rewrite_number(digits: String) -> Result<Expr> {
             "a number of {digit_count} digits exceeds the 38 of type numeric: quote it and cast it to double precision"
         );
     }
-    Ok(build_named_cast(build_text(digits), "Float64"))
+    Ok(build_call(plimsoll_expr::LARGE_NUMBER, [build_text(digits)]))
 }
 
 /// A field after the value is the unit of its last number, if that has none, and the precision of the result.

@@ -9,9 +9,9 @@ use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{BinaryExpr, Expr as LogicalExpr, Operator};
 use plimsoll_expr::{
-    Binder, evaluate_constant, get_engine_type, get_scalar, is_deterministic, relax_rounded_cast,
+    Binder, Forms, WideForm, evaluate_constant, get_engine_type, get_scalar, is_deterministic,
 };
-use plimsoll_protocol::expr::{Expr, Scalar};
+use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::{Result, bail};
 
 use super::function::SqlFunction;
@@ -24,14 +24,19 @@ const MAX_EXPRESSION_NODES: usize = 1 << 18;
 const COMPARISONS: &[&str] = &["=", "<>", "<", "<=", ">", ">=", "between", "in"];
 
 /// Binds `expr`, which has no subquery, aggregate or window function, to the columns of `schema`.
-/// These have distinct names and no qualifiers.
-pub fn lower_expr(expr: &LogicalExpr, schema: &DFSchema) -> Result<Expr> {
+/// These have distinct names and no qualifiers. `wide_columns` has the wide form of each column that has one.
+pub fn lower_expr(
+    expr: &LogicalExpr,
+    schema: &DFSchema,
+    wide_columns: &HashMap<usize, WideForm<usize>>,
+) -> Result<Forms<usize>> {
     let expr = expr.clone().transform_down(|expr| Ok(Transformed::yes(convert_operator(expr))));
     let input_types = schema.fields().iter().map(|field| field.data_type());
     let input_types: Vec<_> =
         input_types.map(|data_type| get_engine_type(data_type).unwrap_or(data_type.clone())).collect();
     let column_indexes = schema.fields().iter().map(|field| field.name().as_str()).zip(0..).collect();
-    Lowering { column_indexes, input_types: &input_types }.lower(&expr.data().map_err(convert_error)?)
+    Lowering { column_indexes, input_types: &input_types, wide_columns }
+        .lower(&expr.data().map_err(convert_error)?)
 }
 
 fn convert_literal<C>(value: &ScalarValue) -> Result<Expr<C>> {
@@ -60,18 +65,22 @@ pub fn convert_argument<C>(value: &ScalarValue) -> Result<Expr<C>> {
 struct Lowering<'a> {
     column_indexes: HashMap<&'a str, usize>,
     input_types: &'a [DataType],
+    wide_columns: &'a HashMap<usize, WideForm<usize>>,
 }
 
 impl Lowering<'_> {
-    fn lower(&self, expr: &LogicalExpr) -> Result<Expr> {
+    fn lower(&self, expr: &LogicalExpr) -> Result<Forms<usize>> {
         plimsoll_budget::check_budget();
         if let Some(placeholder) = get_placeholder(expr) {
             bail!(ProtocolViolation, "parameter {placeholder} has no value");
         }
         match expr {
             LogicalExpr::Alias(alias) => self.lower(&alias.expr),
-            LogicalExpr::Column(column) => Ok(Expr::Column(self.column_indexes[column.name()])),
-            LogicalExpr::Literal(value, _) => convert_literal(value),
+            LogicalExpr::Column(column) => {
+                let index = self.column_indexes[column.name()];
+                Ok(Forms { fixed: Expr::Column(index), wide: self.wide_columns.get(&index).cloned() })
+            }
+            LogicalExpr::Literal(value, _) => convert_literal(value).map(Forms::from),
             LogicalExpr::Not(operand) => self.lower_logic("not", &[operand]),
             LogicalExpr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
                 self.lower_logic("and", &[left, right])
@@ -87,20 +96,34 @@ impl Lowering<'_> {
         }
     }
 
-    fn lower_logic(&self, name: &str, operands: &[&LogicalExpr]) -> Result<Expr> {
-        let operands = operands.iter().map(|operand| self.lower(operand)).collect::<Result<_>>()?;
-        Binder { input_types: self.input_types, time_zone: "UTC" }.bind_call(name, operands)
+    fn lower_logic(&self, name: &str, operands: &[&LogicalExpr]) -> Result<Forms<usize>> {
+        let operands =
+            operands.iter().map(|operand| Ok(self.lower(operand)?.fixed)).collect::<Result<_>>()?;
+        Binder { input_types: self.input_types, time_zone: "UTC" }.bind_call(name, operands).map(Forms::from)
+    }
+
+    fn lower_call(&self, function: &SqlFunction, arguments: &[LogicalExpr]) -> Result<Forms<usize>> {
+        let lower_argument = |argument: &LogicalExpr| match argument.as_literal() {
+            Some(literal) => convert_argument(literal).map(Forms::from),
+            None => self.lower(argument),
+        };
+        let forms = arguments.iter().map(lower_argument).collect::<Result<Vec<_>>>()?;
+        let binder = Binder { input_types: self.input_types, time_zone: &function.time_zone };
+        binder.bind_forms(&function.name, &forms, &|lowered| {
+            let get_literal =
+                |index: usize| arguments[index].as_literal().filter(|_| lowered[index] == forms[index].fixed);
+            self.bind_call(function, &Vec::from_iter((0..arguments.len()).map(get_literal)), &lowered)
+        })
     }
 
     /// A call's type must be the one that DataFusion saw, so it is bound to the same literals. A comparison
     /// is always boolean, and is bound to folded constants so that it can narrow them.
-    fn lower_call(&self, function: &SqlFunction, arguments: &[LogicalExpr]) -> Result<Expr> {
-        let literals: Vec<_> = arguments.iter().map(LogicalExpr::as_literal).collect();
-        let lowered = arguments
-            .iter()
-            .zip(&literals)
-            .map(|(argument, literal)| literal.map_or_else(|| self.lower(argument), convert_argument));
-        let lowered = lowered.collect::<Result<Vec<_>>>()?;
+    fn bind_call(
+        &self,
+        function: &SqlFunction,
+        literals: &[Option<&ScalarValue>],
+        lowered: &[Expr],
+    ) -> Result<Expr> {
         let types: Vec<_> = lowered.iter().map(|argument| argument.get_type(self.input_types)).collect();
         let sizes: Vec<_> = lowered.iter().map(count_nodes).collect();
         let template = match COMPARISONS.contains(&function.name.as_str()) {
@@ -111,12 +134,32 @@ impl Lowering<'_> {
                     .map(|(index, operand)| fold_constant(operand).unwrap_or(Expr::Column(index)));
                 function.bind(operands.collect(), &types)?
             }
-            false => function.bind_template(&literals, &types)?,
+            false => function.bind_template(literals, &types)?,
         };
         let mut node_count = count_nodes(&template);
-        template.visit_columns(&mut |index| node_count += sizes[index]);
+        let mut use_counts = vec![0; lowered.len()];
+        template.visit_columns(&mut |index| {
+            node_count += sizes[index];
+            use_counts[index] += 1;
+        });
         check_node_count(node_count)?;
-        Ok(relax_rounded_cast(template.replace_columns(&|index| lowered[index].clone())))
+        // A volatile operand is evaluated once, except by BETWEEN, which repeats it in PostgreSQL too.
+        let is_shared = |&index: &usize| {
+            use_counts[index] > 1
+                && !function.name.starts_with("between")
+                && !is_deterministic(&lowered[index])
+        };
+        let shared_indexes = Vec::from_iter((0..lowered.len()).filter(is_shared));
+        let body = template.replace_columns(&|index| match shared_indexes.binary_search(&index) {
+            Ok(variable) => Expr::build_call(Function::Variable(variable), vec![], types[index].clone()),
+            Err(_) => lowered[index].clone(),
+        });
+        if shared_indexes.is_empty() {
+            return Ok(body);
+        }
+        let data_type = body.get_type(self.input_types);
+        let values = shared_indexes.iter().map(|&index| lowered[index].clone());
+        Ok(Expr::build_call(Function::Let, values.chain([body]).collect(), data_type))
     }
 }
 

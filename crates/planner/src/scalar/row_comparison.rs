@@ -1,10 +1,16 @@
 //! Comparisons of rows and with arrays. The engine has neither type, so they expand to scalar comparisons.
 
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Value, ValueWithSpan};
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Value, ValueWithSpan, visit_expressions};
+use plimsoll_expr::is_volatile_name;
 use plimsoll_protocol::{Result, bail};
 
 use super::literals::type_column;
-use super::syntax::{build_call, build_null, build_operation, build_text, negate_if, remove_parentheses};
+use super::syntax::{
+    build_call, build_null, build_operation, build_text, get_function_name, negate_if, remove_parentheses,
+};
+use crate::sql::build_number;
 
 /// The comparisons repeat their left operands. This limits the copies in one statement.
 const MAX_REPEATED_BYTES: usize = 1 << 20;
@@ -63,11 +69,34 @@ pub(super) fn rewrite_comparison(expr: Expr, repeated_bytes: &mut usize) -> Resu
             "comparisons with rows and arrays expand to more than {MAX_REPEATED_BYTES} bytes"
         );
     }
-    let comparisons = elements.iter().map(|element| match (&**value, element) {
+    let (mut value, mut shared) = ((**value).clone(), Vec::new());
+    // PostgreSQL evaluates a row again for each entry of an IN list.
+    if elements.len() > 1 && !matches!(value, Expr::Tuple(_)) {
+        share_volatile_operand(&mut value, &mut shared);
+    }
+    let comparisons = elements.iter().map(|element| match (&value, element) {
         (Expr::Tuple(left), Expr::Tuple(right)) => compare_rows(left, operator, right),
-        _ => Ok(build_operation((**value).clone(), operator.clone(), element.clone())),
+        _ => Ok(build_operation(value.clone(), operator.clone(), element.clone())),
     });
-    Ok(connect_all(&mut comparisons.collect::<Result<Vec<_>>>()?, &connective))
+    Ok(bind_shared_operands(shared, connect_all(&mut comparisons.collect::<Result<Vec<_>>>()?, &connective)))
+}
+
+/// If `operand` is volatile, moves it to `shared` and leaves a variable, which can be repeated.
+fn share_volatile_operand(operand: &mut Expr, shared: &mut Vec<Expr>) {
+    let search = visit_expressions(operand, |expr| match expr {
+        Expr::Function(call) if get_function_name(&call.name).is_some_and(|name| is_volatile_name(&name)) => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    if search.is_break() {
+        let variable = build_call("variable", [build_number(shared.len()), operand.clone()]);
+        shared.push(std::mem::replace(operand, variable));
+    }
+}
+
+fn bind_shared_operands(shared: Vec<Expr>, body: Expr) -> Expr {
+    if shared.is_empty() { body } else { build_call("let", shared.into_iter().chain([body])) }
 }
 
 /// Applies the predicate `name` to a value, or to every field of a row.
@@ -143,6 +172,11 @@ fn connect_all(terms: &mut [Expr], connective: &BinaryOperator) -> Expr {
 fn compare_rows(left: &[Expr], operator: &BinaryOperator, right: &[Expr]) -> Result<Expr> {
     use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
     check_row_lengths(left, right)?;
+    let (mut left, mut right, mut shared) = (left.to_vec(), right.to_vec(), Vec::new());
+    if matches!(operator, Lt | LtEq | Gt | GtEq) {
+        let repeated = left.iter_mut().zip(&mut right).rev().skip(1);
+        repeated.flat_map(<[_; 2]>::from).for_each(|field| share_volatile_operand(field, &mut shared));
+    }
     let compare = |index: usize, operator: &BinaryOperator| {
         build_operation(left[index].clone(), operator.clone(), right[index].clone())
     };
@@ -161,5 +195,5 @@ fn compare_rows(left: &[Expr], operator: &BinaryOperator, right: &[Expr]) -> Res
     let deciders = (0..last).flat_map(|index| {
         [negate_if(true, build_call("is true", [compare(index, &Eq)])), compare(index, &strict)]
     });
-    Ok(build_call("case", deciders.chain([compare(last, operator)])))
+    Ok(bind_shared_operands(shared, build_call("case", deciders.chain([compare(last, operator)]))))
 }

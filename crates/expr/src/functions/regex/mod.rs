@@ -25,16 +25,18 @@ use crate::text_writer::TextWriter;
 const CACHED_PATTERN_COUNT: usize = 4;
 
 pub(super) const OVERLOADS: &[Overload] = &[
-    define_boolean("~", &[Text, Text], |row| test_match(row, "")),
-    define_boolean("~*", &[Text, Text], |row| test_match(row, "i")),
+    define_boolean("~", &[Text, Text], |row| test_match(row, "")).mark_partial_in(&[1]),
+    define_boolean("~*", &[Text, Text], |row| test_match(row, "i")).mark_partial_in(&[1]),
     define_boolean("regexp_like", &[Text, Text, Text], |row| {
         test_match(row, row.get_or(2, Row::get_text, ""))
     })
-    .with_optional(1),
+    .with_optional(1)
+    .mark_partial_in(&[1, 2]),
     define_text("regexp_replace", &[Text, Text, Text, Text], |row, output| {
         replace_matches(row, Some(0), None, row.get_or(3, Row::get_text, ""), output)
     })
-    .with_optional(1),
+    .with_optional(1)
+    .mark_partial_in(&[1, 3]),
     define_text("regexp_replace", &[Text, Text, Text, Integer, Integer, Text], |row, output| {
         let occurrence = match row.get_or(4, Row::get_integer, 1) {
             0 => 0,
@@ -42,18 +44,21 @@ pub(super) const OVERLOADS: &[Overload] = &[
         };
         replace_matches(row, find_start(row, 3)?, Some(occurrence), row.get_or(5, Row::get_text, ""), output)
     })
-    .with_optional(2),
+    .with_optional(2)
+    .mark_partial_in(&[1, 3, 4, 5]),
     define_integer("regexp_count", &[Text, Text, Integer, Text], |row| {
         let start = find_start(row, 2)?;
         apply_pattern(row, row.get_or(3, Row::get_text, ""), |regex| {
             iterate_matches(regex, row, start).map(|found| found.map(|_| 1)).sum()
         })
     })
-    .with_optional(2),
+    .with_optional(2)
+    .mark_partial_in(&[1, 2, 3]),
     define_text("regexp_substr", &[Text, Text, Integer, Integer, Text, Integer], |row, output| {
         write_match(row, find_occurrence(row, 4)?, output)
     })
-    .with_optional(4),
+    .with_optional(4)
+    .mark_partial_in(&[1, 2, 3, 4, 5]),
     define_integer("regexp_instr", &[Text, Text, Integer, Integer, Integer, Text, Integer], |row| {
         let end_option = row.get_or(4, Row::get_integer, 0);
         if !matches!(end_option, 0 | 1) {
@@ -63,15 +68,19 @@ pub(super) const OVERLOADS: &[Overload] = &[
         Ok(find_occurrence(row, 5)?
             .map_or(0, |found| count_characters(&row.get_text(0)[..get_offset(found)]) + 1))
     })
-    .with_optional(5),
+    .with_optional(5)
+    .mark_partial_in(&[1, 2, 3, 4, 5, 6]),
     define_text("substring", &[Text, Text], |row, output| {
         let found = apply_pattern(row, "", |regex| {
             let Some(found) = regex.find_match(row.get_text(0), 0)? else { return Ok(None) };
             regex.find_group(row.get_text(0), found, regex.group_count.min(1))
         })?;
         write_match(row, found, output)
-    }),
-    define_text("similar_to_escape", &[Text, Text], translate_similar).with_optional(1),
+    })
+    .mark_partial_in(&[1]),
+    define_text("similar_to_escape", &[Text, Text], translate_similar)
+        .with_optional(1)
+        .mark_partial_in(&[0, 1]),
 ];
 
 /// Returns whether the overload's second argument is a regular expression.

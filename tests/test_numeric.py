@@ -1,0 +1,159 @@
+"""`numeric` computations, digit for digit against PostgreSQL."""
+
+import random
+
+import psycopg
+import pytest
+
+from harness.reference import assert_same_rows
+
+TABLE = """CREATE TABLE contracts AS SELECT n AS id, (n * 7919 % 400000 / 100.0 + 0.01)::numeric(12,2) AS fee,
+    n % 9 - 2 AS years, (n * 37 % 1000 / 1000.0)::numeric(4,3) AS rate, lpad((n * n)::text, 7, '0') AS code,
+    CASE n % 3 WHEN 0 THEN '1.50' WHEN 1 THEN '-2e3' END AS label, n * 0.37::float8 AS weight,
+    4000000000000000000 + n AS token, (12000000000.5 + n * n)::numeric(38,9) AS revenue
+    FROM generate_series(1, 400) AS n"""
+# The text of each is compared.
+EXPRESSIONS = [
+    "code::numeric",
+    "label::numeric * 2 + code::numeric",
+    "weight::numeric",
+    "weight::real::numeric || ' kg'",
+    "concat(fee / 3, ' ', label::numeric)",
+    "coalesce(nullif(fee, 79.2), 0)",
+    "CASE years WHEN 1 THEN fee WHEN 2 THEN fee / 7 WHEN 3 THEN '1.5' WHEN 4 THEN NULL ELSE 1 END",
+    "greatest(rate, 0.5, label::numeric)",
+    "nullif(label::numeric, 1.5)",
+    "round(fee / 30 / 8 * 120, 2)",
+    "round(fee / 3 / 2 * 3, 2)",
+    "fee / 3e15 / 7e9",
+    "round(100 * (weight + 0.1 - 0.1 - weight)::numeric / 2, 2)",
+    "round(token / 1.7, 2)",
+    "floor(token::numeric / (rate + 0.001))",
+    "(token / (rate + 0.001))::numeric(30,1)",
+    "round((weight * 1e19)::numeric)",
+    "round(fee * power(0.5, years), 2)",
+    "floor(fee * power(10.0, years))",
+    "fee ^ 2",
+    "power(1 + rate, id / 12.0)",
+    "power(-1.0001, id * 101)",
+    "power(rate, 0.5)",
+    "sqrt(fee)",
+    "round(sqrt((id + 0.5) * (id + 0.5)))",
+    "ln(fee)",
+    "ln(1 + rate / 1000)",
+    "log(fee)",
+    "log(3, power(3.0, years))",
+    "(3e38 % (id + 1))::int",
+    "1e40 + id - 1e40",
+    "round(fee, years)",
+]
+QUERIES = [
+    "SELECT count(*) FROM contracts a JOIN contracts b ON a.id::text = b.code::numeric::text",
+    "SELECT round(daily / 8 * 120, 2) FROM (SELECT fee / 30 AS daily FROM contracts) AS d",
+    """WITH c AS (SELECT id, code::numeric AS number FROM contracts)
+        SELECT a.number::text, b.number::text FROM c a LEFT JOIN c b ON a.id = b.id + 9""",
+    "SELECT number::text, count(*) FROM (SELECT label::numeric AS number FROM contracts) c GROUP BY number",
+    "SELECT number::text FROM (SELECT DISTINCT label::numeric AS number FROM contracts) AS c",
+    """SELECT sum(code::numeric)::text, min(label::numeric)::text, max(label::numeric)::text, avg(fee)::text,
+        avg(code::numeric)::text, sum(DISTINCT fee / 4), (sum(fee / 30) FILTER (WHERE id > 9) / 8)::text
+        FROM contracts GROUP BY ROLLUP (years)""",
+    "SELECT (avg(fee) OVER (PARTITION BY years) / 7)::text FROM contracts",
+    "SELECT sqrt(fee), ln(fee), power(1.05, years), power(rate, 7), log(fee) FROM contracts",
+    "SELECT power(10.0, 30), 2.0 ^ 100",
+    # Deviations from a mean nearly cancel.
+    """SELECT years, round(avg(deviation), 4), abs(avg(deviation)) < 1e-9 FROM (SELECT years,
+        rate + 1 - avg(rate + 1) OVER (PARTITION BY years) AS deviation FROM contracts) d GROUP BY 1""",
+    """SELECT round(sum(share * share), 10) FROM
+        (SELECT power(0.9, id) / sum(power(0.9, id)) OVER () AS share FROM contracts WHERE id < 250) AS s""",
+    "SELECT round(sum(fee * power(0.5, id / 3.0)), 6) FROM contracts",
+]
+VARIANCE_ARGUMENTS = ["revenue", "-revenue::numeric(38,20)", "token", "token * 1e19", "fee / 7 + 1000000000"]
+
+
+@pytest.fixture(scope="module")
+def connection(empty_cluster, postgres):
+    with empty_cluster.connect() as connection:
+        for endpoint in (connection, postgres):
+            endpoint.execute(TABLE)
+        yield connection
+
+
+def assert_matches_postgres(connection, postgres, sql):
+    assert_same_rows(connection.execute(sql).fetchall(), postgres.execute(sql).fetchall())
+
+
+@pytest.mark.parametrize("expression", EXPRESSIONS)
+def test_text_of_expression(connection, postgres, expression):
+    assert_matches_postgres(connection, postgres, f"SELECT id, ({expression})::text FROM contracts")
+
+
+@pytest.mark.parametrize("sql", QUERIES)
+def test_query(connection, postgres, sql):
+    assert_matches_postgres(connection, postgres, sql)
+
+
+def draw_expression(rng, depth):
+    if depth == 0:
+        return rng.choice(["fee", "rate", "years::numeric", "code::numeric", "3", "0.07", "12345.678"])
+    left, right = (draw_expression(rng, rng.randrange(depth)) for _ in range(2))
+    forms = [
+        *(f"({left}::numeric {operator} {right})" for operator in "+-*"),
+        *(f"({left}::numeric {operator} (abs({right}) + 0.003))" for operator in "//%"),
+        f"{rng.choice(['round', 'trunc'])}({left} / 7.0, {rng.randint(-1, 6)})",
+        f"{rng.choice(['floor', 'ceil', 'sign', '-'])}({left}::numeric)",
+        f"{rng.choice(['sqrt', 'ln', 'log'])}(abs({left}) + 0.001)",
+        f"power(abs({left}) + 0.5, {rng.choice(['-2', '0.3', 'rate'])})",
+    ]
+    return rng.choice(forms)
+
+
+def test_text_of_random_expressions(connection, postgres):
+    rng = random.Random(0)
+    for _ in range(300):
+        sql = f"SELECT id, ({draw_expression(rng, 4)})::text FROM contracts WHERE id % 20 = 1"
+        assert sorted(connection.execute(sql)) == sorted(postgres.execute(sql)), sql
+
+
+@pytest.mark.parametrize("argument", VARIANCE_ARGUMENTS)
+def test_variance_is_exact(connection, postgres, argument):
+    for sql in (
+        f"SELECT var_samp({argument})::float8, stddev_pop({argument})::float8 FROM contracts GROUP BY years",
+        f"SELECT (var_pop({argument}) OVER (PARTITION BY years))::float8 FROM contracts",
+    ):
+        actual, expected = (
+            [value for row in sorted(endpoint.execute(sql)) for value in row]
+            for endpoint in (connection, postgres)
+        )
+        assert actual == pytest.approx(expected, rel=1e-12, abs=0)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT sum(rate / 3e15 * (fee / 7e15)) FROM contracts",
+        "SELECT -(fee / 3e25) * 2 FROM contracts",
+        "SELECT power(0.5, id / 3.0) FROM contracts",
+        "SELECT rate / 3e25 FROM contracts UNION ALL SELECT 1e-25",
+        "SELECT power(fee, 100000)::text FROM contracts",
+    ],
+)
+def test_value_beyond_its_column_is_refused(connection, sql):
+    with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+        connection.execute(sql)
+
+
+@pytest.mark.xfail(strict=True, reason="a column has one scale", raises=(AssertionError, psycopg.DataError))
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT token / (rate + 0.001) FROM contracts",
+        "SELECT (weight * 1e19)::numeric FROM contracts",
+        "SELECT rate / 3000000 FROM contracts",
+        "SELECT power(10.0, id % 30) FROM contracts",
+        "SELECT exp(rate) FROM contracts",
+        "SELECT x::text FROM (VALUES (2.5), (1.25)) AS v (x)",
+        "SELECT x::text FROM (SELECT fee FROM contracts UNION ALL SELECT rate FROM contracts) AS u (x)",
+    ],
+)
+def test_column_of_values_with_different_scales(connection, postgres, sql):
+    assert_matches_postgres(connection, postgres, sql)
