@@ -1,4 +1,4 @@
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
 use plimsoll_protocol::ErrorKind;
 use plimsoll_protocol::result::ResultTarget::{Client, Table};
 use plimsoll_store::Outcome;
@@ -127,8 +127,11 @@ async fn a_table_is_written_whole_with_any_memory() {
         let manifest = publish_parts(&store, attempt_id, Table, writer.finish().unwrap()).await.unwrap();
         let mut files = list_entries(&directory.path().join(get_table_directory(&store, &manifest).await));
         files.retain(|path| path.extension().is_some_and(|extension| extension == "parquet"));
-        let open_file =
-            |path| ParquetRecordBatchReaderBuilder::try_new(std::fs::File::open(path).unwrap()).unwrap();
+        let open_file = |path| {
+            let options = ArrowReaderOptions::new().with_schema(build_schema());
+            ParquetRecordBatchReaderBuilder::try_new_with_options(std::fs::File::open(path).unwrap(), options)
+                .unwrap()
+        };
         let batches = files.iter().flat_map(|path| open_file(path).build().unwrap().map(Result::unwrap));
         assert!(list_ids(&batches.collect::<Vec<_>>()).into_iter().eq(0..200_000));
         row_group_counts
