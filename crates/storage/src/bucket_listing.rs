@@ -15,7 +15,7 @@ use object_store::path::Path;
 use plimsoll_protocol::{Result, error};
 use serde::{Deserialize, Serialize};
 
-use crate::{Entries, FileEntry, convert_storage_error};
+use crate::{Entries, FileEntry, convert_storage_error, send_request};
 
 #[derive(Clone, Default, Deserialize, Serialize)]
 #[serde(rename = "ListBucketResult", rename_all = "PascalCase", default)]
@@ -84,7 +84,7 @@ impl HttpService for ListingClient {
         let is_listing =
             request.uri().query().unwrap_or_default().split('&').any(|pair| pair == "list-type=2");
         let omits_keys = request.extensions().get::<OmitKeys>().is_some();
-        let response = self.0.execute(request).await?;
+        let response = send_request(&self.0, request).await?;
         if !is_listing || !response.status().is_success() {
             return Ok(response);
         }

@@ -7,6 +7,7 @@ pub mod block_checksums;
 mod bucket_listing;
 mod file_system;
 mod listing;
+mod response;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use crate::access::{Access, AccessTracker};
 use crate::bucket_listing::ListingConnector;
 pub use crate::file_system::{add_checksum, follow_links, open_version, read_local_range};
 pub use crate::listing::{Entries, FileEntry, Preview};
+pub use crate::response::send_request;
 
 const FILE_SCHEME: &str = "file://";
 const S3_SCHEME: &str = "s3://";

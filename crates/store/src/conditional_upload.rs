@@ -10,6 +10,7 @@ use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
 };
+use plimsoll_storage::send_request;
 
 /// Limits the time to send one part, and the silence while a server assembles the parts.
 const TRANSFER_SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -48,8 +49,8 @@ impl HttpService for ConditionalUploadService {
                     .headers_mut()
                     .insert("if-none-match", "*".parse().expect("it is a valid header value"));
             }
-            _ => return self.default_client.execute(request).await,
+            _ => return send_request(&self.default_client, request).await,
         }
-        self.transfer_client.execute(request).await
+        send_request(&self.transfer_client, request).await
     }
 }
