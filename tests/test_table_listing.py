@@ -279,6 +279,9 @@ def test_declared_column_must_be_in_some_file(cluster, data):
         "SELECT count(*) FROM {} NATURAL JOIN (VALUES (1, 5)) u(v, w)",
         "SELECT count(*) + 1 FROM (SELECT * FROM {} WHERE day = 100) t NATURAL JOIN (VALUES (1, 5)) u(v, w)",
         "SELECT (SELECT count(*) FROM {} WHERE w = 5) FROM (VALUES (5)) u(w)",
+        "SELECT count(*) FROM (VALUES (1, 6)) u(v, w) WHERE v IN (SELECT v FROM {} WHERE w = 5)",
+        "SELECT count(*) FROM (VALUES (6)) u(w) WHERE EXISTS (SELECT FROM {} WHERE w = 5)",
+        "SELECT count(*) FROM (VALUES (6)) u(w), LATERAL (SELECT FROM {} WHERE day = 100 AND w IS NULL) t",
     ],
 )
 def test_unsampled_column_never_changes_the_meaning_of_a_query(cluster, data, sql):

@@ -13,7 +13,7 @@ use super::{Binder, Bound, Scope};
 use crate::convert_error;
 use crate::expression::{build_comparison, collect_columns};
 use crate::relation::{ColumnMap, ColumnSet, Expr, JoinKind, Relation, SortKey};
-use crate::sql::{VIEW_MARK, is_volatile_plan};
+use crate::sql::{CTE_MARK, VIEW_MARK, is_volatile_plan};
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct PlanIdentity {
@@ -32,12 +32,13 @@ fn build_unshared_error() -> Error {
     )
 }
 
-/// Returns the marks in `plan` that enclose a correlated plan with several copies, inner ones first.
+/// Returns the marks in `plan` of correlated CTEs with several references, inner ones first.
 fn collect_repeated_marks(plan: &LogicalPlan) -> Result<Vec<SubqueryAlias>> {
     let mut marks = Vec::new();
     let visit = |node: &LogicalPlan| {
         plimsoll_budget::check_budget();
         if let LogicalPlan::SubqueryAlias(mark) = node
+            && mark.alias.schema() == Some(CTE_MARK)
             && matches!(*mark.input, LogicalPlan::Subquery(_))
         {
             marks.push(mark.clone());

@@ -27,7 +27,7 @@ impl ExprPlanner for OperatorPlanner {
                 [expr.left, expr.right].into_iter().flat_map(split_disjuncts).collect(),
             )),
             BinaryOperator::PGCustomBinaryOperator(name) => PlannerResult::Planned(build_call(
-                name.last().map_or("", String::as_str),
+                name.join(".").to_lowercase().trim_start_matches("pg_catalog."),
                 vec![expr.left, expr.right],
             )),
             operator => PlannerResult::Planned(build_call(

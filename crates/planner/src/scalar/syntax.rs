@@ -277,7 +277,9 @@ fn rewrite_like(
     // The parser takes `ALL (array)` for a function call.
     let all_patterns = match &pattern {
         Expr::Function(function) if get_function_name(&function.name).is_some_and(|name| name == "all") => {
-            list_arguments(function).and_then(|mut arguments| arguments.pop())
+            list_arguments(function)
+                .filter(|arguments| arguments.len() == 1)
+                .and_then(|mut arguments| arguments.pop())
         }
         _ => None,
     };
@@ -412,27 +414,27 @@ fn check_scalar_call(name: &str, function: &Function) -> Result<()> {
 }
 
 fn order_interval_arguments(arguments: FunctionArguments) -> Result<Vec<Expr>> {
-    let mut ordered = vec![build_number(0); INTERVAL_PARAMETERS.len()];
-    let FunctionArguments::List(list) = arguments else { return Ok(ordered) };
+    let mut ordered = vec![None; INTERVAL_PARAMETERS.len()];
+    let arguments = if let FunctionArguments::List(list) = arguments { list.args } else { vec![] };
     let find_parameter = |name: Ident| {
         INTERVAL_PARAMETERS.iter().position(|parameter| parameter.eq_ignore_ascii_case(&name.value))
     };
-    for (position, argument) in list.args.into_iter().enumerate() {
+    for (position, argument) in arguments.into_iter().enumerate() {
         let (index, value) = match argument {
             FunctionArg::Named { name, arg, .. } => (find_parameter(name), arg),
             FunctionArg::ExprNamed { arg, .. } => (None, arg),
             FunctionArg::Unnamed(arg) => (Some(position), arg),
         };
         match (index.and_then(|index| ordered.get_mut(index)), value) {
-            (Some(slot), FunctionArgExpr::Expr(value)) => *slot = value,
+            (Some(slot @ None), FunctionArgExpr::Expr(value)) => *slot = Some(value),
             _ => bail!(
                 UndefinedFunction,
-                "the parameters of make_interval are {}",
+                "the parameters of make_interval are {}, each at most once",
                 INTERVAL_PARAMETERS.join(", ")
             ),
         }
     }
-    Ok(ordered)
+    Ok(ordered.into_iter().map(|value| value.unwrap_or_else(|| build_number(0))).collect())
 }
 
 /// There is no array type, but `(regexp_match(text, pattern))[n]` needs none.
@@ -441,6 +443,7 @@ fn rewrite_subscript(root: Expr, access_chain: Vec<AccessExpr>) -> Expr {
         (remove_parentheses(&root), &access_chain[..])
         && get_function_name(&function.name).is_some_and(|name| name == "regexp_match")
         && let Some([text, pattern, flags @ ..]) = list_arguments(function).as_deref()
+        && flags.len() <= 1
     {
         let flags = flags.first().cloned().unwrap_or(build_text(""));
         let group = build_call("nullif", [index.clone(), build_number(0)]);

@@ -123,8 +123,11 @@ impl Planner<'_> {
     }
 
     fn resolve_name(&self, name: &str) -> Result<Expr> {
-        for level in self.levels.iter().rev() {
+        for (depth, level) in self.levels.iter().enumerate().rev() {
             if let Some(value) = find_column(level.scopes.iter().flat_map(|scope| &scope.columns), name)? {
+                if self.levels[depth + 1..].iter().any(|inner| !inner.inputs.is_empty()) {
+                    self.outer_names.borrow_mut().insert(name.into());
+                }
                 return Ok(value.clone());
             }
         }

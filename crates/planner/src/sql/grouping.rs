@@ -138,10 +138,11 @@ impl Planner<'_> {
                 (builder.key_indexes, sets)
             }
             GroupByExpr::All(modifiers) if modifiers.is_empty() => {
-                let Level { outputs, aggregates, .. } = self.get_level();
+                let Level { outputs, aggregates, windows, .. } = self.get_level();
                 let is_key = |value: &Expr| {
                     list_references(value).into_iter().any(|reference| get_depth(reference) == Some(depth))
                         && !reads_definition(value, aggregates)
+                        && !reads_definition(value, windows)
                 };
                 let indexes: Vec<_> = (0..outputs.len()).filter(|&index| is_key(&targets[index])).collect();
                 if indexes.is_empty() && !has_having && aggregates.is_empty() {

@@ -30,7 +30,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use limits::{MAX_NESTING, MAX_SQL_BYTES, clone_unchecked_expr};
 use plimsoll_protocol::{Result, bail};
-pub use query::VIEW_MARK;
+pub use query::{CTE_MARK, VIEW_MARK};
 pub use scope::{get_subquery, is_volatile_plan};
 pub use syntax::{build_number, convert_to_flow, normalize_name};
 use tokio::runtime::Handle;
@@ -85,10 +85,12 @@ fn plan_statement(state: &SessionState, runtime: &Handle, statement: Statement) 
     let Statement::Statement(mut statement) = statement else {
         bail!(Internal, "{statement} is not a query")
     };
-    let name_usage = crate::table::collect_name_usage(&statement);
+    let mut name_usage = crate::table::collect_name_usage(&statement);
     rewrite::rewrite_statement(&mut statement)?;
     let ast::Statement::Query(query) = *statement else { bail!(Internal, "{statement} is not a query") };
-    let query::NamedPlan { plan, names, .. } = query::Planner::new(state, runtime).plan_query(*query)?;
+    let mut planner = query::Planner::new(state, runtime);
+    let query::NamedPlan { plan, names, .. } = planner.plan_query(*query)?;
+    name_usage.outer_names = planner.outer_names.take();
     crate::table::report_name_usage(&plan, &name_usage).map_err(convert_error)?;
     // Columns can have equal names only if their qualifiers differ.
     let columns =

@@ -30,7 +30,8 @@ struct Edit {
     /// The parentheses to insert before the token.
     closing_count: usize,
     opening_count: usize,
-    replacement: Option<Option<Keyword>>,
+    /// `Some(None)` removes the token.
+    replacement: Option<Option<Token>>,
 }
 
 pub fn add_parentheses(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
@@ -59,8 +60,7 @@ pub fn add_parentheses(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     }
     let edits = rewriter.edits;
     let apply_edit = |(token, edit): (TokenWithSpan, Edit)| {
-        let build_keyword = |keyword| TokenWithSpan::wrap(Token::make_keyword(&format!("{keyword:?}")));
-        let token = edit.replacement.map_or(Some(token), |keyword| keyword.map(build_keyword));
+        let token = edit.replacement.map_or(Some(token), |replacement| replacement.map(TokenWithSpan::wrap));
         let closing = std::iter::repeat_n(Token::RParen, edit.closing_count);
         let opening = std::iter::repeat_n(Token::LParen, edit.opening_count);
         closing.chain(opening).map(TokenWithSpan::wrap).chain(token)
@@ -88,10 +88,17 @@ impl Rewriter<'_> {
 
     fn visit_keyword(&mut self, group: &mut Group, position: usize) {
         let is_name = position > 0 && *self.tokens[position - 1] == Token::Period
-            || matches!(self.get_keyword_before(position, 1), AS | DISTINCT);
+            || matches!(
+                (self.get_keyword_before(position, 1), self.get_keyword(position)),
+                (AS, _) | (DISTINCT, ON)
+            );
         match self.get_keyword(position) {
             _ if is_name => {}
             SELECT => group.has_select = true,
+            // Without a count, this is a name.
+            TOP if !matches!(self.tokens.get(position + 1), Some(Token::Number(..) | Token::LParen)) => {
+                self.edits[position].replacement = Some(Some(Token::make_word("top", Some('"'))));
+            }
             NATURAL | CROSS => group.is_join_unconditional = true,
             JOIN => {
                 group.last_join_end = position + 1;
@@ -141,7 +148,7 @@ impl Rewriter<'_> {
         let before = [2, 1].map(|distance| self.get_keyword_before(start, distance));
         let after = [1, 2].map(|distance| self.get_keyword(end + distance));
         if matches!((before, after), ([FETCH, FIRST | NEXT], [ROW | ROWS, ONLY])) {
-            self.edits[start - 2].replacement = Some(Some(LIMIT));
+            self.edits[start - 2].replacement = Some(Some(Token::make_keyword("LIMIT")));
             for position in [start - 1, end + 1, end + 2] {
                 self.edits[position].replacement = Some(None);
             }

@@ -1,6 +1,7 @@
 //! Plans a query: its CTEs, set operations, VALUES and LIMIT.
 
-use std::collections::HashMap;
+use std::cell::RefCell;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -22,7 +23,8 @@ use super::syntax::normalize_name;
 use crate::convert_error;
 use crate::scalar::{build_values, unify_plans};
 
-/// The schema in the name of a view's mark.
+/// The schemas in the names of the marks of [`Planner::mark_shared`].
+pub const CTE_MARK: &str = "CTE";
 pub const VIEW_MARK: &str = "view";
 
 pub struct Planner<'a> {
@@ -32,6 +34,8 @@ pub struct Planner<'a> {
     pub levels: Vec<Level>,
     /// The queries planned so far, counting each copy of one.
     pub query_count: usize,
+    /// The unqualified names that resolved to an enclosing query, past the FROM clause of a subquery.
+    pub outer_names: RefCell<HashSet<String>>,
     volatile_relation_count: usize,
 }
 
@@ -123,7 +127,14 @@ fn build_limit(plan: LogicalPlan, offset: Option<Expr>, count: Option<Expr>) -> 
 
 impl<'a> Planner<'a> {
     pub fn new(state: &'a SessionState, runtime: &'a Handle) -> Self {
-        Self { state, runtime, levels: vec![], query_count: 0, volatile_relation_count: 0 }
+        Self {
+            state,
+            runtime,
+            levels: vec![],
+            query_count: 0,
+            outer_names: RefCell::default(),
+            volatile_relation_count: 0,
+        }
     }
 
     pub fn get_depth(&self) -> usize {
@@ -242,7 +253,7 @@ impl<'a> Planner<'a> {
             if reference_counts.get(name) > Some(&1) {
                 body.plan = mark_repeated(body.clone());
             }
-            body.plan = self.mark_shared(body.plan, "CTE", name)?;
+            body.plan = self.mark_shared(body.plan, CTE_MARK, name)?;
             self.get_level().ctes.push((name.clone(), Some(body)));
         }
         Ok(())

@@ -1,0 +1,106 @@
+"""The types in ParameterDescription, compared with those of a PostgreSQL server."""
+
+import itertools
+import re
+
+import psycopg
+import pytest
+
+from harness.postgres import run_postgres
+from sql_fuzz.probes import DOMAINS, GROUPS, PLACEHOLDER, TEMPLATES
+
+TABLE_SQL = (
+    "CREATE TABLE t AS SELECT 1 AS id, 1.5 AS price, 1::real AS weight, 'a' AS city, current_date AS day,"
+    " localtimestamp AS local_time, now() AS instant"
+)
+STATEMENTS = [
+    "SELECT $1 BETWEEN local_time AND local_time + INTERVAL '1 day', $2 IN (day, day + 1) FROM t",
+    "SELECT greatest(day, $1, local_time), CASE WHEN $2 THEN day WHEN true THEN $3 ELSE instant END FROM t",
+    "SELECT id FROM t WHERE $1 AND NOT $2 OR id NOT BETWEEN $3 AND $4 OR price NOT IN ($5, $6)",
+    "SELECT id + $1 FROM t WHERE price = $1",
+    "SELECT 1 FROM t JOIN t u ON $1 WHERE $2 GROUP BY 1 HAVING $3 LIMIT $4 OFFSET $5",
+    "SELECT 1 FROM (SELECT day AS x FROM t UNION ALL SELECT local_time FROM t) u WHERE x < $1",
+    "SELECT 1 FROM (SELECT id AS x FROM t EXCEPT ALL SELECT price FROM t) u WHERE x < $1",
+    "SELECT day, $1 FROM t UNION ALL SELECT $2, instant FROM t",
+    "SELECT * FROM t, LATERAL (VALUES (day, $1), ($2, weight)) v, unnest(ARRAY[$3, price]) x",
+    "SELECT $1 IN (SELECT day FROM t), $2 < ALL (SELECT price FROM t), ($3, 1) IN (SELECT day, id FROM t)",
+    "SELECT day > ANY (ARRAY[$1, local_time]), (day, id) < ($2, $3) FROM t",
+    "SELECT * FROM generate_series($1, $2, INTERVAL '1 day') a, generate_series(1, $3, $4) b",
+    "SELECT * FROM generate_series(localtimestamp, $1, $2) a, generate_series($3::bigint, $4) b",
+    "SELECT lag(instant, $1, $2) OVER (), ntile($3) OVER (), nth_value(id, $4) OVER () FROM t",
+    "SELECT count(*) OVER (ROWS $1 PRECEDING), count(*) OVER (ORDER BY id GROUPS $2 PRECEDING) FROM t",
+    "SELECT count(*) OVER (ORDER BY day RANGE $1 PRECEDING),"
+    " count(*) OVER (ORDER BY price RANGE $2 PRECEDING) FROM t",
+    "SELECT percentile_cont($1) WITHIN GROUP (ORDER BY id), count(*) FILTER (WHERE $2), corr(id, $3),"
+    " string_agg(city, $4) FROM t",
+    "SELECT city LIKE $1 ESCAPE $2, make_interval(secs => $3) FROM t FETCH FIRST ($4) ROWS ONLY",
+]
+# The engine has no such function or type, or gives a quoted literal there another type than PostgreSQL does.
+DIFFERENT_CALLS = re.compile(
+    r"\^ NULL::numeric|numeric\(16,3\) \^|log\(.*, |(gcd|lcm)\(.*numeric|char\(2\)|date\(\$1\)"
+    r"|substr\(NULL::bytea|date_trunc\(\$1, NULL::time\)|= ANY \(ARRAY\[\$1, NULL"
+    r"|\$1 BETWEEN SYMMETRIC NULL::real AND \$2|width_bucket\(.*numeric"
+)
+
+
+@pytest.fixture(scope="module")
+def reference(cluster):
+    cluster.execute(TABLE_SQL)
+    with run_postgres() as conninfo, psycopg.connect(conninfo, autocommit=True) as connection:
+        connection.execute(TABLE_SQL)
+        yield connection
+
+
+def describe_parameters(connection, sql):
+    """Return the names of the parameters' types, or None if `sql` is refused."""
+    if connection.pgconn.prepare(b"", sql.encode()).error_message:
+        return None
+    description = connection.pgconn.describe_prepared(b"")
+    if description.error_message:
+        return None
+    type_ids = [description.param_type(index) for index in range(description.nparams)]
+    return [psycopg.postgres.types[type_id].name for type_id in type_ids]
+
+
+def list_calls():
+    """Yield each function and operator with each type of argument, and each subset as parameters."""
+    for template in TEMPLATES:
+        choices = [
+            [None, *(DOMAINS[domain][0] for domain in GROUPS.get(name, [name]))]
+            for name in PLACEHOLDER.findall(template)
+        ]
+        for types in itertools.product(*choices):
+            numbers = itertools.count(1)
+            arguments = [f"NULL::{name}" if name else f"${next(numbers)}" for name in types]
+            if None in types:
+                yield "SELECT " + PLACEHOLDER.sub("{}", template).format(*arguments)
+
+
+@pytest.mark.parametrize("sql", STATEMENTS, ids=range(len(STATEMENTS)))
+def test_clauses_give_the_types_of_postgres(connection, reference, sql):
+    expected = describe_parameters(reference, sql)
+    assert expected
+    assert describe_parameters(connection, sql) == expected
+
+
+def test_functions_and_operators_give_the_types_of_postgres(connection, reference):
+    calls = itertools.filterfalse(DIFFERENT_CALLS.search, list_calls())
+    expected = {sql: types for sql in calls if (types := describe_parameters(reference, sql))}
+    assert len(expected) > 500
+    actual = {sql: describe_parameters(connection, sql) for sql in expected}
+    assert [
+        f"{sql}: {actual[sql]}, not {types}" for sql, types in expected.items() if actual[sql] != types
+    ] == []
+
+
+@pytest.mark.parametrize(
+    ("sql", "values", "expected"),
+    [
+        ("SELECT sum(n) OVER (ORDER BY n ROWS %s PRECEDING) FROM generate_series(1, 3) n", [1], [1, 3, 5]),
+        ("SELECT n FROM generate_series(1, 3) n ORDER BY n FETCH FIRST (%s::int) ROWS ONLY", [1], [1]),
+        ("SELECT 'a_' LIKE %s ESCAPE %s AND 'a_' SIMILAR TO %s ESCAPE %s", ["a!_", "!"] * 2, [True]),
+        ("SELECT (INTERVAL %s DAY)::text", [5], ["5 days"]),
+    ],
+)
+def test_parameter_is_bound_where_the_parser_takes_a_literal(connection, sql, values, expected):
+    assert [value for (value,) in connection.execute(sql, values)] == expected
