@@ -197,6 +197,15 @@ def test_invalid_listing_with_status_200_is_retried(bucket, bucket_cluster, body
     assert bucket.invalid_listings["tables/t/"] == []
 
 
+def test_marker_object_does_not_hide_a_failed_listing(bucket, bucket_cluster):
+    bucket.objects |= {"tables/t": b"", "tables/t/a.parquet": ONE_ROW}
+    bucket_cluster.execute("CREATE EXTERNAL TABLE declared (v bigint) LOCATION 's3://bucket/tables/t'")
+    assert bucket_cluster.fetch_value("SELECT count(*) FROM declared") == 1
+    bucket.permit_listing = lambda prefix: prefix != "tables/t/"
+    with raises_sqlstate("42501"):
+        bucket_cluster.execute("SELECT count(*) FROM declared")
+
+
 def test_unusual_key_affects_only_the_queries_that_select_it(bucket, bucket_cluster):
     keys = ["/x", "tables//x", "tables/../x", "tables/a\tb", "tables/t/day=1/a & b", "tables/t/day=2//a"]
     bucket.objects = dict.fromkeys(keys, ONE_ROW) | {"tables/t//": b"", "tables/t/day=1/": b"marker"}

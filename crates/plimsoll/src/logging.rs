@@ -26,7 +26,9 @@ impl LogConfig {
     pub fn install_subscriber(&self) -> anyhow::Result<()> {
         let filter = EnvFilter::try_new(&self.log_level)
             .with_context(|| format!("invalid --log-level \"{}\"", self.log_level))?;
-        let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+        // A line that cannot be written is dropped. Reporting that on standard error would panic.
+        let builder =
+            tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr).log_internal_errors(false);
         match self.log_format {
             LogFormat::Text => builder.with_ansi(stderr().is_terminal()).init(),
             LogFormat::Json => builder.json().flatten_event(true).init(),

@@ -297,6 +297,7 @@ async fn find_root(storage: &TableStorage, url: &str) -> Result<Root> {
         (Ok(Some(FileEntry { bytes: 0, .. }) | None) | Err(_), Ok(Some(entries))) => {
             Ok(Root::Directory(entries))
         }
+        (Ok(Some(FileEntry { bytes: 0, .. })), Err(error)) => Err(error),
         (Ok(Some(entry)), _) => {
             Ok(Root::File { parent_url: url.rsplit_once('/').unwrap_or_default().0.into(), entry })
         }
