@@ -13,6 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::try_join_all;
 use futures::{TryStreamExt, try_join};
 use object_store::ObjectStoreExt;
+use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, Result, error};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -310,6 +311,24 @@ impl Store {
             }
             _ => false,
         }))
+    }
+
+    /// Returns the error for a request for the rows of a query that wrote a table. It tells the commit's outcome.
+    pub(crate) async fn build_table_query_error(&self, query_id: QueryId) -> Result<Error> {
+        let (catalog, id_text) = (self.read_catalog().await?, query_id.to_string());
+        Ok(if self.has_committed_table(&catalog, &id_text).await? {
+            error!(InvalidArgument, "query {query_id} created a table, and has no rows")
+        } else if catalog.pending_query_ids.contains(&id_text) {
+            error!(
+                UndefinedObject,
+                "query {query_id} has no saved result: its table is not committed, but may yet be"
+            )
+        } else {
+            error!(
+                UndefinedObject,
+                "query {query_id} has no saved result: its table was not committed, or has expired"
+            )
+        })
     }
 
     /// Returns the newer of `catalog` and the cached one, and caches it.

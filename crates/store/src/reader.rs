@@ -148,7 +148,7 @@ impl Store {
     /// Verifies every part of a result for a client. `pool` pays for the parts that are in memory.
     pub async fn open_result(&self, manifest: &Manifest, pool: &Pool) -> Result<Arc<ResultReader>> {
         if manifest.target == ResultTarget::Table {
-            bail!(InvalidArgument, "query {} created a table, and has no rows", manifest.attempt_id.query_id);
+            return Err(self.build_table_query_error(manifest.attempt_id.query_id).await?);
         }
         let (mut stripped, mut end_row) = (manifest.clone(), 0);
         let build_entry = |part: &mut ResultPart| {
