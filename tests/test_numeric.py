@@ -60,6 +60,14 @@ QUERIES = [
     "SELECT (avg(fee) OVER (PARTITION BY years) / 7)::text FROM contracts",
     "SELECT sqrt(fee), ln(fee), power(1.05, years), power(rate, 7), log(fee) FROM contracts",
     "SELECT power(10.0, 30), 2.0 ^ 100",
+    "SELECT x::text FROM (VALUES (2.5), (1.25), (3), (NULL), ('4.0'), (10 / 3.0)) AS v (x)",
+    "SELECT x::text FROM contracts, LATERAL (VALUES (fee), (rate), (1), (code::numeric)) AS v (x)",
+    "SELECT x::text FROM (SELECT fee FROM contracts UNION ALL SELECT rate FROM contracts) AS u (x)",
+    "SELECT x::text FROM (SELECT code::numeric FROM contracts UNION SELECT 0.5 UNION SELECT NULL) AS u (x)",
+    "SELECT x::text FROM (SELECT id FROM contracts EXCEPT SELECT fee FROM contracts) AS u (x)",
+    "SELECT (SELECT label::numeric FROM contracts b WHERE b.id = a.id + 1)::text FROM contracts a",
+    "SELECT ((SELECT avg(fee) FROM contracts b WHERE b.years = a.years) / 7)::text FROM contracts a",
+    "SELECT (CASE WHEN years > 0 THEN (SELECT fee / years) / 7 END)::text FROM contracts",
     # Deviations from a mean nearly cancel.
     """SELECT years, round(avg(deviation), 4), abs(avg(deviation)) < 1e-9 FROM (SELECT years,
         rate + 1 - avg(rate + 1) OVER (PARTITION BY years) AS deviation FROM contracts) d GROUP BY 1""",
@@ -75,6 +83,7 @@ def connection(empty_cluster, postgres):
     with empty_cluster.connect() as connection:
         for endpoint in (connection, postgres):
             endpoint.execute(TABLE)
+            endpoint.execute("CREATE TABLE stored_values AS SELECT * FROM (VALUES (2.5), (1.25)) AS v (x)")
         yield connection
 
 
@@ -151,8 +160,8 @@ def test_value_beyond_its_column_is_refused(connection, sql):
         "SELECT rate / 3000000 FROM contracts",
         "SELECT power(10.0, id % 30) FROM contracts",
         "SELECT exp(rate) FROM contracts",
-        "SELECT x::text FROM (VALUES (2.5), (1.25)) AS v (x)",
-        "SELECT x::text FROM (SELECT fee FROM contracts UNION ALL SELECT rate FROM contracts) AS u (x)",
+        "SELECT (fee / 7)::text, (lag(fee / 7) OVER (ORDER BY id))::text FROM contracts",
+        "SELECT x::text FROM stored_values",
     ],
 )
 def test_column_of_values_with_different_scales(connection, postgres, sql):

@@ -1,5 +1,6 @@
 """A construct that reads an operand several times evaluates a volatile one once."""
 
+import psycopg
 import pytest
 
 ROWS = "generate_series(1, 2000) AS rows (n)"
@@ -38,3 +39,11 @@ def test_filter_is_evaluated_once_for_all_arguments(empty_cluster):
     """Half of the rows pass, with a standard deviation of 22. Two evaluations would pass a quarter."""
     count = empty_cluster.fetch_value(f"SELECT regr_count(n, n) FILTER (WHERE random() < 0.5) FROM {ROWS}")
     assert 800 < count < 1200
+
+
+def test_volatile_row_is_not_compared_with_a_subquery(empty_cluster):
+    members = f"SELECT 0, n FROM {ROWS} UNION SELECT 1, n FROM {ROWS}"
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        empty_cluster.execute(f"SELECT count(*) FROM {ROWS} WHERE ({BIT}, n) IN ({members})")
+    sql = f"SELECT count(*) FROM (SELECT {BIT} AS bit, n FROM {ROWS}) AS r WHERE (bit, n) IN ({members})"
+    assert empty_cluster.fetch_value(sql) == 2000

@@ -15,6 +15,7 @@ simpler, but an outer join's `ON` needs a value for each pair. Other expressions
 | Simple `CASE`, `nullif`, small powers, `OVERLAPS`, `extract` of a `timestamptz` | **was repeated**; now a `Let` |
 | `op ANY` and `op ALL` of an array, orderings of rows | **was repeated**; now a `Let` |
 | An aggregate's `FILTER`, once for each argument | **was repeated**; now a column |
+| `(a, b) IN (SELECT ...)` | **was evaluated for each row of the subquery**; now refused, since its expansion has no place for a value of the outer row |
 | `BETWEEN`, a row's `IN` list | is repeated, as in PostgreSQL |
 | Arguments of composed aggregates, the operand of `IN (SELECT ...)` | becomes a column |
 | Guards of subqueries, wide forms of columns | is not copied |

@@ -19,7 +19,7 @@ subexpression had a column's one scale, and roots, powers and large literals wer
 **Fix.** An expression whose values have other scales than its type also has a *wide form*: an integer of any length and a scale, passed as
 bytes. A call uses it if its operand would be rounded, or if it makes text, so only the last result must fit a column. A single
 operation on exact operands stays vectorized. A computed column gets a second column with its wide form, which is pruned unless it is read.
-That carries it through subqueries, CTEs, views, joins, grouping keys, `sum`, `avg`, `min` and `max`. `sqrt`, `power`, `ln` and `log` of a
+That carries it through subqueries, CTEs, views, joins, set operations, `VALUES`, grouping keys, `sum`, `avg`, `min` and `max`. `sqrt`, `power`, `ln` and `log` of a
 `numeric` are `numeric`.
 
 **Cost.** CPU nanoseconds a row for the `sum` of each, over a million rows on one thread of a loaded machine:
@@ -41,7 +41,7 @@ A `power` of a `numeric` that does not fit its column is now an error, where it 
   that work today. It has no exact ties to get wrong, apart from `exp(0)`.
 - **Stored and delivered values** have their column's trailing zeros, since Parquet and Arrow have one scale.
 
-Not impossible, but not done: `VALUES`, set operations, scalar subqueries, outer references, grouping sets and `lag`-like windows pass on
+Not impossible, but not done: outer references, keys of grouping sets and `lag`-like windows pass on
 only the fixed form.
 
 **Tests.** `tests/test_numeric.py` compares text with PostgreSQL, also for 300 random expressions. Its last test is expected to fail, for the

@@ -58,3 +58,7 @@ def test_infinite_times_of_an_earlier_release_read_as_they_did(start_cluster, st
             ]
             sql = f"SELECT id FROM {table} WHERE day > '3000-01-01' AND moment > '3000-01-01'"
             assert cluster.fetch_rows(sql) == [(3,)]
+        truncations = [f"date_trunc('{unit}', moment)" for unit in ("second", "hour", "month", "century")]
+        for expression in [*truncations, "moment - INTERVAL '1 day'", "day - 2", "day::timestamp"]:
+            with raises_sqlstate("22008"):
+                cluster.execute(f"SELECT ({expression})::text FROM periods WHERE id = 1")

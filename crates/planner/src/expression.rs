@@ -44,6 +44,11 @@ pub fn attach_wide_form(Forms { fixed, wide }: Forms<ColumnId>, types: &[DataTyp
     build_named_call("with_wide_form", [fixed, wide.expr, build_boolean(wide.is_rounded)], data_type)
 }
 
+/// Returns the wide form of a decimal whose values all have the scale of its type.
+pub fn build_wide_form(fixed: Expr) -> Expr {
+    build_named_call("wide numeric", [fixed], DataType::BinaryView)
+}
+
 /// The inverse of [`attach_wide_form`].
 pub fn detach_wide_form(expr: Expr) -> (Expr, Option<WideForm<ColumnId>>) {
     match get_call(&expr) {

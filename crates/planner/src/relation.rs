@@ -77,8 +77,17 @@ impl ColumnTypes {
         ColumnId::from_index(self.types.len() - 1)
     }
 
-    pub fn get_wide_column(&self, column: ColumnId) -> Option<(ColumnId, bool)> {
-        self.wide_columns.get(&column).copied()
+    /// Returns the wide column of `column` and `is_rounded`, if `relation` emits one.
+    pub fn find_wide_column(&self, relation: &Relation, column: ColumnId) -> Option<(ColumnId, bool)> {
+        self.wide_columns.get(&column).copied().filter(|(wide, _)| relation.collect_columns().contains(wide))
+    }
+
+    /// `columns` end with a wide column for each of `owners`: an index of `columns`, and `is_rounded`. Records and removes those.
+    pub fn take_wide_columns(&mut self, columns: &mut Vec<ColumnId>, owners: &[(usize, bool)]) {
+        for (&(index, is_rounded), wide) in owners.iter().zip(columns.split_off(columns.len() - owners.len()))
+        {
+            self.wide_columns.insert(columns[index], (wide, is_rounded));
+        }
     }
 
     /// Adds a column of the same type as `column`.
@@ -90,7 +99,6 @@ impl ColumnTypes {
     /// [`attach_wide_form`](crate::expression::attach_wide_form) also defines a wide column.
     pub fn compute_columns(&mut self, relation: &mut Relation, exprs: Vec<Expr>) -> Vec<ColumnId> {
         let (mut exprs, wide_forms): (Vec<_>, Vec<_>) = exprs.into_iter().map(detach_wide_form).unzip();
-        let column_count = exprs.len();
         let mut owners = Vec::new();
         for (index, wide) in
             wide_forms.into_iter().enumerate().filter_map(|(index, wide)| Some((index, wide?)))
@@ -99,9 +107,7 @@ impl ColumnTypes {
             exprs.push(wide.expr);
         }
         let mut columns = self.define_columns(relation, exprs);
-        for ((index, is_rounded), wide) in owners.into_iter().zip(columns.split_off(column_count)) {
-            self.wide_columns.insert(columns[index], (wide, is_rounded));
-        }
+        self.take_wide_columns(&mut columns, &owners);
         columns
     }
 
@@ -152,9 +158,7 @@ impl ColumnTypes {
         }
         // So is the wide form of a key.
         for key in &keys {
-            if let Some((input, is_rounded)) = self.get_wide_column(*key)
-                && relation.collect_columns().contains(&input)
-            {
+            if let Some((input, is_rounded)) = self.find_wide_column(relation, *key) {
                 let output = self.copy_column(input);
                 aggregates
                     .push((output, Aggregate { function: AggregateFunction::Min, column: Some(input) }));
@@ -173,7 +177,7 @@ impl ColumnTypes {
             }
         });
         for (column, copy) in &renames {
-            if let Some((wide, is_rounded)) = self.get_wide_column(*column)
+            if let Some(&(wide, is_rounded)) = self.wide_columns.get(column)
                 && let Some(&wide_copy) = renames.get(&wide)
             {
                 self.wide_columns.insert(*copy, (wide_copy, is_rounded));

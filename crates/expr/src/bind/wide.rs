@@ -130,6 +130,16 @@ impl Binder<'_> {
             ("cast", [Forms { wide: Some(wide), .. }, _]) => {
                 return self.cast_wide(wide, fixed).map(Forms::from);
             }
+            ("implicit cast", [Forms { wide: Some(wide), .. }, _]) => {
+                return Ok(Forms { fixed: self.cast_wide(wide, fixed)?, wide: Some(wide.clone()) });
+            }
+            ("implicit cast", [value, _]) => value
+                .to_operand(self.input_types)
+                .filter(|_| self.has_other_scales(&[value], &fixed.get_type(self.input_types)))
+                .map(|operand| WideForm {
+                    expr: build_wide_call("numeric", vec![operand]),
+                    is_rounded: false,
+                }),
             ("numeric", [Forms { wide: Some(wide), .. }]) => Some(wide.clone()),
             ("numeric" | LARGE_NUMBER, [Forms { fixed: source, .. }]) => {
                 let source = match source {

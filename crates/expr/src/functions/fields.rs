@@ -235,7 +235,7 @@ fn extract_from_intervals(call: &Call, unit: Unit) -> Result<ArrayRef> {
 }
 
 fn truncate_timestamps(call: &Call, unit: Unit) -> Result<ArrayRef> {
-    // A file can hold any 64-bit value, and one near the least would wrap.
+    // A stored table can hold any 64-bit value, and one near the least would wrap.
     call.map_unary(
         |timestamp: i64| (timestamp, is_valid_timestamp(timestamp)),
         |timestamp| check_timestamp(timestamp.into()),

@@ -6,6 +6,7 @@ use std::cmp::Ordering;
 
 use arrow::datatypes::DataType;
 use num_traits::{Signed, ToPrimitive, Zero};
+use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, bail};
 
 use super::Type::{Boolean, Bytes, FirstArgument as Any, Numeric};
@@ -154,6 +155,7 @@ fn parse_float_digits(text: &str) -> Result<WideDecimal> {
 
 fn write_operand(value: WideDecimal, output: &mut TextWriter) -> Result<()> {
     let (scale, unscaled) = value.serialize()?;
+    report_steps(unscaled.len().pow(2))?;
     output.push_bytes(&scale)?;
     output.push_bytes(&unscaled)
 }

@@ -6,6 +6,7 @@ use std::f64::consts::{LN_10, LOG2_10, LOG10_E};
 
 use num_bigint::BigInt;
 use num_traits::{One, Signed, ToPrimitive, Zero};
+use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, bail};
 
 use super::wide_decimal::{
@@ -23,9 +24,10 @@ fn choose_scale(exponent: i32, min_scale: i32) -> i32 {
     (SIGNIFICANT_DIGITS - exponent).max(min_scale).min(MAX_ROUNDING_SCALE)
 }
 
-/// Returns the fraction bits for a result of `digit_count` correct decimal places.
-fn count_fraction_bits(digit_count: i32) -> usize {
-    (f64::from(digit_count.max(0)) * LOG2_10) as usize + GUARD_BITS
+/// Returns the fraction bits for a result of `digit_count` correct decimal places, and reports the work that it takes.
+fn choose_fraction_bits(digit_count: i32) -> Result<usize> {
+    let bits = (f64::from(digit_count.max(0)) * LOG2_10) as usize + GUARD_BITS;
+    report_steps(bits * bits / 8).map(|()| bits)
 }
 
 /// Returns `e^exponent`, in the same fixed point. A result above 1 has `bits` significant bits, less a few dozen.
@@ -55,7 +57,7 @@ impl WideDecimal {
 
     pub fn compute_natural_logarithm(self) -> Result<Self> {
         let scale = choose_scale(self.estimate_logarithm_exponent()?, self.scale);
-        let bits = count_fraction_bits(scale);
+        let bits = choose_fraction_bits(scale)?;
         Ok(Self::from_fixed_point(self.compute_fixed_logarithm(bits), bits, scale))
     }
 
@@ -63,7 +65,7 @@ impl WideDecimal {
         let base_exponent = base.estimate_logarithm_exponent()?;
         let exponent = self.estimate_logarithm_exponent()? - base_exponent;
         let scale = choose_scale(exponent, self.scale.max(base.scale));
-        let bits = count_fraction_bits(scale + 2 * base_exponent.abs());
+        let bits = choose_fraction_bits(scale + 2 * base_exponent.abs())?;
         let divisor = Some(base.compute_fixed_logarithm(bits)).filter(|divisor| !divisor.is_zero());
         let dividend = self.compute_fixed_logarithm(bits) * compute_power_of_ten(scale);
         Ok(Self::new(divide_to_nearest(dividend, &divisor.ok_or_else(build_division_error)?), scale))
@@ -84,6 +86,7 @@ impl WideDecimal {
             && bits * u64::from(count.unsigned_abs()) <= MAX_EXACT_POWER_BITS
         {
             let power = Self::new(self.unscaled.pow(count.unsigned_abs()), self.scale * count.abs());
+            report_steps(power.unscaled.bits() as usize)?;
             return if count < 0 {
                 Self::new(1.into(), 0).divide_at_scale(power, scale)
             } else {
@@ -94,19 +97,19 @@ impl WideDecimal {
             return Ok(self.round(integer_scale.unwrap_or(SIGNIFICANT_DIGITS)));
         }
         let base = Self::new(self.unscaled.abs(), self.scale);
-        let compute_logarithm = |digit_count: i32| {
-            let bits = count_fraction_bits(digit_count + exponent.list_digits().1.max(0));
+        let compute_logarithm = |digit_count: i32| -> Result<_> {
+            let bits = choose_fraction_bits(digit_count + exponent.list_digits().1.max(0))?;
             let product = base.compute_fixed_logarithm(bits) * &exponent.unscaled;
-            (product / compute_power_of_ten(exponent.scale), bits)
+            Ok((product / compute_power_of_ten(exponent.scale), bits))
         };
-        let (estimate, bits) = compute_logarithm(0);
+        let (estimate, bits) = compute_logarithm(0)?;
         let digit_count = (estimate >> (bits - 64)).to_f64().unwrap_or(f64::MAX) / 2f64.powi(64) * LOG10_E;
         check_digit_count(digit_count)?;
         if digit_count < f64::from(-MAX_ROUNDING_SCALE - 1) {
             return Ok(Self::new(0.into(), integer_scale.unwrap_or(MAX_ROUNDING_SCALE)));
         }
         let scale = integer_scale.unwrap_or(choose_scale(digit_count as i32, self.scale.max(exponent.scale)));
-        let (logarithm, bits) = compute_logarithm(scale + digit_count.max(0.0) as i32);
+        let (logarithm, bits) = compute_logarithm(scale + digit_count.max(0.0) as i32)?;
         let power = Self::from_fixed_point(compute_exponential(&logarithm, bits), bits, scale);
         let is_odd = integer.is_some_and(|integer| integer.unscaled.bit(0));
         Ok(if self.unscaled.is_negative() && is_odd { power.negate() } else { power })

@@ -13,7 +13,10 @@ use plimsoll_protocol::{Result, bail};
 
 use super::{Binder, Scope};
 use crate::convert_error;
-use crate::expression::{attach_wide_form, build_boolean, build_cast, build_predicate, reads_any};
+use crate::expression::{
+    attach_wide_form, build_boolean, build_cast, build_predicate, build_wide_form, detach_wide_form,
+    reads_any,
+};
 use crate::guard::build_truth_test;
 use crate::relation::{ColumnId, Expr, PositionalExpr, Relation, SortKey};
 use crate::scalar::{get_engine_type, lower_expr};
@@ -70,30 +73,33 @@ impl Binder<'_> {
             ))
         };
         let rewritten = expr.clone().transform_down(replace_leaf).map_err(convert_error)?;
-        let mut wide_leaves = HashMap::new();
-        for index in 0..leaves.len() {
-            if let logical::Expr::Column(name) = &leaves[index].expr
-                && let Some((column, is_rounded)) =
-                    scope.find_column(name).and_then(|column| self.types.get_wide_column(column))
-                && inputs.iter().any(|input| input.collect_columns().contains(&column))
-            {
-                wide_leaves
-                    .insert(index, WideForm { expr: PositionalExpr::Column(leaves.len()), is_rounded });
-                let (expr, data_type) = (leaves[index].expr.clone(), DataType::BinaryView);
-                fields.push(Arc::new(Field::new(leaves.len().to_string(), data_type.clone(), true)));
-                leaves.push(Leaf { expr, data_type, value: Some(Expr::Column(column)) });
+        // A wide form is a further column of the lowered expression. `owners` has the leaf of each.
+        let (mut wide_columns, mut owners) = (HashMap::new(), Vec::new());
+        for (index, leaf) in leaves.iter_mut().enumerate() {
+            if let Some(is_rounded) = self.prepare_wide_leaf(leaf, scope, inputs) {
+                wide_columns
+                    .insert(index, WideForm { expr: PositionalExpr::Column(fields.len()), is_rounded });
+                fields.push(Arc::new(Field::new(fields.len().to_string(), DataType::BinaryView, true)));
+                owners.push(index);
             }
         }
+        let leaf_count = leaves.len();
+        let get_leaf_index =
+            |column: usize| column.checked_sub(leaf_count).map_or(column, |wide| owners[wide]);
         let schema = DFSchema::try_from(Schema::new(fields)).map_err(convert_error)?;
-        let Forms { fixed, wide } = lower_expr(&rewritten.data, &schema, &wide_leaves)?;
-        let subqueries =
-            (0..leaves.len()).filter(|&index| get_subquery(&leaves[index].expr).is_some()).collect();
+        let Forms { fixed, wide } = lower_expr(&rewritten.data, &schema, &wide_columns)?;
+        let subqueries = (0..leaf_count + owners.len())
+            .filter(|&index| get_subquery(&leaves[get_leaf_index(index)].expr).is_some())
+            .collect();
         let mut bind = |lowered| -> Result<Expr> {
             let bound = self.bind_leaves(lowered, &subqueries, &mut |binder, index| {
                 // BETWEEN and NULLIF repeat an operand, whose first occurrence is evaluated whenever a later one is.
-                let leaf = &mut leaves[index];
+                let leaf = &mut leaves[get_leaf_index(index)];
                 let value = leaf.value.take().map_or_else(|| binder.bind_leaf(leaf, scope, inputs), Ok)?;
-                Ok(leaf.value.insert(value).clone())
+                Ok(match detach_wide_form(leaf.value.insert(value).clone()) {
+                    (fixed, _) if index < leaf_count => fixed,
+                    (fixed, wide) => wide.map_or_else(|| build_wide_form(fixed), |wide| wide.expr),
+                })
             })?;
             Ok(simplify_expr(bound, &self.types))
         };
@@ -101,6 +107,23 @@ impl Binder<'_> {
         let wide =
             wide.map(|WideForm { expr, is_rounded }| bind(expr).map(|expr| WideForm { expr, is_rounded }));
         Ok(Forms { fixed, wide: wide.transpose()? })
+    }
+
+    /// Returns `is_rounded` if `leaf` is to be read with a wide form, which is then attached to its value.
+    fn prepare_wide_leaf(&self, leaf: &mut Leaf, scope: &Scope, inputs: &[&mut Relation]) -> Option<bool> {
+        match (&leaf.expr, &leaf.data_type) {
+            (logical::Expr::Column(name), _) => {
+                let column = scope.find_column(name)?;
+                let (wide, is_rounded) =
+                    inputs.iter().find_map(|input| self.types.find_wide_column(input, column))?;
+                let wide = Some(WideForm { expr: Expr::Column(wide), is_rounded });
+                leaf.value = Some(attach_wide_form(Forms { fixed: Expr::Column(column), wide }, &self.types));
+                Some(is_rounded)
+            }
+            // It is not bound yet, so its value counts as only padded.
+            (logical::Expr::ScalarSubquery(_), DataType::Decimal128(..)) => Some(false),
+            _ => None,
+        }
     }
 
     /// Replaces each column of `expr` by the result of `bind_leaf`, in the order of evaluation. For those in
@@ -165,7 +188,11 @@ impl Binder<'_> {
                 let guard = self.guard.clone();
                 let value = self.bind_subquery_value(expr, scope, inputs)?;
                 self.guard = guard;
-                return Ok(build_cast(value, &target, &self.types));
+                let (fixed, wide) = detach_wide_form(value);
+                return Ok(attach_wide_form(
+                    Forms { fixed: build_cast(fixed, &target, &self.types), wide },
+                    &self.types,
+                ));
             }
         };
         let Some(column) = column else { bail!(Unsupported, "a reference to {expr} is not supported here") };

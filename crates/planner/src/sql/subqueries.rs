@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
 use plimsoll_protocol::{Result, bail};
 
 use super::query::{NamedPlan, Planner, mark_repeated};
-use super::scope::list_references;
+use super::scope::{is_volatile, list_references};
 use super::syntax::take_expr;
 use crate::convert_error;
 use crate::scalar::build_logical_call;
@@ -136,6 +136,13 @@ impl Planner<'_> {
         let previous_count = self.query_count;
         let operands =
             operands.into_iter().map(|operand| self.plan_expr(operand)).collect::<Result<Vec<_>>>()?;
+        // The operands move into subqueries, which would evaluate them again for each of their rows.
+        if operands.iter().any(is_volatile) {
+            bail!(
+                Unsupported,
+                "a volatile function in a row before IN (SELECT ...) is not supported: call it in a subquery in FROM"
+            );
+        }
         let mut source = self.plan_operand_query(query, operands.len())?;
         self.query_count = previous_count + ROW_COPY_COUNT * (self.query_count - previous_count);
         if self.query_count > MAX_QUERY_COUNT {
