@@ -57,6 +57,12 @@ def test_parquet_keeps_types(run_sql, tmp_path):
     assert list(row.values()) == [1, 'a,"b"', "", None, True, amount, date(2026, 1, 2), moment]
 
 
+@pytest.mark.parametrize("format_name", ["json", "parquet"])
+def test_repeated_column_name_is_refused(run_sql, tmp_path, format_name):
+    result = run_sql("-f", format_name, "-o", tmp_path / "result", "SELECT sum(1), sum(2)", check=False)
+    assert (result.returncode, "42701" in result.stderr, list(tmp_path.iterdir())) == (1, True, [])
+
+
 def test_parquet_keeps_binary_values(run_sql, tmp_path):
     run_sql("-f", "parquet", "-o", tmp_path / "result.parquet", r"SELECT '\x00ff'::bytea a, NULL::bytea b")
     assert pq.read_table(tmp_path / "result.parquet").to_pylist() == [{"a": b"\x00\xff", "b": None}]

@@ -115,6 +115,46 @@ def test_user_is_added_and_revoked_on_every_coordinator(cluster):
                 wait_until(lambda: not visitor.execute("SELECT 1").rowcount, "the session is refused", 30)
 
 
+def test_recreated_user_inherits_nothing(cluster):
+    create_sql = f"CREATE USER alex PASSWORD '{PASSWORD}' ROLE writer"
+    with cluster.connect("admin") as admin:
+        admin.execute(create_sql)
+        with cluster.connect("alex") as first:
+            first.execute("CREATE TABLE report AS SELECT 1 AS id")
+            query_id, rows = fetch_with_id(first, "TABLE report")
+            result_sql = f"SELECT * FROM query_result('{query_id}')"
+            first.execute(f"ALTER USER alex PASSWORD '{PASSWORD}'")
+            assert first.execute(result_sql).fetchall() == rows
+            admin.execute(f"DROP USER alex; {create_sql}")
+            with cluster.connect("alex") as second:
+                assert not second.execute("TABLE system.queries").fetchall()
+                cancel_sql = f"SELECT pg_cancel_backend({first.info.backend_pid})"
+                assert second.execute(cancel_sql).fetchall() == [(False,)]
+                for sql, sqlstate in [(result_sql, "42704"), ("DROP TABLE report", "42501")]:
+                    with raises_sqlstate(sqlstate):
+                        second.execute(sql)
+        assert admin.execute("SELECT owner FROM system.relations WHERE name = 'report'").fetchall() == [
+            ("admin",)
+        ]
+        admin.execute("DROP TABLE report; DROP USER alex")
+
+
+@pytest.mark.parametrize(
+    "sql", ["ALTER USER rita ROLE administrator", "CREATE VIEW late AS SELECT 1", "DROP VIEW foreign_view"]
+)
+def test_demoted_user_cannot_commit(cluster, sql):
+    with cluster.connect("admin") as admin:
+        admin.execute(
+            f"DROP USER IF EXISTS deputy; CREATE USER deputy PASSWORD '{PASSWORD}' ROLE administrator"
+        )
+        admin.execute("CREATE OR REPLACE VIEW foreign_view AS SELECT 1")
+        with cluster.connect("deputy") as deputy:
+            deputy.execute(f"BEGIN; {sql}")
+            admin.execute(f"ALTER USER deputy ROLE {'reader' if 'CREATE' in sql else 'writer'}")
+            with raises_sqlstate("40001", "administrator" if "CREATE" not in sql else "writer"):
+                deputy.execute("COMMIT")
+
+
 def test_flight_sql_uses_the_same_identities(cluster, secrets):
     def fetch_user(**credentials):
         uri = f"grpc+tls://127.0.0.1:{cluster.coordinators[0].flight_port}"

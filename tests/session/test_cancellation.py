@@ -1,11 +1,21 @@
 """Every way of stopping a statement reports it, and releases what the statement held."""
 
+import select
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
 import psycopg
 import pytest
+from pyarrow import flight
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
-from harness.session import ENDLESS_QUERY, raises_sqlstate, run_in_background
+from harness.session import ENDLESS_QUERY, raises_sqlstate, run_in_background, watch_query_ids
+from harness.wire import RawSession, build_flight_descriptor, build_message
+
+LARGE_QUERY = "SELECT value, repeat(md5(value::text), 8) FROM numbers"
+"""Its rows exceed the buffers of a connection, so the delivery waits for the client."""
 
 
 def wait_for_state(cluster, condition, state):
@@ -61,6 +71,72 @@ def test_cancel_during_delivery_is_an_error(connection):
         sum(1 for _ in rows)
 
 
+@pytest.mark.parametrize(
+    ("method", "state"), [("timeout", "cancelled"), ("cancel", "cancelled"), ("disconnection", "failed")]
+)
+def test_stopped_delivery_is_the_outcome_of_its_query(cluster, method, state):
+    sql = f"{LARGE_QUERY} AS stopped_by_{method}"
+    with closing(RawSession(cluster.port)) as session:
+        if method == "timeout":
+            session.exchange_messages(build_message(b"Q", b"SET statement_timeout = '5s'\0"))
+        session.socket.sendall(build_message(b"Q", sql.encode() + b"\0"))
+        assert any(tag == b"D" for tag, _ in session.read_replies())
+        if method == "cancel":
+            [(query_id,)] = cluster.fetch_rows(
+                f"SELECT query_id FROM system.queries WHERE sql = '{sql}' AND state = 'running'"
+            )
+            cluster.execute(f"CANCEL QUERY '{query_id}'")
+        if method != "disconnection":
+            wait_for_state(cluster, f"sql = '{sql}'", state)
+            assert session.exchange_messages(b"") == ["57014"]
+    wait_for_state(cluster, f"sql = '{sql}' AND sqlstate IS NOT NULL", state)
+
+
+@pytest.mark.parametrize("method", ["timeout", "cancel", "abandonment"])
+def test_flight_sql_delivery_is_stopped(cluster, method):
+    client = flight.connect(f"grpc://127.0.0.1:{cluster.coordinators[0].flight_port}")
+    info = client.get_flight_info(build_flight_descriptor(LARGE_QUERY))
+    query_id, headers = info.app_metadata.decode(), [(b"plimsoll-set-statement_timeout", b"3s")]
+    options = flight.FlightCallOptions(headers=headers if method == "timeout" else [])
+    reader = client.do_get(info.endpoints[0].ticket, options)
+    if method == "cancel":
+        cluster.execute(f"CANCEL QUERY '{query_id}'")
+    elif method == "abandonment":
+        reader.cancel()
+    wait_for_state(cluster, f"query_id = '{query_id}'", "cancelled")
+    with pytest.raises(flight.FlightCancelledError, match="57014" if method != "abandonment" else None):
+        list(reader)
+    assert client.do_get(info.endpoints[0].ticket).read_all().num_rows == 300_000
+
+
+def test_cancellation_between_statements_stops_their_message(cluster, connection):
+    """The replies exceed the connection's buffers, so the session is blocked before its last statement."""
+    statements = b"SET application_name = '%b';" % (b"x" * 1000) + b"SHOW ALL;" * 10_000
+    with closing(RawSession(cluster.port)) as session:
+        session.socket.sendall(build_message(b"Q", b"SELECT pg_backend_pid()\0"))
+        [pid] = [int(body[6:]) for tag, body in session.read_replies() if tag == b"D"]
+        session.socket.sendall(build_message(b"Q", statements + b"CREATE VIEW late AS SELECT 1\0"))
+        queue_sizes = [0]
+
+        def is_blocked():
+            queue_sizes.append(len(session.socket.recv(1 << 25, socket.MSG_PEEK)))
+            return len(set(queue_sizes[-5:])) == 1
+
+        wait_until(is_blocked, "the replies have stopped")
+        connection.execute(f"SELECT pg_cancel_backend({pid})")
+        assert session.exchange_messages(b"") == ["57014"]
+
+
+def test_cancelled_cursor_fails_its_next_fetch(cluster, connection):
+    query_ids = watch_query_ids(connection)
+    connection.execute("DECLARE held CURSOR WITH HOLD FOR TABLE numbers; FETCH held")
+    query_id = query_ids.get_nowait()
+    cluster.execute(f"CANCEL QUERY '{query_id}'")
+    with raises_sqlstate("57014"):
+        connection.execute("FETCH held")
+    wait_for_state(cluster, f"query_id = '{query_id}'", "cancelled")
+
+
 def test_catalog_queries_need_no_worker(data, tmp_path):
     with Cluster(ClusterConfig(data=data, worker_count=0), tmp_path) as cluster:
         assert cluster.fetch_rows("SELECT count(*), max(pid) FROM system.workers") == [(0, None)]
@@ -77,3 +153,30 @@ def test_shutdown_interrupts_a_statement_after_the_timeout(data, tmp_path):
                 future.result(30)
         with pytest.raises(psycopg.OperationalError):
             idle.execute("SELECT 1")
+
+
+def test_shutdown_lets_clients_complete_their_accepted_queries(data, tmp_path):
+    with Cluster(ClusterConfig(data=data, worker_count=1), tmp_path, coordinator_count=2) as cluster:
+        (stopping, remaining), [worker] = cluster.coordinators, cluster.workers
+        client = flight.connect(f"grpc://127.0.0.1:{stopping.flight_port}")
+        descriptor = build_flight_descriptor("SELECT sum(id) AS total FROM shipments")
+
+        def fetch_through_flight():
+            return (
+                client.do_get(client.get_flight_info(descriptor).endpoints[0].ticket).read_all().to_pylist()
+            )
+
+        with stopping.connect() as idle, stopping.connect() as writer, ThreadPoolExecutor() as executor:
+            writer.execute("BEGIN; CREATE TABLE kept AS SELECT 1 AS one")
+            worker.pause()
+            future = executor.submit(fetch_through_flight)
+            wait_until(lambda: idle.execute("TABLE system.queries").rowcount == 2, "the query is accepted")
+            stopping.popen.terminate()
+            assert select.select([idle], [], [], 30)[0]
+            worker.resume()
+            assert future.result(30) == [{"total": 3}]
+            with pytest.raises(flight.FlightUnavailableError):
+                fetch_through_flight()
+            writer.execute("COMMIT")
+        assert stopping.popen.wait(30) == 0
+        assert remaining.fetch_rows("TABLE kept") == [(1,)]

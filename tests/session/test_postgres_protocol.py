@@ -289,6 +289,14 @@ def test_copy_to_stdout(connection, options, expected):
         assert b"".join(copy).decode() == expected
 
 
+def test_zero_byte_is_refused_in_the_text_format(connection):
+    def execute_query(result_format):
+        return connection.pgconn.exec_params(b"SELECT $1", [b"KF\0 1"], [25], [1], result_format)
+
+    assert execute_query(0).error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"22021"
+    assert execute_query(1).get_value(0, 0) == b"KF\0 1"
+
+
 def test_binary_copy_to_stdout(connection):
     with connection.cursor().copy("COPY shipments (id, price) TO STDOUT (FORMAT binary)") as copy:
         copy.set_types(["int4", "numeric"])

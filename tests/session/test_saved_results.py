@@ -1,6 +1,7 @@
 """Saved results and history, on a directory and on S3."""
 
 import psycopg
+import pytest
 
 from harness.process import wait_until
 from harness.session import ENDLESS_QUERY, fetch_with_id, raises_sqlstate, run_in_background
@@ -25,6 +26,40 @@ def test_result_outlives_its_coordinator_and_workers(start_cluster):
             worker.kill()
         assert second.fetch_rows(f"SELECT * FROM query_result('{large_id}')") == large_rows
         assert second.fetch_rows(f"select * from QUERY_RESULT('{small_id}')") == small_rows
+
+
+def test_whole_result_keeps_its_order_in_every_form_and_needs_no_worker(start_cluster, store):
+    with start_cluster() as cluster, cluster.connect(options="-c statement_timeout=20s") as connection:
+        query_id, rows = fetch_with_id(connection, LARGE_QUERY)
+        call = f"query_result('{query_id}')"
+        for worker in cluster.workers:
+            worker.kill()
+        for sql in [f"SELECT * FROM {call} AS saved", f"(SELECT saved.* FROM {call} saved)"]:
+            assert connection.execute(sql).fetchall() == rows
+        connection.execute(f"COPY (SELECT * FROM {call}) TO 'sorted.csv'")
+        assert store.read_object("exports/sorted.csv").decode().splitlines() == [f"{a},{b}" for a, b in rows]
+
+
+@pytest.mark.parametrize("row_count", [3, 10_000])
+def test_any_result_is_a_table(connection, row_count):
+    columns = (
+        "value AS a, -value AS a, NULL AS a_2, (value - 1) * interval '1 mon -2 days 0.000001 sec' AS span"
+    )
+    query_id, rows = fetch_with_id(
+        connection, f"SELECT {columns} FROM numbers WHERE value < {row_count} ORDER BY 1"
+    )
+    cursor = connection.execute(f"SELECT * FROM query_result('{query_id}') WHERE a_2 IS NULL ORDER BY span")
+    assert [column.name for column in cursor.description] == ["a", "a_2_2", "a_2", "span"]
+    assert cursor.fetchall() == rows
+
+
+def test_history_that_exceeds_the_limit_of_a_plan_is_readable(connection):
+    for index in range(40):
+        connection.execute(f"SELECT {index}, '{'x' * 60_000}' = city FROM shipments")
+    rows = connection.execute(
+        "SELECT sql, * FROM system.queries ORDER BY submitted_at DESC LIMIT 2"
+    ).fetchall()
+    assert [row[0][:9] for row in rows] == ["SELECT 39", "SELECT 38"]
 
 
 def test_no_row_of_a_damaged_result_is_delivered(start_cluster, store):

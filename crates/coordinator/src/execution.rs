@@ -128,7 +128,13 @@ impl Cluster {
         execution.discardable_target = None;
         let manifest = shared
             .store
-            .publish(attempt_id, &submission.user_name, &submission.result, schema, parts)
+            .publish(
+                attempt_id,
+                (&submission.user_name, handle.user_created_at),
+                &submission.result,
+                schema,
+                parts,
+            )
             .await?;
         execution.needs_tombstone = false;
         Ok(QueryOutcome { manifest, plan_text })

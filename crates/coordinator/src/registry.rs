@@ -59,20 +59,35 @@ pub struct QueryInfo {
     pub state: QueryState,
     pub record: QueryRecord,
     delivery_state: DeliveryState,
+    /// Whether rows of the first delivery are being sent now. The query is then listed as running.
+    is_sending: bool,
+    /// Stops the query, and then its first delivery.
+    cancellation: Arc<SetOnce<Error>>,
 }
 
 impl QueryInfo {
-    fn from_ended(query_id: QueryId, mut record: QueryRecord) -> Self {
-        let state = match &record.error {
+    fn new(query_id: QueryId, record: QueryRecord) -> Self {
+        Self {
+            query_id,
+            state: QueryState::Running,
+            record,
+            delivery_state: DeliveryState::Closed,
+            is_sending: false,
+            cancellation: Arc::default(),
+        }
+    }
+
+    fn set_outcome(&mut self, error: Option<Error>) {
+        self.state = match &error {
             None => QueryState::Finished,
             Some(error) if error.kind == ErrorKind::Cancelled => QueryState::Cancelled,
             Some(_) => QueryState::Failed,
         };
-        record.statistics.wait_reason = None;
-        if state == QueryState::Finished {
-            record.statistics.progress = 1.0;
+        self.record.error = error;
+        self.record.statistics.wait_reason = None;
+        if self.state == QueryState::Finished {
+            self.record.statistics.progress = 1.0;
         }
-        Self { query_id, state, record, delivery_state: DeliveryState::Closed }
     }
 
     fn get_elapsed_us(&self, now: Duration) -> u64 {
@@ -95,7 +110,7 @@ type EndObserver = Box<dyn Fn(&QueryInfo) + Send>;
 #[derive(Default)]
 pub(crate) struct Registry {
     end_observers: Vec<EndObserver>,
-    live: HashMap<QueryId, (QueryInfo, Arc<SetOnce<Error>>)>,
+    live: HashMap<QueryId, QueryInfo>,
     ended: VecDeque<QueryInfo>,
     /// The queries that left `ended` during their delivery. They are kept for the history, and are not listed.
     evicted: VecDeque<QueryInfo>,
@@ -122,15 +137,15 @@ impl Registry {
     }
 
     pub fn set_statistics(&mut self, query_id: QueryId, statistics: QueryStatistics) {
-        self.live.entry(query_id).and_modify(|(info, _)| info.record.statistics = statistics);
+        self.live.entry(query_id).and_modify(|info| info.record.statistics = statistics);
     }
 
     pub fn set_plan_text(&mut self, query_id: QueryId, text: Arc<str>) {
-        self.live.entry(query_id).and_modify(|(info, _)| info.record.plan_text = Some(text));
+        self.live.entry(query_id).and_modify(|info| info.record.plan_text = Some(text));
     }
 
     pub fn record_event(&mut self, query_id: QueryId, event: TimelineEvent, now: Duration) {
-        self.live.entry(query_id).and_modify(|(info, _)| match event {
+        self.live.entry(query_id).and_modify(|info| match event {
             TimelineEvent::SpanBegan { kind, reason } => info.begin_span(kind, reason, now),
             TimelineEvent::AttemptEnded(stages) => {
                 Arc::make_mut(&mut info.record.timeline).set_stages(stages)
@@ -146,6 +161,11 @@ impl State {
             info.update_timeline(now, Timeline::extend_span);
         }
         if info.state.has_ended() {
+            match info.cancellation.get() {
+                Some(reason) if info.is_sending => info.set_outcome(Some(reason.clone())),
+                None if info.is_sending => info.state = QueryState::Running,
+                _ => {}
+            }
             return info;
         }
         info.record.elapsed_ms = info.get_elapsed_us(now) / 1000;
@@ -162,9 +182,12 @@ impl State {
     }
 
     fn cancel_query(&mut self, query_id: QueryId, error: Error, now: Duration) -> bool {
-        let Some((_, cancellation)) = self.registry.live.get(&query_id) else { return false };
         // The first reason stands.
-        _ = cancellation.set(error.clone());
+        let Some(info) = self.registry.live.get(&query_id) else {
+            let delivery = self.registry.find_delivery(query_id, DeliveryState::InProgress);
+            return delivery.map(|info| _ = info.cancellation.set(error)).is_some();
+        };
+        _ = info.cancellation.set(error.clone());
         self.scheduler.abort_query(query_id, error, now);
         true
     }
@@ -172,27 +195,24 @@ impl State {
 
 impl Cluster {
     /// Gives a statement its id, and lists it until the handle is finished or dropped.
-    pub fn register_query(&self, user_name: &str, sql: &str) -> QueryHandle {
+    pub fn register_query(&self, user_name: &str, user_created_at: u64, sql: &str) -> QueryHandle {
         let query_id = QueryId(rand::random());
         let cancellation = Arc::new(SetOnce::new());
         let mut record = QueryRecord {
             query_id: query_id.to_string(),
             user_name: user_name.into(),
+            user_created_at: Some(user_created_at),
             sql: sql[..sql.floor_char_boundary(MAX_SQL_BYTES)].into(),
             ..QueryRecord::default()
         };
         self.shared.update_state(|state, now| {
             record.submitted_at = now.as_micros() as u64;
-            let mut info = QueryInfo {
-                query_id,
-                state: QueryState::Running,
-                record,
-                delivery_state: DeliveryState::Pending,
-            };
+            let mut info =
+                QueryInfo { cancellation: cancellation.clone(), ..QueryInfo::new(query_id, record) };
             info.begin_span(SpanKind::Planning, None, now);
-            state.registry.live.insert(query_id, (info, cancellation.clone()));
+            state.registry.live.insert(query_id, info);
         });
-        QueryHandle { cluster: self.clone(), query_id, cancellation }
+        QueryHandle { cluster: self.clone(), query_id, user_created_at, cancellation }
     }
 
     /// Calls `observe` for each statement that ends. It runs under the cluster's lock, so it must not block.
@@ -203,14 +223,15 @@ impl Cluster {
     /// Lists a query that ended in another process.
     pub fn restore_query(&self, record: QueryRecord) {
         let Ok(query_id) = record.query_id.parse() else { return };
-        self.shared
-            .update_state(|state, _| state.registry.add_ended(QueryInfo::from_ended(query_id, record)));
+        let mut info = QueryInfo::new(query_id, record);
+        info.set_outcome(info.record.error.clone());
+        self.shared.update_state(|state, _| state.registry.add_ended(info));
     }
 
     /// Returns the live queries and the last that ended, oldest first.
     pub fn list_queries(&self) -> Vec<QueryInfo> {
         let mut queries: Vec<_> = self.shared.update_state(|state, now| {
-            let queries = state.registry.live.values().map(|(info, _)| info).chain(&state.registry.ended);
+            let queries = state.registry.live.values().chain(&state.registry.ended);
             queries.map(|info| state.refresh_info(info.clone(), now)).collect()
         });
         queries.sort_by_key(|info| info.record.submitted_at);
@@ -219,7 +240,7 @@ impl Cluster {
 
     pub fn find_query(&self, query_id: QueryId) -> Option<QueryInfo> {
         self.shared.update_state(|state, now| {
-            let live = state.registry.live.get(&query_id).map(|(info, _)| info);
+            let live = state.registry.live.get(&query_id);
             let info =
                 live.or_else(|| state.registry.ended.iter().rfind(|info| info.query_id == query_id))?;
             Some(state.refresh_info(info.clone(), now))
@@ -254,6 +275,29 @@ impl Cluster {
         });
     }
 
+    /// Lists a query whose delivery is in progress as running, until [`Self::end_sending`]. Returns what
+    /// [`Self::cancel_query`] sets for it.
+    pub fn begin_sending(&self, query_id: QueryId) -> Option<Arc<SetOnce<Error>>> {
+        self.shared.update_state(|state, _| {
+            let info = state.registry.find_delivery(query_id, DeliveryState::InProgress)?;
+            info.is_sending = true;
+            Some(info.cancellation.clone())
+        })
+    }
+
+    /// An `error` becomes the query's outcome.
+    pub fn end_sending(&self, query_id: QueryId, error: Option<Error>) {
+        if let Some(error) = &error {
+            tracing::info!(%query_id, sqlstate = error.kind.get_sqlstate(), "delivery failed");
+        }
+        self.shared.update_state(|state, _| {
+            if let Some(info) = state.registry.find_delivery(query_id, DeliveryState::InProgress) {
+                info.is_sending = false;
+                info.set_outcome(error);
+            }
+        });
+    }
+
     /// Returns the query's final entry.
     pub fn end_delivery(&self, query_id: QueryId) -> Option<QueryInfo> {
         self.shared.update_state(|state, now| {
@@ -264,7 +308,7 @@ impl Cluster {
         })
     }
 
-    /// Returns false if the query is not live on this coordinator.
+    /// Returns false if the query is neither live nor being delivered on this coordinator.
     pub fn cancel_query(&self, query_id: QueryId) -> bool {
         let error = error!(Cancelled, "canceling statement due to user request");
         self.shared.update_state(|state, now| state.cancel_query(query_id, error, now))
@@ -275,6 +319,7 @@ impl Cluster {
 pub struct QueryHandle {
     cluster: Cluster,
     query_id: QueryId,
+    pub(crate) user_created_at: u64,
     pub(crate) cancellation: Arc<SetOnce<Error>>,
 }
 
@@ -299,12 +344,13 @@ impl QueryHandle {
     /// Records the statement's outcome and returns its entry. Later calls return `None`.
     pub fn finish(&self, outcome: Result<(), &Error>) -> Option<QueryInfo> {
         let info = self.cluster.shared.update_state(|state, now| {
-            let (info, _) = state.registry.live.remove(&self.query_id)?;
-            let record =
-                QueryRecord { error: outcome.err().cloned(), ..state.refresh_info(info, now).record };
-            let mut info = QueryInfo::from_ended(self.query_id, record);
+            let info = state.registry.live.remove(&self.query_id)?;
+            let mut info = state.refresh_info(info, now);
+            info.set_outcome(outcome.err().cloned());
             info.update_timeline(now, Timeline::end_span);
-            if outcome.is_ok() {
+            let is_exported =
+                info.record.timeline.spans.last().is_some_and(|span| span.kind == SpanKind::Delivery);
+            if outcome.is_ok() && !is_exported {
                 info.delivery_state = DeliveryState::Pending;
             }
             state.registry.add_ended(info.clone());

@@ -68,6 +68,17 @@ fn cast_to_microseconds(array: &dyn Array) -> Result<ScalarBuffer<i64>> {
     Ok(converted.values().clone())
 }
 
+/// Returns the text that a client would get for each value, in UTC.
+pub fn convert_to_text(array: &dyn Array) -> Result<ArrayRef> {
+    let column = Column::new(array, Zone::UTC)?;
+    let texts = (0..array.len()).map(|row| {
+        let mut text = Vec::new();
+        (!column.is_null(row)).then(|| column.write_text(&mut text, row))?;
+        Some(String::from_utf8(text).expect("the text of a value is UTF-8"))
+    });
+    Ok(std::sync::Arc::new(texts.collect::<StringViewArray>()))
+}
+
 impl Column {
     pub fn new(array: &dyn Array, time_zone: Zone) -> Result<Self> {
         let postgres_type = get_postgres_type(array.data_type());
@@ -129,6 +140,11 @@ impl Column {
             Values::Date(values) => format_dates(&values[rows]),
             _ => None,
         }
+    }
+
+    /// Returns whether a string has the character U+0000.
+    pub fn has_zero_byte(&self) -> bool {
+        matches!(&self.values, Values::Text(values) if values.iter().flatten().any(|text| text.as_bytes().contains(&0)))
     }
 
     #[inline]

@@ -7,6 +7,7 @@ mod parameter;
 mod rows;
 mod types;
 
+pub use column::convert_to_text;
 pub use parameter::Parameter;
 pub use plimsoll_expr::Zone;
 pub use postgres_types::Type;

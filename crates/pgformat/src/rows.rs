@@ -3,7 +3,7 @@
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
 use plimsoll_expr::Zone;
-use plimsoll_protocol::Result;
+use plimsoll_protocol::{Result, bail};
 
 use crate::column::{Column, quote_tail};
 
@@ -81,6 +81,13 @@ impl RowEncoder {
             _ => vec![false; columns.len()],
         };
         assert_eq!(is_text.len(), columns.len(), "each column needs one format");
+        // Clients read a value in the text format as a C string.
+        if columns.iter().zip(&is_text).any(|(column, &is_text)| is_text && column.has_zero_byte()) {
+            bail!(
+                InvalidEncoding,
+                "a value has the character U+0000, which the text format cannot hold; use the binary format, COPY or Flight SQL"
+            );
+        }
         let mut cells = Vec::new();
         for row in 0..batch.num_rows() {
             if row % BLOCK_ROWS == 0 {

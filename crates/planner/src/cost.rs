@@ -95,6 +95,8 @@ pub struct CostModel {
     /// Omits the stages that only gain speed: run-time filters, hot-key branches, eager aggregations, and the
     /// histograms of sorts. It is set for a query whose plan would otherwise exceed a limit.
     pub is_minimal: bool,
+    /// Whether the plan runs in the planning process, so that its encoded size has no limit.
+    pub is_local: bool,
 }
 
 impl CostModel {

@@ -116,11 +116,35 @@ pub async fn plan_query(
     plan: Arc<LogicalPlan>,
     shape: &ClusterShape,
 ) -> Result<PlannedQuery> {
+    build_plan(state, plan, shape, false).await
+}
+
+/// Like [`plan_query`], for a plan that is never sent to a worker.
+pub async fn plan_local_query(
+    state: &Arc<SessionState>,
+    plan: Arc<LogicalPlan>,
+    shape: &ClusterShape,
+) -> Result<PlannedQuery> {
+    build_plan(state, plan, shape, true).await
+}
+
+async fn build_plan(
+    state: &Arc<SessionState>,
+    plan: Arc<LogicalPlan>,
+    shape: &ClusterShape,
+    is_local: bool,
+) -> Result<PlannedQuery> {
     let forced_distribution = state.config().get_extension().as_deref().copied();
     let forced_routing = state.config().get_extension().as_deref().copied();
     let forced_filters = state.config().get_extension().as_deref().copied();
-    let cost_model =
-        CostModel { shape: *shape, forced_distribution, forced_routing, forced_filters, is_minimal: false };
+    let cost_model = CostModel {
+        shape: *shape,
+        forced_distribution,
+        forced_routing,
+        forced_filters,
+        is_minimal: false,
+        is_local,
+    };
     let planning = run_planning_task(state, move |state, runtime| {
         let plan = analyze::analyze_plan(state, Arc::unwrap_or_clone(plan))?;
         let bind_query = || bind::bind_query(state, runtime, &plan);

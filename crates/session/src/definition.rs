@@ -80,7 +80,7 @@ impl Execution<'_> {
                 if self.check_new_name(target, false).await? {
                     let location = self.session.service.locations.resolve_readable(location).await?;
                     let definition = Definition::External { location, columns: columns.clone() };
-                    self.run_cancellable(self.resolver.open_definition(&target.name, &definition, 0)).await?;
+                    self.resolver.open_definition(&target.name, &definition, 0).await?;
                     self.add_relation(target, definition).await?;
                 }
                 Ok("CREATE TABLE".into())
@@ -95,13 +95,11 @@ impl Execution<'_> {
 
     async fn create_view(&self, target: &NewRelation, query: &Query) -> Result<String> {
         if self.check_new_name(target, true).await? {
-            let plan =
-                self.run_cancellable(self.resolver.plan_view(&query.sql, &target.column_names, 1)).await?;
+            let plan = self.resolver.plan_view(&query.sql, &target.column_names, 1).await?;
             let renamed_count = if query.sql.contains('*') { target.column_names.len() } else { 0 };
-            let renamed_columns =
-                self.run_cancellable(self.resolver.list_renamed_columns(&plan, renamed_count)).await?;
+            let renamed_columns = self.resolver.list_renamed_columns(&plan, renamed_count).await?;
             let binding = self.resolver.bind_sql(&query.sql, &[], BindingMode::View);
-            let references = self.run_cancellable(binding).await?.references.into_iter();
+            let references = binding.await?.references.into_iter();
             let namespace = self.resolver.get_namespace().await?;
             let dependencies = references
                 .filter(|reference| matches!(reference.schema(), None | Some(USER_SCHEMA)))
@@ -133,10 +131,10 @@ impl Execution<'_> {
             quota_bytes: service.config.table_quota.as_u64(),
         };
         let begin = Change::SetPending { query_id: self.handle.get_id().to_string(), is_pending: true };
-        self.run_cancellable(service.store.update_catalog(|_| Ok(vec![begin.clone()]))).await?;
+        service.store.update_catalog(|_| Ok(vec![begin.clone()])).await?;
         let manifest = self.run_plan(&plan, spec).await?.manifest;
         self.handle.begin_span(SpanKind::Verification);
-        let definition = self.run_cancellable(service.store.verify_table(&manifest)).await?;
+        let definition = service.store.verify_table(&manifest).await?;
         Ok(match self.add_relation(target, definition).await? {
             true => format!("SELECT {}", manifest.get_row_count()),
             false => "CREATE TABLE AS".into(),
@@ -148,7 +146,7 @@ impl Execution<'_> {
         if pg_catalog::find_view_sql(&TableReference::bare(target.name.as_str())).is_some() {
             bail!(DuplicateTable, "relation \"{}\" already exists in pg_catalog", target.name);
         }
-        let namespace = self.run_cancellable(self.resolver.get_namespace()).await?;
+        let namespace = self.resolver.get_namespace().await?;
         match namespace.find_data_table(&target.name) {
             None => check_replacement(&self.session.identity, &namespace.catalog, target, is_new_view),
             Some(_) if target.if_not_exists => Ok(false),
@@ -159,15 +157,15 @@ impl Execution<'_> {
     /// Returns false if `IF NOT EXISTS` has discarded the relation.
     async fn add_relation(&self, target: &NewRelation, definition: Definition) -> Result<bool> {
         let (target, query_id) = (target.clone(), self.handle.get_id().to_string());
-        let identity = self.session.identity.clone();
         let data_tables = self.filter_data_tables(get_dependencies(&definition)).await?;
-        let relation = Arc::new(Relation { owner: identity.user_name.clone(), definition });
+        let relation = Arc::new(Relation { owner: self.session.identity.user_name.clone(), definition });
         let outcome = Arc::new(Mutex::new(false));
         // In a transaction, the client has the row count before the commit plans the changes again.
         let is_row_count_final =
             self.session.transaction.is_some() && matches!(relation.definition, Definition::Managed { .. });
         let latest_outcome = outcome.clone();
-        let plan_changes = move |catalog: &Catalog| {
+        let plan_changes = move |catalog: &Catalog, identity: &Identity| {
+            identity.require_role(Role::Writer, "this statement")?;
             let name = &target.name;
             let mut changes = Vec::new();
             if matches!(relation.definition, Definition::Managed { .. }) {
@@ -188,7 +186,7 @@ impl Execution<'_> {
                     bail!(UndefinedTable, "relation \"{used}\" does not exist");
                 }
             }
-            let is_added = check_replacement(&identity, catalog, &target, is_view(&relation.definition))?;
+            let is_added = check_replacement(identity, catalog, &target, is_view(&relation.definition))?;
             let was_added = std::mem::replace(&mut *latest_outcome.lock(), is_added);
             if is_row_count_final && was_added && !is_added {
                 bail!(SourceChanged, "another transaction has created relation \"{name}\"");
@@ -204,19 +202,20 @@ impl Execution<'_> {
 
     /// Returns those of `names` that are tables in `--data`.
     async fn filter_data_tables(&self, names: &[String]) -> Result<BTreeSet<String>> {
-        let namespace = self.run_cancellable(self.resolver.get_namespace()).await?;
+        let namespace = self.resolver.get_namespace().await?;
         Ok(names.iter().filter(|name| namespace.find_data_table(name).is_some()).cloned().collect())
     }
 
     async fn drop_relations(&self, command: &DropRelations) -> Result<String> {
         let tag = if command.is_view { "DROP VIEW" } else { "DROP TABLE" };
         let data_tables = self.filter_data_tables(&command.names).await?;
-        let (command, identity) = (command.clone(), self.session.identity.clone());
-        let plan_changes = move |catalog: &Catalog| {
+        let command = command.clone();
+        let plan_changes = move |catalog: &Catalog, identity: &Identity| {
+            identity.require_role(Role::Writer, "this statement")?;
             let mut names = BTreeSet::new();
             for name in &command.names {
                 match catalog.relations.get(name) {
-                    Some(relation) => check_removal(&identity, name, relation, command.is_view)?,
+                    Some(relation) => check_removal(identity, name, relation, command.is_view)?,
                     None if data_tables.contains(name) => {
                         bail!(PermissionDenied, "table \"{name}\" is in --data, which is read-only")
                     }
@@ -230,7 +229,7 @@ impl Execution<'_> {
                 if !command.cascade {
                     bail!(DependentObjects, "view \"{view}\" depends on what is being dropped; use CASCADE");
                 }
-                check_removal(&identity, view, &catalog.relations[view], true)?;
+                check_removal(identity, view, &catalog.relations[view], true)?;
             }
             Ok(dropped.into_iter().map(|name| Change::SetRelation { name, relation: None }).collect())
         };

@@ -18,9 +18,9 @@ use plimsoll_protocol::{Error, Result, error};
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::delivery_status::DeliveryGuard;
 use crate::rows::RowSource;
-use crate::timeline::DeliveryGuard;
-use crate::{RowStream, Service};
+use crate::{Interrupt, RowStream, Service};
 
 const ENCODER_CONCURRENCY: usize = 4;
 /// A chunk with a smaller estimate is encoded sooner than another thread would wake.
@@ -65,7 +65,7 @@ pub struct Delivery {
     /// The bytes of the first chunk that are not consumed.
     remaining_bytes: Range<usize>,
     _charge: Option<Arc<Charge>>,
-    _guard: Option<DeliveryGuard>,
+    _guard: Option<Arc<DeliveryGuard>>,
 }
 
 impl Service {
@@ -132,6 +132,14 @@ impl Delivery {
             }
             let Some(task) = self.tasks.pop_front() else { return Ok(None) };
             self.first_chunk = Some(task.await?);
+        }
+    }
+
+    /// Like [`Self::peek_bytes`], and fails between rows if the statement is interrupted.
+    pub async fn peek_interruptibly(&mut self, interrupt: &Interrupt) -> Result<Option<Bytes>> {
+        match self.is_at_row_boundary() {
+            true => interrupt.run(self.peek_bytes()).await,
+            false => self.peek_bytes().await,
         }
     }
 

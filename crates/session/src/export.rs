@@ -14,15 +14,15 @@ use crate::query::Execution;
 use crate::resolver::get_column_names;
 use crate::{RowStream, Service};
 
+pub fn is_parquet_type(data_type: &DataType) -> bool {
+    !matches!(data_type, DataType::Interval(_) | DataType::Null)
+}
+
 pub fn check_parquet_types(schema: &Schema) -> Result<()> {
     if schema.fields().is_empty() {
         bail!(Unsupported, "Parquet cannot store rows that have no columns");
     }
-    match schema
-        .fields()
-        .iter()
-        .find(|field| matches!(field.data_type(), DataType::Interval(_) | DataType::Null))
-    {
+    match schema.fields().iter().find(|field| !is_parquet_type(field.data_type())) {
         Some(field) => {
             bail!(Unsupported, "Parquet cannot store the type of column \"{}\"; cast it", field.name())
         }
@@ -40,17 +40,25 @@ impl Execution<'_> {
     ) -> Result<String> {
         let service = &self.session.service;
         let url = service.locations.resolve_writable(location).await?;
-        self.run_cancellable(FileUpload::check_absent(&service.storage, &url)).await?;
-        let plan = self.plan_logically(query).await?;
-        if format.is_none() {
-            let schema = self.describe_plan(&plan).await?;
-            get_column_names(&schema, &[])?;
-            check_parquet_types(&schema)?;
-        }
-        let rows = self.fetch_rows(&plan).await?;
+        FileUpload::check_absent(&service.storage, &url).await?;
+        let check_schema = |schema: &Schema| match format {
+            None => get_column_names(schema, &[]).and_then(|_| check_parquet_types(schema)),
+            Some(_) => Ok(()),
+        };
+        let query = self.bind_query(query).await?;
+        let rows = if let Some(query_id) = query.whole_result_id {
+            let manifest = self.session.read_manifest(query_id).await?;
+            check_schema(&manifest.schema)?;
+            self.handle.begin_span(SpanKind::Verification);
+            RowStream::read_result(service, manifest).await?
+        } else {
+            let plan = self.resolver.plan_query(query).await?;
+            check_schema(&*self.describe_plan(&plan).await?)?;
+            self.fetch_rows(&plan).await?
+        };
         self.handle.begin_span(SpanKind::Delivery);
         let time_zone = self.session.get_settings().get_time_zone();
-        let reservation = self.run_cancellable(service.memory.reserve_file_writer()).await?;
+        let reservation = service.memory.reserve_file_writer().await?;
         // A link may have appeared while the query ran.
         let url = service.locations.resolve_writable(location).await?;
         let mut upload = FileUpload::start(&service.storage, &url).await?;
@@ -68,7 +76,8 @@ impl Execution<'_> {
                 None => write_parquet(&mut upload, rows, reservation).await,
             }
         };
-        let outcome = self.run_cancellable(writing).await;
+        let outcome =
+            writing.await.and_then(|row_count| self.session.interrupt.begin_commit().map(|()| row_count));
         upload.finish(outcome).await.map(|row_count| format!("COPY {row_count}"))
     }
 }

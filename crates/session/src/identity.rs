@@ -4,12 +4,14 @@
 //! configuration. Without it, the coordinator listens only on loopback and trusts every client.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::time::SystemTime;
 
 use aws_lc_rs::{constant_time, hmac};
 use pgwire::api::auth::sasl::scram::gen_salted_password;
 use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_store::{Catalog, Change, Role, User};
+use plimsoll_store::{Catalog, Change, QueryRecord, Relation, Role, User};
 
 use crate::command::UserCommand;
 use crate::{Service, Session};
@@ -23,6 +25,8 @@ const SALT_BYTES: usize = 16;
 pub struct Identity {
     pub user_name: String,
     pub role: Role,
+    /// Distinguishes this user from a dropped one of the same name.
+    pub(crate) created_at: u64,
     /// Changes with the password, which ends the sessions that used the old one.
     salt: Vec<u8>,
 }
@@ -30,11 +34,37 @@ pub struct Identity {
 impl Identity {
     /// `user` is the entry against which the client has proved its password.
     pub fn new(user_name: &str, user: &User) -> Self {
-        Self { user_name: user_name.into(), role: user.role, salt: user.salt.clone() }
+        Self {
+            user_name: user_name.into(),
+            role: user.role,
+            created_at: user.created_at,
+            salt: user.salt.clone(),
+        }
     }
 
-    pub fn may_access(&self, owner: &str) -> bool {
+    /// For an entry of the catalog, which never names a dropped user.
+    pub(crate) fn may_access(&self, owner: &str) -> bool {
         self.role == Role::Administrator || self.user_name == owner
+    }
+
+    pub fn may_access_session(&self, owner: &Self) -> bool {
+        self.may_access_record(&owner.user_name, Some(owner.created_at), 0)
+    }
+
+    pub(crate) fn may_access_query(&self, record: &QueryRecord) -> bool {
+        self.may_access_record(&record.user_name, record.user_created_at, record.submitted_at)
+    }
+
+    /// A record of an earlier release has no `owner_created_at`. It belongs to the user who existed at `written_at`.
+    pub(crate) fn may_access_record(
+        &self,
+        owner: &str,
+        owner_created_at: Option<u64>,
+        written_at: u64,
+    ) -> bool {
+        let is_same_user =
+            owner_created_at.map_or(self.created_at <= written_at, |time| time == self.created_at);
+        self.role == Role::Administrator || self.user_name == owner && is_same_user
     }
 
     pub(crate) fn require_role(&self, role: Role, action: &str) -> Result<()> {
@@ -64,7 +94,7 @@ impl Credentials {
         })?;
         let password = password.trim_end_matches(['\r', '\n']);
         Ok(Self {
-            bootstrap_user: build_user(password, Role::Administrator)?,
+            bootstrap_user: User { created_at: 0, ..build_user(password, Role::Administrator)? },
             bootstrap_password_hash: gen_salted_password(
                 password,
                 BOOTSTRAP_USER.as_bytes(),
@@ -94,13 +124,19 @@ fn build_locked_user() -> User {
         salt: rand::random::<[u8; SALT_BYTES]>().to_vec(),
         salted_password: rand::random::<[u8; 32]>().to_vec(),
         priority: UserPriority::default(),
+        created_at: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64,
     }
 }
 
 impl Service {
     /// Returns the identity of a client that gives only a name, if this coordinator needs no passwords.
     pub fn find_trusted_identity(&self, user_name: &str) -> Option<Identity> {
-        let identity = Identity { user_name: user_name.into(), role: Role::Administrator, salt: Vec::new() };
+        let identity = Identity {
+            user_name: user_name.into(),
+            role: Role::Administrator,
+            created_at: 0,
+            salt: Vec::new(),
+        };
         self.credentials.is_none().then_some(identity)
     }
 
@@ -181,9 +217,8 @@ impl Session {
         let is_own_password =
             matches!(command, UserCommand::Set { is_new: false, role: None, priority: None, .. })
                 && *name == self.identity.user_name;
-        if !is_own_password {
-            self.identity.require_role(Role::Administrator, "changing users")?;
-        }
+        let required_role = if is_own_password { Role::Reader } else { Role::Administrator };
+        self.identity.require_role(required_role, "changing users")?;
         if name == BOOTSTRAP_USER {
             bail!(PermissionDenied, "user \"{name}\" is defined by --admin-password-file");
         }
@@ -194,7 +229,8 @@ impl Session {
         };
         let implicit_user = self.service.credentials.is_none().then(build_locked_user);
         let (name, owned_command) = (name.clone(), command.clone());
-        let plan_changes = move |catalog: &Catalog| {
+        let plan_changes = move |catalog: &Catalog, identity: &Identity| {
+            identity.require_role(required_role, "changing users")?;
             let existing = catalog.users.get(&name);
             let user = apply_user_command(
                 &owned_command,
@@ -204,7 +240,10 @@ impl Session {
                 new_login.clone(),
             )?;
             let is_changed = user.as_ref() != existing;
-            Ok(Vec::from_iter(is_changed.then(|| Change::SetUser { name: name.clone(), user })))
+            let mut changes =
+                if is_changed && user.is_none() { reassign_relations(catalog, &name) } else { Vec::new() };
+            changes.extend(is_changed.then(|| Change::SetUser { name: name.clone(), user }));
+            Ok(changes)
         };
         self.identity = self.change_catalog(plan_changes).await?;
         Ok(match command {
@@ -213,6 +252,16 @@ impl Session {
             UserCommand::Drop { .. } => "DROP ROLE",
         })
     }
+}
+
+/// Gives the relations of `owner` to `admin`, so that a later user of the same name does not own them.
+fn reassign_relations(catalog: &Catalog, owner: &str) -> Vec<Change> {
+    let owned = catalog.relations.iter().filter(|(_, relation)| relation.owner == owner);
+    let changes = owned.map(|(name, relation)| Change::SetRelation {
+        name: name.clone(),
+        relation: Some(Arc::new(Relation { owner: BOOTSTRAP_USER.into(), ..Relation::clone(relation) })),
+    });
+    changes.collect()
 }
 
 /// `new_login` has the salted form of the command's password. Where every name is trusted, one that is not in the
@@ -237,7 +286,10 @@ fn apply_user_command(
             let role = role.or(previous.map(|user| user.role)).unwrap_or(Role::Reader);
             let priority = priority.or(previous.map(|user| user.priority)).unwrap_or_default();
             match (new_login, previous) {
-                (Some(login), _) => Ok(Some(User { role, priority, ..login? })),
+                (Some(login), Some(user)) => {
+                    Ok(Some(User { role, priority, created_at: user.created_at, ..login? }))
+                }
+                (Some(login), None) => Ok(Some(User { role, priority, ..login? })),
                 (None, Some(user)) => Ok(Some(User { role, priority, ..user.clone() })),
                 (None, None) => bail!(InvalidArgument, "CREATE USER needs a PASSWORD"),
             }

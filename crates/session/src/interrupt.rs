@@ -1,6 +1,8 @@
 //! The ways in which a statement is stopped from outside: a request, a disconnection or a timeout.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::pending;
@@ -13,11 +15,36 @@ use tokio::time::{Instant, sleep_until};
 pub struct Interrupt {
     reason: Arc<SetOnce<Error>>,
     deadline: Option<Instant>,
+    is_committing: Arc<AtomicBool>,
+}
+
+fn build_timeout_error() -> Error {
+    error!(Cancelled, "canceling statement due to statement timeout")
 }
 
 impl Interrupt {
     pub fn new(timeout: Option<Duration>) -> Self {
-        Self { reason: Arc::default(), deadline: timeout.map(|timeout| Instant::now() + timeout) }
+        Self { deadline: timeout.map(|timeout| Instant::now() + timeout), ..Self::default() }
+    }
+
+    /// Returns the interrupt of the next statement of the same request. One trigger stops both.
+    pub fn derive_next(&self, timeout: Option<Duration>) -> Self {
+        Self { reason: self.reason.clone(), ..Self::new(timeout) }
+    }
+
+    pub fn check(&self) -> Result<()> {
+        match self.reason.get() {
+            Some(reason) => Err(reason.clone()),
+            None if self.deadline.is_some_and(|deadline| deadline <= Instant::now()) => {
+                Err(build_timeout_error())
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Fails if the statement is interrupted. Otherwise [`Self::run`] no longer drops it, so its outcome is known.
+    pub(crate) fn begin_commit(&self) -> Result<()> {
+        self.check().map(|()| self.is_committing.store(true, Relaxed))
     }
 
     /// The first reason stands.
@@ -25,12 +52,13 @@ impl Interrupt {
         _ = self.reason.set(reason);
     }
 
-    /// Drops `work` if the statement is interrupted first.
+    /// Drops `work` if the statement is interrupted before it completes or begins to commit.
     pub async fn run<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::pin!(work);
         tokio::select! {
             biased;
-            reason = self.wait_for_reason() => Err(reason),
-            result = work => result,
+            reason = self.wait_for_reason() => if self.is_committing.load(Relaxed) { work.await } else { Err(reason) },
+            result = &mut work => result,
         }
     }
 
@@ -44,7 +72,7 @@ impl Interrupt {
         tokio::select! {
             biased;
             reason = self.reason.wait() => reason.clone(),
-            () = timeout => error!(Cancelled, "canceling statement due to statement timeout"),
+            () = timeout => build_timeout_error(),
         }
     }
 }

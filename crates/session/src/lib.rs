@@ -6,6 +6,7 @@ mod binding;
 mod command;
 mod definition;
 mod delivery;
+mod delivery_status;
 mod export;
 mod identity;
 mod interrupt;
@@ -44,6 +45,7 @@ use tokio::sync::mpsc;
 
 pub use self::command::{Command, ConnectionCommand, Statement};
 pub use self::delivery::Delivery;
+pub use self::delivery_status::SendingGuard;
 pub use self::identity::{Identity, SCRAM_ITERATION_COUNT};
 pub use self::interrupt::{Interrupt, run_with_observer};
 pub use self::namespace::{CATALOG_NAME, USER_SCHEMA};
@@ -91,6 +93,8 @@ pub struct Session {
     transaction: Option<Transaction>,
     /// The uncommitted changes of `transaction`, or without one, of the running statement.
     catalog_transaction: Arc<Mutex<CatalogTransaction>>,
+    /// That of the running statement.
+    interrupt: Interrupt,
     /// The files that `COPY` has written so far.
     export_count: u64,
     notices: mpsc::UnboundedSender<Notice>,
@@ -115,6 +119,7 @@ impl Session {
             settings: ScopedSettings::default(),
             transaction: None,
             catalog_transaction: Arc::default(),
+            interrupt: Interrupt::default(),
             export_count: 0,
             notices,
         };
@@ -154,7 +159,9 @@ impl Session {
         parameters: &[Parameter],
         interrupt: &Interrupt,
     ) -> Result<Response> {
+        self.interrupt = interrupt.clone();
         if !matches!(statement.command, Command::Transaction(_)) {
+            interrupt.check()?;
             self.check_transaction()?;
         }
         self.refresh_identity()?;
@@ -174,9 +181,10 @@ impl Session {
             Command::Show(name) => {
                 return Ok(Response::Rows { rows: self.show_settings(name.as_deref())?, tag: Some("SHOW") });
             }
-            Command::CancelQuery(query_id) => {
-                self.service.cancel_query_anywhere(&self.identity, *query_id).await.map(|()| "CANCEL")?
-            }
+            Command::CancelQuery(query_id) => interrupt
+                .run(self.service.cancel_query_anywhere(&self.identity, *query_id))
+                .await
+                .map(|()| "CANCEL")?,
             Command::Connection(_) | Command::CancelBackend { .. } => {
                 bail!(Unsupported, "this statement needs the PostgreSQL protocol")
             }
@@ -186,7 +194,7 @@ impl Session {
             _ if self.get_settings().is_read_only() => {
                 bail!(ReadOnlyTransaction, "cannot write in a read-only transaction")
             }
-            Command::User(command) => self.change_user(command).await?,
+            Command::User(command) => interrupt.run(self.change_user(command)).await?,
             command => {
                 let response = self.execute_data_statement(statement, parameters, interrupt).await?;
                 self.export_count += u64::from(matches!(command, Command::CopyToFile { .. }));

@@ -82,8 +82,14 @@ impl LocalExecutor {
             }
             Ok(parts) => parts?,
         };
-        let manifest =
-            Manifest { attempt_id, user_name: String::new(), target: ResultTarget::Memory, schema, parts };
+        let manifest = Manifest {
+            attempt_id,
+            user_name: String::new(),
+            user_created_at: None,
+            target: ResultTarget::Memory,
+            schema,
+            parts,
+        };
         RowStream::from_inline_result(&manifest).map(Some)
     }
 

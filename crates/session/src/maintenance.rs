@@ -145,10 +145,7 @@ impl Service {
     pub(crate) async fn cancel_query_anywhere(&self, identity: &Identity, query_id: QueryId) -> Result<()> {
         if self.cluster.find_query(query_id).is_none() {
             let (claimed, id_text) = (self.store.read_activity().await?, query_id.to_string());
-            if claimed
-                .iter()
-                .any(|record| record.query_id == id_text && identity.may_access(&record.user_name))
-            {
+            if claimed.iter().any(|record| record.query_id == id_text && identity.may_access_query(record)) {
                 return self.store.request_cancellation(query_id).await;
             }
         }

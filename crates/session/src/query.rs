@@ -8,14 +8,15 @@ use datafusion::common::TableReference;
 use datafusion::logical_expr::LogicalPlan;
 use plimsoll_coordinator::{QueryHandle, QueryOutcome, Submission};
 use plimsoll_pgformat::Parameter;
-use plimsoll_planner::{format_plan, get_planning_budget, get_result_schema, plan_query, run_planning_task};
+use plimsoll_planner::{
+    format_plan, get_planning_budget, get_result_schema, plan_local_query, plan_query, run_planning_task,
+};
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
 use plimsoll_protocol::{Result, bail};
 use plimsoll_store::SpanKind;
 
 use crate::binding::{BindingMode, BoundQuery};
 use crate::command::{Command, Query, Statement};
-use crate::interrupt::run_with_observer;
 use crate::local::LOCAL_SHAPE;
 use crate::namespace::SYSTEM_SCHEMA;
 use crate::plans::build_executable_plan;
@@ -71,14 +72,29 @@ impl Session {
         if let Ok(Route::Local(rows)) = route {
             return Ok(build_response(&statement.command, rows));
         }
-        let handle = self.service.cluster.register_query(&self.identity.user_name, &statement.sql);
+        let handle = self.service.cluster.register_query(
+            &self.identity.user_name,
+            self.identity.created_at,
+            &statement.sql,
+        );
         let mut response = async {
             let bound = if let Route::Cluster(bound) = route? { bound } else { None };
             self.send_notice(Notice::QueryStarted(handle.get_id()));
             resolver.set_query_id(handle.get_id());
             let execution = Execution { session: self, handle: &handle, resolver, parameters };
-            let forward_interrupt = async { handle.cancel(interrupt.wait_for_reason().await) };
-            run_with_observer(execution.run_command(&statement.command, bound), forward_interrupt).await
+            // The scheduler must get the reason before `run_command` is dropped, so this is polled first.
+            let forward_cancellation = async {
+                tokio::select! {
+                    reason = interrupt.wait_for_reason() => handle.cancel(reason),
+                    reason = handle.wait_until_cancelled() => interrupt.trigger(reason),
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                never = forward_cancellation => never,
+                response = interrupt.run(execution.run_command(&statement.command, bound)) => response,
+            }
         }
         .await;
         self.service.record_query(handle.finish(response.as_ref().map(drop)));
@@ -114,7 +130,8 @@ impl Session {
         if !query.references.iter().all(is_local) {
             return Ok(Route::Cluster(Some(Box::new(query))));
         }
-        let planned = plan_query(&resolver.state, resolver.plan_query(query).await?, &LOCAL_SHAPE).await?;
+        let planned =
+            plan_local_query(&resolver.state, resolver.plan_query(query).await?, &LOCAL_SHAPE).await?;
         let rows = self.service.local_executor.run_query(planned).await?;
         // Rows for which the session has no memory are computed again on the cluster, which saves them.
         let rows = rows.and_then(|rows| rows.charge_account(&self.account).ok());
@@ -136,7 +153,7 @@ impl Execution<'_> {
         match command {
             Command::Query(query) | Command::CopyToClient { query, .. } => {
                 let plan = match bound {
-                    Some(bound) => self.run_cancellable(self.resolver.plan_query(*bound)).await?,
+                    Some(bound) => self.resolver.plan_query(*bound).await?,
                     None => self.plan_logically(query).await?,
                 };
                 let rows = if self.session.omits_saved_rows {
@@ -158,28 +175,22 @@ impl Execution<'_> {
         }
     }
 
-    /// Drops `work` if the statement is cancelled first. A commit must not run through this.
-    pub async fn run_cancellable<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        tokio::select! {
-            biased;
-            reason = self.handle.wait_until_cancelled() => Err(reason),
-            result = work => result,
-        }
+    pub async fn plan_logically(&self, query: &Query) -> Result<Arc<LogicalPlan>> {
+        self.resolver.plan_query(self.bind_query(query).await?).await
     }
 
-    pub async fn plan_logically(&self, query: &Query) -> Result<Arc<LogicalPlan>> {
-        let binding = self.resolver.bind_sql(&query.sql, self.parameters, BindingMode::Query);
-        self.run_cancellable(async { self.resolver.plan_query(binding.await?).await }).await
+    pub async fn bind_query(&self, query: &Query) -> Result<BoundQuery> {
+        self.resolver.bind_sql(&query.sql, self.parameters, BindingMode::Query).await
     }
 
     pub async fn describe_plan(&self, plan: &Arc<LogicalPlan>) -> Result<SchemaRef> {
-        self.run_cancellable(get_result_schema(&self.resolver.state, plan)).await
+        get_result_schema(&self.resolver.state, plan).await
     }
 
     pub async fn fetch_rows(&self, plan: &Arc<LogicalPlan>) -> Result<RowStream> {
         let manifest = self.run_plan(plan, self.build_client_spec()).await?.manifest;
         self.handle.begin_span(SpanKind::Verification);
-        self.run_cancellable(RowStream::read_result(&self.session.service, manifest)).await
+        RowStream::read_result(&self.session.service, manifest).await
     }
 
     pub async fn run_plan(&self, plan: &Arc<LogicalPlan>, spec: ResultSpec) -> Result<QueryOutcome> {
@@ -211,12 +222,9 @@ impl Execution<'_> {
     async fn explain_query(&self, query: &Query, is_analyzed: bool) -> Result<String> {
         let (plan, cluster) = (self.plan_logically(query).await?, &self.session.service.cluster);
         if !is_analyzed {
-            let planning = async {
-                let planned = plan_query(&self.resolver.state, plan, &cluster.get_shape().await?).await?;
-                run_planning_task(&self.resolver.state, move |_, _| Ok(format_plan(&planned.plan, 0, None)))
-                    .await
-            };
-            return self.run_cancellable(planning).await;
+            let planned = plan_query(&self.resolver.state, plan, &cluster.get_shape().await?).await?;
+            let format = move |_: &_, _: &_| Ok(format_plan(&planned.plan, 0, None));
+            return run_planning_task(&self.resolver.state, format).await;
         }
         let outcome = self.run_plan(&plan, self.build_client_spec()).await?;
         let Some(info) = cluster.find_query(self.handle.get_id()) else {

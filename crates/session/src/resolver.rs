@@ -208,6 +208,9 @@ impl<'a> Resolver<'a> {
             (_, SYSTEM_SCHEMA, _) => {
                 system_tables::build_table(self.session, name, self.purpose).await?.ok_or_else(build_error)?
             }
+            (_, RESULT_SCHEMA, _) if let Some(sql) = self.session.build_restoring_sql(name).await? => {
+                self.open_view(&sql, &[], depth).await?
+            }
             (_, RESULT_SCHEMA, Purpose::Run(reader)) => self.session.open_result_table(name, reader).await?,
             (_, RESULT_SCHEMA, Purpose::Describe) => self.session.open_result_table(name, None).await?,
             _ => return Err(build_error()),

@@ -4,15 +4,16 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use plimsoll_budget::{Account, Charge};
+use plimsoll_pgformat::convert_to_text;
 use plimsoll_protocol::Result;
 use plimsoll_store::{Manifest, ResultReader, decode_inline_result};
 
 use crate::Service;
-use crate::timeline::DeliveryGuard;
+use crate::delivery_status::DeliveryGuard;
 
 /// A larger saved result is evictable.
 const MAX_RESIDENT_RESULT_BYTES: u64 = 16 << 10;
@@ -26,7 +27,7 @@ pub struct RowStream {
     resident_bytes: usize,
     pub(crate) charge: Option<Arc<Charge>>,
     /// Moves to the delivery that takes the last row.
-    pub(crate) delivery_guard: Option<DeliveryGuard>,
+    pub(crate) delivery_guard: Option<Arc<DeliveryGuard>>,
 }
 
 #[derive(Clone)]
@@ -122,11 +123,12 @@ impl RowStream {
     }
 
     /// Returns `None` while rows remain.
-    pub(crate) fn take_delivery_guard(&mut self) -> Option<DeliveryGuard> {
+    pub(crate) fn take_delivery_guard(&mut self) -> Option<Arc<DeliveryGuard>> {
         self.delivery_guard.take_if(|_| self.remaining_rows.is_empty())
     }
 
     /// The stream holds a part between batches, so its consumer must not wait for a client.
+    /// A column whose type in `schema` is text is converted to that.
     pub(crate) fn into_batches(self) -> BoxStream<'static, Result<RecordBatch>> {
         let read_part = async |mut rows: Self| {
             if rows.remaining_rows.is_empty() {
@@ -138,7 +140,14 @@ impl RowStream {
             let schema = rows.schema.clone();
             let apply_schema = move |batch: RecordBatch| {
                 let _part = &part;
-                Ok(RecordBatch::try_new(schema.clone(), batch.into_parts().1)?)
+                let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
+                    match field.data_type() == &DataType::Utf8View && column.data_type() != field.data_type()
+                    {
+                        true => convert_to_text(column),
+                        false => Ok(column.clone()),
+                    }
+                });
+                Ok(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)?)
             };
             Ok(Some((stream::iter(batches).map(apply_schema), rows)))
         };

@@ -3,13 +3,14 @@
 //! `SELECT *` of it streams from the store, in order, and needs no worker. Any other query reads it as a
 //! table: from memory if it is small, and otherwise from a temporary Parquet copy.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::catalog::{MemTable, TableProvider};
 use datafusion::common::TableReference;
 use datafusion::sql::parser::Statement;
-use datafusion::sql::sqlparser::ast::{Ident, TableAlias, TableFactor};
+use datafusion::sql::sqlparser::ast::{self, Ident, SetExpr, TableAlias, TableFactor};
 use futures::TryStreamExt;
 use plimsoll_planner::{ParquetTable, convert_error};
 use plimsoll_protocol::execution::QueryId;
@@ -18,12 +19,14 @@ use plimsoll_scan::Table;
 use plimsoll_store::{FileUpload, Manifest, Outcome};
 
 use crate::binding::get_string_argument;
-use crate::export::{check_parquet_types, write_parquet};
+use crate::export::{check_parquet_types, is_parquet_type, write_parquet};
 use crate::{RowStream, Session};
 
 /// The schema in which each saved result is a table, named by its query id.
 pub const RESULT_SCHEMA: &str = "saved_result";
 const FUNCTION_NAME: &str = "query_result";
+/// Names the table in which a result has text for the types that Parquet lacks.
+const TEXT_SUFFIX: &str = " as text";
 const MAX_MEMORY_TABLE_VALUES: u64 = 8192;
 const MAX_MEMORY_TABLE_BYTES: u64 = 1 << 20;
 
@@ -48,24 +51,65 @@ pub fn bind_result_call(factor: &mut TableFactor) -> Result<()> {
     Ok(())
 }
 
-/// Returns the query id if `statement` is `SELECT *` of a result.
+/// Returns the query id if `statement` is `SELECT *` of a result, under any alias that renames no column.
 pub fn find_whole_result(statement: &Statement, references: &[TableReference]) -> Option<QueryId> {
     let name = references.iter().find(|reference| reference.schema() == Some(RESULT_SCHEMA))?.table();
-    let whole_sql = format!("SELECT * FROM {RESULT_SCHEMA}.\"{name}\" AS {FUNCTION_NAME}");
-    name.parse().ok().filter(|_| statement.to_string() == whole_sql)
+    let Statement::Statement(tree) = statement else { return None };
+    let ast::Statement::Query(query) = &**tree else { return None };
+    let (mut body, mut depth) = (&*query.body, 0);
+    while let SetExpr::Query(inner) = body {
+        (body, depth) = (&inner.body, depth + 1);
+    }
+    let TableFactor::Table { alias: Some(alias), .. } = &body.as_select()?.from.first()?.relation else {
+        return None;
+    };
+    // Comparing the text excludes every other clause.
+    let (text, opening, closing) = (statement.to_string(), "(".repeat(depth), ")".repeat(depth));
+    let is_whole = |wildcard: &str| {
+        text == format!("{opening}SELECT {wildcard} FROM {RESULT_SCHEMA}.\"{name}\" {alias}{closing}")
+    };
+    name.parse()
+        .ok()
+        .filter(|_| alias.columns.is_empty() && (is_whole("*") || is_whole(&format!("{}.*", alias.name))))
 }
 
 impl Session {
     pub(crate) async fn read_manifest(&self, query_id: QueryId) -> Result<Arc<Manifest>> {
-        match self.service.store.read_outcome(query_id).await? {
-            Some(Outcome::Published(manifest)) if self.identity.may_access(&manifest.user_name) => {
-                Ok(manifest)
+        let store = &self.service.store;
+        if let Some(Outcome::Published(manifest)) = store.read_outcome(query_id).await? {
+            let written_at = match manifest.user_created_at {
+                None => store.read_outcome_time(query_id).await?.unwrap_or_default(),
+                Some(_) => 0,
+            };
+            if self.identity.may_access_record(&manifest.user_name, manifest.user_created_at, written_at) {
+                return Ok(manifest);
             }
-            _ => bail!(
-                UndefinedObject,
-                "query {query_id} has no saved result: it has not finished, failed, has expired or is another user's"
-            ),
         }
+        bail!(
+            UndefinedObject,
+            "query {query_id} has no saved result: it has not finished, failed, has expired or is another user's"
+        )
+    }
+
+    /// If Parquet cannot store a column of the result `name`, returns a query that restores it from its text.
+    pub(crate) async fn build_restoring_sql(&self, name: &str) -> Result<Option<String>> {
+        if name.ends_with(TEXT_SUFFIX) {
+            return Ok(None);
+        }
+        let schema = make_names_unique(&self.read_manifest(name.parse()?).await?.schema);
+        let items = schema.fields().iter().map(|field| {
+            let column = Ident::with_quote('"', field.name());
+            match field.data_type() {
+                DataType::Null => format!("NULL AS {column}"),
+                DataType::Interval(_) => format!("{column}::interval AS {column}"),
+                _ => column.to_string(),
+            }
+        });
+        let sql = format!(
+            "SELECT {} FROM {RESULT_SCHEMA}.\"{name}{TEXT_SUFFIX}\"",
+            Vec::from_iter(items).join(", ")
+        );
+        Ok(schema.fields().iter().any(|field| !is_parquet_type(field.data_type())).then_some(sql))
     }
 
     /// `reader` is the query that will scan the table. Without one, only the table's schema is of use.
@@ -74,8 +118,16 @@ impl Session {
         name: &str,
         reader: Option<QueryId>,
     ) -> Result<Arc<dyn TableProvider>> {
-        let (manifest, service) = (self.read_manifest(name.parse()?).await?, &self.service);
-        let schema = make_names_unique(&manifest.schema);
+        let (manifest, service) =
+            (self.read_manifest(name.trim_end_matches(TEXT_SUFFIX).parse()?).await?, &self.service);
+        let convert_field = |field: &Field| match is_parquet_type(field.data_type()) {
+            true => field.clone(),
+            false => Field::new(field.name(), DataType::Utf8View, true),
+        };
+        let fields = Vec::from_iter(
+            make_names_unique(&manifest.schema).fields().iter().map(|field| convert_field(field)),
+        );
+        let schema = Arc::new(Schema::new(fields));
         let build_memory_table =
             |batches| MemTable::try_new(schema.clone(), vec![batches]).map_err(convert_error);
         let Some(reader) = reader else { return Ok(Arc::new(build_memory_table(Vec::new())?)) };
@@ -98,12 +150,16 @@ impl Session {
 
 /// A result may repeat a column name, and a table may not, so repeats get their position as a suffix.
 fn make_names_unique(schema: &SchemaRef) -> SchemaRef {
-    let fields =
-        schema.fields().iter().enumerate().map(|(index, field)| match schema.index_of(field.name()) {
-            Ok(first) if first < index => {
-                field.as_ref().clone().with_name(format!("{}_{}", field.name(), index + 1))
+    let mut names: HashSet<_> = schema.fields().iter().map(|field| field.name().clone()).collect();
+    let mut seen_names = HashSet::new();
+    let fields = schema.fields().iter().zip(1..).map(|(field, position)| {
+        let mut name = field.name().clone();
+        if !seen_names.insert(field.name()) {
+            while !names.insert(name.clone()) {
+                name = format!("{name}_{position}");
             }
-            _ => field.as_ref().clone(),
-        });
+        }
+        field.as_ref().clone().with_name(name)
+    });
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
 }

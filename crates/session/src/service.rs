@@ -150,14 +150,14 @@ impl Service {
     /// Returns the queries that `identity` may see, oldest first.
     pub fn list_queries(&self, identity: &Identity) -> Vec<QueryInfo> {
         let mut queries = self.cluster.list_queries();
-        queries.retain(|query| identity.may_access(&query.record.user_name));
+        queries.retain(|query| identity.may_access_query(&query.record));
         queries
     }
 
     /// Another user's query is reported as unknown.
     pub fn find_query(&self, identity: &Identity, query_id: QueryId) -> Result<QueryInfo> {
         let query =
-            self.cluster.find_query(query_id).filter(|query| identity.may_access(&query.record.user_name));
+            self.cluster.find_query(query_id).filter(|query| identity.may_access_query(&query.record));
         query.ok_or_else(|| error!(UndefinedObject, "query {query_id} is not known to this coordinator"))
     }
 

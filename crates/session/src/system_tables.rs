@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, Float64Array, Int32Array, Int64Array, RecordBatch, StringViewArray, TimestampMicrosecondArray,
+    ArrayRef, Float64Array, Int32Array, Int64Array, RecordBatch, StringViewArray, StringViewBuilder,
+    TimestampMicrosecondArray,
 };
+use bytes::Bytes;
 use datafusion::catalog::{MemTable, TableProvider};
 use plimsoll_coordinator::{QueryInfo, WorkerInfo};
 use plimsoll_pgformat::{get_postgres_type, get_type_modifier};
@@ -33,7 +35,7 @@ pub async fn build_table(
     };
     let columns = match name {
         "workers" => list_worker_columns(&session.service.cluster.list_workers()),
-        "queries" => list_query_columns(&session.service.list_queries(&session.identity)),
+        "queries" => list_query_columns(&session.service.list_queries(&session.identity))?,
         "users" => list_user_columns(session),
         "settings" => list_setting_columns(session),
         "relations" => list_relation_columns(&list_relations(false).await?),
@@ -53,6 +55,17 @@ fn build_memory_table(columns: Columns) -> Result<Arc<dyn TableProvider>> {
 
 fn build_text<T, Text: Into<Option<String>>>(rows: &[T], get_value: impl Fn(&T) -> Text) -> ArrayRef {
     Arc::new(rows.iter().map(|row| get_value(row).into()).collect::<StringViewArray>())
+}
+
+/// Refers to `texts` without copying them.
+fn build_shared_text(texts: impl Iterator<Item = Arc<str>>) -> Result<ArrayRef> {
+    let mut builder = StringViewBuilder::new();
+    for text in texts {
+        let length = text.len() as u32;
+        let block = builder.append_block(Bytes::from_owner(Arc::<[u8]>::from(text)).into());
+        builder.try_append_view(block, 0, length)?;
+    }
+    Ok(Arc::new(builder.finish()))
 }
 
 fn build_integers<T>(rows: &[T], get_value: impl Fn(&T) -> u64) -> ArrayRef {
@@ -75,13 +88,13 @@ fn list_worker_columns(workers: &[WorkerInfo]) -> Columns {
     ]
 }
 
-fn list_query_columns(entries: &[QueryInfo]) -> Columns {
+fn list_query_columns(entries: &[QueryInfo]) -> Result<Columns> {
     let queries = &Vec::from_iter(entries.iter().map(|entry| &entry.record));
     let submission_times = queries.iter().map(|query| query.submitted_at as i64);
-    vec![
+    Ok(vec![
         ("query_id", build_text(queries, |query| query.query_id.clone())),
         ("user_name", build_text(queries, |query| query.user_name.clone())),
-        ("sql", build_text(queries, |query| query.sql.to_string())),
+        ("sql", build_shared_text(queries.iter().map(|query| query.sql.clone()))?),
         ("state", build_text(entries, |entry| entry.state.get_name().to_owned())),
         ("attempt_count", build_integers(queries, |query| query.statistics.attempt_count.into())),
         ("queued_ms", build_integers(queries, |query| query.statistics.queued_ms)),
@@ -106,7 +119,7 @@ fn list_query_columns(entries: &[QueryInfo]) -> Columns {
         ("retry_reason", build_text(queries, |query| query.statistics.retry_reason.clone())),
         ("timeline", build_text(queries, |query| serde_json::to_string(&query.timeline).ok())),
         ("shared_with_count", build_integers(queries, |query| query.statistics.shared_with_count.into())),
-    ]
+    ])
 }
 
 fn list_user_columns(session: &Session) -> Columns {

@@ -1,41 +1,7 @@
-//! The session's part of a query's timeline: the delivery of its rows, and the text for `EXPLAIN ANALYZE`.
-
-use std::sync::Arc;
+//! A query's timeline as the text for `EXPLAIN ANALYZE`.
 
 use bytesize::ByteSize;
-use plimsoll_protocol::execution::QueryId;
-use plimsoll_store::{SpanKind, StageSpan, Timeline};
-
-use crate::Service;
-
-/// Dropping it ends a finished query's timeline, and saves the query in the history again.
-pub(crate) struct DeliveryGuard {
-    service: Arc<Service>,
-    query_id: QueryId,
-}
-
-impl Service {
-    /// Returns `None` unless this is the first delivery of a query that finished on this coordinator.
-    pub(crate) fn begin_delivery(
-        self: &Arc<Self>,
-        query_id: QueryId,
-        kind: SpanKind,
-    ) -> Option<DeliveryGuard> {
-        self.cluster.begin_delivery(query_id, kind).then(|| DeliveryGuard { service: self.clone(), query_id })
-    }
-}
-
-impl DeliveryGuard {
-    pub fn end_verification(&self) {
-        self.service.cluster.end_verification(self.query_id);
-    }
-}
-
-impl Drop for DeliveryGuard {
-    fn drop(&mut self) {
-        self.service.record_query(self.service.cluster.end_delivery(self.query_id));
-    }
-}
+use plimsoll_store::{StageSpan, Timeline};
 
 /// Returns one line for each span and stage.
 pub(crate) fn format_timeline(timeline: &Timeline) -> String {

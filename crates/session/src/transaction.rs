@@ -4,7 +4,7 @@ use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{Catalog, Change};
 
 use crate::command::{Command, TransactionCommand};
-use crate::{Identity, Notice, Session, Settings};
+use crate::{Identity, Interrupt, Notice, Session, Settings};
 
 const MAX_SAVEPOINT_COUNT: usize = 1000;
 const MAX_CHANGING_STATEMENT_COUNT: usize = 10_000;
@@ -85,7 +85,8 @@ impl Session {
     }
 
     /// Commits a transaction that has no `BEGIN`, or rolls it back if it has failed.
-    pub async fn end_implicit_transaction(&mut self) -> Result<()> {
+    pub async fn end_implicit_transaction(&mut self, interrupt: &Interrupt) -> Result<()> {
+        self.interrupt = interrupt.clone();
         if self
             .transaction
             .as_ref()
@@ -110,10 +111,10 @@ impl Session {
     }
 
     /// Adds a statement's changes to the open transaction, or commits them if there is none.
-    /// Returns the session's identity after them.
+    /// `plan_changes` gets the user's role at the time of each call. Returns the session's identity after the changes.
     pub(crate) async fn change_catalog(
         &self,
-        plan_changes: impl Fn(&Catalog) -> Result<Vec<Change>> + Send + Sync + 'static,
+        plan_changes: impl Fn(&Catalog, &Identity) -> Result<Vec<Change>> + Send + Sync + 'static,
     ) -> Result<Identity> {
         if self.catalog_transaction.lock().get_step_count() >= MAX_CHANGING_STATEMENT_COUNT {
             bail!(
@@ -122,6 +123,9 @@ impl Session {
             );
         }
         self.service.store.read_catalog().await?;
+        let (service, identity) = (self.service.clone(), self.identity.clone());
+        let plan_changes =
+            move |catalog: &Catalog| plan_changes(catalog, &service.refresh_identity(&identity)?);
         self.catalog_transaction.lock().add_step(&self.service.store, plan_changes)?;
         match self.transaction {
             Some(_) => Ok(self.identity.clone()),
@@ -138,11 +142,13 @@ impl Session {
         let is_single_statement = self.transaction.as_ref().is_none_or(|transaction| {
             transaction.scope == TransactionScope::Pipeline && transaction.statement_count == 1
         });
+        // Each call follows a version that this commit has not written, so nothing is in doubt.
         let plan_commit = |catalog: &Catalog| {
+            self.interrupt.begin_commit()?;
             self.service.refresh_identity(&self.identity)?;
             changes.plan_commit(catalog, is_single_statement)
         };
-        let catalog = self.service.store.update_catalog(plan_commit).await?;
+        let catalog = self.interrupt.run(self.service.store.update_catalog(plan_commit)).await?;
         let user_name = &self.identity.user_name;
         let user = catalog.users.get(user_name).filter(|_| self.service.credentials.is_some());
         Ok(user.map_or_else(|| self.identity.clone(), |user| Identity::new(user_name, user)))

@@ -88,6 +88,9 @@ pub struct User {
     /// The default and the highest priority of the user's sessions.
     #[serde(default)]
     pub priority: UserPriority,
+    /// Microseconds since the Unix epoch. It distinguishes users of one name, and is 0 if an earlier release created it.
+    #[serde(default)]
+    pub created_at: u64,
 }
 
 /// A value of `None` removes the entry.

@@ -43,6 +43,8 @@ pub struct QueryStatistics {
 pub struct QueryRecord {
     pub query_id: String,
     pub user_name: String,
+    /// The user's [`crate::User::created_at`]. Earlier releases omit it.
+    pub user_created_at: Option<u64>,
     pub sql: Arc<str>,
     /// Microseconds since the Unix epoch.
     pub submitted_at: u64,

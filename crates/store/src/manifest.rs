@@ -22,6 +22,8 @@ use crate::layout::MANIFEST_PREFIX;
 pub struct Manifest {
     pub attempt_id: AttemptId,
     pub user_name: String,
+    /// The user's [`crate::User::created_at`]. Earlier releases omit it.
+    pub user_created_at: Option<u64>,
     pub target: ResultTarget,
     pub schema: SchemaRef,
     /// In result order.
@@ -40,6 +42,7 @@ enum StoredOutcome {
     Published {
         attempt: u32,
         user_name: String,
+        user_created_at: Option<u64>,
         target: ResultTarget,
         schema: String,
         parts: Vec<StoredPart>,
@@ -82,6 +85,7 @@ impl Manifest {
         StoredOutcome::Published {
             attempt: self.attempt_id.attempt,
             user_name: self.user_name.clone(),
+            user_created_at: self.user_created_at,
             target: self.target,
             schema: BASE64_STANDARD
                 .encode(IpcSchemaEncoder::new().schema_to_fb(&self.schema).finished_data()),
@@ -92,7 +96,7 @@ impl Manifest {
 
 impl StoredOutcome {
     fn parse(self, store: &Store, query_id: QueryId) -> Result<Outcome> {
-        let Self::Published { attempt, user_name, target, schema, parts } = self else {
+        let Self::Published { attempt, user_name, user_created_at, target, schema, parts } = self else {
             return Ok(Outcome::Aborted);
         };
         let build_error = || error!(DataCorrupted, "the manifest of query {query_id} is invalid");
@@ -112,6 +116,7 @@ impl StoredOutcome {
         Ok(Outcome::Published(store.register_claim(Manifest {
             attempt_id: AttemptId { query_id, attempt },
             user_name,
+            user_created_at,
             target,
             schema: Arc::new(schema),
             parts: parts.collect::<Result<_>>()?,
@@ -141,14 +146,20 @@ impl Store {
     pub async fn publish(
         &self,
         attempt_id: AttemptId,
-        user_name: &str,
+        (user_name, user_created_at): (&str, u64),
         spec: &ResultSpec,
         schema: SchemaRef,
         mut parts: Vec<ResultPart>,
     ) -> Result<Arc<Manifest>> {
         parts.sort_by_key(|part| (part.partition, part.sequence));
-        let manifest =
-            Manifest { attempt_id, user_name: user_name.into(), target: spec.target, schema, parts };
+        let manifest = Manifest {
+            attempt_id,
+            user_name: user_name.into(),
+            user_created_at: Some(user_created_at),
+            target: spec.target,
+            schema,
+            parts,
+        };
         check_quota(manifest.get_byte_count(), spec.quota_bytes)?;
         let query_id = attempt_id.query_id;
         match self.create_outcome(query_id, manifest.build_stored()).await? {
@@ -172,6 +183,12 @@ impl Store {
         let Some(stored) = self.read_document::<StoredOutcome>(&key).await? else { return Ok(None) };
         self.sync_directory(&key).await?;
         stored.parse(self, query_id).map(Some)
+    }
+
+    /// Returns when the query's outcome was written, in microseconds since the Unix epoch.
+    pub async fn read_outcome_time(&self, query_id: QueryId) -> Result<Option<u64>> {
+        let metadata = self.read_metadata(&get_manifest_key(query_id)).await?;
+        Ok(metadata.map(|metadata| metadata.last_modified.timestamp_micros() as u64))
     }
 
     async fn create_outcome(&self, query_id: QueryId, outcome: StoredOutcome) -> Result<Option<Outcome>> {

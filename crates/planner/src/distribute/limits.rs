@@ -20,11 +20,11 @@ pub fn is_admissible(plan: &QueryPlan, shape: &ClusterShape) -> bool {
         <= compute_admission_bytes(shape.pool_bytes)
 }
 
-pub fn check_plan(plan: &QueryPlan) -> Result<()> {
+pub fn check_plan(plan: &QueryPlan, is_local: bool) -> Result<()> {
     plan.stages.iter().try_for_each(|stage| check_node(&stage.root, 1))?;
     plan.scans.iter().flat_map(|scan| &scan.filter).try_for_each(|filter| check_expr(filter, 1))?;
     let plan_bytes = postcard::experimental::serialized_size(plan).unwrap_or(usize::MAX);
-    if plan_bytes > MAX_PLAN_BYTES {
+    if plan_bytes > MAX_PLAN_BYTES && !is_local {
         bail!(
             StatementTooComplex,
             "the plan, with its constants, has {plan_bytes} bytes; the limit is {MAX_PLAN_BYTES}"

@@ -126,7 +126,7 @@ impl<'a> Distributor<'a> {
             stages: self.stages,
             scans: self.scans,
         };
-        limits::check_plan(&plan)?;
+        limits::check_plan(&plan, self.cost_model.is_local)?;
         plan.validate()?;
         Ok((plan, self.tables))
     }

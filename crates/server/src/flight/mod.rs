@@ -21,6 +21,7 @@ use plimsoll_session::Service;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 use tonic::service::Routes;
 use tonic::transport::{Identity, Server, ServerTlsConfig};
 use tonic::{Code, Status};
@@ -36,6 +37,8 @@ struct FlightServer {
     service: Arc<Service>,
     token_key: hmac::Key,
     request_permits: Arc<Semaphore>,
+    /// Those that a shutdown waits for. Once it is closed, no statement starts.
+    requests: TaskTracker,
 }
 
 /// Returns the future that serves clients until `draining` fires and their requests have ended.
@@ -54,18 +57,18 @@ pub fn build_server(
             builder.tls_config(ServerTlsConfig::new().identity(identity)).map_err(build_server_error)?;
     }
     let request_permits = Arc::new(Semaphore::new(config.max_connections.into()));
-    let server =
-        Arc::new(FlightServer { service, token_key: config.link.derive_token_key()?, request_permits });
+    let (token_key, requests) = (config.link.derive_token_key()?, TaskTracker::new());
+    let server = Arc::new(FlightServer { service, token_key, request_permits, requests: requests.clone() });
     let methods = Routes::new(FlightServiceServer::from_arc(server.clone())).into_axum_router();
     let router = builder
         .add_routes(methods.layer(middleware::from_fn_with_state(server, transport::handle_request)).into());
     let incoming = transport::accept_connections(listener, limits.flight_connection_count);
-    Ok(async {
-        router
-            .serve_with_incoming_shutdown(incoming, draining.cancelled_owned())
-            .await
-            .map_err(build_server_error)
-    })
+    let drain = async move {
+        draining.cancelled().await;
+        requests.close();
+        requests.wait().await;
+    };
+    Ok(async { router.serve_with_incoming_shutdown(incoming, drain).await.map_err(build_server_error) })
 }
 
 fn build_server_error(cause: impl std::fmt::Display) -> Error {

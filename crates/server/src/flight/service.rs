@@ -4,7 +4,8 @@ use arrow::datatypes::{DataType, Field, Schema};
 use arrow_flight::flight_service_server::FlightService;
 use arrow_flight::sql::{
     ActionCreatePreparedStatementRequest, ActionCreatePreparedStatementResult, Any, Command,
-    DoPutPreparedStatementResult, DoPutUpdateResult, ProstMessageExt,
+    CommandStatementQuery, CommandStatementUpdate, DoPutPreparedStatementResult, DoPutUpdateResult,
+    ProstMessageExt,
 };
 use arrow_flight::{
     Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightInfo, HandshakeRequest,
@@ -19,8 +20,8 @@ use tonic::{Code, Request, Response, Status, Streaming};
 
 use super::encoding::{decode_parameters, encode_rows, encode_schema};
 use super::metadata::build_metadata;
-use super::statements::{Handle, build_inline_info};
-use super::transport::RowBody;
+use super::statements::{Handle, build_inline_info, create_interrupt};
+use super::transport::{RowBody, RowResponse};
 use super::{FlightServer, convert_error};
 
 /// A row of parameters needs a descriptor, a schema and a batch.
@@ -51,11 +52,20 @@ fn decode_command(bytes: &[u8]) -> Result<Command> {
     Command::try_from(Any::decode(bytes).map_err(build_request_error)?).map_err(build_request_error)
 }
 
+fn build_handle(sql: &str, transaction_id: Option<&[u8]>) -> Result<Handle> {
+    if transaction_id.is_some_and(|id| !id.is_empty()) {
+        bail!(Unsupported, "transactions need the PostgreSQL protocol");
+    }
+    Ok(Handle::from_sql(sql.into()))
+}
+
 /// Returns the statement of a command that executes one.
 fn find_statement(command: &Command) -> Result<Option<Handle>> {
     Ok(Some(match command {
-        Command::CommandStatementQuery(command) => Handle::from_sql(command.query.clone()),
-        Command::CommandStatementUpdate(command) => Handle::from_sql(command.query.clone()),
+        Command::CommandStatementQuery(CommandStatementQuery { query, transaction_id })
+        | Command::CommandStatementUpdate(CommandStatementUpdate { query, transaction_id }) => {
+            build_handle(query, transaction_id.as_deref())?
+        }
         Command::CommandPreparedStatementQuery(command) => Handle::parse(&command.prepared_statement_handle)?,
         Command::CommandPreparedStatementUpdate(command) => {
             Handle::parse(&command.prepared_statement_handle)?
@@ -68,12 +78,15 @@ async fn prepare_statement(session: &Session, action_body: &[u8]) -> Result<Any>
     let message = Any::decode(action_body).map_err(build_request_error)?;
     let request: Option<ActionCreatePreparedStatementRequest> =
         message.unpack().map_err(build_request_error)?;
-    let handle = Handle::from_sql(request.ok_or_else(|| build_request_error(&message.type_url))?.query);
+    let ActionCreatePreparedStatementRequest { query, transaction_id } =
+        request.ok_or_else(|| build_request_error(&message.type_url))?;
+    let handle = build_handle(&query, transaction_id.as_deref())?;
+    let interrupt = create_interrupt(session);
     // The null type stands for any type: the client chooses each parameter's.
-    let parameter_count = handle.parse_statement(session).await?.count_parameters();
+    let parameter_count = handle.parse_statement(session, &interrupt).await?.count_parameters();
     let parameter_fields: Vec<_> =
         (1..=parameter_count).map(|number| Field::new(format!("${number}"), DataType::Null, true)).collect();
-    let schema = match handle.describe(session).await {
+    let schema = match handle.describe(session, &interrupt).await {
         // The statement may be valid only with the parameter types that the client will send.
         Err(error) if parameter_count > 0 && error.kind != ErrorKind::Cancelled => None,
         schema => schema?,
@@ -117,7 +130,7 @@ impl FlightService for FlightServer {
             let info = match find_statement(&command)? {
                 Some(handle) => handle.build_flight_info(&self.service, session).await?,
                 None => {
-                    let batch = build_metadata(&session.0, command).await?;
+                    let batch = create_interrupt(&session.0).run(build_metadata(&session.0, command)).await?;
                     build_inline_info(
                         &self.service,
                         RowStream::from_batches(batch.schema(), vec![batch]),
@@ -136,8 +149,10 @@ impl FlightService for FlightServer {
             let (session, _) = self.open_session(request.metadata()).await?;
             let command = decode_command(&request.get_ref().cmd)?;
             let schema = match find_statement(&command)? {
-                Some(handle) => handle.describe(&session).await?,
-                None => Some(build_metadata(&session, command).await?.schema()),
+                Some(handle) => handle.describe(&session, &create_interrupt(&session)).await?,
+                None => {
+                    Some(create_interrupt(&session).run(build_metadata(&session, command)).await?.schema())
+                }
             };
             Ok(SchemaResult { schema: encode_schema(schema.as_deref().unwrap_or(&Schema::empty()))? })
         })
@@ -154,9 +169,12 @@ impl FlightService for FlightServer {
             if handle.sql.is_empty() {
                 return Ok(Response::new(build_stream(handle.messages)));
             }
-            let rows = encode_rows(&self.service, handle.fetch_rows(session).await?);
+            let interrupt = create_interrupt(&session.0);
+            let rows = handle.fetch_rows(session, &interrupt).await?;
+            let guard = rows.begin_sending(&interrupt);
+            let rows = encode_rows(&self.service, rows);
             let mut response = Response::new(build_stream([]));
-            response.extensions_mut().insert(RowBody::new(rows));
+            response.extensions_mut().insert(RowBody::new(RowResponse { rows, guard, interrupt }));
             Ok(response)
         };
         reply.await.map_err(convert_error)

@@ -42,7 +42,7 @@ pub struct HandleParameter {
     text: Option<String>,
 }
 
-fn create_interrupt(session: &Session) -> Interrupt {
+pub fn create_interrupt(session: &Session) -> Interrupt {
     Interrupt::new(session.get_settings().get_statement_timeout())
 }
 
@@ -57,8 +57,8 @@ impl Handle {
     }
 
     /// The charge for the request also pays for the statement.
-    pub async fn parse_statement(&self, session: &Session) -> Result<Statement> {
-        let (statements, _) = create_interrupt(session).run(session.parse_statements(&self.sql)).await?;
+    pub async fn parse_statement(&self, session: &Session, interrupt: &Interrupt) -> Result<Statement> {
+        let (statements, _) = interrupt.run(session.parse_statements(&self.sql)).await?;
         let statements = <[_; 1]>::try_from(statements);
         let [statement] = statements.map_err(|_| error!(Syntax, "Flight SQL takes exactly one statement"))?;
         if matches!(
@@ -94,9 +94,9 @@ impl Handle {
     }
 
     /// Returns the columns of the statement's rows. Until they are bound, parameters have their inferred types.
-    pub async fn describe(&self, session: &Session) -> Result<Option<SchemaRef>> {
-        let (statement, mut parameters) = (self.parse_statement(session).await?, self.list_parameters());
-        let interrupt = create_interrupt(session);
+    pub async fn describe(&self, session: &Session, interrupt: &Interrupt) -> Result<Option<SchemaRef>> {
+        let (statement, mut parameters) =
+            (self.parse_statement(session, interrupt).await?, self.list_parameters());
         if parameters.is_empty() {
             let mut types = vec![Type::UNKNOWN; statement.count_parameters()];
             interrupt.run(session.infer_parameter_types(&statement, &mut types)).await?;
@@ -107,7 +107,8 @@ impl Handle {
 
     /// Returns the row count in the command tag, or -1.
     pub async fn run_update(&self, session: RequestSession) -> Result<i64> {
-        let Response::Done(tag) = self.execute(session).await?.0 else { return Ok(-1) };
+        let interrupt = create_interrupt(&session.0);
+        let Response::Done(tag) = self.execute(session, interrupt).await?.0 else { return Ok(-1) };
         Ok(tag.rsplit(' ').next().and_then(|word| word.parse().ok()).unwrap_or(-1))
     }
 
@@ -115,12 +116,13 @@ impl Handle {
     async fn execute(
         &self,
         (mut session, mut notices): RequestSession,
+        interrupt: Interrupt,
     ) -> Result<(Response, Option<QueryId>)> {
-        let (statement, parameters) = (self.parse_statement(&session).await?, self.list_parameters());
+        let (statement, parameters) =
+            (self.parse_statement(&session, &interrupt).await?, self.list_parameters());
         let abandoned = CancellationToken::new();
         let _guard = abandoned.clone().drop_guard();
         let execution = tokio::spawn(async move {
-            let interrupt = create_interrupt(&session);
             let observe_client = async {
                 abandoned.cancelled().await;
                 interrupt.trigger(error!(
@@ -147,7 +149,8 @@ impl Handle {
         mut session: RequestSession,
     ) -> Result<FlightInfo> {
         session.0.omits_saved_rows = true;
-        let (response, query_id) = self.execute(session).await?;
+        let interrupt = create_interrupt(&session.0);
+        let (response, query_id) = self.execute(session, interrupt).await?;
         let info = match (response, query_id) {
             (Response::Rows { rows, tag: None }, Some(query_id)) => build_ticket_info(
                 &rows.schema,
@@ -166,8 +169,8 @@ impl Handle {
         Ok(info?.with_app_metadata(query_id.map(|query_id| query_id.to_string()).unwrap_or_default()))
     }
 
-    pub async fn fetch_rows(&self, session: RequestSession) -> Result<RowStream> {
-        match self.execute(session).await?.0 {
+    pub async fn fetch_rows(&self, session: RequestSession, interrupt: &Interrupt) -> Result<RowStream> {
+        match self.execute(session, interrupt.clone()).await?.0 {
             Response::Rows { rows, .. } => Ok(rows),
             _ => bail!(InvalidArgument, "the ticket's statement returns no rows"),
         }

@@ -5,6 +5,7 @@ use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
@@ -13,14 +14,16 @@ use axum::middleware::Next;
 use axum::response::Response;
 use axum::serve::Listener;
 use bytes::Bytes;
-use futures::{Stream, StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use parking_lot::Mutex;
-use plimsoll_protocol::{Result, error};
+use plimsoll_protocol::{Result, bail, error};
+use plimsoll_session::{Interrupt, SendingGuard};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_util::task::task_tracker::TaskTrackerToken;
 use tonic::Status;
 use tonic::transport::server::Connected;
 
@@ -32,13 +35,35 @@ use crate::response_memory::charge_response;
 const REQUEST_COPY_COUNT: usize = 5;
 /// HTTP/2 holds about two pieces of a stream that its client does not read.
 const PIECE_BYTES: usize = 64 << 10;
+/// How long a shutdown waits for a client's next request: the `DoGet` of a ticket, or the closing of a statement.
+const NEXT_REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub struct RowResponse {
+    pub rows: EncodedRows,
+    pub guard: SendingGuard,
+    pub interrupt: Interrupt,
+}
+
+/// Counts a request toward the limit, and delays a shutdown until [`NEXT_REQUEST_TIMEOUT`] after its end.
+struct RequestPermit {
+    _permit: OwnedSemaphorePermit,
+    shutdown_token: Option<TaskTrackerToken>,
+}
+
+impl Drop for RequestPermit {
+    fn drop(&mut self) {
+        if let Some(token) = self.shutdown_token.take() {
+            tokio::spawn(tokio::time::sleep(NEXT_REQUEST_TIMEOUT).map(|()| drop(token)));
+        }
+    }
+}
 
 /// An extension of a response, which replaces its body. tonic would hold whole messages for a slow client.
 #[derive(Clone)]
-pub struct RowBody(Arc<Mutex<Option<EncodedRows>>>);
+pub struct RowBody(Arc<Mutex<Option<RowResponse>>>);
 
 impl RowBody {
-    pub fn new(rows: EncodedRows) -> Self {
+    pub fn new(rows: RowResponse) -> Self {
         Self(Arc::new(Mutex::new(Some(rows))))
     }
 }
@@ -55,6 +80,13 @@ async fn run_within_limits(server: &FlightServer, request: Request, next: Next) 
     let permit = server.request_permits.clone().try_acquire_owned().map_err(|_| {
         error!(TooManyConnections, "the concurrent Flight SQL requests exceed --max-connections")
     })?;
+    let shutdown_token = match request.uri().path().rsplit('/').next() {
+        _ if !server.requests.is_closed() => Some(server.requests.token()),
+        Some("DoGet") => Some(server.requests.token()),
+        Some("DoAction") => None,
+        _ => bail!(CannotConnectNow, "the coordinator is shutting down"),
+    };
+    let permit = RequestPermit { _permit: permit, shutdown_token };
     let (account, headers) = (server.service.create_account(), request.headers().clone());
     let charge = Arc::new(Mutex::new(account.create_charge()));
     let body_charge = charge.clone();
@@ -74,14 +106,19 @@ async fn run_within_limits(server: &FlightServer, request: Request, next: Next) 
     }
 }
 
-fn build_row_body(EncodedRows { schema_frame, delivery }: EncodedRows, permit: OwnedSemaphorePermit) -> Body {
-    let frames = stream::unfold(Some((delivery, permit)), async |state| {
-        let (mut delivery, permit) = state?;
-        let status = match delivery.read_bytes(PIECE_BYTES).await {
-            Ok(Some(piece)) => return Some((Frame::data(Bytes::from(piece)), Some((delivery, permit)))),
-            Ok(None) => Status::ok(""),
-            Err(error) => convert_error(error),
+fn build_row_body(RowResponse { rows, guard, interrupt }: RowResponse, permit: RequestPermit) -> Body {
+    let EncodedRows { schema_frame, delivery } = rows;
+    let frames = stream::unfold(Some((delivery, guard, interrupt, permit)), async |state| {
+        let (mut delivery, guard, interrupt, permit) = state?;
+        let outcome = match delivery.peek_interruptibly(&interrupt).await {
+            Ok(Some(bytes)) => {
+                let piece = Bytes::copy_from_slice(&bytes[..bytes.len().min(PIECE_BYTES)]);
+                delivery.consume_bytes(piece.len());
+                return Some((Frame::data(piece), Some((delivery, guard, interrupt, permit))));
+            }
+            end => guard.finish(end),
         };
+        let status = outcome.map_or_else(convert_error, |_| Status::ok(""));
         let mut trailers = HeaderMap::new();
         // A client treats trailers without a status as a failure.
         _ = status.add_header(&mut trailers);

@@ -32,6 +32,8 @@ pub(super) struct Connection {
     /// The unnamed statement and portal have empty names. Cursors are portals.
     pub statements: HashMap<String, PreparedStatement>,
     pub portals: HashMap<String, Portal>,
+    /// Covers all messages of the current statement, from its parsing to its last row.
+    pub interrupt: Interrupt,
     reported_settings: HashMap<&'static str, String>,
     phase: Phase,
 }
@@ -57,7 +59,7 @@ fn build_disconnection_error() -> Error {
 /// Drops `work` on an interrupt, or if the client disconnects.
 pub async fn run_while_connected<T>(
     reader: &mut Reader,
-    interrupt: Interrupt,
+    interrupt: &Interrupt,
     work: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     tokio::select! {
@@ -86,6 +88,7 @@ impl Connection {
             notices,
             statements,
             portals,
+            interrupt: Interrupt::default(),
             reported_settings,
             phase: Phase::Idle,
         }
@@ -100,12 +103,21 @@ impl Connection {
     async fn serve_requests(&mut self) -> Result<()> {
         self.send_ready().await?;
         loop {
-            let is_idle = self.phase == Phase::Idle && self.portals.is_empty();
+            let is_idle = self.phase == Phase::Idle
+                && self.portals.is_empty()
+                && self.session.get_transaction_status() == TransactionStatus::Idle;
+            let is_new_request = self.phase == Phase::Idle || !self.reader.has_buffered_message();
             let request = tokio::select! {
                 biased;
                 () = self.registration.server.draining.cancelled(), if is_idle => return Err(build_shutdown_error()),
+                () = self.registration.server.terminating.cancelled() => return Err(build_shutdown_error()),
                 request = self.reader.read_request() => request?,
             };
+            // As in PostgreSQL, a cancellation has no effect while the session waits for its client.
+            if is_new_request {
+                self.interrupt =
+                    self.registration.start_request(self.session.get_settings().get_statement_timeout());
+            }
             let request = match request {
                 Ok(request) => request,
                 Err(refused) => {
@@ -168,8 +180,7 @@ impl Connection {
     }
 
     pub async fn parse_statements(&mut self, sql: &str) -> Result<(Vec<Statement>, Charge)> {
-        let interrupt = self.start_statement();
-        run_while_connected(&mut self.reader, interrupt, self.session.parse_statements(sql)).await
+        run_while_connected(&mut self.reader, &self.interrupt, self.session.parse_statements(sql)).await
     }
 
     async fn run_simple_query(&mut self, sql: &str) -> Result<()> {
@@ -190,10 +201,6 @@ impl Connection {
         }
         self.portals.remove("");
         Ok(())
-    }
-
-    pub fn start_statement(&self) -> Interrupt {
-        self.registration.start_statement(self.session.get_settings().get_statement_timeout())
     }
 
     /// Runs a statement, while forwarding its notices and watching for the client's disconnection.
@@ -235,7 +242,7 @@ impl Connection {
     }
 
     async fn send_ready(&mut self) -> Result<()> {
-        match self.session.end_implicit_transaction().await {
+        match self.session.end_implicit_transaction(&self.interrupt).await {
             Err(error) if !is_fatal(&error) => self.writer.queue_error("ERROR", &error)?,
             outcome => outcome?,
         }

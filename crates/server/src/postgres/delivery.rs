@@ -146,10 +146,7 @@ impl Connection {
     /// Returns the count of rows sent.
     async fn send_delivery(&mut self, mut delivery: Delivery, interrupt: &Interrupt) -> Result<u64> {
         loop {
-            let next = match delivery.is_at_row_boundary() {
-                true => interrupt.run(delivery.peek_bytes()).await,
-                false => delivery.peek_bytes().await,
-            };
+            let next = delivery.peek_interruptibly(interrupt).await;
             if let Err(error) = &next
                 && !delivery.is_at_row_boundary()
             {

@@ -122,9 +122,8 @@ impl Connection {
 
     async fn infer_parameter_types(&mut self, prepared: &mut PreparedStatement) -> Result<()> {
         let Some(statement) = &prepared.statement else { return Ok(()) };
-        let interrupt = self.start_statement();
         let inference = self.session.infer_parameter_types(statement, &mut prepared.parameter_types);
-        run_while_connected(&mut self.reader, interrupt, inference).await
+        run_while_connected(&mut self.reader, &self.interrupt, inference).await
     }
 
     async fn describe_prepared_statement(&mut self, name: String) -> Result<()> {

@@ -18,7 +18,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use plimsoll_protocol::{Error, Result, error};
-use plimsoll_session::{Interrupt, Service};
+use plimsoll_session::{Identity, Interrupt, Service};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
@@ -36,8 +36,8 @@ const FINAL_MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
 /// What other connections need to cancel a session's statement.
 struct Backend {
     secret: i32,
-    user_name: String,
-    /// That of the latest statement.
+    identity: Identity,
+    /// That of the latest request.
     interrupt: Interrupt,
 }
 
@@ -49,6 +49,8 @@ pub struct PostgresServer {
     /// By the process id that the client was told, which is random.
     backends: Mutex<HashMap<i32, Backend>>,
     draining: CancellationToken,
+    /// Fires when the timeout of the drain has passed.
+    terminating: CancellationToken,
     tasks: TaskTracker,
 }
 
@@ -60,7 +62,7 @@ struct Registration {
 }
 
 impl Registration {
-    fn start_statement(&self, timeout: Option<Duration>) -> Interrupt {
+    fn start_request(&self, timeout: Option<Duration>) -> Interrupt {
         let interrupt = Interrupt::new(timeout);
         self.server
             .backends
@@ -95,6 +97,7 @@ impl PostgresServer {
             limits,
             backends: Mutex::default(),
             draining: CancellationToken::new(),
+            terminating: CancellationToken::new(),
             tasks: TaskTracker::new(),
         }
     }
@@ -115,11 +118,12 @@ impl PostgresServer {
         }
     }
 
-    /// Closes each connection when it is idle, and interrupts the statements that outlast `timeout`.
+    /// Closes each connection when it is idle outside a transaction, and interrupts the statements that outlast `timeout`.
     pub async fn drain(&self, timeout: Duration) {
         self.draining.cancel();
         self.tasks.close();
         if tokio::time::timeout(timeout, self.tasks.wait()).await.is_err() {
+            self.terminating.cancel();
             self.backends
                 .lock()
                 .values()
@@ -128,7 +132,7 @@ impl PostgresServer {
         }
     }
 
-    fn register_session(self: &Arc<Self>, user_name: &str) -> Result<Registration> {
+    fn register_session(self: &Arc<Self>, identity: &Identity) -> Result<Registration> {
         let mut backends = self.backends.lock();
         if backends.len() >= self.limits.session_count {
             return Err(self.limits.build_session_error());
@@ -139,7 +143,7 @@ impl PostgresServer {
         }
         backends.insert(
             backend_pid,
-            Backend { secret, user_name: user_name.into(), interrupt: Interrupt::default() },
+            Backend { secret, identity: identity.clone(), interrupt: Interrupt::default() },
         );
         Ok(Registration { server: self.clone(), backend_pid, secret })
     }

@@ -114,9 +114,12 @@ impl Connection {
                 Ok(Some(build_boolean_row(function_name, false)?.schema))
             }
             _ => {
-                let interrupt = self.start_statement();
-                run_while_connected(&mut self.reader, interrupt, self.session.describe(statement, parameters))
-                    .await
+                run_while_connected(
+                    &mut self.reader,
+                    &self.interrupt,
+                    self.session.describe(statement, parameters),
+                )
+                .await
             }
         }
     }
@@ -141,7 +144,18 @@ impl Connection {
         row_limit: Option<u64>,
         description: Description,
     ) -> Result<()> {
-        let (mut portal, interrupt) = (self.take_portal(name)?, self.start_statement());
+        self.run_portal(name, row_limit, description).await?;
+        self.interrupt = self.interrupt.derive_next(self.session.get_settings().get_statement_timeout());
+        Ok(())
+    }
+
+    async fn run_portal(
+        &mut self,
+        name: &str,
+        row_limit: Option<u64>,
+        description: Description,
+    ) -> Result<()> {
+        let (mut portal, interrupt) = (self.take_portal(name)?, self.interrupt.clone());
         let response = match portal.state {
             PortalState::Open { rows, tag } => {
                 self.session.refresh_identity()?;
@@ -154,8 +168,9 @@ impl Connection {
             PortalState::Bound { statement: Some(statement), parameters } => match &statement.command {
                 &Command::CancelBackend { function_name, backend_pid } => {
                     let (identity, server) = (self.session.refresh_identity()?, &self.registration.server);
-                    let is_cancelled = server
-                        .cancel_statement(backend_pid, |backend| identity.may_access(&backend.user_name));
+                    let is_cancelled = server.cancel_statement(backend_pid, |backend| {
+                        identity.may_access_session(&backend.identity)
+                    });
                     Response::Rows { rows: build_boolean_row(function_name, is_cancelled)?, tag: None }
                 }
                 Command::Connection(command) => {
@@ -185,13 +200,18 @@ impl Connection {
             }
             Response::Copy { rows, format } => {
                 self.queue_description(description, None, &[])?;
-                let row_count = self.send_copy(rows, format, &interrupt).await?;
+                let guard = rows.begin_sending(&interrupt);
+                let row_count = guard.finish(self.send_copy(rows, format, &interrupt).await)?;
                 return self.queue_tag(format!("COPY {row_count}"));
             }
         };
-        portal.described_columns.record_or_verify(description, Some(&rows.schema))?;
-        self.queue_description(description, Some(&rows.schema), &portal.format_codes)?;
-        let row_count = self.send_rows(&mut rows, row_limit, &portal.format_codes, &interrupt).await?;
+        let guard = rows.begin_sending(&interrupt);
+        let sending = async {
+            portal.described_columns.record_or_verify(description, Some(&rows.schema))?;
+            self.queue_description(description, Some(&rows.schema), &portal.format_codes)?;
+            self.send_rows(&mut rows, row_limit, &portal.format_codes, &interrupt).await
+        };
+        let row_count = guard.finish(sending.await)?;
         self.portals.insert(name.into(), Portal { state: PortalState::Open { rows, tag }, ..portal });
         match tag {
             _ if Some(row_count) == row_limit => self.writer.queue_message(PortalSuspended::new()),
@@ -227,8 +247,9 @@ impl Connection {
                 else {
                     bail!(Internal, "the cursor's statement returned no rows");
                 };
-                let portal =
-                    self.create_portal(name, PortalState::Open { rows, tag }, vec![i16::from(*is_binary)])?;
+                let guard = rows.begin_sending(interrupt);
+                let state = PortalState::Open { rows, tag };
+                let portal = guard.finish(self.create_portal(name, state, vec![i16::from(*is_binary)]))?;
                 self.portals.insert(name.clone(), Portal { is_held: *is_held, ..portal });
                 "DECLARE CURSOR"
             }
@@ -270,7 +291,8 @@ impl Connection {
             let skipped_rows = rows.take_rows(row_limit);
             format!("MOVE {}", skipped_rows.end - skipped_rows.start)
         } else {
-            format!("FETCH {}", self.send_rows(rows, row_limit, codes, interrupt).await?)
+            let guard = rows.begin_sending(interrupt);
+            format!("FETCH {}", guard.finish(self.send_rows(rows, row_limit, codes, interrupt).await)?)
         };
         self.portals.insert(name.into(), cursor);
         Ok(tag)

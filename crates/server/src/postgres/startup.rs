@@ -97,7 +97,7 @@ impl Handshake<'_> {
             bail!(CannotConnectNow, "the coordinator is shutting down");
         }
         let settings = build_settings(self.server.service.get_user_priority(user_name), &startup.parameters)?;
-        let registration = self.server.register_session(user_name)?;
+        let registration = self.server.register_session(&identity)?;
         self.writer.queue_message(Authentication::Ok)?;
         let is_superuser = if identity.role == Role::Administrator { "on" } else { "off" };
         for (name, value) in [("is_superuser", is_superuser), ("session_authorization", user_name)] {

@@ -109,6 +109,10 @@ impl Reader {
         }
     }
 
+    pub fn has_buffered_message(&self) -> bool {
+        self.skipped_bytes == 0 && matches!(self.find_frame(), Ok(Some(_)))
+    }
+
     /// Returns whether an `Execute` of `portal_name` has arrived as the next message.
     pub fn is_execute_next(&self, portal_name: &str) -> bool {
         let Ok(Some(frame_bytes)) = self.find_frame() else { return false };

@@ -91,7 +91,7 @@ async fn publish_parts(
     target: ResultTarget,
     parts: Vec<ResultPart>,
 ) -> Result<Arc<Manifest>> {
-    store.publish(attempt_id, "analyst", &build_spec(target), build_schema(), parts).await
+    store.publish(attempt_id, ("analyst", 0), &build_spec(target), build_schema(), parts).await
 }
 
 /// Returns the ids, after checking each row's label.

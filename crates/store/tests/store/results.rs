@@ -92,7 +92,7 @@ async fn the_quota_counts_the_parts_of_other_partitions() {
     assert_eq!(writer.finish().unwrap_err().kind, ErrorKind::QuotaExceeded);
 
     let spec = ResultSpec { quota_bytes: 1 << 20, ..spec };
-    let publication = store.publish(attempt_id, "analyst", &spec, build_schema(), other_parts).await;
+    let publication = store.publish(attempt_id, ("analyst", 0), &spec, build_schema(), other_parts).await;
     assert_eq!(publication.unwrap_err().kind, ErrorKind::QuotaExceeded);
 }
 

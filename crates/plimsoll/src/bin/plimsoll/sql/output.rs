@@ -1,8 +1,9 @@
 //! Writes results, whose values arrive in PostgreSQL's text format, as a table, CSV, JSON or Parquet.
 
+use std::collections::HashSet;
 use std::io::Write;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tokio_postgres::Column;
 use tokio_postgres::types::Type;
 
@@ -38,6 +39,15 @@ pub fn create_writer(format: Format, max_rows: usize, output: Output<'_>) -> Box
         Format::Csv => Box::new(CsvWriter { output }),
         Format::Json => Box::new(JsonWriter { output, names: Vec::new(), types: Vec::new() }),
         Format::Parquet => Box::new(ParquetWriter::new(output)),
+    }
+}
+
+/// Readers of JSON and Parquet find a value by its name.
+pub fn check_distinct_names(names: &[&str]) -> Result<()> {
+    let mut distinct_names = HashSet::new();
+    match names.iter().find(|&name| !distinct_names.insert(name)) {
+        Some(name) => bail!("column \"{name}\" occurs more than once; give it an alias (SQLSTATE 42701)"),
+        None => Ok(()),
     }
 }
 
@@ -130,6 +140,7 @@ impl ResultWriter for JsonWriter<'_> {
     }
 
     fn write_header(&mut self, names: &[&str]) -> Result<()> {
+        check_distinct_names(names)?;
         self.names = names.iter().map(serde_json::to_string).collect::<Result<_, _>>()?;
         Ok(())
     }

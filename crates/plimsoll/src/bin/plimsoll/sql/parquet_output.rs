@@ -12,7 +12,7 @@ use parquet::file::properties::WriterProperties;
 use tokio_postgres::Column;
 use tokio_postgres::types::Type;
 
-use super::output::{Output, ResultWriter};
+use super::output::{Output, ResultWriter, check_distinct_names};
 
 const BATCH_ROWS: usize = 8_192;
 
@@ -84,6 +84,7 @@ impl ResultWriter for ParquetWriter<'_> {
     }
 
     fn write_header(&mut self, names: &[&str]) -> Result<()> {
+        check_distinct_names(names)?;
         let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
         let output = self.output.take().context("a Parquet file holds only one result")?;
         self.writer = Some(ArrowWriter::try_new(output, self.schema.clone(), Some(properties))?);
