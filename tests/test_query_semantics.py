@@ -89,6 +89,7 @@ QUERIES = {
         "SELECT INTERVAL '2 days 12' HOUR, INTERVAL '1-6 15' DAY, INTERVAL '1 year 3' MONTH",
         "SELECT INTERVAL '1 12' DAY TO HOUR, INTERVAL '-1 -2' HOUR, INTERVAL '1-6' YEAR TO MONTH",
         "SELECT INTERVAL '1 day 90.5' MINUTE, INTERVAL '@ 5' DAY, INTERVAL 'P1DT2H' DAY",
+        "SELECT INTERVAL E'3' DAY, INTERVAL $$3$$ DAY",
     ],
     "syntax": [
         "SELECT (id + 1)::text, count(*) FROM items GROUP BY ROLLUP ((id + 1)::text)",
@@ -104,6 +105,10 @@ QUERIES = {
         "SELECT (instant, instant + '1 hour') OVERLAPS ('2025-11-02 03:00', '2025-11-03') FROM items",
         "SELECT id::bigint & '5000000001', gcd(id::bigint, '5000000000') FROM items",
         "SELECT DISTINCT top, top - 1 FROM items t (top)",
+        "SELECT interval - 1, trim, exists FROM items start (interval, trim, exists) ORDER BY interval DESC",
+        "SELECT id</*c*/2, id-/*c*/2 FROM items sample",
+        "SELECT mode() WITHIN GROUP (ORDER BY 1), (array_agg(1))[1] FROM items",
+        "SELECT width_bucket(0.3, '0.1', '1.1', 10), width_bucket(0.57, '0', '1', 100)",
         "SELECT NOT EXISTS (SELECT 1 WHERE false) IS NULL",
     ],
 }
@@ -202,7 +207,7 @@ def test_extension_follows_duckdb(connection, sql, expected):
         ("SELECT lag(DISTINCT kind) OVER () FROM items", "0A000"),
         ("SELECT generate_series(1, 3) FILTER (WHERE false)", "42883"),
         ("SELECT INTERVAL(0) '1.6 seconds'", "0A000"),
-        ("SELECT INTERVAL DAY '1'", "0A000"),
+        ("SELECT INTERVAL DAY '1'", "42601"),
         ("SELECT INTERVAL '36 hours' days", "0A000"),
         (
             f"SELECT (SELECT count(*) FROM items a WHERE ({SAMPLE} SELECT count(*) FROM c, c d) > o.id"

@@ -39,7 +39,7 @@ STATEMENTS = [
 DIFFERENT_CALLS = re.compile(
     r"\^ NULL::numeric|numeric\(16,3\) \^|log\(.*, |(gcd|lcm)\(.*numeric|char\(2\)|date\(\$1\)"
     r"|substr\(NULL::bytea|date_trunc\(\$1, NULL::time\)|= ANY \(ARRAY\[\$1, NULL"
-    r"|\$1 BETWEEN SYMMETRIC NULL::real AND \$2|width_bucket\(.*numeric"
+    r"|\$1 BETWEEN SYMMETRIC NULL::real AND \$2"
 )
 
 

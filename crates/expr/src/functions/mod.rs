@@ -300,7 +300,13 @@ pub(crate) fn select_overload(
             .zip(argument_types)
             .map(|(parameter, argument)| parameter.match_argument(argument));
         let (types, costs): (Vec<_>, Vec<_>) = matches.collect::<Option<_>>()?;
-        Some((overload, types, costs.iter().sum::<usize>()))
+        // As in PostgreSQL, the untyped arguments only choose among the best matches of the others.
+        let typed_costs = costs.iter().zip(argument_types).filter(|(_, argument)| !argument.is_null());
+        Some((
+            overload,
+            types,
+            (typed_costs.map(|(cost, _)| cost).sum::<usize>(), costs.iter().sum::<usize>()),
+        ))
     };
     let best =
         OVERLOADS.get(name).into_iter().flatten().filter_map(match_overload).min_by_key(|(_, _, cost)| *cost);

@@ -3,7 +3,7 @@
 use std::any::TypeId;
 use std::cell::Cell;
 
-use datafusion::sql::sqlparser::ast::{BinaryOperator, DataType, Expr, TypedString, UnaryOperator};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, TypedString, UnaryOperator};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword::{
     self, BETWEEN, BOTH, DISTINCT, ESCAPE, EXISTS, FROM, IN, INTERVAL, IS, LEADING, NOT, SYMMETRIC, TRAILING,
@@ -62,7 +62,7 @@ impl SqlDialect {
                     operand => negate_if(true, operand),
                 });
             }
-            [TRIM, _, side @ (LEADING | TRAILING | BOTH), FROM] => {
+            [TRIM, Keyword::NoKeyword, side @ (LEADING | TRAILING | BOTH), FROM] => {
                 (0..4).for_each(|_| parser.advance_token());
                 let arguments = parser.parse_comma_separated(Parser::parse_expr)?;
                 parser.expect_token(&Token::RParen)?;
@@ -73,18 +73,27 @@ impl SqlDialect {
                 };
                 return Ok(build_call(name, arguments));
             }
-            // sqlparser drops a precision or a field before the value, as in `INTERVAL(0) '1.6 s'`.
-            [INTERVAL, ..] => {
-                let has_modifier =
-                    |data_type: &DataType| *data_type != DataType::Interval { fields: None, precision: None };
-                let parse_modified_type = |parser: &mut Parser| match parser.parse_data_type()? {
-                    data_type if has_modifier(&data_type) => Ok(data_type),
-                    _ => parser.expected_ref("a precision", parser.peek_token_ref()),
-                };
-                if let Some(data_type) = parser.maybe_parse(parse_modified_type)? {
-                    let value = parser.parse_value()?;
-                    return Ok(Expr::TypedString(TypedString { data_type, value, uses_odbc_syntax: false }));
-                }
+            // sqlparser drops the precision in `INTERVAL(0) '1.6 s'`.
+            [INTERVAL, ..]
+                if matches!(
+                    [1, 2, 3].map(|index| &parser.peek_nth_token_ref(index).token),
+                    [Token::LParen, Token::Number(..), Token::RParen]
+                ) && !matches!(parser.peek_nth_token_ref(4).token, Token::Word(_)) =>
+            {
+                let (data_type, value) = (parser.parse_data_type()?, parser.parse_value()?);
+                return Ok(Expr::TypedString(TypedString { data_type, value, uses_odbc_syntax: false }));
+            }
+            // sqlparser would take whatever follows a column of one of these names for its operand.
+            [INTERVAL, ..]
+                if matches!(
+                    parser.peek_nth_token_ref(1).token,
+                    Token::Word(_) | Token::Plus | Token::Minus
+                ) =>
+            {
+                return parser.parse_identifier().map(Expr::Identifier);
+            }
+            [EXISTS | TRIM, ..] if parser.peek_nth_token_ref(1).token != Token::LParen => {
+                return parser.parse_identifier().map(Expr::Identifier);
             }
             _ => {}
         }
@@ -165,9 +174,16 @@ impl Dialect for SqlDialect {
         supports_unicode_string_literal() -> bool,
     }
 
-    /// A sign after an operator belongs to the operand, as in `x<>-1`.
+    /// A sign after an operator belongs to the operand, as in `x<>-1`, and a slash to a comment.
     fn is_custom_operator_part(&self, character: char) -> bool {
-        !matches!(character, '+' | '-') && PostgreSqlDialect {}.is_custom_operator_part(character)
+        !matches!(character, '+' | '-' | '/') && PostgreSqlDialect {}.is_custom_operator_part(character)
+    }
+
+    /// sqlparser reserves these words for clauses of other dialects.
+    fn is_table_alias(&self, keyword: &Keyword, parser: &mut Parser) -> bool {
+        use Keyword::{FORMAT, OPEN, OUTPUT, SAMPLE, SETTINGS, START};
+        matches!(keyword, FORMAT | OPEN | OUTPUT | SAMPLE | SETTINGS | START)
+            || PostgreSqlDialect {}.is_table_alias(keyword, parser)
     }
 
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {

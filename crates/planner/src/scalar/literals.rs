@@ -133,8 +133,19 @@ pub fn is_integer_literal(expr: &Expr) -> bool {
 /// Types the literal whose type an aggregate or window function returns, and those in its ORDER BY, which
 /// are not positions.
 pub(super) fn type_aggregate_literals(name: &str, function: &mut Function) {
-    const NAMES: &[&str] =
-        &["sum", "min", "max", "any_value", "lag", "lead", "first_value", "last_value", "nth_value"];
+    const NAMES: &[&str] = &[
+        "array_agg",
+        "sum",
+        "min",
+        "max",
+        "any_value",
+        "lag",
+        "lead",
+        "first_value",
+        "last_value",
+        "nth_value",
+    ];
+    function.within_group.iter_mut().for_each(|key| type_integer(&mut key.expr));
     let FunctionArguments::List(list) = &mut function.args else { return };
     if let (true, Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(value)))) =
         (NAMES.contains(&name), list.args.first_mut())
