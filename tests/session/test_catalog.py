@@ -170,8 +170,11 @@ def test_copy_is_atomic_and_never_overwrites(cluster, connection, store):
     assert connection.execute(sql).rowcount == 300_000
     content = store.read_object("exports/out/all.parquet")
     assert pq.read_table(io.BytesIO(content))["value"].to_pylist() == list(range(300_000))
-    with raises_sqlstate("58P02"):
-        connection.execute("COPY shipments TO 'out/all.parquet'")
+    for name in ["out/all.parquet", "out"]:
+        with raises_sqlstate("58P02"):
+            connection.execute(f"COPY shipments TO '{name}'")
+    with raises_sqlstate("58P02" if "://" in store.url else "58030"):
+        connection.execute("COPY shipments TO 'out/all.parquet/below.parquet'")
     with raises_sqlstate("22012"):
         connection.execute("COPY (SELECT 1 / (value - 299999) FROM numbers) TO 'out/failed.csv'")
 
@@ -188,7 +191,8 @@ def test_copy_is_atomic_and_never_overwrites(cluster, connection, store):
         [winner] = [index for index in executor.map(try_copy, range(8)) if index is not None]
     assert store.read_object("exports/out/race.csv") == f"writer\n{winner}\n".encode()
     assert store.read_object("exports/out/all.parquet") == content
-    assert store.list_keys("exports") == ["exports/out/all.parquet", "exports/out/race.csv"]
+    expected_keys = ["exports/out/all.parquet", "exports/out/race.csv"]
+    wait_until(lambda: store.list_keys("exports") == expected_keys, "the staging files are deleted")
 
 
 @pytest.mark.parametrize("fault", ["deleted", "all deleted", "emptied", "truncated", "added", "nested"])

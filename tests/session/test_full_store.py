@@ -1,29 +1,40 @@
-"""A full store frees its own space. The store, or MinIO's disk, is a small tmpfs."""
+"""A full store frees its own space, and a hung file system fails an export."""
 
 import ctypes
+import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
 import psycopg
 import pytest
 
+from harness.cluster import Cluster, ClusterConfig
 from harness.minio import Minio
 from harness.process import run_command, wait_until
-from harness.session import Store
+from harness.session import Store, raises_sqlstate
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
 
 CLONE_NEWNS = 0x20000
 LARGE_SQL = "SELECT md5(value || '-' || n) FROM numbers, generate_series(1, {}) n"
 
 
 @pytest.fixture
-def disk(tmp_path):
-    """A file system of 64 MiB, which only this thread and its children see."""
+def mount_point(tmp_path):
+    """Only this thread and its children see what is mounted here."""
     assert ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0
     run_command("mount", "--make-rprivate", "/")
     (directory := tmp_path / "objects").mkdir()
-    run_command("mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", directory)
     yield directory
     run_command("umount", "--lazy", directory)
+
+
+@pytest.fixture
+def disk(mount_point):
+    """It holds the store, or MinIO's objects."""
+    run_command("mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", mount_point)
+    return mount_point
 
 
 @pytest.fixture
@@ -78,8 +89,29 @@ def test_table_of_a_lost_coordinator_is_collected(cluster, store, disk):
     wait_until_usable(cluster, disk, 10 << 20)
 
 
+@pytest.mark.parametrize("store", ["directory", "s3"], indirect=True)
 def test_table_is_dropped(cluster, disk):
     cluster.execute(f"CREATE TABLE large AS {LARGE_SQL.format(2)}")
     restart_on_full_disk(cluster, disk)
     cluster.execute("DROP TABLE large")
     wait_until_usable(cluster, disk, 10 << 20)
+
+
+def test_export_to_a_hung_file_system_ends(data, mount_point, tmp_path):
+    run_command("truncate", "--size=64M", image := tmp_path / "disk.image")
+    run_command("mkfs.ext4", "-q", image)
+    run_command("mount", "-o", "loop", image, mount_point)
+    config = ClusterConfig(data=data, coordinator_arguments=[f"--export-location={mount_point}"])
+    with Cluster(config, tmp_path) as cluster, ThreadPoolExecutor() as executor:
+        run_command("fsfreeze", "--freeze", mount_point)
+        try:
+            futures = {
+                sqlstate: executor.submit(cluster.execute, f"{setting} COPY numbers TO '{sqlstate}.csv'")
+                for sqlstate, setting in [("57014", "SET statement_timeout = '5s';"), ("58030", "")]
+            }
+            for (sqlstate, future), timeout_seconds in zip(futures.items(), [20, 60], strict=True):
+                with raises_sqlstate(sqlstate):
+                    future.result(timeout_seconds)
+        finally:
+            run_command("fsfreeze", "--unfreeze", mount_point)
+        assert list(mount_point.glob("*.csv")) == []

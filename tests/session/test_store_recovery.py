@@ -1,6 +1,7 @@
 """Lost catalog versions, backups, contended commits, and the history of a lost coordinator."""
 
 import re
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -12,8 +13,8 @@ import pytest
 
 from harness.cluster import Cluster, ClusterConfig, Coordinator
 from harness.process import REPOSITORY_ROOT, wait_until
-from harness.proxy import Proxy
-from harness.session import Store, raises_sqlstate, run_in_background
+from harness.proxy import Proxy, start_thread
+from harness.session import ENDLESS_QUERY, Store, raises_sqlstate, run_in_background, watch_query_ids
 
 
 def list_documented_names():
@@ -209,3 +210,102 @@ def test_history_of_a_killed_coordinator_has_the_real_outcome(data, tmp_path, sq
         )
         has_effect = is_confirmed or "exports/long.csv" in store.list_keys("exports")
         assert survivor.fetch_value(state_sql) == ("finished" if has_effect else "failed")
+
+
+@pytest.mark.parametrize("prefix", ["", "CREATE TABLE created AS "])
+def test_queued_query_outlasts_a_pause_of_its_coordinator(data, tmp_path, prefix):
+    store = Store.create(tmp_path / "store", None)
+    arguments = ["--orphan-timeout=3s", "--max-running-queries-per-user=1"]
+    config = ClusterConfig(data=data, worker_count=1, coordinator_arguments=arguments)
+    with Cluster(config, tmp_path, 2) as cluster, cluster.connect() as first, cluster.connect() as second:
+        paused, other = cluster.coordinators
+        with run_in_background(first, ENDLESS_QUERY) as (running_id, _):
+            wait_until(lambda: store.is_claimed('"attempt_count":1'), "the first query runs")
+            with run_in_background(second, prefix + "SELECT max(value) FROM numbers") as (query_id, future):
+                state_sql = f"SELECT state FROM system.queries WHERE query_id = '{query_id}'"
+                wait_until(lambda: paused.fetch_rows(state_sql) == [("queued",)], "the second is queued")
+                wait_until(lambda: store.is_claimed(query_id), "it is listed as live")
+                paused.pause()
+                wait_until(lambda: other.fetch_rows(state_sql) == [("failed",)], "it is reported as lost")
+                store.wait_for_collection(other)
+                paused.resume()
+                wait_until(lambda: not other.fetch_rows(state_sql), "the report is withdrawn")
+                paused.execute(f"CANCEL QUERY '{running_id}'")
+                assert future.result().statusmessage == "SELECT 1"
+
+
+def test_query_result_tells_whether_a_table_was_committed(cluster):
+    with cluster.connect() as connection:
+        query_ids = watch_query_ids(connection)
+        for ending, sqlstate in [("ROLLBACK", "42704"), ("COMMIT", "22023")]:
+            connection.execute(f"BEGIN; CREATE TABLE in_doubt AS SELECT 1 AS one; {ending}")
+            with raises_sqlstate(sqlstate):
+                cluster.execute(f"SELECT * FROM query_result('{query_ids.get_nowait()}')")
+
+
+def test_running_coordinator_does_not_fork_a_catalog_that_is_being_restored(data, tmp_path):
+    source, store = (Store.create(tmp_path / name, None) for name in ["source", "store"])
+    with start_on_store(source, tmp_path, worker_count=1) as cluster:
+        cluster.execute("CREATE TABLE saved AS SELECT 1 AS one")
+    config = ClusterConfig(worker_count=1, coordinator_arguments=["--orphan-timeout=3s"])
+    with Cluster(config, tmp_path) as cluster:
+        pending_key = list_versions(source)[0]
+        store.write_object(f"{pending_key}#1", source.read_object(pending_key))
+        store.filesystem.move(f"{pending_key}#1", pending_key)
+        # Unclaimed parts go after one orphan timeout, which is when the pending table would end.
+        for query_id in ["1" * 32, "2" * 32]:
+            store.write_object(f"results/{query_id}.1/part", b"")
+            wait_until(lambda: not store.list_keys("results"), "an orphan timeout has passed")
+        assert list_versions(store) == [pending_key]
+        copy_objects(source, store, ["tables", "catalog"])
+        assert wait_until(lambda: count_rows(cluster, "saved"), "the table is restored") == 1
+
+
+def test_late_write_of_an_idle_coordinators_activity_is_removed(data, tmp_path):
+    store = Store.create(tmp_path / "store", None)
+    config = ClusterConfig(data=data, worker_count=1, coordinator_arguments=["--orphan-timeout=10s"])
+    with Cluster(config, tmp_path) as cluster, cluster.connect() as connection:
+        with run_in_background(connection, ENDLESS_QUERY) as (query_id, _):
+            wait_until(lambda: store.is_claimed(query_id), "the query is listed as live")
+            key = store.list_keys("activity")[0].partition("#")[0]
+            content = store.read_object(key)
+        wait_until(lambda: not store.is_claimed(query_id), "the coordinator is idle")
+        store.write_object(key, content)
+        wait_until(lambda: not store.is_claimed(query_id), "the late write is removed")
+        cluster.coordinators[0].stop()
+        restarted = cluster.add_coordinator()
+        assert restarted.fetch_rows("SELECT state FROM system.queries") == [("cancelled",)]
+
+
+class CuttingProxy(Proxy):
+    """Closes the connection before the end of the next response that contains `pattern`."""
+
+    pattern = None
+
+    def serve_connection(self, client):
+        with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
+
+            def forward_requests():
+                with suppress(OSError):
+                    while content := client.recv(1 << 16):
+                        target.sendall(content)
+
+            start_thread(forward_requests)
+            while content := target.recv(1 << 16):
+                if self.pattern and self.pattern in content:
+                    self.pattern = None
+                    client.sendall(content[:-20])
+                    break
+                client.sendall(content)
+            client.shutdown(socket.SHUT_RDWR)
+
+
+def test_response_that_is_cut_short_is_retried(minio, tmp_path):
+    with CuttingProxy(minio.port) as proxy:
+        environment = {**minio.client_environment, "AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
+        config = ClusterConfig(store=minio.get_url(tmp_path.name), environment=environment, worker_count=1)
+        with Cluster(config, tmp_path) as cluster:
+            for index, pattern in enumerate([b"<Code>NoSuchKey", b"<InitiateMultipartUploadResult"]):
+                proxy.pattern = pattern
+                cluster.execute(f"COPY (SELECT 1) TO '{index}.csv'")
+                assert proxy.pattern is None

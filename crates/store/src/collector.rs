@@ -28,6 +28,10 @@ use crate::{Catalog, Change, Definition, Outcome, QueryRecord, Store};
 const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 /// An orphan timeout takes at least this many passes, so that one pass that the store delays cannot end it.
 const MIN_ORPHAN_PASS_COUNT: u32 = 4;
+/// A pending table without files takes no space, and its query may only be queued on a paused coordinator. The catalog
+/// may also be half restored, and a commit would fork it.
+const EMPTY_TABLE_TIMEOUT: Duration = Duration::from_secs(3600);
+const MAX_RESUMABLE_COUNT: usize = 1000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Retention {
@@ -50,6 +54,9 @@ pub struct Collector {
     expired: HashMap<AttemptId, Instant>,
     next_expiry: Instant,
     was_unwritable: bool,
+    /// The queries that were reported as lost before they had started, the oldest first.
+    resumable_ids: Vec<String>,
+    resumed_ids: Vec<String>,
 }
 
 /// What one pass knows.
@@ -79,6 +86,8 @@ impl Collector {
             expired: HashMap::new(),
             next_expiry: Instant::now(),
             was_unwritable: false,
+            resumable_ids: Vec::new(),
+            resumed_ids: Vec::new(),
         }
     }
 
@@ -93,6 +102,11 @@ impl Collector {
         };
         // While the store is unavailable no coordinator can renew its claims, so the timeouts start again.
         self.run_pass(pass).await.inspect_err(|_| self.candidate_ages.clear())
+    }
+
+    /// Returns the queries that were reported as lost, but whose coordinator has since resumed them.
+    pub fn take_resumed_query_ids(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.resumed_ids)
     }
 
     async fn run_pass(&mut self, mut pass: Pass) -> Result<Vec<QueryRecord>> {
@@ -176,6 +190,9 @@ impl Collector {
             let Some(activity) = activity else { continue };
             let mut queries = activity.get_live_queries().to_vec();
             if !self.is_abandoned(pass, format!("{key}@{}", activity.nonce)) {
+                let is_listed =
+                    |query_id: &mut String| queries.iter().any(|query| query.query_id == *query_id);
+                self.resumed_ids.extend(self.resumable_ids.extract_if(.., is_listed));
                 pass.live_query_ids.extend(queries.into_iter().map(|query| query.query_id));
                 pass.claimed_query_ids.extend(activity.claimed_query_ids);
                 continue;
@@ -183,23 +200,39 @@ impl Collector {
             queries.retain(|query| !pass.live_query_ids.contains(&query.query_id));
             for query in &mut queries {
                 let is_writing = activity.writing_query_ids.contains(&query.query_id);
-                query.error = self.end_lost_query(&query.query_id, is_writing).await?;
+                query.error = self.end_lost_query(query, is_writing).await?;
             }
             if let Err(error) = self.store.append_history(&queries).await {
                 tracing::warn!("cannot record the queries of a lost coordinator: {error}");
                 continue;
             }
             self.store.delete_object(key).await?;
+            let unstarted = queries.iter().filter(|query| query.statistics.attempt_count == 0);
+            self.resumable_ids.extend(unstarted.map(|query| query.query_id.clone()));
+            self.resumable_ids.drain(..self.resumable_ids.len().saturating_sub(MAX_RESUMABLE_COUNT));
             lost_queries.extend(queries);
         }
         Ok(lost_queries)
     }
 
-    /// Prevents the query from publishing a result or committing a table. Returns its error, unless it has done so.
-    async fn end_lost_query(&self, query_id: &str, is_writing: bool) -> Result<Option<Error>> {
-        let outcome = skip_unreadable(self.store.write_tombstone(query_id.parse()?).await)?;
-        let catalog = self.end_pending_query(query_id).await?;
-        let has_succeeded = if catalog.end_versions.contains_key(query_id) {
+    /// Returns the query's error, unless it has published a result or committed a table. One that had started is
+    /// prevented from doing so later. One that had not may still run, if its coordinator was only paused.
+    async fn end_lost_query(&self, query: &QueryRecord, is_writing: bool) -> Result<Option<Error>> {
+        let query_id = query.query_id.as_str();
+        let (outcome, catalog) = if query.statistics.attempt_count == 0 {
+            (
+                skip_unreadable(self.store.read_outcome(query_id.parse()?).await)?.flatten(),
+                self.store.read_catalog().await?,
+            )
+        } else {
+            (
+                skip_unreadable(self.store.write_tombstone(query_id.parse()?).await)?,
+                self.end_pending_query(query_id).await?,
+            )
+        };
+        let has_succeeded = if catalog.end_versions.contains_key(query_id)
+            || catalog.pending_query_ids.contains(query_id)
+        {
             self.store.has_committed_table(&catalog, query_id).await?
         } else if is_writing {
             return Ok(Some(error!(
@@ -305,7 +338,10 @@ impl Collector {
         let attempts = self.store.list_attempts(ResultTarget::Table).await?;
         for query_id in self.store.read_catalog().await?.pending_query_ids.clone() {
             let outcome = skip_unreadable(self.store.read_outcome(query_id.parse()?).await)?.flatten();
-            if (outcome == Some(Outcome::Aborted) || self.is_orphan(pass, query_id.clone()))
+            let has_files = attempts.iter().any(|attempt_id| attempt_id.query_id.to_string() == query_id);
+            let is_orphan = self.is_orphan(pass, query_id.clone())
+                && (has_files || self.candidate_ages[&query_id] >= EMPTY_TABLE_TIMEOUT);
+            if (outcome == Some(Outcome::Aborted) || is_orphan)
                 && self.store.ensure_writable(ReserveUser::Collector).await
             {
                 self.end_pending_query(&query_id).await?;

@@ -1,16 +1,21 @@
 //! A file of any size that appears whole or not at all, and never replaces another.
 
 use std::borrow::Cow;
-use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::join_all;
+use futures::{StreamExt, TryFutureExt};
 use object_store::path::Path;
 use object_store::{
-    Attribute, AttributeValue, Attributes, GetOptions, ObjectStore, ObjectStoreExt, WriteMultipart,
+    Attribute, AttributeValue, Attributes, GetOptions, MultipartUpload, ObjectStore, ObjectStoreExt,
 };
 use plimsoll_protocol::execution::{AttemptId, QueryId};
 use plimsoll_protocol::result::ResultTarget;
 use plimsoll_protocol::{Error, Result, error};
-use plimsoll_storage::{Location, Storage, convert_storage_error, normalize_url, split_bucket};
+use plimsoll_storage::{
+    Location, Storage, convert_storage_error, is_local, limit_file_request, normalize_url, split_bucket,
+};
+use tokio::task::JoinSet;
 
 use crate::Store;
 use crate::conditional_upload::ConditionalUploadConnector;
@@ -18,15 +23,22 @@ use crate::part_file::get_attempt_prefix;
 
 const CHUNK_BYTES: usize = 8 << 20;
 const MAX_PENDING_CHUNK_COUNT: usize = 2;
+/// A directory's file is synchronized at once, which may take this long, and a second for each [`SYNC_BYTES_PER_SECOND`].
+const SYNC_TIMEOUT: Duration = Duration::from_secs(30);
+const SYNC_BYTES_PER_SECOND: u64 = 50 << 20;
 const TOKEN_ATTRIBUTE: Attribute = Attribute::Metadata(Cow::Borrowed("plimsoll-upload"));
 
-/// It ends with [`Self::finish`].
+/// It ends with [`Self::finish`]. Dropping it before that discards the file.
 pub struct FileUpload {
     url: String,
-    objects: Arc<dyn ObjectStore>,
-    path: Path,
+    location: Location,
     commit: Commit,
-    writer: WriteMultipart,
+    /// `None` once it is complete.
+    upload: Option<Box<dyn MultipartUpload>>,
+    chunk: Vec<u8>,
+    pending_chunks: JoinSet<object_store::Result<()>>,
+    byte_count: u64,
+    is_flushed: bool,
 }
 
 /// How the complete file gets its name.
@@ -42,18 +54,41 @@ fn build_exists_error(url: &str) -> Error {
     error!(DuplicateFile, "{url} already exists, and COPY never overwrites")
 }
 
+/// Returns the error of a request, or of its timeout.
+async fn run_request<T>(url: &str, request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
+    limit_file_request(url, request).await?.map_err(convert_storage_error)
+}
+
+/// Fails if `location` exists. A bucket also accepts an object under the name of a directory, or below that of another
+/// object, and one of the two would then be hidden.
+async fn check_location(url: &str, Location { store: objects, path }: &Location) -> Result<()> {
+    match limit_file_request(url, objects.head(path)).await? {
+        Ok(_) => return Err(build_exists_error(url)),
+        Err(object_store::Error::NotFound { .. }) if is_local(url) => return Ok(()),
+        Err(object_store::Error::NotFound { .. }) => {}
+        Err(source) => return Err(convert_storage_error(source)),
+    }
+    if objects.list(Some(path)).next().await.transpose().map_err(convert_storage_error)?.is_some() {
+        return Err(build_exists_error(url));
+    }
+    let ancestors = std::iter::successors(path.parent(), Path::parent).filter(|parent| !parent.is_root());
+    let ancestors = join_all(ancestors.map(async |ancestor| objects.head(&ancestor).await)).await;
+    // An empty object marks a directory, and the credentials may not reach every ancestor.
+    match ancestors.into_iter().flatten().find(|object| object.size > 0) {
+        Some(object) => {
+            Err(error!(DuplicateFile, "cannot write {url}, because {} is a file", object.location))
+        }
+        None => Ok(()),
+    }
+}
+
 impl FileUpload {
     pub async fn check_absent(storage: &Storage, url: &str) -> Result<()> {
-        let Location { store: objects, path } = storage.resolve_url(url)?;
-        match objects.head(&path).await {
-            Ok(_) => Err(build_exists_error(url)),
-            Err(object_store::Error::NotFound { .. }) => Ok(()),
-            Err(source) => Err(convert_storage_error(source)),
-        }
+        check_location(url, &storage.resolve_url(url)?).await
     }
 
     pub async fn start(storage: &Storage, url: &str) -> Result<Self> {
-        let Location { store: objects, path } = storage.resolve_url(url)?;
+        let location = storage.resolve_url(url)?;
         let token = format!("{:032x}", rand::random::<u128>());
         let (upload, commit) = match split_bucket(&normalize_url(url)?) {
             Some((bucket, _)) => {
@@ -61,58 +96,135 @@ impl FileUpload {
                     storage.configure_bucket(bucket)?.with_http_connector(ConditionalUploadConnector);
                 let client = builder.build().map_err(convert_storage_error)?;
                 let attributes = Attributes::from_iter([(TOKEN_ATTRIBUTE, token.clone())]);
-                (client.put_multipart_opts(&path, attributes.into()).await, Commit::Complete(token.into()))
+                let upload =
+                    run_request(url, client.put_multipart_opts(&location.path, attributes.into())).await?;
+                (upload, Commit::Complete(token.into()))
             }
             None => {
-                let staging_path = path.parent().unwrap_or_default().join(format!(".plimsoll-{token}"));
-                (objects.put_multipart(&staging_path).await, Commit::Link(staging_path))
+                let staging_path =
+                    location.path.parent().unwrap_or_default().join(format!(".plimsoll-{token}"));
+                let (objects, path) = (location.store.clone(), staging_path.clone());
+                // This request creates the file on the thread that polls it.
+                let creation = tokio::task::spawn_blocking(move || {
+                    futures::executor::block_on(objects.put_multipart(&path))
+                });
+                (run_request(url, async { creation.await? }).await?, Commit::Link(staging_path))
             }
         };
-        let writer = WriteMultipart::new_with_chunk_size(upload.map_err(convert_storage_error)?, CHUNK_BYTES);
-        Ok(Self { url: url.into(), objects, path, commit, writer })
+        Ok(Self {
+            url: url.into(),
+            location,
+            commit,
+            upload: Some(upload),
+            chunk: Vec::new(),
+            pending_chunks: JoinSet::new(),
+            byte_count: 0,
+            is_flushed: false,
+        })
     }
 
     pub async fn write(&mut self, bytes: Vec<u8>) -> Result<()> {
-        self.writer.wait_for_capacity(MAX_PENDING_CHUNK_COUNT).await.map_err(convert_storage_error)?;
-        self.writer.put(bytes.into());
+        let mut remainder = &bytes[..];
+        while !remainder.is_empty() {
+            let (head, tail) = remainder.split_at(remainder.len().min(CHUNK_BYTES - self.chunk.len()));
+            self.chunk.extend_from_slice(head);
+            remainder = tail;
+            if self.chunk.len() == CHUNK_BYTES {
+                self.send_chunk();
+                self.wait_for_chunks(MAX_PENDING_CHUNK_COUNT).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Does all that [`Self::finish`] does before the file may appear, so this part can be cancelled.
+    pub async fn flush(&mut self) -> Result<()> {
+        if self.is_flushed {
+            return Ok(());
+        }
+        if !self.chunk.is_empty() {
+            self.send_chunk();
+        }
+        self.wait_for_chunks(0).await?;
+        if let (Commit::Link(_), Some(upload)) = (&self.commit, &mut self.upload) {
+            let timeout = SYNC_TIMEOUT + Duration::from_secs(self.byte_count / SYNC_BYTES_PER_SECOND);
+            let completion =
+                tokio::time::timeout(timeout, upload.complete().map_err(convert_storage_error)).await;
+            completion.map_err(|_| error!(Io, "no answer from {} within {timeout:?}", self.url))??;
+            self.upload = None;
+        }
+        check_location(&self.url, &self.location).await?;
+        self.is_flushed = true;
         Ok(())
     }
 
     /// Makes the file appear if `outcome`, that of writing it, is a success. Otherwise discards it.
-    pub async fn finish<T>(self, outcome: Result<T>) -> Result<T> {
-        if outcome.is_ok() {
-            self.commit().await?;
-        } else if let Err(source) = self.writer.abort().await {
-            tracing::warn!("cannot abort the upload of {}: {source}", self.url);
+    pub async fn finish<T>(mut self, outcome: Result<T>) -> Result<T> {
+        let value = outcome?;
+        self.flush().await?;
+        let (url, Location { store: objects, path }) = (&self.url, &self.location);
+        let build_unknown_error =
+            |cause: Error| error!(CommitOutcomeUnknown, "{url} is either complete or absent: {cause}");
+        match &self.commit {
+            Commit::Complete(token) => {
+                let upload = self.upload.as_mut().expect("a bucket's upload is not complete yet");
+                if let Err(cause) = run_request(url, upload.complete()).await {
+                    match objects.get_opts(path, GetOptions::new().with_head(true)).await {
+                        Ok(object) if object.attributes.get(&TOKEN_ATTRIBUTE) == Some(token) => {}
+                        Ok(_) => return Err(build_exists_error(url)),
+                        Err(_) => return Err(build_unknown_error(cause)),
+                    }
+                }
+                self.upload = None;
+            }
+            Commit::Link(staging_path) => {
+                let linking = limit_file_request(url, objects.copy_if_not_exists(staging_path, path));
+                let outcome = linking.await.map_err(build_unknown_error)?;
+                // If this fails, it is repeated on drop.
+                _ = run_request(url, objects.delete(staging_path)).await;
+                outcome.map_err(|source| match source {
+                    object_store::Error::AlreadyExists { .. } => build_exists_error(url),
+                    _ => build_unknown_error(convert_storage_error(source)),
+                })?;
+            }
         }
-        outcome
+        Ok(value)
     }
 
-    async fn commit(self) -> Result<()> {
-        let Self { url, objects, path, commit, writer } = self;
-        let build_unknown_error =
-            |source| error!(CommitOutcomeUnknown, "{url} is either complete or absent: {source}");
-        match (commit, writer.finish().await) {
-            (Commit::Complete(_), Ok(_)) => Ok(()),
-            (Commit::Complete(token), Err(source)) => {
-                match objects.get_opts(&path, GetOptions::new().with_head(true)).await {
-                    Ok(object) if object.attributes.get(&TOKEN_ATTRIBUTE) == Some(&token) => Ok(()),
-                    Ok(_) => Err(build_exists_error(&url)),
-                    Err(_) => Err(build_unknown_error(source)),
-                }
-            }
-            (Commit::Link(_), Err(source)) => Err(convert_storage_error(source)),
-            (Commit::Link(staging_path), Ok(_)) => {
-                let outcome = objects.copy_if_not_exists(&staging_path, &path).await;
-                if let Err(source) = objects.delete(&staging_path).await {
-                    tracing::warn!("cannot delete the staged copy of {url}: {source}");
-                }
-                outcome.map_err(|source| match source {
-                    object_store::Error::AlreadyExists { .. } => build_exists_error(&url),
-                    _ => build_unknown_error(source),
-                })
-            }
+    fn send_chunk(&mut self) {
+        let chunk = std::mem::take(&mut self.chunk);
+        self.byte_count += chunk.len() as u64;
+        let upload = self.upload.as_mut().expect("a complete upload gets no more bytes");
+        self.pending_chunks.spawn(upload.put_part(chunk.into()));
+    }
+
+    async fn wait_for_chunks(&mut self, max_count: usize) -> Result<()> {
+        while self.pending_chunks.len() > max_count {
+            let next = self.pending_chunks.join_next();
+            run_request(&self.url, async { next.await.expect("a chunk is pending")? }).await?;
         }
+        Ok(())
+    }
+}
+
+/// The store may hang, so nobody waits for this.
+impl Drop for FileUpload {
+    fn drop(&mut self) {
+        let (url, objects, upload) = (self.url.clone(), self.location.store.clone(), self.upload.take());
+        let staging_path = if let Commit::Link(path) = &self.commit { Some(path.clone()) } else { None };
+        tokio::spawn(async move {
+            let deletion = match staging_path {
+                // A directory's upload deletes its incomplete file when it is dropped.
+                Some(path) => objects.delete(&path).await,
+                None if let Some(mut upload) = upload => upload.abort().await,
+                None => Ok(()),
+            };
+            if let Err(source) = deletion
+                && !matches!(source, object_store::Error::NotFound { .. })
+            {
+                tracing::warn!("cannot discard the upload of {url}: {source}");
+            }
+        });
     }
 }
 

@@ -14,7 +14,9 @@ pub fn build_record(query_id: u128) -> QueryRecord {
 }
 
 fn build_activity(live_ids: &[u128]) -> Activity {
-    Activity { live_queries: live_ids.iter().copied().map(build_record).collect(), ..Activity::default() }
+    let mut live_queries: Vec<_> = live_ids.iter().copied().map(build_record).collect();
+    live_queries.iter_mut().for_each(|query| query.statistics.attempt_count = 1);
+    Activity { live_queries, ..Activity::default() }
 }
 
 /// Runs one pass of a new collector, and returns the queries that it found lost.
@@ -123,7 +125,7 @@ async fn a_damaged_activity_hides_no_other_and_is_collected() {
     let (store, path) = (open_store(directory.path()).await, directory.path().join("activity/damaged"));
     store.write_activity(7, build_activity(&[1])).await.unwrap();
     std::fs::write(&path, "").unwrap();
-    assert_eq!(store.read_activity().await.unwrap(), [build_record(1)]);
+    assert_eq!(store.read_activity().await.unwrap(), build_activity(&[1]).live_queries);
     for (orphan_timeout, is_kept) in [(FOREVER, true), (Duration::ZERO, false)] {
         collect(&store, FOREVER, orphan_timeout, &[]).await;
         assert_eq!(path.exists(), is_kept);

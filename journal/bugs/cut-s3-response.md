@@ -1,0 +1,7 @@
+# An S3 response that was cut after its headers was not retried
+
+- **Found by** the clients tester (a model).
+- **Symptom.** One closed connection failed a query or an export with 58030.
+- **Cause.** `object_store` reads the body of an error, or of a `POST`, outside its retries.
+- **Fix.** The HTTP client reads those bodies itself. An error keeps its status, and a `POST` is retried.
+- **Test.** `test_response_that_is_cut_short_is_retried` in `tests/session/test_store_recovery.py`.
