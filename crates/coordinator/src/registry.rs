@@ -228,6 +228,11 @@ impl Cluster {
         self.shared.update_state(|state, _| state.registry.add_ended(info));
     }
 
+    /// Reverts [`Self::restore_query`], for a query that has not ended after all.
+    pub fn remove_restored_query(&self, query_id: QueryId) {
+        self.shared.update_state(|state, _| state.registry.ended.retain(|info| info.query_id != query_id));
+    }
+
     /// Returns the live queries and the last that ended, oldest first.
     pub fn list_queries(&self) -> Vec<QueryInfo> {
         let mut queries: Vec<_> = self.shared.update_state(|state, now| {

@@ -76,8 +76,9 @@ impl Execution<'_> {
                 None => write_parquet(&mut upload, rows, reservation).await,
             }
         };
-        let outcome =
-            writing.await.and_then(|row_count| self.session.interrupt.begin_commit().map(|()| row_count));
+        let row_count = writing.await?;
+        upload.flush().await?;
+        let outcome = self.session.interrupt.begin_commit().map(|()| row_count);
         upload.finish(outcome).await.map(|row_count| format!("COPY {row_count}"))
     }
 }

@@ -212,6 +212,9 @@ async fn run_collections(service: Weak<Service>, mut collector: Collector, inter
             Ok(lost_queries) => service.upgrade()?.restore_history(lost_queries),
             Err(error) => tracing::warn!("cannot collect unused objects: {error}"),
         }
+        for query_id in collector.take_resumed_query_ids().iter().filter_map(|text| text.parse().ok()) {
+            service.upgrade()?.cluster.remove_restored_query(query_id);
+        }
         sleep(interval).await;
     }
 }
