@@ -13,6 +13,6 @@ Pruning by partition values runs on an I/O thread, so it gives up after 32 check
 A task that is suspended inside an expression runs no drain on its thread, because the pattern cache is borrowed.
 
 **Left.** One search of the `regex` crates cannot be interrupted. It is linear in the text, but a text of megabytes and a pattern of
-thousands of states can take minutes.
+a thousand states took over 30 s (`tests/known_bugs/H3_one_regex_search.py`). A limit on their product would refuse searches that work today.
 
 **Test.** `tests/test_costly_queries.py::test_costly_expression_yields_and_stops`.

@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 
 use crate::allocator::get_net_bytes;
 use crate::cpu_queue::QueueEntry;
+use crate::pool::RESERVATION_TIMEOUT;
 use crate::{Pool, Reservation};
 
 /// Address space for recursion over the largest plan that the limits admit. Only touched pages take memory.
@@ -54,13 +55,32 @@ struct Usage {
     heap_bytes: usize,
     cpu_time: Duration,
     memory_wait_time: Duration,
+    /// The most `heap_bytes` since the latest plan was begun.
+    peak_heap_bytes: usize,
+    last_plan: Option<PlanUsage>,
+}
+
+#[derive(Clone, Copy)]
+struct PlanUsage {
+    /// What the plan added to the statement's heap in the end, and at most while it was made.
+    heap_bytes: usize,
+    peak_heap_bytes: usize,
+    /// The statement's CPU time before the plan.
+    start_cpu_time: Duration,
 }
 
 impl PlanningBudget {
     pub fn new(pool: &Pool) -> Self {
-        let (heap_bytes, cpu_time, memory_wait_time) = Default::default();
+        let (heap_bytes, cpu_time, memory_wait_time, peak_heap_bytes, last_plan) = Default::default();
         let reservation = pool.create_reservation();
-        Self(Arc::new(Mutex::new(Usage { reservation, heap_bytes, cpu_time, memory_wait_time })))
+        Self(Arc::new(Mutex::new(Usage {
+            reservation,
+            heap_bytes,
+            cpu_time,
+            memory_wait_time,
+            peak_heap_bytes,
+            last_plan,
+        })))
     }
 
     /// Returns the bytes that the tasks have allocated and not freed.
@@ -82,6 +102,53 @@ impl PlanningBudget {
         let ((caller, _receiver), budget) = (oneshot::channel(), self.clone());
         let task = PLANNING_THREADS.spawn_blocking(move || budget.run_on_this_thread(Some(caller), work));
         task.await.map_err(|source| error!(Internal, "planning failed: {source}"))?
+    }
+
+    /// Like [`Self::run_task`], for a task whose result replaces that of the last such task: the statement's plan.
+    ///
+    /// A statement is planned again whenever its workers change, so each plan gets the limits of the first. It first
+    /// waits for the memory that the last one needed, so that statements do not each hold a part of what they need.
+    pub async fn run_plan_task<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let last_plan = self.0.lock().last_plan;
+        if let Some(last_plan) = last_plan {
+            self.prepare_replanning(last_plan).await?;
+        }
+        let (start_bytes, start_cpu_time) = {
+            let usage = &mut *self.0.lock();
+            usage.peak_heap_bytes = usage.heap_bytes;
+            (usage.heap_bytes, usage.cpu_time)
+        };
+        let plan = self.run_task(work).await?;
+        let usage = &mut *self.0.lock();
+        usage.last_plan = Some(PlanUsage {
+            heap_bytes: usage.heap_bytes.saturating_sub(start_bytes),
+            peak_heap_bytes: usage.peak_heap_bytes - start_bytes,
+            start_cpu_time,
+        });
+        usage.heap_bytes = usage.heap_bytes.saturating_sub(last_plan.map_or(0, |plan| plan.heap_bytes));
+        usage.reservation.shrink_to(usage.heap_bytes);
+        Ok(plan)
+    }
+
+    /// It joins no queue of the pool, where a new statement could be waiting for this one to end.
+    async fn prepare_replanning(&self, last_plan: PlanUsage) -> Result<()> {
+        let deadline = Instant::now() + RESERVATION_TIMEOUT;
+        loop {
+            let outcome = {
+                let usage = &mut *self.0.lock();
+                (usage.cpu_time, usage.memory_wait_time) = (last_plan.start_cpu_time, Duration::ZERO);
+                usage.reservation.allow_headroom();
+                let max_bytes = usage.reservation.pool.get_max_bytes();
+                usage.reservation.resize((usage.heap_bytes + last_plan.peak_heap_bytes).min(max_bytes))
+            };
+            if outcome.is_ok() || Instant::now() >= deadline {
+                return outcome;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Like [`Self::run_task`], for a task that parses `sql_bytes` of text.
@@ -196,6 +263,7 @@ impl Task {
         let (net_bytes, cpu_time, mut usage) =
             (get_net_bytes(), read_thread_cpu_time(), self.budget.0.lock());
         usage.heap_bytes = usage.heap_bytes.saturating_add_signed(net_bytes - self.thread_net_bytes);
+        usage.peak_heap_bytes = usage.peak_heap_bytes.max(usage.heap_bytes);
         usage.cpu_time += cpu_time - self.thread_cpu_time;
         (self.thread_net_bytes, self.thread_cpu_time) = (net_bytes, cpu_time);
         usage.cpu_time

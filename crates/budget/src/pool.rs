@@ -13,9 +13,10 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 const HEADROOM_FACTOR: usize = 4;
+const MIN_HEADROOM_DIVISOR: usize = 8;
 /// How long a new value is safe from eviction, so that its owner can use it at least once.
 const MIN_EVICTION_AGE: Duration = Duration::from_millis(20);
-const RESERVATION_TIMEOUT: Duration = Duration::from_secs(300);
+pub(crate) const RESERVATION_TIMEOUT: Duration = Duration::from_secs(300);
 /// One for each power of four.
 const SIZE_CLASS_COUNT: usize = 32;
 
@@ -69,7 +70,7 @@ impl Pool {
     }
 
     pub fn create_reservation(&self) -> Reservation {
-        Reservation { pool: self.clone(), byte_count: 0 }
+        Reservation { pool: self.clone(), byte_count: 0, max_headroom_bytes: self.get_max_headroom_bytes() }
     }
 
     /// Waits until `byte_count` bytes are available. The future delays others for as long as it is not polled.
@@ -118,13 +119,14 @@ impl Pool {
 pub struct Reservation {
     pub(crate) pool: Pool,
     pub(crate) byte_count: usize,
+    max_headroom_bytes: usize,
 }
 
 impl Reservation {
     /// Never waits. Growth evicts the oldest values that are not in use, and fails if that is not enough.
     pub fn resize(&mut self, byte_count: usize) -> Result<()> {
         self.shrink_to(byte_count);
-        let headroom_bytes = (byte_count * HEADROOM_FACTOR).min(self.pool.get_max_headroom_bytes());
+        let headroom_bytes = (byte_count * HEADROOM_FACTOR).min(self.max_headroom_bytes);
         while self.byte_count < byte_count {
             let (mut state, added_bytes) = (self.pool.0.state.lock(), byte_count - self.byte_count);
             if state.free_bytes >= added_bytes + headroom_bytes {
@@ -137,6 +139,12 @@ impl Reservation {
             victim.ok_or_else(|| self.pool.build_error(byte_count))?;
         }
         Ok(())
+    }
+
+    /// Lets the reservation take most of the headroom from now on. It is for work that has been accepted, and that
+    /// must not fail because later work has filled the pool.
+    pub(crate) fn allow_headroom(&mut self) {
+        self.max_headroom_bytes = self.pool.get_max_headroom_bytes() / MIN_HEADROOM_DIVISOR;
     }
 
     /// Has no effect if the reservation is not larger than `byte_count`.

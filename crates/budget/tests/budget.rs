@@ -81,3 +81,38 @@ async fn endless_parsing_leaves_the_callers_thread_and_stops_when_dropped() {
     assert!(tokio::time::timeout(Duration::from_millis(100), parsing).await.is_err());
     assert!(receiver.await.is_err());
 }
+
+/// Makes a plan of 5 MiB, with 20 MiB more in the meantime.
+async fn build_plan(budget: &PlanningBudget) -> Result<Vec<u8>> {
+    let build = || {
+        let (plan, _temporary) = black_box((vec![0u8; 5 * MIB], vec![0u8; 20 * MIB]));
+        std::thread::sleep(Duration::from_millis(2));
+        check_budget();
+        Ok(plan)
+    };
+    budget.run_plan_task(build).await
+}
+
+#[tokio::test]
+async fn replaced_plans_are_not_charged() {
+    let budget = PlanningBudget::new(&Pool::new("tests", 100 * MIB));
+    for _ in 0..30 {
+        build_plan(&budget).await.unwrap();
+        assert_eq!(budget.get_heap_bytes() / MIB, 5);
+    }
+}
+
+#[tokio::test]
+async fn accepted_statements_are_planned_again_in_a_full_pool() {
+    let pool = Pool::new("tests", 200 * MIB);
+    let budgets = [(); 24].map(|()| PlanningBudget::new(&pool));
+    for budget in &budgets {
+        build_plan(budget).await.unwrap();
+    }
+    let _later_statement = pool.reserve(29 * MIB).await.unwrap();
+    let tasks =
+        budgets.clone().map(|budget| tokio::spawn(async move { build_plan(&budget).await.map(drop) }));
+    for task in tasks {
+        task.await.unwrap().unwrap();
+    }
+}

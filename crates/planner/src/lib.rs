@@ -145,7 +145,9 @@ async fn build_plan(
         is_minimal: false,
         is_local,
     };
-    let planning = run_planning_task(state, move |state, runtime| {
+    let (budget, state, runtime) = (get_planning_budget(state), state.clone(), Handle::current());
+    let planning = budget.run_plan_task(move || {
+        let (state, runtime) = (&*state, &runtime);
         let plan = analyze::analyze_plan(state, Arc::unwrap_or_clone(plan))?;
         let bind_query = || bind::bind_query(state, runtime, &plan);
         let plan_stages = |mut query, cost_model| -> Result<_> {
@@ -162,7 +164,7 @@ async fn build_plan(
         }
         plan_stages(bind_query()?, CostModel { is_minimal: true, ..cost_model })
     });
-    planning.await.inspect(|_| get_planning_budget(state).release_unused_bytes())
+    planning.await
 }
 
 /// Returns the budget that the caller has set as an extension of the state's configuration.
