@@ -35,6 +35,7 @@ UNREPRESENTABLE = {
     "infinite_date": (pa.array([2**31 - 1, 0], pa.date32()), "infinity"),
     "infinite_timestamp": (pa.array([1 - 2**63, 0], pa.timestamp("us")), "-infinity"),
     "distant_milliseconds": (pa.array([10**17, 0], pa.timestamp("ms")), "3170843-11-07 09:46:40"),
+    "nine_digit_year": (pa.array([10**18 * 9, 0], pa.timestamp("ms")), "285200616-07-24 16:00:00"),
     "julian_leap_day": (pa.array([JULIAN_LEAP_DAY, 0], pa.date32()), "1500-02-29"),
     "wide_decimal": (pa.array([Decimal(WIDE_DECIMAL), 1], pa.decimal256(60, 2)), WIDE_DECIMAL),
 }

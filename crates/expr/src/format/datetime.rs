@@ -10,7 +10,10 @@ fn write_calendar_date(output: &mut Vec<u8>, days: i64) -> &'static [u8] {
     // A file can hold dates beyond the range of `CivilDate`. The calendar repeats every 400 years.
     let civil = CivilDate::from_date(days.rem_euclid(DAYS_PER_ERA.into()) as i32);
     let year = i64::from(civil.year) + 400 * days.div_euclid(DAYS_PER_ERA.into());
-    write_padded(output, if year > 0 { year } else { 1 - year } as u64, 4);
+    match if year > 0 { year } else { 1 - year } as u64 {
+        era_year @ ..10_000 => write_padded(output, era_year, 4),
+        era_year => write_unsigned(output, era_year),
+    }
     write_field(output, b'-', civil.month as u64);
     write_field(output, b'-', civil.day as u64);
     if year > 0 { b"" } else { b" BC" }
