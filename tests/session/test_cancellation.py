@@ -1,7 +1,6 @@
 """Every way of stopping a statement reports it, and releases what the statement held."""
 
 import select
-import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -12,7 +11,7 @@ from pyarrow import flight
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
 from harness.session import ENDLESS_QUERY, raises_sqlstate, run_in_background, watch_query_ids
-from harness.wire import RawSession, build_flight_descriptor, build_message
+from harness.wire import SYNC, RawSession, build_flight_descriptor, build_message, build_parse
 
 LARGE_QUERY = "SELECT value, repeat(md5(value::text), 8) FROM numbers"
 """Its rows exceed the buffers of a connection, so the delivery waits for the client."""
@@ -109,22 +108,30 @@ def test_flight_sql_delivery_is_stopped(cluster, method):
     assert client.do_get(info.endpoints[0].ticket).read_all().num_rows == 300_000
 
 
-def test_cancellation_between_statements_stops_their_message(cluster, connection):
-    """The replies exceed the connection's buffers, so the session is blocked before its last statement."""
-    statements = b"SET application_name = '%b';" % (b"x" * 1000) + b"SHOW ALL;" * 10_000
+def test_cancellation_between_statements_stops_their_request(cluster, connection):
+    """The descriptions exceed the connection's buffers, so the session blocks outside any statement."""
     with closing(RawSession(cluster.port)) as session:
         session.socket.sendall(build_message(b"Q", b"SELECT pg_backend_pid()\0"))
         [pid] = [int(body[6:]) for tag, body in session.read_replies() if tag == b"D"]
-        session.socket.sendall(build_message(b"Q", statements + b"CREATE VIEW late AS SELECT 1\0"))
-        queue_sizes = [0]
-
-        def is_blocked():
-            queue_sizes.append(len(session.socket.recv(1 << 25, socket.MSG_PEEK)))
-            return len(set(queue_sizes[-5:])) == 1
-
-        wait_until(is_blocked, "the replies have stopped")
+        sql = b'DECLARE wide CURSOR WITH HOLD FOR SELECT 1 AS "%b"\0' % (b"x" * 100_000)
+        assert not session.exchange_messages(build_message(b"Q", sql))
+        request = build_message(b"D", b"Pwide\0") * 300 + build_parse(b"CREATE VIEW late AS SELECT 1")
+        session.socket.sendall(request + build_message(b"B", bytes(8)) + build_message(b"E", bytes(5)) + SYNC)
+        assert select.select([session.socket], [], [], 30)[0]
         connection.execute(f"SELECT pg_cancel_backend({pid})")
         assert session.exchange_messages(b"") == ["57014"]
+
+
+def test_commit_that_waits_for_its_turn_obeys_the_timeout(cluster, connection):
+    ticket = cluster.state_directory / "store/commit_queue/0"
+    ticket.parent.mkdir(exist_ok=True)
+    ticket.touch()
+    connection.execute("BEGIN; CREATE VIEW uncommitted AS SELECT 1; SET LOCAL statement_timeout = '1s'")
+    with raises_sqlstate("57014", "timeout"):
+        connection.execute("COMMIT")
+    ticket.unlink()
+    with raises_sqlstate("42P01"):
+        connection.execute("TABLE uncommitted")
 
 
 def test_cancelled_cursor_fails_its_next_fetch(cluster, connection):

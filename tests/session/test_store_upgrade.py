@@ -5,6 +5,7 @@
 """
 
 import os
+import time
 from pathlib import Path
 
 import pytest
@@ -72,6 +73,44 @@ def test_earlier_release_keeps_the_attributes_that_it_does_not_know(start_cluste
         assert cluster.fetch_rows("TABLE system.users") == [("batch", "writer", "low")]
         cluster.execute("DROP USER batch; CREATE USER batch PASSWORD 'second-password'")
         assert cluster.fetch_rows("TABLE system.users") == [("batch", "reader", "normal")]
+
+
+def test_records_of_an_earlier_release_belong_to_the_user_of_their_time(start_cluster, store):
+    def remove_creation_times(node):
+        if isinstance(node, dict):
+            return {
+                name: remove_creation_times(value)
+                for name, value in node.items()
+                if name != "user_created_at"
+            }
+        return list(map(remove_creation_times, node)) if isinstance(node, list) else node
+
+    create_sql, options = "CREATE USER alex PASSWORD 'alex-password'", {"admin_password": "admin-password"}
+    with start_cluster(**options) as cluster:
+        cluster.execute(create_sql)
+        with cluster.connect("alex", password="alex-password") as connection:
+            query_id, rows = fetch_with_id(connection, "SELECT count(*) FROM shipments")
+        assert cluster.coordinators[0].stop() == 0
+    # A bucket's times have whole seconds.
+    time.sleep(1)
+    for prefix, kind in [("manifests", "manifest"), ("history", "history")]:
+        for key in store.list_keys(prefix):
+            store.write_object(
+                key, encode_document(kind, remove_creation_times(decode_document(store.read_object(key))))
+            )
+    with start_cluster(worker_count=0, **options) as cluster:
+        history_sql, result_sql = (
+            "SELECT query_id FROM system.queries",
+            f"SELECT * FROM query_result('{query_id}')",
+        )
+        with cluster.connect("alex", password="alex-password") as connection:
+            assert connection.execute(history_sql).fetchall() == [(query_id,)]
+            assert connection.execute(result_sql).fetchall() == rows
+        cluster.execute(f"DROP USER alex; {create_sql}")
+        with cluster.connect("alex", password="alex-password") as connection:
+            assert not connection.execute(history_sql).fetchall()
+            with raises_sqlstate("42704"):
+                connection.execute(result_sql)
 
 
 def test_previous_and_new_coordinators_share_a_store(start_cluster, store):

@@ -18,12 +18,8 @@ const MAX_REPEATED_BYTES: usize = 1 << 20;
 /// Expands comparisons of rows, and comparisons with the elements of an array literal.
 pub(super) fn rewrite_comparison(expr: Expr, repeated_bytes: &mut usize) -> Result<Expr> {
     use BinaryOperator::{And, Eq, NotEq, Or};
-    let is_parameter =
-        |expr: &Expr| matches!(expr, Expr::Value(ValueWithSpan { value: Value::Placeholder(_), .. }));
-    // DataFusion infers the types of parameters in its own IN.
-    let build_in = |value: &Expr, list: &[Expr], negated| match list.iter().any(is_parameter) {
-        true => Expr::InList { expr: Box::new(value.clone()), list: list.to_vec(), negated },
-        false => negate_if(negated, build_call("in array", [value].into_iter().chain(list).cloned())),
+    let build_in = |value: &Expr, list: &[Expr], negated| {
+        negate_if(negated, build_call("in array", [value].into_iter().chain(list).cloned()))
     };
     let mut array_elements;
     let (value, operator, elements, connective) = match &expr {

@@ -106,17 +106,19 @@ impl Connection {
             let is_idle = self.phase == Phase::Idle
                 && self.portals.is_empty()
                 && self.session.get_transaction_status() == TransactionStatus::Idle;
-            let is_new_request = self.phase == Phase::Idle || !self.reader.has_buffered_message();
+            let is_waiting = !self.reader.has_buffered_message();
             let request = tokio::select! {
                 biased;
                 () = self.registration.server.draining.cancelled(), if is_idle => return Err(build_shutdown_error()),
                 () = self.registration.server.terminating.cancelled() => return Err(build_shutdown_error()),
                 request = self.reader.read_request() => request?,
             };
-            // As in PostgreSQL, a cancellation has no effect while the session waits for its client.
-            if is_new_request {
-                self.interrupt =
-                    self.registration.start_request(self.session.get_settings().get_statement_timeout());
+            // A cancellation lasts until the request's `Sync`, but the timeout excludes waits for the client.
+            let timeout = self.session.get_settings().get_statement_timeout();
+            if self.phase == Phase::Idle {
+                self.interrupt = self.registration.start_request(timeout);
+            } else if is_waiting {
+                self.interrupt = self.interrupt.derive_next(timeout);
             }
             let request = match request {
                 Ok(request) => request,
