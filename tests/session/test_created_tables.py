@@ -1,5 +1,7 @@
 """`CREATE TABLE AS` stays within its reservations, and confirms only what can be read back."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pyarrow.parquet as pq
 import pytest
 
@@ -95,3 +97,12 @@ def test_value_is_read_back_unchanged(cluster, value):
     with cluster.connect() as connection:
         actual, expected = (connection.execute(sql).pgresult for sql in ["TABLE typed", f"SELECT {value}"])
         assert (actual.get_value(0, 0), actual.ftype(0)) == (expected.get_value(0, 0), expected.ftype(0))
+
+
+def test_concurrent_exports_of_wide_rows_wait_for_their_memory(cluster):
+    columns = join_terms("(value % 7)::smallint AS c{}", 1500)
+    sql = f"COPY (SELECT {columns} FROM numbers WHERE value < 75000) TO 'wide/{{}}.parquet'"
+    with ThreadPoolExecutor(3) as executor:
+        list(executor.map(cluster.execute, map(sql.format, range(3))))
+    cluster.execute(f"CREATE EXTERNAL TABLE wide LOCATION '{cluster.state_directory}/store/exports/wide'")
+    assert cluster.fetch_value("SELECT count(c1499) FROM wide") == 3 * 75_000

@@ -65,7 +65,14 @@ def restart_on_full_disk(cluster, disk):
 
 
 def wait_until_usable(cluster, disk, min_free_bytes):
-    wait_until(lambda: shutil.disk_usage(disk).free > min_free_bytes, "the space is free", 60)
+    def is_free():
+        # MinIO purges deleted objects only every five minutes.
+        for path in disk.glob(".minio.sys/tmp/.trash/*"):
+            with suppress(OSError):
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+        return shutil.disk_usage(disk).free > min_free_bytes
+
+    wait_until(is_free, "the space is free", 60)
     assert cluster.fetch_rows("TABLE small") == [(1,)]
 
 

@@ -125,20 +125,22 @@ def test_backup_that_lacks_an_earlier_version_is_refused(start_cluster, store, c
     check_start_is_refused(backup, tmp_path, lost_key)
 
 
-def test_backup_over_that_of_another_lineage_restores_only_its_own(store, create_store, tmp_path):
+@pytest.mark.parametrize("new_views", [[], ["forked"]])
+def test_backup_over_that_of_another_lineage_restores_only_its_own(store, create_store, tmp_path, new_views):
     fork, backup = create_store(), create_store()
     names = [name for name in list_documented_names() if name != "checkpoint"]
     with start_on_store(store, tmp_path, worker_count=0) as cluster:
         cluster.execute("CREATE VIEW common AS SELECT 1")
         copy_objects(store, fork, names)
-        for name in ["abandoned_a", "abandoned_b"]:
+        for name in ["abandoned_a", "abandoned_b", "abandoned_c"]:
             cluster.execute(f"CREATE VIEW {name} AS SELECT 1")
     copy_objects(store, backup, names)
     with start_on_store(fork, tmp_path, worker_count=0) as cluster:
-        cluster.execute("CREATE VIEW forked AS SELECT 1")
+        for name in new_views:
+            cluster.execute(f"CREATE VIEW {name} AS SELECT 1")
     copy_objects(fork, backup, names)
     with start_on_store(backup, tmp_path, worker_count=0) as cluster:
-        assert sorted(list_views(cluster)) == ["common", "forked"]
+        assert sorted(list_views(cluster)) == ["common", *new_views]
 
 
 def test_distant_coordinator_commits_beside_a_busy_one(minio, tmp_path):
@@ -232,6 +234,7 @@ def test_queued_query_outlasts_a_pause_of_its_coordinator(data, tmp_path, prefix
                 wait_until(lambda: not other.fetch_rows(state_sql), "the report is withdrawn")
                 paused.execute(f"CANCEL QUERY '{running_id}'")
                 assert future.result().statusmessage == "SELECT 1"
+                wait_until(lambda: other.fetch_rows(state_sql) == [("finished",)], "its record is replaced")
 
 
 def test_query_result_tells_whether_a_table_was_committed(cluster):

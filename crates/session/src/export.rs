@@ -2,14 +2,13 @@
 
 use arrow::datatypes::{DataType, Schema};
 use futures::TryStreamExt;
-use plimsoll_budget::Reservation;
 use plimsoll_page::Batch;
 use plimsoll_pgformat::{RowEncoder, RowFormat};
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_store::{FileUpload, ParquetEncoder, SpanKind};
 
 use crate::command::Query;
-use crate::memory::compute_file_writer_bytes;
+use crate::memory::FileWriterMemory;
 use crate::query::Execution;
 use crate::resolver::get_column_names;
 use crate::{RowStream, Service};
@@ -58,7 +57,8 @@ impl Execution<'_> {
         };
         self.handle.begin_span(SpanKind::Delivery);
         let time_zone = self.session.get_settings().get_time_zone();
-        let reservation = service.memory.reserve_file_writer().await?;
+        let footer_bytes = if format.is_none() { estimate_footer_bytes(&rows) } else { 0 };
+        let reservation = service.memory.reserve_file_writer(footer_bytes).await?;
         // A link may have appeared while the query ran.
         let url = service.locations.resolve_writable(location).await?;
         let mut upload = FileUpload::start(&service.storage, &url).await?;
@@ -98,11 +98,16 @@ async fn write_encoded(
     upload.write(encoder.encode_trailer()).await.map(|()| delivery.row_count)
 }
 
+/// Returns the memory that [`write_parquet`] will probably need for the footer, in its two forms.
+pub fn estimate_footer_bytes(rows: &RowStream) -> usize {
+    ParquetEncoder::<Vec<u8>>::estimate_footer_bytes(&rows.schema, rows.count_remaining_rows()) * 3 / 2
+}
+
 /// Returns the row count. `reservation` grows if the encoder needs more.
 pub async fn write_parquet(
     upload: &mut FileUpload,
     rows: RowStream,
-    mut reservation: Reservation,
+    mut reservation: FileWriterMemory,
 ) -> Result<u64> {
     let mut encoder = ParquetEncoder::new(Vec::new(), rows.schema.clone()).map_err(build_error)?;
     let (mut batches, mut row_count) = (rows.into_batches(), 0);
@@ -111,7 +116,7 @@ pub async fn write_parquet(
         row_count += batch.row_count as u64;
         // The footer is encoded in memory too.
         let encoder_bytes = encoder.bound_memory_bytes(Some(&batch)) + encoder.bound_footer_bytes() / 4;
-        reservation.resize(compute_file_writer_bytes(encoder_bytes))?;
+        reservation.cover_encoder(encoder_bytes).await?;
         let encoding = tokio::task::spawn_blocking(move || {
             encoder.buffer_batch(&batch).map(|()| (encoder, reservation))
         });

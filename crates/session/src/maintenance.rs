@@ -207,13 +207,14 @@ async fn run_collections(service: Weak<Service>, mut collector: Collector, inter
     loop {
         let live_query_ids =
             service.upgrade()?.list_live_records().into_iter().map(|record| record.query_id).collect();
-        match collector.collect(live_query_ids).await {
+        let outcome = collector.collect(live_query_ids).await;
+        for query_id in collector.take_resumed_query_ids().iter().filter_map(|text| text.parse().ok()) {
+            service.upgrade()?.cluster.remove_restored_query(query_id);
+        }
+        match outcome {
             Ok(lost_queries) if lost_queries.is_empty() => {}
             Ok(lost_queries) => service.upgrade()?.restore_history(lost_queries),
             Err(error) => tracing::warn!("cannot collect unused objects: {error}"),
-        }
-        for query_id in collector.take_resumed_query_ids().iter().filter_map(|text| text.parse().ok()) {
-            service.upgrade()?.cluster.remove_restored_query(query_id);
         }
         sleep(interval).await;
     }

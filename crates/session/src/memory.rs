@@ -1,8 +1,11 @@
 //! The division of `--memory-budget`. Each use has its own pool, so that none can exhaust another's.
 
+use std::time::Duration;
+
 use bytesize::ByteSize;
 use plimsoll_budget::{Pool, Reservation};
 use plimsoll_protocol::{Result, bail};
+use tokio::time::{Instant, sleep};
 
 use crate::local::LOCAL_EXECUTOR_BYTES;
 
@@ -10,12 +13,29 @@ use crate::local::LOCAL_EXECUTOR_BYTES;
 const MIN_BUDGET: ByteSize = ByteSize::mib(640);
 /// An encoded Parquet row group, and the chunks of its upload.
 const UPLOAD_BYTES: usize = 40 << 20;
-/// What a Parquet encoder needs, unless the rows are very wide or long, or the file is very large.
-const MIN_ENCODER_BYTES: usize = 40 << 20;
+/// What a Parquet encoder needs apart from its footer, unless the rows are very long.
+const ROW_GROUP_ENCODER_BYTES: usize = 40 << 20;
+const GROWTH_TIMEOUT: Duration = Duration::from_secs(10);
+const GROWTH_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Returns the memory for writing a file with an encoder of `encoder_bytes`.
-pub fn compute_file_writer_bytes(encoder_bytes: usize) -> usize {
-    UPLOAD_BYTES + encoder_bytes.max(MIN_ENCODER_BYTES)
+/// The memory for writing one file.
+pub struct FileWriterMemory {
+    reservation: Reservation,
+    byte_count: usize,
+}
+
+impl FileWriterMemory {
+    /// Grows to cover an encoder of `encoder_bytes`.
+    pub async fn cover_encoder(&mut self, encoder_bytes: usize) -> Result<()> {
+        self.byte_count = self.byte_count.max(UPLOAD_BYTES + encoder_bytes);
+        let deadline = Instant::now() + GROWTH_TIMEOUT;
+        loop {
+            match self.reservation.resize(self.byte_count) {
+                Err(_) if Instant::now() < deadline => sleep(GROWTH_RETRY_INTERVAL).await,
+                outcome => return outcome,
+            }
+        }
+    }
 }
 
 pub struct MemoryPools {
@@ -41,8 +61,11 @@ impl MemoryPools {
         })
     }
 
-    /// Waits for the memory that the coordinator needs to write a result as a file.
-    pub async fn reserve_file_writer(&self) -> Result<Reservation> {
-        self.statements.reserve(compute_file_writer_bytes(0)).await
+    /// Waits for the memory that the coordinator needs to write a result as a file. It includes the expected
+    /// `footer_bytes`, because writers that all had to grow would wait for each other.
+    pub async fn reserve_file_writer(&self, footer_bytes: usize) -> Result<FileWriterMemory> {
+        let byte_count =
+            (UPLOAD_BYTES + ROW_GROUP_ENCODER_BYTES + footer_bytes).min(self.statements.get_max_bytes());
+        Ok(FileWriterMemory { reservation: self.statements.reserve(byte_count).await?, byte_count })
     }
 }

@@ -115,6 +115,10 @@ impl RowStream {
         Ok(Self { charge: Some(Arc::new(charge)), ..self })
     }
 
+    pub(crate) fn count_remaining_rows(&self) -> u64 {
+        self.remaining_rows.end - self.remaining_rows.start
+    }
+
     /// Moves past the next `row_limit` rows, or all that remain, and returns their indexes.
     pub fn take_rows(&mut self, row_limit: Option<u64>) -> Range<u64> {
         let Range { start, end } = self.remaining_rows;

@@ -19,7 +19,7 @@ use plimsoll_scan::Table;
 use plimsoll_store::{FileUpload, Manifest, Outcome};
 
 use crate::binding::get_string_argument;
-use crate::export::{check_parquet_types, is_parquet_type, write_parquet};
+use crate::export::{check_parquet_types, estimate_footer_bytes, is_parquet_type, write_parquet};
 use crate::{RowStream, Session};
 
 /// The schema in which each saved result is a table, named by its query id.
@@ -139,7 +139,7 @@ impl Session {
             return Ok(Arc::new(build_memory_table(rows.into_batches().try_collect().await?)?));
         }
         check_parquet_types(&schema)?;
-        let reservation = service.memory.reserve_file_writer().await?;
+        let reservation = service.memory.reserve_file_writer(estimate_footer_bytes(&rows)).await?;
         let url = service.store.create_temporary_url(reader);
         let mut upload = FileUpload::start(&service.storage, &url).await?;
         let outcome = write_parquet(&mut upload, rows, reservation).await;

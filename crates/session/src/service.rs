@@ -114,6 +114,9 @@ impl Service {
             bail!(InvalidArgument, "--orphan-timeout must be at least {MIN_ORPHAN_TIMEOUT:?}");
         }
         store.verify_catalog().await?;
+        if let Err(error) = store.start_lineage().await {
+            tracing::warn!("cannot record that the store was restored: {error}");
+        }
         let planner_config = SessionConfig::new().with_default_catalog_and_schema(CATALOG_NAME, USER_SCHEMA);
         let service = Arc::new(Self {
             locations: Locations::new(&config, &store).await?,

@@ -9,6 +9,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{TryStreamExt, try_join};
@@ -23,7 +24,10 @@ use crate::document::{Document, skip_unreadable};
 use crate::layout::{CATALOG_PREFIX, CHECKPOINT_KEY, EXPORT_PREFIX, HEAD_KEY, PROBE_KEY};
 use crate::objects::READ_CONCURRENCY;
 use crate::reserve::ReserveUser;
-use crate::{Catalog, Change, Definition, Relation, Store};
+use crate::{Catalog, Change, Definition, Store};
+
+/// Lets the other coordinators that start on a backup finish renaming versions, before one of the numbers is used.
+const LINEAGE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 struct Transaction {
@@ -64,28 +68,29 @@ impl Catalog {
             {
                 attributes.into_iter().for_each(|(name, value)| _ = user.entry(name).or_insert(value));
             }
-            let mut change = serde_json::from_value(change)?;
-            if let Change::SetRelation { relation: Some(relation), .. } = &mut change {
-                relocate_export(relation, transaction.store_url.as_deref(), store_url);
-            }
-            self.apply_change(change);
+            self.apply_change(serde_json::from_value(change)?);
         }
+        self.relocate_exports(transaction.store_url.as_deref(), store_url);
         Ok(())
+    }
+
+    /// Makes the external tables over the exports of a store at `previous_url` follow the store to `store_url`.
+    pub(crate) fn relocate_exports(&mut self, previous_url: Option<&str>, store_url: &str) {
+        let Some(previous_url) = previous_url.filter(|url| *url != store_url) else { return };
+        for relation in self.relations.values_mut() {
+            if matches!(relation.definition, Definition::External { .. })
+                && let Definition::External { location, .. } = &mut Arc::make_mut(relation).definition
+                && let Some(key) = location.strip_prefix(previous_url).and_then(|path| path.strip_prefix('/'))
+                && key.split('/').next() == Some(EXPORT_PREFIX)
+            {
+                *location = format!("{store_url}/{key}");
+            }
+        }
     }
 
     fn is_table_dropped(&self, change: &Change) -> bool {
         let Change::SetRelation { name, relation: None } = change else { return false };
         self.relations.get(name).is_some_and(|relation| relation.definition.get_query_id().is_some())
-    }
-}
-
-/// Makes an external table over the exports of a store at `previous_url` follow the store to `store_url`.
-pub(crate) fn relocate_export(relation: &mut Arc<Relation>, previous_url: Option<&str>, store_url: &str) {
-    if let Definition::External { location, .. } = &mut Arc::make_mut(relation).definition
-        && let Some(key) = previous_url.and_then(|url| location.strip_prefix(url)?.strip_prefix('/'))
-        && key.split('/').next() == Some(EXPORT_PREFIX)
-    {
-        *location = format!("{store_url}/{key}");
     }
 }
 
@@ -180,6 +185,16 @@ impl Store {
         Ok(())
     }
 
+    /// Commits an empty transaction if the store is a backup that no coordinator has used. The versions that followed
+    /// it in the original store then no longer continue this log, should a later backup be copied over them.
+    pub async fn start_lineage(&self) -> Result<()> {
+        if self.read_metadata(PROBE_KEY).await?.is_none() && self.read_head().await?.version > 0 {
+            tokio::time::sleep(LINEAGE_DELAY).await;
+            self.append_version(&mut self.read_catalog().await?, &[]).await?;
+        }
+        Ok(())
+    }
+
     /// Renames `versions`, which do not continue the log, if the store is a backup that no coordinator has used.
     /// Returns whether it is.
     ///
@@ -198,7 +213,13 @@ impl Store {
             tracing::warn!(
                 "renaming {key} to {new_key}, because it is after the end of this backup's catalog"
             );
-            self.run_request(&key, self.objects.rename(&key.as_str().into(), &new_key.into())).await?;
+            let renaming = async {
+                match self.objects.rename(&key.as_str().into(), &new_key.into()).await {
+                    Err(object_store::Error::NotFound { .. }) => Ok(()),
+                    response => response,
+                }
+            };
+            self.run_request(&key, renaming).await?;
         }
         Ok(true)
     }
@@ -271,11 +292,6 @@ impl Store {
             let (is_newest, predecessor_count) =
                 try_join!(self.verify_log_end(&catalog), position.count_predecessors())?;
             if is_newest && predecessor_count == 0 && self.append_version(&mut catalog, &changes).await? {
-                self.install_catalog(catalog.clone());
-                let head = Head { version: catalog.version, nonce: catalog.nonce };
-                if let Err(error) = self.overwrite_document(HEAD_KEY, &head).await {
-                    tracing::warn!("cannot record the catalog's head: {error}");
-                }
                 return Ok(catalog);
             }
             position.wait_for_retry(catalog.version, predecessor_count).await;
@@ -297,7 +313,12 @@ impl Store {
         if self.create_document(&get_version_key(version), &transaction).await?.is_some() {
             return Ok(false);
         }
-        Arc::make_mut(catalog).apply_transaction(transaction, &self.url).map(|()| true).map_err(convert_error)
+        Arc::make_mut(catalog).apply_transaction(transaction, &self.url).map_err(convert_error)?;
+        self.install_catalog(catalog.clone());
+        if let Err(error) = self.overwrite_document(HEAD_KEY, &Head { version, nonce: catalog.nonce }).await {
+            tracing::warn!("cannot record the catalog's head: {error}");
+        }
+        Ok(true)
     }
 
     /// Returns whether the transaction in which `query_id` ceased to be pending committed its table.

@@ -13,7 +13,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use plimsoll_protocol::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog_log::relocate_export;
 use crate::document::{Document, skip_unreadable};
 use crate::layout::CHECKPOINT_KEY;
 use crate::{Catalog, Store};
@@ -42,9 +41,7 @@ impl Store {
         else {
             return Ok(());
         };
-        for relation in Arc::make_mut(&mut catalog).relations.values_mut() {
-            relocate_export(relation, store_url.as_deref(), &self.url);
-        }
+        Arc::make_mut(&mut catalog).relocate_exports(store_url.as_deref(), &self.url);
         let is_outdated = revision < CATALOG_REVISION;
         if is_outdated {
             // The checkpoint is still installed if the log has a gap before it.

@@ -31,7 +31,10 @@ const MIN_ORPHAN_PASS_COUNT: u32 = 4;
 /// A pending table without files takes no space, and its query may only be queued on a paused coordinator. The catalog
 /// may also be half restored, and a commit would fork it.
 const EMPTY_TABLE_TIMEOUT: Duration = Duration::from_secs(3600);
-const MAX_RESUMABLE_COUNT: usize = 1000;
+/// For how long a query that was reported as lost may be found to have gone on, and among how many recent records.
+const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(3600);
+const RESUMPTION_RECORD_COUNT: usize = 32;
+const LOST_MESSAGE: &str = "the query's coordinator was lost";
 
 #[derive(Clone, Copy, Debug)]
 pub struct Retention {
@@ -54,8 +57,8 @@ pub struct Collector {
     expired: HashMap<AttemptId, Instant>,
     next_expiry: Instant,
     was_unwritable: bool,
-    /// The queries that were reported as lost before they had started, the oldest first.
-    resumable_ids: Vec<String>,
+    /// When each query was reported as lost that its coordinator may still complete.
+    resumable_ids: HashMap<String, Instant>,
     resumed_ids: Vec<String>,
 }
 
@@ -86,7 +89,7 @@ impl Collector {
             expired: HashMap::new(),
             next_expiry: Instant::now(),
             was_unwritable: false,
-            resumable_ids: Vec::new(),
+            resumable_ids: HashMap::new(),
             resumed_ids: Vec::new(),
         }
     }
@@ -104,7 +107,8 @@ impl Collector {
         self.run_pass(pass).await.inspect_err(|_| self.candidate_ages.clear())
     }
 
-    /// Returns the queries that were reported as lost, but whose coordinator has since resumed them.
+    /// Returns the queries that were reported as lost, but whose coordinator has since resumed them. If one has
+    /// ended, [`Self::collect`] has returned its real record.
     pub fn take_resumed_query_ids(&mut self) -> Vec<String> {
         std::mem::take(&mut self.resumed_ids)
     }
@@ -115,7 +119,7 @@ impl Collector {
             self.verify_catalog(is_expiry_due).await?;
             self.collect_activity(&mut pass).await
         };
-        let lost_queries = reading.await.inspect_err(|_| {
+        let mut lost_queries = reading.await.inspect_err(|_| {
             self.expired.values_mut().for_each(|unclaimed_since| *unclaimed_since = Instant::now());
         })?;
         // These two free space, so they precede the catalog's writes, which a full store refuses.
@@ -124,6 +128,10 @@ impl Collector {
             tracing::warn!("cannot delete expired objects: {error}");
         }
         self.collect_tables(&pass).await?;
+        match self.read_resumed_records().await {
+            Ok(records) => lost_queries.extend(records),
+            Err(error) => tracing::warn!("cannot read the history: {error}"),
+        }
         if is_expiry_due && let Err(error) = self.write_checkpoint().await {
             tracing::warn!("cannot write the catalog's checkpoint: {error}");
         }
@@ -190,9 +198,9 @@ impl Collector {
             let Some(activity) = activity else { continue };
             let mut queries = activity.get_live_queries().to_vec();
             if !self.is_abandoned(pass, format!("{key}@{}", activity.nonce)) {
-                let is_listed =
-                    |query_id: &mut String| queries.iter().any(|query| query.query_id == *query_id);
-                self.resumed_ids.extend(self.resumable_ids.extract_if(.., is_listed));
+                let listed_ids = queries.iter().map(|query| &query.query_id);
+                self.resumed_ids
+                    .extend(listed_ids.filter(|id| self.resumable_ids.contains_key(*id)).cloned());
                 pass.live_query_ids.extend(queries.into_iter().map(|query| query.query_id));
                 pass.claimed_query_ids.extend(activity.claimed_query_ids);
                 continue;
@@ -207,9 +215,10 @@ impl Collector {
                 continue;
             }
             self.store.delete_object(key).await?;
-            let unstarted = queries.iter().filter(|query| query.statistics.attempt_count == 0);
-            self.resumable_ids.extend(unstarted.map(|query| query.query_id.clone()));
-            self.resumable_ids.drain(..self.resumable_ids.len().saturating_sub(MAX_RESUMABLE_COUNT));
+            let resumable = queries.iter().filter(|query| {
+                query.statistics.attempt_count == 0 || activity.writing_query_ids.contains(&query.query_id)
+            });
+            self.resumable_ids.extend(resumable.map(|query| (query.query_id.clone(), Instant::now())));
             lost_queries.extend(queries);
         }
         Ok(lost_queries)
@@ -237,12 +246,27 @@ impl Collector {
         } else if is_writing {
             return Ok(Some(error!(
                 CommitOutcomeUnknown,
-                "the query's coordinator was lost before it confirmed the statement, whose effect is either complete or absent"
+                "{LOST_MESSAGE} before it confirmed the statement, which takes effect whole or not at all"
             )));
         } else {
             matches!(outcome, Some(Outcome::Published(manifest)) if manifest.target == ResultTarget::Client)
         };
-        Ok((!has_succeeded).then(|| error!(ConnectionFailure, "the query's coordinator was lost")))
+        Ok((!has_succeeded).then(|| error!(ConnectionFailure, "{LOST_MESSAGE}")))
+    }
+
+    /// Returns the records that coordinators have saved of queries that were reported as lost.
+    async fn read_resumed_records(&mut self) -> Result<Vec<QueryRecord>> {
+        self.resumable_ids.retain(|_, reported_at| reported_at.elapsed() < RESUMPTION_TIMEOUT);
+        if self.resumable_ids.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut records = self.store.read_history_page(None, RESUMPTION_RECORD_COUNT).await?.queries;
+        records.retain(|record| {
+            record.error.as_ref().is_none_or(|error| !error.message.starts_with(LOST_MESSAGE))
+                && self.resumable_ids.remove(&record.query_id).is_some()
+        });
+        self.resumed_ids.extend(records.iter().map(|record| record.query_id.clone()));
+        Ok(records)
     }
 
     async fn end_pending_query(&self, query_id: &str) -> Result<Arc<Catalog>> {

@@ -14,7 +14,7 @@ use parquet::basic::Compression;
 use parquet::errors::Result;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
-use plimsoll_page::{Batch, Strings};
+use plimsoll_page::{Batch, Strings, get_decoded_width};
 
 const ROW_GROUP_BYTES: usize = 32 << 20;
 const PAGE_BYTES: usize = 128 << 10;
@@ -98,6 +98,13 @@ impl<W: Write + Send> ParquetEncoder<W> {
             row_group_metadata_bytes: compute_metadata_bytes(&schema),
             schema,
         })
+    }
+
+    /// Estimates the final [`Self::bound_footer_bytes`] of `row_count` rows whose strings are short.
+    pub fn estimate_footer_bytes(schema: &Schema, row_count: u64) -> usize {
+        let row_bytes: usize = schema.fields().iter().map(|field| get_decoded_width(field.data_type())).sum();
+        // The arrays of a wide batch take about as much as its values.
+        (1 + (2 * row_bytes * row_count as usize).div_ceil(ROW_GROUP_BYTES)) * compute_metadata_bytes(schema)
     }
 
     pub fn get_sink(&mut self) -> &mut W {
