@@ -65,12 +65,20 @@ def test_partition_value_is_cast_as_in_sql(connection, data, tmp_path, sql_type,
         ("time", "09:30:00.0000001"),
         ("numeric(5,2)", "1.505"),
         ("real", "1e50"),
+        ("bytea", r"CORP\101"),
     ],
 )
 def test_partition_value_is_never_rounded(connection, data, tmp_path, sql_type, text):
     declare_partition(connection, data / tmp_path.name, sql_type, text)
     with raises_sqlstate("42804", text):
         connection.execute("SELECT key FROM partitions")
+
+
+@pytest.mark.parametrize("zone", ["-7", "'+05:30'", "'UTC+3'", "'CET'", "'America/New_York'"])
+def test_partition_value_and_literal_have_one_zone(connection, data, tmp_path, zone):
+    declare_partition(connection, data / tmp_path.name, "timestamptz", "2024-06-01 12:00:00")
+    connection.execute(f"SET TIME ZONE {zone}")
+    assert connection.execute("SELECT key = '2024-06-01 12:00:00' FROM partitions").fetchall() == [(True,)]
 
 
 def build_durations(unit):

@@ -18,8 +18,8 @@ use plimsoll_budget::PlanningBudget;
 use plimsoll_pgformat::Parameter;
 use plimsoll_planner::{
     ListingObserver, ParquetTable, compute_result_schema, convert_error, create_logical_plan,
-    get_planning_budget, get_result_schema, observe_listing, run_planning_task, set_forced_distribution,
-    set_forced_filters, set_forced_routing,
+    get_planning_budget, get_result_schema, get_time_zone, observe_listing, run_planning_task,
+    set_forced_distribution, set_forced_filters, set_forced_routing,
 };
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
@@ -226,7 +226,7 @@ impl<'a> Resolver<'a> {
     }
 
     async fn open_table(&self, url: &str, columns: &[Field]) -> Result<Arc<dyn TableProvider>> {
-        let time_zone = self.state.config_options().execution.time_zone.as_deref().unwrap_or("UTC");
+        let time_zone = &get_time_zone(self.state.config_options());
         let table = Table::open_with_columns(&self.session.service.storage, url, columns, time_zone).await?;
         Ok(Arc::new(ParquetTable::new(table)))
     }

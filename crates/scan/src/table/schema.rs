@@ -166,7 +166,7 @@ fn parse_canonical(text: &str, data_type: &DataType) -> Option<Scalar> {
     Some(Scalar::Integer(integer))
 }
 
-/// Parses `text` as a cast in SQL does, unless that rounds it.
+/// Parses `text` as a cast in SQL does, unless that drops decimals or guesses at an escape.
 fn parse_exactly(text: &str, data_type: &DataType, time_zone: &str) -> Option<Scalar> {
     const MICROSECOND_DIGITS: usize = 6;
     let binder = Binder { input_types: &[], time_zone };
@@ -182,6 +182,8 @@ fn parse_exactly(text: &str, data_type: &DataType, time_zone: &str) -> Option<Sc
             let fraction = text.rsplit_once('.').unwrap_or_default().1.bytes().take_while(u8::is_ascii_digit);
             fraction.skip(MICROSECOND_DIGITS).all(|digit| digit == b'0')
         }
+        // Some writers escape bytes with a backslash, and others do not.
+        DataType::BinaryView => !text.contains('\\'),
         _ => true,
     };
     evaluate_constant(&value).ok().filter(|_| is_exact)
