@@ -3,6 +3,7 @@
 import random
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from itertools import combinations
 
 import pyarrow as pa
@@ -18,18 +19,50 @@ from sharing_fuzz.comparison import MODE_PATTERNS, compare_groups, fetch_outcome
 from sharing_fuzz.queries import Behavior
 
 JOIN = "FROM scan_events e JOIN parcels p USING (parcel_id)"
+COSTLY_MAXIMUM = "max(regexp_count(repeat('a', 300000 + n::int), 'a|a.*b'))"
+"""Takes minutes for each row."""
+WIDE_MAXIMUMS = "max(n), max(event_type), max(dwell_seconds), max(depot_id)"
 
 
 def run_together(cluster, statements, options=""):
     """Return the outcome of each statement, which a user of its own submits."""
     options += f" -cforce_group_size={len(statements)}"
+    with ExitStack() as stack, ThreadPoolExecutor(len(statements)) as executor:
+        connections = [
+            stack.enter_context(cluster.connect(f"user{index}", options=options))
+            for index in range(len(statements))
+        ]
+        return list(executor.map(fetch_outcome, connections, statements))
 
-    def run_statement(index):
-        with cluster.connect(f"user{index}", options=options) as connection:
-            return fetch_outcome(connection, statements[index])
 
-    with ThreadPoolExecutor(len(statements)) as executor:
-        return list(executor.map(run_statement, range(len(statements))))
+@contextmanager
+def start_together(cluster, statements, options=""):
+    """Like `run_together`, but yield the id and the future of each statement. All are cancelled on exit."""
+    options += f" -cforce_group_size={len(statements)}"
+    with ExitStack() as stack:
+        connections = [
+            stack.enter_context(cluster.connect(f"user{index}", options=options))
+            for index in range(len(statements))
+        ]
+        yield [
+            stack.enter_context(run_in_background(connection, sql))
+            for connection, sql in zip(connections, statements, strict=True)
+        ]
+
+
+@contextmanager
+def occupy_cpu(cluster):
+    """Keep the queries with `priority = low` from the CPU of a worker with one thread."""
+    sql = f"SELECT {COSTLY_MAXIMUM} FROM (SELECT length(name) AS n FROM customers) t"
+    # A forced group is long, and so gets all CPU time from the start.
+    with start_together(cluster, [sql]) as [(query_id, _)]:
+        cpu_sql = f"SELECT cpu_ms FROM system.queries WHERE query_id = '{query_id}'"
+        wait_until(lambda: cluster.fetch_value(cpu_sql) > 0, "the competing query is computing")
+        yield
+
+
+def fetch_spill_bytes(cluster):
+    return cluster.fetch_value("SELECT sum(spill_bytes) FROM system.workers")
 
 
 def fetch_counts(cluster, statements):
@@ -45,7 +78,7 @@ def test_random_groups_equal_their_references(tmp_path):
     """Seed 19 joins the hot key. Seed 52 joins the heavy key, which is striped if all growth is refused."""
     reports = [
         compare_groups(tmp_path / "resident", range(25), 4, 0),
-        compare_groups(tmp_path / "refused", range(25, 44), 4, 0.9),
+        compare_groups(tmp_path / "refused", range(25, 70), 4, 0.9),
         compare_groups(tmp_path / "striped", [52], 4, 1),
     ]
     assert [difference for report in reports for difference in report.differences] == []
@@ -110,29 +143,108 @@ def test_an_error_costs_the_other_members_no_attempt(freight_cluster, freight_re
         freight_reference.execute(statements[0]).fetchall(),
         "22012",
     ]
-    assert fetch_counts(freight_cluster, statements) == [(1, 1)] * 2
+    assert fetch_counts(freight_cluster, statements) == [(1, 1), (2, 0)]
+
+
+@pytest.mark.parametrize(
+    "excluding_predicate", ["month + 1 <> 2", "day + 1 <> 2"], ids=["partition", "row group"]
+)
+def test_a_member_does_not_fail_on_rows_that_it_prunes(tmp_path, excluding_predicate):
+    for month, code in [(1, "legacy"), (2, "7")]:
+        directory = tmp_path / f"data/events/month={month}"
+        directory.mkdir(parents=True)
+        table = pa.table({"day": [month] * 1000, "code": [code, f"{code}0"] * 500})
+        pq.write_table(table, directory / "0.parquet")
+    statements = [
+        f"SELECT count(*) FROM events WHERE code::int <> 0 AND {excluding_predicate}",
+        "SELECT count(code) FROM events",
+    ]
+    with Cluster(ClusterConfig(data=tmp_path / "data"), tmp_path / "state") as cluster:
+        assert run_together(cluster, statements) == [[(1000,)], [(2000,)]]
+        assert fetch_counts(cluster, statements)[1] == (1, 1)
 
 
 @pytest.mark.parametrize(
     "runaway",
     [
-        "SELECT count(*) FROM scan_events WHERE md5(repeat(event_type || dwell_seconds, 1000)) = ''",
+        "SELECT count(*) FROM scan_events WHERE md5(repeat(event_type || dwell_seconds, 20000)) = ''",
         "SELECT count(*) FROM scan_events WHERE event_type > "
         "(SELECT min(md5(repeat(name || value, 1000))) FROM customers, generate_series(1, 2000) s(value))",
     ],
     ids=["in the pass", "before the pass"],
 )
-def test_a_runaway_member_is_evicted(freight_cluster, freight_reference, runaway):
-    sql, options = "SELECT sum(dwell_seconds) FROM scan_events", "-cforce_group_size=2"
-    with (
-        freight_cluster.connect(options=options) as connection,
-        freight_cluster.connect(options=options) as other,
-        run_in_background(other, runaway),
-    ):
-        assert connection.execute(sql).fetchall() == freight_reference.execute(sql).fetchall()
-        assert fetch_counts(freight_cluster, [sql]) == [(1, 1)]
-        wait_until(lambda: fetch_counts(freight_cluster, [runaway]) == [(2, 0)], "the runaway runs alone")
+@pytest.mark.parametrize("runaway_count", [1, 3])
+def test_runaway_members_are_evicted(freight_cluster, freight_reference, runaway, runaway_count):
+    sql = "SELECT sum(dwell_seconds) FROM scan_events"
+    runaways = [runaway.replace("count(*)", f"count(*) + {index}") for index in range(runaway_count)]
+    with start_together(freight_cluster, [sql, *runaways]) as [(_, future), *_]:
+        assert future.result().fetchall() == freight_reference.execute(sql).fetchall()
+        assert fetch_counts(freight_cluster, [sql]) == [(1, runaway_count)]
+        wait_until(
+            lambda: fetch_counts(freight_cluster, runaways) == [(2, 0)] * runaway_count,
+            "the runaways run alone",
+        )
     freight_cluster.wait_until_released()
+
+
+def build_numbering_sql(select_list, predicate="true"):
+    return f"""SELECT {select_list} FROM (
+        SELECT *, row_number() OVER (PARTITION BY parcel_id ORDER BY scanned_at) AS n
+        FROM scan_events WHERE {predicate}) t"""
+
+
+@pytest.mark.parametrize("costly_count", [1, 6])
+def test_costly_members_do_not_starve_a_cheap_one_after_the_pass(
+    freight_cluster, freight_reference, costly_count
+):
+    sql, costly = build_numbering_sql("max(n)"), build_numbering_sql(f"{COSTLY_MAXIMUM}, {WIDE_MAXIMUMS}")
+    with start_together(freight_cluster, [sql, *[costly] * costly_count]) as [(_, future), *_]:
+        assert future.result().fetchall() == freight_reference.execute(sql).fetchall()
+        assert fetch_counts(freight_cluster, [sql]) == [(1, costly_count)]
+    freight_cluster.wait_until_released()
+
+
+def test_a_finished_member_releases_its_spill(freight, tmp_path):
+    statements = [
+        build_numbering_sql(WIDE_MAXIMUMS, "scanned_at < '2026-01-19'"),
+        build_numbering_sql(COSTLY_MAXIMUM, "scanned_at < '2026-01-01 04:00'"),
+    ]
+    config = ClusterConfig(data=freight, worker_count=1, worker_arguments=["--refusal-probability=1"])
+    with (
+        Cluster(config, tmp_path) as cluster,
+        start_together(cluster, statements) as [(query_id, future), _],
+    ):
+        future.result()
+        share_bytes = cluster.fetch_value(
+            f"SELECT spilled_bytes FROM system.queries WHERE query_id = '{query_id}'"
+        )
+        wait_until(lambda: fetch_spill_bytes(cluster) < share_bytes / 8, "the spill is released", 30)
+        assert fetch_counts(cluster, statements) == [(1, 1)] * 2
+
+
+def test_a_cancelled_member_releases_its_spill_while_the_pass_gets_no_cpu(freight, tmp_path):
+    data_directory = tmp_path / "data"
+    (data_directory / "events").mkdir(parents=True)
+    (data_directory / "customers").symlink_to(freight / "customers")
+    keys = pa.array(key * 7919 % 1_000_003 for key in range(1_000_000))
+    pq.write_table(pa.table({"key": keys}), data_directory / "events/0.parquet")
+    for index in range(1, 2000):
+        (data_directory / f"events/{index}.parquet").hardlink_to(data_directory / "events/0.parquet")
+    statements = [
+        "SELECT max(n) FROM (SELECT rank() OVER (ORDER BY key) AS n FROM events) t",
+        "SELECT sum(key) FROM events",
+    ]
+    with (
+        Cluster(
+            ClusterConfig(data=data_directory, worker_count=1, thread_count=1), tmp_path / "state"
+        ) as cluster,
+        start_together(cluster, statements, "-cpriority=low") as [(query_id, _), (_, other)],
+    ):
+        wait_until(lambda: fetch_spill_bytes(cluster) > 10_000_000, "the first member spills")
+        with occupy_cpu(cluster):
+            cluster.execute(f"CANCEL QUERY '{query_id}'")
+            wait_until(lambda: fetch_spill_bytes(cluster) < 1_000_000, "the spill is released", 30)
+            assert fetch_counts(cluster, statements) == [(1, 1)] * 2 and not other.done()
 
 
 def test_a_damaged_column_fails_only_its_reader(tmp_path):
@@ -149,13 +261,14 @@ def test_a_damaged_column_fails_only_its_reader(tmp_path):
 
 
 def test_the_members_of_an_interrupted_pass_share_again(freight, freight_reference, tmp_path):
-    statements = [
-        f"SELECT count(*) FROM scan_events WHERE md5((parcel_id % 1000003 + {index})::text) < '8'"
-        for index in range(6)
-    ]
-    with ThreadPoolExecutor(1) as executor, Cluster(ClusterConfig(data=freight), tmp_path) as cluster:
-        outcomes = executor.submit(run_together, cluster, statements)
-        wait_until(lambda: fetch_counts(cluster, statements) == [(1, 5)] * 6, "the pass is running")
-        cluster.workers[0].kill()
+    statements = [f"SELECT count(*) {JOIN} WHERE depot_id <> {index}" for index in range(6)]
+    config = ClusterConfig(data=freight, thread_count=1)
+    with ThreadPoolExecutor(1) as executor, Cluster(config, tmp_path) as cluster:
+        with occupy_cpu(cluster):
+            outcomes = executor.submit(
+                run_together, cluster, statements, "-cpriority=low -cforce_distribution=hash"
+            )
+            wait_until(lambda: fetch_counts(cluster, statements) == [(1, 5)] * 6, "the pass is running")
+            cluster.workers[0].kill()
         assert outcomes.result() == [freight_reference.execute(sql).fetchall() for sql in statements]
         assert fetch_counts(cluster, statements) == [(2, 5)] * 6

@@ -48,7 +48,8 @@ MODE_PATTERNS = {
 class Report:
     member_count: int = 0
     shared_counts: Counter[str] = field(default_factory=Counter)
-    """The members whose last attempt shared a pass, by mode, shape, behavior and SQLSTATE."""
+    """The members whose last attempt shared a pass, by mode, shape, behavior and SQLSTATE. Those that failed
+    in a pass, and then alone, count by behavior and SQLSTATE."""
     differences: list[str] = field(default_factory=list)
 
 
@@ -148,8 +149,8 @@ class GroupRunner:
                     raise AssertionError(
                         f"got {str(outcome)[:99]} ({error}), expected {str(expected_outcome)[:99]}"
                     )
-                if classify_retry(query) == RERUN_LABEL and outcome != SQLSTATES[Behavior.QUOTA]:
-                    raise AssertionError(f"query {query_id} ran again alone, but did not exceed the quota")
+                if classify_retry(query) == RERUN_LABEL and outcome != SQLSTATES.get(member.behavior):
+                    raise AssertionError(f"query {query_id} ran again alone, but did not fail then")
             except AssertionError as difference:
                 self.report.differences.append(f"seed {seed} ({options}): {member.sql}\n{difference}")
 
@@ -159,7 +160,8 @@ class GroupRunner:
         if query["shared_with_count"]:
             labels += [mode for mode, pattern in MODE_PATTERNS.items() if re.search(pattern, query["plan"])]
             labels += ["any", member.shape, member.behavior.value, *["a file arrives"] * has_arrival]
-            labels += [outcome] if isinstance(outcome, str) else []
+        if (query["shared_with_count"] or RERUN_LABEL in labels) and isinstance(outcome, str):
+            labels += [outcome] if query["shared_with_count"] else [outcome, member.behavior.value]
         self.report.shared_counts.update(labels)
 
 

@@ -12,5 +12,5 @@ pub use buffer::Buffer;
 #[doc(hidden)]
 pub use heap::c_interface;
 pub use heap::{BoundedHeap, HeapStatistics, get_allocation_bytes};
-pub use pool::{MemoryPool, PoolShare, QueryMemory, Revocable, ScratchRequest};
+pub use pool::{MemoryPool, PoolShare, QueryMemory, Revocable, ScratchRequest, compute_scratch_capacity};
 pub use reservation::{Reservation, Usage};

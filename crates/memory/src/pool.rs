@@ -18,12 +18,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use plimsoll_protocol::execution::{Priority, QueryClass};
+use plimsoll_protocol::execution::{Priority, QueryClass, ScratchDemand};
 use plimsoll_protocol::{Result, bail};
 use tokio::sync::Notify;
 
 use self::scratch::ScratchEntry;
-pub use self::scratch::ScratchRequest;
+pub use self::scratch::{ScratchRequest, compute_scratch_capacity};
 use crate::audit::Owner;
 use crate::{Reservation, Usage};
 
@@ -63,6 +63,7 @@ struct Account {
     priority: Priority,
     holders: Vec<Holder>,
     has_holder_panicked: bool,
+    refused_scratch: ScratchDemand,
     /// The refusal probability scaled to `u64::MAX`, and the generator's state.
     random_refusals: Option<(u64, u64)>,
 }
@@ -165,6 +166,7 @@ impl MemoryPool {
             priority,
             holders: Vec::new(),
             has_holder_panicked: false,
+            refused_scratch: ScratchDemand::default(),
             random_refusals: None,
         };
         ledger.accounts.insert(id, account);
@@ -330,6 +332,19 @@ impl QueryMemory {
             true
         })
         .await;
+    }
+
+    /// Subtracts `bytes` from the minimum, once the consumers for which they were guaranteed have ended.
+    pub fn lower_minimum(&self, bytes: usize) {
+        let pool = &self.handle.pool;
+        let mut ledger = pool.ledger.lock();
+        let account = ledger.get_account(self.handle.id);
+        let committed_bytes = account.get_committed_bytes();
+        account.minimum_bytes =
+            account.minimum_bytes.checked_sub(bytes).expect("`bytes` exceeds the minimum");
+        let freed_bytes = committed_bytes - account.get_committed_bytes();
+        ledger.committed_bytes -= freed_bytes;
+        pool.released.notify_waiters();
     }
 
     /// Fails if one of the query's holders has panicked in a revocation, which may have run in another query's task.

@@ -63,6 +63,18 @@ fn a_minimum_is_granted_in_a_full_pool() {
 }
 
 #[test]
+fn a_lowered_minimum_frees_the_bytes_that_are_not_in_use() {
+    let pool = MemoryPool::new(CAPACITY_BYTES);
+    let memory = open_account(&pool, 400, 0);
+    let mut reservation = memory.create_reservation(Usage::Stream);
+    assert!(reservation.try_grow(300));
+    memory.lower_minimum(250);
+    assert_eq!(pool.get_reserved_bytes(), 300);
+    drop(reservation);
+    assert_eq!(pool.get_reserved_bytes(), 150);
+}
+
+#[test]
 fn state_leaves_headroom_for_streams() {
     let memory = open_account(&MemoryPool::new(CAPACITY_BYTES), 0, 0);
     let mut state = memory.create_reservation(Usage::State);

@@ -35,6 +35,8 @@ pub struct Context {
     pub lane_count: usize,
     /// The scratch in which one task may build a table. Tests lower it to reach recursion with small inputs.
     pub table_scratch_bytes: usize,
+    /// The scratch that each task has for the strings of a join's condition, beyond those of an ordinary batch.
+    pub condition_scratch_bytes: usize,
     pub counters: Counters,
     revocation_error: OnceLock<Error>,
 }
@@ -55,6 +57,7 @@ impl Context {
             spill_space: spill_space.create_sibling(),
             lane_count,
             table_scratch_bytes: OPERATOR_SCRATCH_BYTES,
+            condition_scratch_bytes: 0,
             counters: Counters::default(),
             revocation_error: OnceLock::new(),
         })

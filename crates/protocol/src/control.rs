@@ -41,6 +41,8 @@ pub struct SlotRequest {
     pub priority: Priority,
     /// The plan's minimum reservation, plus the memory that the plan itself takes.
     pub minimum_bytes: u64,
+    /// The scratch of one task, which must fit beside the minimums of all slots. It is 0 unless an attempt lacked it.
+    pub scratch_bytes: u64,
     /// The peak memory if nothing spills.
     pub estimated_memory_bytes: u64,
     /// A worker runs at most one such execution at a time.

@@ -108,13 +108,6 @@ define_error_kinds! {
     DataCorrupted = "XX001",
 }
 
-impl ErrorKind {
-    /// Whether the values that a query computes on cause the error, so that it recurs under any plan.
-    pub fn is_data_exception(self) -> bool {
-        matches!(&self.get_sqlstate()[..2], "21" | "22")
-    }
-}
-
 impl Error {
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
         Self { kind, message: message.into() }

@@ -1,5 +1,7 @@
 //! The sizes of an exchange's frames and reservations, on which the planner and the workers must agree.
 
+use crate::plan::{Output, Stage};
+
 pub const MAX_FRAME_BYTES: usize = 512 << 10;
 const MIN_FRAME_BYTES: usize = 24 << 10;
 /// One full frame for each destination takes this fraction of the pool, within `MIN_FRAME_BYTES..=MAX_FRAME_BYTES`.
@@ -40,4 +42,13 @@ pub fn get_inbox_minimum_bytes(sender_count: usize) -> usize {
 /// Returns the part of a minimum that holds segments, each of which is in up to `reference_count` queues.
 pub fn get_guaranteed_bytes(reference_count: usize) -> usize {
     MIN_GUARANTEED_BYTES.max(MAX_SEGMENT_BYTES + compute_segment_overhead(reference_count))
+}
+
+impl Stage {
+    /// Returns the part of a plan's minimum reservation that is for the exchange which this stage fills, if any.
+    pub fn get_exchange_minimum_bytes(&self, stages: &[Stage]) -> usize {
+        let Output::Exchange { consumer, hop, .. } = self.output else { return 0 };
+        let destination_count = hop.get_max_route_count(stages[consumer].width as usize);
+        get_inbox_minimum_bytes(self.width as usize) + get_outbox_minimum_bytes(destination_count)
+    }
 }

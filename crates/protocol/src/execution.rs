@@ -101,6 +101,9 @@ pub enum StageCommand {
     },
     /// No remaining member needs these stages. They stop, release what they hold, and need not report anything.
     DropStages(Vec<StageId>),
+    /// Gives [`ScratchDemand::condition_bytes`] to each task that may evaluate a join's condition. It precedes every
+    /// [`Self::Start`].
+    SetConditionScratch(u64),
     /// The sorted union of the [`StageEvent::HotKeysFound`] of `stage`, once all its partitions have finished.
     SetHotKeys {
         stage: StageId,
@@ -201,6 +204,26 @@ pub struct ExecutionMetrics {
     pub has_read_input: bool,
     pub peak_memory_bytes: u64,
     pub spilled_bytes: u64,
+    /// What the execution has failed for lack of, although it may fit in the pool.
+    pub refused_scratch: ScratchDemand,
+}
+
+/// Scratch whose size is known only once a query has met the row or page that needs it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScratchDemand {
+    /// For one task, from the pool.
+    pub task_bytes: u64,
+    /// For the strings that a join's condition computes from one pair of rows.
+    pub condition_bytes: u64,
+}
+
+impl ScratchDemand {
+    pub fn compute_union(self, other: Self) -> Self {
+        Self {
+            task_bytes: self.task_bytes.max(other.task_bytes),
+            condition_bytes: self.condition_bytes.max(other.condition_bytes),
+        }
+    }
 }
 
 /// The `priority` setting of a user or a session.

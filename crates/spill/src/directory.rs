@@ -129,9 +129,8 @@ impl SpillDirectory {
             used_bytes: AtomicU64::new(0),
             written_bytes: AtomicU64::new(0),
             extent_count: AtomicU64::new(0),
-            open_file: Mutex::default(),
         };
-        SpillSpace { query: Arc::new(query), written_bytes: Arc::default() }
+        SpillSpace { query: Arc::new(query), open_file: Arc::default(), written_bytes: Arc::default() }
     }
 
     fn create_file(&self) -> io::Result<File> {
@@ -164,20 +163,26 @@ struct QuerySpace {
     used_bytes: AtomicU64,
     written_bytes: AtomicU64,
     extent_count: AtomicU64,
-    open_file: Mutex<Weak<SpillFile>>,
 }
 
 /// One consumer's handle on the spill files of a query attempt. Clones share their statistics.
 #[derive(Clone)]
 pub struct SpillSpace {
     query: Arc<QuerySpace>,
+    open_file: Arc<Mutex<Weak<SpillFile>>>,
     written_bytes: Arc<AtomicU64>,
 }
 
 impl SpillSpace {
     /// Returns a handle on the same files that counts its own written bytes.
     pub fn create_sibling(&self) -> Self {
-        Self { query: self.query.clone(), written_bytes: Arc::default() }
+        Self { written_bytes: Arc::default(), ..self.clone() }
+    }
+
+    /// Like [`Self::create_sibling`], under the same quota but with separate files. A file is freed only with its
+    /// last extent, so consumers with different lifetimes must not share one.
+    pub fn create_separate_sibling(&self) -> Self {
+        Self { open_file: Arc::default(), ..self.create_sibling() }
     }
 
     pub fn get_written_bytes(&self) -> u64 {
@@ -202,7 +207,7 @@ impl SpillSpace {
         if config.query_quota_bytes == 0 {
             bail!(QuotaExceeded, "query needs to spill, and its spill quota is 0");
         }
-        let mut open_file = query.open_file.lock();
+        let mut open_file = self.open_file.lock();
         let file_bytes = config.query_quota_bytes / FILES_PER_QUOTA;
         // A file whose write has failed is reported once and then left, so that a cache can outlive the failure.
         let last_file = std::mem::take(&mut *open_file).upgrade();

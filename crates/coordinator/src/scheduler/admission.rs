@@ -220,6 +220,7 @@ impl Scheduler {
             execution_id,
             priority,
             minimum_bytes,
+            scratch_bytes: query.restart.scratch.task_bytes,
             estimated_memory_bytes,
             is_isolated,
             is_restart,

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use plimsoll_protocol::Result;
 use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, ExecutionStart};
-use plimsoll_protocol::execution::{AttemptId, ExecutionId, ExecutionMetrics, QueryId, StageEvent};
+use plimsoll_protocol::execution::{
+    AttemptId, ExecutionId, ExecutionMetrics, QueryId, StageCommand, StageEvent,
+};
 use plimsoll_protocol::plan::ScanId;
 use plimsoll_protocol::result::ResultSpec;
 use plimsoll_protocol::scan::Split;
@@ -88,6 +90,10 @@ impl Scheduler {
             stragglers: Default::default(),
         };
         self.effects.push(Effect::Send(connections.clone(), CoordinatorMessage::Start(start)));
+        if let bytes @ 1.. = query.restart.scratch.condition_bytes {
+            let command = CoordinatorMessage::Command(execution_id, StageCommand::SetConditionScratch(bytes));
+            self.effects.push(Effect::Send(connections.clone(), command));
+        }
         let absent = query.members.iter().enumerate().filter(|(_, member)| member.is_none());
         let absent_members = absent.map(|(index, _)| 1 << index).sum();
         self.set_phase(query_id, Phase::Running(Box::new(execution)));

@@ -142,16 +142,18 @@ impl Scheduler {
     /// rank like new queries, and so behind the rest of the group.
     pub(super) fn separate_members(&mut self, members: Vec<QueryId>, now: Duration) {
         for query_id in members {
-            let query = self.queries.get_mut(&query_id).expect("a member exists");
-            query.merging.max_member_count = 1;
-            query.restart.answered = None;
-            query
-                .priority_state
-                .iter_mut()
-                .for_each(|state| state.reset_origin(self.clock.convert_time(now)));
             // The error's own text could describe another user's query.
-            query.statistics.retry_reason = Some("the query could not finish in a shared pass".into());
-            self.place_query(query_id, now);
+            self.requeue_alone(query_id, "the query could not finish in a shared pass".into(), now);
         }
+    }
+
+    /// Places a query again with the rank of a new one, and keeps it out of groups.
+    pub(super) fn requeue_alone(&mut self, query_id: QueryId, retry_reason: String, now: Duration) {
+        let query = self.queries.get_mut(&query_id).expect("a requeued query exists");
+        query.merging.max_member_count = 1;
+        query.restart.answered = None;
+        query.priority_state.iter_mut().for_each(|state| state.reset_origin(self.clock.convert_time(now)));
+        query.statistics.retry_reason = Some(retry_reason);
+        self.place_query(query_id, now);
     }
 }

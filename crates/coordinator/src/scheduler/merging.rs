@@ -18,7 +18,8 @@ use super::{Directive, Effect, Scheduler};
 
 /// Restarts for merges together cost a query at most this fraction of its execution's estimated duration.
 const RESTART_DIVISOR: u32 = 5;
-/// A merge that takes longer is abandoned. A unit also waits this long for a forced group to be complete.
+/// A merge that takes longer is abandoned. A unit also waits this long for a forced group to be complete, and
+/// then for the plans of the queries that have arrived.
 const MERGE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -171,7 +172,16 @@ impl Scheduler {
                 units.push((unit_id, members));
             }
         }
-        if member_count < forced_count && !leader.is_group() && now < leader.submitted_at + MERGE_TIMEOUT {
+        let deadline = leader.submitted_at + MERGE_TIMEOUT;
+        let is_expected = |query: &Query| {
+            query.submission.sharing == leader.submission.sharing
+                && query.submitted_at < deadline
+                && matches!(query.phase, Phase::Planning { .. })
+        };
+        if member_count < forced_count
+            && !leader.is_group()
+            && (now < deadline || self.queries.values().any(is_expected))
+        {
             return true;
         }
         let is_due = |(unit_id, members): &(QueryId, Vec<QueryId>)| {

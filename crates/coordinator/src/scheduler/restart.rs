@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use plimsoll_protocol::control::{ConnectionId, TICK_INTERVAL};
-use plimsoll_protocol::execution::{QueryId, WorkerId};
+use plimsoll_protocol::execution::{QueryId, ScratchDemand, WorkerId};
 use plimsoll_protocol::plan::StageId;
 use plimsoll_protocol::sharing::MemberSet;
 use plimsoll_protocol::{Error, ErrorKind};
@@ -26,6 +26,8 @@ const MAX_SHARED_CHARGE_COUNT: u32 = 2;
 const MAX_FAULT_COUNT: u32 = 16;
 /// After this many restarts for slow workers, a query stays where it is.
 const MAX_MOVE_COUNT: u32 = 3;
+/// The retries of a query that lacked scratch. Each asks for the most that any attempt has lacked.
+const MAX_SCRATCH_RETRY_COUNT: u32 = 8;
 /// After the first of these waits, a restart no longer lets other queries go first. After the second, it fails.
 /// Together with the 15 s that a fault may take to be noticed, that keeps the promised 60 s.
 const OVERDUE_WAIT_DURATION: Duration = Duration::from_secs(15);
@@ -58,6 +60,9 @@ pub(super) struct RestartState {
     used_duration: Duration,
     /// The worker that a peer could not reach, and when the query last computed. Peers may notice a crash first.
     unreachable: Option<(ConnectionId, Duration)>,
+    /// What earlier attempts have lacked.
+    pub scratch: ScratchDemand,
+    scratch_retry_count: u32,
 }
 
 struct Crash {
@@ -221,12 +226,32 @@ impl Scheduler {
             let charged = members.iter().filter(|_| error.kind != ErrorKind::ConnectionFailure);
             charged.for_each(|&member| self.charge_query(member, &error, now));
             self.restart_members(members, RestartKind::Fault, &error, now);
-        } else if !query.is_group() || owners.is_power_of_two() && error.kind.is_data_exception() {
-            members.into_iter().for_each(|member| self.end_query(member, Err(error.clone()), now));
-        } else {
+        } else if query.is_group() {
+            // Even a member's own expression may have failed on a row that its scan would have pruned.
             tracing::warn!(member_count = members.len(), %error, "retrying the members of a shared pass alone");
             self.separate_members(members, now);
+        } else if !self.retry_with_scratch(query_id, &error, now) {
+            self.end_query(query_id, Err(error), now);
         }
+    }
+
+    /// Places a query again, alone and with the scratch that it has failed for lack of. Returns whether it did.
+    fn retry_with_scratch(&mut self, query_id: QueryId, error: &Error, now: Duration) -> bool {
+        let query = self.queries.get_mut(&query_id).expect("a failed query exists");
+        let (Phase::Running(execution), restart) = (&query.phase, &mut query.restart) else { return false };
+        let refused = (execution.metrics.iter().map(|metrics| metrics.refused_scratch))
+            .fold(ScratchDemand::default(), ScratchDemand::compute_union);
+        if error.kind != ErrorKind::OutOfMemory
+            || refused == ScratchDemand::default()
+            || restart.scratch_retry_count == MAX_SCRATCH_RETRY_COUNT
+        {
+            return false;
+        }
+        tracing::warn!(%query_id, %error, "retrying a query with more scratch");
+        restart.scratch = restart.scratch.compute_union(refused);
+        restart.scratch_retry_count += 1;
+        self.requeue_alone(query_id, error.message.clone(), now);
+        true
     }
 
     /// Charges the crash of a worker to the queries that may have caused it.

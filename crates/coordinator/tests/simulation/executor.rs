@@ -153,6 +153,7 @@ impl Execution {
                 self.settled.extend(stages);
             }
             StageCommand::SetHotKeys { .. }
+            | StageCommand::SetConditionScratch(_)
             | StageCommand::SetPriority(_)
             | StageCommand::RestrictScan { .. } => {}
             StageCommand::SetSuspended(value) => self.is_suspended = value,

@@ -4,6 +4,7 @@
 //! pool's headroom to queries that start later. A request that does not fit has no effect on other queries.
 //! Younger requests pass it only while minimums and older grants exclude it, so they cannot starve it.
 
+use plimsoll_protocol::execution::ScratchDemand;
 use plimsoll_protocol::{Result, bail};
 
 use super::{HEADROOM_DIVISOR, Ledger, QueryMemory};
@@ -15,12 +16,17 @@ pub(super) struct ScratchEntry {
     pub is_granted: bool,
 }
 
+/// Returns the bytes that minimums and granted scratch together may take from a pool of `capacity_bytes`.
+pub fn compute_scratch_capacity(capacity_bytes: usize) -> usize {
+    capacity_bytes - capacity_bytes / HEADROOM_DIVISOR
+}
+
 impl Ledger {
     /// Returns the scratch that fits beside the minimums of the accounts whose id satisfies `filter`.
     fn compute_scratch_limit(&self, capacity_bytes: usize, filter: impl Fn(u64) -> bool) -> usize {
         let accounts = self.accounts.iter().filter(|(id, _)| filter(**id));
         let minimum_bytes: usize = accounts.map(|(_, account)| account.minimum_bytes).sum();
-        capacity_bytes.saturating_sub(capacity_bytes / HEADROOM_DIVISOR + minimum_bytes)
+        compute_scratch_capacity(capacity_bytes).saturating_sub(minimum_bytes)
     }
 
     /// Returns the request that is granted as soon as enough borrowed memory is released.
@@ -62,6 +68,17 @@ impl QueryMemory {
         pool.ledger.lock().compute_scratch_limit(pool.capacity_bytes, |id| id == self.handle.id)
     }
 
+    /// Records that the query fails for lack of `demand`, which a retry can ask for in advance.
+    pub fn record_refused_scratch(&self, demand: ScratchDemand) {
+        self.update_account(|account| {
+            account.refused_scratch = account.refused_scratch.compute_union(demand)
+        });
+    }
+
+    pub fn get_refused_scratch(&self) -> ScratchDemand {
+        self.update_account(|account| account.refused_scratch)
+    }
+
     /// Queues a request for `bytes` of scratch, or fails if it could never be granted.
     pub fn request_scratch(&self, bytes: usize) -> Result<ScratchRequest> {
         let (pool, account_id, max_bytes) = (&self.handle.pool, self.handle.id, self.get_max_scratch_bytes());
@@ -94,6 +111,10 @@ pub struct ScratchRequest {
 }
 
 impl ScratchRequest {
+    pub fn get_bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// Whether every older request has been dropped.
     pub fn is_oldest(&self) -> bool {
         self.memory.handle.pool.ledger.lock().get_scratch_index(self.id) == 0

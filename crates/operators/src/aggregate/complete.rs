@@ -27,7 +27,7 @@ use super::table::{BlockBuffers, GroupTable, GrowthLimits};
 use super::{Grouping, lock_partitions, revoke_tables};
 use crate::Context;
 use crate::partitioner::{PartitionedPages, Radix};
-use crate::pipeline::{OPERATOR_SCRATCH_BYTES, Operator, Output, Source, Step};
+use crate::pipeline::{OPERATOR_SCRATCH_BYTES, Operator, Output, Source, Step, get_spill_copy_bytes};
 
 /// Pages spill to make room for buffers once they hold this many times the buffers' memory.
 const MAX_PAGES_TO_BUFFERS_RATIO: usize = 3;
@@ -275,11 +275,10 @@ impl CompleteAggregate {
             0 => std::mem::take(&mut self.partitions[merge.partition].lock().buffer),
             _ => RowBuffer::default(),
         };
-        let max_row_bytes = merge
-            .pages
-            .get_max_row_bytes()
-            .max(self.grouping.bound_string_bytes().min(MAX_BUFFERED_ROW_BYTES));
-        let scratch_bytes = 2 * self.context.table_scratch_bytes + 4 * max_row_bytes;
+        // Two state rows of one group must merge even if every reservation is refused, since no hash separates them.
+        let max_row_bytes = merge.pages.get_max_row_bytes().max(self.grouping.bound_string_bytes());
+        let scratch_bytes =
+            2 * self.context.table_scratch_bytes + 4 * max_row_bytes + get_spill_copy_bytes(max_row_bytes);
         let row_count = merge.pages.get_size(merge.partition).0 as usize + buffer.get_row_count();
         let (mut table, mut buffers) =
             (self.create_merge_table(row_count, scratch_bytes), BlockBuffers::default());

@@ -8,6 +8,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::take;
 use plimsoll_memory::Usage;
 use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowFilter, Strings, get_decoded_width};
+use plimsoll_protocol::execution::ScratchDemand;
 use plimsoll_protocol::{Result, bail};
 
 use super::lookup::{Matches, TableSet};
@@ -189,15 +190,20 @@ impl<'a> Matcher<'a> {
     }
 
     /// A probe cannot be resumed by a task with more scratch, so a pair that computes long strings reserves them.
+    /// If that is refused, the query is retried with the scratch.
     fn evaluate_condition(&self, condition: &Condition, pairs: &Batch) -> Result<BooleanArray> {
         let mut reservation = None;
         condition.predicate.evaluate_predicate_in_scratch(pairs, &mut |bytes| {
-            let reservation = reservation.get_or_insert_with(|| self.context.memory.create_reservation(Usage::Stream));
-            if !reservation.try_resize(bytes) && !reservation.try_grow_guaranteed(bytes - reservation.get_bytes()) {
+            let Context { memory, condition_scratch_bytes, .. } = self.context;
+            let reservation = reservation.get_or_insert_with(|| memory.create_reservation(Usage::Stream));
+            let missing_bytes = bytes.saturating_sub(*condition_scratch_bytes);
+            if !reservation.try_resize(missing_bytes)
+                && !reservation.try_grow_guaranteed(missing_bytes - reservation.get_bytes())
+            {
+                memory.record_refused_scratch(ScratchDemand { task_bytes: 0, condition_bytes: bytes as u64 });
                 bail!(
                     OutOfMemory,
-                    "a join condition needs {bytes} bytes for the strings of one pair of rows, which are not free; \
-                     compute them before the join, or raise --memory-cap"
+                    "a join condition needs {bytes} bytes for the strings of one pair of rows, which are not free"
                 );
             }
             Ok(())

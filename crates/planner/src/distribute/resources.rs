@@ -1,7 +1,7 @@
 //! The reservation with which a plan can finish on each worker, and the memory of its exchanges.
 
-use plimsoll_protocol::exchange::{estimate_staged_bytes, get_inbox_minimum_bytes, get_outbox_minimum_bytes};
-use plimsoll_protocol::plan::{Node, NodeKind, Output, Stage};
+use plimsoll_protocol::exchange::estimate_staged_bytes;
+use plimsoll_protocol::plan::{Node, NodeKind, Stage};
 
 use crate::ClusterShape;
 
@@ -35,11 +35,7 @@ pub fn compute_minimum_reservation(stages: &[Stage]) -> u64 {
     let mut exchange_bytes = 0;
     let mut chain_lengths: Vec<u64> = Vec::new();
     for stage in stages {
-        if let Output::Exchange { consumer, hop, .. } = stage.output {
-            let destination_count = hop.get_max_route_count(stages[consumer].width as usize);
-            exchange_bytes +=
-                get_inbox_minimum_bytes(stage.width as usize) + get_outbox_minimum_bytes(destination_count);
-        }
+        exchange_bytes += stage.get_exchange_minimum_bytes(stages);
         chain_lengths.push(count_chained_operators(&stage.root, &chain_lengths));
     }
     exchange_bytes as u64 + chain_lengths.into_iter().max().unwrap_or(0).max(1) * OPERATOR_BYTES

@@ -3,9 +3,9 @@
 //! A fan-out stage starts once each of its subscribers on this worker has handed over its pipeline, or never will.
 //! A subscriber that fails, closes or is dropped loses only its own branch.
 
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,8 +21,8 @@ use crate::scheduler::TaskGroup;
 
 /// A member is evicted for holding up the others only after it has used this much CPU time on one worker.
 const MIN_EVICTION_CPU_TIME: Duration = Duration::from_secs(2);
-/// A branch is evicted once it has used this many times its worker's share of the whole plan's estimated CPU time,
-/// and most of the execution's.
+/// The costliest branch is evicted whenever the members' branches together have used this many times their worker's
+/// share of the whole plan's estimated CPU time.
 const OVERRUN_FACTOR: u32 = 2;
 const SUBSCRIBER_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -31,7 +31,8 @@ const SUBSCRIBER_POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Branch {
     /// `None` for rows that the branch has taken before, and deferred.
     pub subscription: Option<Subscription>,
-    pub pipeline: Pipeline,
+    /// The subscriber owns it, so that its state is released when the subscriber ends, and not with the pass.
+    pub pipeline: Weak<Pipeline>,
     pub subscriber: Arc<Subscriber>,
 }
 
@@ -40,11 +41,12 @@ pub struct Subscriber {
     pub context: Arc<Context>,
     /// Whether the branch needs no further rows.
     is_closed: AtomicBool,
-    /// Whether the rows that are already in the branch are not needed either.
-    is_abandoned: AtomicBool,
+    /// Those of its branches. `None` once the rows that are already in them are not needed either.
+    pipelines: Mutex<Option<Vec<Arc<Pipeline>>>>,
     outcome: Mutex<Option<oneshot::Sender<Result<()>>>>,
-    task_group: Arc<TaskGroup>,
-    cpu_nanoseconds: AtomicU64,
+    pub task_group: Arc<TaskGroup>,
+    /// The task groups that one member owns.
+    member_groups: Vec<Arc<TaskGroup>>,
     /// `None` if several members own the branch.
     cpu_time_limit: Option<Duration>,
 }
@@ -58,21 +60,24 @@ impl Subscriber {
         self.is_closed.load(Relaxed)
     }
 
-    pub fn is_abandoned(&self) -> bool {
-        self.is_abandoned.load(Relaxed)
+    /// Returns a branch with `pipeline`, which lives until the subscriber ends.
+    pub fn create_branch(self: &Arc<Self>, subscription: Option<Subscription>, pipeline: Pipeline) -> Branch {
+        let pipeline = Arc::new(pipeline);
+        if let Some(pipelines) = &mut *self.pipelines.lock() {
+            pipelines.push(pipeline.clone());
+        }
+        Branch { subscription, pipeline: Arc::downgrade(&pipeline), subscriber: self.clone() }
     }
 
-    /// Fails if the branch should stop at once.
+    /// Fails if the member is evicted.
     pub fn check_progress(&self) -> Result<()> {
-        let cpu_time = Duration::from_nanos(self.cpu_nanoseconds.load(Relaxed));
-        let has_overrun = self
-            .cpu_time_limit
-            .is_some_and(|limit| cpu_time > limit && cpu_time * 2 > self.task_group.get_cpu_time());
-        if has_overrun || self.is_abandoned() { Err(build_eviction_error()) } else { Ok(()) }
-    }
-
-    pub fn add_cpu_time(&self, nanoseconds: u64) {
-        self.cpu_nanoseconds.fetch_add(nanoseconds, Relaxed);
+        let get_branch_time =
+            |group: &Arc<TaskGroup>| Duration::from_nanos(group.branch_nanoseconds.load(Relaxed));
+        let branch_times = self.member_groups.iter().map(get_branch_time);
+        let has_overrun = get_branch_time(&self.task_group) > MIN_EVICTION_CPU_TIME
+            && self.cpu_time_limit.is_some_and(|limit| branch_times.clone().sum::<Duration>() > limit)
+            && branch_times.max() <= Some(get_branch_time(&self.task_group));
+        if has_overrun { Err(build_eviction_error()) } else { Ok(()) }
     }
 
     /// Closes the branch after an `error` in it. Other lanes may still hold rows that have passed a `LIMIT`, so
@@ -101,8 +106,11 @@ struct BranchGuard(Arc<Subscriber>);
 
 impl Drop for BranchGuard {
     fn drop(&mut self) {
-        self.0.is_abandoned.store(true, Relaxed);
-        self.0.is_closed.store(true, Relaxed);
+        let subscriber = &self.0;
+        subscriber.is_closed.store(true, Relaxed);
+        subscriber.task_group.branch_nanoseconds.store(0, Relaxed);
+        let pipelines = subscriber.pipelines.lock().take();
+        drop(pipelines);
     }
 }
 
@@ -140,17 +148,16 @@ impl ExecutionState {
         let guard = BranchGuard(Arc::new(Subscriber {
             context: context.clone(),
             is_closed: false.into(),
-            is_abandoned: false.into(),
+            pipelines: Mutex::new(Some(Vec::new())),
             outcome: Mutex::new(Some(sender)),
-            task_group: self.task_group.clone(),
-            cpu_nanoseconds: 0.into(),
+            task_group: self.get_resources(stage).task_group.clone(),
+            member_groups: (self.member_resources.iter())
+                .filter(|(members, _)| members.is_power_of_two())
+                .map(|(_, resources)| resources.task_group.clone())
+                .collect(),
             cpu_time_limit: self.compute_cpu_time_limit(stage),
         }));
-        let branch = Branch {
-            subscription: Some(subscription.clone()),
-            pipeline: pipeline.clone(),
-            subscriber: guard.0.clone(),
-        };
+        let branch = guard.0.create_branch(Some(subscription.clone()), pipeline.clone());
         let sender = self.stages[stage].branch_senders.lock().remove(&subscription.stage);
         _ = sender.ok_or_else(|| error!(Internal, "stage {stage} subscribes twice"))?.send(branch);
         // If the fan-out stage fails, this waits until the coordinator drops the stage.
@@ -168,7 +175,7 @@ impl ExecutionState {
                     Err(_)
                         if self
                             .compute_cpu_time_limit(subscriber)
-                            .is_some_and(|limit| self.task_group.get_cpu_time() > limit) =>
+                            .is_some_and(|limit| self.get_cpu_time() > limit) =>
                     {
                         self.report_failure(build_eviction_error(), Some(subscriber));
                         break None;

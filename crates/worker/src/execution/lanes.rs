@@ -218,6 +218,7 @@ impl Lanes {
         produce: impl FnOnce(&Lane, &mut dyn Output) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         self.pipeline.prepare_task(lane);
+        let source_bytes = source_bytes + self.execution.get_condition_scratch_bytes(self.stage);
         let Some((prefix, spool, remainder)) =
             self.pipeline.cut_to_fit(row_bytes, self.compute_scratch_limit(source_bytes, row_bytes))
         else {
@@ -261,7 +262,7 @@ impl Lanes {
         self.wait_for_credit().await?;
         self.source_context.memory.check_revocations()?;
         let spec = TaskSpec {
-            task_group: self.execution.task_group.clone(),
+            task_group: self.execution.get_resources(self.stage).task_group.clone(),
             kind,
             stage: self.stage,
             scratch_bytes,

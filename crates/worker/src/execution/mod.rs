@@ -13,7 +13,7 @@ mod queued_split;
 mod sinks;
 mod stage;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -27,7 +27,7 @@ use plimsoll_memory::{MemoryPool, QueryMemory, Reservation};
 use plimsoll_operators::pipeline::REVOCATION_SCRATCH_BYTES;
 use plimsoll_operators::spool::Spool;
 use plimsoll_protocol::execution::{ExecutionMetrics, ExecutionSpec, StageCommand, StageEvent};
-use plimsoll_protocol::plan::{NodeKind, Output, StageId};
+use plimsoll_protocol::plan::{Node, NodeKind, Output, StageId};
 use plimsoll_protocol::scan::Split;
 use plimsoll_protocol::sharing::MemberSet;
 use plimsoll_protocol::{Error, Result};
@@ -89,24 +89,33 @@ impl Executor {
         memory: QueryMemory,
         report: impl Fn(StageEvent) + Send + Sync + 'static,
     ) -> Execution {
+        let (stage_members, spill_space) =
+            (spec.plan.list_stage_members(), self.config.spill_directory.create_space());
+        let mut member_resources = BTreeMap::new();
+        for &members in &stage_members {
+            member_resources.entry(members).or_insert_with(|| MemberResources {
+                task_group: TaskGroup::new(memory.clone(), spec.priority),
+                spill_space: spill_space.create_separate_sibling(),
+            });
+        }
         let state = Arc::new(ExecutionState {
             config: self.config.clone(),
             scheduler: self.scheduler.clone(),
-            task_group: TaskGroup::new(memory, spec.priority),
-            spill_space: self.config.spill_directory.create_space(),
+            memory,
+            spill_space,
+            member_resources,
+            condition_scratch_bytes: 0.into(),
             report: Box::new(report),
             stages: spec.plan.stages.iter().map(|_| StageState::default()).collect(),
             splits: spec.plan.scans.iter().map(|_| async_channel::unbounded()).collect(),
-            stage_members: spec.plan.list_stage_members(),
+            stage_members,
             is_suspended: watch::Sender::new(false),
             spools: Mutex::default(),
             runtime_filters: Mutex::default(),
             plan_reservation: Mutex::default(),
             spec,
         });
-        if let Err(error) =
-            state.task_group.memory.get_owner().create_sibling("Output").run(|| state.open_exchanges())
-        {
+        if let Err(error) = state.memory.get_owner().create_sibling("Output").run(|| state.open_exchanges()) {
             state.report_failure(error, None);
         }
         state.open_subscriptions();
@@ -162,10 +171,13 @@ impl Execution {
             StageCommand::SetBoundaries { stage, boundaries } => {
                 drop(state.get_stage(stage).boundaries.set(boundaries))
             }
-            StageCommand::DropStages(stages) => stages.into_iter().for_each(|stage| state.drop_stage(stage)),
+            StageCommand::DropStages(stages) => state.drop_stages(&stages),
+            StageCommand::SetConditionScratch(bytes) => {
+                state.condition_scratch_bytes.store(bytes as usize, Relaxed)
+            }
             StageCommand::SetHotKeys { stage, hashes } => drop(state.get_stage(stage).hot_hashes.set(hashes)),
             StageCommand::SetPriority(priority) => {
-                state.task_group.set_priority(priority);
+                state.iterate_task_groups().for_each(|task_group| task_group.set_priority(priority));
                 if let Some(transport) = &state.config.transport {
                     transport.set_class(state.spec.execution_id, priority.class);
                 }
@@ -177,18 +189,19 @@ impl Execution {
 
     pub fn get_metrics(&self) -> ExecutionMetrics {
         ExecutionMetrics {
-            cpu_microseconds: self.state.task_group.get_cpu_time().as_micros() as u64,
-            memory_bytes: self.state.task_group.memory.get_used_bytes() as u64,
+            cpu_microseconds: self.state.get_cpu_time().as_micros() as u64,
+            memory_bytes: self.state.memory.get_used_bytes() as u64,
             has_read_input: self.has_read_input.load(Relaxed),
-            peak_memory_bytes: self.state.task_group.memory.get_peak_bytes() as u64,
+            peak_memory_bytes: self.state.memory.get_peak_bytes() as u64,
             spilled_bytes: self.state.spill_space.get_query_written_bytes(),
+            refused_scratch: self.state.memory.get_refused_scratch(),
         }
     }
 }
 
 impl Drop for Execution {
     fn drop(&mut self) {
-        self.state.scheduler.cancel(&self.state.task_group);
+        self.state.iterate_task_groups().for_each(|task_group| self.state.scheduler.cancel(task_group));
     }
 }
 
@@ -214,14 +227,22 @@ struct StageState {
     hot_build_rows: Mutex<Option<Arc<Spool>>>,
 }
 
+/// Serves the stages that one set of members owns, and is released once all those members have ended.
+struct MemberResources {
+    task_group: Arc<TaskGroup>,
+    spill_space: SpillSpace,
+}
+
 type SplitChannel = (async_channel::Sender<Option<Split>>, async_channel::Receiver<Option<Split>>);
 
 struct ExecutionState {
     config: Arc<ExecutorConfig>,
     scheduler: Arc<TaskScheduler>,
     spec: ExecutionSpec,
-    task_group: Arc<TaskGroup>,
+    memory: QueryMemory,
     spill_space: SpillSpace,
+    member_resources: BTreeMap<MemberSet, MemberResources>,
+    condition_scratch_bytes: AtomicUsize,
     report: Box<dyn Fn(StageEvent) + Send + Sync>,
     stages: Vec<StageState>,
     stage_members: Vec<MemberSet>,
@@ -237,29 +258,51 @@ impl ExecutionState {
         &self.stages[stage]
     }
 
+    fn get_resources(&self, stage: StageId) -> &MemberResources {
+        &self.member_resources[&self.stage_members[stage]]
+    }
+
+    fn iterate_task_groups(&self) -> impl Iterator<Item = &Arc<TaskGroup>> {
+        self.member_resources.values().map(|resources| &resources.task_group)
+    }
+
+    fn get_cpu_time(&self) -> Duration {
+        self.iterate_task_groups().map(|task_group| task_group.get_cpu_time()).sum()
+    }
+
+    /// Returns the scratch that each task of `stage` gets for the strings of a join's condition.
+    fn get_condition_scratch_bytes(&self, stage: StageId) -> usize {
+        let has_condition =
+            |node: &Node| matches!(&node.kind, NodeKind::Join { spec, .. } if spec.residual.is_some());
+        let bytes = self.condition_scratch_bytes.load(Relaxed);
+        if bytes > 0 && self.iterate_nodes(stage).any(has_condition) { bytes } else { 0 }
+    }
+
+    fn iterate_nodes(&self, stage: StageId) -> impl Iterator<Item = &Node> {
+        let mut nodes = vec![&self.spec.plan.stages[stage].root];
+        std::iter::from_fn(move || nodes.pop().inspect(|node| nodes.extend(node.get_inputs())))
+    }
+
     /// Opens every exchange before any operator runs, so that each gets its share of the minimum reservation.
     fn open_exchanges(&self) -> Result<()> {
         let Some(transport) = &self.config.transport else { return Ok(()) };
-        let (spec, memory) = (&self.spec, &self.task_group.memory);
+        let (spec, memory) = (&self.spec, &self.memory);
         let feeds_limit = early_rows::find_stages_feeding_limits(&spec.plan);
         for ((stage, state), producer) in
             spec.plan.stages.iter().zip(&self.stages).zip(StageId::iterate_ids())
         {
             let Output::Exchange { consumer, hop, .. } = stage.output else { continue };
             let id = ExchangeId { execution_id: spec.execution_id, producer };
+            let spill_space = &self.get_resources(producer).spill_space;
             let consumer_width = spec.plan.stages[consumer].width;
             if spec.partition < consumer_width {
-                *state.inbox.lock() = Some(Arc::new(transport.open_inbox(
-                    id,
-                    stage.width as usize,
-                    memory,
-                    &self.spill_space,
-                )?));
+                *state.inbox.lock() =
+                    Some(Arc::new(transport.open_inbox(id, stage.width as usize, memory, spill_space)?));
             }
             if spec.partition < stage.width {
                 let routes = hop.list_routes(spec.partition as usize, consumer_width as usize);
                 let receivers = Vec::from_iter(routes.iter().map(|route| spec.peers[route.receiver].clone()));
-                let outbox = transport.open_outbox(id, &receivers, memory, &self.spill_space)?;
+                let outbox = transport.open_outbox(id, &receivers, memory, spill_space)?;
                 if feeds_limit[producer] {
                     outbox.enable_partial_frames();
                 }
@@ -270,12 +313,11 @@ impl ExecutionState {
     }
 
     fn count_spool_readers(&self) {
-        let mut nodes = Vec::from_iter(self.spec.plan.stages.iter().map(|stage| &stage.root));
-        while let Some(node) = nodes.pop() {
+        for node in StageId::iterate_ids().take(self.stages.len()).flat_map(|stage| self.iterate_nodes(stage))
+        {
             if let NodeKind::ReadSpool(stage) = node.kind {
                 self.stages[stage].spool_reader_count.fetch_add(1, Relaxed);
             }
-            nodes.extend(node.get_inputs());
         }
     }
 
@@ -288,16 +330,28 @@ impl ExecutionState {
         }
     }
 
-    fn drop_stage(&self, stage: StageId) {
+    /// Stops `stages`, which must be all those of the members that have ended, and releases what they hold.
+    fn drop_stages(&self, stages: &[StageId]) {
+        // A stage must not report the cancellation of its tasks as a failure.
+        stages.iter().for_each(|&stage| self.get_stage(stage).dropped.cancel());
+        for &stage in stages {
+            self.get_stage(stage).closed.cancel();
+            self.scheduler.cancel(&self.get_resources(stage).task_group);
+            self.release_stage_state(stage);
+            let plan_stages = &self.spec.plan.stages;
+            self.memory.lower_minimum(plan_stages[stage].get_exchange_minimum_bytes(plan_stages));
+        }
+    }
+
+    fn release_stage_state(&self, stage: StageId) {
         let state = self.get_stage(stage);
-        state.dropped.cancel();
-        state.closed.cancel();
         state.branch_senders.lock().clear();
         state.branch_receivers.lock().clear();
         *state.inbox.lock() = None;
         *state.outbox.lock() = None;
         *state.hot_build_rows.lock() = None;
         self.spools.lock().remove(&stage);
+        self.iterate_nodes(stage).for_each(|node| self.runtime_filters.lock().remove_node_filters(node));
     }
 
     fn report_failure(&self, error: Error, stage: Option<StageId>) {

@@ -79,9 +79,9 @@ impl PipelineNode {
         if let Consumer::Operator(operator) = &self.consumer { Some(operator) } else { None }
     }
 
-    fn iterate_open_branches(&self) -> impl Iterator<Item = &Branch> {
+    fn iterate_open_branches(&self) -> impl Iterator<Item = (&Arc<Subscriber>, Arc<Pipeline>)> {
         let branches = if let Consumer::FanOut(branches) = &self.consumer { &branches[..] } else { &[] };
-        branches.iter().filter(|branch| !branch.subscriber.is_abandoned())
+        branches.iter().filter_map(|branch| Some((&branch.subscriber, branch.pipeline.upgrade()?)))
     }
 }
 
@@ -143,7 +143,7 @@ impl Pipeline {
     pub fn prepare_task(&self, lane: usize) {
         for node in &self.nodes {
             node.get_operator().inspect(|operator| operator.prepare_task(lane));
-            node.iterate_open_branches().for_each(|branch| branch.pipeline.prepare_task(lane));
+            node.iterate_open_branches().for_each(|(_, pipeline)| pipeline.prepare_task(lane));
         }
     }
 
@@ -152,10 +152,9 @@ impl Pipeline {
     pub fn take_deferred_rows(&self, lane: usize) -> Option<(Arc<dyn Source>, Self)> {
         self.nodes.iter().enumerate().rev().find_map(|(index, node)| {
             let Some(operator) = node.get_operator() else {
-                return node.iterate_open_branches().find_map(|branch| {
-                    let (rows, pipeline) = branch.pipeline.take_deferred_rows(lane)?;
-                    let branch =
-                        Branch { subscription: None, pipeline, subscriber: branch.subscriber.clone() };
+                return node.iterate_open_branches().find_map(|(subscriber, pipeline)| {
+                    let (rows, remainder) = pipeline.take_deferred_rows(lane)?;
+                    let branch = subscriber.create_branch(None, remainder);
                     Some((rows, Self::new(PipelineNode::new_fan_out(vec![branch], &node.context), None)))
                 });
             };
@@ -225,7 +224,7 @@ fn compute_scratch_bytes(nodes: &[PipelineNode], source_row_bytes: usize) -> usi
     // Branches run one at a time, and each counts the copies of an oversize row.
     let branches = nodes.iter().flat_map(PipelineNode::iterate_open_branches);
     let oversize_bytes = branches
-        .map(|branch| branch.pipeline.get_scratch_bytes(row_bytes))
+        .map(|(_, pipeline)| pipeline.get_scratch_bytes(row_bytes))
         .fold(OVERSIZE_ROW_COPIES * row_bytes.saturating_sub(MAX_PAGE_BYTES), usize::max);
     let operator_bytes = nodes.iter().map(|node| {
         node.get_operator().map_or(0, |operator| operator.get_extra_scratch_bytes())
@@ -248,7 +247,7 @@ struct TaskState<'a> {
     outbox: Option<&'a Outbox>,
     waits_for_credit: bool,
     /// That of the innermost branch that is running.
-    subscriber: Option<&'a Subscriber>,
+    subscriber: Option<Arc<Subscriber>>,
     /// The task's CPU time that has been attributed to nodes.
     charged_time: Duration,
 }
@@ -258,7 +257,6 @@ impl TaskState<'_> {
         let time = self.lane.task.get_cpu_time();
         let nanoseconds = (time - self.charged_time).as_nanos() as u64;
         context.counters.cpu_nanoseconds.fetch_add(nanoseconds, Relaxed);
-        self.subscriber.inspect(|subscriber| subscriber.add_cpu_time(nanoseconds));
         self.charged_time = time;
     }
 
@@ -287,7 +285,7 @@ impl TaskState<'_> {
 
 struct ChainOutput<'a, 'task> {
     producer: &'a Context,
-    nodes: &'task [PipelineNode],
+    nodes: &'a [PipelineNode],
     /// Empty within a branch, where they would take scratch for every branch at once.
     coalescers: &'a mut [Coalescer],
     is_source: bool,
@@ -295,11 +293,7 @@ struct ChainOutput<'a, 'task> {
 }
 
 /// Fails only if the task is cancelled, or once no branch needs further rows.
-fn push_to_branches<'task>(
-    branches: &'task [Branch],
-    state: &mut TaskState<'task>,
-    batch: Batch,
-) -> Result<()> {
+fn push_to_branches(branches: &[Branch], state: &mut TaskState, batch: Batch) -> Result<()> {
     let (mut masked, mut is_needed) = (MaskedBatch::new(batch.clone()), false);
     for Branch { subscription, pipeline, subscriber } in branches {
         let rows = match subscription {
@@ -308,27 +302,29 @@ fn push_to_branches<'task>(
             None => Some(batch.clone()),
         };
         is_needed = true;
-        let Some(rows) = rows else { continue };
-        let outer_subscriber = state.subscriber.replace(subscriber);
+        let Some((rows, pipeline)) = rows.zip(pipeline.upgrade()) else { continue };
+        let (outer_subscriber, task) = (state.subscriber.replace(subscriber.clone()), state.lane.task);
         let (producer, nodes) = (&*subscriber.context, &pipeline.nodes[..]);
         let mut output = ChainOutput { producer, nodes, coalescers: &mut [], is_source: false, state };
+        // The last yield charges the sink's time to this branch, and not to the next.
+        let emit_rows = || output.emit(rows).and_then(|()| output.yield_cpu());
         let checked = subscriber.clone();
         let check = move || checked.check_progress().and_then(|()| preempt_task());
-        let result = run_with_check(check, || output.emit(rows));
+        let result = task.run_branch(&subscriber.task_group, || run_with_check(check, emit_rows));
         state.subscriber = outer_subscriber;
         if let Err(error) = result {
             subscriber.close_branch(error);
-            state.lane.task.check_cancellation()?;
+            task.check_cancellation()?;
         }
     }
     if is_needed { Ok(()) } else { Err(build_closed_error()) }
 }
 
-fn push_batch<'task>(
-    node: &'task PipelineNode,
-    nodes: &'task [PipelineNode],
+fn push_batch(
+    node: &PipelineNode,
+    nodes: &[PipelineNode],
     coalescers: &mut [Coalescer],
-    state: &mut TaskState<'task>,
+    state: &mut TaskState,
     batch: Batch,
 ) -> Result<()> {
     let operator = match &node.consumer {
@@ -369,7 +365,7 @@ impl Output for ChainOutput<'_, '_> {
             return Err(build_closed_error());
         }
         let task = self.state.lane.task;
-        self.state.subscriber.map_or(Ok(()), |subscriber| subscriber.check_progress())?;
+        self.state.subscriber.as_ref().map_or(Ok(()), |subscriber| subscriber.check_progress())?;
         task.yield_cpu()
     }
 

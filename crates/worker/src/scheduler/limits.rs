@@ -28,7 +28,7 @@ pub struct StartRequest {
     /// It is notified if the task lacks scratch and may make operators spill for it: it is in the reserve, or the
     /// static budget can never give enough.
     pub claim_signal: Arc<Notify>,
-    /// The answer to that signal: a granted request for all of the task's scratch.
+    /// The answer to that signal: a granted request for [`TaskLimits::compute_claim_bytes`].
     pub claim: Option<ScratchRequest>,
 }
 
@@ -83,6 +83,17 @@ impl TaskLimits {
         spec.scratch_bytes > self.max_static_bytes
     }
 
+    /// Returns all of the task's scratch, unless that fits only if half of the static budget adds to the pool.
+    pub fn compute_claim_bytes(&self, spec: &TaskSpec) -> usize {
+        let max_bytes = spec.task_group.memory.get_max_scratch_bytes();
+        let reduced_bytes = spec.scratch_bytes.saturating_sub(self.max_static_bytes / 2);
+        if (reduced_bytes..spec.scratch_bytes).contains(&max_bytes) {
+            reduced_bytes
+        } else {
+            spec.scratch_bytes
+        }
+    }
+
     pub fn try_start(
         &mut self,
         spec: &TaskSpec,
@@ -92,8 +103,15 @@ impl TaskLimits {
         if !self.has_free_thread(spec) && !self.try_enter_reserve(spec, sequence) {
             return None;
         }
-        let scratch = if request.claim.is_some() || spec.task_group.is_cancelled() {
+        let scratch = if spec.task_group.is_cancelled() {
             Scratch { _claim: request.claim.take(), ..Scratch::default() }
+        } else if let Some(claim) = &request.claim {
+            let static_bytes = spec.scratch_bytes - claim.get_bytes();
+            if static_bytes > self.free_static_bytes.saturating_sub(DRAIN_SCRATCH_BYTES) {
+                return None;
+            }
+            self.free_static_bytes -= static_bytes;
+            Scratch { static_bytes, reservation: None, _claim: request.claim.take() }
         } else if let Some(scratch) = self.try_take_scratch(spec, sequence) {
             scratch
         } else {
@@ -150,13 +168,12 @@ impl TaskLimits {
         });
         let max_count = (task_group.memory.get_pool_capacity_bytes() / POOL_BYTES_PER_RESERVE_TASK)
             .min(MAX_RESERVE_TASK_COUNT);
-        let (count, priority) = (self.reserve_tasks.len(), task_group.get_priority());
+        let (count, rank) = (self.reserve_tasks.len(), task_group.get_rank());
         let is_admitted = !has_live_task
             && match task_group.is_short() {
                 true => count < max_count + SHORT_RESERVE_TASK_COUNT,
                 false => {
-                    count < max_count
-                        && self.live_groups.iter().any(|live| priority < live.task_group.get_priority())
+                    count < max_count && self.live_groups.iter().any(|live| rank < live.task_group.get_rank())
                 }
             };
         self.reserve_tasks.extend(is_admitted.then(|| ReserveTask {
@@ -171,17 +188,17 @@ impl TaskLimits {
         self.live_task_count < 4 * self.thread_count + 4
             && (spec.kind != TaskKind::Scan
                 || spec.task_group.is_cancelled()
-                || self.may_start_scan(spec.task_group.get_priority()))
+                || self.may_start_scan(spec.task_group.get_rank()))
     }
 
     /// A suspended scan holds its decoders, so only one set of long scans may wait behind the running set. The scans
     /// of less urgent queries count only towards the total, which leaves threads for drains.
-    fn may_start_scan(&self, priority: Priority) -> bool {
+    fn may_start_scan(&self, (priority, level): (Priority, u32)) -> bool {
         let (mut total_count, mut preceding_count) = (0, 0);
         for live in self.live_groups.iter().filter(|live| live.scan_count > 0) {
-            let other = live.task_group.get_priority();
+            let (other, other_level) = live.task_group.get_rank();
             total_count += live.scan_count;
-            if other.class == priority.class && other <= priority {
+            if other.class == priority.class && (other, other_level) <= (priority, level) {
                 preceding_count += live.scan_count;
             }
         }

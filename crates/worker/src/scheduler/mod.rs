@@ -31,7 +31,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use plimsoll_memory::audit::Owner;
 use plimsoll_memory::{MemoryPool, QueryMemory, ScratchRequest};
-use plimsoll_protocol::execution::{Priority, QueryClass};
+use plimsoll_protocol::execution::{Priority, QueryClass, ScratchDemand};
 use plimsoll_protocol::plan::StageId;
 use plimsoll_protocol::preemption::run_with_check;
 use plimsoll_protocol::{Result, bail, error};
@@ -52,6 +52,8 @@ const POOL_SCRATCH_TIMEOUT: Duration = Duration::from_secs(30);
 const SHORT_SCRATCH_TIMEOUT: Duration = Duration::from_millis(200);
 /// A short query that has used more CPU time on a worker was underestimated. Its coordinator demotes it only later.
 const MAX_SHORT_CPU_TIME: Duration = Duration::from_millis(100);
+/// The CPU time of a task group in level 0. Each further level lasts twice as long.
+const FIRST_LEVEL_CPU_TIME: Duration = Duration::from_millis(250);
 
 thread_local! {
     static CURRENT_TASK: RefCell<Option<Rc<Task>>> = const { RefCell::new(None) };
@@ -70,12 +72,15 @@ pub fn preempt_task() -> Result<()> {
     CURRENT_TASK.with_borrow(Clone::clone).map_or(Ok(()), |task| task.offer_cpu(false))
 }
 
-/// The tasks of one execution, which share its memory account, priority and cancellation.
+/// The tasks that the same members of one execution own, which are ranked and cancelled together. They have the
+/// execution's memory account and priority.
 pub struct TaskGroup {
     pub memory: QueryMemory,
     priority: Mutex<Priority>,
     is_cancelled: AtomicBool,
     cpu_nanoseconds: AtomicU64,
+    /// The CPU time of other groups' slices that have ended in [`Task::run_branch`] for this one.
+    pub branch_nanoseconds: AtomicU64,
     start_time: Instant,
 }
 
@@ -86,6 +91,7 @@ impl TaskGroup {
             priority: Mutex::new(priority),
             is_cancelled: false.into(),
             cpu_nanoseconds: 0.into(),
+            branch_nanoseconds: 0.into(),
             start_time: Instant::now(),
         })
     }
@@ -103,11 +109,17 @@ impl TaskGroup {
         Duration::from_nanos(self.cpu_nanoseconds.load(Relaxed))
     }
 
+    /// The groups of one execution have equal priorities, and the one in the lowest level of CPU time goes first.
+    fn get_rank(&self) -> (Priority, u32) {
+        let level = (self.get_cpu_time().as_nanos() / FIRST_LEVEL_CPU_TIME.as_nanos() + 1).ilog2();
+        (self.get_priority(), level)
+    }
+
     fn is_short(&self) -> bool {
         self.get_cpu_time() <= MAX_SHORT_CPU_TIME && self.get_priority().class == QueryClass::Short
     }
 
-    fn is_cancelled(&self) -> bool {
+    pub fn is_cancelled(&self) -> bool {
         self.is_cancelled.load(Relaxed)
     }
 }
@@ -218,7 +230,14 @@ impl TaskScheduler {
         let (start, action) = (Some(request), Action::Start(job));
         {
             let mut state = self.state.lock();
-            state.queue.push(Waiter { spec: spec.clone(), sequence, start, is_boosted, action });
+            state.queue.push(Waiter {
+                spec: spec.clone(),
+                branch_group: None,
+                sequence,
+                start,
+                is_boosted,
+                action,
+            });
             self.dispatch_tasks(state);
         }
         let claim_until_started = async {
@@ -240,12 +259,18 @@ impl TaskScheduler {
         if !is_oversize {
             tokio::time::sleep(SHORT_SCRATCH_TIMEOUT).await;
         }
-        let claim = claim_pool_scratch(&spec.task_group.memory, spec.scratch_bytes).await;
+        let memory = &spec.task_group.memory;
+        let claim_bytes = self.state.lock().queue.limits.compute_claim_bytes(spec);
+        let claim = claim_pool_scratch(memory, claim_bytes).await;
         let mut state = self.state.lock();
         let Some(waiter) = state.queue.remove(sequence) else { return Ok(()) };
         if is_oversize && let Err(error) = claim {
             state.queue.limits.leave_reserve(sequence);
             self.dispatch_tasks(state);
+            if claim_bytes <= memory.get_max_scratch_bytes() {
+                let task_bytes = claim_bytes as u64;
+                memory.record_refused_scratch(ScratchDemand { task_bytes, condition_bytes: 0 });
+            }
             return Err(error);
         }
         let start = Some(StartRequest { claim: claim.ok(), ..StartRequest::default() });
@@ -258,10 +283,13 @@ impl TaskScheduler {
         self.state.lock().cpu_counters
     }
 
-    /// Makes the group's tasks fail at their next yield, and runs them ahead of all others until they do.
+    /// Makes the group's tasks fail at their next yield, and runs them ahead of all others until they do. That
+    /// includes the tasks of other groups that are in [`Task::run_branch`] for it, until they have left the branch.
     pub fn cancel(self: &Arc<Self>, task_group: &TaskGroup) {
         task_group.is_cancelled.store(true, Relaxed);
-        self.dispatch_tasks(self.state.lock());
+        let mut state = self.state.lock();
+        state.queue.regroup_waiters();
+        self.dispatch_tasks(state);
     }
 
     fn dispatch_tasks(self: &Arc<Self>, state: MutexGuard<State>) {
@@ -357,6 +385,8 @@ pub struct Task {
     slice_start_cpu_time: Cell<Duration>,
     completed_time: Cell<Duration>,
     resumption: Arc<Resumption>,
+    /// The group whose operators the task is running, if that is not its own.
+    branch_group: RefCell<Option<Arc<TaskGroup>>>,
 }
 
 impl Task {
@@ -371,6 +401,7 @@ impl Task {
             slice_start_cpu_time: Cell::default(),
             completed_time: Cell::default(),
             resumption: Arc::default(),
+            branch_group: RefCell::default(),
         }
     }
 
@@ -384,8 +415,17 @@ impl Task {
         self.is_nested || self.scheduler.state.lock().queue.is_starved() || self.scheduler.pool.has_waiters()
     }
 
+    /// Runs `work` on the operators of `task_group`, whose cancellation then fails the yields in it.
+    pub fn run_branch<T>(&self, task_group: &Arc<TaskGroup>, work: impl FnOnce() -> T) -> T {
+        let outer_group = self.branch_group.replace(Some(task_group.clone()));
+        let result = work();
+        self.branch_group.replace(outer_group);
+        result
+    }
+
     pub fn check_cancellation(&self) -> Result<()> {
-        if self.spec.task_group.is_cancelled() {
+        if self.branch_group.borrow().iter().chain([&self.spec.task_group]).any(|group| group.is_cancelled())
+        {
             bail!(Cancelled, "the query attempt was cancelled");
         }
         Ok(())
@@ -419,7 +459,8 @@ impl Task {
     fn requeue(&self, mut state: MutexGuard<State>, may_nest: bool) -> Turn {
         let is_boosted = self.spec.kind == TaskKind::Drain && self.get_cpu_time() < MAX_BOOST_TIME;
         let (spec, action) = (self.spec.clone(), Action::Resume(self.resumption.clone()));
-        state.queue.push(Waiter { spec, sequence: self.sequence, start: None, is_boosted, action });
+        let (branch_group, sequence) = (self.branch_group.borrow().clone(), self.sequence);
+        state.queue.push(Waiter { spec, branch_group, sequence, start: None, is_boosted, action });
         let (turn, popped) = match state.queue.pop(Instant::now()) {
             Some((waiter, _)) if waiter.sequence == self.sequence => (Turn::Own, None),
             Some((Waiter { action: Action::Start(job), spec, sequence, .. }, Some(scratch)))
@@ -434,9 +475,11 @@ impl Task {
         turn
     }
 
-    /// Whether this scan may wait for all of another task. No drain depends on a scan, so the wait ends.
+    /// Whether this scan may wait for all of another task. No drain depends on a scan, so the wait ends. Within a
+    /// branch it may not, since it would keep that branch's operators after their cancellation.
     fn can_nest(&self, other: &TaskSpec) -> bool {
         other.kind == TaskKind::Drain
+            && self.branch_group.borrow().is_none()
             && other.task_group.get_priority() <= self.spec.task_group.get_priority()
     }
 
@@ -455,6 +498,9 @@ impl Task {
         let (task_group, end_cpu_time) = (&self.spec.task_group, read_thread_cpu_time());
         let cpu_time = end_cpu_time - self.slice_start_cpu_time.replace(end_cpu_time);
         task_group.cpu_nanoseconds.fetch_add(cpu_time.as_nanos() as u64, Relaxed);
+        if let Some(branch_group) = &*self.branch_group.borrow() {
+            branch_group.branch_nanoseconds.fetch_add(cpu_time.as_nanos() as u64, Relaxed);
+        }
         let (class, mut state) = (task_group.get_priority().class, self.scheduler.state.lock());
         state.cpu_counters.held_time += elapsed;
         state.cpu_counters.cpu_time += cpu_time;

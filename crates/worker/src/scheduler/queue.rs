@@ -13,6 +13,8 @@ use super::{TaskGroup, TaskSpec};
 
 pub struct Waiter<T> {
     pub spec: Arc<TaskSpec>,
+    /// The group in whose branch a suspended task is. Once that is cancelled, the task is ranked with it.
+    pub branch_group: Option<Arc<TaskGroup>>,
     /// The order of submission, which a task keeps when it yields.
     pub sequence: u64,
     /// `None` if the task has started, and so holds its scratch.
@@ -57,7 +59,9 @@ impl<T> Queue<T> {
     }
 
     pub fn push(&mut self, waiter: Waiter<T>) {
-        let (task_group, is_boosted) = (&waiter.spec.task_group, waiter.is_boosted);
+        let cancelled_group = waiter.branch_group.as_ref().filter(|group| group.is_cancelled());
+        let (task_group, is_boosted) =
+            (cancelled_group.unwrap_or(&waiter.spec.task_group), waiter.is_boosted);
         let mut lists = self.lists.iter_mut();
         match lists.find(|list| Arc::ptr_eq(&list.task_group, task_group) && list.is_boosted == is_boosted) {
             Some(WaiterList { waiters, .. }) => {
@@ -69,6 +73,12 @@ impl<T> Queue<T> {
                 waiters: vec![waiter],
             }),
         }
+    }
+
+    /// Must follow the cancellation of a group.
+    pub fn regroup_waiters(&mut self) {
+        let lists = std::mem::take(&mut self.lists);
+        lists.into_iter().flat_map(|list| list.waiters).for_each(|waiter| self.push(waiter));
     }
 
     pub fn remove(&mut self, sequence: u64) -> Option<Waiter<T>> {
@@ -104,14 +114,17 @@ impl<T> Queue<T> {
             return None;
         }
         self.lists.sort_by_cached_key(|WaiterList { task_group, is_boosted, waiters }| {
-            let priority = task_group.get_priority();
+            let (priority, level) = task_group.get_rank();
             (
                 !task_group.is_cancelled(),
                 self.shares.rank_class(priority.class, now - task_group.start_time),
                 !is_boosted,
                 !task_group.is_short(),
                 priority.deadline,
-                waiters[0].get_rank(),
+                level,
+                // The members of a shared pass are in the order of their estimated costs, and so are their stages.
+                waiters[0].spec.stage,
+                waiters[0].sequence,
             )
         });
         for (list_index, list) in self.lists.iter_mut().enumerate() {
@@ -153,6 +166,7 @@ mod tests {
         let spec = Arc::new(TaskSpec { task_group, kind, stage: StageId(0), scratch_bytes });
         queue.push(Waiter {
             spec,
+            branch_group: None,
             sequence: deadline,
             start: Some(StartRequest::default()),
             is_boosted: kind == TaskKind::Drain,

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use plimsoll_expr::{CompactSum, ExactSum};
+use plimsoll_memory::get_allocation_bytes;
 use plimsoll_page::{StringsBuilder, Values, vectorize};
 use plimsoll_protocol::Result;
 
@@ -47,7 +48,7 @@ impl FloatSums {
         let sum = &mut self.wide_sums[state[1] as usize];
         let old_bytes = sum.get_heap_bytes();
         add(sum);
-        self.promoted_bytes += sum.get_heap_bytes() - old_bytes;
+        self.promoted_bytes += get_allocation_bytes(sum.get_heap_bytes() - old_bytes);
     }
 
     fn get_wide_sum(&self, state: &[u64]) -> Option<&ExactSum> {
@@ -116,7 +117,8 @@ impl States for FloatSums {
     }
 
     fn bound_heap_growth_bytes(&self, _argument: &Values, rows: Range<usize>) -> usize {
-        bound_growth_bytes(&self.wide_sums, rows.len()) + rows.len() * ExactSum::MAX_HEAP_BYTES
+        bound_growth_bytes(&self.wide_sums, rows.len())
+            + rows.len() * get_allocation_bytes(ExactSum::MAX_HEAP_BYTES)
     }
 
     fn bound_string_bytes(&self, state: &[u64]) -> usize {

@@ -52,9 +52,13 @@ impl<'a> StageRunner<'a> {
     /// Runs the stage and reports its outcome.
     pub async fn run_stage(execution: Arc<ExecutionState>, id: StageId) {
         let runner = StageRunner { execution: &execution, id, stage: &execution.spec.plan.stages[id] };
-        let run = execution.task_group.memory.get_owner().run_future(runner.run().boxed());
+        let run = execution.memory.get_owner().run_future(runner.run().boxed());
         let (run, state) = (std::panic::AssertUnwindSafe(run).catch_unwind(), execution.get_stage(id));
-        let Some(outcome) = state.dropped.run_until_cancelled(run).await else { return };
+        let outcome = state.dropped.run_until_cancelled(run).await;
+        // The runner may have stored a spool or a filter while another thread dropped the stage.
+        let Some(outcome) = outcome.filter(|_| !state.dropped.is_cancelled()) else {
+            return execution.release_stage_state(id);
+        };
         state.branch_senders.lock().clear();
         match outcome.unwrap_or_else(|_| Err(error!(Internal, "stage {id} panicked"))) {
             Ok(event) => (execution.report)(event),
@@ -101,13 +105,16 @@ impl<'a> StageRunner<'a> {
     }
 
     fn create_context(&self, name: &'static str, usage: Usage) -> Arc<Context> {
-        Context::new(
+        let mut context = Context::new(
             name,
-            &self.execution.task_group.memory,
+            &self.execution.memory,
             usage,
-            &self.execution.spill_space,
+            &self.execution.get_resources(self.id).spill_space,
             self.execution.config.thread_count,
-        )
+        );
+        Arc::get_mut(&mut context).expect("the context is new").condition_scratch_bytes =
+            self.execution.get_condition_scratch_bytes(self.id);
+        context
     }
 
     fn create_node_run(&self, node: &'a Node) -> NodeRun<'a> {

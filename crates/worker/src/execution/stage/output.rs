@@ -125,7 +125,7 @@ impl<'a> StageRunner<'a> {
         root: &NodeRun<'a>,
         context: &Arc<Context>,
     ) -> Result<Vec<ResultPart>> {
-        let ExecutionState { config, spec, task_group, scheduler, .. } = &**self.execution;
+        let ExecutionState { config, spec, memory, scheduler, .. } = &**self.execution;
         let staging_directory = config.spill_directory.get_path();
         let result = spec.results[self.execution.stage_members[self.id].ilog2() as usize].as_ref();
         let (attempt_id, result) =
@@ -136,13 +136,13 @@ impl<'a> StageRunner<'a> {
             spec.partition,
             result,
             &root.node.types,
-            &task_group.memory,
+            memory,
             staging_directory,
         );
         let sink = Arc::new(ResultSink(writer));
         self.run_into(root, sink.clone(), context).await?;
         let task = TaskSpec {
-            task_group: task_group.clone(),
+            task_group: self.execution.get_resources(self.id).task_group.clone(),
             kind: TaskKind::Drain,
             stage: self.id,
             scratch_bytes: SOURCE_SCRATCH_BYTES,

@@ -7,7 +7,7 @@ use plimsoll_operators::pipeline::Operator;
 use plimsoll_operators::runtime_filter::{BloomBuilder, BloomFilter, ShardMerger, ShardReader, Summarizer};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::StageEvent;
-use plimsoll_protocol::plan::ScanId;
+use plimsoll_protocol::plan::{Node, NodeKind, ScanId};
 use plimsoll_protocol::runtime_filter::{FilterId, FilterStep, KeyTarget};
 use plimsoll_scan::RuntimeFilters;
 
@@ -25,6 +25,19 @@ pub struct FilterRegistry {
 impl FilterRegistry {
     pub fn get_scan_filters(&mut self, scan: ScanId) -> &mut RuntimeFilters {
         self.scans.entry(scan).or_default()
+    }
+
+    /// Releases the Bloom filters that `node` has published, and that no stage has taken yet.
+    pub fn remove_node_filters(&mut self, node: &Node) {
+        if let NodeKind::RuntimeFilter {
+            filter,
+            step: FilterStep::Build { targets, .. } | FilterStep::Merge { targets, .. },
+            ..
+        } = &node.kind
+        {
+            self.shards.remove(filter);
+            targets.iter().for_each(|target| drop(self.scans.remove(&target.scan)));
+        }
     }
 
     fn publish_filter(&mut self, filter: &Arc<BloomFilter>, targets: &[KeyTarget]) {
