@@ -12,6 +12,8 @@ Pruning by partition values runs on an I/O thread, so it gives up after 32 check
 
 A task that is suspended inside an expression runs no drain on its thread, because the pattern cache is borrowed.
 
+**Cost.** On 4 million rows, best of five on a busy machine: `LIKE` 385 to 422 ms, `~` 797 to 845, `btrim` with a set of characters 312 to 563.
+
 **Left.** One search of the `regex` crates cannot be interrupted. It is linear in the text, but a text of megabytes and a pattern of
 a thousand states took over 30 s (`tests/known_bugs/H3_one_regex_search.py`). A limit on their product would refuse searches that work today.
 

@@ -207,7 +207,7 @@ impl Scheduler {
         &mut self,
         query_id: QueryId,
         stage: Option<StageId>,
-        error: Error,
+        mut error: Error,
         now: Duration,
     ) {
         let query = &self.queries[&query_id];
@@ -222,6 +222,11 @@ impl Scheduler {
             _ => MemberSet::MAX,
         };
         let members = self.select_members(query_id, owners);
+        if error.kind == ErrorKind::Io && query.is_group() && !owners.is_power_of_two() {
+            // The text could name a file of another user's query.
+            tracing::warn!(%error, "a shared pass failed");
+            error.message = "a shared pass could not access its storage".into();
+        }
         if is_worker_fault || error.kind == ErrorKind::Io {
             let charged = members.iter().filter(|_| error.kind != ErrorKind::ConnectionFailure);
             charged.for_each(|&member| self.charge_query(member, &error, now));

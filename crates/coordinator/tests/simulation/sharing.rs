@@ -83,3 +83,21 @@ fn the_members_of_a_group_that_overruns_run_alone() {
     world.run_for(Duration::from_secs(4));
     assert!(find_largest_running_group(&world) <= 2);
 }
+
+#[test]
+fn no_member_sees_the_text_of_a_shared_storage_error() {
+    let mut world = start_world(1, 4);
+    let query_ids = start_queries(&mut world, 31, SHARED);
+    let list_statistics = |world: &World, query_ids: &[_]| {
+        let scheduler = &world.coordinators[0].as_ref().unwrap().scheduler;
+        Vec::from_iter(
+            query_ids.iter().map(|id| scheduler.get_statistics(*id, world.environment.now).unwrap()),
+        )
+    };
+    let statistics = list_statistics(&world, &query_ids);
+    let member = [query_ids[statistics.iter().position(|it| it.shared_with_count > 0).unwrap()]];
+    world.inject_fault(Fault::StoreOutage, Duration::from_secs(1));
+    world.run_for(Duration::from_secs(1));
+    let reason = list_statistics(&world, &member).remove(0).retry_reason;
+    assert_eq!(reason.as_deref(), Some("a shared pass could not access its storage"));
+}
