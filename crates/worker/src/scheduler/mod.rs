@@ -264,6 +264,11 @@ impl TaskScheduler {
         let claim = claim_pool_scratch(memory, claim_bytes).await;
         let mut state = self.state.lock();
         let Some(waiter) = state.queue.remove(sequence) else { return Ok(()) };
+        // The task may have started meanwhile, and now wait only for a CPU.
+        if waiter.start.is_none() {
+            state.queue.push(waiter);
+            return Ok(());
+        }
         if is_oversize && let Err(error) = claim {
             state.queue.limits.leave_reserve(sequence);
             self.dispatch_tasks(state);
@@ -506,5 +511,34 @@ impl Task {
         state.cpu_counters.cpu_time += cpu_time;
         state.queue.release_cpu(class, elapsed);
         state
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_late_claim_does_not_start_a_suspended_task_again() {
+        let (pool, priority) =
+            (MemoryPool::new(64 << 20), Priority { class: QueryClass::Short, deadline: 0 });
+        let scheduler = TaskScheduler::new(1, 16 << 20, pool.clone());
+        let task_group = TaskGroup::new(pool.open_account(1 << 20, priority).await, priority);
+        let spec =
+            Arc::new(TaskSpec { task_group, kind: TaskKind::Scan, stage: StageId(0), scratch_bytes: 1 });
+        let action = Action::Resume(Arc::default());
+        let waiter = Waiter {
+            spec: spec.clone(),
+            branch_group: None,
+            sequence: 0,
+            start: None,
+            is_boosted: false,
+            action,
+        };
+        scheduler.state.lock().queue.push(waiter);
+        scheduler.claim_for_waiter(&spec, 0).await.unwrap();
+        scheduler.dispatch_tasks(scheduler.state.lock());
+        drop(spec);
+        assert_eq!(pool.get_reserved_bytes(), 0);
     }
 }
