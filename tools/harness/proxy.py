@@ -18,13 +18,15 @@ def start_thread(function: Callable[..., None], *arguments: object) -> None:
 class Proxy:
     """Forwards `port` to `target_port`. During a cut, neither bytes nor a close get through.
 
-    Bytes for the target are delayed by `delay_seconds`. `reply_rate` limits the bytes a second from the
-    target, on each connection that is opened after it is set.
+    Bytes for the target are delayed by `delay_seconds`. `request_rate` and `reply_rate` limit the bytes a
+    second to and from the target, on each connection that is opened after they are set.
     """
 
     def __init__(self, target_port: int, delay_seconds: float = 0) -> None:
         self.target_port, self.delay_seconds = target_port, delay_seconds
+        self.request_rate: int | None = None
         self.reply_rate: int | None = None
+        self.connection_count = 0
         self.listener = socket.create_server(("127.0.0.1", 0), backlog=socket.SOMAXCONN)
         self.port: int = self.listener.getsockname()[1]
         self.passes_to_target, self.passes_from_target = threading.Event(), threading.Event()
@@ -45,6 +47,7 @@ class Proxy:
         with suppress(OSError):
             while True:
                 start_thread(self.serve_connection, self.listener.accept()[0])
+                self.connection_count += 1
 
     def serve_connection(self, client: socket.socket) -> None:
         with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
@@ -54,7 +57,7 @@ class Proxy:
                 daemon=True,
             )
             replies.start()
-            forward_bytes(client, target, self.passes_to_target, self.delay_seconds)
+            forward_bytes(client, target, self.passes_to_target, self.delay_seconds, self.request_rate)
             replies.join()
 
     def __enter__(self) -> Self:

@@ -4,20 +4,22 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use plimsoll_storage::Storage;
+use plimsoll_protocol::Result;
+use plimsoll_storage::{Fetcher, Storage};
 use tokio::runtime::Handle;
 
 use crate::InputCache;
-use crate::read::Fetcher;
 use crate::table::{FooterCache, SampleCache, SharedEntries};
 
 /// An access that outlasts this counts as stalled, and so does a scan of a bucket that delivers nothing for
 /// this long. It is below the time in which a bucket's request fails.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
 pub struct TableStorage {
     storage: Storage,
+    check_cancellation: fn() -> Result<()>,
     pub(crate) fetcher: Arc<Fetcher>,
     /// The bytes that one scan requests ahead of its decoders.
     pub(crate) prefetch_bytes: usize,
@@ -33,6 +35,7 @@ impl TableStorage {
     pub fn new(runtime: Handle, before_io: fn()) -> Self {
         Self {
             storage: Storage::new(runtime, before_io),
+            check_cancellation: || Ok(()),
             fetcher: Arc::default(),
             prefetch_bytes: 4 << 20,
             input_cache: None,
@@ -51,6 +54,23 @@ impl TableStorage {
 
     pub fn with_input_cache(self, input_cache: Option<InputCache>) -> Self {
         Self { input_cache: input_cache.map(Arc::new), ..self }
+    }
+
+    /// `check_cancellation` fails if the calling thread's task is cancelled. It must not block.
+    pub fn with_cancellation_check(self, check_cancellation: fn() -> Result<()>) -> Self {
+        Self { check_cancellation, ..self }
+    }
+
+    /// Like [`Storage::block_on`], but fails once the calling task is cancelled.
+    pub(crate) fn wait_for_request<T>(&self, mut request: impl Future<Output = T> + Unpin) -> Result<T> {
+        self.block_on(async {
+            loop {
+                match tokio::time::timeout(CANCELLATION_CHECK_INTERVAL, &mut request).await {
+                    Ok(output) => return Ok(output),
+                    Err(_) => (self.check_cancellation)()?,
+                }
+            }
+        })
     }
 
     /// Returns whether an access has outlasted `STALL_TIMEOUT`, in which case a worker gives up all its queries.

@@ -1,7 +1,9 @@
 //! The locations that SQL may reach: those that the operator configured and what is under them, except the store.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use plimsoll_protocol::{Result, bail};
 use plimsoll_storage::normalize_url;
 use plimsoll_store::{Boundary, EXPORT_PREFIX, Overlap, Store};
@@ -79,15 +81,26 @@ impl Locations {
         let url =
             normalize_url(&if is_absolute { location.into() } else { format!("{}/{location}", roots[0]) })?;
         let target = self.store_boundary.canonicalize_location(&url).await?;
-        let mut is_permitted = false;
-        for root in roots {
-            is_permitted =
-                is_permitted || target.starts_with(self.store_boundary.canonicalize_location(root).await?);
-        }
-        if !is_permitted || url.split('/').any(|segment| segment == "..") {
+        if !self.is_under_any_root(&target, roots).await? || url.split('/').any(|segment| segment == "..") {
             bail!(PermissionDenied, "location \"{location}\" is outside {options}: {}", roots.join(", "));
         }
         Ok((url, target))
+    }
+
+    /// The roots are resolved concurrently, so that one on a hung mount does not delay a match with another.
+    async fn is_under_any_root(&self, target: &Path, roots: &[String]) -> Result<bool> {
+        let mut resolutions = FuturesUnordered::from_iter(
+            roots.iter().map(|root| self.store_boundary.canonicalize_location(root)),
+        );
+        let mut outcome = Ok(false);
+        while let Some(resolution) = resolutions.next().await {
+            match resolution {
+                Ok(root) if target.starts_with(&root) => return Ok(true),
+                Ok(_) => {}
+                Err(error) => outcome = Err(error),
+            }
+        }
+        outcome
     }
 }
 

@@ -8,14 +8,13 @@ use object_store::ClientOptions;
 use object_store::aws::AmazonS3;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
 };
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use plimsoll_protocol::{Result, error};
 use serde::{Deserialize, Serialize};
 
-use crate::{Entries, FileEntry, convert_storage_error, send_request};
+use crate::{Entries, FileEntry, SILENCE_TIMEOUT, TimedClient, convert_storage_error, send_request};
 
 #[derive(Clone, Default, Deserialize, Serialize)]
 #[serde(rename = "ListBucketResult", rename_all = "PascalCase", default)]
@@ -71,12 +70,12 @@ pub struct ListingConnector;
 
 impl HttpConnector for ListingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(ListingClient(ReqwestConnector::default().connect(options)?)))
+        Ok(HttpClient::new(ListingClient(TimedClient::new(options)?)))
     }
 }
 
 #[derive(Debug)]
-struct ListingClient(HttpClient);
+struct ListingClient(TimedClient);
 
 #[async_trait]
 impl HttpService for ListingClient {
@@ -84,7 +83,7 @@ impl HttpService for ListingClient {
         let is_listing =
             request.uri().query().unwrap_or_default().split('&').any(|pair| pair == "list-type=2");
         let omits_keys = request.extensions().get::<OmitKeys>().is_some();
-        let response = send_request(&self.0, request).await?;
+        let response = send_request(&self.0, request, SILENCE_TIMEOUT).await?;
         if !is_listing || !response.status().is_success() {
             return Ok(response);
         }

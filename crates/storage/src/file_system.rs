@@ -14,7 +14,7 @@ use std::sync::Arc;
 use plimsoll_protocol::{Error, Result, bail, error};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Entries, FILE_SCHEME, FileEntry, Preview, is_local, limit_request, name_file};
+use crate::{Entries, FILE_SCHEME, FileEntry, Preview, is_local, limit_request, name_file, run_file_access};
 
 /// The bytes at the end of a file that a version's checksum covers.
 const CHECKSUM_BYTES: usize = 32 << 10;
@@ -26,8 +26,8 @@ fn get_path(url: &str) -> &Path {
 
 pub(crate) async fn run_blocking<T: Send + 'static>(url: &str, access: fn(&Path) -> Result<T>) -> Result<T> {
     let path = get_path(url).to_owned();
-    let outcome = limit_request(url, tokio::task::spawn_blocking(move || access(&path))).await?;
-    outcome.map_err(|source| error!(Internal, "{source}"))?.map_err(|error| name_file(url, error))
+    let outcome = limit_request(url, run_file_access(url, move || access(&path))).await?;
+    outcome?.map_err(|error| name_file(url, error))
 }
 
 fn convert_io_error(source: io::Error) -> Error {
@@ -175,6 +175,5 @@ fn read_range(file: &File, range: Range<u64>) -> Result<Vec<u8>> {
 
 /// Returns exactly the bytes of `range` in one version of the file at a local `url`.
 pub async fn read_local_range(url: Arc<str>, version: Arc<str>, range: Range<u64>) -> Result<Vec<u8>> {
-    let reading = tokio::task::spawn_blocking(move || read_range(&open_version(&url, &version)?.0, range));
-    reading.await.map_err(|source| error!(Internal, "{source}"))?
+    run_file_access(&url.clone(), move || read_range(&open_version(&url, &version)?.0, range)).await?
 }

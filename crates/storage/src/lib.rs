@@ -4,8 +4,11 @@
 
 pub mod access;
 pub mod block_checksums;
+mod blocking;
 mod bucket_listing;
+mod fetcher;
 mod file_system;
+mod http_client;
 mod listing;
 mod response;
 
@@ -16,29 +19,29 @@ use std::time::Duration;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
+use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig, RetryError};
 use parking_lot::Mutex;
 use plimsoll_protocol::{Error, Result, bail, error};
 use tokio::runtime::Handle;
 
 use crate::access::{Access, AccessTracker};
+pub use crate::blocking::run_file_access;
 use crate::bucket_listing::ListingConnector;
+pub use crate::fetcher::Fetcher;
 pub use crate::file_system::{add_checksum, follow_links, open_version, read_local_range};
+pub use crate::http_client::{SILENCE_TIMEOUT, TimedClient};
 pub use crate::listing::{Entries, FileEntry, Preview};
 pub use crate::response::send_request;
 
 const FILE_SCHEME: &str = "file://";
 const S3_SCHEME: &str = "s3://";
+const RANGE_NOT_SATISFIABLE: u16 = 416;
 
-/// No retry starts after `RETRY_TIMEOUT`, so an unresponsive store fails a request within 35 seconds.
+/// No retry starts after `RETRY_TIMEOUT`, so an unresponsive store fails a small request within 22 seconds.
 /// Only time limits the retries: a server that throttles a whole cluster refuses some requests many times.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(11);
-const CLIENT_DEFAULTS: [(ClientConfigKey, &str); 4] = [
-    (ClientConfigKey::ConnectTimeout, "3s"),
-    (ClientConfigKey::ReadTimeout, "10s"),
-    (ClientConfigKey::Timeout, "20s"),
-    (ClientConfigKey::PoolIdleTimeout, "5s"),
-];
+const CLIENT_DEFAULTS: [(ClientConfigKey, &str); 2] =
+    [(ClientConfigKey::ConnectTimeout, "3s"), (ClientConfigKey::PoolIdleTimeout, "5s")];
 
 /// How long a coordinator waits for a directory's listing or a file's footer.
 const METADATA_TIMEOUT: Duration = Duration::from_secs(30);
@@ -121,7 +124,8 @@ impl Storage {
         self.runtime.block_on(future)
     }
 
-    /// Returns the configuration of a client for `bucket`, with credentials, timeouts and retries.
+    /// Returns the configuration of a client for `bucket`, with credentials and retries. Its connector must use a
+    /// [`TimedClient`].
     pub fn configure_bucket(&self, bucket: &str) -> Result<AmazonS3Builder> {
         let idle_limit_key = AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost);
         let builder = configure_s3(AmazonS3Builder::from_env())?.with_bucket_name(bucket);
@@ -191,7 +195,7 @@ pub async fn limit_file_request<T>(url: &str, request: impl Future<Output = T>) 
     if is_local(url) { limit_request(url, request).await } else { Ok(request.await) }
 }
 
-pub async fn limit_request<T>(url: &str, request: impl Future<Output = T>) -> Result<T> {
+async fn limit_request<T>(url: &str, request: impl Future<Output = T>) -> Result<T> {
     let response = tokio::time::timeout(METADATA_TIMEOUT, request).await;
     response.map_err(|_| error!(Io, "no answer from {url} within {METADATA_TIMEOUT:?}"))
 }
@@ -212,6 +216,14 @@ pub fn convert_read_error(source: object_store::Error) -> Error {
         }
         object_store::Error::Precondition { .. } => {
             error!(SourceChanged, "the file was replaced during the query")
+        }
+        object_store::Error::Generic { source, .. }
+            if source
+                .downcast_ref()
+                .and_then(RetryError::status)
+                .is_some_and(|status| status == RANGE_NOT_SATISFIABLE) =>
+        {
+            error!(SourceChanged, "the file was truncated during the query")
         }
         other => convert_storage_error(other),
     }

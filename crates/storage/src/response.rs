@@ -1,11 +1,19 @@
 //! `object_store` retries a request whose response is lost, but not one whose small body is cut short.
 
-use object_store::client::{HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpResponse};
+use std::time::Duration;
+
+use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse};
+
+use crate::TimedClient;
 
 /// Sends `request`, and reads the body if it is that of an error or of a `POST`. Other bodies stay streams.
-pub async fn send_request(client: &HttpClient, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+pub async fn send_request(
+    client: &TimedClient,
+    request: HttpRequest,
+    silence_timeout: Duration,
+) -> Result<HttpResponse, HttpError> {
     let is_post = request.method() == "POST";
-    let response = client.execute(request).await?;
+    let response = client.execute_request(request, silence_timeout).await?;
     if response.status().is_success() && !is_post {
         return Ok(response);
     }

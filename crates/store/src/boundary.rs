@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use futures::future::try_join_all;
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_storage::{limit_file_request, normalize_url};
+use plimsoll_storage::{limit_file_request, normalize_url, run_file_access};
 
 use crate::Store;
 use crate::layout::{EXPORT_PREFIX, list_reserved_names};
@@ -84,8 +84,7 @@ async fn canonicalize_url(location: String, store_directory: Option<PathBuf>) ->
         let path = follow_links(&path, MAX_LINK_COUNT)?;
         Some(store_directory.and_then(|directory| rebase_on_directory(&path, &directory)).unwrap_or(path))
     };
-    let resolved = limit_file_request(&url, tokio::task::spawn_blocking(resolve_path)).await?;
-    let resolved = resolved.map_err(|source| error!(Internal, "cannot resolve {url}: {source}"))?;
+    let resolved = limit_file_request(&url, run_file_access(&url, resolve_path)).await??;
     let path = resolved.ok_or_else(|| error!(InvalidArgument, "{url} has a cycle of symbolic links"))?;
     Ok(format!("file://{}", path.display()).into())
 }

@@ -7,34 +7,21 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use object_store::ClientOptions;
-use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
-};
-use plimsoll_storage::send_request;
+use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
+use plimsoll_storage::{SILENCE_TIMEOUT, TimedClient, send_request};
 
-/// Limits the time to send one part, and the silence while a server assembles the parts.
-const TRANSFER_SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 /// S3 can take minutes to assemble the parts, and sends whitespace meanwhile.
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(600);
+const COMPLETION_SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub(crate) struct ConditionalUploadConnector;
 
 #[derive(Debug)]
-struct ConditionalUploadService {
-    default_client: HttpClient,
-    /// Sends the parts and the completion.
-    transfer_client: HttpClient,
-}
+struct ConditionalUploadService(TimedClient);
 
 impl HttpConnector for ConditionalUploadConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let transfer_options =
-            options.clone().with_read_timeout(TRANSFER_SILENCE_TIMEOUT).with_timeout(TRANSFER_TIMEOUT);
-        Ok(HttpClient::new(ConditionalUploadService {
-            default_client: ReqwestConnector::default().connect(options)?,
-            transfer_client: ReqwestConnector::default().connect(&transfer_options)?,
-        }))
+        Ok(HttpClient::new(ConditionalUploadService(TimedClient::new(options)?)))
     }
 }
 
@@ -42,15 +29,10 @@ impl HttpConnector for ConditionalUploadConnector {
 impl HttpService for ConditionalUploadService {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let has_upload_id = request.uri().query().is_some_and(|query| query.contains("uploadId="));
-        match request.method().as_str() {
-            "PUT" if has_upload_id => {}
-            "POST" if has_upload_id => {
-                request
-                    .headers_mut()
-                    .insert("if-none-match", "*".parse().expect("it is a valid header value"));
-            }
-            _ => return send_request(&self.default_client, request).await,
+        if !has_upload_id || request.method() != "POST" {
+            return send_request(&self.0, request, SILENCE_TIMEOUT).await;
         }
-        send_request(&self.transfer_client, request).await
+        request.headers_mut().insert("if-none-match", "*".parse().expect("it is a valid header value"));
+        send_request(&self.0, request, COMPLETION_SILENCE_TIMEOUT).await
     }
 }

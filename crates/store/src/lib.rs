@@ -22,6 +22,7 @@ mod manifest;
 mod objects;
 mod parquet_encoder;
 mod part_file;
+mod part_upload;
 mod reader;
 mod reserve;
 mod staging;

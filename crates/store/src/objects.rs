@@ -1,4 +1,4 @@
-//! Access to the store's objects. Every request has a deadline.
+//! Access to the store's objects. Every request has a deadline in a directory, and times out on silence in a bucket.
 
 use std::io::ErrorKind::{DirectoryNotEmpty, NotFound};
 use std::path::PathBuf;
@@ -14,13 +14,14 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_storage::{Location, Storage, limit_file_request, normalize_url};
+use plimsoll_storage::{Fetcher, Location, Storage, limit_file_request, normalize_url};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::claims::Claim;
 use crate::document::{Document, FORMAT_VERSION};
 use crate::layout::{FORMAT_KEY, PROBE_KEY, RESULT_PREFIX, TABLE_PREFIX};
+use crate::part_upload::UploadQueue;
 use crate::reserve::is_store_full;
 use crate::{Catalog, commit_content};
 
@@ -37,8 +38,8 @@ pub struct Store {
     pub(crate) url: Arc<str>,
     /// The store's directory, unless it is a bucket.
     pub(crate) directory: Option<PathBuf>,
-    /// One permit, because a worker's memory budget allows for one upload buffer.
-    pub(crate) upload_permit: Arc<Semaphore>,
+    pub(crate) upload_queue: Arc<UploadQueue>,
+    pub(crate) fetcher: Arc<Fetcher>,
     pub(crate) part_read_permits: Arc<Semaphore>,
     pub(crate) catalog: Arc<Mutex<Arc<Catalog>>>,
     /// Set while the store lacks a catalog version that it once had.
@@ -67,7 +68,8 @@ impl Store {
             directory: url.strip_prefix("file://").map(PathBuf::from),
             objects: Arc::new(PrefixStore::new(objects, prefix)),
             url: url.into(),
-            upload_permit: Arc::new(Semaphore::new(1)),
+            upload_queue: Arc::default(),
+            fetcher: Arc::default(),
             part_read_permits: Arc::new(Semaphore::new(crate::reader::READ_PERMIT_COUNT)),
             catalog: Arc::default(),
             catalog_error: Arc::default(),
@@ -280,7 +282,8 @@ impl Store {
         request: impl Future<Output = Result<T, E>>,
     ) -> Result<T> {
         let _access = self.storage.start_access();
-        match tokio::time::timeout(REQUEST_TIMEOUT, request).await {
+        let timeout = if self.directory.is_some() { REQUEST_TIMEOUT } else { Duration::MAX };
+        match tokio::time::timeout(timeout, request).await {
             Ok(response) => response.map_err(|source| self.build_error(key, source)),
             Err(_) => Err(self.build_error(key, format_args!("no answer within {REQUEST_TIMEOUT:?}"))),
         }

@@ -5,25 +5,29 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use crc_fast::{CrcAlgorithm, Digest};
-use object_store::ObjectStoreExt;
-use object_store::path::Path;
-use plimsoll_protocol::Result;
 use plimsoll_protocol::execution::AttemptId;
 use plimsoll_protocol::result::{ResultPart, ResultTarget};
+use plimsoll_protocol::{Error, ErrorKind, Result, error};
+use tokio_util::sync::CancellationToken;
 
 use crate::Store;
 use crate::document::FORMAT_VERSION;
-use crate::layout::{RESULT_PREFIX, TABLE_PREFIX};
+use crate::layout::{FORMAT_KEY, RESULT_PREFIX, TABLE_PREFIX};
+use crate::part_upload::StagedPart;
 
 const BUFFER_BYTES: usize = 32 << 10;
 /// Only the leading partitions store a part inline, which bounds a manifest's size.
 const INLINE_PARTITION_COUNT: u32 = 32;
-/// The smallest chunk that S3 accepts in a multipart upload.
-const UPLOAD_CHUNK_BYTES: u64 = 5 << 20;
+/// A cancelled writer waits this long for its request, which could otherwise take effect after its parts are deleted.
+const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(3);
+
+fn build_cancellation_error() -> Error {
+    error!(Cancelled, "the query attempt was cancelled")
+}
 
 pub(crate) fn get_parts_root(target: ResultTarget) -> &'static str {
     match target {
@@ -58,6 +62,40 @@ pub(crate) struct Destination {
     pub attempt_id: AttemptId,
     pub partition: u32,
     pub staging_directory: PathBuf,
+    pub cancellation: CancellationToken,
+}
+
+impl Destination {
+    /// Blocks the calling thread until `request` to the store ends, or `CANCELLATION_TIMEOUT` after a cancellation.
+    pub fn wait_for_store<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+        let expiry = async {
+            self.cancellation.cancelled().await;
+            tokio::time::sleep(CANCELLATION_TIMEOUT).await;
+        };
+        self.store.storage.block_on(async {
+            tokio::select! {
+                outcome = request => outcome,
+                () = expiry => Err(build_cancellation_error()),
+            }
+        })
+    }
+
+    pub fn check_cancellation(&self) -> Result<()> {
+        if self.cancellation.is_cancelled() { Err(build_cancellation_error()) } else { Ok(()) }
+    }
+
+    /// Converts an error of the file that holds the part at `key`. For a bucket, that is on the spill disk.
+    pub fn convert_file_error(&self, key: &str, source: io::Error) -> Error {
+        if self.store.directory.is_some() {
+            return self.store.build_error(key, source);
+        }
+        let is_full = matches!(source.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        let directory = self.staging_directory.display();
+        Error::new(
+            if is_full { ErrorKind::DiskFull } else { ErrorKind::SpillFailure },
+            format!("cannot stage {key} in spill directory {directory}: {source}"),
+        )
+    }
 }
 
 pub(crate) struct PartFile {
@@ -82,11 +120,11 @@ impl PartFile {
 
     /// Makes the part durable, or returns its content inline.
     pub fn finish(mut self, row_count: u64) -> Result<ResultPart> {
-        let Destination { store, target, partition, .. } = self.destination.clone();
+        let Destination { target, partition, .. } = self.destination;
         let is_inline =
             self.file.is_none() && target != ResultTarget::Table && partition < INLINE_PARTITION_COUNT;
         if !is_inline {
-            self.save().map_err(|source| store.build_error(&self.key, source))?;
+            self.save()?;
         }
         Ok(ResultPart {
             partition,
@@ -98,17 +136,22 @@ impl PartFile {
         })
     }
 
-    fn save(&mut self) -> io::Result<()> {
-        let (store, key) = (self.destination.store.clone(), self.key.clone());
-        let file = store.storage.access_file(|| self.write_buffer())?;
+    fn save(&mut self) -> Result<()> {
+        let (destination, key) = (&self.destination.clone(), &self.key.clone());
+        let (store, byte_count, checksum) =
+            (&destination.store, self.get_byte_count(), self.digest.finalize());
+        let convert_error = |source| destination.convert_file_error(key, source);
+        let file = store.storage.access_file(|| self.write_buffer()).map_err(convert_error)?;
         let Some(directory) = &store.directory else {
-            return store.storage.block_on(upload_file(&store, &key, file)).map_err(io::Error::other);
+            return destination
+                .wait_for_store(StagedPart { destination, key, file, byte_count, checksum }.upload_file());
         };
-        store.storage.access_file(|| {
+        let sync_file = || {
             file.sync_all()?;
-            let path = directory.join(&key);
+            let path = directory.join(key);
             path.ancestors().skip(1).take(2).try_for_each(|parent| File::open(parent)?.sync_all())
-        })
+        };
+        store.storage.access_file(sync_file).map_err(convert_error)
     }
 
     fn write_buffer(&mut self) -> io::Result<&mut File> {
@@ -116,6 +159,12 @@ impl PartFile {
             (Some(file), _) => file,
             (None, None) => tempfile::tempfile_in(&self.destination.staging_directory)?,
             (None, Some(directory)) => {
+                // Otherwise the part would go to the local disk under the mount point, where no reader finds it.
+                if !directory.join(FORMAT_KEY).try_exists()? {
+                    let message =
+                        format!("the directory has no file \"{FORMAT_KEY}\"; is it mounted on this worker?");
+                    return Err(io::Error::other(message));
+                }
                 let path = directory.join(&self.key);
                 path.parent().map_or(Ok(()), fs::create_dir_all)?;
                 File::create_new(path)?
@@ -128,12 +177,16 @@ impl PartFile {
     }
 }
 
+/// An error wraps an [`Error`], whose kind tells which resource has failed.
 impl Write for PartFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.destination.target == ResultTarget::Memory {
             self.buffer.extend_from_slice(bytes);
         } else if self.buffer.len() + bytes.len() > BUFFER_BYTES {
-            self.destination.store.storage.clone().access_file(|| self.write_buffer()?.write_all(bytes))?;
+            let storage = self.destination.store.storage.clone();
+            let outcome = storage.access_file(|| self.write_buffer()?.write_all(bytes));
+            outcome
+                .map_err(|source| io::Error::other(self.destination.convert_file_error(&self.key, source)))?;
         } else {
             self.buffer.reserve_exact(BUFFER_BYTES - self.buffer.len());
             self.buffer.extend_from_slice(bytes);
@@ -145,31 +198,4 @@ impl Write for PartFile {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
-}
-
-async fn upload_file(store: &Store, key: &str, file: &File) -> Result<()> {
-    let _permit = store.upload_permit.acquire().await;
-    let file_bytes = file.metadata().map_err(|source| store.build_error(key, source))?.len();
-    let read_chunk = |offset: u64| {
-        let mut chunk = vec![0; UPLOAD_CHUNK_BYTES.min(file_bytes - offset) as usize];
-        file.read_exact_at(&mut chunk, offset).map_err(|source| store.build_error(key, source))?;
-        Result::<_>::Ok(chunk.into())
-    };
-    let path = Path::from(key);
-    if file_bytes <= UPLOAD_CHUNK_BYTES {
-        return store.run_request(key, store.objects.put(&path, read_chunk(0)?)).await.map(drop);
-    }
-    let mut upload = store.run_request(key, store.objects.put_multipart(&path)).await?;
-    let result = async {
-        for offset in (0..file_bytes).step_by(UPLOAD_CHUNK_BYTES as usize) {
-            store.run_request(key, upload.put_part(read_chunk(offset)?)).await?;
-        }
-        store.run_request(key, upload.complete()).await.map(drop)
-    }
-    .await;
-    if result.is_err() {
-        // The first error is the one to report.
-        store.run_request(key, upload.abort()).await.ok();
-    }
-    result
 }

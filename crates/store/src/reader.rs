@@ -1,5 +1,6 @@
 //! Reads a published result in bounded memory. Nothing is returned until every part has been verified.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
@@ -8,12 +9,13 @@ use arrow::datatypes::SchemaRef;
 use arrow::ipc::reader::StreamDecoder;
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use plimsoll_budget::{Cached, Pool};
 use plimsoll_protocol::result::{ResultPart, ResultTarget};
-use plimsoll_protocol::{Result, bail, error};
+use plimsoll_protocol::{ErrorKind, Result, bail, error};
+use plimsoll_storage::Location;
 use plimsoll_storage::block_checksums::{compute_checksums, encode_checksums, get_checksum_path};
 use tokio::sync::Mutex;
 
@@ -191,14 +193,32 @@ impl Store {
         let key = get_part_key(manifest.target, manifest.attempt_id, part.partition, part.sequence);
         let content = match &part.inline_content {
             Some(content) => content.clone(),
-            None => {
-                let _permit = self.part_read_permits.acquire_many(count_read_permits(part.byte_count)).await;
-                self.read_object(&key)
-                    .await?
-                    .ok_or_else(|| error!(DataCorrupted, "result part {key} is missing"))?
-            }
+            None => self.read_part_range(&key, 0..part.byte_count, self.read_object(&key)).await?,
         };
         check_part(part, &key, content.len() as u64, crc_fast::crc64_nvme(&content)).map(|()| content)
+    }
+
+    /// Returns `range` of a part. In a directory, `read_file` does that, within the timeout of one request.
+    async fn read_part_range(
+        &self,
+        key: &str,
+        range: Range<u64>,
+        read_file: impl Future<Output = Result<Option<Bytes>>>,
+    ) -> Result<Bytes> {
+        let permits = self.part_read_permits.acquire_many(count_read_permits(range.end - range.start));
+        let _permits =
+            self.fetcher.limit_silence(permits).await.map_err(|error| self.build_error(key, error))?;
+        let content = if self.directory.is_some() {
+            read_file.await?
+        } else {
+            let location = Location { store: self.objects.clone(), path: Path::from(key) };
+            match self.fetcher.clone().fetch_block(location, "*".into(), range).await {
+                Err(error) if error.kind == ErrorKind::SourceChanged => None,
+                outcome => Some(outcome.map_err(|error| self.build_error(key, error))?.into()),
+            }
+        };
+        self.fetcher.record_progress();
+        content.ok_or_else(|| error!(DataCorrupted, "result part {key} is missing or truncated"))
     }
 
     async fn verify_file(&self, manifest: &Manifest, index: usize) -> Result<()> {
@@ -208,9 +228,9 @@ impl Store {
         let file_bytes = self.run_request(&key, self.objects.head(&path)).await?.size;
         let mut checksums = Vec::new();
         for start in (0..file_bytes).step_by(VERIFY_RANGE_BYTES as usize) {
-            let _permit = self.part_read_permits.acquire_many(count_read_permits(file_bytes - start)).await;
-            let range = start..start + VERIFY_RANGE_BYTES;
-            let blocks = self.run_request(&key, self.objects.get_range(&path, range)).await?;
+            let range = start..file_bytes.min(start + VERIFY_RANGE_BYTES);
+            let read_file = self.run_request(&key, self.objects.get_range(&path, range.clone()).map_ok(Some));
+            let blocks = self.read_part_range(&key, range, read_file).await?;
             digest.update(&blocks);
             checksums.extend(compute_checksums(&blocks));
         }

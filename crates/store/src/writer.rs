@@ -20,6 +20,7 @@ use plimsoll_page::{Batch, MAX_ROW_BYTES};
 use plimsoll_protocol::execution::AttemptId;
 use plimsoll_protocol::result::{ResultPart, ResultSpec, ResultTarget};
 use plimsoll_protocol::{Error, Result, bail, error};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::Store;
 use crate::manifest::check_quota;
@@ -96,7 +97,14 @@ impl ResultWriter {
         let reservation = memory.create_reservation(Usage::State);
         let staging_directory = staging_directory.into();
         let shared = Arc::new(SharedState {
-            destination: Destination { store, target: spec.target, attempt_id, partition, staging_directory },
+            destination: Destination {
+                store,
+                target: spec.target,
+                attempt_id,
+                partition,
+                staging_directory,
+                cancellation: CancellationToken::new(),
+            },
             schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())),
             quota_bytes: spec.quota_bytes,
             memory: memory.clone(),
@@ -120,6 +128,11 @@ impl ResultWriter {
             memory.register_holder(Arc::downgrade(&shared) as Weak<dyn Revocable>);
         }
         Self(shared)
+    }
+
+    /// Dropping the result ends every wait for the store within seconds, on whichever thread, and so releases the writer.
+    pub fn create_cancellation_guard(&self) -> DropGuard {
+        self.0.destination.cancellation.clone().drop_guard()
     }
 
     /// Returns the scratch that a task needs to call [`Self::write`], beyond that of any operator.
@@ -238,13 +251,16 @@ impl SharedState {
         let own_bytes = self.written_bytes.fetch_add(added_bytes, Relaxed) + added_bytes;
         let Destination { store, target, attempt_id, .. } = &self.destination;
         if attempt_id.attempt > 1 && self.is_stored(own_bytes) && !self.is_stored(own_bytes - added_bytes) {
-            store.storage.block_on(store.discard_earlier_attempts(*target, *attempt_id))?;
+            self.destination.wait_for_store(store.discard_earlier_attempts(*target, *attempt_id))?;
         }
         let measured_at_bytes = self.measured_at_bytes.load(Relaxed);
         if own_bytes >= measured_at_bytes + MEASUREMENT_INTERVAL_BYTES.max(measured_at_bytes / 8) {
             self.measured_at_bytes.store(own_bytes, Relaxed);
             let prefix = get_attempt_prefix(*target, *attempt_id);
-            check_quota(store.storage.block_on(store.measure_directory(&prefix))?, self.quota_bytes)?;
+            check_quota(
+                self.destination.wait_for_store(store.measure_directory(&prefix))?,
+                self.quota_bytes,
+            )?;
         }
         check_quota(own_bytes, self.quota_bytes)
     }
@@ -326,6 +342,9 @@ fn append_table_rows(
     Ok(encoder.bound_footer_bytes() < MAX_FOOTER_BYTES && try_reserve(encoder.bound_memory_bytes(None)))
 }
 
-fn build_write_error(cause: impl std::fmt::Display) -> Error {
-    error!(Io, "cannot save a result part: {cause}")
+/// Returns the error of the [`PartFile`] if that is what failed the encoder, since its kind names the resource.
+fn build_write_error(cause: impl std::error::Error + 'static) -> Error {
+    let file_error = std::iter::successors(Some(&cause as &dyn std::error::Error), |cause| cause.source())
+        .find_map(|cause| cause.downcast_ref::<std::io::Error>()?.get_ref()?.downcast_ref::<Error>());
+    file_error.cloned().unwrap_or_else(|| error!(Io, "cannot save a result part: {cause}"))
 }

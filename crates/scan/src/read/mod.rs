@@ -19,7 +19,6 @@ mod column_groups;
 mod compress;
 mod convert;
 mod decoder;
-mod fetcher;
 mod header;
 mod input;
 mod mask;
@@ -51,7 +50,6 @@ use plimsoll_storage::{is_local, name_file};
 
 pub use self::cache::{CACHE_INDEX_BYTES_PER_BLOCK, InputCache};
 use self::column_groups::WindowReader;
-pub(crate) use self::fetcher::{Fetcher, fetch_range};
 use self::input::{Input, get_block_buffer_bytes};
 use self::page::{ChunkContext, MAX_WHOLE_PAGE_BYTES};
 use self::prefetch::{Streams, compute_prefetch_bytes};

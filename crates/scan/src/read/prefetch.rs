@@ -196,7 +196,8 @@ impl<'a> Prefetcher<'a> {
                 Block::Requested(request) => {
                     let _wait = self.storage.fetcher.start_wait();
                     // The task keeps its CPU if the block has arrived.
-                    let result = request.now_or_never().unwrap_or_else(|| self.storage.block_on(request));
+                    let result =
+                        request.now_or_never().map_or_else(|| self.storage.wait_for_request(request), Ok)?;
                     let bytes = result.map_err(|source| error!(Io, "{source}"))??;
                     if let Some(checksums) = &self.row_group.checksums {
                         verify_blocks(checksums, range.start, &bytes)?;

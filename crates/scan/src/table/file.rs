@@ -9,14 +9,13 @@ use futures::{FutureExt, StreamExt};
 use plimsoll_protocol::scan::BlockChecksums;
 use plimsoll_protocol::{Result, error};
 use plimsoll_storage::block_checksums::decode_checksums;
-use plimsoll_storage::{FileEntry, is_local, limit_file_request, limit_request, name_file, read_local_range};
+use plimsoll_storage::{FileEntry, is_local, limit_file_request, name_file, read_local_range};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::directory::{Directory, Partition};
 use super::sample::get_sample_size;
 use super::summary::Footer;
 use crate::TableStorage;
-use crate::read::fetch_range;
 
 const CONCURRENT_FOOTER_READS: usize = 128;
 
@@ -53,7 +52,10 @@ impl File {
     pub(super) async fn read_range(&self, storage: &TableStorage, range: Range<u64>) -> Result<Vec<u8>> {
         match is_local(&self.url) {
             true => read_local_range(self.url.clone(), self.version.clone(), range).await,
-            false => fetch_range(storage.resolve_url(&self.url)?, self.version.clone(), range).await,
+            false => {
+                let location = storage.resolve_url(&self.url)?;
+                storage.fetcher.clone().fetch_block(location, self.version.clone(), range).await
+            }
         }
     }
 
@@ -71,10 +73,14 @@ impl File {
         if let Some(footer) = cache.get_footer(&self.url, &self.version) {
             return Ok((self, footer));
         }
-        let file = self.clone();
-        // Queries that need the same footer try in turn, so a bucket's timeouts do not bound the wait either.
+        let (file, fetcher) = (self.clone(), storage.fetcher.clone());
         let loading = run_in_parallel(async move { cache.load_footer(&storage, &file).await });
-        let footer = limit_request(&self.url, loading).await?.map_err(|error| name_file(&self.url, error))?;
+        // The load first waits for others, so a bucket's timeouts do not bound it.
+        let outcome = match is_local(&self.url) {
+            true => limit_file_request(&self.url, loading).await?,
+            false => fetcher.limit_silence(loading).await.flatten(),
+        };
+        let footer = outcome.map_err(|error| name_file(&self.url, error))?;
         Ok((self, footer))
     }
 }

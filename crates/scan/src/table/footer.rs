@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::scan::BlockChecksums;
-use plimsoll_protocol::{Result, bail, error};
+use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
 use plimsoll_storage::add_checksum;
 use plimsoll_storage::block_checksums::{align_to_blocks, verify_blocks};
 use tokio::sync::Semaphore;
@@ -28,6 +29,8 @@ const MAX_CONCURRENT_READS: usize = 256;
 /// The footers of recently used file versions, shared by all queries.
 pub struct FooterCache {
     footers: quick_cache::sync::Cache<(Arc<str>, Arc<str>), Arc<Footer>, FooterWeighter>,
+    /// The latest failed read of a URL, and when it ended.
+    failures: quick_cache::sync::Cache<Arc<str>, (Instant, Error)>,
     reads: Semaphore,
     /// One permit a byte, for the footers larger than the tail.
     large_reads: Semaphore,
@@ -77,6 +80,7 @@ impl Default for FooterCache {
                 Default::default(),
                 Default::default(),
             ),
+            failures: quick_cache::sync::Cache::new(MAX_CONCURRENT_READS),
             reads: Semaphore::new(MAX_CONCURRENT_READS),
             large_reads: Semaphore::new(MAX_FOOTER_BYTES as usize),
         }
@@ -88,10 +92,21 @@ impl FooterCache {
         self.footers.get(&(url.clone(), version.clone()))
     }
 
-    /// Concurrent calls for one file version share a read.
+    /// Concurrent calls for one file version share a read, also if the storage fails it.
     pub async fn load_footer(&self, storage: &TableStorage, file: &File) -> Result<Arc<Footer>> {
         let key = (file.url.clone(), file.version.clone());
-        self.footers.get_or_insert_async(&key, self.read_footer(storage, file)).await
+        let start_time = Instant::now();
+        let reading = async {
+            if let Some((_, error)) = self.failures.get(&file.url).filter(|(time, _)| *time > start_time) {
+                return Err(error);
+            }
+            self.read_footer(storage, file).await.inspect_err(|error| {
+                if error.kind == ErrorKind::Io {
+                    self.failures.insert(file.url.clone(), (Instant::now(), error.clone()));
+                }
+            })
+        };
+        self.footers.get_or_insert_async(&key, reading).await
     }
 
     async fn read_footer(&self, storage: &TableStorage, file: &File) -> Result<Arc<Footer>> {

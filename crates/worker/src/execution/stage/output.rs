@@ -139,6 +139,7 @@ impl<'a> StageRunner<'a> {
             memory,
             staging_directory,
         );
+        let _cancellation = writer.create_cancellation_guard();
         let sink = Arc::new(ResultSink(writer));
         self.run_into(root, sink.clone(), context).await?;
         let task = TaskSpec {

@@ -5,6 +5,7 @@
 //! A failed request continues from its last byte for as long as the store is delivering data.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,10 +13,11 @@ use futures::TryStreamExt;
 use object_store::{GetOptions, GetResultPayload};
 use parking_lot::Mutex;
 use plimsoll_protocol::{ErrorKind, Result, bail};
-use plimsoll_storage::access::{Access, AccessTracker};
-use plimsoll_storage::{Location, convert_read_error};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
+
+use crate::access::{Access, AccessTracker};
+use crate::{Location, convert_read_error};
 
 /// The limit is halved after a period whose mean latency exceeds this, and otherwise grows by a quarter.
 const MAX_MEAN_LATENCY: Duration = Duration::from_secs(2);
@@ -25,6 +27,9 @@ const MIN_REQUEST_LIMIT: usize = 2;
 const MAX_REQUEST_LIMIT: usize = 1 << 16;
 /// The requests for one range that may fail without a byte. Each includes the client's own retries.
 const MAX_EMPTY_FAILURE_COUNT: u32 = 2;
+/// How long a request waits for its turn while no other receives a byte. It exceeds the time in which a silent
+/// request fails, and the time after which a worker reports a stall.
+const QUEUE_SILENCE_TIMEOUT: Duration = Duration::from_secs(25);
 
 pub struct Fetcher {
     state: Mutex<State>,
@@ -85,19 +90,19 @@ impl Default for Fetcher {
 }
 
 impl Fetcher {
-    /// Like [`fetch_range`], but within the limit on concurrent requests.
+    /// Returns exactly the bytes of `range`, in a buffer of that size.
     pub async fn fetch_block(
         self: Arc<Self>,
         location: Location,
         version: Arc<str>,
         range: Range<u64>,
     ) -> Result<Vec<u8>> {
-        let _permit = self.acquire_permit().await;
+        let _permit = self.limit_silence(self.acquire_permit()).await?;
         let (mut bytes, mut empty_failure_count) = (Vec::new(), 0);
         loop {
             let (start_time, start_length) = (Instant::now(), bytes.len());
-            let record_progress = || self.state.lock().last_progress_time = Instant::now();
-            let result = complete_range(&location, &version, &range, &mut bytes, record_progress).await;
+            let result =
+                complete_range(&location, &version, &range, &mut bytes, || self.record_progress()).await;
             let mut state = self.state.lock();
             state.record_latency(start_time.elapsed());
             empty_failure_count += u32::from(bytes.len() == start_length);
@@ -108,6 +113,25 @@ impl Fetcher {
                         && has_progress
                         && empty_failure_count < MAX_EMPTY_FAILURE_COUNT => {}
                 result => return result.map(|()| bytes),
+            }
+        }
+    }
+
+    /// Records that the storage has delivered bytes.
+    pub fn record_progress(&self) {
+        self.state.lock().last_progress_time = Instant::now();
+    }
+
+    /// Awaits `future`, which waits for requests, for as long as the storage delivers bytes.
+    pub async fn limit_silence<T>(&self, future: impl Future<Output = T>) -> Result<T> {
+        let (mut future, mut deadline) = (pin!(future), Instant::now() + QUEUE_SILENCE_TIMEOUT);
+        loop {
+            if let Ok(output) = tokio::time::timeout_at(deadline, &mut future).await {
+                return Ok(output);
+            }
+            deadline = self.state.lock().last_progress_time + QUEUE_SILENCE_TIMEOUT;
+            if deadline <= Instant::now() {
+                bail!(Io, "no answer within {QUEUE_SILENCE_TIMEOUT:?}");
             }
         }
     }
@@ -135,13 +159,6 @@ impl Fetcher {
     pub fn get_stall_duration(&self) -> Duration {
         self.waits.get_stall_duration().min(self.state.lock().last_progress_time.elapsed())
     }
-}
-
-/// Returns exactly the bytes of `range`, in a buffer of that size.
-pub async fn fetch_range(location: Location, version: Arc<str>, range: Range<u64>) -> Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    complete_range(&location, &version, &range, &mut bytes, || ()).await?;
-    Ok(bytes)
 }
 
 /// Appends the rest of `range` to `bytes`, which holds a prefix of it, and also does after an error.
@@ -177,9 +194,9 @@ mod tests {
     use std::io::{BufRead, BufReader, Write};
 
     use object_store::RetryConfig;
-    use plimsoll_storage::bind_mock_bucket;
 
     use super::*;
+    use crate::bind_mock_bucket;
 
     const CONTENT: &str = "0123456789";
 

@@ -1,0 +1,198 @@
+"""One worker's fault in its access to storage reaches no client, and a slow or hung storage is told apart."""
+
+import os
+import shutil
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.process import wait_until
+from harness.proxy import Proxy, add_worker_with_s3_proxy
+from harness.reference import connect_duckdb
+from harness.session import raises_sqlstate, run_in_background
+
+# Every worker scans, and writes a part.
+WIDE_SQL = "SELECT parcel_id, count(*) FROM scan_events GROUP BY 1"
+WEIGHTS_SQL = "SELECT pid, weight > 0 FROM system.workers WHERE state = 'active'"
+
+
+@pytest.fixture(scope="module")
+def data(generate_freight):
+    return generate_freight(0.0005)
+
+
+@pytest.fixture
+def s3_config(data, minio, tmp_path):
+    return ClusterConfig(data=data, store=minio.get_url(tmp_path.name), environment=minio.client_environment)
+
+
+def check_fault_is_hidden(cluster, data, reason, sql=WIDE_SQL):
+    """Run `sql` until it meets the fault. It must then give the row count of DuckDB."""
+    retry_sql = "SELECT attempt_count, retry_reason FROM system.queries WHERE attempt_count > 1"
+    expected_row_count = len(connect_duckdb(data).execute(WIDE_SQL).fetchall())
+    with cluster.connect() as connection:
+
+        def run_statement():
+            connection.execute("DROP TABLE IF EXISTS totals")
+            assert connection.execute(sql).rowcount == expected_row_count
+            return cluster.fetch_rows(retry_sql)
+
+        [(attempt_count, retry_reason)] = wait_until(run_statement, "a query meets the fault", 60)
+    assert (attempt_count, reason in retry_reason) == (2, True), retry_reason
+
+
+def list_staged_files(cluster, workers):
+    """Return descriptors that pin the files that `workers` have open in their spill directories."""
+    descriptors = []
+    for path in (path for worker in workers for path in Path(f"/proc/{worker.pid}/fd").iterdir()):
+        with suppress(OSError):
+            descriptors.append(os.open(path, os.O_PATH))
+            if not os.readlink(f"/proc/self/fd/{descriptors[-1]}").startswith(
+                f"{cluster.state_directory}/spill/"
+            ):
+                os.close(descriptors.pop())
+    return descriptors
+
+
+def count_staged_files(cluster):
+    return len([os.close(descriptor) for descriptor in list_staged_files(cluster, cluster.workers)])
+
+
+def require_mount_namespace():
+    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode:
+        pytest.skip("needs a mount namespace")
+
+
+@pytest.mark.parametrize("sql", [WIDE_SQL, f"CREATE TABLE totals AS {WIDE_SQL}"], ids=["result", "table"])
+def test_failing_staging_disk_restarts_without_its_worker(s3_config, data, tmp_path, sql):
+    with Cluster(s3_config, tmp_path) as cluster:
+        shutil.rmtree(tmp_path / "spill/worker-0")
+        check_fault_is_hidden(cluster, data, "cannot stage", sql)
+
+
+def test_damaged_staged_part_is_not_published(s3_config, tmp_path):
+    with Cluster(s3_config, tmp_path) as cluster, cluster.connect() as connection:
+
+        def damage_part():
+            is_damaged = False
+            for descriptor in list_staged_files(cluster, cluster.workers[:1]):
+                # A part is uploaded only when it has 8 MiB, or the query ends.
+                if 4096 < os.fstat(descriptor).st_size < 4 << 20:
+                    with open(f"/proc/self/fd/{descriptor}", "r+b", buffering=0) as file:
+                        is_damaged = os.pwrite(file.fileno(), b"damage", 4000)
+                os.close(descriptor)
+            return is_damaged
+
+        def run_with_damage():
+            with run_in_background(connection, "SELECT md5(parcel_id::text) FROM scan_events") as (_, future):
+                while not future.done() and not damage_part():
+                    pass
+                assert future.result(60).rowcount == 3_000_000
+            return cluster.fetch_rows(
+                "SELECT 1 FROM system.queries WHERE retry_reason LIKE '%checksum mismatch'"
+            )
+
+        wait_until(run_with_damage, "a staged part is damaged", 60)
+
+
+def test_cancellation_ends_waits_for_a_hung_bucket(data, minio, tmp_path):
+    store, environment = minio.get_url(tmp_path.name), minio.client_environment
+    config = ClusterConfig(data, 0, 8, 500_000_000, store=store, environment=environment)
+    with Cluster(config, tmp_path) as cluster, add_worker_with_s3_proxy(cluster, minio.port) as proxy:
+        proxy.cut()
+        with ExitStack() as stack:
+            for index in range(6):
+                connection = stack.enter_context(cluster.connect(f"user{index}", options="-csharing=off"))
+                sql = f"SELECT parcel_id + {index} FROM parcels"
+                stack.enter_context(run_in_background(connection, sql))
+            wait_until(lambda: count_staged_files(cluster) >= 4, "uploads wait for each other")
+        wait_until(lambda: count_staged_files(cluster) == 0, "the staged parts are released", 30)
+        cluster.wait_until_released()
+
+
+def test_slow_link_fails_no_transfer(minio, tmp_path):
+    """Each statement has a request that takes over 20 s. They run at once, since they only wait."""
+    pq.write_table(pa.table({"value": range(400_000)}), tmp_path / "numbers.parquet")
+    wide = pa.table({f"c{index}": range(2000) for index in range(100)})
+    (tmp_path / "wide").mkdir()
+    pq.write_table(wide, tmp_path / "wide/wide.parquet", row_group_size=10)
+    wide_url = minio.upload_directory(tmp_path / "wide", "wide")
+    (tmp_path / "data").mkdir()
+    (tmp_path / "numbers.parquet").rename(tmp_path / "data/numbers.parquet")
+
+    def count_rows(name, sql, rate_name, rate):
+        with Proxy(minio.port) as proxy:
+            setattr(proxy, rate_name, rate)
+            config = ClusterConfig(
+                data=wide_url if name == "footer" else tmp_path / "data",
+                store=minio.get_url(f"slow_{name}") if name in ("read", "write") else None,
+                worker_count=1,
+                coordinator_arguments=[f"--export-location={minio.get_url('slow_exports')}"],
+                environment={**minio.client_environment, "AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"},
+            )
+            with Cluster(config, tmp_path / name) as cluster, cluster.connect() as connection:
+                row_count = connection.execute(sql).rowcount
+                return row_count, cluster.fetch_value("SELECT max(attempt_count) FROM system.queries")
+
+    digests_sql = "SELECT md5(value::text) a, md5(value || 'x') b FROM numbers"
+    cases = [
+        ("read", "SELECT value FROM numbers", "reply_rate", 130_000),
+        ("write", "SELECT value FROM numbers", "request_rate", 130_000),
+        ("export", f"COPY ({digests_sql} LIMIT 200000) TO 'digests.parquet'", "request_rate", 200_000),
+        ("footer", "SELECT c1 FROM wide WHERE c1 < 10", "reply_rate", 65_000),
+    ]
+    with ThreadPoolExecutor(len(cases)) as executor:
+        outcomes = list(executor.map(count_rows, *zip(*cases, strict=True)))
+    assert outcomes == [(400_000, 1), (400_000, 1), (200_000, 1), (10, 1)]
+
+
+MOUNT_SCRIPT = """
+import ctypes, os, sys
+options = f"fd={os.open('/dev/fuse', os.O_RDWR)},rootmode=40000,user_id=0,group_id=0"
+assert ctypes.CDLL(None).mount(b"hung", sys.argv[1].encode(), b"fuse", 0, options.encode()) == 0
+print(flush=True)
+sys.stdin.read()
+"""
+
+
+def test_hung_mount_fails_only_its_own_tables(tmp_path):
+    require_mount_namespace()
+    if not os.access("/dev/fuse", os.W_OK):
+        pytest.skip("needs /dev/fuse")
+    for name in ("hung", "healthy"):
+        (tmp_path / name / "numbers").mkdir(parents=True)
+        pq.write_table(pa.table({"value": [7]}), tmp_path / name / "numbers/0.parquet")
+    config = ClusterConfig(
+        worker_count=0, coordinator_arguments=[f"--external-location={tmp_path}/hung,{tmp_path}/healthy"]
+    )
+    with Cluster(config, tmp_path) as cluster:
+        [coordinator] = cluster.coordinators
+        coordinator.kill()
+        coordinator.command[:0] = ["unshare", "--mount"]
+        coordinator.start()
+        cluster.add_worker()
+        cluster.wait_until_whole()
+        for name in ("hung", "healthy"):
+            cluster.execute(f"CREATE EXTERNAL TABLE {name} LOCATION '{tmp_path}/{name}/numbers'")
+
+        def submit_query(_index):
+            with cluster.connect(options="-cstatement_timeout=200") as connection, raises_sqlstate("57014"):
+                connection.execute("SELECT value FROM hung")
+
+        # A FUSE mount with no server never answers, like a hard NFS mount whose server is down.
+        command = ["nsenter", f"--target={coordinator.pid}", "--mount", sys.executable, "-c", MOUNT_SCRIPT]
+        with subprocess.Popen(
+            [*command, tmp_path / "hung"], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        ) as mount:
+            assert mount.stdout.readline()
+            with ThreadPoolExecutor(20) as executor:
+                list(executor.map(submit_query, range(600)))
+            assert len(os.listdir(f"/proc/{coordinator.pid}/task")) < 300
+            assert cluster.fetch_rows("SELECT value FROM healthy") == [(7,)]
