@@ -46,6 +46,21 @@ def check_budget_and_other_sessions(cluster):
     assert read_peak_rss_bytes(cluster.coordinators[0].pid) < BUDGET_BYTES
 
 
+def test_readers_of_a_large_history_stay_within_the_budget(cluster, resources):
+    sessions = open_sessions(cluster, resources, 32)
+    for _ in range(1000):
+        assert not sessions[0].exchange_messages(
+            build_message(b"Q", b"EXPLAIN /*%b*/ SELECT 1\0" % (b"x" * 64_000))
+        )
+    request = build_message(b"Q", b"SELECT count(*) FROM system.queries\0")
+    with ThreadPoolExecutor(len(sessions)) as executor:
+        outcomes = set(executor.map(lambda session: tuple(session.exchange_messages(request)), sessions))
+    assert outcomes <= {(), ("53200",)}
+    assert not sessions[0].exchange_messages(request)
+    # The history itself, its unsaved segments and the program are outside the budget.
+    assert read_peak_rss_bytes(cluster.coordinators[0].pid) < BUDGET_BYTES + (400 << 20)
+
+
 def test_idle_cursors_resume_at_their_position(cluster, connection, resources):
     query_id, expected = fetch_with_id(connection, "SELECT value, lpad(value::text, 60) FROM numbers")
     connections = [resources.enter_context(cluster.connect()) for _ in range(2)]

@@ -92,9 +92,10 @@ impl Binder<'_> {
             let arrays =
                 batch.columns().iter().zip(&columns).map(|(array, &column)| cast(array, &self.types[column]));
             let arrays = arrays.collect::<Result<Vec<_>, _>>()?;
-            rows.extend(
-                (0..batch.num_rows()).map(|row| arrays.iter().map(|array| get_scalar(array, row)).collect()),
-            );
+            for row in 0..batch.num_rows() {
+                plimsoll_budget::check_budget();
+                rows.push(arrays.iter().map(|array| get_scalar(array, row)).collect());
+            }
         }
         Ok(Bound::new(Relation::build_values(columns.clone(), rows), columns))
     }

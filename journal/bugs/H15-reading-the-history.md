@@ -1,0 +1,9 @@
+# H15: reading `system.queries`, or binding a Flight SQL list, passed the coordinator's budget
+
+- **Found by** the memory and clients testers (models).
+- **Symptom.** 48 sessions that read a history of 64 MB took the coordinator to over 1.9 GiB. A list of 200 million NULLs, a few hundred bytes on the wire, took it to 5 GiB.
+- **Cause.** Each statement copied the history's text outside the budget, and again into its plan with no check between rows. A list was expanded to text with no limit.
+- **Fix.** The table refers to the text, and planning checks its budget for each row. Sharing the text alone left the peak at 2,076 MiB; with both it was 1,163 MiB. A list has at most 131,072 elements.
+- **Cost.** A plan still holds every column of a system table, so with such a history some of 48 simultaneous readers fail with 53200.
+- **Tests.** `test_readers_of_a_large_history_stay_within_the_budget` in `tests/session/test_coordinator_memory.py`, and
+  `test_parameter_that_no_literal_can_hold_is_refused` in `tests/session/test_flight_sql.py`.
