@@ -1,5 +1,10 @@
 """Queries stay within the memory that they have reserved, as workers with `--audit-memory` verify."""
 
+import math
+from dataclasses import replace
+
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
@@ -49,6 +54,31 @@ def cluster(tables, tmp_path):
 @pytest.mark.parametrize("name", QUERIES)
 def test_query_stays_within_its_reservations(cluster, tables, name):
     assert_matches_duckdb(cluster, connect_duckdb(tables), QUERIES[name])
+
+
+@pytest.mark.parametrize("aggregate", ["max(id + {0}) a{0}", "sum(id + {0}) OVER (PARTITION BY c1) a{0}"])
+def test_empty_operators_are_reserved_on_a_larger_worker(cluster, tables, aggregate):
+    cluster.config = replace(cluster.config, thread_count=32, memory_cap_bytes=2_000_000_000)
+    cluster.wait_for_workers([cluster.add_worker()])
+    sql = f"""SELECT {join_terms("max(a{})", 300)} FROM (SELECT {join_terms(aggregate, 300)}
+        FROM small WHERE id < 20 {"" if "OVER" in aggregate else "GROUP BY c1"}) t"""
+    with cluster.connect(options="-cforce_distribution=hash") as connection:
+        assert connection.execute(sql).fetchall() == connect_duckdb(tables).execute(sql).fetchall()
+
+
+def test_wide_float_sums(tmp_path):
+    """Each group has 40 terms of 1e-200 and 40 of 1e200, and so a sum on the heap."""
+    (data_directory := tmp_path / "data").mkdir()
+    pq.write_table(pa.table({"value": range(4_000_000)}), data_directory / "numbers.parquet")
+    sql = """SELECT count(*), max(total) FROM (
+        SELECT sum(CASE WHEN (value + value / 50000) % 2 = 0
+            THEN '1e-200'::float8 ELSE '1e200'::float8 END) total
+        FROM numbers GROUP BY value % 50000 * 1000003) t"""
+    config = ClusterConfig(
+        data=data_directory, worker_count=1, thread_count=1, worker_arguments=[AUDIT_ARGUMENT]
+    )
+    with Cluster(config, tmp_path / "state") as cluster:
+        assert cluster.fetch_rows(sql) == [(50_000, math.fsum([1e-200, 1e200] * 40))]
 
 
 def test_many_distinct_counts(cluster):

@@ -111,6 +111,17 @@ def test_a_left_join_keeps_unmatched_rows_among_more_predicates_than_mask_bits(t
         assert fetch_counts(cluster, statements) == [(1, 12)] * 13
 
 
+def test_a_filter_that_is_too_long_for_the_pass_applies_before_the_join(freight_cluster, freight_reference):
+    predicate = " AND ".join(f"dwell_seconds % {index} <> 0" for index in range(50, 100))
+    statements = [
+        f"SELECT count(*), sum(price) {JOIN} WHERE {each}" for each in (predicate, "true", "depot_id > 9")
+    ]
+    assert run_together(freight_cluster, statements) == [
+        freight_reference.execute(sql).fetchall() for sql in statements
+    ]
+    assert fetch_counts(freight_cluster, statements) == [(1, 2)] * 3
+
+
 def test_members_that_aggregate_one_side_and_join_the_other_do_not_deadlock(tmp_path):
     report = compare_groups(tmp_path, [10785], 1, 0)
     assert report.differences == [] and report.shared_counts["any"] > 0
@@ -164,19 +175,27 @@ def test_a_member_does_not_fail_on_rows_that_it_prunes(tmp_path, excluding_predi
         assert fetch_counts(cluster, statements)[1] == (1, 1)
 
 
+RUNAWAY_PREDICATES = {
+    "costly batches": "md5(repeat(event_type || dwell_seconds, 20000)) = ''",
+    "costly rows": "md5(repeat(event_type || dwell_seconds, 300)) = ''",
+    "long infallible filter": " AND ".join(
+        f"upper(event_type) NOT LIKE '%Q{index}_Z%'" for index in range(150)
+    ),
+    "before the pass": "event_type > "
+    "(SELECT min(md5(repeat(name || value, 1000))) FROM customers, generate_series(1, 2000) s(value))",
+}
+
+
 @pytest.mark.parametrize(
-    "runaway",
-    [
-        "SELECT count(*) FROM scan_events WHERE md5(repeat(event_type || dwell_seconds, 20000)) = ''",
-        "SELECT count(*) FROM scan_events WHERE event_type > "
-        "(SELECT min(md5(repeat(name || value, 1000))) FROM customers, generate_series(1, 2000) s(value))",
-    ],
-    ids=["in the pass", "before the pass"],
+    ("name", "runaway_count"),
+    [("costly batches", 1), ("costly rows", 8), ("long infallible filter", 1), ("before the pass", 3)],
 )
-@pytest.mark.parametrize("runaway_count", [1, 3])
-def test_runaway_members_are_evicted(freight_cluster, freight_reference, runaway, runaway_count):
+def test_runaway_members_are_evicted(freight_cluster, freight_reference, name, runaway_count):
     sql = "SELECT sum(dwell_seconds) FROM scan_events"
-    runaways = [runaway.replace("count(*)", f"count(*) + {index}") for index in range(runaway_count)]
+    runaways = [
+        f"SELECT count(*) + {index} FROM scan_events WHERE {RUNAWAY_PREDICATES[name]}"
+        for index in range(runaway_count)
+    ]
     with start_together(freight_cluster, [sql, *runaways]) as [(_, future), *_]:
         assert future.result().fetchall() == freight_reference.execute(sql).fetchall()
         assert fetch_counts(freight_cluster, [sql]) == [(1, runaway_count)]

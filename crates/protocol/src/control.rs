@@ -140,10 +140,12 @@ pub enum WorkerMessage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClusterShape {
     pub worker_count: u32,
-    /// The compute threads of one worker.
+    /// The fewest compute threads, and the smallest buffer pool, that a worker has.
     pub thread_count: u32,
-    /// The buffer pool of one worker.
     pub pool_bytes: u64,
+    /// The most threads and the largest pool, with which the empty operators of a plan grow.
+    pub max_thread_count: u32,
+    pub max_pool_bytes: u64,
 }
 
 /// Returns the part of a worker's pool that minimums share, which leaves the rest for borrowing and scratch.

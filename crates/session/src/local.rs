@@ -29,8 +29,13 @@ pub const LOCAL_EXECUTOR_BYTES: usize = POOL_BYTES + SCRATCH_BYTES;
 const MAX_RUNNING_COUNT: usize = 4;
 const MAX_RESULT_BYTES: u64 = 16 << 20;
 const TIMEOUT: Duration = Duration::from_secs(2);
-pub const LOCAL_SHAPE: ClusterShape =
-    ClusterShape { worker_count: 1, thread_count: 2, pool_bytes: POOL_BYTES as u64 };
+pub const LOCAL_SHAPE: ClusterShape = ClusterShape {
+    worker_count: 1,
+    thread_count: 2,
+    pool_bytes: POOL_BYTES as u64,
+    max_thread_count: 2,
+    max_pool_bytes: POOL_BYTES as u64,
+};
 
 pub struct LocalExecutor {
     executor: Executor,

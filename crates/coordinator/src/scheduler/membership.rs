@@ -286,10 +286,13 @@ impl Membership {
 
     /// Describes `workers` by the smallest of them. Returns `None` if there are none.
     pub fn get_shape(&self, workers: &[ConnectionId]) -> Option<ClusterShape> {
+        let registrations = workers.iter().map(|connection| &self.members[connection].registration);
         Some(ClusterShape {
             worker_count: workers.len() as _,
             thread_count: self.find_minimum(workers, |worker| worker.thread_count.into())? as _,
             pool_bytes: self.find_minimum(workers, |worker| worker.pool_bytes)? as _,
+            max_thread_count: registrations.clone().map(|worker| worker.thread_count).max()?,
+            max_pool_bytes: registrations.map(|worker| worker.pool_bytes).max()?,
         })
     }
 

@@ -18,8 +18,8 @@ use super::{Directive, Effect, Scheduler};
 
 /// Restarts for merges together cost a query at most this fraction of its execution's estimated duration.
 const RESTART_DIVISOR: u32 = 5;
-/// A merge that takes longer is abandoned. A unit also waits this long for a forced group to be complete, and
-/// then for the plans of the queries that have arrived.
+/// A merge that takes longer is abandoned, unless it is forced. A unit also waits this long for a forced group to be
+/// complete, and then for the plans of the queries that have arrived.
 const MERGE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -212,7 +212,9 @@ impl Scheduler {
             if query
                 .merging
                 .pending
-                .take_if(|(_, requested_at)| now >= *requested_at + MERGE_TIMEOUT)
+                .take_if(|(request, requested_at)| {
+                    !request.options.is_forced && now >= *requested_at + MERGE_TIMEOUT
+                })
                 .is_some()
             {
                 query.merging.max_member_count = 1;

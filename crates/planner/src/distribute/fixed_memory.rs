@@ -41,8 +41,8 @@ fn bound_scan_bytes(scan: &ScanSpec) -> usize {
 
 /// Bounds the empty tables and partitions. A node runs its inputs in turn, and these exist only while it runs.
 fn bound_table_bytes(node: &Node, shape: &ClusterShape) -> usize {
-    let (lane_count, column_bytes) = (shape.thread_count as usize, COLUMN_BYTES * node.types.len());
-    let partition_count = plimsoll_page::get_max_partition_count(shape.pool_bytes as usize);
+    let (lane_count, column_bytes) = (shape.max_thread_count as usize, COLUMN_BYTES * node.types.len());
+    let partition_count = plimsoll_page::get_max_partition_count(shape.max_pool_bytes as usize);
     let own_bytes = match &node.kind {
         NodeKind::Join { build, probe, spec } => {
             // Each partition has build pages, probe pages and a table. A cache adds segments, and each lane's misses.

@@ -7,7 +7,6 @@ use plimsoll_scan::Table;
 
 use super::MergeableQuery;
 use super::sites::{JoinSite, ScanSite};
-use crate::expression::{is_speculatable, split_conjuncts};
 use crate::relation::{ColumnId, Operator, PositionalExpr, Query, Relation};
 
 /// A pass scans one table, or two that it joins, and partitions their rows by `keys` if there are any.
@@ -125,11 +124,7 @@ impl<'a> Usage<'a> {
     /// Returns the conjuncts of the filter on `side` that the pass evaluates.
     pub fn list_conjuncts(&self, side: usize) -> Vec<PositionalExpr> {
         let Some(site) = self.scans[side] else { return Vec::new() };
-        let conjuncts = site.scan.predicates.iter().cloned().flat_map(split_conjuncts);
-        conjuncts
-            .filter(|conjunct| is_speculatable(conjunct, &self.member.query.types))
-            .filter_map(|conjunct| site.translate_expr(&conjunct))
-            .collect()
+        site.shared_conjuncts.iter().filter_map(|conjunct| site.translate_expr(conjunct)).collect()
     }
 
     /// The reader of `side` has the index `query.shared.len() + side`. That of a join counts as side 0.
@@ -143,11 +138,7 @@ impl<'a> Usage<'a> {
                 }
             }
             let mut reader = build_reader(first_index + side, Vec::new(), site.row_count);
-            for conjunct in site.scan.predicates.iter().cloned().flat_map(split_conjuncts) {
-                reader.add_filter(Vec::from_iter(
-                    Some(conjunct).filter(|conjunct| !is_speculatable(conjunct, &query.types)),
-                ));
-            }
+            reader.add_filter(site.own_conjuncts.clone());
             *query.find_relation(&site.path) = reader;
         }
         if let Some(join) = self.join {

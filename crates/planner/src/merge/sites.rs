@@ -9,10 +9,14 @@ use plimsoll_scan::ScanFiles;
 use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
 
-use crate::expression::{build_cast, collect_columns, is_speculatable, split_key};
+use crate::expression::{build_cast, collect_columns, is_speculatable, split_conjuncts, split_key};
 use crate::relation::{
     ColumnId, ColumnSet, ColumnTypes, Expr, JoinKind, Operator, PositionalExpr, Query, Relation, Scan,
 };
+
+/// The most calls that a pass evaluates for one member's filter of a scan, and for one of its computed columns. The
+/// pass goes on evaluating them after the member has ended, and their CPU time does not count towards its eviction.
+const MAX_SHARED_CALL_COUNT: usize = 64;
 
 /// An index into [`Query::list_trees`], followed by an input's index at each level.
 pub type Path = Vec<usize>;
@@ -21,6 +25,9 @@ pub struct ScanSite {
     pub path: Path,
     pub scan: Scan,
     pub row_count: f64,
+    /// The conjuncts of the scan's filter that a pass evaluates, and those that stay in the member.
+    pub shared_conjuncts: Vec<Expr>,
+    pub own_conjuncts: Vec<Expr>,
     /// The scan's columns, and those that the operators above compute from them alone and without failing.
     pub definitions: HashMap<ColumnId, PositionalExpr>,
     /// The keys of the join, aggregation or window that the rows reach first.
@@ -99,6 +106,22 @@ impl ScanSite {
     }
 }
 
+fn count_calls(expr: &Expr) -> usize {
+    let Expr::Call { arguments, .. } = expr else { return 0 };
+    1 + arguments.iter().map(count_calls).sum::<usize>()
+}
+
+/// Returns [`ScanSite::shared_conjuncts`] and [`ScanSite::own_conjuncts`].
+fn divide_conjuncts(scan: &Scan, types: &ColumnTypes) -> (Vec<Expr>, Vec<Expr>) {
+    let mut free_count = MAX_SHARED_CALL_COUNT;
+    scan.predicates.iter().cloned().flat_map(split_conjuncts).partition(|conjunct| {
+        let call_count = count_calls(conjunct);
+        let is_shared = call_count <= free_count && is_speculatable(conjunct, types);
+        free_count -= if is_shared { call_count } else { 0 };
+        is_shared
+    })
+}
+
 impl Sites {
     pub fn find_sites(query: &Query) -> Self {
         let mut sites = Self::default();
@@ -129,10 +152,14 @@ impl Sites {
         }
         let mut streams = match operator {
             Operator::Scan(scan) => {
+                let (shared_conjuncts, own_conjuncts) = divide_conjuncts(scan, types);
+                let is_speculatable = own_conjuncts.is_empty();
                 self.scans.push(ScanSite {
                     path: path.clone(),
                     scan: scan.clone(),
                     row_count: relation.row_count,
+                    shared_conjuncts,
+                    own_conjuncts,
                     definitions: scan
                         .columns
                         .iter()
@@ -143,7 +170,7 @@ impl Sites {
                     feeds_limit,
                     files: OnceCell::new(),
                 });
-                vec![Stream { scan: self.scans.len() - 1, is_speculatable: true, join_count: 0 }]
+                vec![Stream { scan: self.scans.len() - 1, is_speculatable, join_count: 0 }]
             }
             Operator::Filter(_) => inputs.remove(0),
             Operator::Map(definitions) => {
@@ -182,7 +209,11 @@ impl Sites {
         for (column, expr) in definitions {
             let inputs = collect_columns([expr]);
             let is_stored = |input| matches!(site.definitions.get(input), Some(PositionalExpr::Column(_)));
-            if !inputs.is_empty() && inputs.iter().all(is_stored) && is_speculatable(expr, types) {
+            if !inputs.is_empty()
+                && inputs.iter().all(is_stored)
+                && is_speculatable(expr, types)
+                && count_calls(expr) <= MAX_SHARED_CALL_COUNT
+            {
                 site.definitions.extend(site.translate_expr(expr).map(|expr| (*column, expr)));
             }
         }
