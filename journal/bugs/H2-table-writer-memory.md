@@ -7,6 +7,7 @@
 - **Fix.** `ParquetEncoder` buffers copies of the batches, whose size is known beforehand, and encodes one column at a time. If the
   reservation is refused, the batch ends the row group within declared scratch. Estimating the library's state instead was rejected: it
   needs tens of kilobytes for each column and slot even when every reservation is refused. Exports use the same encoder.
+  The audit then showed that a wide decimal's bounds keep whole encoded batches alive until the footer is written, so they are copied.
 - **Cost.** A row group has 32 MiB of decoded rows instead of 16 MiB of encoded ones (32 MiB in exports). A column chunk with a value of
   over 64 KiB has no statistics or dictionary, and over 256 KiB no compression. Exports have no page index.
 - **Tests.** `test_table_is_written_within_its_reservations` in `tests/session/test_created_tables.py`, and

@@ -1,6 +1,7 @@
 """`CREATE TABLE AS` stays within its reservations, and confirms only what can be read back."""
 
 from concurrent.futures import ThreadPoolExecutor
+from itertools import product
 
 import pyarrow.parquet as pq
 import pytest
@@ -26,6 +27,7 @@ SHAPES = {
     "values_of_each_size": (f"{LONG_VALUE.format('100 * value::int')} AS c0", 200, "max(md5(c0))"),
     "many_integers": (join_terms("value + {0} AS c{0}", 1600), 6000, "sum(c0), sum(c1599)"),
     "many_strings": (join_terms("(value + {0})::text AS c{0}", 300), 10_000, "max(c0), max(c299)"),
+    "wide_decimals": ("value::numeric(38, 2) AS c0, -value::numeric(20) AS c1", 300_000, "sum(c0), min(c1)"),
     "large_dictionaries": (
         "value::int AS c0, (value % 30000)::text AS c1, value::numeric(38, 2) AS c2, value % 2 = 0 AS c3",
         300_000,
@@ -34,8 +36,7 @@ SHAPES = {
 }
 
 
-@pytest.mark.parametrize("refusal_probability", [0, 0.5])
-@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize(("shape", "refusal_probability"), [*product(SHAPES, [0, 0.5]), ("wide_decimals", 1)])
 def test_table_is_written_within_its_reservations(data, tmp_path, shape, refusal_probability):
     columns, row_count, aggregates = SHAPES[shape]
     sql = f"SELECT {columns} FROM numbers WHERE value < {row_count}"

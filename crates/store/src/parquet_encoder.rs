@@ -12,7 +12,9 @@ use parquet::arrow::ArrowSchemaConverter;
 use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowRowGroupWriterFactory, compute_leaves};
 use parquet::basic::Compression;
 use parquet::errors::Result;
+use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::file::statistics::Statistics;
 use parquet::file::writer::SerializedFileWriter;
 use plimsoll_page::{Batch, Strings, get_decoded_width};
 
@@ -84,7 +86,19 @@ fn encode_chunk(field: &FieldRef, arrays: Vec<ArrayRef>) -> Result<ArrowColumnCh
     for array in arrays {
         compute_leaves(field, &array)?.iter().try_for_each(|leaf| writer.write(leaf))?;
     }
-    writer.close()
+    let mut chunk = writer.close()?;
+    copy_decimal_bounds(&mut chunk.close_mut().metadata)?;
+    Ok(chunk)
+}
+
+/// A wide decimal's bounds are slices of whole encoded batches, which the footer would keep alive.
+fn copy_decimal_bounds(metadata: &mut ColumnChunkMetaData) -> Result<()> {
+    let Some(Statistics::FixedLenByteArray(statistics)) = metadata.statistics() else { return Ok(()) };
+    let copy_bound = |bytes: Option<&[u8]>| bytes.map(|bytes| bytes.to_vec().into());
+    let (min, max) = (copy_bound(statistics.min_bytes_opt()), copy_bound(statistics.max_bytes_opt()));
+    let copy = Statistics::fixed_len_byte_array(min, max, None, statistics.null_count_opt(), false);
+    *metadata = metadata.clone().into_builder().set_statistics(copy).build()?;
+    Ok(())
 }
 
 impl<W: Write + Send> ParquetEncoder<W> {
