@@ -104,6 +104,15 @@ def test_table_is_dropped(cluster, disk):
     wait_until_usable(cluster, disk, 10 << 20)
 
 
+def test_dropped_table_is_deleted_after_other_writes_have_used_the_reserve(cluster, store, disk):
+    cluster.execute(f"CREATE TABLE large AS {LARGE_SQL.format(2)}")
+    cluster.execute("DROP TABLE large")
+    cluster.coordinators[0].kill()
+    store.filesystem.delete_dir("reserve")
+    restart_on_full_disk(cluster, disk)
+    wait_until_usable(cluster, disk, 10 << 20)
+
+
 def test_export_to_a_hung_file_system_ends(data, mount_point, tmp_path):
     run_command("truncate", "--size=64M", image := tmp_path / "disk.image")
     run_command("mkfs.ext4", "-q", image)

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
 from harness.session import fetch_with_id, raises_sqlstate
 from harness.store_documents import decode_document, encode_document
@@ -111,6 +112,24 @@ def test_records_of_an_earlier_release_belong_to_the_user_of_their_time(start_cl
             assert not connection.execute(history_sql).fetchall()
             with raises_sqlstate("42704"):
                 connection.execute(result_sql)
+
+
+def test_earlier_releases_table_over_an_export_follows_the_store(tmp_path):
+    store = tmp_path / "original/store"
+    definition = {"kind": "external", "location": f"file://{store}/exports/one.parquet", "columns": []}
+    change = {
+        "change": "set_relation",
+        "name": "exported",
+        "relation": {"owner": "", "definition": definition},
+    }
+    (store / "catalog").mkdir(parents=True)
+    (store / f"catalog/{1:020}").write_bytes(encode_document("catalog", {"nonce": 1, "changes": [change]}))
+    with Cluster(ClusterConfig(worker_count=1), store.parent) as cluster:
+        cluster.execute("COPY (SELECT 1 AS one) TO 'one.parquet'; CREATE VIEW later AS TABLE exported")
+    (store / "checkpoint").unlink(missing_ok=True)
+    store.rename(tmp_path / "store")
+    with Cluster(ClusterConfig(worker_count=1), tmp_path) as cluster:
+        assert cluster.fetch_rows("TABLE later") == [(1,)]
 
 
 def test_previous_and_new_coordinators_share_a_store(start_cluster, store):

@@ -274,12 +274,13 @@ impl Store {
     /// Commits the changes that `plan_changes` returns for the current catalog, atomically and durably.
     /// Returns the catalog that they result in.
     ///
-    /// No commit is in doubt during a call of `plan_changes`, and it is called repeatedly while this waits for others.
+    /// No commit is in doubt during a call of `plan_changes`, or before the first. It is called repeatedly while
+    /// this waits for other processes.
     pub async fn update_catalog(
         &self,
         plan_changes: impl Fn(&Catalog) -> Result<Vec<Change>>,
     ) -> Result<Arc<Catalog>> {
-        let mut position = QueuePosition::new(self);
+        let mut position = QueuePosition::wait_for_local_turn(self).await;
         loop {
             let mut catalog = self.read_catalog().await?;
             let changes = plan_changes(&catalog)?;
@@ -287,7 +288,8 @@ impl Store {
                 return Ok(catalog);
             }
             if changes.iter().any(|change| catalog.is_table_dropped(change)) {
-                self.ensure_writable(ReserveUser::DropTable).await;
+                // The commit reports any error.
+                _ = self.ensure_writable(ReserveUser::DropTable).await;
             }
             let (is_newest, predecessor_count) =
                 try_join!(self.verify_log_end(&catalog), position.count_predecessors())?;

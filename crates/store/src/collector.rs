@@ -22,7 +22,7 @@ use crate::document::skip_unreadable;
 use crate::layout::{ACTIVITY_PREFIX, CANCELLATION_PREFIX, DOCUMENT_PREFIXES, MANIFEST_PREFIX};
 use crate::objects::READ_CONCURRENCY;
 use crate::part_file::get_attempt_prefix;
-use crate::reserve::ReserveUser;
+use crate::reserve::{ReserveUser, is_store_full};
 use crate::{Catalog, Change, Definition, Outcome, QueryRecord, Store};
 
 const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
@@ -70,6 +70,8 @@ struct Pass {
     previous_ages: HashMap<String, Duration>,
     /// The time since the previous pass that counts toward the orphan timeout.
     elapsed: Duration,
+    /// The same for the files of a dropped table. It also counts while the store is full, since they would free it.
+    dropped_elapsed: Duration,
 }
 
 impl Pass {
@@ -96,12 +98,13 @@ impl Collector {
 
     /// Runs one pass. `live_query_ids` are this coordinator's. Returns the queries of coordinators that were lost.
     pub async fn collect(&mut self, live_query_ids: HashSet<String>) -> Result<Vec<QueryRecord>> {
-        let elapsed = self.measure_writable_time().await;
+        let (elapsed, dropped_elapsed) = self.measure_writable_time().await;
         let pass = Pass {
             live_query_ids,
             claimed_query_ids: self.store.list_claimed_query_ids().into_iter().collect(),
             previous_ages: std::mem::take(&mut self.candidate_ages),
             elapsed,
+            dropped_elapsed,
         };
         // While the store is unavailable no coordinator can renew its claims, so the timeouts start again.
         self.run_pass(pass).await.inspect_err(|_| self.candidate_ages.clear())
@@ -143,25 +146,24 @@ impl Collector {
 
     /// Returns the time since the previous pass in which a coordinator could have renewed its claim. It cannot
     /// while the store serves reads and blocks or refuses writes, as a frozen or full file system does.
-    async fn measure_writable_time(&mut self) -> Duration {
-        let is_counted = !self.candidate_ages.is_empty() && self.probe_store().await;
+    /// Also returns that time including any in which the store was full.
+    async fn measure_writable_time(&mut self) -> (Duration, Duration) {
+        let probe = if self.candidate_ages.is_empty() { None } else { Some(self.probe_store().await) };
         let elapsed = std::mem::replace(&mut self.previous_pass_time, Instant::now()).elapsed();
-        if is_counted {
-            elapsed.min(self.retention.orphan_timeout / MIN_ORPHAN_PASS_COUNT)
-        } else {
-            Duration::ZERO
+        let elapsed = elapsed.min(self.retention.orphan_timeout / MIN_ORPHAN_PASS_COUNT);
+        match probe {
+            Some(Ok(())) => (elapsed, elapsed),
+            Some(Err(error)) if is_store_full(&error) => (Duration::ZERO, elapsed),
+            _ => (Duration::ZERO, Duration::ZERO),
         }
     }
 
-    /// Returns whether the store accepts writes. A query that fills it soon fails and frees it, so the reserve is used
-    /// only from the second refusal on.
-    async fn probe_store(&mut self) -> bool {
-        let is_writable = match self.was_unwritable {
-            true => self.store.ensure_writable(ReserveUser::Collector).await,
-            false => self.store.is_writable().await,
-        };
-        self.was_unwritable = !is_writable;
-        is_writable
+    /// A query that fills the store soon fails and frees it, so the reserve is used only from the second refusal on.
+    async fn probe_store(&mut self) -> Result<()> {
+        let user = if self.was_unwritable { ReserveUser::Collector } else { ReserveUser::Probe };
+        let outcome = self.store.ensure_writable(user).await;
+        self.was_unwritable = outcome.is_err();
+        outcome
     }
 
     /// Checks the newest version in each pass, and all since the checkpoint before the next is written or once a loss
@@ -175,7 +177,12 @@ impl Collector {
     }
 
     fn is_abandoned(&mut self, pass: &Pass, name: String) -> bool {
-        let age = pass.previous_ages.get(&name).map_or(Duration::ZERO, |age| *age + pass.elapsed);
+        self.advance_age(pass, name, pass.elapsed)
+    }
+
+    /// Returns whether the age has reached the orphan timeout.
+    fn advance_age(&mut self, pass: &Pass, name: String, elapsed: Duration) -> bool {
+        let age = pass.previous_ages.get(&name).map_or(Duration::ZERO, |age| *age + elapsed);
         self.candidate_ages.insert(name, age);
         age >= self.retention.orphan_timeout
     }
@@ -215,7 +222,7 @@ impl Collector {
                 continue;
             }
             self.store.delete_object(key).await?;
-            let resumable = queries.iter().filter(|query| {
+            let resumable = queries.iter().filter(|query| query.error.is_some()).filter(|query| {
                 query.statistics.attempt_count == 0 || activity.writing_query_ids.contains(&query.query_id)
             });
             self.resumable_ids.extend(resumable.map(|query| (query.query_id.clone(), Instant::now())));
@@ -366,7 +373,7 @@ impl Collector {
             let is_orphan = self.is_orphan(pass, query_id.clone())
                 && (has_files || self.candidate_ages[&query_id] >= EMPTY_TABLE_TIMEOUT);
             if (outcome == Some(Outcome::Aborted) || is_orphan)
-                && self.store.ensure_writable(ReserveUser::Collector).await
+                && self.store.ensure_writable(ReserveUser::Collector).await.is_ok()
             {
                 self.end_pending_query(&query_id).await?;
             }
@@ -381,7 +388,7 @@ impl Collector {
             // Files that the catalog has never heard of stay: the catalog may be incomplete, as during a restore.
             if !referenced.contains(directory.as_str())
                 && !pass.is_needed(&query_id)
-                && self.is_abandoned(pass, directory.clone())
+                && self.advance_age(pass, directory.clone(), pass.dropped_elapsed)
                 && catalog.end_versions.contains_key(&query_id)
             {
                 self.store.delete_directory(&directory).await?;

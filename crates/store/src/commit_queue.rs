@@ -1,12 +1,14 @@
 //! Orders the catalog transactions that keep losing their version to others, so that a slow one cannot starve.
 //!
 //! Such a transaction writes a ticket, and every transaction defers to the tickets before its own. The queue decides only
-//! who tries next, so a ticket that is lost or ignored does no harm.
+//! who tries next, so a ticket that is lost or ignored does no harm. Those of one process first take turns in memory.
 
+use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
 use plimsoll_protocol::Result;
-use tokio::time::{Instant, sleep};
+use tokio::sync::MutexGuard;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Store;
 use crate::layout::COMMIT_QUEUE_PREFIX;
@@ -17,6 +19,8 @@ const MAX_UNQUEUED_ROUND_COUNT: usize = 2;
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// A ticket that is not renewed for this long is that of a lost coordinator.
 const TICKET_TIMEOUT: Duration = Duration::from_secs(15);
+/// A transaction stops waiting for those of its own process if no version appears for this long.
+const LOCAL_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The wait for each ticket ahead.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -24,14 +28,23 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Dropping it deletes its ticket.
 pub(crate) struct QueuePosition<'a> {
     store: &'a Store,
+    _local_turn: Option<MutexGuard<'a, ()>>,
     round_count: usize,
     ticket_key: Option<String>,
     written_at: Option<Instant>,
 }
 
 impl<'a> QueuePosition<'a> {
-    pub fn new(store: &'a Store) -> Self {
-        Self { store, round_count: 0, ticket_key: None, written_at: None }
+    pub async fn wait_for_local_turn(store: &'a Store) -> Self {
+        let mut locking = pin!(store.commit_lock.lock());
+        let local_turn = loop {
+            let version = store.get_cached_catalog().version;
+            let guard = timeout(LOCAL_STALL_TIMEOUT, &mut locking).await.ok();
+            if guard.is_some() || store.get_cached_catalog().version == version {
+                break guard;
+            }
+        };
+        Self { store, _local_turn: local_turn, round_count: 0, ticket_key: None, written_at: None }
     }
 
     pub async fn count_predecessors(&self) -> Result<u32> {

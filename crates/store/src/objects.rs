@@ -42,6 +42,8 @@ pub struct Store {
     pub(crate) fetcher: Arc<Fetcher>,
     pub(crate) part_read_permits: Arc<Semaphore>,
     pub(crate) catalog: Arc<Mutex<Arc<Catalog>>>,
+    /// Held by the one transaction of this process that competes for the next version.
+    pub(crate) commit_lock: Arc<tokio::sync::Mutex<()>>,
     /// Set while the store lacks a catalog version that it once had.
     pub(crate) catalog_error: Arc<Mutex<Option<Error>>>,
     /// The newest version that this process has read from, or written to, the checkpoint.
@@ -72,6 +74,7 @@ impl Store {
             fetcher: Arc::default(),
             part_read_permits: Arc::new(Semaphore::new(crate::reader::READ_PERMIT_COUNT)),
             catalog: Arc::default(),
+            commit_lock: Arc::default(),
             catalog_error: Arc::default(),
             checkpoint_version: Arc::default(),
             claims: Arc::default(),

@@ -18,6 +18,8 @@ const FULL_STORE_MESSAGES: [&str; 4] =
 
 #[derive(Clone, Copy)]
 pub(crate) enum ReserveUser {
+    /// May delete no block.
+    Probe,
     Collector,
     DropTable,
 }
@@ -31,9 +33,10 @@ fn get_block_key(index: usize) -> String {
 }
 
 impl Store {
-    /// Returns whether the store accepts a small write, after deleting as much of the reserve as that takes.
-    pub(crate) async fn ensure_writable(&self, user: ReserveUser) -> bool {
+    /// Fails unless the store accepts a small write, after deleting as much of the reserve as that takes.
+    pub(crate) async fn ensure_writable(&self, user: ReserveUser) -> Result<()> {
         let block_count = match user {
+            ReserveUser::Probe => 0,
             ReserveUser::Collector => COLLECTOR_BLOCK_COUNT,
             ReserveUser::DropTable => BLOCK_COUNT,
         };
@@ -41,7 +44,7 @@ impl Store {
         loop {
             match self.overwrite_document(PROBE_KEY, &Marker {}).await {
                 Err(error) if is_store_full(&error) && self.delete_first(&mut keys).await == Ok(true) => {}
-                outcome => return outcome.is_ok(),
+                outcome => return outcome,
             }
         }
     }
