@@ -16,6 +16,7 @@ from datetime import UTC, date, datetime
 from decimal import Decimal
 from pathlib import Path
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -48,6 +49,29 @@ def test_csv_distinguishes_null_from_the_empty_string(run_sql):
 def test_json_keeps_types_and_digits(run_sql):
     row = json.loads(run_sql("--format=json", VALUES_SQL).stdout, parse_float=Decimal)
     assert list(row.values())[:7] == [1, 'a,"b"', "", None, True, Decimal("12345678901234567890.10"), "NaN"]
+
+
+def test_zero_byte_is_delivered(tmp_path):
+    pq.write_table(pa.table({"code": ["KF\0 1"]}), tmp_path / "scans.parquet")
+    with Cluster(ClusterConfig(data=tmp_path, worker_count=1), tmp_path / ".state") as cluster:
+        output = run_plimsoll("sql", "-p", cluster.port, "--format=json", "TABLE scans").stdout
+    assert json.loads(output) == {"code": "KF\0 1"}
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [
+        ("DATE '0044-03-15 BC'", -735_160),
+        ("TIMESTAMPTZ '0001-02-29 00:00:01+00 BC'", -62_162_121_599_000_000),
+        ("TIMESTAMP '12000-01-01'", 316_516_204_800_000_000),
+        ("TIME '24:00'", 86_400_000_000),
+        ("NULL::date", None),
+    ],
+)
+def test_parquet_holds_any_date_and_time(run_sql, tmp_path, value, expected):
+    run_sql("--format=parquet", "--output", tmp_path / "result.parquet", f"SELECT {value}")
+    column = pq.read_table(tmp_path / "result.parquet").column(0)
+    assert column.cast(f"int{column.type.bit_width}").to_pylist() == [expected]
 
 
 def test_parquet_keeps_types(run_sql, tmp_path):
@@ -232,6 +256,14 @@ def test_shell_does_not_continue_a_lost_transaction_or_session(tmp_path):
         restart_coordinator()
         type_and_expect("DROP VIEW totals;\r", "Error.*settings were lost.*plimsoll> ")
         type_and_expect("DROP VIEW totals;\r", "rows in.*plimsoll> ")
+        type_and_expect(
+            "CREATE VIEW totals AS SELECT 1; SET TimeZone = 'CET';\r", "rows in.*rows in.*plimsoll> "
+        )
+        restart_coordinator()
+        for keys in ["BEGIN;\r", "SELECT 1 / 0; BEGIN;\r"]:
+            type_and_expect(keys, "Error.*plimsoll> ")
+            type_and_expect("DROP VIEW totals;\r", "Error.*until ROLLBACK.*plimsoll> ")
+            type_and_expect("ROLLBACK;\r", "rows in.*plimsoll> ")
 
 
 def test_statement_finishes_while_its_coordinator_shuts_down(freight, tmp_path):

@@ -10,7 +10,7 @@ from playwright.sync_api import expect, sync_playwright
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.programs import require_program
-from harness.session import run_in_background
+from harness.session import fetch_with_id, raises_sqlstate, run_in_background
 from harness.workload import ENDLESS_SQL
 
 MARKUP = "<img/src=x/onerror=alert(1)>"
@@ -146,4 +146,59 @@ def test_one_full_worker_stands_out_among_a_thousand(page, freight_cluster):
     assert 1 <= dark_pixel_count <= 4
     page.get_by_label("Filter workers").fill("worker-999")
     expect(page.locator("#workers tr")).to_have_count(2)
+    page.unroute_all(behavior="wait")
+
+
+def test_unresponsive_coordinator_is_reported_in_view(page, freight_cluster):
+    with freight_cluster.connect() as connection:
+        query_id, _ = fetch_with_id(connection, "SELECT max(route_id) FROM routes")
+    page.set_viewport_size({"width": 1280, "height": 300})
+    page.goto(f"{get_url(freight_cluster)}#{query_id}")
+    expect(page.locator("#details")).to_be_visible()
+    # A request that no handler answers stays pending.
+    page.route("**/api/**", lambda route: None)
+    expect(page.locator("#details-refresh-error")).to_contain_text("no response within")
+    expect(page.locator("#details-refresh-error")).to_be_in_viewport()
+    page.get_by_role("button", name="Close").click()
+    page.locator("#ended-queries tr").last.scroll_into_view_if_needed()
+    expect(page.locator("#error")).to_be_in_viewport()
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_history_is_ordered_by_end_and_a_missing_plan_is_explained(page, freight, tmp_path):
+    with Cluster(ClusterConfig(data=freight, worker_count=0), tmp_path) as cluster:
+        with cluster.connect() as connection, run_in_background(connection, ENDLESS_SQL) as (query_id, _):
+            for _ in range(101):
+                with raises_sqlstate("42P01"):
+                    cluster.execute("TABLE missing")
+            page.goto(f"{get_url(cluster)}#{query_id}")
+            expect(page.locator("#details-plan")).to_have_text("This statement has no plan yet.")
+        expect(page.locator("#details-plan")).to_have_text("No plan was recorded for this statement.")
+        expect(page.locator("#ended-queries a").first).to_have_text(query_id[:8])
+
+
+def test_unknown_query_is_not_found(page, freight_cluster):
+    page.goto(f"{get_url(freight_cluster)}#{'0' * 32}")
+    expect(page.locator("#details-error")).to_contain_text("Not found")
+    expect(page.locator("#error")).to_be_empty()
+
+
+def test_workers_fit_the_window_and_the_median_line_has_gaps(page, freight_cluster):
+    def add_gap(route):
+        document = route.fetch().json()
+        percents = [40] * 10 + [None] * (document["sample_count"] - 20) + [40] * 10
+        worker = document["workers"][0] | {"rss_percents": percents, "address": "192.168.100.100:54321"}
+        route.fulfill(json=document | {"workers": [worker]})
+
+    page.set_viewport_size({"width": 1280, "height": 720})
+    page.route("**/api/workers", add_gap)
+    page.goto(get_url(freight_cluster))
+    expect(page.locator("#workers tr")).to_have_count(2)
+    assert page.locator("section").first.evaluate("section => section.scrollWidth <= section.clientWidth")
+    count_line_pixels = """(canvas, x) => {
+        const { data } = canvas.getContext("2d").getImageData(x, 20, 1, canvas.height - 20);
+        return data.filter((blue, index) => index % 4 === 2 && blue - data[index - 2] > 100).length;
+    }"""
+    assert page.locator("#range-chart").evaluate(count_line_pixels, 58) > 0
+    assert page.locator("#range-chart").evaluate(count_line_pixels, 300) == 0
     page.unroute_all(behavior="wait")

@@ -170,3 +170,13 @@ def test_flight_sql_uses_the_same_identities(cluster, secrets):
     for credentials in [{}, {"username": "rita", "password": "wrong password"}]:
         with pytest.raises(flight_sql.Error, match="Unauthenticated"):
             fetch_user(**credentials)
+
+
+def test_new_user_does_not_inherit_relations_that_have_its_name_as_owner(start_cluster, monkeypatch):
+    monkeypatch.delenv("PGSSLMODE", raising=False)
+    with start_cluster(worker_count=0) as cluster, cluster.connect("alex") as first:
+        first.execute("CREATE VIEW report AS SELECT 1")
+    with start_cluster(worker_count=0, admin_password="admin-password") as cluster:
+        cluster.execute(f"CREATE USER alex PASSWORD '{PASSWORD}' ROLE writer")
+        with cluster.connect("alex", password=PASSWORD) as second, raises_sqlstate("42501"):
+            second.execute("DROP VIEW report")

@@ -1,8 +1,9 @@
 """Every way of stopping a statement reports it, and releases what the statement held."""
 
 import select
+import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 
 import psycopg
 import pytest
@@ -108,6 +109,38 @@ def test_flight_sql_delivery_is_stopped(cluster, method):
     assert client.do_get(info.endpoints[0].ticket).read_all().num_rows == 300_000
 
 
+def test_delivery_that_outlasts_the_listed_history_is_cancelled(cluster, connection):
+    client = flight.connect(f"grpc://127.0.0.1:{cluster.coordinators[0].flight_port}")
+    info = client.get_flight_info(build_flight_descriptor(LARGE_QUERY))
+    reader = client.do_get(info.endpoints[0].ticket)
+    for _ in range(1001):
+        with raises_sqlstate("42P01"):
+            connection.execute("TABLE missing")
+    connection.execute(f"CANCEL QUERY '{info.app_metadata.decode()}'")
+    with pytest.raises(flight.FlightCancelledError, match="57014"):
+        list(reader)
+
+
+def test_export_that_is_cancelled_during_its_fsync_leaves_no_file(data, tmp_path):
+    directory = tmp_path / "store/exports"
+
+    def count_staged_bytes():
+        with suppress(FileNotFoundError):
+            return sum(path.stat().st_size for path in directory.glob(".plimsoll-*"))
+        return 0
+
+    with Cluster(ClusterConfig(data=data), tmp_path) as cluster, cluster.connect() as connection:
+        for index in range(5):
+            sql = f"COPY (SELECT repeat(md5(value::text), 4) FROM numbers) TO '{index}.csv' (HEADER false)"
+            with run_in_background(connection, sql) as (_, future):
+                while not future.done() and count_staged_bytes() < 129 * 300_000:
+                    time.sleep(0.0005)
+                time.sleep(0.002)
+                connection.cancel_safe()
+                future.exception(60)
+            wait_until(lambda: not list(directory.glob(".plimsoll-*")), "the staging file is deleted", 30)
+
+
 def test_cancellation_between_statements_stops_their_request(cluster, connection):
     """The descriptions exceed the connection's buffers, so the session blocks outside any statement."""
     with closing(RawSession(cluster.port)) as session:
@@ -160,6 +193,18 @@ def test_shutdown_interrupts_a_statement_after_the_timeout(data, tmp_path):
                 future.result(30)
         with pytest.raises(psycopg.OperationalError):
             idle.execute("SELECT 1")
+
+
+def test_delivery_that_a_shutdown_interrupts_is_recorded_as_failed(data, tmp_path):
+    config = ClusterConfig(data=data, worker_count=1, coordinator_arguments=["--shutdown-timeout=500ms"])
+    with Cluster(config, tmp_path) as cluster, closing(RawSession(cluster.port)) as session:
+        session.socket.sendall(build_message(b"Q", LARGE_QUERY.encode() + b"\0"))
+        assert any(tag == b"D" for tag, _ in session.read_replies())
+        assert cluster.coordinators[0].stop() == 0
+        cluster.coordinators[0].start()
+        cluster.wait_until_whole()
+        sql = f"SELECT state, sqlstate FROM system.queries WHERE sql = '{LARGE_QUERY}'"
+        assert cluster.fetch_rows(sql) == [("failed", "57P01")]
 
 
 def test_shutdown_lets_clients_complete_their_accepted_queries(data, tmp_path):

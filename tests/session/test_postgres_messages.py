@@ -179,3 +179,13 @@ def test_commit_fails_rather_than_discard_the_rows_of_its_tag(cluster):
         assert (b"C", b"SELECT 1\0") in session.read_replies()
         cluster.execute("CREATE TABLE contended AS SELECT 2")
         assert session.exchange_messages(SYNC) == ["40001"]
+
+
+def test_concurrent_conditional_tables_do_not_conflict(cluster):
+    with contextlib.ExitStack() as stack:
+        sessions = [stack.enter_context(contextlib.closing(RawSession(cluster.port))) for _ in range(4)]
+        for index in range(10):
+            parse = build_parse(b"CREATE TABLE IF NOT EXISTS raced_%d AS SELECT 1" % index)
+            for session in sessions:
+                session.socket.sendall(parse + BIND + build_execute() + SYNC)
+            assert [session.exchange_messages(b"") for session in sessions] == [[]] * 4

@@ -62,6 +62,9 @@ def test_array_parameters(connection, placeholder):
         ("0.1::real <> ALL(CAST({} AS real[]))", [0.1, 0.2], False),
         ("2 = ANY(({}::numeric(3, 1)[])::int[])", [Decimal("1.46")], True),
         ("date '2026-03-01' = ANY({}::date[])", [datetime(2026, 3, 1, 12)], True),
+        ("2 = ANY({}::_int4)", [1, 2], True),
+        ("2 = ANY({}::bigint[][])", [1, 2], True),
+        ("count(*) FROM shipments WHERE id = ANY({}::bigint[])", list(range(100_000)), 2),
         ("'Paris' = ANY({})", ["Paris\xa0", "\u2003Paris"], False),
         ("'Paris' = ANY('{{Paris\xa0}}') OR 1 = ANY({})", [2], False),
         ("max(id) = ANY({}::int[]) FROM shipments", [], False),
@@ -224,7 +227,7 @@ def test_failed_transaction_refuses_statements_until_rollback(connection):
         ("SELECT other.version()", "42883"),
         ("SELECT 'missing'::regclass", "42P01"),
         ("COPY numbers TO STDOUT (FORMAT csv, FORMAT text)", "42601"),
-        ("EXPLAIN (COSTS off) SELECT 1", "0A000"),
+        ("EXPLAIN (COSTS maybe) SELECT 1", "22023"),
         ("CREATE USER twice PASSWORD 'a password' ROLE administrator ROLE reader", "42601"),
         ("CREATE USER hashed PASSWORD 'SCRAM-SHA-256$4096:c2FsdA==$a2V5:a2V5'", "0A000"),
         ("DECLARE c SCROLL CURSOR FOR SELECT 1", "0A000"),
@@ -250,8 +253,17 @@ def test_default_mode_applies_when_a_transaction_begins(connection):
     connection.execute("BEGIN; SET TRANSACTION READ WRITE; CREATE VIEW undone AS SELECT 1; ROLLBACK")
 
 
-def test_unknown_startup_parameter_is_refused(cluster):
-    with pytest.raises(psycopg.OperationalError, match="unrecognized configuration parameter"):
+def test_explain_accepts_options_that_are_off(connection):
+    assert connection.execute(
+        "EXPLAIN (ANALYZE, COSTS off, TIMING off, SUMMARY off) TABLE shipments"
+    ).fetchall()
+
+
+def test_startup_parameters_of_postgres_are_accepted_except_replication(cluster, monkeypatch):
+    monkeypatch.setenv("PGGEQO", "off")
+    monkeypatch.setenv("PGDATESTYLE", "ISO, US")
+    cluster.connect(replication="false").close()
+    with pytest.raises(psycopg.OperationalError, match="replication=database is not supported"):
         cluster.connect(replication="database")
 
 
@@ -295,6 +307,14 @@ def test_zero_byte_is_refused_in_the_text_format(connection):
 
     assert execute_query(0).error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"22021"
     assert execute_query(1).get_value(0, 0) == b"KF\0 1"
+
+
+def test_zero_byte_in_an_error_leaves_the_history_readable(connection):
+    sql = b"SELECT (city || $1)::int FROM shipments"
+    result = connection.pgconn.exec_params(sql, [b"\0"], [25], [1])
+    assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"22P02"
+    errors = connection.execute("SELECT error FROM system.queries WHERE sqlstate = '22P02'").fetchall()
+    assert "\\0" in errors[-1][0]
 
 
 def test_binary_copy_to_stdout(connection):

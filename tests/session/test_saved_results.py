@@ -53,6 +53,14 @@ def test_any_result_is_a_table(connection, row_count):
     assert cursor.fetchall() == rows
 
 
+def test_result_with_repeated_or_quoted_names_is_exported_and_read(connection):
+    query_id, _ = fetch_with_id(connection, "SELECT sum(id), sum(weight) FROM shipments")
+    sql = f"COPY (SELECT * FROM query_result('{query_id}')) TO 'sums.parquet'"
+    assert connection.execute(sql).statusmessage == "COPY 1"
+    query_id, _ = fetch_with_id(connection, 'SELECT id AS "a\\""b", NULL FROM shipments')
+    assert connection.execute(f"SELECT count(*) FROM query_result('{query_id}')").fetchall() == [(2,)]
+
+
 def test_history_that_exceeds_the_limit_of_a_plan_is_readable(connection):
     for index in range(40):
         connection.execute(f"SELECT {index}, '{'x' * 60_000}' = city FROM shipments")

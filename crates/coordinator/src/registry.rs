@@ -60,7 +60,7 @@ pub struct QueryInfo {
     pub record: QueryRecord,
     delivery_state: DeliveryState,
     /// Whether rows of the first delivery are being sent now. The query is then listed as running.
-    is_sending: bool,
+    pub is_sending: bool,
     /// Stops the query, and then its first delivery.
     cancellation: Arc<SetOnce<Error>>,
 }
@@ -112,7 +112,7 @@ pub(crate) struct Registry {
     end_observers: Vec<EndObserver>,
     live: HashMap<QueryId, QueryInfo>,
     ended: VecDeque<QueryInfo>,
-    /// The queries that left `ended` during their delivery. They are kept for the history, and are not listed.
+    /// The queries that left `ended` during their delivery. They are listed only while rows are being sent.
     evicted: VecDeque<QueryInfo>,
 }
 
@@ -129,6 +129,10 @@ impl Registry {
             self.evicted.retain(is_delivering);
             push_bounded(&mut self.evicted, oldest);
         }
+    }
+
+    fn list_ended(&self) -> impl DoubleEndedIterator<Item = &QueryInfo> {
+        self.evicted.iter().filter(|info| info.is_sending).chain(&self.ended)
     }
 
     fn find_delivery(&mut self, query_id: QueryId, state: DeliveryState) -> Option<&mut QueryInfo> {
@@ -236,7 +240,7 @@ impl Cluster {
     /// Returns the live queries and the last that ended, oldest first.
     pub fn list_queries(&self) -> Vec<QueryInfo> {
         let mut queries: Vec<_> = self.shared.update_state(|state, now| {
-            let queries = state.registry.live.values().chain(&state.registry.ended);
+            let queries = state.registry.live.values().chain(state.registry.list_ended());
             queries.map(|info| state.refresh_info(info.clone(), now)).collect()
         });
         queries.sort_by_key(|info| info.record.submitted_at);
@@ -247,7 +251,7 @@ impl Cluster {
         self.shared.update_state(|state, now| {
             let live = state.registry.live.get(&query_id);
             let info =
-                live.or_else(|| state.registry.ended.iter().rfind(|info| info.query_id == query_id))?;
+                live.or_else(|| state.registry.list_ended().rfind(|info| info.query_id == query_id))?;
             Some(state.refresh_info(info.clone(), now))
         })
     }

@@ -29,6 +29,8 @@ use crate::connection_limits::ConnectionLimits;
 use crate::http::HttpServer;
 use crate::postgres::PostgresServer;
 
+/// The `application_name` of `plimsoll sql`, which reads a value by its length and not as a C string.
+pub const SQL_COMMAND_NAME: &str = "plimsoll sql";
 const WORKER_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const FINAL_FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 const LISTEN_BACKLOG: u32 = 4096;
@@ -126,6 +128,7 @@ impl Coordinator {
         draining.cancel();
         let timeout = *self.config.shutdown_timeout;
         _ = tokio::join!(self.postgres.drain(timeout), tokio::time::timeout(timeout, flight));
+        self.service.fail_deliveries(&error!(Shutdown, "the delivery outlasted --shutdown-timeout"));
         if !matches!(
             tokio::time::timeout(FINAL_FLUSH_TIMEOUT, self.service.flush_history()).await,
             Ok(Ok(()))

@@ -13,6 +13,8 @@ use datafusion::sql::sqlparser::ast::{
     FunctionArgExpr, FunctionArguments, Ident, Select, SelectItem, TableFactor, TimezoneInfo, Value,
     ValueWithSpan, VisitMut, VisitorMut,
 };
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
 use plimsoll_budget::{PlanningBudget, check_budget};
 use plimsoll_pgformat::{Parameter, Type};
 use plimsoll_planner::{convert_error, convert_to_flow, normalize_name};
@@ -296,8 +298,12 @@ impl<'a> Binder<'a> {
         else {
             return Ok(());
         };
-        let (operand, element_types) = split_array_casts(right);
+        let (operand, mut element_types) = split_array_casts(right);
         let Some(parameter) = self.find_parameter(operand)? else { return Ok(()) };
+        // A second cast in each element of a large array would exceed the planning budget.
+        let direct_type =
+            element_types.last().and_then(|target| find_direct_type(&parameter.value_type, target));
+        element_types.pop_if(|_| direct_type.is_some());
         let cast_element = |element| element_types.iter().rev().cloned().fold(element, build_cast);
         if self.context.is_placeholder_kept(parameter) {
             self.untyped_array_numbers.extend(get_parameter_number(operand));
@@ -308,7 +314,10 @@ impl<'a> Binder<'a> {
         // A comparison with a NULL array is NULL, as is one with an array of one NULL.
         let elements = parameter.list_elements()?;
         let elements = elements.unwrap_or_else(|| Parameter::build_nulls(&[Type::UNKNOWN]));
-        let elements = elements.iter().map(|element| self.build_literal(element).map(cast_element));
+        let elements = elements.into_iter().map(|Parameter { value_type, text }| {
+            let value_type = direct_type.clone().unwrap_or(value_type);
+            self.build_literal(&Parameter { value_type, text }).map(cast_element)
+        });
         **right = Expr::Array(ast::Array { elem: elements.collect::<Result<_>>()?, named: true });
         Ok(())
     }
@@ -375,8 +384,8 @@ fn split_array_casts(mut expr: &Expr) -> (&Expr, Vec<DataType>) {
                 format: None,
             } => {
                 match (data_type, array) {
-                    (DataType::Array(ArrayElemTypeDef::SquareBracket(element_type, _)), false) => {
-                        element_types.push((**element_type).clone())
+                    (_, false) if let Some(element_type) = find_element_type(data_type) => {
+                        element_types.push(element_type)
                     }
                     (_, true) => element_types.push(data_type.clone()),
                     // An array parameter is already text.
@@ -388,6 +397,46 @@ fn split_array_casts(mut expr: &Expr) -> (&Expr, Vec<DataType>) {
             _ => return (expr, element_types),
         };
     }
+}
+
+/// Returns `int` for `int[]`, `int[][]` and `_int4`, which PostgreSQL takes for one type.
+fn find_element_type(data_type: &DataType) -> Option<DataType> {
+    match data_type {
+        DataType::Array(ArrayElemTypeDef::SquareBracket(inner, _)) => {
+            Some(find_element_type(inner).unwrap_or_else(|| (**inner).clone()))
+        }
+        DataType::Custom(name, modifiers) if modifiers.is_empty() => {
+            let name = normalize_name(name.0.last()?.as_ident()?);
+            Parser::new(&PostgreSqlDialect {})
+                .try_with_sql(name.strip_prefix('_')?)
+                .ok()?
+                .parse_data_type()
+                .ok()
+        }
+        _ => None,
+    }
+}
+
+/// Returns the type `target` if reading an element of `array_type` as that type equals casting it.
+fn find_direct_type(array_type: &Type, target: &DataType) -> Option<Type> {
+    use DataType::*;
+    let is_integer = [Type::INT2_ARRAY, Type::INT4_ARRAY, Type::INT8_ARRAY].contains(array_type);
+    Some(match (target, array_type) {
+        (SmallInt(None) | Int2(None), _) if is_integer => Type::INT2,
+        (Int(None) | Integer(None) | Int4(None), _) if is_integer => Type::INT4,
+        (BigInt(None) | Int8(None), _) if is_integer => Type::INT8,
+        (Real | Float4, &Type::FLOAT4_ARRAY) => Type::FLOAT4,
+        (DoublePrecision | Float8, &Type::FLOAT8_ARRAY) => Type::FLOAT8,
+        (Numeric(ExactNumberInfo::None), &Type::NUMERIC_ARRAY) => Type::NUMERIC,
+        (Date, &Type::DATE_ARRAY) => Type::DATE,
+        (Timestamp(None, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone), &Type::TIMESTAMP_ARRAY) => {
+            Type::TIMESTAMP
+        }
+        (Timestamp(None, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone), &Type::TIMESTAMPTZ_ARRAY) => {
+            Type::TIMESTAMPTZ
+        }
+        _ => return None,
+    })
 }
 
 fn build_cast(operand: Expr, data_type: DataType) -> Expr {

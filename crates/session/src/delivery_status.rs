@@ -25,6 +25,14 @@ impl Service {
         let is_first = self.cluster.begin_delivery(query_id, kind);
         is_first.then(|| Arc::new(DeliveryGuard { service: self.clone(), query_id }))
     }
+
+    /// Records `error` as the outcome of each query whose rows are being sent, for a process that is about to exit.
+    pub fn fail_deliveries(&self, error: &Error) {
+        for info in self.cluster.list_queries().into_iter().filter(|info| info.is_sending) {
+            self.cluster.end_sending(info.query_id, Some(error.clone()));
+            self.record_query(self.cluster.end_delivery(info.query_id));
+        }
+    }
 }
 
 impl DeliveryGuard {

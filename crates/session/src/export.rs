@@ -11,6 +11,7 @@ use crate::command::Query;
 use crate::memory::FileWriterMemory;
 use crate::query::Execution;
 use crate::resolver::get_column_names;
+use crate::saved_result::make_names_unique;
 use crate::{RowStream, Service};
 
 pub fn is_parquet_type(data_type: &DataType) -> bool {
@@ -47,9 +48,12 @@ impl Execution<'_> {
         let query = self.bind_query(query).await?;
         let rows = if let Some(query_id) = query.whole_result_id {
             let manifest = self.session.read_manifest(query_id).await?;
-            check_schema(&manifest.schema)?;
+            let schema = make_names_unique(&manifest.schema);
+            check_schema(&schema)?;
             self.handle.begin_span(SpanKind::Verification);
-            RowStream::read_result(service, manifest).await?
+            let mut rows = RowStream::read_result(service, manifest).await?;
+            rows.schema = schema;
+            rows
         } else {
             let plan = self.resolver.plan_query(query).await?;
             check_schema(&*self.describe_plan(&plan).await?)?;

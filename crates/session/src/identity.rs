@@ -42,7 +42,7 @@ impl Identity {
         }
     }
 
-    /// For an entry of the catalog, which never names a dropped user.
+    /// For an entry of the catalog, whose owner is never an earlier user of the same name.
     pub(crate) fn may_access(&self, owner: &str) -> bool {
         self.role == Role::Administrator || self.user_name == owner
     }
@@ -240,8 +240,12 @@ impl Session {
                 new_login.clone(),
             )?;
             let is_changed = user.as_ref() != existing;
-            let mut changes =
-                if is_changed && user.is_none() { reassign_relations(catalog, &name) } else { Vec::new() };
+            // An earlier release dropped users without reassigning their relations.
+            let is_new_login = existing.is_none() && implicit_user.is_none();
+            let mut changes = match is_changed && (user.is_none() || is_new_login) {
+                true => reassign_relations(catalog, &name),
+                false => Vec::new(),
+            };
             changes.extend(is_changed.then(|| Change::SetUser { name: name.clone(), user }));
             Ok(changes)
         };

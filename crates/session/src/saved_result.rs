@@ -98,11 +98,12 @@ impl Session {
         }
         let schema = make_names_unique(&self.read_manifest(name.parse()?).await?.schema);
         let items = schema.fields().iter().map(|field| {
-            let column = Ident::with_quote('"', field.name());
+            // `Ident` does not escape a quote that is doubled or follows a backslash.
+            let column = format!("\"{}\"", field.name().replace('"', "\"\""));
             match field.data_type() {
                 DataType::Null => format!("NULL AS {column}"),
                 DataType::Interval(_) => format!("{column}::interval AS {column}"),
-                _ => column.to_string(),
+                _ => column,
             }
         });
         let sql = format!(
@@ -149,7 +150,7 @@ impl Session {
 }
 
 /// A result may repeat a column name, and a table may not, so repeats get their position as a suffix.
-fn make_names_unique(schema: &SchemaRef) -> SchemaRef {
+pub fn make_names_unique(schema: &SchemaRef) -> SchemaRef {
     let mut names: HashSet<_> = schema.fields().iter().map(|field| field.name().clone()).collect();
     let mut seen_names = HashSet::new();
     let fields = schema.fields().iter().zip(1..).map(|(field, position)| {

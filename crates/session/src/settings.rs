@@ -49,7 +49,7 @@ const DEFINITIONS: &[Definition] = &[
     define("bytea_output", "hex", Kind::Fixed(&["hex"]), false),
     define("client_encoding", "UTF8", Kind::Fixed(&["utf8", "unicode", "sqlascii"]), true),
     define("client_min_messages", "notice", Kind::Choice(MESSAGE_LEVELS), false),
-    define("DateStyle", "ISO, MDY", Kind::Fixed(&["iso", "isomdy"]), true),
+    define("DateStyle", "ISO, MDY", Kind::Fixed(&["iso", "mdy", "isomdy", "mdyiso", "isous"]), true),
     define("default_table_access_method", "parquet", Kind::ReadOnly, false),
     define("default_transaction_isolation", "read committed", ISOLATION, false),
     define("default_transaction_read_only", "off", Kind::Boolean, true),

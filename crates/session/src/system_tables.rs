@@ -54,13 +54,18 @@ fn build_memory_table(columns: Columns) -> Result<Arc<dyn TableProvider>> {
 }
 
 fn build_text<T, Text: Into<Option<String>>>(rows: &[T], get_value: impl Fn(&T) -> Text) -> ArrayRef {
-    Arc::new(rows.iter().map(|row| get_value(row).into()).collect::<StringViewArray>())
+    Arc::new(rows.iter().map(|row| get_value(row).into().map(escape_zero_bytes)).collect::<StringViewArray>())
+}
+
+/// The text format cannot hold U+0000, so one such value would fail every reader of its table.
+fn escape_zero_bytes<Text: AsRef<str> + From<String>>(text: Text) -> Text {
+    if text.as_ref().contains('\0') { text.as_ref().replace('\0', "\\0").into() } else { text }
 }
 
 /// Refers to `texts` without copying them.
 fn build_shared_text(texts: impl Iterator<Item = Arc<str>>) -> Result<ArrayRef> {
     let mut builder = StringViewBuilder::new();
-    for text in texts {
+    for text in texts.map(escape_zero_bytes) {
         let length = text.len() as u32;
         let block = builder.append_block(Bytes::from_owner(Arc::<[u8]>::from(text)).into());
         builder.try_append_view(block, 0, length)?;

@@ -3,7 +3,7 @@
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{Catalog, Change};
 
-use crate::command::{Command, TransactionCommand};
+use crate::command::{Command, Statement, TransactionCommand};
 use crate::{Identity, Interrupt, Notice, Session, Settings};
 
 const MAX_SAVEPOINT_COUNT: usize = 1000;
@@ -95,6 +95,22 @@ impl Session {
             self.control_transaction(&TransactionCommand::Commit).await?;
         }
         Ok(())
+    }
+
+    /// Call it if a `Sync` follows `statement`. A pipeline's only `CREATE TABLE AS` then commits before its
+    /// command tag, whose row count depends on the commit.
+    pub async fn prepare_last_statement(
+        &mut self,
+        statement: &Statement,
+        interrupt: &Interrupt,
+    ) -> Result<()> {
+        match (&self.transaction, &statement.command) {
+            (
+                Some(Transaction { scope: TransactionScope::Pipeline, statement_count: 0, .. }),
+                Command::CreateTable { .. },
+            ) => self.end_implicit_transaction(interrupt).await,
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn count_statement(&mut self, command: &Command) {

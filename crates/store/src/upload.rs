@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
-use futures::{StreamExt, TryFutureExt};
 use object_store::path::Path;
 use object_store::{
     Attribute, AttributeValue, Attributes, GetOptions, MultipartUpload, ObjectStore, ObjectStoreExt,
@@ -15,7 +15,7 @@ use plimsoll_protocol::{Error, Result, error};
 use plimsoll_storage::{
     Location, Storage, convert_storage_error, is_local, limit_file_request, normalize_url, split_bucket,
 };
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 
 use crate::Store;
 use crate::conditional_upload::ConditionalUploadConnector;
@@ -35,6 +35,8 @@ pub struct FileUpload {
     commit: Commit,
     /// `None` once it is complete.
     upload: Option<Box<dyn MultipartUpload>>,
+    /// Synchronizes a directory's file and renames it to its staging path. That cannot be cancelled.
+    completion: Option<JoinHandle<object_store::Result<()>>>,
     chunk: Vec<u8>,
     pending_chunks: JoinSet<object_store::Result<()>>,
     byte_count: u64,
@@ -116,6 +118,7 @@ impl FileUpload {
             location,
             commit,
             upload: Some(upload),
+            completion: None,
             chunk: Vec::new(),
             pending_chunks: JoinSet::new(),
             byte_count: 0,
@@ -146,12 +149,16 @@ impl FileUpload {
             self.send_chunk();
         }
         self.wait_for_chunks(0).await?;
-        if let (Commit::Link(_), Some(upload)) = (&self.commit, &mut self.upload) {
+        if let Some(mut upload) = self.upload.take_if(|_| matches!(self.commit, Commit::Link(_))) {
+            self.completion = Some(tokio::spawn(async move { upload.complete().await.map(drop) }));
+        }
+        if let Some(completion) = &mut self.completion {
             let timeout = SYNC_TIMEOUT + Duration::from_secs(self.byte_count / SYNC_BYTES_PER_SECOND);
-            let completion =
-                tokio::time::timeout(timeout, upload.complete().map_err(convert_storage_error)).await;
-            completion.map_err(|_| error!(Io, "no answer from {} within {timeout:?}", self.url))??;
-            self.upload = None;
+            let outcome = tokio::time::timeout(timeout, completion).await;
+            let outcome =
+                outcome.map_err(|_| error!(Io, "no answer from {} within {timeout:?}", self.url))?;
+            self.completion = None;
+            outcome.unwrap_or_else(|source| Err(source.into())).map_err(convert_storage_error)?;
         }
         check_location(&self.url, &self.location).await?;
         self.is_flushed = true;
@@ -212,7 +219,11 @@ impl Drop for FileUpload {
     fn drop(&mut self) {
         let (url, objects, upload) = (self.url.clone(), self.location.store.clone(), self.upload.take());
         let staging_path = if let Commit::Link(path) = &self.commit { Some(path.clone()) } else { None };
+        let completion = self.completion.take();
         tokio::spawn(async move {
+            if let Some(completion) = completion {
+                _ = completion.await;
+            }
             let deletion = match staging_path {
                 // A directory's upload deletes its incomplete file when it is dropped.
                 Some(path) => objects.delete(&path).await,

@@ -55,7 +55,7 @@ impl From<QueryInfo> for QueryEntry {
 pub struct QueryList {
     /// Oldest first.
     live: Vec<QueryEntry>,
-    /// Newest first.
+    /// The last to end is first.
     ended: Vec<QueryEntry>,
 }
 
@@ -69,7 +69,8 @@ pub async fn list_queries(
         QueryEntry { sql, plan: None, timeline: None, ..entry }
     };
     let queries = server.service.list_queries(&identity).into_iter();
-    let (ended, live): (Vec<_>, Vec<_>) = queries.partition(|query| query.state.has_ended());
+    let (mut ended, live): (Vec<_>, Vec<_>) = queries.partition(|query| query.state.has_ended());
+    ended.sort_by_key(|query| query.record.submitted_at + query.record.elapsed_ms * 1000);
     Json(QueryList {
         live: live.into_iter().map(summarize).collect(),
         ended: ended.into_iter().rev().take(LISTED_ENDED_COUNT).map(summarize).collect(),

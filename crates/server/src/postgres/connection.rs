@@ -213,6 +213,9 @@ impl Connection {
         interrupt: &Interrupt,
     ) -> Result<Response> {
         let Self { session, reader, writer, notices, .. } = self;
+        if reader.is_sync_next() {
+            session.prepare_last_statement(statement, interrupt).await?;
+        }
         let are_notices_enabled = session.get_settings().are_notices_enabled();
         let queue_notice = |writer: &mut Writer, notice| match notice {
             Notice::QueryStarted(_) if !are_notices_enabled => Ok(()),

@@ -5,12 +5,13 @@ use pgwire::messages::copy::{CopyDone, CopyOutResponse};
 use pgwire::messages::data::{FieldDescription, NoData, RowDescription};
 use pgwire::messages::response::CommandComplete;
 use plimsoll_pgformat::{
-    RowEncoder, RowFormat, ValueFormat, get_postgres_type, get_type_modifier, get_type_size,
+    RowEncoder, RowFormat, Type, ValueFormat, get_postgres_type, get_type_modifier, get_type_size,
 };
 use plimsoll_protocol::{Result, bail};
 use plimsoll_session::{Delivery, Interrupt, RowStream};
 
 use super::connection::Connection;
+use crate::SQL_COMMAND_NAME;
 
 const DATA_ROW: u8 = b'D';
 const COPY_DATA: u8 = b'd';
@@ -91,7 +92,16 @@ impl Connection {
         codes: &[i16],
         interrupt: &Interrupt,
     ) -> Result<u64> {
-        let format = RowFormat::Fields(expand_formats(codes, rows.schema.fields().len())?);
+        let mut formats = expand_formats(codes, rows.schema.fields().len())?;
+        if self.session.get_settings().get_entry("application_name")?.1 == SQL_COMMAND_NAME {
+            // A string has the same bytes in both formats, and only the binary one permits U+0000.
+            for (format, field) in formats.iter_mut().zip(rows.schema.fields()) {
+                if get_postgres_type(field.data_type()) == Type::TEXT {
+                    *format = ValueFormat::Binary;
+                }
+            }
+        }
+        let format = RowFormat::Fields(formats);
         let delivery = self.registration.server.service.encode_rows(
             rows,
             row_limit,

@@ -16,7 +16,7 @@ use pgwire::messages::startup::{
 };
 use pgwire::tokio::server::negotiate_tls;
 use plimsoll_protocol::execution::UserPriority;
-use plimsoll_protocol::{Result, bail, error};
+use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use plimsoll_session::{Identity, SCRAM_ITERATION_COUNT, Service, Settings};
 use plimsoll_store::Role;
 use socket2::{SockRef, TcpKeepalive};
@@ -160,8 +160,14 @@ impl Handshake<'_> {
 fn build_settings(user_priority: UserPriority, parameters: &BTreeMap<String, String>) -> Result<Settings> {
     let mut settings = Settings::new(user_priority);
     for (name, value) in parameters {
-        if !["user", "database", "options"].contains(&name.as_str()) && !name.starts_with("_pq_.") {
-            settings.set_value(name, value)?;
+        let is_off = ["false", "off", "no", "0"].contains(&value.to_lowercase().as_str());
+        if ["role", "session_authorization"].contains(&name.as_str()) || name == "replication" && !is_off {
+            bail!(Unsupported, "start-up parameter {name}={value} is not supported");
+        }
+        match settings.set_value(name, value) {
+            // The others are the user and database names, and settings of other servers, such as `geqo` and `jit`.
+            Err(error) if error.kind != ErrorKind::UndefinedObject => return Err(error),
+            _ => {}
         }
     }
     let options = parameters.get("options").map_or(String::new(), |text| text.replace("\\ ", "\0"));

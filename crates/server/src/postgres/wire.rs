@@ -120,6 +120,10 @@ impl Reader {
         self.buffer[0] == b'E' && name == Some(portal_name.as_bytes())
     }
 
+    pub fn is_sync_next(&self) -> bool {
+        matches!(self.find_frame(), Ok(Some(_))) && self.buffer[0] == b'S'
+    }
+
     /// Buffers what the client sends meanwhile, up to one message limit.
     pub async fn wait_for_disconnection(&mut self) {
         while self.buffer.len() < self.limit_bytes

@@ -93,8 +93,9 @@ fn parse_explain(tokens: &mut Tokens) -> Result<Command> {
             match (name.as_str(), value.to_lowercase().as_str()) {
                 ("analyze" | "analyse", value) => is_analyzed = parse_boolean(&name, value)?,
                 // A plan always has all its details, and there are no buffers to count.
-                ("verbose" | "buffers", value) => _ = parse_boolean(&name, value)?,
-                ("costs" | "timing" | "summary", value) if parse_boolean(&name, value)? => {}
+                ("verbose" | "buffers" | "costs" | "timing" | "summary", value) => {
+                    _ = parse_boolean(&name, value)?
+                }
                 ("format", "text") => {}
                 _ => bail!(Unsupported, "EXPLAIN option {name} {value} is not supported"),
             }

@@ -35,7 +35,14 @@ pub fn expand_query(query: &mut ast::Query) -> Result<Vec<String>> {
                 *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
             }
             if let SelectItem::ExprWithAlias { expr, .. } = item {
+                let id_expr = find_output_function(expr).map(|_| expr.clone());
                 convert_id_to_name(expr)?;
+                // The name depends only on the id, so the groups are the same.
+                if let ast::GroupByExpr::Expressions(keys, _) = &mut select.group_by
+                    && id_expr.is_some_and(|id_expr| keys.contains(&id_expr))
+                {
+                    keys.push(expr.clone());
+                }
             }
         }
     }

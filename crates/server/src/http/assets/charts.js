@@ -36,12 +36,16 @@ export function drawRangeChart(canvas, histories, sampleCount) {
   const medianLine = new Path2D();
   const step = width / sampleCount;
   context.fillStyle = COLORS.band;
+  let previousIndex = null;
   for (let index = 0; index < sampleCount; index++) {
     const values = histories.map((history) => history[index]).filter((value) => value !== null);
     if (values.length === 0) continue;
     values.sort((left, right) => left - right);
     context.fillRect(index * step, getY(values.at(-1)), step + 0.5, getY(values[0]) - getY(values.at(-1)));
-    medianLine.lineTo((index + 0.5) * step, getY(values[values.length >> 1]));
+    const point = [(index + 0.5) * step, getY(values[values.length >> 1])];
+    if (previousIndex === index - 1) medianLine.lineTo(...point);
+    else medianLine.moveTo(...point);
+    previousIndex = index;
   }
   context.strokeStyle = COLORS.line;
   context.lineWidth = 1.5;

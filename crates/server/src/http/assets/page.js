@@ -5,6 +5,7 @@ import { createElement, formatDuration, formatSize, getElement, renderTable } fr
 import { renderTimeline } from "./timeline.js";
 
 const POLL_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 5000;
 const SHOWN_WORKER_COUNT = 10;
 const MIN_SHOWN_SAMPLE_COUNT = 15;
 
@@ -13,8 +14,9 @@ const formatWeight = ({ weight }) => createElement("span", { className: weight <
 
 async function request(path, options) {
   // Credentials in the page's URL would make a relative URL invalid for fetch.
-  const response = await fetch(new URL(path, location.origin + location.pathname), options);
-  if (!response.ok) throw new Error(await response.text());
+  const url = new URL(path, location.origin + location.pathname);
+  const response = await fetch(url, { ...options, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  if (!response.ok) throw Object.assign(new Error(await response.text()), { status: response.status });
   return response.json();
 }
 
@@ -87,27 +89,44 @@ function renderQueries({ live, ended }) {
   renderTable("ended-queries", ENDED_COLUMNS, ended, "No queries");
 }
 
+function describeMissingPlan({ state }) {
+  if (state === "finished") return "This statement has no distributed plan.";
+  return ["queued", "running"].includes(state) ? "This statement has no plan yet." : "No plan was recorded for this statement.";
+}
+
+function formatDetails(query) {
+  const state = query.wait_reason ? `${query.state} (${query.wait_reason})` : query.state;
+  return {
+    summary:
+      `${query.user_name}, ${state}, ${formatDuration(query.elapsed_ms)} (${formatDuration(query.queued_ms)} queued), ` +
+      `attempts ${query.attempt_count}, peak memory ${formatSize(query.peak_memory_bytes)}, spilled ${formatSize(query.spilled_bytes)}`,
+    error: query.error ?? "",
+    sql: query.sql,
+    plan: query.plan ?? describeMissingPlan(query),
+  };
+}
+
 /** Shows the query whose id is in the URL's fragment. */
 async function refreshDetails() {
   const queryId = location.hash.slice(1);
   if (!queryId) return getElement("details").close();
-  const query = await request(`api/queries/${encodeURIComponent(queryId)}`);
+  const query = await request(`api/queries/${encodeURIComponent(queryId)}`).catch((error) => {
+    if (error.status !== 404) throw error;
+  });
   if (queryId !== location.hash.slice(1)) return;
-  const texts = {
-    title: `Query ${query.query_id}`,
-    summary:
-      `${query.user_name}, ${query.state}, ${formatDuration(query.elapsed_ms)} (${formatDuration(query.queued_ms)} queued), ` +
-      `attempts ${query.attempt_count}, peak memory ${formatSize(query.peak_memory_bytes)}, spilled ${formatSize(query.spilled_bytes)}`,
-    error: query.error ?? "",
-    sql: query.sql,
-    plan: query.plan ?? "This statement has no distributed plan.",
-  };
-  for (const [name, text] of Object.entries(texts)) {
+  const texts = query ? formatDetails(query) : { summary: "", error: "Not found on this coordinator." };
+  for (const [name, text] of Object.entries({ title: `Query ${queryId}`, ...texts })) {
     const element = getElement(`details-${name}`);
     if (element.textContent !== text) element.textContent = text;
   }
-  renderTimeline(query.timeline);
+  getElement("details-body").hidden = !query;
+  if (query) renderTimeline(query.timeline);
   if (!getElement("details").open) getElement("details").showModal();
+}
+
+/** The dialog covers the header, so it has its own copy of `text`. */
+function showRefreshError(text) {
+  for (const id of ["error", "details-refresh-error"]) getElement(id).textContent = text;
 }
 
 async function refreshPage() {
@@ -120,9 +139,10 @@ async function refreshPage() {
       `${countInState(memory.workers, "active")} active workers, ` +
       `${countInState(queries.live, "running")} running, ${countInState(queries.live, "queued")} queued`;
     await refreshDetails();
-    getElement("error").textContent = "";
+    showRefreshError("");
   } catch (error) {
-    getElement("error").textContent = `Cannot refresh: ${error.message}`;
+    const reason = error.name === "TimeoutError" ? `no response within ${formatDuration(REQUEST_TIMEOUT_MS)}` : error.message;
+    showRefreshError(`Cannot refresh: ${reason}`);
   }
 }
 

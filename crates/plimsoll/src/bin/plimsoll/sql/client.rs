@@ -27,7 +27,7 @@ enum TransactionState {
     Idle,
     Open,
     Failed,
-    /// The transaction belonged to a previous connection, and the user has not ended it yet.
+    /// The transaction belonged to a previous connection or failed to begin, and the user has not ended it yet.
     Lost,
 }
 
@@ -102,6 +102,17 @@ impl Client {
         Ok(())
     }
 
+    /// If failed `statements` were to leave a transaction open and did not, refuses the rest of that block.
+    pub fn record_failed_input(&mut self, statements: &[&str]) {
+        use StatementKind::{Begin, Commit, Rollback};
+        let mut kinds = statements.iter().map(|sql| classify_statement(sql));
+        if self.transaction_state == TransactionState::Idle
+            && kinds.rfind(|kind| matches!(kind, Begin | Commit | Rollback)) == Some(Begin)
+        {
+            self.transaction_state = TransactionState::Lost;
+        }
+    }
+
     /// Writes the result of `sql` to `writer`, and returns a line that summarizes it. Ctrl-C cancels the query.
     pub async fn execute(
         &mut self,
@@ -114,7 +125,7 @@ impl Client {
         let ends_transaction = matches!(kind, StatementKind::Commit | StatementKind::Rollback);
         ensure!(
             previous_state != Lost || ends_transaction,
-            "the transaction was rolled back when its connection was lost; statements are refused until ROLLBACK"
+            "the transaction lost its connection or failed to begin; statements are refused until ROLLBACK"
         );
         let outcome = self.run_statement(sql, kind, writer, interrupt).await;
         self.has_changed_settings |= kind == StatementKind::Set && outcome.is_ok();

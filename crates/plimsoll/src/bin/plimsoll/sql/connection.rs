@@ -53,7 +53,12 @@ pub async fn open_connection(
     handle_notice: impl Fn(&str) + Send + 'static,
 ) -> Result<tokio_postgres::Client> {
     let mut options = tokio_postgres::Config::new();
-    options.host(&config.host).port(config.port).user(&config.user).connect_timeout(Duration::from_secs(10));
+    options
+        .host(&config.host)
+        .port(config.port)
+        .application_name(plimsoll_server::SQL_COMMAND_NAME)
+        .user(&config.user)
+        .connect_timeout(Duration::from_secs(10));
     options.ssl_mode(if config.tls_ca.is_some() { SslMode::Require } else { SslMode::Disable });
     if let Ok(password) = std::env::var("PGPASSWORD") {
         options.password(password);

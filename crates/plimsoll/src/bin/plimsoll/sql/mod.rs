@@ -105,9 +105,11 @@ async fn run_shell(config: &SqlConfig) -> Result<()> {
             if let Err(error) = editor.append_history(&history_path) {
                 eprintln!("Cannot save the history to {}: {error}", history_path.display());
             }
-            if let Err(error) = run_shell_input(&mut client, config, &std::mem::take(&mut script)).await {
+            if let Err(error) = run_shell_input(&mut client, config, &script).await {
+                client.record_failed_input(&split_statements(&script).0);
                 eprintln!("Error: {error:#}");
             }
+            script.clear();
         }
     }
 }

@@ -1,9 +1,13 @@
 //! Writes a result as Parquet, by parsing each value's text as the type of its column.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use arrow::array::{ArrayBuilder, ArrayRef, BinaryArray, RecordBatch, StringArray, StringBuilder};
+use arrow::array::{
+    ArrayBuilder, ArrayRef, BinaryArray, Int64Array, RecordBatch, StringArray, StringBuilder,
+};
+use arrow::compute::kernels::numeric::add;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, Schema, SchemaRef, TimeUnit};
 use parquet::arrow::ArrowWriter;
@@ -15,6 +19,10 @@ use tokio_postgres::types::Type;
 use super::output::{Output, ResultWriter, check_distinct_names};
 
 const BATCH_ROWS: usize = 8_192;
+const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
+/// The calendar repeats after this many years, which have [`CYCLE_DAYS`].
+const CYCLE_YEARS: i64 = 400;
+const CYCLE_DAYS: i64 = 146_097;
 
 pub struct ParquetWriter<'a> {
     output: Option<Output<'a>>,
@@ -52,19 +60,47 @@ fn decode_bytea(texts: &StringArray) -> Result<ArrayRef> {
     Ok(Arc::new(values.collect::<Result<BinaryArray, _>>()?))
 }
 
+/// Arrow parses neither `24:00:00` nor a year outside 1 to 9999. Returns a text that it parses, and the days to add.
+fn shift_into_range(text: &str) -> (Cow<'_, str>, i64) {
+    if text == "24:00:00" {
+        return ("00:00:00".into(), 1);
+    }
+    let is_bc = text.ends_with(" BC");
+    let parts = text.trim_end_matches(" BC").split_once('-');
+    match parts.and_then(|(year, rest)| Some((year.parse::<i64>().ok()?, rest))) {
+        Some((year, rest)) if is_bc || year > 9999 => {
+            let offset = if is_bc { 1 - year } else { year } - 2000;
+            let shifted = format!("{}-{rest}", 2000 + offset.rem_euclid(CYCLE_YEARS));
+            (shifted.into(), offset.div_euclid(CYCLE_YEARS) * CYCLE_DAYS)
+        }
+        _ => (text.into(), 0),
+    }
+}
+
+fn parse_column(texts: &StringArray, data_type: &DataType) -> Result<ArrayRef> {
+    let options = CastOptions { safe: false, ..CastOptions::default() };
+    let units_per_day = match data_type {
+        DataType::Binary => return decode_bytea(texts),
+        DataType::Date32 => 1,
+        DataType::Time64(_) | DataType::Timestamp(..) => MICROSECONDS_PER_DAY,
+        _ => return Ok(cast_with_options(texts, data_type, &options)?),
+    };
+    let shifted = texts.iter().map(|text| text.map(shift_into_range).unzip());
+    let (texts, offsets): (Vec<_>, Vec<_>) =
+        shifted.map(|(text, days)| (text, days.unwrap_or(0) * units_per_day)).unzip();
+    let values = cast_with_options(&StringArray::from_iter(texts), data_type, &options)?;
+    let values = add(&cast_with_options(&values, &DataType::Int64, &options)?, &Int64Array::from(offsets))?;
+    Ok(cast_with_options(&values, data_type, &options)?)
+}
+
 impl<'a> ParquetWriter<'a> {
     pub fn new(output: Output<'a>) -> Self {
         Self { output: Some(output), writer: None, schema: Arc::new(Schema::empty()), builders: Vec::new() }
     }
 
     fn write_batch(&mut self) -> Result<()> {
-        let options = CastOptions { safe: false, ..CastOptions::default() };
         let arrays = self.builders.iter_mut().zip(self.schema.fields()).map(|(builder, field)| {
-            let texts = builder.finish();
-            if field.data_type() == &DataType::Binary {
-                return decode_bytea(&texts);
-            }
-            cast_with_options(&texts, field.data_type(), &options)
+            parse_column(&builder.finish(), field.data_type())
                 .with_context(|| format!("cannot write column \"{}\" as Parquet", field.name()))
         });
         let arrays = arrays.collect::<Result<Vec<ArrayRef>>>()?;

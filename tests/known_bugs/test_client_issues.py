@@ -1,0 +1,106 @@
+"""Known issues of the client interfaces. Each test asserts the correct behaviour, and is expected to fail."""
+
+from contextlib import ExitStack
+
+import psycopg
+import pytest
+from pyarrow import flight
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.process import wait_until
+from harness.session import raises_sqlstate, run_in_background
+from harness.wire import build_flight_descriptor
+
+LARGE_QUERY = "SELECT repeat(md5((a * b)::text), 8) FROM generate_series(1, 500) a, generate_series(1, 600) b"
+
+
+def mark_known_issue(raises):
+    return pytest.mark.xfail(raises=raises, strict=True, reason="a known issue")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(ClusterConfig(worker_count=1), tmp_path_factory.mktemp("state"), 2) as cluster:
+        cluster.execute("CREATE TABLE items AS SELECT 1 AS id")
+        yield cluster
+
+
+@mark_known_issue(AssertionError)
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT * FROM (SELECT 'items'::regclass) AS inner_query",
+        "SELECT 'items'::regclass UNION SELECT 'items'::regclass",
+        "SELECT CASE WHEN true THEN 'items'::regclass END",
+    ],
+)
+def test_nested_regclass_shows_its_name(cluster, sql):
+    assert cluster.fetch_value(sql) == "items"
+
+
+@mark_known_issue(psycopg.errors.StatementTooComplex)
+def test_large_history_joins_a_table(cluster):
+    for index in range(40):
+        cluster.execute(f"SELECT '{index}{'x' * 60_000}' = id::text FROM items")
+    assert cluster.fetch_rows("SELECT sql FROM system.queries JOIN items ON attempt_count = id")
+
+
+@mark_known_issue((psycopg.errors.UndefinedObject, pytest.fail.Exception))
+def test_delivery_from_another_coordinator_is_cancellable(cluster):
+    first, second = (flight.connect(f"grpc://127.0.0.1:{node.flight_port}") for node in cluster.coordinators)
+    info = first.get_flight_info(build_flight_descriptor(LARGE_QUERY))
+    reader = second.do_get(info.endpoints[0].ticket)
+    with cluster.coordinators[1].connect() as connection:
+        connection.execute(f"CANCEL QUERY '{info.app_metadata.decode()}'")
+    with pytest.raises(flight.FlightCancelledError):
+        list(reader)
+
+
+@mark_known_issue(psycopg.errors.FeatureNotSupported)
+def test_date_style_sets_the_field_order(cluster):
+    with cluster.connect() as connection:
+        connection.execute("SET DateStyle = 'ISO, YMD'")
+        assert connection.execute("SELECT '01/02/03'::date::text").fetchall() == [("2001-02-03",)]
+
+
+@mark_known_issue(AssertionError)
+def test_syntax_error_is_listed(cluster):
+    with raises_sqlstate("42601"):
+        cluster.execute("SELEC 1")
+    assert cluster.fetch_rows("SELECT 1 FROM system.queries WHERE sql = 'SELEC 1'")
+
+
+@mark_known_issue(AssertionError)
+def test_delivery_of_a_killed_coordinator_is_not_finished(tmp_path):
+    with Cluster(ClusterConfig(worker_count=1), tmp_path) as cluster:
+        [coordinator] = cluster.coordinators
+        client = flight.connect(f"grpc://127.0.0.1:{coordinator.flight_port}")
+        reader = client.do_get(
+            client.get_flight_info(build_flight_descriptor(LARGE_QUERY)).endpoints[0].ticket
+        )
+        reader.read_chunk()
+        wait_until(lambda: list(tmp_path.glob("store/history/*")), "the history is saved")
+        coordinator.kill()
+        coordinator.start()
+        cluster.wait_until_whole()
+        assert cluster.fetch_rows(f"SELECT state FROM system.queries WHERE sql = '{LARGE_QUERY}'") != [
+            ("finished",)
+        ]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a known issue, if the first query occupies every thread")
+def test_query_that_waits_inside_the_workers_has_a_wait_reason(freight_cluster):
+    routes_sql = "SELECT route_id FROM routes ORDER BY 1 LIMIT 4000"
+    sql = f"SELECT sum(length(md5((parcel_id + route_id)::text))) FROM scan_events, ({routes_sql}) r"
+
+    def fetch_status(query_id):
+        status_sql = f"SELECT cpu_ms, wait_reason FROM system.queries WHERE query_id = '{query_id}'"
+        return freight_cluster.fetch_rows(status_sql)[0]
+
+    with ExitStack() as stack:
+        query_ids = []
+        for name in ("ann", "bob", "cy"):
+            connection = stack.enter_context(freight_cluster.connect(name, options="-c sharing=off"))
+            query_ids.append(stack.enter_context(run_in_background(connection, sql))[0])
+        wait_until(lambda: any(fetch_status(id_text)[0] > 3000 for id_text in query_ids), "a query has run")
+        assert all(cpu_ms > 100 or reason for cpu_ms, reason in map(fetch_status, query_ids))
