@@ -83,14 +83,11 @@ impl TaskLimits {
         spec.scratch_bytes > self.max_static_bytes
     }
 
-    /// Returns all of the task's scratch, unless that fits only if half of the static budget adds to the pool.
+    /// Returns all of the task's scratch, less half of the static budget if the pool can never grant all.
     pub fn compute_claim_bytes(&self, spec: &TaskSpec) -> usize {
-        let max_bytes = spec.task_group.memory.get_max_scratch_bytes();
-        let reduced_bytes = spec.scratch_bytes.saturating_sub(self.max_static_bytes / 2);
-        if (reduced_bytes..spec.scratch_bytes).contains(&max_bytes) {
-            reduced_bytes
-        } else {
-            spec.scratch_bytes
+        match spec.scratch_bytes <= spec.task_group.memory.get_max_scratch_bytes() {
+            true => spec.scratch_bytes,
+            false => spec.scratch_bytes.saturating_sub(self.max_static_bytes / 2),
         }
     }
 
