@@ -181,11 +181,11 @@ impl TaskLimits {
         is_admitted
     }
 
+    /// A cancelled task frees its operators only by starting. It ends in its first slice, so the CPUs limit its threads.
     fn has_free_thread(&self, spec: &TaskSpec) -> bool {
-        self.live_task_count < 4 * self.thread_count + 4
-            && (spec.kind != TaskKind::Scan
-                || spec.task_group.is_cancelled()
-                || self.may_start_scan(spec.task_group.get_rank()))
+        spec.task_group.is_cancelled()
+            || self.live_task_count < 4 * self.thread_count + 4
+                && (spec.kind != TaskKind::Scan || self.may_start_scan(spec.task_group.get_rank()))
     }
 
     /// A suspended scan holds its decoders, so only one set of long scans may wait behind the running set. The scans
@@ -291,6 +291,19 @@ mod tests {
             })
         });
         assert_eq!(started_counts, [[2, 2], [2, 2], [2, 2], [1, 1], [1, 1], [0, 0]]);
+    }
+
+    #[test]
+    fn a_cancelled_task_starts_at_the_limit_on_live_tasks() {
+        let (mut limits, pool) = (TaskLimits::new(2, 12 * MIB), MemoryPool::new(64 * MIB));
+        limits.live_task_count = 12;
+        for kind in [TaskKind::Scan, TaskKind::Drain, TaskKind::Produce] {
+            let spec = TaskSpec { kind, ..create_scan(&pool, QueryClass::Long, MIB) };
+            assert!(limits.try_start(&spec, 0, &mut StartRequest::default()).is_none());
+            spec.task_group.is_cancelled.store(true, std::sync::atomic::Ordering::Relaxed);
+            let scratch = limits.try_start(&spec, 0, &mut StartRequest::default()).unwrap();
+            limits.finish_task(&spec, 0, scratch);
+        }
     }
 
     #[test]
