@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -102,6 +103,58 @@ def test_damaged_staged_part_is_not_published(s3_config, tmp_path):
         wait_until(run_with_damage, "a staged part is damaged", 60)
 
 
+def test_worker_that_cannot_reach_the_store_is_left_out(s3_config, minio, tmp_path):
+    with Cluster(s3_config, tmp_path) as cluster, socket.socket() as refusing:
+        refusing.bind(("127.0.0.1", 0))
+        endpoint = f"http://127.0.0.1:{refusing.getsockname()[1]}"
+        cluster.wait_for_workers([cluster.add_worker(environment={"AWS_ENDPOINT": endpoint})])
+        # Their uploads queue on that worker, and must not each wait for their own timeout.
+        with ExitStack() as stack:
+            futures = []
+            for index in range(10):
+                connection = stack.enter_context(cluster.connect(f"user{index}", options="-csharing=off"))
+                sql = f"EXPLAIN ANALYZE {WIDE_SQL} HAVING parcel_id % 10 = {index}"
+                futures.append(stack.enter_context(run_in_background(connection, sql))[1])
+            retry_sql = "SELECT 1 FROM system.queries WHERE retry_reason IS NOT NULL"
+            wait_until(lambda: cluster.fetch_rows(retry_sql), "a query is retried", 60)
+            assert [future.exception(60) for future in futures] == [None] * 10
+
+
+@pytest.mark.parametrize("location", ["data", "store"])
+def test_worker_with_stale_credentials_is_left_out(data, minio, tmp_path, location):
+    url = minio.upload_directory(data, "data") if location == "data" else minio.get_url(tmp_path.name)
+    config = ClusterConfig(**{"data": data, location: url}, environment=minio.client_environment)
+    with Cluster(config, tmp_path) as cluster:
+        cluster.wait_for_workers([cluster.add_worker(environment={"AWS_SECRET_ACCESS_KEY": "stale"})])
+        check_fault_is_hidden(cluster, data, "403")
+
+
+@pytest.mark.parametrize(("location", "reason"), [("data", "was removed"), ("store", "is it mounted")])
+def test_worker_without_a_mount_is_left_out(data, tmp_path, location, reason):
+    require_mount_namespace()
+    with Cluster(ClusterConfig(data=data), tmp_path) as cluster:
+        worker, directory = cluster.workers[0], data if location == "data" else tmp_path / "store"
+        worker.kill()
+        script = 'mount -t tmpfs empty "$0" && exec "$@"'
+        worker.command[:0] = ["unshare", "--mount", "sh", "-c", script, str(directory)]
+        worker.start()
+        cluster.wait_for_workers([worker])
+        check_fault_is_hidden(cluster, data, reason)
+
+
+def test_fault_of_the_storage_itself_leaves_no_worker_out(tmp_path):
+    path = tmp_path / "data/numbers.parquet"
+    path.parent.mkdir()
+    pq.write_table(pa.table({"value": range(100_000)}), path, write_page_checksum=True)
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), b"damage", 4000)
+    with Cluster(ClusterConfig(data=path.parent, worker_count=4), tmp_path) as cluster:
+        with raises_sqlstate("XX001", "numbers.parquet"):
+            cluster.fetch_rows("SELECT sum(value) FROM numbers")
+        assert dict(cluster.fetch_rows(WEIGHTS_SQL)) == {worker.pid: True for worker in cluster.workers}
+        assert cluster.fetch_value("SELECT max(attempt_count) FROM system.queries") == 2
+
+
 def test_cancellation_ends_waits_for_a_hung_bucket(data, minio, tmp_path):
     store, environment = minio.get_url(tmp_path.name), minio.client_environment
     config = ClusterConfig(data, 0, 8, 500_000_000, store=store, environment=environment)
@@ -114,6 +167,18 @@ def test_cancellation_ends_waits_for_a_hung_bucket(data, minio, tmp_path):
                 stack.enter_context(run_in_background(connection, sql))
             wait_until(lambda: count_staged_files(cluster) >= 4, "uploads wait for each other")
         wait_until(lambda: count_staged_files(cluster) == 0, "the staged parts are released", 30)
+        cluster.wait_until_released()
+
+
+def test_cancellation_ends_a_scan_that_waits_for_a_slow_bucket(data, minio, tmp_path):
+    config = ClusterConfig(minio.upload_directory(data, "data"), 0, environment=minio.client_environment)
+    with Cluster(config, tmp_path) as cluster, add_worker_with_s3_proxy(cluster, minio.port) as proxy:
+        proxy.reply_rate = 1000
+        with cluster.connect() as connection, run_in_background(connection, WIDE_SQL):
+            wait_until(lambda: proxy.connection_count, "the worker requests a block")
+            wait_until(
+                lambda: cluster.fetch_value("SELECT reserved_bytes FROM system.workers"), "it reports memory"
+            )
         cluster.wait_until_released()
 
 

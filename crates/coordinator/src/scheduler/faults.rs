@@ -24,6 +24,8 @@ type Pair = [WorkerId; 2];
 pub enum FaultKind {
     /// Queries can still finish on the worker.
     Slowness,
+    /// An access to shared storage has failed, which may be the fault of that storage.
+    Storage,
     Failure,
 }
 
@@ -57,6 +59,10 @@ impl FaultLog {
             .fold(min_duration, Duration::max)
             .min(MAX_EXCLUSION);
         self.faults.insert(pair, Fault { reported_at: now, duration, is_active: true, kind });
+    }
+
+    pub fn withdraw_storage_fault(&mut self, worker_id: WorkerId) {
+        self.faults.retain(|pair, fault| *pair != [worker_id; 2] || fault.kind != FaultKind::Storage);
     }
 
     /// Forgets the faults of unknown workers, and those that are neither recent nor later than `retention_time`.

@@ -198,6 +198,14 @@ impl Membership {
         self.faults.record_fault(pair, FaultKind::Failure, now);
     }
 
+    pub fn record_storage_fault(&mut self, worker_id: WorkerId, now: Duration) {
+        self.faults.record_fault([worker_id; 2], FaultKind::Storage, now);
+    }
+
+    pub fn withdraw_storage_fault(&mut self, worker_id: WorkerId) {
+        self.faults.withdraw_storage_fault(worker_id);
+    }
+
     /// Returns the connections whose lease has expired, and those that are unresponsive. Faults since
     /// `retention_time` are remembered, however old they are.
     pub fn advance_tick(

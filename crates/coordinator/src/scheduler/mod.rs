@@ -324,6 +324,7 @@ impl Scheduler {
         if query.is_group() {
             return self.separate_members(self.list_members(query_id), now);
         }
+        self.withdraw_storage_faults(query_id, outcome.as_ref().err());
         self.report_attempt_end(query_id);
         self.leave_group(query_id);
         let mut statistics = self.queries[&query_id].build_statistics(now);

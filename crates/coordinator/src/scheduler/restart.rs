@@ -5,8 +5,12 @@
 //! drain or a slow worker is never charged. A closed connection counts as a crash until its worker registers again,
 //! and a crash is charged only until an attempt has got well past it.
 //!
+//! A worker that reports a storage error is left out, since its mount, credentials or route may be the cause. If
+//! another worker fails in the same query, the storage is the cause, and both return when the query ends.
+//!
 //! After any of these functions, the caller calls [`Scheduler::revisit_waiting`].
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use plimsoll_protocol::control::{ConnectionId, TICK_INTERVAL};
@@ -60,6 +64,8 @@ pub(super) struct RestartState {
     used_duration: Duration,
     /// The worker that a peer could not reach, and when the query last computed. Peers may notice a crash first.
     unreachable: Option<(ConnectionId, Duration)>,
+    /// The workers that have reported a storage error for the query.
+    storage_reporters: BTreeSet<WorkerId>,
     /// What earlier attempts have lacked.
     pub scratch: ScratchDemand,
     scratch_retry_count: u32,
@@ -100,6 +106,12 @@ impl Restart {
     fn is_overdue(&self) -> bool {
         self.age >= OVERDUE_WAIT_DURATION
     }
+}
+
+/// Whether `error`, if a worker reports it, may come from that worker's access to the store or to a table's files.
+fn is_storage_error(error: &Error) -> bool {
+    use ErrorKind::{DataCorrupted, Io, PermissionDenied, SourceChanged};
+    matches!(error.kind, Io | PermissionDenied | SourceChanged | DataCorrupted)
 }
 
 impl Query {
@@ -188,6 +200,11 @@ impl Scheduler {
         }
         if matches!(error.kind, ErrorKind::SpillFailure | ErrorKind::DiskFull) {
             self.membership.record_fault(reporter, reporter, now);
+        } else if is_storage_error(&error) {
+            if self.record_storage_fault(query_id, reporter, now) {
+                self.charge_query(query_id, &error, now);
+                return self.restart_members(vec![query_id], RestartKind::Fault, &error, now);
+            }
         } else if error.kind == ErrorKind::ConnectionFailure
             && let Some(peer) = peer.and_then(|peer| self.membership.find_connection(peer))
             && let Phase::Running(execution) = &query.phase
@@ -200,6 +217,30 @@ impl Scheduler {
             }
         }
         self.fail_execution(query_id, stage, error, now);
+    }
+
+    /// Leaves out a worker that has reported a storage error. Returns whether the query runs alone, and other workers
+    /// have yet to show that they would fail too.
+    fn record_storage_fault(&mut self, query_id: QueryId, reporter: ConnectionId, now: Duration) -> bool {
+        let worker_id = self.membership.get_peer(reporter).worker_id;
+        self.membership.record_storage_fault(worker_id, now);
+        for member in self.list_members(query_id) {
+            self.queries
+                .entry(member)
+                .and_modify(|member| _ = member.restart.storage_reporters.insert(worker_id));
+        }
+        let query = &self.queries[&query_id];
+        !query.is_group()
+            && query.restart.storage_reporters.len() == 1
+            && !self.membership.list_usable().contains(&reporter)
+    }
+
+    /// Lets the workers return that an ending query has left out for a fault of the storage itself.
+    pub(super) fn withdraw_storage_faults(&mut self, query_id: QueryId, error: Option<&Error>) {
+        let reporters = &self.queries[&query_id].restart.storage_reporters;
+        if reporters.len() > 1 || error.is_some_and(is_storage_error) {
+            reporters.iter().for_each(|&worker_id| self.membership.withdraw_storage_fault(worker_id));
+        }
     }
 
     /// Restarts the members that need `stage`, or ends them if another execution would fail in the same way.

@@ -99,6 +99,7 @@ impl Worker {
     pub async fn attach_store(&self, url: &str) -> Result<()> {
         let create_executor = async || {
             let storage = TableStorage::new(Handle::current(), crate::release_cpu)
+                .with_cancellation_check(crate::scheduler::check_task_cancellation)
                 .fit_to_scratch(self.budget.scratch_bytes)
                 .with_input_cache(self.create_input_cache());
             let store = Store::open(&storage, url).await?;

@@ -66,6 +66,11 @@ pub fn release_cpu() {
     }
 }
 
+/// Like [`Task::check_cancellation`] for the calling task.
+pub fn check_task_cancellation() -> Result<()> {
+    CURRENT_TASK.with_borrow(Clone::clone).map_or(Ok(()), |task| task.check_cancellation())
+}
+
 /// Like [`Task::yield_cpu`] for the calling task, from within an expression. No other task runs on its thread
 /// meanwhile, since the expression may be using the thread's state.
 pub fn preempt_task() -> Result<()> {
