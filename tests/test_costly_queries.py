@@ -21,7 +21,7 @@ COSTLY_STATEMENTS = {
     "one regular expression": "SELECT max(regexp_count(repeat(label, 200000), '.|..*x')) FROM parcels",
     "one trim": "SELECT max(ltrim(repeat('é', 2000000), repeat(label, 100000) || 'é')) FROM parcels",
     "one translation": "SELECT max(translate(repeat('x', 4000000), repeat(label, 100000), '')) FROM parcels",
-    "numeric power": "SELECT count(*) FROM parcels WHERE power(7.7, 2000 + id * 1e-9)::text = 'x'",
+    "numeric power": "SELECT count(*) FROM parcels WHERE round(7.7 ^ (2000 + id * 1e-9) / 7.7 ^ 2000) = 0",
     "no table": f"SELECT {QUADRATIC_COUNT}",
     "constant folding": "SELECT regexp_count(repeat(repeat('a', 1000), 500), 'a|a.*b') FROM parcels",
     "planner's filter": """SELECT count(*) FROM generate_series(1, 8000) g

@@ -47,3 +47,15 @@ def test_equal_values_stay_distinguishable(connection, postgres, sql):
     for distribution in ("off", "hash"):
         connection.execute(f"SET force_distribution = {distribution}")
         assert_same_rows(connection.execute(sql).fetchall(), postgres.execute(sql).fetchall())
+
+
+def test_exists_compares_only_distinct_floats(connection):
+    connection.execute("RESET force_distribution")
+    connection.execute(
+        """CREATE TABLE readings AS SELECT n::float8 AS measured, (n % 5)::float8 AS threshold
+        FROM generate_series(1, 20000) AS n"""
+    )
+    sql = """SELECT measured FROM readings a
+        WHERE EXISTS (SELECT 1 FROM readings b WHERE abs(b.threshold - a.measured) < 0.5)"""
+    assert sorted(connection.execute(sql)) == [(1,), (2,), (3,), (4,)]
+    assert "encode_identity" in str(connection.execute(f"EXPLAIN {sql}").fetchall())

@@ -8,10 +8,13 @@ TABLE = """CREATE TABLE inputs AS SELECT * FROM (VALUES
     ) AS v (id, number, ratio, pattern, unit, zone, template, encoding, picture)"""
 NOON = "TIMESTAMPTZ '2026-01-01 12:00+00'"
 CALLS = [
-    "number::numeric",
+    "number::numeric > 2",
+    "number::numeric::text",
     "round(number::numeric, 1)",
-    "ratio::numeric",
-    "ratio::real::numeric",
+    "ratio::numeric > 2",
+    "ratio::numeric::text",
+    "ratio::real::numeric > 2",
+    "ratio::real::numeric::text",
     "ratio::numeric(38,2)",
     "'a' ~ pattern",
     "'a' !~* pattern",

@@ -41,6 +41,14 @@ def test_filter_is_evaluated_once_for_all_arguments(empty_cluster):
     assert 800 < count < 1200
 
 
+@pytest.mark.parametrize(
+    "value", ["CASE WHEN random() < 0.5 THEN n / 3.0 END * 2", f"nullif({BIT}, 0)::numeric + 1"]
+)
+def test_null_numeric_is_not_evaluated_again(empty_cluster, value):
+    """Half of the values are NULL, with a standard deviation of 22. Two evaluations leave a quarter."""
+    assert 800 < empty_cluster.fetch_value(f"SELECT count({value}) FROM {ROWS}") < 1200
+
+
 def test_volatile_row_is_not_compared_with_a_subquery(empty_cluster):
     members = f"SELECT 0, n FROM {ROWS} UNION SELECT 1, n FROM {ROWS}"
     with pytest.raises(psycopg.errors.FeatureNotSupported):

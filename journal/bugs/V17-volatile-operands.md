@@ -18,7 +18,7 @@ simpler, but an outer join's `ON` needs a value for each pair. Other expressions
 | `(a, b) IN (SELECT ...)` | **was evaluated for each row of the subquery**; now refused, since its expansion has no place for a value of the outer row |
 | `BETWEEN`, a row's `IN` list | is repeated, as in PostgreSQL |
 | Arguments of composed aggregates, the operand of `IN (SELECT ...)` | becomes a column |
-| Guards of subqueries, wide forms of columns | is not copied |
+| Guards of subqueries | is not copied |
 | `compute_columns`, duplicate predicates, common terms of `OR`, lookups of row lists | is not merged |
 | Constant folding, sampling, pruning | is not evaluated |
 | Predicate pushdown, join ordering and keys, narrowing, deferral, eager aggregation, range joins, run-time filters, shared passes | does not move |

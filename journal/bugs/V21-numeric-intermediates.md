@@ -11,38 +11,49 @@ subexpression had a column's one scale, and roots, powers and large literals wer
 
 | Option | Result |
 |---|---|
-| Infer a quotient's scale from its trailing zeros | Rejected: 0.5 has scale 20 as `1 / 2.0` and 1 as a literal, and a stored `numeric(38,20)` looks like a quotient |
+| Infer a quotient's scale from its value | Chosen, in the second attempt. A declared `numeric(38,20)` looks like a quotient |
 | Derive an expression for each value's scale | Rejected: a quotient's scale needs both operands, so a chain grows exponentially, and ranges stay as they were |
 | A scale for each value in every column | A new physical type in pages, hash tables, sorts, Parquet and Arrow results. Not built |
-| A scale for each value within a computation | Chosen |
+| A scale for each value within a computation | The first attempt, which failed |
 
-**Fix.** An expression whose values have other scales than its type also has a *wide form*: an integer of any length and a scale, passed as
-bytes. A call uses it if its operand would be rounded, or if it makes text, so only the last result must fit a column. A single
-operation on exact operands stays vectorized. A computed column gets a second column with its wide form, which is pruned unless it is read.
-That carries it through subqueries, CTEs, views, joins, set operations, `VALUES`, grouping keys, `sum`, `avg`, `min` and `max`. `sqrt`, `power`, `ln` and `log` of a
-`numeric` are `numeric`.
+**Failed attempt.** Each expression got a *wide form*, an integer of any length with PostgreSQL's scale, beside the *fixed form* of its type, and each
+computed column got a second column for it. The tester of the SQL fixes (a model) found five regressions, four of them silent:
 
-**Cost.** CPU nanoseconds a row for the `sum` of each, over a million rows on one thread of a loaded machine:
+- Windows, outer references and some aggregates passed on only the fixed form, so `rate * 100 = max_rate * 100` lost rows.
+- For the same reason a row did not match itself by its text.
+- A reused column inherited another expression's wide form, which undid a cast.
+- A fallback from the wide form to the fixed one drew `random()` again.
+- `power` had become `numeric`, so one small or large row failed a filter, a sort or a sum.
+
+**Fix.** Two invariants replace the paths. A column has one value: no wide form leaves its expression. And a `numeric`'s wide form is rounded to
+its fixed form wherever that exists, so it only extends the range, and needs no fallback. The scale at which the next quotient or root is rounded
+comes from the operand's value and type alone: for the types that quotients have, except the commonly declared `numeric(38,18)`, it is that of a quotient of the same magnitude. `sqrt`, `ln` and `log` of a `numeric`
+are `numeric`. `power` is a float again, whose exact digits only rounding and casts read.
+
+Of 50,000 fees, `round(fee / 30 / 8 * 120, 2)` differed from PostgreSQL for 16,554 in 73f8706. It now differs for one, directly or through a subquery: 0.01, whose
+quotient needs over 20 decimals.
+
+**Cost.** CPU nanoseconds a row for the `sum` of each, over a million rows on one thread of a loaded machine, measured on the first attempt:
 
 | | `a / b` | `round(a / b, 2)` | `a / b * 3` | `sqrt(a)` | `ln(a)` | `power(1.05, b)` | `power(1.05, b / 12.0)` |
 |---|---|---|---|---|---|---|---|
 | Before | 63 | 107 | 77 | 23 | 27 | 66 | 184 |
 | After | 70 | 682 | 719 | 940 | 4,799 | 800 | 9,393 |
 
-A `power` of a `numeric` that does not fit its column is now an error, where it was a float.
+A division with an operand of such a type is no longer vectorized. `fee::numeric(38,20) / 7` has about 16 significant digits, where 73f8706 and
+PostgreSQL have 20 decimals.
 
 ## What one scale for a column still prevents
 
 - **The last result.** `a / b` is 0.00033333333333333333 (scale 20) for `1 / 3000.0` and has 19 digits before the point for
   `4e18 / 1.7`. One column of both needs 39 digits, and a smaller quotient needs more. Its type must be known before any row is read, for
-  drivers and for Parquet. The same holds for `float8::numeric` and `power`. So a result from 10^18 is still an error, unless the query
+  drivers and for Parquet. The same holds for `float8::numeric`. So a result from 10^18 is still an error, unless the query
   rounds or casts it, and one below 0.0001 keeps 20 decimals.
-- **`exp`** stays `double precision`. `exp(-10)` already needs 20 decimals and `exp(42)` 19 digits, so `numeric` would refuse ordinary weights
-  that work today. It has no exact ties to get wrong, apart from `exp(0)`.
-- **Stored and delivered values** have their column's trailing zeros, since Parquet and Arrow have one scale.
+- **`exp` and `power`** stay `double precision`. `exp(-10)` already needs 20 decimals and `exp(42)` 19 digits, so `numeric` would refuse ordinary weights
+  that work today.
+- **Text** has its type's trailing zeros, as in 73f8706, except for a cast to `numeric` in the same expression.
+- **Two cases still differ between an operand and its column:** the text of that cast, and the rounding of a power at a tie. V21 needs PostgreSQL's
+  answer for the operand, and the column cannot hold it.
 
-Not impossible, but not done: outer references, keys of grouping sets and `lag`-like windows pass on
-only the fixed form.
-
-**Tests.** `tests/test_numeric.py` compares text with PostgreSQL, also for 300 random expressions. Its last test is expected to fail, for the
-cases above.
+**Tests.** `tests/test_numeric.py` compares with PostgreSQL. `tests/test_numeric_consistency.py` compares an operand with each kind of column. The last
+test of each is expected to fail, for the cases above.

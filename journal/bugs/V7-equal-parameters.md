@@ -11,7 +11,8 @@ only compared by `=` stays as it is. Other subqueries on a float now read a doma
 
 **Same mistake,** reproduced and fixed:
 
-- `reduce_duplicates` merged `0` and `-0` below `EXISTS`, which lost rows. It now skips floats and intervals.
+- `reduce_duplicates` merged `0` and `-0` below `EXISTS`, which lost rows. It now groups by the encoding. A first fix skipped floats and
+  intervals, which made such an `EXISTS` quadratic, as the tester of the SQL fixes (a model) found.
 - A scalar subquery collects its value with `min`, which turned `-0` into `0`. It collects the encoding.
 
 The other places that group or substitute equal values already check `has_identical_equals` or exclude intervals: equivalence classes,

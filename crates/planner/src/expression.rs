@@ -3,7 +3,6 @@
 use std::collections::{BTreeSet, HashMap};
 
 use arrow::datatypes::DataType;
-use plimsoll_expr::{Forms, WideForm};
 use plimsoll_protocol::expr::{self, ColumnReference, Function, Scalar};
 
 use crate::relation::{ColumnId, ColumnMap, ColumnSet, Expr, PositionalExpr};
@@ -34,30 +33,6 @@ pub fn build_comparison(function: Function, left: ColumnId, right: ColumnId) -> 
 
 pub fn build_named_call(name: &str, arguments: impl Into<Vec<Expr>>, data_type: DataType) -> Expr {
     Expr::build_call(Function::Named(name.into()), arguments.into(), data_type)
-}
-
-/// Returns an expression that defines a column together with its wide form.
-pub fn attach_wide_form(Forms { fixed, wide }: Forms<ColumnId>, types: &[DataType]) -> Expr {
-    // Each form would draw its own volatile values.
-    let Some(wide) = wide.filter(|wide| plimsoll_expr::is_deterministic(&wide.expr)) else { return fixed };
-    let data_type = fixed.get_type(types);
-    build_named_call("with_wide_form", [fixed, wide.expr, build_boolean(wide.is_rounded)], data_type)
-}
-
-/// Returns the wide form of a decimal whose values all have the scale of its type.
-pub fn build_wide_form(fixed: Expr) -> Expr {
-    build_named_call("wide numeric", [fixed], DataType::BinaryView)
-}
-
-/// The inverse of [`attach_wide_form`].
-pub fn detach_wide_form(expr: Expr) -> (Expr, Option<WideForm<ColumnId>>) {
-    match get_call(&expr) {
-        Some((Function::Named(name), [fixed, wide, is_rounded])) if name == "with_wide_form" => (
-            fixed.clone(),
-            Some(WideForm { expr: wide.clone(), is_rounded: *is_rounded == build_boolean(true) }),
-        ),
-        _ => (expr, None),
-    }
 }
 
 pub fn build_cast(expr: Expr, data_type: &DataType, types: &[DataType]) -> Expr {

@@ -16,7 +16,7 @@ use plimsoll_protocol::scan::{ScanColumn, ScanSpec};
 use plimsoll_protocol::{define_id, expr, plan, window};
 use plimsoll_scan::Table;
 
-use crate::expression::{build_conjunction, collect_columns, detach_wide_form, resolve_columns};
+use crate::expression::{build_conjunction, collect_columns, resolve_columns};
 
 define_id! {
     /// An index into [`Query::types`].
@@ -63,31 +63,13 @@ impl Query {
 
 /// The type of each column, by [`ColumnId`].
 #[derive(Clone, Default)]
-pub struct ColumnTypes {
-    types: Vec<DataType>,
-    /// For a `numeric` column, the column that has its [wide form](plimsoll_expr::WideForm), and `is_rounded`. It is
-    /// usable wherever a relation still emits both.
-    wide_columns: HashMap<ColumnId, (ColumnId, bool)>,
-}
+pub struct ColumnTypes(Vec<DataType>);
 
 impl ColumnTypes {
     pub fn add_column(&mut self, data_type: DataType) -> ColumnId {
         plimsoll_budget::check_budget();
-        self.types.push(data_type);
-        ColumnId::from_index(self.types.len() - 1)
-    }
-
-    /// Returns the wide column of `column` and `is_rounded`, if `relation` emits one.
-    pub fn find_wide_column(&self, relation: &Relation, column: ColumnId) -> Option<(ColumnId, bool)> {
-        self.wide_columns.get(&column).copied().filter(|(wide, _)| relation.collect_columns().contains(wide))
-    }
-
-    /// `columns` end with a wide column for each of `owners`: an index of `columns`, and `is_rounded`. Records and removes those.
-    pub fn take_wide_columns(&mut self, columns: &mut Vec<ColumnId>, owners: &[(usize, bool)]) {
-        for (&(index, is_rounded), wide) in owners.iter().zip(columns.split_off(columns.len() - owners.len()))
-        {
-            self.wide_columns.insert(columns[index], (wide, is_rounded));
-        }
+        self.0.push(data_type);
+        ColumnId::from_index(self.0.len() - 1)
     }
 
     /// Adds a column of the same type as `column`.
@@ -95,23 +77,8 @@ impl ColumnTypes {
         self.add_column(self[column].clone())
     }
 
-    /// Extends `relation` with the values of `exprs`, and returns their columns. An expression from
-    /// [`attach_wide_form`](crate::expression::attach_wide_form) also defines a wide column.
+    /// Extends `relation` with the values of `exprs`, and returns their columns.
     pub fn compute_columns(&mut self, relation: &mut Relation, exprs: Vec<Expr>) -> Vec<ColumnId> {
-        let (mut exprs, wide_forms): (Vec<_>, Vec<_>) = exprs.into_iter().map(detach_wide_form).unzip();
-        let mut owners = Vec::new();
-        for (index, wide) in
-            wide_forms.into_iter().enumerate().filter_map(|(index, wide)| Some((index, wide?)))
-        {
-            owners.push((index, wide.is_rounded));
-            exprs.push(wide.expr);
-        }
-        let mut columns = self.define_columns(relation, exprs);
-        self.take_wide_columns(&mut columns, &owners);
-        columns
-    }
-
-    fn define_columns(&mut self, relation: &mut Relation, exprs: Vec<Expr>) -> Vec<ColumnId> {
         let mut definitions: Vec<(ColumnId, Expr)> = Vec::new();
         let own_columns = relation.collect_columns();
         let define = |expr: Expr| {
@@ -156,15 +123,6 @@ impl ColumnTypes {
             keys.push(self.compute_column(relation, build_equality_key(Expr::Column(input), self)));
             aggregates.push((output, Aggregate { function: AggregateFunction::Min, column: Some(input) }));
         }
-        // So is the wide form of a key.
-        for key in &keys {
-            if let Some((input, is_rounded)) = self.find_wide_column(relation, *key) {
-                let output = self.copy_column(input);
-                aggregates
-                    .push((output, Aggregate { function: AggregateFunction::Min, column: Some(input) }));
-                self.wide_columns.insert(*key, (output, is_rounded));
-            }
-        }
         relation.add_operator(Operator::Aggregate { keys, aggregates });
     }
 
@@ -176,13 +134,6 @@ impl ColumnTypes {
                 renames.insert(column, self.copy_column(column));
             }
         });
-        for (column, copy) in &renames {
-            if let Some(&(wide, is_rounded)) = self.wide_columns.get(column)
-                && let Some(&wide_copy) = renames.get(&wide)
-            {
-                self.wide_columns.insert(*copy, (wide_copy, is_rounded));
-            }
-        }
         let mut copy = relation.clone();
         copy.visit_mut(&mut |relation| relation.operator.rename_columns(&renames));
         (copy, renames)
@@ -202,7 +153,7 @@ impl std::ops::Deref for ColumnTypes {
     type Target = [DataType];
 
     fn deref(&self) -> &[DataType] {
-        &self.types
+        &self.0
     }
 }
 

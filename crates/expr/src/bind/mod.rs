@@ -12,7 +12,7 @@ use arrow::datatypes::DataType;
 use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar};
 use plimsoll_protocol::{Result, bail};
 
-pub use self::wide::{Forms, WideForm};
+pub use self::wide::Forms;
 use crate::functions::fields::get_field_scale;
 use crate::functions::{Type, list_public_names, select_overload};
 use crate::types::{
@@ -30,7 +30,6 @@ const ALIASES: &[(&str, &str)] = &[
     ("mod", "%"),
     ("pow", "power"),
     ("^", "power"),
-    ("|/", "sqrt"),
     ("||/", "cbrt"),
     ("@", "abs"),
     ("^@", "starts_with"),
@@ -42,7 +41,7 @@ const ALIASES: &[(&str, &str)] = &[
 pub const LARGE_NUMBER: &str = "large number";
 
 /// The functions that the binder composes from others.
-const COMPOSED_NAMES: &[&str] = &["coalesce", "date_part", "nullif", "+", "-", LARGE_NUMBER];
+const COMPOSED_NAMES: &[&str] = &["coalesce", "date_part", "nullif", "+", "-", "|/", LARGE_NUMBER];
 
 fn resolve_alias(name: &str) -> &str {
     ALIASES.iter().find(|(alias, _)| *alias == name).map_or(name, |(_, name)| name)
@@ -88,6 +87,7 @@ impl Binder<'_> {
             ("extract", 2) => self.bind_extract(arguments),
             ("date_part", 2) => self.bind_date_part(arguments),
             ("sqrt" | "ln" | "log", 1) | ("power" | "log", 2) => self.bind_irrational(name, arguments),
+            ("|/", 1) => self.bind_overload("sqrt", arguments),
             (LARGE_NUMBER, 1) => self.cast(arguments[0].clone(), &DataType::Float64),
             ("date_trunc", 2) => self.bind_date_trunc(arguments),
             ("abs", 1) if self.get_known_type(&arguments[0])? == DataType::Float32 => {

@@ -12,7 +12,7 @@ use crate::types::{
 use crate::values::zone::Zone;
 
 /// The scale of a decimal quotient, and of a product whose exact scale would leave too few integer digits.
-const QUOTIENT_SCALE: i8 = 20;
+pub(super) const QUOTIENT_SCALE: i8 = 20;
 /// The smallest scale to which a quotient that need not terminate is reduced.
 const MIN_QUOTIENT_SCALE: i32 = 16;
 

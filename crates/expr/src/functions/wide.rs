@@ -10,9 +10,7 @@ use plimsoll_protocol::preemption::report_steps;
 use plimsoll_protocol::{Result, bail};
 
 use super::Type::{Boolean, Bytes, FirstArgument as Any, Numeric};
-use super::{
-    Overload, define_boolean, define_decimal, define_float, define_integer, define_text, define_vectorized,
-};
+use super::{Overload, define_boolean, define_decimal, define_float, define_text, define_vectorized};
 use crate::kernels::arithmetic::check_float;
 use crate::row::Row;
 use crate::text_writer::TextWriter;
@@ -42,6 +40,12 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_wide!("-", |left, right| left.add(right.negate())).mark_overflowing(),
     define_wide!("*", |left, right| left.multiply(right)).mark_overflowing(),
     define_wide!("/", |left, right| left.divide(right)?).mark_partial_in(&[1]),
+    define_wide!("/", |left, right, scale| divide_for_column(left, right, convert_scale(scale))?)
+        .mark_partial_in(&[1]),
+    define_wide!("fit", |value, scale| round_for_column(value, convert_scale(scale))).mark_overflowing(),
+    define_wide!("pad", |value, scale| pad_operand(value, convert_scale(scale))).mark_overflowing(),
+    define_wide!("infer scale", |value, scale| value.infer_quotient_scale(convert_scale(scale)))
+        .mark_overflowing(),
     define_wide!("%", |left, right| left.compute_remainder(right)?).mark_partial_in(&[1]),
     define_wide!("div", |left, right| left.divide_to_integer(right)?).mark_partial_in(&[1]),
     define_wide!("abs", |value| WideDecimal::new(value.unscaled.abs(), value.scale)).mark_overflowing(),
@@ -74,25 +78,11 @@ pub(super) const OVERLOADS: &[Overload] = &[
     .with_result(Bytes)
     .mark_variadic()
     .mark_overflowing(),
-    // Defines a column together with its wide form and `is_rounded`. The planner takes the call apart.
-    define_vectorized("with_wide_form", &[Any, Bytes, Boolean], Any, |call| {
+    // A term of a sum and whether it underflowed. The planner replaces the call by its arguments.
+    define_vectorized("with_underflow_flag", &[Any, Boolean], Any, |call| {
         call.arguments[0].clone().into_array(call.row_count)
     })
     .mark_infallible(),
-    define_integer("get_wide_scale", &[Bytes], |row| Ok(read_operand(row, 0)?.scale.into()))
-        .mark_overflowing(),
-    // Prefixes a wide form with its fixed one, so that `min` and `max` of bytes order it.
-    define_text("add_sort_prefix", &[Bytes, Numeric], |row, output| {
-        output.push_bytes(&(row.get_decimal(1).unscaled ^ i128::MIN).to_be_bytes())?;
-        output.push_bytes(row.get_bytes(0))
-    })
-    .with_result(Bytes)
-    .mark_overflowing(),
-    define_text("remove_sort_prefix", &[Bytes], |row, output| {
-        output.push_bytes(&row.get_bytes(0)[size_of::<i128>()..])
-    })
-    .with_result(Bytes)
-    .mark_overflowing(),
     define_boolean("is_underflow", &[Bytes, Numeric], |row| {
         Ok(is_underflow(read_operand(row, 0)?, row.get_decimal(1)))
     })
@@ -117,12 +107,6 @@ pub(super) const OVERLOADS: &[Overload] = &[
     // A term of a sum, which may be rounded to no significant digit.
     define_decimal("wide_to_term", &[Bytes], |row| fit_result(row, &read_operand(row, 0)?))
         .mark_overflowing(),
-    define_decimal("wide_to_numeric_unless_underflow", &[Bytes], |row| {
-        let value = read_operand(row, 0)?;
-        let rounded = fit_result(row, &value)?;
-        if is_underflow(value, rounded) { row.return_null() } else { Ok(rounded) }
-    })
-    .mark_overflowing(),
     // The value of a column, whose scale SQL did not choose.
     define_decimal("wide_to_numeric", &[Bytes], |row| {
         let value = read_operand(row, 0)?;
@@ -163,6 +147,32 @@ fn write_operand(value: WideDecimal, output: &mut TextWriter) -> Result<()> {
 fn convert_scale(scale: WideDecimal) -> i32 {
     let limit = if scale.unscaled.is_negative() { -MAX_DIGITS - 1 } else { MAX_DIGITS };
     scale.unscaled.to_i32().filter(|scale| scale.unsigned_abs() <= limit.unsigned_abs()).unwrap_or(limit)
+}
+
+fn has_too_few_wide_digits(value: &WideDecimal) -> bool {
+    value.unscaled.to_i128().is_some_and(has_too_few_digits)
+}
+
+/// Rounds `value` as a column of `scale` does, unless it would underflow there. It appends no zeros.
+fn round_for_column(value: WideDecimal, scale: i32) -> WideDecimal {
+    if value.scale <= scale {
+        return value;
+    }
+    let rounded = value.clone().round(scale);
+    if has_too_few_wide_digits(&rounded) { value } else { rounded }
+}
+
+/// Rounds the quotient once, as the vectorized division into a column of `scale` does, unless it would underflow there.
+fn divide_for_column(dividend: WideDecimal, divisor: WideDecimal, scale: i32) -> Result<WideDecimal> {
+    let quotient = dividend.clone().divide_with_max_scale(divisor.clone(), scale)?;
+    if has_too_few_wide_digits(&quotient) { dividend.divide(divisor) } else { Ok(quotient) }
+}
+
+/// Gives `value` the `scale` of its column, unless it has more nonzero digits.
+fn pad_operand(value: WideDecimal, scale: i32) -> WideDecimal {
+    let value = value.remove_trailing_zeros();
+    let scale = scale.max(value.scale);
+    value.round(scale)
 }
 
 fn is_underflow(value: WideDecimal, rounded: Decimal) -> bool {

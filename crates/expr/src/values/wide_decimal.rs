@@ -1,7 +1,6 @@
 //! Decimal numbers that have their own scale and more than 38 digits, as PostgreSQL's do.
 //!
-//! A column has one scale, so a quotient or a root is rounded or padded when it is stored in one. An expression that
-//! goes on computing with such a value holds it in this form instead. Each operation chooses PostgreSQL's scale.
+//! They hold the intermediate results that are out of a column's range. Each operation chooses PostgreSQL's scale.
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -100,9 +99,21 @@ impl WideDecimal {
     }
 
     pub fn divide(self, divisor: Self) -> Result<Self> {
+        self.divide_with_max_scale(divisor, MAX_ROUNDING_SCALE)
+    }
+
+    pub fn divide_with_max_scale(self, divisor: Self, max_scale: i32) -> Result<Self> {
         let groups = [self.get_leading_group(), divisor.get_leading_group()];
-        let scale = choose_quotient_scale(groups, self.scale.max(divisor.scale), MAX_ROUNDING_SCALE);
-        self.divide_at_scale(divisor, scale)
+        let scale = choose_quotient_scale(groups, self.scale.max(divisor.scale), max_scale);
+        self.divide_at_scale(divisor, scale.min(max_scale))
+    }
+
+    /// Returns the value with the scale that a quotient of its magnitude has, or with more if it has more digits.
+    pub fn infer_quotient_scale(self, max_scale: i32) -> Self {
+        let groups = [self.get_leading_group(), (0, 0)];
+        let value = self.remove_trailing_zeros();
+        let scale = choose_quotient_scale(groups, 0, max_scale).max(value.scale);
+        value.round(scale)
     }
 
     pub(super) fn divide_at_scale(self, divisor: Self, scale: i32) -> Result<Self> {

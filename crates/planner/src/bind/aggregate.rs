@@ -2,7 +2,7 @@
 
 use arrow::datatypes::DataType;
 use datafusion::logical_expr as logical;
-use plimsoll_expr::{Forms, WideForm, get_exact_digits, is_deterministic};
+use plimsoll_expr::{Forms, get_exact_digits, is_deterministic};
 use plimsoll_protocol::expr::{Function, Scalar};
 use plimsoll_protocol::plan::AggregateFunction;
 use plimsoll_protocol::{Result, bail};
@@ -10,11 +10,10 @@ use plimsoll_protocol::{Result, bail};
 use super::regression::{PAIR_AGGREGATES, compose_pair_aggregate};
 use super::{Binder, Scope};
 use crate::expression::{
-    attach_wide_form, build_bigint, build_boolean, build_cast, build_conditional, build_named_call,
-    detach_wide_form,
+    build_bigint, build_boolean, build_cast, build_conditional, build_named_call, get_call,
 };
 use crate::guard::build_truth_test;
-use crate::relation::{ColumnTypes, Expr, Relation};
+use crate::relation::{ColumnId, ColumnTypes, Expr, Relation};
 use crate::simplify::remove_widening_cast;
 
 /// Any 10^13 values of this many digits add up without overflow, in any order.
@@ -34,14 +33,14 @@ pub fn ignores_duplicates(name: &str) -> bool {
 pub fn get_distinct_argument(name: &str, arguments: &[Expr]) -> Result<Expr> {
     match arguments {
         [] => Ok(build_boolean(true)),
-        [argument] => Ok(detach_wide_form(argument.clone()).0),
+        [argument] => Ok(split_underflow_flag(argument).0),
         _ => bail!(Unsupported, "DISTINCT is not supported in {name} with several arguments"),
     }
 }
 
 impl Binder<'_> {
     /// Returns the aggregate's arguments, which are NULL where its FILTER rejects the row. Counting rows needs none.
-    /// An argument can have a wide form attached, whose `is_rounded` tells whether a term of a sum may have underflowed.
+    /// A term of a sum that can underflow is wrapped in `with_underflow_flag`.
     pub(super) fn bind_aggregate_arguments(
         &mut self,
         name: &str,
@@ -56,36 +55,38 @@ impl Binder<'_> {
             *filter = Expr::Column(self.types.compute_column(input, filter.clone()));
         }
         self.guard.extend(filter.clone().map(build_truth_test));
-        let arguments = match arguments {
-            [] => vec![build_boolean(true)],
+        let arguments: Vec<Forms<ColumnId>> = match arguments {
+            [] => vec![build_boolean(true).into()],
             #[expect(deprecated, reason = "DataFusion can still represent count(*) this way")]
-            [logical::Expr::Wildcard { .. }] => vec![build_boolean(true)],
-            _ if matches!(name, "sum" | "avg" | "min" | "max") => {
-                self.bind_definitions(arguments, scope, input)?
-            }
-            _ => self.bind_exprs(arguments, scope, input)?,
+            [logical::Expr::Wildcard { .. }] => vec![build_boolean(true).into()],
+            _ => arguments
+                .iter()
+                .map(|argument| self.bind_forms(argument, scope, &mut [input]))
+                .collect::<Result<_>>()?,
         };
         self.guard.clear();
         if name == "count"
             && filter.is_none()
-            && matches!(&arguments[..], [value] if is_non_null_literal(value))
+            && matches!(&arguments[..], [value] if is_non_null_literal(&value.fixed))
         {
             return Ok(vec![]);
         }
-        let convert = |argument: Expr| {
-            let (mut argument, mut wide) = detach_wide_form(argument);
-            if let Some(wide) = &mut wide {
+        let convert = |forms: Forms<ColumnId>| {
+            let wide = forms
+                .get_wide_expr()
+                .filter(|_| matches!(name, "sum" | "avg") && can_round_term(&forms.fixed));
+            let wide = wide.cloned().map(|mut wide| {
                 if let Some(filter) = &filter {
-                    wide.expr = build_conditional(filter.clone(), wide.expr.clone(), &self.types);
+                    wide = build_conditional(filter.clone(), wide, &self.types);
                 }
-                if matches!(name, "sum" | "avg") && wide.is_rounded && can_round_term(&argument) {
-                    wide.expr = Expr::Column(self.types.compute_column(input, wide.expr.clone()));
-                    argument =
-                        build_named_call("wide_to_term", [wide.expr.clone()], argument.get_type(&self.types));
-                } else {
-                    wide.is_rounded = false;
+                Expr::Column(self.types.compute_column(input, wide))
+            });
+            let mut argument = match &wide {
+                Some(wide) => {
+                    build_named_call("wide_to_term", [wide.clone()], forms.fixed.get_type(&self.types))
                 }
-            }
+                None => forms.fixed,
+            };
             if matches!(name, "sum" | "avg" | "count") {
                 argument = remove_widening_cast(&argument, &self.types).clone();
             }
@@ -104,7 +105,10 @@ impl Binder<'_> {
             {
                 argument = Expr::Column(self.types.compute_column(input, argument));
             }
-            attach_wide_form(Forms { fixed: argument, wide }, &self.types)
+            let Some(wide) = wide else { return argument };
+            let data_type = argument.get_type(&self.types);
+            let is_underflow = build_named_call("is_underflow", [wide, argument.clone()], DataType::Boolean);
+            build_named_call("with_underflow_flag", [argument, is_underflow], data_type)
         };
         Ok(arguments.into_iter().map(convert).collect())
     }
@@ -112,10 +116,23 @@ impl Binder<'_> {
 
 /// Whether `term` is a rounded product or is converted from a wide form, and so is not vectorized in any case.
 fn can_round_term(term: &Expr) -> bool {
-    let Expr::Call { function, arguments, data_type: DataType::Decimal128(..) } = term else { return false };
-    match function {
-        Function::Coalesce => can_round_term(&arguments[0]),
-        _ => matches!(function, Function::Multiply | Function::Named(_)),
+    matches!(
+        term,
+        Expr::Call {
+            function: Function::Multiply | Function::Named(_),
+            data_type: DataType::Decimal128(..),
+            ..
+        }
+    )
+}
+
+/// Returns the value of an aggregate's `argument` and, if it can underflow, whether it did.
+fn split_underflow_flag(argument: &Expr) -> (Expr, Option<Expr>) {
+    match get_call(argument) {
+        Some((Function::Named(name), [value, is_underflow])) if name == "with_underflow_flag" => {
+            (value.clone(), Some(is_underflow.clone()))
+        }
+        _ => (argument.clone(), None),
     }
 }
 
@@ -132,9 +149,9 @@ pub fn compose_aggregate(
     accumulate: &mut Accumulate,
 ) -> Result<Expr> {
     use AggregateFunction::{Count, ExactFloatSum, Max, Min, Sum};
-    let (value, wide) = match arguments {
+    let (value, is_underflow) = match arguments {
         [] => return Ok(accumulate(types, Count, None)),
-        [value] => detach_wide_form(value.clone()),
+        [value] => split_underflow_flag(value),
         [y, x] if PAIR_AGGREGATES.contains(&name) => {
             return compose_pair_aggregate(name, [y, x], types, accumulate);
         }
@@ -155,52 +172,21 @@ pub fn compose_aggregate(
             1 => sums.remove(0),
             _ => build_named_call("join_word_sums", sums, sum_type.clone()),
         };
-        if let Some(wide) = wide.as_ref().filter(|wide| wide.is_rounded) {
-            let is_underflow =
-                build_named_call("is_underflow", [wide.expr.clone(), value.clone()], DataType::Boolean);
+        if let Some(is_underflow) = is_underflow {
             sum = build_named_call(
                 "check_sum_underflow",
                 [sum, accumulate(types, Max, Some(is_underflow))],
                 sum_type,
             );
         }
-        // An average reads the scales of its terms only if those are not vectorized in any case.
-        let wide_sum = wide.filter(|wide| name == "sum" || wide.is_rounded).map(|wide| {
-            let scale = build_named_call("get_wide_scale", [wide.expr], DataType::Int32);
-            build_named_call(
-                "wide round",
-                [sum.clone(), accumulate(types, Max, Some(scale))],
-                DataType::BinaryView,
-            )
+        return Ok(match name {
+            "sum" => build_cast(sum, result_type, types),
+            _ => build_named_call(
+                "divide_sum",
+                [sum, accumulate(types, Count, Some(value))],
+                result_type.clone(),
+            ),
         });
-        let forms = if name == "sum" {
-            let wide = wide_sum.map(|expr| WideForm { expr, is_rounded: false });
-            Forms { fixed: build_cast(sum, result_type, types), wide }
-        } else {
-            let count = accumulate(types, Count, Some(value));
-            let expr = build_named_call(
-                "wide /",
-                [wide_sum.unwrap_or(sum.clone()), count.clone()],
-                DataType::BinaryView,
-            );
-            let fixed = build_named_call("divide_sum", [sum, count], result_type.clone());
-            Forms { fixed, wide: Some(WideForm { expr, is_rounded: true }) }
-        };
-        return Ok(attach_wide_form(forms, types));
-    }
-    if let ("min" | "max", Some(wide), DataType::Decimal128(..)) = (name, wide, value.get_type(types)) {
-        let function = if name == "min" { Min } else { Max };
-        let key = build_named_call("add_sort_prefix", [wide.expr, value.clone()], DataType::BinaryView);
-        let expr = build_named_call(
-            "remove_sort_prefix",
-            [accumulate(types, function, Some(key))],
-            DataType::BinaryView,
-        );
-        let fixed = build_cast(accumulate(types, function, Some(value)), result_type, types);
-        return Ok(attach_wide_form(
-            Forms { fixed, wide: Some(WideForm { expr, is_rounded: false }) },
-            types,
-        ));
     }
     let float = build_cast(value.clone(), &DataType::Float64, types);
     let mut apply = |function, argument: &Expr| accumulate(types, function, Some(argument.clone()));

@@ -3,18 +3,17 @@
 use std::sync::Arc;
 
 use arrow::compute::cast;
-use arrow::datatypes::DataType;
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::{self as logical, LogicalPlan};
 use datafusion::physical_plan::execute_stream;
 use futures::StreamExt;
-use plimsoll_expr::{evaluate_constant, get_scalar, is_deterministic};
+use plimsoll_expr::{evaluate_constant, get_scalar};
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Result, bail};
 
 use super::{Binder, Bound, Scope};
 use crate::convert_error;
-use crate::expression::{build_cast, build_wide_form, collect_columns};
+use crate::expression::{build_cast, collect_columns};
 use crate::relation::{Expr, Relation};
 use crate::simplify::simplify_expr;
 
@@ -30,33 +29,13 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind_values(&mut self, values: &logical::Values) -> Result<Bound> {
-        let mut columns = self.add_columns(&values.schema)?;
-        let scope = Scope { schema: Arc::new(DFSchema::empty()), columns: vec![] };
-        let mut rows = Vec::new();
-        for row in &values.values {
-            let mut relation = Relation::build_values(vec![], vec![vec![]]);
-            let forms = row.iter().map(|expr| self.bind_forms(expr, &scope, &mut [&mut relation]));
-            rows.push((forms.collect::<Result<Vec<_>>>()?, relation));
-        }
-        let find_owner = |index: usize| {
-            let entries = || rows.iter().map(|(row, _)| &row[index]);
-            let is_rounded = entries().filter_map(|entry| Some(entry.wide.as_ref()?.is_rounded)).max()?;
-            let is_decimal = matches!(self.types[columns[index]], DataType::Decimal128(..));
-            (is_decimal && entries().all(|entry| is_deterministic(&entry.fixed)))
-                .then_some((index, is_rounded))
-        };
-        let owners = Vec::from_iter((0..columns.len()).filter_map(find_owner));
-        columns.extend(owners.iter().map(|_| self.types.add_column(DataType::BinaryView)));
+        let columns = self.add_columns(&values.schema)?;
         let (mut literal_rows, mut inputs) = (Vec::new(), Vec::new());
-        for (row, mut relation) in rows {
-            let wide_exprs = Vec::from_iter(owners.iter().map(|&(index, _)| match &row[index].wide {
-                Some(wide) => wide.expr.clone(),
-                None => build_wide_form(row[index].fixed.clone()),
-            }));
-            let exprs = row.into_iter().map(|entry| entry.fixed).chain(wide_exprs);
+        for row in &values.values {
+            let (exprs, mut relation) = self.bind_row(row)?;
             let types = &self.types;
             let convert = |(expr, &column)| simplify_expr(build_cast(expr, &types[column], types), types);
-            let exprs: Vec<_> = exprs.zip(&columns).map(convert).collect();
+            let exprs: Vec<_> = exprs.into_iter().zip(&columns).map(convert).collect();
             if exprs.iter().all(|expr| matches!(expr, Expr::Literal(..))) {
                 literal_rows.push(exprs.iter().map(evaluate_constant).collect::<Result<_>>()?);
             } else {
@@ -64,13 +43,12 @@ impl Binder<'_> {
                 inputs.push(Bound::new(relation, row_columns));
             }
         }
-        let mut bound = Bound::new(Relation::build_values(columns.clone(), literal_rows), columns);
-        if !inputs.is_empty() {
-            inputs.push(bound);
-            bound = self.build_union(inputs);
+        let literals = Bound::new(Relation::build_values(columns.clone(), literal_rows), columns);
+        if inputs.is_empty() {
+            return Ok(literals);
         }
-        self.types.take_wide_columns(&mut bound.columns, &owners);
-        Ok(bound)
+        inputs.push(literals);
+        Ok(self.build_union(inputs))
     }
 
     /// Reads a relation that exists only on the coordinator, such as a system table.

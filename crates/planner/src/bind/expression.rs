@@ -1,22 +1,19 @@
 //! Scalar expressions. Each subquery becomes a join on an input relation.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::{self as logical, ExprSchemable, SortExpr};
-use plimsoll_expr::{Forms, WideForm};
+use plimsoll_expr::Forms;
 use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::{Result, bail};
 
 use super::{Binder, Scope};
 use crate::convert_error;
-use crate::expression::{
-    attach_wide_form, build_boolean, build_cast, build_predicate, build_wide_form, detach_wide_form,
-    reads_any,
-};
+use crate::expression::{build_boolean, build_cast, build_predicate, reads_any};
 use crate::guard::build_truth_test;
 use crate::relation::{ColumnId, Expr, PositionalExpr, Relation, SortKey};
 use crate::scalar::{get_engine_type, lower_expr};
@@ -44,7 +41,7 @@ impl Binder<'_> {
         scope: &Scope,
         inputs: &mut [&mut Relation],
     ) -> Result<Expr> {
-        Ok(self.bind_forms(expr, scope, inputs)?.fixed)
+        self.bind_lowered(expr, scope, inputs, |forms, bind| bind(forms.fixed))
     }
 
     /// Like [`Self::bind_expr`], with the wide form of a `numeric`.
@@ -54,6 +51,17 @@ impl Binder<'_> {
         scope: &Scope,
         inputs: &mut [&mut Relation],
     ) -> Result<Forms<ColumnId>> {
+        self.bind_lowered(expr, scope, inputs, |forms, bind| forms.try_map(bind))
+    }
+
+    /// Passes the forms of `expr` to `bind_selected`, with a function that binds one form.
+    fn bind_lowered<T>(
+        &mut self,
+        expr: &logical::Expr,
+        scope: &Scope,
+        inputs: &mut [&mut Relation],
+        bind_selected: impl FnOnce(Forms<usize>, &mut dyn FnMut(PositionalExpr) -> Result<Expr>) -> Result<T>,
+    ) -> Result<T> {
         let (mut fields, mut leaves) = (Vec::new(), Vec::new());
         let replace_leaf = |expr: logical::Expr| {
             let is_column =
@@ -73,57 +81,19 @@ impl Binder<'_> {
             ))
         };
         let rewritten = expr.clone().transform_down(replace_leaf).map_err(convert_error)?;
-        // A wide form is a further column of the lowered expression. `owners` has the leaf of each.
-        let (mut wide_columns, mut owners) = (HashMap::new(), Vec::new());
-        for (index, leaf) in leaves.iter_mut().enumerate() {
-            if let Some(is_rounded) = self.prepare_wide_leaf(leaf, scope, inputs) {
-                wide_columns
-                    .insert(index, WideForm { expr: PositionalExpr::Column(fields.len()), is_rounded });
-                fields.push(Arc::new(Field::new(fields.len().to_string(), DataType::BinaryView, true)));
-                owners.push(index);
-            }
-        }
-        let leaf_count = leaves.len();
-        let get_leaf_index =
-            |column: usize| column.checked_sub(leaf_count).map_or(column, |wide| owners[wide]);
         let schema = DFSchema::try_from(Schema::new(fields)).map_err(convert_error)?;
-        let Forms { fixed, wide } = lower_expr(&rewritten.data, &schema, &wide_columns)?;
-        let subqueries = (0..leaf_count + owners.len())
-            .filter(|&index| get_subquery(&leaves[get_leaf_index(index)].expr).is_some())
-            .collect();
-        let mut bind = |lowered| -> Result<Expr> {
+        let lowered = lower_expr(&rewritten.data, &schema)?;
+        let subqueries =
+            (0..leaves.len()).filter(|&index| get_subquery(&leaves[index].expr).is_some()).collect();
+        bind_selected(lowered, &mut |lowered| {
             let bound = self.bind_leaves(lowered, &subqueries, &mut |binder, index| {
                 // BETWEEN and NULLIF repeat an operand, whose first occurrence is evaluated whenever a later one is.
-                let leaf = &mut leaves[get_leaf_index(index)];
+                let leaf = &mut leaves[index];
                 let value = leaf.value.take().map_or_else(|| binder.bind_leaf(leaf, scope, inputs), Ok)?;
-                Ok(match detach_wide_form(leaf.value.insert(value).clone()) {
-                    (fixed, _) if index < leaf_count => fixed,
-                    (fixed, wide) => wide.map_or_else(|| build_wide_form(fixed), |wide| wide.expr),
-                })
+                Ok(leaf.value.insert(value).clone())
             })?;
             Ok(simplify_expr(bound, &self.types))
-        };
-        let fixed = bind(fixed)?;
-        let wide =
-            wide.map(|WideForm { expr, is_rounded }| bind(expr).map(|expr| WideForm { expr, is_rounded }));
-        Ok(Forms { fixed, wide: wide.transpose()? })
-    }
-
-    /// Returns `is_rounded` if `leaf` is to be read with a wide form, which is then attached to its value.
-    fn prepare_wide_leaf(&self, leaf: &mut Leaf, scope: &Scope, inputs: &[&mut Relation]) -> Option<bool> {
-        match (&leaf.expr, &leaf.data_type) {
-            (logical::Expr::Column(name), _) => {
-                let column = scope.find_column(name)?;
-                let (wide, is_rounded) =
-                    inputs.iter().find_map(|input| self.types.find_wide_column(input, column))?;
-                let wide = Some(WideForm { expr: Expr::Column(wide), is_rounded });
-                leaf.value = Some(attach_wide_form(Forms { fixed: Expr::Column(column), wide }, &self.types));
-                Some(is_rounded)
-            }
-            // It is not bound yet, so its value counts as only padded.
-            (logical::Expr::ScalarSubquery(_), DataType::Decimal128(..)) => Some(false),
-            _ => None,
-        }
+        })
     }
 
     /// Replaces each column of `expr` by the result of `bind_leaf`, in the order of evaluation. For those in
@@ -188,11 +158,7 @@ impl Binder<'_> {
                 let guard = self.guard.clone();
                 let value = self.bind_subquery_value(expr, scope, inputs)?;
                 self.guard = guard;
-                let (fixed, wide) = detach_wide_form(value);
-                return Ok(attach_wide_form(
-                    Forms { fixed: build_cast(fixed, &target, &self.types), wide },
-                    &self.types,
-                ));
+                return Ok(build_cast(value, &target, &self.types));
             }
         };
         let Some(column) = column else { bail!(Unsupported, "a reference to {expr} is not supported here") };
@@ -218,17 +184,6 @@ impl Binder<'_> {
         exprs.into_iter().map(|expr| self.bind_expr(expr, scope, &mut [input])).collect()
     }
 
-    /// Like [`Self::bind_exprs`], for expressions that define columns, which then have wide forms too.
-    pub(super) fn bind_definitions<'e>(
-        &mut self,
-        exprs: impl IntoIterator<Item = &'e logical::Expr>,
-        scope: &Scope,
-        input: &mut Relation,
-    ) -> Result<Vec<Expr>> {
-        let bind = |expr| Ok(attach_wide_form(self.bind_forms(expr, scope, &mut [input])?, &self.types));
-        exprs.into_iter().map(bind).collect()
-    }
-
     pub(super) fn bind_predicate(
         &mut self,
         expr: &logical::Expr,
@@ -247,7 +202,7 @@ impl Binder<'_> {
         scope: &Scope,
         input: &mut Relation,
     ) -> Result<Vec<ColumnId>> {
-        let exprs = self.bind_definitions(exprs, scope, input)?;
+        let exprs = self.bind_exprs(exprs, scope, input)?;
         Ok(self.types.compute_columns(input, exprs))
     }
 

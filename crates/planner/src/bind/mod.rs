@@ -16,7 +16,6 @@ mod window;
 
 use std::collections::{HashMap, HashSet};
 
-use arrow::datatypes::DataType;
 use datafusion::common::{DFSchemaRef, TableReference};
 use datafusion::datasource::source_as_provider;
 use datafusion::execution::SessionState;
@@ -27,7 +26,7 @@ use tokio::runtime::Handle;
 use self::named_subquery::PlanIdentity;
 pub use self::regression::PAIR_AGGREGATES;
 pub use self::window::{Window, limit_groups, sees_ties};
-use crate::expression::{build_cast, build_wide_form};
+use crate::expression::build_cast;
 use crate::relation::{ColumnId, ColumnMap, ColumnTypes, Expr, Operator, Query, Relation, Scan, SortKey};
 use crate::scalar::get_engine_type;
 use crate::{ParquetTable, convert_error};
@@ -123,7 +122,7 @@ impl Binder<'_> {
             LogicalPlan::Values(values) => self.bind_values(values),
             LogicalPlan::Projection(projection) => {
                 let (mut bound, scope) = self.bind_input(&projection.input)?;
-                let exprs = self.bind_definitions(&projection.expr, &scope, &mut bound.relation)?;
+                let exprs = self.bind_exprs(&projection.expr, &scope, &mut bound.relation)?;
                 self.protect_outputs(&exprs, &mut bound.relation);
                 bound.columns = self.types.compute_columns(&mut bound.relation, exprs);
                 Ok(bound)
@@ -218,27 +217,7 @@ impl Binder<'_> {
             let columns = self.convert_columns(&mut bound, &union.schema)?;
             inputs.push(Bound::new(bound.relation, columns));
         }
-        let mut owners = Vec::new();
-        for index in 0..union.schema.fields().len() {
-            let find_wide =
-                |input: &Bound| self.types.find_wide_column(&input.relation, input.columns[index]);
-            let wide_columns = Vec::from_iter(inputs.iter().map(find_wide));
-            let is_decimal = matches!(self.types[inputs[0].columns[index]], DataType::Decimal128(..));
-            if let Some(is_rounded) =
-                wide_columns.iter().flatten().map(|wide| wide.1).max().filter(|_| is_decimal)
-            {
-                owners.push((index, is_rounded));
-                for (input, wide) in inputs.iter_mut().zip(wide_columns) {
-                    let expr = wide.map_or(build_wide_form(Expr::Column(input.columns[index])), |wide| {
-                        Expr::Column(wide.0)
-                    });
-                    input.columns.push(self.types.compute_column(&mut input.relation, expr));
-                }
-            }
-        }
-        let mut bound = self.build_union(inputs);
-        self.types.take_wide_columns(&mut bound.columns, &owners);
-        Ok(bound)
+        Ok(self.build_union(inputs))
     }
 
     /// Concatenates `inputs`, whose columns have equal types.

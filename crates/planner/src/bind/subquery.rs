@@ -8,16 +8,15 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::expr::SetQuantifier;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{self as logical, Subquery};
-use plimsoll_expr::{Forms, WideForm};
 use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::plan::AggregateFunction;
 use plimsoll_protocol::{Result, bail, error};
 
 use super::{Binder, Scope};
 use crate::expression::{
-    attach_wide_form, build_bigint, build_boolean, build_cast, build_comparison, build_conditional,
-    build_named_call, build_null, build_predicate, collect_columns, decode_identity, encode_identity,
-    negate_function, split_conjuncts,
+    build_bigint, build_boolean, build_cast, build_comparison, build_conditional, build_named_call,
+    build_null, build_predicate, collect_columns, decode_identity, encode_identity, negate_function,
+    split_conjuncts,
 };
 use crate::guard::apply_guard;
 use crate::relation::{Aggregate, ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
@@ -276,27 +275,17 @@ impl Binder<'_> {
         mut subquery: Relation,
         mut value: Expr,
     ) -> Result<Expr> {
-        let wide_column = match value {
-            Expr::Column(column) => self.types.find_wide_column(&subquery, column).map(|wide| wide.0),
-            _ => None,
-        };
-        let mut wide = wide_column.map(Expr::Column);
         if !is_single_row(&subquery) {
             let data_type = value.get_type(&self.types);
             let column = self.types.compute_column(&mut subquery, encode_identity(value, &self.types));
-            let [value_call, wide_call] =
-                [column, wide_column.unwrap_or(column)].map(|column| (AggregateFunction::Min, Some(column)));
-            let calls = [(AggregateFunction::Count, None), value_call, wide_call];
-            let [row_count, only_value, only_wide] =
-                self.aggregate_all_rows(&mut subquery, calls).map(Expr::Column);
+            let calls = [(AggregateFunction::Count, None), (AggregateFunction::Min, Some(column))];
+            let [row_count, only_value] = self.aggregate_all_rows(&mut subquery, calls).map(Expr::Column);
             // The check is part of the value, so it fails only where the value is needed.
             let check = build_named_call("check_single_row", [row_count], DataType::Boolean);
-            wide = wide.map(|_| build_conditional(check.clone(), only_wide, &self.types));
             value = build_conditional(check, decode_identity(only_value, &data_type), &self.types);
         }
         self.join_single_row(outer, subquery)?;
-        let wide = wide.map(|expr| WideForm { expr, is_rounded: false });
-        Ok(attach_wide_form(Forms { fixed: value, wide }, &self.types))
+        Ok(value)
     }
 
     fn aggregate_all_rows<const N: usize>(

@@ -4,15 +4,17 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::rc::Rc;
 
-use arrow::datatypes::DataType;
 use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::{Result, bail};
 
 use super::join_graph::{JoinGraph, is_reorderable};
 use crate::cost::{CostModel, Size};
 use crate::estimate::Estimator;
-use crate::expression::{build_comparison, collect_columns, has_identical_equals, split_key};
-use crate::relation::{ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
+use crate::expression::{
+    build_comparison, collect_columns, decode_identity, encode_identity, has_identical_equals,
+    rename_columns, split_key,
+};
+use crate::relation::{ColumnId, ColumnMap, ColumnSet, ColumnTypes, Expr, JoinKind, Operator, Relation};
 
 /// Bit `i` stands for [`JoinGraph::leaves`] at `i`.
 type LeafSet = u128;
@@ -26,7 +28,7 @@ const MAX_DEDUPLICATED_FRACTION: f64 = 0.25;
 pub fn order_joins(
     relation: &mut Relation,
     required: &ColumnSet,
-    types: &[DataType],
+    types: &mut ColumnTypes,
     estimator: &mut Estimator,
     cost_model: &CostModel,
 ) -> Result<()> {
@@ -55,7 +57,7 @@ pub fn order_joins(
     for leaf in &mut graph.leaves {
         order_joins(&mut leaf.relation, &leaf_required, types, estimator, cost_model)?;
         if !leaf.kind.emits_pairs() {
-            reduce_duplicates(&mut leaf.relation, &leaf.conditions, types, estimator);
+            reduce_duplicates(&mut leaf.relation, &mut leaf.conditions, types, estimator);
         }
     }
     let search = Search::new(&graph, required, estimator, cost_model);
@@ -68,20 +70,33 @@ pub fn order_joins(
 /// Shrinks the right input of a join that asks only whether a match exists.
 fn reduce_duplicates(
     relation: &mut Relation,
-    conditions: &[Expr],
-    types: &[DataType],
-    estimator: &Estimator,
+    conditions: &mut [Expr],
+    types: &mut ColumnTypes,
+    estimator: &mut Estimator,
 ) {
-    let columns = Vec::from_iter(&collect_columns(conditions) & &relation.collect_columns());
+    let mut columns = Vec::from_iter(&collect_columns(&*conditions) & &relation.collect_columns());
     let group_count = estimator.estimate_group_count(&columns, relation.row_count);
     if columns.is_empty() {
         relation.add_operator(Operator::Limit { order: vec![], offset: 0, count: Some(1) });
         relation.row_count = 1.0;
-    } else if group_count < relation.row_count * MAX_DEDUPLICATED_FRACTION
-        && columns.iter().all(|&column| has_identical_equals(&types[column]))
-    {
+    } else if group_count < relation.row_count * MAX_DEDUPLICATED_FRACTION {
+        // `conditions` may distinguish equal values, such as 0 and -0, so those are grouped by their encoding.
+        let (mut decodings, mut renames) = (Vec::new(), ColumnMap::new());
+        for column in &mut columns {
+            if !has_identical_equals(&types[*column]) {
+                let key = types.compute_column(relation, encode_identity(Expr::Column(*column), types));
+                let decoded = types.copy_column(*column);
+                for new_column in [key, decoded] {
+                    estimator.define_column(new_column, &Expr::Column(*column), types);
+                }
+                decodings.push((decoded, decode_identity(Expr::Column(key), &types[decoded])));
+                renames.insert(std::mem::replace(column, key), decoded);
+            }
+        }
         relation.add_distinct(&columns);
         relation.row_count = group_count;
+        relation.add_map(decodings);
+        conditions.iter_mut().for_each(|condition| *condition = rename_columns(condition, &renames));
     }
 }
 

@@ -5,11 +5,10 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Values, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Values};
 use plimsoll_expr::{Binder, get_engine_type};
 use plimsoll_protocol::expr::Expr as EngineExpr;
 
-use super::function::build_call;
 use super::lower::convert_argument;
 use super::operators::build_cast;
 use super::parameters::get_placeholder;
@@ -61,11 +60,7 @@ fn find_column_type(candidates: &[Candidate], construct: &str) -> Result<DataTyp
 
 pub(super) fn convert_expr(expr: Expr, schema: &DFSchema, target: &DataType) -> Result<Expr> {
     plimsoll_budget::check_budget();
-    Ok(match target {
-        _ if &expr.get_type(schema)? == target => expr,
-        DataType::Decimal128(..) => build_call("implicit cast", vec![expr, lit(target.to_string())]),
-        _ => build_cast(expr, target),
-    })
+    Ok(if &expr.get_type(schema)? == target { expr } else { build_cast(expr, target) })
 }
 
 pub(super) fn convert_columns(plan: Arc<LogicalPlan>, types: &[DataType]) -> Result<Arc<LogicalPlan>> {

@@ -52,7 +52,7 @@ const SYNTAX_NAMES: &[&str] = &[
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct SqlFunction {
     /// A name for `Binder::bind_call`; or `now`; or `numeric`, the cast that keeps a value's scale; or
-    /// `cast`, whose second argument is the text of an Arrow type; or `implicit cast`, which keeps the wide form.
+    /// `cast`, whose second argument is the text of an Arrow type.
     pub name: String,
     pub time_zone: String,
 }
@@ -82,7 +82,7 @@ impl SqlFunction {
             (PARAMETER, _) => Ok(Expr::Literal(Scalar::Null, DataType::Null)),
             (RANGE_OFFSETS | COUNT_OFFSETS, _) => Ok(Expr::Literal(Scalar::Null, DataType::Boolean)),
             ("numeric", [_]) => binder.cast_to_numeric(arguments.remove(0)),
-            ("cast" | "implicit cast", [_, Expr::Literal(Scalar::Text(type_name), _)]) => {
+            ("cast", [_, Expr::Literal(Scalar::Text(type_name), _)]) => {
                 let target = type_name
                     .parse()
                     .map_err(|_| error!(UndefinedObject, "type {type_name} does not exist"))?;

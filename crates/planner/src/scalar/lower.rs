@@ -8,9 +8,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{BinaryExpr, Expr as LogicalExpr, Operator};
-use plimsoll_expr::{
-    Binder, Forms, WideForm, evaluate_constant, get_engine_type, get_scalar, is_deterministic,
-};
+use plimsoll_expr::{Binder, Forms, evaluate_constant, get_engine_type, get_scalar, is_deterministic};
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::{Result, bail};
 
@@ -24,19 +22,14 @@ const MAX_EXPRESSION_NODES: usize = 1 << 18;
 const COMPARISONS: &[&str] = &["=", "<>", "<", "<=", ">", ">=", "between", "in"];
 
 /// Binds `expr`, which has no subquery, aggregate or window function, to the columns of `schema`.
-/// These have distinct names and no qualifiers. `wide_columns` has the wide form of each column that has one.
-pub fn lower_expr(
-    expr: &LogicalExpr,
-    schema: &DFSchema,
-    wide_columns: &HashMap<usize, WideForm<usize>>,
-) -> Result<Forms<usize>> {
+/// These have distinct names and no qualifiers.
+pub fn lower_expr(expr: &LogicalExpr, schema: &DFSchema) -> Result<Forms<usize>> {
     let expr = expr.clone().transform_down(|expr| Ok(Transformed::yes(convert_operator(expr))));
     let input_types = schema.fields().iter().map(|field| field.data_type());
     let input_types: Vec<_> =
         input_types.map(|data_type| get_engine_type(data_type).unwrap_or(data_type.clone())).collect();
     let column_indexes = schema.fields().iter().map(|field| field.name().as_str()).zip(0..).collect();
-    Lowering { column_indexes, input_types: &input_types, wide_columns }
-        .lower(&expr.data().map_err(convert_error)?)
+    Lowering { column_indexes, input_types: &input_types }.lower(&expr.data().map_err(convert_error)?)
 }
 
 fn convert_literal<C>(value: &ScalarValue) -> Result<Expr<C>> {
@@ -65,7 +58,6 @@ pub fn convert_argument<C>(value: &ScalarValue) -> Result<Expr<C>> {
 struct Lowering<'a> {
     column_indexes: HashMap<&'a str, usize>,
     input_types: &'a [DataType],
-    wide_columns: &'a HashMap<usize, WideForm<usize>>,
 }
 
 impl Lowering<'_> {
@@ -76,10 +68,7 @@ impl Lowering<'_> {
         }
         match expr {
             LogicalExpr::Alias(alias) => self.lower(&alias.expr),
-            LogicalExpr::Column(column) => {
-                let index = self.column_indexes[column.name()];
-                Ok(Forms { fixed: Expr::Column(index), wide: self.wide_columns.get(&index).cloned() })
-            }
+            LogicalExpr::Column(column) => Ok(Expr::Column(self.column_indexes[column.name()]).into()),
             LogicalExpr::Literal(value, _) => convert_literal(value).map(Forms::from),
             LogicalExpr::Not(operand) => self.lower_logic("not", &[operand]),
             LogicalExpr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
