@@ -66,6 +66,22 @@ def test_plan_that_takes_longer_than_the_lease_to_arrive_is_no_fault(config, tmp
         assert fetch_statistics(cluster, "attempt_count, elapsed_ms > 11000") == (1, True)
 
 
+def test_worker_with_a_slow_control_link_is_left_out(config, tmp_path):
+    ids = ", ".join(str(index * 1_000_000_007) for index in range(60_000))
+    join_sql = "SELECT count(*) FROM events a JOIN events b USING (id) WHERE md5(repeat(a.status, 20)) <> ''"
+    config = replace(config, worker_count=2, memory_cap_bytes=1_000_000_000)
+    with Cluster(config, tmp_path) as cluster, Proxy(cluster.coordinators[0].control_port) as proxy:
+        proxy.reply_rate = 10_000
+        cluster.wait_for_workers([cluster.add_worker(coordinator_ports=[proxy.port])])
+        with cluster.connect("ann", options="-cstatement_timeout=45s") as connection:
+            sql = f"{join_sql} AND a.id * 1000000007 IN ({ids})"
+            assert connection.execute(sql).fetchall() == [(60_000,)]
+            assert fetch_statistics(cluster, "attempt_count > 1") == (True,)
+            assert connection.execute(join_sql).fetchall() == [(ROW_COUNT,)]
+        sql = f"SELECT weight FROM system.workers WHERE pid = {cluster.workers[-1].pid}"
+        assert cluster.fetch_value(sql) == 0
+
+
 def test_explain_waits_for_a_worker_to_resume(config, tmp_path):
     with Cluster(replace(config, worker_count=1), tmp_path) as cluster, ThreadPoolExecutor(1) as executor:
         cluster.workers[0].pause()

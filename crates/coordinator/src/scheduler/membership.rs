@@ -15,6 +15,8 @@ use super::speed::{Rates, SpeedMonitor, compute_median_rates};
 
 /// A worker is *unresponsive* once a heartbeat has been unanswered for this many ticks. Its lease still holds.
 const UNRESPONSIVE_TICK_COUNT: u64 = 4;
+/// A control link is slow once a heartbeat is this many times as old as most workers' became, or as that timeout.
+const SLOW_LINK_FACTOR: u64 = 3;
 /// How long a lost worker stays listed.
 const LOST_RETENTION: Duration = Duration::from_secs(600);
 
@@ -57,6 +59,8 @@ struct Member {
     registration: Registration,
     /// The earliest tick whose heartbeat may be unanswered.
     unanswered_tick: Option<u64>,
+    /// The tick of the last [`Membership::record_progress`].
+    progress_tick: u64,
     is_unresponsive: bool,
     speed: SpeedMonitor,
 }
@@ -69,8 +73,13 @@ struct LostWorker {
 }
 
 impl Member {
+    /// Returns the age at `tick` of the earliest heartbeat that is still unanswered.
+    fn get_heartbeat_age(&self, tick: u64) -> u64 {
+        self.unanswered_tick.map_or(0, |unanswered| tick.saturating_sub(unanswered))
+    }
+
     fn count_unanswered_ticks(&self, tick: u64) -> u64 {
-        self.unanswered_tick.map_or(0, |unanswered| tick - unanswered)
+        self.get_heartbeat_age(tick).min(tick - self.progress_tick)
     }
 
     fn is_healthy(&self) -> bool {
@@ -109,6 +118,8 @@ pub struct Membership {
     heartbeat_tick: u64,
     /// See [`Self::is_coordinator_suspected`].
     suspicion_end_tick: u64,
+    /// The last tick at which the heartbeats of most workers were overdue.
+    common_delay_tick: u64,
     rotation: usize,
 }
 
@@ -127,7 +138,7 @@ impl Membership {
         self.connections.insert(registration.peer.worker_id, connection);
         self.members.insert(
             connection,
-            Member { registration, unanswered_tick: None, is_unresponsive: false, speed },
+            Member { registration, unanswered_tick: None, progress_tick: 0, is_unresponsive: false, speed },
         );
     }
 
@@ -175,7 +186,7 @@ impl Membership {
     /// Restarts the timeout of a heartbeat that other messages delay. Returns whether the worker was unresponsive.
     pub fn record_progress(&mut self, connection: ConnectionId) -> bool {
         let member = self.members.get_mut(&connection).expect("a message comes from a member");
-        member.unanswered_tick = member.unanswered_tick.and(Some(self.tick));
+        member.progress_tick = self.tick;
         std::mem::take(&mut member.is_unresponsive)
     }
 
@@ -232,6 +243,24 @@ impl Membership {
             self.suspicion_end_tick = self.tick + UNRESPONSIVE_TICK_COUNT;
         }
         (expired, unresponsive)
+    }
+
+    /// Records a fault for each responsive worker whose control link delays its heartbeat far longer than most
+    /// workers' links do, and returns those workers. Every request for a slot would wait in the same backlog.
+    pub fn detect_slow_links(&mut self, now: Duration) -> Vec<ConnectionId> {
+        let is_overdue = |member: &&Member| member.get_heartbeat_age(self.tick) >= UNRESPONSIVE_TICK_COUNT;
+        if self.members.values().filter(is_overdue).count() * 2 > self.members.len() {
+            self.common_delay_tick = self.tick;
+        }
+        let mut slow_connections = Vec::new();
+        for (&connection, member) in self.members.iter().filter(|(_, member)| !member.is_unresponsive) {
+            let common_age = member.get_heartbeat_age(self.common_delay_tick).max(UNRESPONSIVE_TICK_COUNT);
+            if member.get_heartbeat_age(self.tick) >= SLOW_LINK_FACTOR * common_age {
+                self.faults.record_fault([member.registration.peer.worker_id; 2], FaultKind::Slowness, now);
+                slow_connections.push(connection);
+            }
+        }
+        slow_connections
     }
 
     /// Records that every worker is sent a heartbeat, and returns its tick. Unless `is_urgent`, it does so only

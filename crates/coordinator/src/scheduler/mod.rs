@@ -249,6 +249,9 @@ impl Scheduler {
                 self.avoid_worker(connection, RestartKind::Fault, "does not respond", now);
             }
         }
+        for connection in self.membership.detect_slow_links(now) {
+            self.avoid_worker(connection, RestartKind::Slowness, "has a slow control link", now);
+        }
         for (workers, error) in std::mem::take(&mut self.new_link_failures) {
             self.restart_queries(&workers, RestartKind::Fault, &error, now);
         }
