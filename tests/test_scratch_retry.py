@@ -1,6 +1,7 @@
 """An admitted query that needs much scratch spills, waits or is retried, unless it can never fit."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 
 import duckdb
 import pyarrow as pa
@@ -8,7 +9,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.session import raises_sqlstate
+from harness.process import wait_until
+from harness.session import raises_sqlstate, run_in_background
 from memory_fuzz.runner import AUDIT_ARGUMENT
 
 PAGE_ROW_COUNT = 98_000
@@ -20,7 +22,12 @@ def tables(tmp_path_factory):
     duckdb.execute(
         f"COPY (SELECT id, md5(id::text) AS label FROM range(1000000) t(id)) TO '{directory}/items.parquet'"
     )
-    for name, row_count in [("pages", PAGE_ROW_COUNT), ("huge_pages", 2 * PAGE_ROW_COUNT)]:
+    pq.write_table(pa.table({"id": range(3000)}), directory / "depots.parquet")
+    for name, row_count in [
+        ("pages", PAGE_ROW_COUNT),
+        ("large_pages", 108_000),
+        ("huge_pages", 2 * PAGE_ROW_COUNT),
+    ]:
         pq.write_table(
             pa.table({"body": [f"{index:08}" * 125 for index in range(row_count)]}),
             directory / f"{name}.parquet",
@@ -77,3 +84,47 @@ def test_a_page_that_can_never_fit_is_not_retried(tables, tmp_path):
         with raises_sqlstate("53200", "but the worker has"):
             cluster.execute(sql)
         assert cluster.fetch_value(f"SELECT attempt_count FROM system.queries WHERE sql = '{sql}'") == 1
+
+
+@contextmanager
+def start_query(cluster, user, sql, condition, options=""):
+    """Run `sql` in the background, once its row of `system.queries` satisfies `condition`."""
+    with (
+        cluster.connect(user, options=options) as connection,
+        run_in_background(connection, sql) as (query_id, _),
+    ):
+        state_sql = f"SELECT {condition} FROM system.queries WHERE query_id = '{query_id}'"
+        wait_until(lambda: cluster.fetch_value(state_sql), f"{condition} holds for {user}", 120)
+        yield
+
+
+def check_ordinary_query(cluster):
+    with cluster.connect(options="-cstatement_timeout=60s") as connection:
+        assert connection.execute("SELECT count(DISTINCT label) FROM items").fetchall() == [(1_000_000,)]
+
+
+def test_a_retry_that_waits_for_scratch_delays_no_other_query(tables, tmp_path):
+    """The page does not fit beside the minimum of the endless query."""
+    branches = " ".join(f"WHEN a.id + b.id + {index} = -1 THEN {index}" for index in range(3000))
+    endless_sql = f"SELECT sum(CASE {branches} ELSE 1 END) FROM items a, items b"
+    with (
+        Cluster(ClusterConfig(data=tables, worker_count=1), tmp_path) as cluster,
+        start_query(cluster, "batch", endless_sql, "cpu_ms > 1000", "-cpriority=low"),
+        start_query(cluster, "reader", "SELECT sum(length(body)) FROM pages", "retry_reason IS NOT NULL"),
+    ):
+        check_ordinary_query(cluster)
+
+
+def test_a_task_holds_no_pool_memory_while_it_waits_for_static_scratch(tables, tmp_path):
+    """The page needs nearly the whole pool, and static scratch that the endless joins hold."""
+    endless_sql = """SELECT count(*) FROM depots a JOIN depots b ON a.id / 10000 = b.id / 10000
+        JOIN depots c ON c.id / 10000 = a.id / 10000 AND a.id + b.id <> c.id"""
+    with Cluster(ClusterConfig(data=tables, worker_count=1), tmp_path) as cluster, ExitStack() as stack:
+        for index in range(3):
+            stack.enter_context(
+                start_query(cluster, f"batch{index}", endless_sql, "cpu_ms > 200", "-cpriority=low")
+            )
+        stack.enter_context(
+            start_query(cluster, "reader", "SELECT sum(length(body)) FROM large_pages", "attempt_count > 0")
+        )
+        check_ordinary_query(cluster)

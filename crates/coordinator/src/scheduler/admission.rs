@@ -32,8 +32,10 @@ pub(crate) fn build_no_worker_error() -> plimsoll_protocol::Error {
 }
 
 impl Query {
+    /// A query that waits for room for its scratch does not count, since that can take as long as another query.
     fn is_requesting_before(&self, priority: Priority) -> bool {
         matches!(self.phase, Phase::AwaitingWorkers | Phase::Planning { .. } | Phase::Requesting { .. })
+            && self.restart.scratch.task_bytes == 0
             && self.get_priority().is_some_and(|own| own.class == priority.class && own <= priority)
     }
 }

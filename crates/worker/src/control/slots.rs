@@ -6,7 +6,8 @@
 //! - Its expected memory fits beside the *claims* of the executions of its class that have earlier deadlines, or
 //!   there are none. This avoids spilling. Any others yield their memory to it, or it to them.
 //!
-//! A request with scratch is charged more than its minimum, so that the other minimums leave room for that scratch.
+//! A request with scratch also waits until that fits beside the other minimums. It claims nothing meanwhile, so it
+//! delays no other request.
 //!
 //! A restart goes first and needs only the former, since it must start within a fixed time.
 //!
@@ -69,9 +70,6 @@ struct Capacity {
     shared_bytes: u64,
     short_reserve_bytes: u64,
     min_charge_bytes: u64,
-    max_charge_bytes: u64,
-    /// The scratch that fits even if minimums take all the shared capacity.
-    uncharged_scratch_bytes: u64,
     max_small_bytes: u64,
 }
 
@@ -79,15 +77,12 @@ impl Capacity {
     /// Whether the request is of a short query that needs so little memory that it waits for no other.
     fn is_small(&self, request: &SlotRequest) -> bool {
         request.priority.class == QueryClass::Short
-            && request.minimum_bytes.max(request.estimated_memory_bytes).max(request.scratch_bytes)
-                <= self.max_small_bytes
+            && request.minimum_bytes.max(request.estimated_memory_bytes) <= self.max_small_bytes
     }
 
     /// Subtracts `request` if it fits, from the reserve first.
     fn try_take(&mut self, request: &SlotRequest) -> bool {
-        let scratch_bytes = (request.scratch_bytes.saturating_sub(self.uncharged_scratch_bytes))
-            .min(self.max_charge_bytes.saturating_sub(request.minimum_bytes));
-        let bytes = (request.minimum_bytes + scratch_bytes).max(self.min_charge_bytes);
+        let bytes = request.minimum_bytes.max(self.min_charge_bytes);
         let reserve_bytes = if self.is_small(request) { bytes.min(self.short_reserve_bytes) } else { 0 };
         let Some(shared_bytes) = self.shared_bytes.checked_sub(bytes - reserve_bytes) else { return false };
         self.shared_bytes = shared_bytes;
@@ -117,8 +112,6 @@ impl Slots {
             shared_bytes,
             short_reserve_bytes: pool_bytes / SHORT_RESERVE_DIVISOR,
             min_charge_bytes: shared_bytes / MAX_SHARED_SLOT_COUNT,
-            max_charge_bytes: shared_bytes,
-            uncharged_scratch_bytes: compute_scratch_capacity(pool_bytes as usize) as u64 - shared_bytes,
             max_small_bytes: pool_bytes / SHORT_RESERVE_DIVISOR / 2,
         };
         Self { pool_bytes, capacity, slots: BTreeMap::new() }
@@ -203,7 +196,14 @@ impl Slots {
                 || slot.is_restarting()
                 || self.capacity.is_small(&SlotRequest { priority: slot.priority, ..slot.request })
                 || claims.bytes + needed_bytes <= self.pool_bytes;
-            if !is_silent(slot.connection) {
+            let awaits_scratch = slot.request.scratch_bytes > 0 && !slot.is_running();
+            if let taken_bytes @ 1.. = self.capacity.shared_bytes - planned.shared_bytes
+                && awaits_scratch
+            {
+                fits &= taken_bytes + slot.request.minimum_bytes + slot.request.scratch_bytes
+                    <= compute_scratch_capacity(self.pool_bytes as usize) as u64;
+            }
+            if !is_silent(slot.connection) && !awaits_scratch {
                 for claims in
                     [Some(all_claims), slot.is_running().then_some(running_claims)].into_iter().flatten()
                 {

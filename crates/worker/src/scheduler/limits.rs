@@ -63,6 +63,8 @@ pub struct TaskLimits {
     live_task_count: usize,
     live_groups: Vec<LiveGroup>,
     reserve_tasks: Vec<ReserveTask>,
+    /// The sequence of the one task that adds static scratch to its claim, and those bytes.
+    supplement: Option<(u64, usize)>,
 }
 
 impl TaskLimits {
@@ -75,6 +77,7 @@ impl TaskLimits {
             live_task_count: 0,
             live_groups: Vec::new(),
             reserve_tasks: Vec::new(),
+            supplement: None,
         }
     }
 
@@ -100,19 +103,14 @@ impl TaskLimits {
         if !self.has_free_thread(spec) && !self.try_enter_reserve(spec, sequence) {
             return None;
         }
-        let scratch = if spec.task_group.is_cancelled() {
+        let scratch = if request.claim.is_some() || spec.task_group.is_cancelled() {
             Scratch { _claim: request.claim.take(), ..Scratch::default() }
-        } else if let Some(claim) = &request.claim {
-            let static_bytes = spec.scratch_bytes - claim.get_bytes();
-            if static_bytes > self.free_static_bytes.saturating_sub(DRAIN_SCRATCH_BYTES) {
-                return None;
-            }
-            self.free_static_bytes -= static_bytes;
-            Scratch { static_bytes, reservation: None, _claim: request.claim.take() }
         } else if let Some(scratch) = self.try_take_scratch(spec, sequence) {
             scratch
         } else {
-            if self.is_oversize(spec) || self.try_enter_reserve(spec, sequence) {
+            if (self.is_oversize(spec) || self.try_enter_reserve(spec, sequence))
+                && self.try_take_supplement(spec, sequence)
+            {
                 request.claim_signal.notify_one();
             }
             return None;
@@ -147,7 +145,26 @@ impl TaskLimits {
         }
     }
 
+    /// Takes the static scratch that the task's claim leaves out, if any. That precedes the claim, since a task that
+    /// held most of the pool while it waited would stop all others.
+    fn try_take_supplement(&mut self, spec: &TaskSpec, sequence: u64) -> bool {
+        let claim_bytes = self.compute_claim_bytes(spec);
+        let bytes = spec.scratch_bytes - claim_bytes;
+        // A claim that can never be granted fails at once.
+        if bytes == 0 || claim_bytes > spec.task_group.memory.get_max_scratch_bytes() {
+            return true;
+        }
+        if self.supplement.is_none() && bytes + DRAIN_SCRATCH_BYTES <= self.free_static_bytes {
+            self.free_static_bytes -= bytes;
+            self.supplement = Some((sequence, bytes));
+        }
+        self.supplement.is_some_and(|(holder, _)| holder == sequence)
+    }
+
+    /// Also releases the task's supplement.
     pub fn leave_reserve(&mut self, sequence: u64) {
+        let supplement = self.supplement.take_if(|(holder, _)| *holder == sequence);
+        self.free_static_bytes += supplement.map_or(0, |(_, bytes)| bytes);
         self.reserve_tasks.retain(|task| task.sequence != sequence);
     }
 
