@@ -111,10 +111,6 @@ pub struct ScratchRequest {
 }
 
 impl ScratchRequest {
-    pub fn get_bytes(&self) -> usize {
-        self.bytes
-    }
-
     /// Whether every older request has been dropped.
     pub fn is_oldest(&self) -> bool {
         self.memory.handle.pool.ledger.lock().get_scratch_index(self.id) == 0
