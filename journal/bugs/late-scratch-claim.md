@@ -6,7 +6,7 @@
 
 **Cause.** A queued task claims scratch from the pool after 200 ms. If it had started and yielded before that claim was polled, the claim found its
 entry in the queue and gave it a second start request. The limits counted the task twice, so they kept its group, and with it the account. The race was in
-73f8706 too, but only short queries could reach it. The fix of H4 opened the reserve to all urgent queries.
+73f8706 too, but only short queries and oversize tasks could reach it. The fix of H4 opened the reserve to all urgent queries.
 
 **Fix.** A claim leaves the entry of a started task as it is.
 

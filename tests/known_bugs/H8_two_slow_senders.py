@@ -76,7 +76,21 @@ def run_case(directory: Path, namespace_pid: int) -> int:
             if "--control" not in sys.argv:
                 run_command(
                     *enter_namespace,
-                    *["tc", "qdisc", "add", "dev", "eth0", "root", "tbf", "rate", "10mbit", "burst", "16kb", "latency", "100ms"],
+                    *[
+                        "tc",
+                        "qdisc",
+                        "add",
+                        "dev",
+                        "eth0",
+                        "root",
+                        "tbf",
+                        "rate",
+                        "10mbit",
+                        "burst",
+                        "16kb",
+                        "latency",
+                        "100ms",
+                    ],
                 )
             start_time = time.monotonic()
             try:
