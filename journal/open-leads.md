@@ -1,0 +1,29 @@
+# Open leads
+
+Suspicions without a test. Most come from reading the code, and were not reproduced. The README lists the bugs that have a test.
+
+## Data and answers
+
+- Two S3 exports to `a` and `a/b` can race past the check that a file hides no directory.
+- An S3 listing with an `Error` element inside `ListBucketResult` counts as empty.
+- If the store loses its newest catalog versions and the writes of `catalog_head` too, nothing records them.
+- An unknown `::regtype` is NULL.
+
+## Hangs and failures
+
+- A panic in one of the coordinator's essential background tasks does not end the process.
+- A query whose Parquet page needs most of the pool waits without a timeout while other queries leave no room. It fails with 53200 after 8 retries if
+  new queries keep taking that room.
+- "too many operators spill at once" is a final 53200, although other queries can cause it.
+- A member that has left a shared pass leaves its plan's fixed memory, its part of the slot, and its short predicates until the group ends.
+- A plan that fits only with the smallest worker's bound reserves too little fixed memory on a larger worker.
+- A worker that crashes in a loop is never excluded, since each process has a new identity.
+- The 40 s rule for repeated faults also fails queued queries.
+- 4,096 different hung paths exhaust the threads that plan tables in directories.
+- The hidden staging file of a killed export is not collected, and staged parts are outside `--spill-quota`.
+- asyncpg's array parameters fail, because its catalog query needs `WITH RECURSIVE`. Seen once.
+
+## Checks
+
+- The fault check has no S3 store and no overlapping faults.
+- Not run on the fixes: the 16-worker fault matrix with long queries, a long `memory_fuzz`, and the tests on two cores.
