@@ -261,3 +261,8 @@ def test_hung_mount_fails_only_its_own_tables(tmp_path):
                 list(executor.map(submit_query, range(600)))
             assert len(os.listdir(f"/proc/{coordinator.pid}/task")) < 300
             assert cluster.fetch_rows("SELECT value FROM healthy") == [(7,)]
+            # The abandoned accesses still hang after the mount has been detached.
+            subprocess.run(
+                [*command[:3], "umount", "--lazy", "--no-canonicalize", tmp_path / "hung"], check=True
+            )
+            assert cluster.fetch_rows("SELECT value FROM hung") == [(7,)]

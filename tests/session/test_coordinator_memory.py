@@ -162,3 +162,13 @@ def test_parquet_export_of_long_values_in_many_columns(cluster, tmp_path):
     values = pq.read_table(tmp_path / "store/exports/long.parquet", columns=["c119"])["c119"].to_pylist()
     assert [len(value) for value in values if value] == [3_200_000]
     check_budget_and_other_sessions(cluster)
+
+
+def test_export_whose_estimate_exceeds_the_pool_does_not_wait_for_its_own_statement(tmp_path):
+    columns = ", ".join(f"flag AS flag_{index}" for index in range(1500))
+    rows_sql = "SELECT n % 2 = 0 AS flag FROM generate_series(1, 600000) n OFFSET 0"
+    config = ClusterConfig(worker_count=1, coordinator_arguments=["--memory-budget=640MiB"])
+    with Cluster(config, tmp_path) as cluster:
+        cluster.execute(f"COPY (SELECT {columns} FROM ({rows_sql}) f) TO 'wide.parquet'")
+        assert read_peak_rss_bytes(cluster.coordinators[0].pid) < 640 << 20
+    assert pq.read_metadata(tmp_path / "store/exports/wide.parquet").num_rows == 600_000

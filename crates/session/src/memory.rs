@@ -64,8 +64,9 @@ impl MemoryPools {
     /// Waits for the memory that the coordinator needs to write a result as a file. It includes the expected
     /// `footer_bytes`, because writers that all had to grow would wait for each other.
     pub async fn reserve_file_writer(&self, footer_bytes: usize) -> Result<FileWriterMemory> {
-        let byte_count =
-            (UPLOAD_BYTES + ROW_GROUP_ENCODER_BYTES + footer_bytes).min(self.statements.get_max_bytes());
+        // The largest reservation needs an empty pool, but the caller's own statement has a reservation in it.
+        let max_bytes = self.statements.get_max_bytes() / 4 * 3;
+        let byte_count = (UPLOAD_BYTES + ROW_GROUP_ENCODER_BYTES + footer_bytes).min(max_bytes);
         Ok(FileWriterMemory { reservation: self.statements.reserve(byte_count).await?, byte_count })
     }
 }
