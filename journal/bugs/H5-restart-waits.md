@@ -13,7 +13,7 @@ After a storage error a restart still lets others go first, for those 15 s.
 **Test.** `simulation/recovery.rs`, and `World::check_restarts` at every step of every simulation. On the old logic,
 `one_fault_of_one_worker_fails_no_long_query_and_each_restarts_in_time` found H5 with seeds 15 and 50, and H6 with 20 and 35.
 
-**Still open**, found by the scheduler tester (a model): `tests/known_bugs/H5_retry_loses_its_slot.py`. A single query keeps its failed placement until it
+**Still open**, found by the scheduler tester (a model): `tests/known_bugs/H5_group_loses_slot_at_restart.py`. A single query keeps its failed placement until it
 requests the next. A group's is released when its last member leaves (`leave_group`), so queued queries take the room while the members are planned
 again, and the members fail after 40 s. Keeping that placement would not be enough: a retry's minimum can be larger than the failed one's, or be on other
 workers, and no running query is ever stopped for it. No fix has been tried.
