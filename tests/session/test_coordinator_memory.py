@@ -4,6 +4,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pyarrow import flight
@@ -165,10 +166,11 @@ def test_parquet_export_of_long_values_in_many_columns(cluster, tmp_path):
 
 
 def test_export_whose_estimate_exceeds_the_pool_does_not_wait_for_its_own_statement(tmp_path):
-    columns = ", ".join(f"flag AS flag_{index}" for index in range(1500))
-    rows_sql = "SELECT n % 2 = 0 AS flag FROM generate_series(1, 600000) n OFFSET 0"
-    config = ClusterConfig(worker_count=1, coordinator_arguments=["--memory-budget=640MiB"])
+    data, flags = tmp_path / "data", pa.array(["no", "yes"] * 10_500)
+    data.mkdir()
+    pq.write_table(pa.table({f"flag_{index}": flags for index in range(1500)}), data / "flags.parquet")
+    config = ClusterConfig(data=data, worker_count=1, coordinator_arguments=["--memory-budget=640MiB"])
     with Cluster(config, tmp_path) as cluster:
-        cluster.execute(f"COPY (SELECT {columns} FROM ({rows_sql}) f) TO 'wide.parquet'")
+        cluster.execute("COPY flags TO 'wide.parquet'")
         assert read_peak_rss_bytes(cluster.coordinators[0].pid) < 640 << 20
-    assert pq.read_metadata(tmp_path / "store/exports/wide.parquet").num_rows == 600_000
+    assert pq.read_metadata(tmp_path / "store/exports/wide.parquet").num_rows == 21_000
