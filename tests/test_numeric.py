@@ -184,6 +184,11 @@ def test_value_beyond_its_column_is_refused(connection, sql):
         "SELECT x::text FROM (VALUES (2.5), (1.25)) AS v (x)",
         "SELECT x::text FROM (SELECT fee FROM contracts UNION ALL SELECT rate FROM contracts) AS u (x)",
         "SELECT x::text FROM stored_values",
+        "SELECT round(id::numeric(38,18) * fee / 7, 18) FROM contracts",
+        """SELECT years, avg(x) = sum(x) / count(x) FROM (SELECT years, fee / 7 AS x FROM contracts) AS q
+            GROUP BY years""",
+        """SELECT count(*) FROM contracts JOIN (SELECT code::numeric AS number FROM contracts) AS parsed
+            ON code::numeric::text = number::text""",
     ],
 )
 def test_column_of_values_with_different_scales(connection, postgres, sql):

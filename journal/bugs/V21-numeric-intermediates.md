@@ -43,6 +43,17 @@ quotient needs over 20 decimals.
 A division with an operand of such a type is no longer vectorized. `fee::numeric(38,20) / 7` has about 16 significant digits, where 73f8706 and
 PostgreSQL have 20 decimals.
 
+## Regressions that are still open
+
+The tester of the second attempt (a model) found three queries that 73f8706 answers as PostgreSQL does:
+
+- `round(tokens * price / 7, 18)`, of `numeric(38,18)` and `numeric(12,2)`, ends in `400` instead of `429`. The exact product counts as a quotient.
+- `avg(x) = sum(x) / count(x)` is false for most groups of quotients, because only the division infers a scale.
+- `code::numeric::text` does not join the text of a column that holds `code::numeric`.
+
+The fix was kept, because the old errors were whole cents and failed joins with text keys. Inferring only for a quotient in the same expression would make an
+operand differ from its column again. Not yet tried: a column property, carried by the planner, that says whether a value is a quotient.
+
 ## What one scale for a column still prevents
 
 - **The last result.** `a / b` is 0.00033333333333333333 (scale 20) for `1 / 3000.0` and has 19 digits before the point for
