@@ -20,6 +20,7 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 - A worker that crashes in a loop is never excluded, since each process has a new identity.
 - The 40 s rule for repeated faults also fails queued queries.
 - A symbolic link that is pointed away from a hung mount stays blocked until the mounts change.
+- 256 hung footer reads delay the planning of every other table.
 - 4,096 different hung paths exhaust the threads that plan tables in directories.
 - The hidden staging file of a killed export is not collected, and staged parts are outside `--spill-quota`.
 - asyncpg's array parameters fail, because its catalog query needs `WITH RECURSIVE`. Seen once.

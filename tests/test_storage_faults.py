@@ -15,7 +15,7 @@ import pytest
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
-from harness.proxy import Proxy, add_worker_with_s3_proxy
+from harness.proxy import Proxy, add_worker_with_s3_proxy, forward_bytes, start_thread
 from harness.reference import connect_duckdb
 from harness.session import raises_sqlstate, run_in_background
 
@@ -266,3 +266,34 @@ def test_hung_mount_fails_only_its_own_tables(tmp_path):
                 [*command[:3], "umount", "--lazy", "--no-canonicalize", tmp_path / "hung"], check=True
             )
             assert cluster.fetch_rows("SELECT value FROM hung") == [(7,)]
+
+
+class PrefixProxy(Proxy):
+    """Never answers a read of an object whose key starts with `lake/hung`."""
+
+    hung_read_count = 0
+
+    def serve_connection(self, client):
+        with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
+            start_thread(forward_bytes, target, client, self.passes_from_target)
+            while data := client.recv(1 << 16):
+                if data.startswith(b"GET /plimsoll/lake/hung"):
+                    self.hung_read_count += 1
+                else:
+                    target.sendall(data)
+
+
+def test_hung_prefix_delays_no_other_table(minio, tmp_path):
+    for key in ["healthy/0", *(f"hung/{index}" for index in range(20))]:
+        pq.write_table(pa.table({"id": [7]}), f"plimsoll/lake/{key}.parquet", filesystem=minio.filesystem)
+    with PrefixProxy(minio.port) as proxy:
+        environment = {**minio.client_environment, "AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
+        config = ClusterConfig(data=minio.get_url("lake"), environment=environment)
+        with ThreadPoolExecutor() as executor, Cluster(config, tmp_path) as cluster:
+            with raises_sqlstate("58030"):
+                cluster.execute("SELECT sum(id) FROM hung")
+            read_count = proxy.hung_read_count
+            executor.submit(cluster.execute, "SELECT sum(id) FROM hung")
+            wait_until(lambda: proxy.hung_read_count >= read_count + 2, "further reads hang")
+            with cluster.connect(options="-cstatement_timeout=10s") as connection:
+                assert connection.execute("SELECT sum(id) FROM healthy").fetchall() == [(7,)]

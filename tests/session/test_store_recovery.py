@@ -308,7 +308,10 @@ def test_response_that_is_cut_short_is_retried(minio, tmp_path):
         environment = {**minio.client_environment, "AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
         config = ClusterConfig(store=minio.get_url(tmp_path.name), environment=environment, worker_count=1)
         with Cluster(config, tmp_path) as cluster:
-            for index, pattern in enumerate([b"<Code>NoSuchKey", b"<InitiateMultipartUploadResult"]):
-                proxy.pattern = pattern
-                cluster.execute(f"COPY (SELECT 1) TO '{index}.csv'")
-                assert proxy.pattern is None
+            proxy.pattern = b"<Code>NoSuchKey"
+            with raises_sqlstate("42704"):
+                cluster.execute(f"SELECT * FROM query_result('{'0' * 32}')")
+            assert proxy.pattern is None
+            proxy.pattern = b"<InitiateMultipartUploadResult"
+            cluster.execute("COPY (SELECT 1) TO 'one.csv'")
+            assert proxy.pattern is None

@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt};
 use plimsoll_protocol::scan::BlockChecksums;
 use plimsoll_protocol::{Result, error};
 use plimsoll_storage::block_checksums::decode_checksums;
-use plimsoll_storage::{FileEntry, is_local, limit_file_request, name_file, read_local_range};
+use plimsoll_storage::{Fetcher, FileEntry, is_local, limit_file_request, name_file, read_local_range};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::directory::{Directory, Partition};
@@ -43,9 +43,17 @@ impl File {
         Self { url, version: entry.version.clone(), bytes: entry.bytes, partition, origin: Origin::Source }
     }
 
+    fn get_directory_url(&self) -> &str {
+        self.url.rsplit_once('/').unwrap_or_default().0
+    }
+
+    fn get_fetcher(&self, storage: &TableStorage) -> Arc<Fetcher> {
+        storage.footers.get_or_init(Arc::default).get_fetcher(self.get_directory_url())
+    }
+
     pub(super) async fn read_checksums(&self, storage: &TableStorage) -> Result<Option<BlockChecksums>> {
         let Origin::Managed { checksum_file: Some(entry) } = &self.origin else { return Ok(None) };
-        let file = Self::new(self.url.rsplit_once('/').unwrap_or_default().0, entry, Partition::default());
+        let file = Self::new(self.get_directory_url(), entry, Partition::default());
         decode_checksums(&file.read_start(storage, entry.bytes).await?, self.bytes).map(Some)
     }
 
@@ -54,7 +62,7 @@ impl File {
             true => read_local_range(self.url.clone(), self.version.clone(), range).await,
             false => {
                 let location = storage.resolve_url(&self.url)?;
-                storage.fetcher.clone().fetch_block(location, self.version.clone(), range).await
+                self.get_fetcher(storage).fetch_block(location, self.version.clone(), range).await
             }
         }
     }
@@ -73,7 +81,7 @@ impl File {
         if let Some(footer) = cache.get_footer(&self.url, &self.version) {
             return Ok((self, footer));
         }
-        let (file, fetcher) = (self.clone(), storage.fetcher.clone());
+        let (file, fetcher) = (self.clone(), self.get_fetcher(&storage));
         let loading = run_in_parallel(async move { cache.load_footer(&storage, &file).await });
         // The load first waits for others, so a bucket's timeouts do not bound it.
         let outcome = match is_local(&self.url) {

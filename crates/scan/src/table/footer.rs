@@ -1,5 +1,6 @@
 //! Reads, checks and caches footers.
 
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
@@ -7,6 +8,7 @@ use std::time::Instant;
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::scan::BlockChecksums;
 use plimsoll_protocol::{Error, ErrorKind, Result, bail, error};
+use plimsoll_storage::Fetcher;
 use plimsoll_storage::add_checksum;
 use plimsoll_storage::block_checksums::{align_to_blocks, verify_blocks};
 use tokio::sync::Semaphore;
@@ -25,12 +27,15 @@ const TAIL_BYTES: u64 = 32 << 10;
 const MAX_FOOTER_BYTES: u64 = 64 << 20;
 const CACHE_BYTES: u64 = 256 << 20;
 const MAX_CONCURRENT_READS: usize = 256;
+const MAX_FETCHER_COUNT: usize = 4096;
 
 /// The footers of recently used file versions, shared by all queries.
 pub struct FooterCache {
     footers: quick_cache::sync::Cache<(Arc<str>, Arc<str>), Arc<Footer>, FooterWeighter>,
     /// The latest failed read of a URL, and when it ended.
     failures: quick_cache::sync::Cache<Arc<str>, (Instant, Error)>,
+    /// One for each directory, so that requests which hang below one prefix delay no others.
+    fetchers: quick_cache::sync::Cache<String, Arc<Fetcher>>,
     reads: Semaphore,
     /// One permit a byte, for the footers larger than the tail.
     large_reads: Semaphore,
@@ -81,6 +86,7 @@ impl Default for FooterCache {
                 Default::default(),
             ),
             failures: quick_cache::sync::Cache::new(MAX_CONCURRENT_READS),
+            fetchers: quick_cache::sync::Cache::new(MAX_FETCHER_COUNT),
             reads: Semaphore::new(MAX_CONCURRENT_READS),
             large_reads: Semaphore::new(MAX_FOOTER_BYTES as usize),
         }
@@ -88,6 +94,12 @@ impl Default for FooterCache {
 }
 
 impl FooterCache {
+    pub fn get_fetcher(&self, directory_url: &str) -> Arc<Fetcher> {
+        let Ok(fetcher) =
+            self.fetchers.get_or_insert_with(directory_url, || Ok::<_, Infallible>(Arc::default()));
+        fetcher
+    }
+
     pub fn get_footer(&self, url: &Arc<str>, version: &Arc<str>) -> Option<Arc<Footer>> {
         self.footers.get(&(url.clone(), version.clone()))
     }
