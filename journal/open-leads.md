@@ -8,6 +8,9 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 - An S3 listing with an `Error` element inside `ListBucketResult` counts as empty.
 - If the store loses its newest catalog versions and the writes of `catalog_head` too, nothing records them.
 - An unknown `::regtype` is NULL.
+- A dropped table ages while the store is full, when another coordinator cannot write a new claim on it.
+- A coordinator that starts over 1 s late on a forked backup may rename the new lineage's first version.
+- `fail_deliveries` may record `failed` for a delivery that completes during the final flush.
 
 ## Hangs and failures
 
@@ -24,6 +27,8 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 - 4,096 different hung paths exhaust the threads that plan tables in directories.
 - The hidden staging file of a killed export is not collected, and staged parts are outside `--spill-quota`.
 - asyncpg's array parameters fail, because its catalog query needs `WITH RECURSIVE`. Seen once.
+- Two workers with the same bad credentials look like a fault of the storage, so neither stays excluded. With one, a replaced file often gives 42501 instead of 40001.
+- False errors in `numeric`, each seen once: `random()::numeric < 0.5` on a million rows, products with a scale over 30, and `least(power(p, 0.5), 'Infinity')::int`.
 
 ## Checks
 

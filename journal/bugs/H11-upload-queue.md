@@ -11,3 +11,7 @@ after 11 s of retries, below the 15 s of a stall.
 was in the queues of `Fetcher` and of a coordinator's part reads. A wait there now ends after 25 s in which no byte has arrived.
 
 **Test.** `test_worker_that_cannot_reach_the_store_is_left_out` in `tests/test_storage_faults.py`.
+
+**Still open**, found by the storage tester (a model): `tests/known_bugs/H11_hung_upload_after_cancellation.py`. If only a worker's uploads hang, the fix
+of H25 takes its answered `HEAD` requests for progress. A cancelled upload records no failure, so the next one starts its own 42 s. 73f8706 restarted the query after 14 s.
+Probing with a small write would cover this case, but not a hang of large requests only. No fix has been tried.
