@@ -100,7 +100,10 @@ class Coordinator(Process, Endpoint):
         self.admin_password = config.admin_password
         password_path = state_directory / "admin-password"
         if config.admin_password:
-            password_path.write_text(config.admin_password)
+            # An earlier coordinator may be reading the file, so it is replaced atomically.
+            staging_path = password_path.with_suffix(".new")
+            staging_path.write_text(config.admin_password)
+            staging_path.replace(password_path)
         options = format_options(
             admin_password_file=password_path if config.admin_password else None,
             port=self.port,
