@@ -182,6 +182,9 @@ def test_lost_coordinator_costs_only_its_own_queries(config, expected_rows, tmp_
         future = executor.submit(victim.fetch_rows, ENDLESS_SQL)
         try:
             wait_until_running(victim, ENDLESS_SQL)
+            # Heartbeats from before the query would satisfy `wait_until_released` at once.
+            sql = "SELECT bool_and(reserved_bytes > 0) FROM system.workers"
+            wait_until(lambda: survivor.fetch_value(sql), "every worker has reported the reservation")
             with run_load(survivor, expected_rows):
                 assert list_queries(victim, "state", ENDLESS_SQL) == [("running",)]
                 getattr(victim, fault)()
