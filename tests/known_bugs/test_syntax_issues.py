@@ -6,15 +6,11 @@ import pytest
 
 @pytest.mark.xfail(raises=psycopg.DatabaseError, strict=True, reason="a known issue")
 @pytest.mark.parametrize(
-    ("sql", "expected_value"),
+    "sql",
     [
-        ("SELECT 'a'||/*c*/'b'", "ab"),
-        ("SELECT 'a'||--c;\n'b'", "ab"),
-        (r"SELECT E'\303\251'", "é"),
-        ("SELECT ((SELECT 1) LIMIT 1)", 1),
-        ("SELECT n FROM generate_series(1, 3) AS n ORDER BY n FETCH FIRST 1 ROW ONLY OFFSET 1", 2),
-        ("SELECT count(*) > 0 FROM generate_series(DATE '2020-01-01', 'today', INTERVAL '1 year')", True),
+        "SELECT DATE '2020-01-01' < 'today'",
+        "SELECT count(*) > 0 FROM generate_series(DATE '2020-01-01', 'today', INTERVAL '1 year')",
     ],
 )
-def test_statement_is_accepted(freight_cluster, sql, expected_value):
-    assert freight_cluster.fetch_value(sql) == expected_value
+def test_relative_date_needs_no_cast(freight_cluster, sql):
+    assert freight_cluster.fetch_value(sql) is True

@@ -32,8 +32,8 @@ pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
     Ok(())
 }
 
-/// In an expression, the parser knows a subquery only by its first keyword. So each `((query) UNION ...)` gets an
-/// unused CTE before its first operand, which [`rewrite_query`] removes.
+/// In an expression, the parser knows a subquery only by its first keyword. So each `((query) UNION ...)` or
+/// `((query) LIMIT ...)` gets an unused CTE before its first operand, which [`rewrite_query`] removes.
 pub fn mark_set_operations(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     let words = tokens.iter().enumerate().filter(|(_, token)| !matches!(token.token, Token::Whitespace(_)));
     let words: Vec<_> = words.map(|(index, token)| (index, &token.token)).collect();
@@ -45,7 +45,7 @@ pub fn mark_set_operations(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             && let Some(start @ 1..) = open_positions.pop()
             && let (index, Token::LParen) = words[start - 1]
             && let Some((_, Token::Word(next))) = words.get(position + 1)
-            && matches!(next.keyword, Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT)
+            && continues_query(next.keyword, start.checked_sub(2).map(|previous| words[previous].1))
         {
             marked_indexes.insert(index);
         }
@@ -58,6 +58,21 @@ pub fn mark_set_operations(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         std::iter::once(token).chain(added.iter().cloned().map(TokenWithSpan::wrap))
     };
     tokens.into_iter().enumerate().flat_map(expand).collect()
+}
+
+/// Whether `keyword`, after `previous ((...)`, shows that the parentheses hold a query.
+fn continues_query(keyword: Keyword, previous: Option<&Token>) -> bool {
+    use Keyword::*;
+    match (keyword, previous) {
+        (UNION | INTERSECT | EXCEPT | LIMIT | OFFSET | FETCH, _) => true,
+        // Any other word can be the name of an aggregate, as in `array_agg((a) ORDER BY b)`.
+        (ORDER, Some(Token::Word(word))) => matches!(
+            word.keyword,
+            SELECT | DISTINCT | WHERE | HAVING | ON | BY | AND | OR | NOT | WHEN | THEN | ELSE | BETWEEN
+        ),
+        (ORDER, _) => true,
+        _ => false,
+    }
 }
 
 pub fn rewrite_query(query: &mut ast::Query) -> Result<()> {

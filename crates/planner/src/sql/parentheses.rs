@@ -119,6 +119,7 @@ impl Rewriter<'_> {
             {
                 group.bound_start = Some(position + 1);
             }
+            OFFSET => self.convert_leading_fetch(position),
             BETWEEN | AND => group.bound_start = group.bound_start.and(Some(position + 1)),
             // The parser takes a string at the start of a frame's bound for the whole offset.
             PRECEDING | FOLLOWING => {
@@ -140,6 +141,21 @@ impl Rewriter<'_> {
             self.enclose(start, end);
         }
         group.element_start = Some(end + 1);
+    }
+
+    /// The parser takes FETCH only after OFFSET, so one that ends before the OFFSET at `end` becomes LIMIT.
+    fn convert_leading_fetch(&mut self, end: usize) {
+        let start = match [5, 4, 3, 2, 1].map(|distance| self.get_keyword_before(end, distance)) {
+            [FETCH, FIRST | NEXT, _, ROW | ROWS, ONLY] => end - 5,
+            [_, FETCH, FIRST | NEXT, ROW | ROWS, ONLY] => end - 4,
+            _ => return,
+        };
+        self.edits[start].replacement = Some(Some(Token::make_keyword("LIMIT")));
+        self.edits[start + 1].replacement =
+            Some((start == end - 4).then(|| Token::Number("1".into(), false)));
+        for position in [end - 2, end - 1] {
+            self.edits[position].replacement = Some(None);
+        }
     }
 
     /// The parser's FETCH takes only a literal, so `FETCH FIRST (count) ROWS ONLY` becomes `LIMIT (count)`.

@@ -3,6 +3,7 @@
 mod control;
 mod copy;
 mod definition;
+mod spelling;
 pub mod tokens;
 
 use std::sync::Arc;
@@ -40,7 +41,7 @@ fn parse_statements(sql: &str) -> Result<Vec<Statement>> {
         tokens.expect_end()?;
         Ok(Statement { sql: tokens.get_sql().into(), command })
     };
-    tokens::split_statements(sql)?.into_iter().map(parse_statement).collect()
+    tokens::split_statements(&spelling::respell_text(sql)?)?.into_iter().map(parse_statement).collect()
 }
 
 pub(crate) fn parse_tree(sql: &str) -> Result<Box<ast::Query>> {

@@ -2,9 +2,8 @@
 
 use std::ops::Range;
 
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
-use plimsoll_planner::MAX_SQL_BYTES;
+use plimsoll_planner::{MAX_SQL_BYTES, SqlDialect};
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use crate::namespace::get_relation_name;
@@ -16,14 +15,15 @@ pub struct Tokens<'a> {
     index: usize,
 }
 
-/// Returns the statements of `source` that are not empty.
-pub fn split_statements(source: &str) -> Result<Vec<Tokens<'_>>> {
+/// Returns the tokens that the planner would read, each with its bytes in `source`.
+pub fn tokenize(source: &str) -> Result<impl Iterator<Item = (Token, Range<usize>)>> {
     if source.len() > MAX_SQL_BYTES {
         bail!(LimitExceeded, "the SQL text has {} bytes; the limit is {MAX_SQL_BYTES}", source.len());
     }
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, source).tokenize_with_location();
+    let tokens = Tokenizer::new(&SqlDialect::new(source), source).tokenize_with_location();
+    let tokens = tokens.map_err(|source| error!(Syntax, "syntax error: {source}"))?;
     let (mut location, mut characters) = (Location::new(1, 1), source.chars());
-    let mut advance_to = |target: Location| {
+    let mut advance_to = move |target: Location| {
         while location < target
             && let Some(character) = characters.next()
         {
@@ -34,12 +34,19 @@ pub fn split_statements(source: &str) -> Result<Vec<Tokens<'_>>> {
         }
         source.len() - characters.as_str().len()
     };
+    Ok(tokens
+        .into_iter()
+        .map(move |token| (token.token, advance_to(token.span.start)..advance_to(token.span.end))))
+}
+
+/// Returns the statements of `source` that are not empty.
+pub fn split_statements(source: &str) -> Result<Vec<Tokens<'_>>> {
     let (mut statements, mut current) = (Vec::new(), Vec::new());
-    for token in tokens.map_err(|source| error!(Syntax, "syntax error: {source}"))? {
-        match token.token {
+    for (token, bytes) in tokenize(source)? {
+        match token {
             Token::Whitespace(_) => {}
             Token::SemiColon => statements.push(std::mem::take(&mut current)),
-            other => current.push((other, advance_to(token.span.start)..advance_to(token.span.end))),
+            other => current.push((other, bytes)),
         }
     }
     let statements = statements.into_iter().chain([current]).filter(|tokens| !tokens.is_empty());

@@ -1,0 +1,34 @@
+"""Valid spellings that the parser library misreads. The expected values are PostgreSQL's."""
+
+import pytest
+
+from harness.session import raises_sqlstate
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected_value"),
+    [
+        ("SELECT 'a'||/*c*/'b'", "ab"),
+        ("SELECT 4|/*c*/1", 5),
+        ("SELECT 'é|/*'||/* |/* ; */ */'*/'||$$|/*$$ -- |/*", "é|/**/|/*"),
+        ("SELECT ||/8.0 + 19", 3.0),
+        ("SELECT 'a'||--c;\n'b'", "ab"),
+        ("SELECT 'a'||--it's\n'b'", "ab"),
+        (r"SELECT E'\303\251'", "é"),
+        (r"SELECT E'\\\xE2\x82\254\\303\101'", r"\€\303A"),
+        (r"SELECT '\303\251' || $$\303$$ || U&'\2603' /* \377 */", "\\303\\251\\303\u2603"),
+        ("SELECT ((SELECT 1) LIMIT 1)", 1),
+        ("SELECT ((SELECT n FROM generate_series(1, 3) n) ORDER BY 1 DESC LIMIT 1) + 1", 4),
+        ("SELECT max((n + 1) ORDER BY n DESC) FROM generate_series(1, 3) n", 4),
+        ("SELECT n FROM generate_series(1, 3) AS n ORDER BY n FETCH FIRST 1 ROW ONLY OFFSET 1", 2),
+        ("SELECT n FROM generate_series(1, 3) AS n ORDER BY n FETCH NEXT ROW ONLY OFFSET 2 ROWS", 3),
+        ("SELECT n FROM generate_series(1, 3) AS n ORDER BY n FETCH NEXT (3 - 2) ROWS ONLY OFFSET 1", 2),
+    ],
+)
+def test_statement_is_accepted(freight_cluster, sql, expected_value):
+    assert freight_cluster.fetch_rows(sql) == [(expected_value,)]
+
+
+def test_escapes_must_form_characters(freight_cluster):
+    with raises_sqlstate("22021"):
+        freight_cluster.execute(r"SELECT E'\303x'")
