@@ -78,6 +78,10 @@ def test_catalog_answers_correlated_subqueries(connection):
         ("'public.numbers'::regclass::text", "numbers"),
         ("'pg_catalog.pg_class'::regclass", "pg_class"),
         ("to_regclass('numbers')", "numbers"),
+        ("'numbers'::regclass UNION SELECT 'numbers'::regclass", "numbers"),
+        ("CASE WHEN true THEN 'numbers'::regclass END", "numbers"),
+        ("coalesce(to_regclass('missing'), 'numbers'::regclass)", "numbers"),
+        ("(SELECT 'numbers'::regclass) || ''", "numbers"),
         (
             "to_regclass(relname) FROM pg_class WHERE relname = 'numbers' GROUP BY to_regclass(relname)",
             "numbers",

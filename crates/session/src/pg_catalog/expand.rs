@@ -4,15 +4,16 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
-    self, AccessExpr, BinaryOperator, CaseWhen, DataType, Expr, Ident, Select, SelectItem, SetExpr,
-    Subscript, Value, VisitMut, VisitorMut,
+    self, AccessExpr, BinaryOperator, CaseWhen, DataType, Expr, Ident, Select, SelectItem, Subscript, Value,
+    VisitMut, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use plimsoll_planner::{build_number, convert_to_flow, list_arguments};
 use plimsoll_protocol::{Error, Result, bail, error};
 
-use super::{DEFINITIONS, get_base_name, get_column_name, parse_expr};
+use super::object_ids::{convert_id_to_name, convert_output_ids};
+use super::{DEFINITIONS, get_base_name, get_column_name};
 use crate::USER_SCHEMA;
 use crate::binding::{get_parameter_number, get_string_literal};
 use crate::namespace::get_relation_name;
@@ -23,29 +24,7 @@ const MAX_EXPANDED_BYTES: usize = 256 << 10;
 
 /// Returns the names of the users' relations that the query casts to `regclass`, which must exist.
 pub fn expand_query(query: &mut ast::Query) -> Result<Vec<String>> {
-    if let SetExpr::Select(select) = &mut *query.body {
-        for item in &mut select.projection {
-            if let SelectItem::UnnamedExpr(expr) = item
-                && find_output_function(expr).is_some()
-            {
-                let alias = Ident::with_quote(
-                    '"',
-                    get_object_type_name(expr).unwrap_or_else(|| get_column_name(expr)),
-                );
-                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
-            }
-            if let SelectItem::ExprWithAlias { expr, .. } = item {
-                let id_expr = find_output_function(expr).map(|_| expr.clone());
-                convert_id_to_name(expr)?;
-                // The name depends only on the id, so the groups are the same.
-                if let ast::GroupByExpr::Expressions(keys, _) = &mut select.group_by
-                    && id_expr.is_some_and(|id_expr| keys.contains(&id_expr))
-                {
-                    keys.push(expr.clone());
-                }
-            }
-        }
-    }
+    convert_output_ids(&mut query.body)?;
     let mut expander = Expander { expanded_bytes: 0, required_relations: Vec::new() };
     query.visit(&mut expander).break_value().map_or(Ok(expander.required_relations), Err)
 }
@@ -55,7 +34,7 @@ struct Expander {
     required_relations: Vec<String>,
 }
 
-fn get_type_name(data_type: &DataType) -> Option<String> {
+pub(super) fn get_type_name(data_type: &DataType) -> Option<String> {
     match data_type {
         DataType::Regclass => Some("regclass".into()),
         DataType::Custom(name, modifiers) if modifiers.is_empty() => Some(get_base_name(name)),
@@ -64,41 +43,8 @@ fn get_type_name(data_type: &DataType) -> Option<String> {
 }
 
 /// A column holds an id, and is cast to `regclass` or `regtype` to show its name. Anything else is a name to look up.
-fn is_column(expr: &Expr) -> bool {
+pub(super) fn is_column(expr: &Expr) -> bool {
     matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
-}
-
-/// Returns the type of a cast that looks up a name.
-fn get_object_type_name(expr: &Expr) -> Option<String> {
-    match expr {
-        Expr::Nested(inner) => get_object_type_name(inner),
-        Expr::Cast { expr: operand, data_type, .. } if !is_column(operand) => get_type_name(data_type),
-        _ => None,
-    }
-}
-
-/// Returns the macro that gives the text of `expr`, if that looks up the id of a relation or type.
-fn find_output_function(expr: &Expr) -> Option<&'static str> {
-    let name = match expr {
-        Expr::Function(function) => get_base_name(&function.name).strip_prefix("to_")?.into(),
-        _ => get_object_type_name(expr)?,
-    };
-    [("regclass", "regclassout"), ("regtype", "format_type")]
-        .into_iter()
-        .find_map(|(type_name, function_name)| (type_name == name).then_some(function_name))
-}
-
-fn convert_id_to_name(expr: &mut Expr) -> Result<()> {
-    let Some(function_name) = find_output_function(expr) else { return Ok(()) };
-    let mut call = parse_expr(&format!("{function_name}($1)"))?;
-    _ = ast::visit_expressions_mut(&mut call, |argument| {
-        if get_parameter_number(argument).is_some() {
-            std::mem::swap(argument, expr);
-        }
-        ControlFlow::<()>::Continue(())
-    });
-    *expr = call;
-    Ok(())
 }
 
 /// Returns the relation that the text of a `regclass` names, unless that is an id or a built-in relation.

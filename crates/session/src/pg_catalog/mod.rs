@@ -5,6 +5,7 @@
 //! answer, and [`expand`] translates the rest.
 
 mod expand;
+mod object_ids;
 mod prune;
 
 use std::collections::{BTreeMap, HashMap};
@@ -143,6 +144,7 @@ fn get_column_name(expr: &Expr) -> String {
         Expr::CompoundIdentifier(names) => normalize_name(&names[names.len() - 1]),
         Expr::Function(function) => get_base_name(&function.name),
         Expr::Cast { expr, .. } | Expr::Nested(expr) => get_column_name(expr),
+        Expr::Case { .. } => "case".into(),
         _ => "?column?".into(),
     }
 }
