@@ -26,23 +26,8 @@ def cluster(tmp_path_factory):
 
 
 @mark_known_issue(AssertionError)
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT * FROM (SELECT 'items'::regclass) AS inner_query",
-        "SELECT 'items'::regclass UNION SELECT 'items'::regclass",
-        "SELECT CASE WHEN true THEN 'items'::regclass END",
-    ],
-)
-def test_nested_regclass_shows_its_name(cluster, sql):
-    assert cluster.fetch_value(sql) == "items"
-
-
-@mark_known_issue(psycopg.errors.StatementTooComplex)
-def test_large_history_joins_a_table(cluster):
-    for index in range(40):
-        cluster.execute(f"SELECT '{index}{'x' * 60_000}' = id::text FROM items")
-    assert cluster.fetch_rows("SELECT sql FROM system.queries JOIN items ON attempt_count = id")
+def test_regclass_of_a_derived_table_shows_its_name(cluster):
+    assert cluster.fetch_value("SELECT * FROM (SELECT 'items'::regclass) AS inner_query") == "items"
 
 
 @mark_known_issue((psycopg.errors.UndefinedObject, pytest.fail.Exception))

@@ -53,13 +53,26 @@ def test_readers_of_a_large_history_stay_within_the_budget(cluster, resources):
         assert not sessions[0].exchange_messages(
             build_message(b"Q", b"EXPLAIN /*%b*/ SELECT 1\0" % (b"x" * 64_000))
         )
-    request = build_message(b"Q", b"SELECT count(*) FROM system.queries\0")
-    with ThreadPoolExecutor(len(sessions)) as executor:
-        outcomes = set(executor.map(lambda session: tuple(session.exchange_messages(request)), sessions))
-    assert outcomes <= {(), ("53200",)}
-    assert not sessions[0].exchange_messages(request)
+    for sql in (b"count(*) FROM system.queries", b"* FROM system.queries ORDER BY submitted_at LIMIT 1"):
+        requests = [build_message(b"Q", b"SELECT %b\0" % sql)] * len(sessions)
+        with ThreadPoolExecutor(len(sessions)) as executor:
+            assert not any(
+                executor.map(lambda session, request: session.exchange_messages(request), sessions, requests)
+            )
     # The history itself, its unsaved segments and the program are outside the budget.
     assert read_peak_rss_bytes(cluster.coordinators[0].pid) < BUDGET_BYTES + (400 << 20)
+
+
+def test_large_history_is_read_on_the_workers(cluster):
+    texts = {f"SELECT '{index}{'x' * 60_000}' = value::text FROM numbers LIMIT 1" for index in range(300)}
+    with cluster.connect("historian") as connection:
+        for sql in texts:
+            connection.execute(sql)
+        filter_sql = "WHERE sql LIKE '%LIMIT 1' AND state = 'finished'"
+        # The second result is too large for the coordinator, which hands the query on.
+        for source in ("system.queries JOIN numbers ON value = attempt_count", "system.queries"):
+            rows = connection.execute(f"SELECT sql FROM {source} {filter_sql}").fetchall()
+            assert sorted(rows) == sorted((sql,) for sql in texts)
 
 
 def test_idle_cursors_resume_at_their_position(cluster, connection, resources):

@@ -172,7 +172,8 @@ impl PlanningBudget {
         self.run_task(work).await
     }
 
-    async fn reserve_ahead(&self, byte_count: usize) -> Result<()> {
+    /// Waits for `byte_count` bytes that later tasks are expected to need.
+    pub async fn reserve_ahead(&self, byte_count: usize) -> Result<()> {
         let pool = self.0.lock().reservation.pool.clone();
         let byte_count = byte_count.min(pool.get_max_bytes() * 2 / 3);
         // A statement that waited here with much memory could block the ones that it waits for.

@@ -53,9 +53,7 @@ pub struct Resolver<'a> {
 impl<'a> Resolver<'a> {
     pub fn new(session: &'a Session, purpose: Purpose) -> Result<Self> {
         let (schemas, catalogs) = (Arc::new(MemoryCatalogProvider::new()), MemoryCatalogProviderList::new());
-        for name in [USER_SCHEMA, SYSTEM_SCHEMA, RESULT_SCHEMA, "pg_catalog", INFORMATION_SCHEMA] {
-            schemas.register_schema(name, Arc::new(MemorySchemaProvider::new())).map_err(convert_error)?;
-        }
+        register_empty_schemas(&schemas);
         catalogs.register_catalog(CATALOG_NAME.into(), schemas.clone());
         let mut state = session.service.planner_state.clone();
         state.register_catalog_list(Arc::new(catalogs));
@@ -72,6 +70,8 @@ impl<'a> Resolver<'a> {
     /// Gives the statement its id. The time spent on listing then goes to its timeline.
     pub fn set_query_id(&mut self, query_id: QueryId) {
         self.purpose = Purpose::Run(Some(query_id));
+        // An attempt on the coordinator has inlined its system tables, which may be too large for a worker's plan.
+        register_empty_schemas(&self.schemas);
         let cluster = self.session.service.cluster.clone();
         let observer = ListingObserver(Box::new(move |is_listing| {
             cluster.begin_span(query_id, if is_listing { SpanKind::Listing } else { SpanKind::Planning });
@@ -206,7 +206,10 @@ impl<'a> Resolver<'a> {
             (Some(sql), ..) => self.open_view(sql, &[], depth).await?,
             (_, USER_SCHEMA, _) => self.open_relation(name, depth).await?,
             (_, SYSTEM_SCHEMA, _) => {
-                system_tables::build_table(self.session, name, self.purpose).await?.ok_or_else(build_error)?
+                let budget = get_planning_budget(&self.state);
+                system_tables::build_table(self.session, name, self.purpose, &budget)
+                    .await?
+                    .ok_or_else(build_error)?
             }
             (_, RESULT_SCHEMA, _) if let Some(sql) = self.session.build_restoring_sql(name).await? => {
                 self.open_view(&sql, &[], depth).await?
@@ -236,6 +239,13 @@ impl<'a> Resolver<'a> {
             self.bind_sql(&format!("SELECT CAST(NULL AS {sql_type})"), &[], BindingMode::View).await?;
         let plan = create_logical_plan(&self.state, query.statement).await?;
         Ok(get_result_schema(&self.state, &plan).await?.field(0).clone().with_name(name))
+    }
+}
+
+fn register_empty_schemas(schemas: &MemoryCatalogProvider) {
+    for name in [USER_SCHEMA, SYSTEM_SCHEMA, RESULT_SCHEMA, "pg_catalog", INFORMATION_SCHEMA] {
+        let schema = Arc::new(MemorySchemaProvider::new());
+        schemas.register_schema(name, schema).expect("a catalog in memory replaces any schema");
     }
 }
 

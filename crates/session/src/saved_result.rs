@@ -6,6 +6,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::catalog::{MemTable, TableProvider};
 use datafusion::common::TableReference;
@@ -129,17 +130,25 @@ impl Session {
             make_names_unique(&manifest.schema).fields().iter().map(|field| convert_field(field)),
         );
         let schema = Arc::new(Schema::new(fields));
-        let build_memory_table =
-            |batches| MemTable::try_new(schema.clone(), vec![batches]).map_err(convert_error);
-        let Some(reader) = reader else { return Ok(Arc::new(build_memory_table(Vec::new())?)) };
+        let Some(reader) = reader else { return build_memory_table(schema, Vec::new()) };
         let is_small = manifest.get_byte_count() <= MAX_MEMORY_TABLE_BYTES
             && manifest.get_row_count() * schema.fields().len() as u64 <= MAX_MEMORY_TABLE_VALUES;
         let mut rows = RowStream::read_result(service, manifest).await?;
         rows.schema = schema.clone();
         if is_small {
-            return Ok(Arc::new(build_memory_table(rows.into_batches().try_collect().await?)?));
+            return build_memory_table(schema, rows.into_batches().try_collect().await?);
         }
-        check_parquet_types(&schema)?;
+        self.write_temporary_table(rows, reader).await
+    }
+
+    /// Returns `rows` as a table that the workers can scan for as long as the query `reader` runs.
+    pub(crate) async fn write_temporary_table(
+        &self,
+        rows: RowStream,
+        reader: QueryId,
+    ) -> Result<Arc<dyn TableProvider>> {
+        let service = &self.service;
+        check_parquet_types(&rows.schema)?;
         let reservation = service.memory.reserve_file_writer(estimate_footer_bytes(&rows)).await?;
         let url = service.store.create_temporary_url(reader);
         let mut upload = FileUpload::start(&service.storage, &url).await?;
@@ -147,6 +156,11 @@ impl Session {
         upload.finish(outcome).await?;
         Ok(Arc::new(ParquetTable::new(Table::open(&service.storage, &url).await?)))
     }
+}
+
+/// The plan of a query holds the values that it reads from such a table.
+pub fn build_memory_table(schema: SchemaRef, batches: Vec<RecordBatch>) -> Result<Arc<dyn TableProvider>> {
+    Ok(Arc::new(MemTable::try_new(schema, vec![batches]).map_err(convert_error)?))
 }
 
 /// A result may repeat a column name, and a table may not, so repeats get their position as a suffix.

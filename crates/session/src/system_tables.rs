@@ -3,20 +3,28 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, Float64Array, Int32Array, Int64Array, RecordBatch, StringViewArray, StringViewBuilder,
+    ArrayRef, AsArray, Float64Array, Int32Array, Int64Array, RecordBatch, StringViewArray, StringViewBuilder,
     TimestampMicrosecondArray,
 };
 use bytes::Bytes;
-use datafusion::catalog::{MemTable, TableProvider};
+use datafusion::catalog::TableProvider;
+use plimsoll_budget::PlanningBudget;
 use plimsoll_coordinator::{QueryInfo, WorkerInfo};
 use plimsoll_pgformat::{get_postgres_type, get_type_modifier};
-use plimsoll_planner::convert_error;
 use plimsoll_protocol::Result;
 use plimsoll_store::Definition;
 
 use crate::relations::compute_owner_id;
 use crate::resolver::Purpose;
-use crate::{RelationInfo, Session};
+use crate::saved_result::build_memory_table;
+use crate::{RelationInfo, RowStream, Session};
+
+/// Leaves room in a worker's plan for several scans of the table.
+const MAX_INLINED_BYTES: usize = 128 << 10;
+/// A statement that inlines less SQL text from the history plans at once, as one that reads no system table does.
+const MAX_UNQUEUED_TEXT_BYTES: usize = 4 << 20;
+/// Planning holds the values in the query, in its copy for distribution, and in the plan.
+const PLANNING_COPY_COUNT: usize = 3;
 
 type Columns = Vec<(&'static str, ArrayRef)>;
 
@@ -24,6 +32,7 @@ pub async fn build_table(
     session: &Session,
     name: &str,
     purpose: Purpose,
+    budget: &PlanningBudget,
 ) -> Result<Option<Arc<dyn TableProvider>>> {
     let list_relations = async |with_schemas| match purpose {
         Purpose::Describe => Ok(Vec::new()),
@@ -35,7 +44,7 @@ pub async fn build_table(
     };
     let columns = match name {
         "workers" => list_worker_columns(&session.service.cluster.list_workers()),
-        "queries" => list_query_columns(&session.service.list_queries(&session.identity))?,
+        "queries" => list_query_columns(&list_queries(session, purpose, budget).await?)?,
         "users" => list_user_columns(session),
         "settings" => list_setting_columns(session),
         "relations" => list_relation_columns(&list_relations(false).await?),
@@ -44,13 +53,40 @@ pub async fn build_table(
         "builtin_columns" => list_field_columns(list_builtin_relations().await?),
         _ => return Ok(None),
     };
-    build_memory_table(columns).map(Some)
-}
-
-fn build_memory_table(columns: Columns) -> Result<Arc<dyn TableProvider>> {
     let columns = columns.into_iter().map(|(name, array)| (name, array, true));
     let batch = RecordBatch::try_from_iter_with_nullable(columns)?;
-    Ok(Arc::new(MemTable::try_new(batch.schema(), vec![vec![batch]]).map_err(convert_error)?))
+    match purpose {
+        Purpose::Run(Some(reader)) if count_value_bytes(&batch) > MAX_INLINED_BYTES => {
+            session.write_temporary_table(RowStream::from_batches(batch.schema(), vec![batch]), reader).await
+        }
+        _ => build_memory_table(batch.schema(), vec![batch]),
+    }
+    .map(Some)
+}
+
+fn count_value_bytes(batch: &RecordBatch) -> usize {
+    let count_column_bytes = |column: &ArrayRef| match column.as_string_view_opt() {
+        Some(texts) => texts.lengths().map(|length| size_of::<u64>() + length as usize).sum(),
+        None => size_of::<u64>() * column.len(),
+    };
+    batch.columns().iter().map(count_column_bytes).sum()
+}
+
+/// Readers of a large history wait for its memory while they hold none, so that they do not each get a part of it.
+async fn list_queries(
+    session: &Session,
+    purpose: Purpose,
+    budget: &PlanningBudget,
+) -> Result<Vec<QueryInfo>> {
+    if purpose == Purpose::Describe {
+        return Ok(Vec::new());
+    }
+    let list_visible = || session.service.list_queries(&session.identity);
+    let text_bytes: usize = list_visible().iter().map(|info| info.record.sql.len()).sum();
+    if purpose == Purpose::Run(None) && text_bytes > MAX_UNQUEUED_TEXT_BYTES {
+        budget.reserve_ahead(PLANNING_COPY_COUNT * text_bytes).await?;
+    }
+    Ok(list_visible())
 }
 
 fn build_text<T, Text: Into<Option<String>>>(rows: &[T], get_value: impl Fn(&T) -> Text) -> ArrayRef {
