@@ -17,6 +17,16 @@ from harness.session import raises_sqlstate
         (r"SELECT E'\303\251'", "é"),
         (r"SELECT E'\\\xE2\x82\254\\303\101'", r"\€\303A"),
         (r"SELECT '\303\251' || $$\303$$ || U&'\2603' /* \377 */", "\\303\\251\\303\u2603"),
+        (
+            "SELECT trim(LEADING '0120', '0') || trim(TRAILING '0120', '0') || trim(BOTH '0120', '0')",
+            "12001212",
+        ),
+        (
+            "SELECT trim(LEADING '0' FROM '0120') || trim(FROM ' 3 ') || trim(TRAILING FROM '040', '0')",
+            "120304",
+        ),
+        ("WITH one AS (SELECT 1), other AS (TABLE one) TABLE other UNION TABLE one", 1),
+        ("WITH one AS (SELECT 1) SELECT (TABLE one) FROM (TABLE one) AS other WHERE 1 IN (TABLE one)", 1),
         ("SELECT ((SELECT 1) LIMIT 1)", 1),
         ("SELECT ((SELECT n FROM generate_series(1, 3) n) ORDER BY 1 DESC LIMIT 1) + 1", 4),
         ("SELECT max((n + 1) ORDER BY n DESC) FROM generate_series(1, 3) n", 4),

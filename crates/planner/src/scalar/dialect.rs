@@ -62,9 +62,16 @@ impl SqlDialect {
                     operand => negate_if(true, operand),
                 });
             }
-            [TRIM, Keyword::NoKeyword, side @ (LEADING | TRAILING | BOTH), FROM] => {
-                (0..4).for_each(|_| parser.advance_token());
-                let arguments = parser.parse_comma_separated(Parser::parse_expr)?;
+            // sqlparser refuses `trim(LEADING FROM text)`, and drops the side in `trim(LEADING text, characters)`.
+            [TRIM, _, side @ (LEADING | TRAILING | BOTH | FROM), _]
+                if parser.peek_nth_token_ref(1).token == Token::LParen =>
+            {
+                (0..2 + usize::from(side != FROM)).for_each(|_| parser.advance_token());
+                let starts_with_from = parser.parse_keyword(FROM);
+                let mut arguments = parser.parse_comma_separated(Parser::parse_expr)?;
+                if !starts_with_from && arguments.len() == 1 && parser.parse_keyword(FROM) {
+                    arguments.insert(0, parser.parse_expr()?);
+                }
                 parser.expect_token(&Token::RParen)?;
                 let name = match side {
                     LEADING => "ltrim",

@@ -50,9 +50,9 @@ pub fn parse_sql(sql: &str) -> Result<Vec<Statement>> {
     // Even dropping a tree that is too deep recurses.
     let required_bytes = NESTING_STACK_BYTES + sql.len() * (PLANNING_STACK_BYTES / MAX_SQL_BYTES);
     stacker::maybe_grow(required_bytes, PLANNING_STACK_BYTES, || {
-        let mut tokens = parentheses::add_parentheses(clauses::mark_set_operations(limits::tokenize(sql)?));
+        let tokens = parentheses::add_parentheses(clauses::mark_set_operations(limits::tokenize(sql)?));
         limits::check_nesting(&tokens)?;
-        expand_table_command(&mut tokens);
+        let tokens = expand_table_commands(tokens);
         let dialect = SqlDialect::new(sql);
         let mut parser =
             Parser::new(&dialect).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
@@ -62,14 +62,23 @@ pub fn parse_sql(sql: &str) -> Result<Vec<Statement>> {
     })
 }
 
-/// Turns a leading `TABLE` into `SELECT * FROM`.
-fn expand_table_command(tokens: &mut Vec<TokenWithSpan>) {
-    if let Some(index) = tokens.iter().position(|token| !matches!(token.token, Token::Whitespace(_)))
-        && matches!(&tokens[index].token, Token::Word(word) if word.keyword == Keyword::TABLE)
-    {
-        let words = [Token::make_keyword("SELECT"), Token::Mul, Token::make_keyword("FROM")];
-        tokens.splice(index..=index, words.map(TokenWithSpan::wrap));
+/// Turns each `TABLE` that starts a query into `SELECT * FROM`. `tokens` have no whitespace.
+fn expand_table_commands(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    use Keyword::{ALL, DISTINCT, EXCEPT, INTERSECT, TABLE, UNION};
+    let mut expanded: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
+    for token in tokens {
+        let can_start_query = match expanded.last().map(|previous| &previous.token) {
+            Some(Token::Word(word)) => matches!(word.keyword, UNION | INTERSECT | EXCEPT | ALL | DISTINCT),
+            previous => matches!(previous, None | Some(Token::LParen | Token::RParen)),
+        };
+        if can_start_query && matches!(&token.token, Token::Word(word) if word.keyword == TABLE) {
+            let words = [Token::make_keyword("SELECT"), Token::Mul, Token::make_keyword("FROM")];
+            expanded.extend(words.map(TokenWithSpan::wrap));
+        } else {
+            expanded.push(token);
+        }
     }
+    expanded
 }
 
 /// Resolves the names in `statement`, which is a query.
