@@ -14,8 +14,8 @@ use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_storage::access::AccessTracker;
 
 use crate::buffers::{BLOCK_BYTES, DiskBuffer, DiskBuffers};
-use crate::find_memory_file_system;
 use crate::run_queue::measure_run_queue_delay;
+use crate::{DiskShare, find_memory_file_system};
 
 /// A query's quota is divided into this many files, so that space returns while it runs.
 const FILES_PER_QUOTA: u64 = 128;
@@ -51,6 +51,7 @@ pub struct SpillConfig {
 
 pub struct SpillDirectory {
     config: SpillConfig,
+    disk_share: Option<DiskShare>,
     used_bytes: AtomicU64,
     extent_count: AtomicU64,
     accesses: AccessTracker,
@@ -66,9 +67,15 @@ impl SpillDirectory {
     /// Creates the directory if necessary, and checks that it is on a disk and supports unlinked files with direct I/O.
     /// With a query quota of 0, the disk is never accessed.
     pub fn open(config: SpillConfig) -> Result<Arc<Self>> {
+        Self::open_with_share(config, None)
+    }
+
+    /// Like [`Self::open`], with `disk_share` as a further limit.
+    pub fn open_with_share(config: SpillConfig, disk_share: Option<DiskShare>) -> Result<Arc<Self>> {
         let (closer, unused_files) = mpsc::channel();
         let directory = Self {
             config,
+            disk_share,
             used_bytes: AtomicU64::new(0),
             extent_count: AtomicU64::new(0),
             accesses: AccessTracker::default(),
@@ -91,6 +98,7 @@ impl SpillDirectory {
         directory.access_disk(|| {
             DirBuilder::new().recursive(true).mode(0o700).create(&directory.config.path)?;
             directory.create_file()?;
+            directory.measure_disk(0)?;
             std::thread::Builder::new()
                 .name("spill-closer".into())
                 .spawn(|| unused_files.into_iter().for_each(drop))
@@ -131,6 +139,32 @@ impl SpillDirectory {
             extent_count: AtomicU64::new(0),
         };
         SpillSpace { query: Arc::new(query), open_file: Arc::default(), written_bytes: Arc::default() }
+    }
+
+    fn measure_disk(&self, spilled_bytes: u64) -> io::Result<()> {
+        self.disk_share.iter().try_for_each(|share| share.measure_disk(&self.config.path, spilled_bytes))
+    }
+
+    /// Returns the limits on one query and on the worker.
+    fn get_quotas(&self) -> (u64, u64) {
+        let SpillConfig { query_quota_bytes, worker_quota_bytes, .. } = self.config;
+        self.disk_share.as_ref().map_or((query_quota_bytes, worker_quota_bytes), |share| {
+            (
+                query_quota_bytes.min(share.get_query_quota_bytes()),
+                worker_quota_bytes.min(share.get_worker_quota_bytes()),
+            )
+        })
+    }
+
+    fn check_quotas(&self, query_bytes: u64, worker_bytes: u64) -> Result<()> {
+        let (query_quota_bytes, worker_quota_bytes) = self.get_quotas();
+        if query_bytes > query_quota_bytes {
+            bail!(QuotaExceeded, "query exceeds its spill quota of {query_quota_bytes} bytes per worker");
+        }
+        if worker_bytes > worker_quota_bytes {
+            bail!(DiskFull, "queries together exceed the worker's spill quota of {worker_quota_bytes} bytes");
+        }
+        Ok(())
     }
 
     fn create_file(&self) -> io::Result<File> {
@@ -208,7 +242,7 @@ impl SpillSpace {
             bail!(QuotaExceeded, "query needs to spill, and its spill quota is 0");
         }
         let mut open_file = self.open_file.lock();
-        let file_bytes = config.query_quota_bytes / FILES_PER_QUOTA;
+        let file_bytes = directory.get_quotas().0 / FILES_PER_QUOTA;
         // A file whose write has failed is reported once and then left, so that a cache can outlive the failure.
         let last_file = std::mem::take(&mut *open_file).upgrade();
         last_file.as_deref().map(SpillFile::check_writes).transpose()?;
@@ -231,19 +265,9 @@ impl SpillSpace {
         let range = FileRange::new(file.clone(), file.length.fetch_add(length, Relaxed));
         let worker_bytes = directory.used_bytes.fetch_add(length, Relaxed) + length;
         let query_bytes = query.used_bytes.fetch_add(length, Relaxed) + length;
-        if query_bytes > config.query_quota_bytes {
-            bail!(
-                QuotaExceeded,
-                "query exceeds its spill quota of {} bytes per worker",
-                config.query_quota_bytes
-            );
-        }
-        if worker_bytes > config.worker_quota_bytes {
-            bail!(
-                DiskFull,
-                "queries together exceed the worker's spill quota of {} bytes",
-                config.worker_quota_bytes
-            );
+        if directory.check_quotas(query_bytes, worker_bytes).is_err() {
+            directory.access_disk(|| directory.measure_disk(worker_bytes - length))?;
+            directory.check_quotas(query_bytes, worker_bytes)?;
         }
         if directory.extent_count.load(Relaxed) > config.max_extent_count
             && query.extent_count.load(Relaxed) > config.max_extent_count / INDEX_GUARANTEE_DIVISOR

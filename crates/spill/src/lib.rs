@@ -5,6 +5,7 @@
 
 mod buffers;
 mod directory;
+mod disk_share;
 mod extent;
 mod extent_queue;
 mod file_system;
@@ -14,6 +15,7 @@ mod run_queue;
 
 pub use buffers::DiskBuffers;
 pub use directory::{DiskCounters, SpillConfig, SpillDirectory, SpillSpace};
+pub use disk_share::{DiskShare, QUERY_QUOTA_DIVISOR};
 pub use extent::Extent;
 pub use extent_queue::ExtentQueue;
 pub use file_system::find_memory_file_system;

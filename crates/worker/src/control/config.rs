@@ -8,12 +8,10 @@ use std::sync::Arc;
 use bytesize::ByteSize;
 use plimsoll_link::LinkConfig;
 use plimsoll_memory::CapBudget;
-use plimsoll_protocol::{Result, error};
-use plimsoll_spill::{DiskBuffers, Extent, SpillConfig};
+use plimsoll_protocol::Result;
+use plimsoll_spill::{DiskBuffers, DiskShare, Extent, QUERY_QUOTA_DIVISOR, SpillConfig, SpillDirectory};
 
-/// By default one query may spill this fraction of the worker's quota...
-const QUERY_QUOTA_DIVISOR: u64 = 4;
-/// ...and at most this multiple of the memory cap, in case several workers share the disk.
+/// By default one query may spill at most this multiple of the memory cap, in case several workers share the disk.
 const QUERY_QUOTA_CAP_FACTOR: u64 = 64;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -94,18 +92,16 @@ impl WorkerConfig {
         self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get)
     }
 
-    pub(super) fn build_spill_config(
+    pub(super) fn open_spill_directory(
         &self,
         budget: &CapBudget,
         buffers: Arc<DiskBuffers>,
-    ) -> Result<SpillConfig> {
-        let worker_quota_bytes = match self.spill_quota {
-            Some(quota) => quota.as_u64(),
-            None => self.measure_free_disk_bytes()?.saturating_sub(self.input_cache_size.as_u64()) / 10 * 9,
-        };
+    ) -> Result<Arc<SpillDirectory>> {
+        let worker_quota_bytes = self.spill_quota.map_or(u64::MAX, |quota| quota.as_u64());
+        let disk_share = DiskShare::new(self.input_cache_size.as_u64(), self.query_spill_quota.is_none());
         let default_query_quota_bytes =
             (worker_quota_bytes / QUERY_QUOTA_DIVISOR).min(self.memory_cap.as_u64() * QUERY_QUOTA_CAP_FACTOR);
-        Ok(SpillConfig {
+        let config = SpillConfig {
             path: self.spill_dir.clone(),
             worker_quota_bytes,
             query_quota_bytes: self
@@ -114,7 +110,8 @@ impl WorkerConfig {
             max_extent_count: (budget.extent_index_bytes / Extent::INDEX_BYTES) as u64,
             buffers,
             before_io: crate::release_cpu,
-        })
+        };
+        SpillDirectory::open_with_share(config, self.spill_quota.is_none().then_some(disk_share))
     }
 
     /// The cache is the directory's only query, and limits the number of its extents itself.
@@ -127,14 +124,5 @@ impl WorkerConfig {
             buffers,
             before_io: crate::release_cpu,
         }
-    }
-
-    /// Measures the nearest directory that exists, because the spill directory may not have been created yet.
-    fn measure_free_disk_bytes(&self) -> Result<u64> {
-        let path = std::path::absolute(&self.spill_dir).unwrap_or_default();
-        let statistics = path.ancestors().find_map(|directory| rustix::fs::statvfs(directory).ok());
-        statistics
-            .map(|statistics| statistics.f_bavail * statistics.f_frsize)
-            .ok_or_else(|| error!(InvalidArgument, "invalid --spill-dir \"{}\"", self.spill_dir.display()))
     }
 }

@@ -85,7 +85,7 @@ impl Worker {
             pool: MemoryPool::new(budget.pool_bytes),
             draining: CancellationToken::new(),
             drained: CancellationToken::new(),
-            spill_directory: SpillDirectory::open(config.build_spill_config(&budget, buffers.clone())?)?,
+            spill_directory: config.open_spill_directory(&budget, buffers.clone())?,
             cache_directory: SpillDirectory::open(config.build_cache_config(buffers))?,
             transport,
             executor: OnceCell::new(),

@@ -1,0 +1,50 @@
+"""Changes to the mounts that one process of a cluster sees."""
+
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.process import Process, run_command
+
+# A FUSE mount with no server never answers, like a hard NFS mount whose server is down.
+HANGING_SCRIPT = """
+import ctypes, os, sys
+options = f"fd={os.open('/dev/fuse', os.O_RDWR)},rootmode=40000,user_id=0,group_id=0"
+assert ctypes.CDLL(None).mount(b"hung", sys.argv[1].encode(), b"fuse", 0, options.encode()) == 0
+print(flush=True)
+sys.stdin.read()
+"""
+
+
+def require_mount_namespace(*devices: str) -> None:
+    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode:
+        pytest.skip("needs a mount namespace")
+    for device in devices:
+        if not Path(device).exists():
+            pytest.skip(f"needs {device}")
+
+
+def restart_in_namespace(cluster: Cluster, process: Process, script: str = "") -> None:
+    """Restart `process` in a private mount namespace, after the shell `script`."""
+    process.kill()
+    process.command[:0] = ["unshare", "--mount", "sh", "-ec", f'{script}\nexec "$@"', "sh"]
+    process.start()
+    cluster.wait_until_whole()
+
+
+def run_in_namespace(process: Process, *arguments: object) -> None:
+    run_command("nsenter", f"--target={process.pid}", "--mount", *arguments)
+
+
+@contextmanager
+def hang_directory(process: Process, directory: Path) -> Iterator[None]:
+    """Cover `directory` with a mount that never answers. `process` must have a private namespace."""
+    command = ["nsenter", f"--target={process.pid}", "--mount", sys.executable, "-c", HANGING_SCRIPT]
+    with subprocess.Popen([*command, directory], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as server:
+        assert server.stdout and server.stdout.readline()
+        yield
