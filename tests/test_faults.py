@@ -1,4 +1,4 @@
-"""The short form of `scripts/check-faults`: each kind of fault once, under 31 spilling queries."""
+"""The short form of `scripts/check-faults`, and the rules by which it judges a record."""
 
 import json
 import os
@@ -9,25 +9,52 @@ from types import SimpleNamespace
 
 import pytest
 
-from faults import checker
-from faults.clients import Request
+from faults import release, rules
+from faults.checker import list_fault_names
+from faults.clients import FAILING_SQL, Request
 from faults.injection import list_open_files
+from faults.rules import Fault
+from faults.testbed import NAMESPACE_COMMAND
 from harness.process import REPOSITORY_ROOT
 from harness.programs import require_program
 
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="the fault check mounts file systems")
+SMALL_LOAD_OPTIONS = ["--scale=0.0001", "--refusal-probability=0.02"]
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="the fault check mounts file systems, which needs root")
-def test_promises_hold_under_each_kind_of_fault(tmp_path):
+
+def run_fault_check(directory, *options):
     require_program("nft")
-    namespaces = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
-    options = ["--faults=16", "--scale=0.0001", "--refusal-probability=0.02", f"--work-dir={tmp_path}"]
-    command = [*namespaces, sys.executable, "-m", "faults", *options]
+    require_program("minio")
+    command = [*NAMESPACE_COMMAND, sys.executable, "-m", "faults", f"--work-dir={directory}", *options]
     result = subprocess.run(command, cwd=REPOSITORY_ROOT, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
-    summary = json.loads(result.stdout.splitlines()[-1])
-    assert summary["fault_count"] == 16
-    assert min(summary["answer_count"], summary["retried_count"], summary["spilled_count"]) > 0
-    assert summary["shared_answer_count"] > 0
+    return json.loads(result.stdout.splitlines()[-1])
+
+
+@needs_root
+def test_promises_hold_under_each_kind_of_fault(tmp_path):
+    summary = run_fault_check(tmp_path, *SMALL_LOAD_OPTIONS)
+    assert summary["fault_count"] == len(list_fault_names("directory"))
+    for name in (
+        "answer_count",
+        "retried_count",
+        "spilled_count",
+        "overlapping_count",
+        "reshared_answer_count",
+    ):
+        assert summary[name] > 0, name
+
+
+@needs_root
+def test_promises_hold_with_an_s3_store(tmp_path):
+    names = [name for name in list_fault_names("s3") if name not in list_fault_names("directory")]
+    # Result parts are staged on the spill disk.
+    names += ["hang store", "fill spill disk", "corrupt spill files"]
+    summary = run_fault_check(
+        tmp_path, "--store=s3", *SMALL_LOAD_OPTIONS, *(f"--only={name}" for name in names)
+    )
+    assert summary["fault_count"] == len(names)
+    assert min(summary["answer_count"], summary["retried_count"]) > 0
 
 
 @pytest.mark.parametrize(
@@ -37,7 +64,7 @@ def test_promises_hold_under_each_kind_of_fault(tmp_path):
 def test_a_reshared_answer_needs_two_shared_attempts(shared_attempts, digest, expected_count):
     request = Request("SELECT 1", "coordinator-0", 0, digest=digest, shared_attempts=shared_attempts)
     request.attempt_times = [0, 1]
-    assert checker.count_reshared_answers([request]) == expected_count
+    assert rules.count_reshared_answers([request]) == expected_count
 
 
 @pytest.mark.parametrize("listing_seconds", [0, 1])
@@ -49,47 +76,80 @@ def test_only_a_file_older_than_every_query_is_stale(
         time.sleep(listing_seconds)
         return list_open_files(*arguments)
 
-    monkeypatch.setattr(checker, "list_open_files", list_with_delay)
+    monkeypatch.setattr(release, "list_open_files", list_with_delay)
     with (tmp_path / "spill").open("wb", buffering=0) as file:
         os.unlink(file.name)
         file.write(b"rows")
         query_start_time, write_time = time.monotonic() - 10, time.time() - 10 + write_offset_seconds
         os.utime(file.fileno(), (write_time, write_time))
-        ages = checker.list_stale_file_ages(SimpleNamespace(pid=os.getpid()), tmp_path, query_start_time)
-    assert len(ages) == expected_count
+        stale = release.list_stale_write_times(SimpleNamespace(pid=os.getpid()), tmp_path, query_start_time)
+    assert len(stale) == expected_count
 
 
 @pytest.mark.parametrize(
-    ("fault_name", "attempt_count", "is_allowed"),
+    ("fault_name", "fault_count", "attempt_count", "is_allowed"),
     [
-        ("kill worker", 4, True),
-        ("kill worker", 0, False),
-        ("pause worker", 4, False),
-        ("slow worker", 4, False),
+        ("kill worker", 4, 4, True),
+        ("kill worker", 3, 4, False),
+        ("kill worker", 4, 0, False),
+        ("pause worker", 4, 4, False),
+        ("slow worker", 4, 4, False),
     ],
 )
-def test_only_crashes_and_disk_errors_may_exhaust_attempts(fault_name, attempt_count, is_allowed):
-    faults = [checker.Fault(fault_name, "worker-0", start, start + 1, None, []) for start in range(4)]
+def test_only_crashes_and_disk_errors_may_exhaust_attempts(
+    fault_name, fault_count, attempt_count, is_allowed
+):
+    faults = [Fault(fault_name, "worker-0", start, start + 1) for start in range(fault_count)]
     request = Request("SELECT 1", "coordinator-0", 0, end_time=5, error="the query has failed 4 times")
     request.attempt_times = list(range(attempt_count))
-    state = SimpleNamespace(faults=faults, injector=SimpleNamespace(corrupted_query_ids=set()))
-    assert checker.Checker.is_error_allowed(state, request) == is_allowed
+    assert rules.is_error_allowed(request, faults, set()) == is_allowed
 
 
 @pytest.mark.parametrize(
-    ("fault_name", "target", "query_id", "sqlstate", "is_expected"),
+    ("fault_name", "target", "fault_seconds", "query_id", "sqlstate", "is_allowed"),
     [
-        ("corrupt results", None, "damaged", "XX001", True),
-        ("corrupt results", None, "intact", "XX001", False),
-        ("hang store", None, "intact", "58030", True),
-        ("hang store", None, "intact", "XX000", False),
-        ("kill coordinator", "coordinator-0", "intact", None, True),
-        ("kill coordinator", "coordinator-1", "intact", None, False),
-        ("pause coordinator", "coordinator-0", "intact", "40001", True),
-        ("pause coordinator", "coordinator-0", "intact", "08006", False),
+        ("corrupt results", None, 1, "damaged", "XX001", True),
+        ("corrupt results", None, 1, "intact", "XX001", False),
+        ("hang store", None, 20, "intact", "58030", True),
+        ("hang store", None, 2, "intact", "58030", False),
+        ("hang store", None, 20, "intact", "XX000", False),
+        ("hang store", None, 20, "intact", "57014", False),
+        ("cut worker from S3", "worker-0", 20, "intact", "58030", False),
+        ("kill coordinator", "coordinator-0", 1, "intact", None, True),
+        ("kill coordinator", "coordinator-1", 1, "intact", None, False),
+        ("pause coordinator", "coordinator-0", 20, "intact", "40001", True),
+        ("pause coordinator", "coordinator-0", 2, "intact", "40001", False),
+        ("pause coordinator", "coordinator-0", 20, "intact", "08006", False),
     ],
 )
-def test_each_fault_permits_only_its_own_errors(fault_name, target, query_id, sqlstate, is_expected):
-    request = Request("SELECT 1", "coordinator-0", 0, query_id, sqlstate=sqlstate)
-    fault = checker.Fault(fault_name, target, 0, 1, None, [])
-    assert checker.is_error_expected(request, fault, {"damaged"}) == is_expected
+def test_each_fault_permits_only_its_own_errors(
+    fault_name, target, fault_seconds, query_id, sqlstate, is_allowed
+):
+    request = Request("SELECT 1", "coordinator-0", 0, query_id, end_time=1, sqlstate=sqlstate)
+    faults = [Fault(fault_name, target, 0, fault_seconds)]
+    assert rules.is_error_allowed(request, faults, {"damaged"}) == is_allowed
+
+
+@pytest.mark.parametrize("fault_name", list_fault_names("directory") + list_fault_names("s3"))
+def test_no_fault_permits_an_internal_error_in_a_pass(fault_name):
+    faults = [Fault(fault_name, "worker-0", 0, 20)]
+    assert rules.is_pass_error_allowed("division by zero", 1, faults)
+    assert not rules.is_pass_error_allowed("a task panicked: index out of bounds", 1, faults)
+
+
+@pytest.mark.parametrize(("sql", "is_allowed"), [(FAILING_SQL, True), ("SELECT 1", False)])
+def test_a_crash_lets_only_a_failing_member_run_alone(sql, is_allowed):
+    request = Request(sql, "coordinator-0", 0, end_time=5, is_separated=True)
+    assert rules.is_separation_allowed(request, [Fault("kill worker", "worker-0", 1, 2)]) == is_allowed
+
+
+@pytest.mark.parametrize(
+    ("attempt_times", "other_start_time", "expected_seconds"),
+    [([91], 0, 50), ([91], 2, 90), ([2, 92], 0, 90)],
+)
+def test_only_the_first_wait_counts_from_an_earlier_querys_end(
+    attempt_times, other_start_time, expected_seconds
+):
+    request = Request("SELECT 1", "coordinator-0", 1, end_time=100, attempt_times=attempt_times)
+    other_request = Request("SELECT 2", "coordinator-0", other_start_time, end_time=51)
+    assert rules.compute_stall_seconds(request, [other_request, request], []) == expected_seconds

@@ -2,55 +2,84 @@
 
 import argparse
 import json
+import random
 import signal
 import sys
 import tempfile
 from collections import Counter
 from contextlib import ExitStack
+from itertools import pairwise
 from pathlib import Path
 
-from faults.checker import Checker, count_reshared_answers
-from faults.testbed import Testbed
+from faults import matrix, release
+from faults.checker import Checker, Ending, list_fault_names
+from faults.rules import PASS_FAULT, count_reshared_answers
+from faults.testbed import STORE_KINDS, Testbed
+from faults.worker_faults import LINK_LIMIT_FAULTS
 from harness.cluster import ClusterConfig
 from harness.process import run_plimsoll
 
-# Fewer faults can all miss the passes, which last milliseconds at a small scale.
-MIN_INTERRUPTING_FAULT_COUNT = 40
-FAULTS_PER_RELEASE_CHECK = 16
+ENDINGS: tuple[Ending, ...] = ("brief", "lasting", "cancelling")
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="scripts/check-faults", description=sys.modules["faults"].__doc__)
     add = parser.add_argument
-    add("--faults", type=int, default=208, help="every kind occurs once in each 16 (default: 208)")
-    add(
-        "--lasting",
-        type=float,
-        default=0.5,
-        help="the share of faults that last until recovery (default: 0.5)",
-    )
+    add("--store", choices=STORE_KINDS, help="(default: directory, or both with --matrix)")
     add("--only", action="append", metavar="NAME", help="inject only this kind of fault; may be repeated")
-    add("--scale", type=float, default=0.002, help="of the freight data (default: 0.002)")
-    add("--refusal-probability", default="0", help="of memory growth, to spill at a small scale (default: 0)")
     add("--seed", type=int, default=1)
     add(
         "--work-dir", type=Path, help="an empty directory for logs and record.json (default: a temporary one)"
     )
-    return parser.parse_args()
+
+    add = parser.add_argument_group("faults under load").add_argument
+    add(
+        "--faults", type=int, help="how many; every kind occurs before any recurs (default: one of each kind)"
+    )
+    add("--lasting", type=float, default=0.4, help="the share that last until recovery (default: 0.4)")
+    add("--cancelling", type=float, default=0.2, help="the share that cancel all queries (default: 0.2)")
+    add("--overlapping", type=float, default=0.3, help="the share that the next overlaps (default: 0.3)")
+    add("--scale", type=float, default=0.002, help="of the freight data (default: 0.002)")
+    add("--refusal-probability", default="0", help="of memory growth, to spill at a small scale (default: 0)")
+
+    add = parser.add_argument_group("each fault of one worker on 16 workers, with long queries").add_argument
+    add("--matrix", action="store_true", help="run these cases instead")
+    add("--query", action="append", choices=matrix.QUERIES, help="run only this query; may be repeated")
+    add("--jobs", type=int, default=8, help="how many cases run at once (default: 8)")
+    options = parser.parse_args()
+    if options.matrix:
+        store_kinds = [options.store] if options.store else list(STORE_KINDS)
+        options.cases = matrix.list_cases(store_kinds, options.query or [], options.only or [])
+        known_names = {case.fault_name for case in options.cases}
+    else:
+        options.store = options.store or "directory"
+        known_names = set(list_fault_names(options.store))
+    if unknown_names := set(options.only or []) - known_names:
+        parser.error(f"--only names no fault of this mode and store: {sorted(unknown_names)}")
+    return options
 
 
 def run_faults(checker: Checker, options: argparse.Namespace) -> None:
-    names: list[str] = []
-    while len(names) < options.faults:
-        kinds = options.only or list(checker.injector.faults)
-        names += checker.rng.sample(kinds, len(kinds))
-    for index, name in enumerate(names[: options.faults], 1):
-        checker.run_fault(name, is_lasting=checker.rng.random() < options.lasting)
-        if index % FAULTS_PER_RELEASE_CHECK == 0 or index == options.faults:
-            checker.check_release()
-    checker.check_record()
-    checker.check_shared_passes(expects_interruption=options.faults >= MIN_INTERRUPTING_FAULT_COUNT)
-    checker.check_saved_results()
+    kinds = options.only or list_fault_names(options.store)
+    fault_count, rng = options.faults or len(kinds), random.Random(options.seed)
+    weights = (1 - options.lasting - options.cancelling, options.lasting, options.cancelling)
+
+    def can_overlap(first_name: str, second_name: str) -> bool:
+        # The network has only one rate limit.
+        return second_name in checker.worker_faults and not {first_name, second_name} <= set(
+            LINK_LIMIT_FAULTS
+        )
+
+    while len(checker.faults) < fault_count:
+        pending = rng.sample(kinds, min(len(kinds), fault_count - len(checker.faults)))
+        while pending:
+            names, [ending] = [pending.pop()], rng.choices(ENDINGS, weights)
+            if names == [PASS_FAULT]:
+                ending = "lasting"
+            elif rng.random() < options.overlapping and pending and can_overlap(names[0], pending[-1]):
+                names.append(pending.pop())
+            checker.run_faults(names, ending)
+        checker.check_release()
 
 
 def summarize_run(checker: Checker) -> dict[str, object]:
@@ -58,6 +87,9 @@ def summarize_run(checker: Checker) -> dict[str, object]:
     answered = [request for request in requests if request.digest]
     return {
         "fault_count": len(checker.faults),
+        "overlapping_count": sum(
+            second.start_time < first.end_time for first, second in pairwise(checker.faults)
+        ),
         "answer_count": len(answered),
         "shared_answer_count": sum(request.is_last_attempt_shared() for request in answered),
         "interrupted_pass_answer_count": sum(request.has_interrupted_pass() for request in answered),
@@ -67,7 +99,7 @@ def summarize_run(checker: Checker) -> dict[str, object]:
         "retried_count": sum(len(request.attempt_times) > 1 for request in requests),
         "spilled_count": sum(request.spilled_bytes > 0 for request in requests),
         "spilled_bytes": sum(request.spilled_bytes for request in requests),
-        "longest_attempt_seconds": round(max(map(checker.compute_longest_attempt_seconds, requests)), 1),
+        "longest_stall_seconds": round(max(map(checker.compute_stall_seconds, requests)), 1),
         "release_seconds": round(checker.release_seconds, 1),
         "peak_rss_bytes": checker.peak_rss_bytes,
         "violation_count": len(checker.violations),
@@ -83,25 +115,48 @@ def write_record(checker: Checker, path: Path) -> None:
     path.write_text(json.dumps(record, default=vars))
 
 
+def check_under_load(options: argparse.Namespace, data_directory: Path, directory: Path) -> int:
+    """Return the number of violations."""
+    run_plimsoll("generate", data_directory, "--scale", options.scale)
+    release.write_repeated_keys(data_directory)
+    config = ClusterConfig(
+        data=data_directory,
+        worker_count=4,
+        worker_arguments=[f"--refusal-probability={options.refusal_probability}"],
+    )
+    with ExitStack() as stack:
+        checker = Checker(Testbed(config, directory, stack, options.store), data_directory, options.seed)
+        stack.callback(write_record, checker, directory / "record.json")
+        try:
+            release.check_member_release(checker.testbed)
+        except TimeoutError as error:
+            checker.report_violation(str(error))
+        checker.check_release()
+        with ExitStack() as monitors:
+            checker.start_monitors(monitors)
+            run_faults(checker, options)
+        checker.check_record()
+        checker.check_shared_passes()
+        checker.check_saved_results()
+        print(json.dumps(summarize_run(checker)))
+        return len(checker.violations)
+
+
 def main() -> int:
     options = parse_options()
     # Unwind, so that no file system is left frozen.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     directory = (options.work_dir or Path(tempfile.mkdtemp(prefix="plimsoll-faults-"))).resolve()
-    print(f"Seed {options.seed}; logs and record.json are in {directory}", flush=True)
-    with ExitStack() as stack:
-        data_directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        run_plimsoll("generate", data_directory, "--scale", options.scale)
-        config = ClusterConfig(
-            data=data_directory,
-            worker_count=4,
-            worker_arguments=[f"--refusal-probability={options.refusal_probability}"],
-        )
-        checker = Checker(Testbed(config, directory, stack), data_directory, options.seed)
-        stack.callback(write_record, checker, directory / "record.json")
-        run_faults(checker, options)
-        print(json.dumps(summarize_run(checker)))
-    return 1 if checker.violations else 0
+    print(f"Seed {options.seed}; the logs are in {directory}", flush=True)
+    with tempfile.TemporaryDirectory() as data_directory:
+        if options.matrix:
+            failure_count = matrix.run_matrix(
+                options.cases, Path(data_directory), directory, options.seed, options.jobs
+            )
+            print(json.dumps({"case_count": len(options.cases), "failure_count": failure_count}))
+        else:
+            failure_count = check_under_load(options, Path(data_directory), directory)
+    return 1 if failure_count else 0
 
 
 if __name__ == "__main__":

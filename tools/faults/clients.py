@@ -4,6 +4,7 @@ import random
 import threading
 import time
 from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -53,7 +54,7 @@ def compute_expected_digests(data_directory: Path, statements: list[str]) -> dic
     return {sql: digest_rows(reference.execute(sql).fetchall(), sql) for sql in statements}
 
 
-@dataclass
+@dataclass(eq=False)
 class Request:
     sql: str
     coordinator: str
@@ -71,6 +72,18 @@ class Request:
     """The attempts, numbered from 1, that `system.queries` showed in a shared pass."""
     is_separated: bool = False
     """Whether it had to run again alone, after an error that was not attributed to a worker."""
+    is_group_forced: bool = False
+    is_cancelled: bool = False
+
+    def get_end_time(self) -> float:
+        return self.end_time or time.monotonic()
+
+    def get_seconds(self) -> float:
+        return self.get_end_time() - self.start_time
+
+    def record_attempts(self, attempt_count: int, retry_reason: str | None) -> None:
+        self.attempt_times += [time.monotonic()] * (attempt_count - len(self.attempt_times))
+        self.retry_reason = retry_reason or self.retry_reason
 
     def is_last_attempt_shared(self) -> bool:
         return len(self.attempt_times) in self.shared_attempts
@@ -80,57 +93,71 @@ class Request:
 
 
 def send_request(
-    coordinator: Coordinator,
-    sql: str,
-    record: list[Request],
-    query_id: str | None = None,
-    group_size: int | None = None,
+    coordinator: Coordinator, request: Request, settings: str = "", saved_query_id: str | None = None
 ) -> Request:
-    """Run `sql`, or read its saved result if `query_id` is given."""
-    request = Request(sql, coordinator.log_path.stem, time.monotonic())
-    record.append(request)
+    """Run the statement of `request`, or read the result of `saved_query_id`, and record the outcome."""
 
     def record_query_id(notice: psycopg.errors.Diagnostic) -> None:
         request.query_id = str(notice.message_primary).removeprefix("query id: ")
 
     try:
         with coordinator.connect() as connection:
-            if group_size:
-                # The pass then uses all workers at any scale, so a fault of any one interrupts it.
-                connection.execute(f"SET force_group_size = {group_size}; SET force_distribution = hash")
+            if settings:
+                connection.execute(settings)
             connection.add_notice_handler(record_query_id)
-            statement = f"SELECT * FROM query_result('{query_id}')" if query_id else sql
-            request.digest = digest_rows(connection.execute(statement).fetchall(), sql)
+            statement = f"SELECT * FROM query_result('{saved_query_id}')" if saved_query_id else request.sql
+            request.digest = digest_rows(connection.execute(statement).fetchall(), request.sql)
     except psycopg.Error as error:
         request.sqlstate, request.error = error.sqlstate, str(error)
     request.end_time = time.monotonic()
     return request
 
 
+def create_request(coordinator: Coordinator, sql: str) -> Request:
+    return Request(sql, coordinator.log_path.stem, time.monotonic())
+
+
 class Clients:
-    """They submit queries while `is_submitting` is set."""
+    """They submit queries from `is_submitting.set()` until `stop_submitting()`."""
 
     def __init__(
         self, coordinators: list[Coordinator], workload: list[str], variants: list[str], seed: int
     ) -> None:
+        self.coordinators = coordinators
         self.requests: list[Request] = []
         self.is_submitting = threading.Event()
+        self.submission_lock = threading.Lock()
         for index, group_size in enumerate([*[None] * WORKLOAD_CLIENT_COUNT, *VARIANT_CLIENT_GROUP_SIZES]):
             statements = workload if index < WORKLOAD_CLIENT_COUNT else [*workload, *variants, FAILING_SQL]
-            arguments = (coordinators, statements, group_size, random.Random(f"{seed} {index}"))
+            arguments = (statements, group_size, random.Random(f"{seed} {index}"))
             threading.Thread(target=self.run_client, args=arguments, daemon=True).start()
 
-    def run_client(
-        self,
-        coordinators: list[Coordinator],
-        statements: list[str],
-        group_size: int | None,
-        rng: random.Random,
-    ) -> None:
+    def run_client(self, statements: list[str], group_size: int | None, rng: random.Random) -> None:
+        # The pass then uses all workers at any scale, so a fault of any one interrupts it.
+        settings = f"SET force_group_size = {group_size}; SET force_distribution = hash" if group_size else ""
         while self.is_submitting.wait():
-            coordinator, sql = rng.choice(coordinators), rng.choice(statements)
-            if send_request(coordinator, sql, self.requests, group_size=group_size).error:
+            coordinator = rng.choice(self.coordinators)
+            request = create_request(coordinator, rng.choice(statements))
+            request.is_group_forced = bool(group_size)
+            with self.submission_lock:
+                if not self.is_submitting.is_set():
+                    continue
+                self.requests.append(request)
+            if send_request(coordinator, request, settings).error:
                 time.sleep(0.2)
+
+    def stop_submitting(self) -> None:
+        """`requests` does not grow after the return."""
+        with self.submission_lock:
+            self.is_submitting.clear()
+
+    def cancel_query(self, request: Request) -> None:
+        """Do nothing if the query has no id yet, or has ended."""
+        [coordinator] = [each for each in self.coordinators if each.log_path.stem == request.coordinator]
+        if request.query_id:
+            request.is_cancelled = True
+            with suppress(psycopg.errors.UndefinedObject):
+                coordinator.execute(f"CANCEL QUERY '{request.query_id}'")
 
     def list_unfinished(self) -> list[Request]:
         return [request for request in self.requests if request.end_time is None]

@@ -1,16 +1,15 @@
-"""The faults. Each is a generator that injects it, yields its target, and repairs it when it is closed."""
+"""Basic faults. Each is a generator that injects it, yields its target, and repairs it when it is closed."""
 
 import os
-import random
+import tempfile
 import threading
 import time
-from collections.abc import Callable, Generator, Iterable
-from contextlib import suppress
-from functools import partial
+from collections.abc import Callable, Generator, Iterable, Sequence
+from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 
 from faults.network import PrivateNetwork
-from faults.testbed import Testbed
+from harness.minio import Minio
 from harness.process import Process, run_command
 
 Injection = Generator[Process | None, None, None]
@@ -19,11 +18,18 @@ CORRUPTION_INTERVAL_BYTES = 4096
 EXIT_TIMEOUT_SECONDS = 120
 
 
+def hold_context(context: AbstractContextManager[object], target: Process | None) -> Injection:
+    with context:
+        yield target
+
+
 def kill_process(process: Process) -> Injection:
-    process.kill()
+    # The exit is awaited only at the repair, because a frozen store delays it.
+    process.popen.kill()
     try:
         yield process
     finally:
+        process.popen.wait()
         process.start()
 
 
@@ -36,11 +42,25 @@ def pause_process(process: Process) -> Injection:
 
 
 def drain_worker(worker: Process) -> Injection:
-    if status := worker.stop(EXIT_TIMEOUT_SECONDS):
-        raise RuntimeError(f"{worker.log_path.stem} exited with status {status} after SIGTERM")
+    worker.popen.terminate()
     try:
         yield worker
     finally:
+        if status := worker.popen.wait(EXIT_TIMEOUT_SECONDS):
+            raise RuntimeError(f"{worker.log_path.stem} exited with status {status} after SIGTERM")
+        worker.start()
+
+
+def restart_with_wrong_credentials(worker: Process) -> Injection:
+    environment = worker.environment
+    worker.kill()
+    worker.environment = {**environment, "AWS_SECRET_ACCESS_KEY": "wrong"}
+    worker.start()
+    try:
+        yield worker
+    finally:
+        worker.kill()
+        worker.environment = environment
         worker.start()
 
 
@@ -55,16 +75,30 @@ def slow_process(process: Process) -> Injection:
 
 
 def cut_process(
-    network: PrivateNetwork, process: Process, peers: list[Process], sent: bool = True, received: bool = True
+    network: PrivateNetwork,
+    process: Process,
+    peers: Sequence[Process],
+    sent: bool = True,
+    received: bool = True,
+    verdict: str = "drop",
 ) -> Injection:
     peers = [peer for peer in peers if peer != process]
-    network.cut_links(
-        [(process, peer) for peer in peers if sent] + [(peer, process) for peer in peers if received]
-    )
-    try:
-        yield process
-    finally:
-        network.cut_links([])
+    links = [(process, peer) for peer in peers if sent] + [(peer, process) for peer in peers if received]
+    rules = [f"{network.match_link(sender, receiver)} {verdict}" for sender, receiver in links]
+    return hold_context(network.apply_rules(rules), process)
+
+
+def fill_disk(directory: Path, target: Process | None) -> Injection:
+    with tempfile.TemporaryFile(dir=directory) as filler:
+
+        def take_free_space() -> None:
+            status = os.fstatvfs(filler.fileno())
+            with suppress(OSError):
+                size = os.fstat(filler.fileno()).st_size
+                os.posix_fallocate(filler.fileno(), size, status.f_bavail * status.f_frsize)
+
+        take_free_space()
+        yield from repeat_action(take_free_space, target)
 
 
 def freeze_disk(directory: Path, target: Process | None) -> Injection:
@@ -75,11 +109,13 @@ def freeze_disk(directory: Path, target: Process | None) -> Injection:
         run_command("fsfreeze", "--unfreeze", directory)
 
 
-def repeat_action(action: Callable[[], None], target: Process | None) -> Injection:
+def repeat_action(
+    action: Callable[[], None], target: Process | None, interval_seconds: float = 0.05
+) -> Injection:
     is_repaired = threading.Event()
 
     def run_action() -> None:
-        while not is_repaired.wait(0.05):
+        while not is_repaired.wait(interval_seconds):
             action()
 
     thread = threading.Thread(target=run_action)
@@ -113,92 +149,33 @@ def corrupt_files(paths: Iterable[Path], disk: Path) -> None:
 def list_open_files(process: Process, directory: Path) -> list[Path]:
     """Return the process's descriptors for files below `directory`, unlinked ones included."""
     descriptors = []
-    for descriptor in Path(f"/proc/{process.pid}/fd").iterdir():
+    try:
+        candidates = list(Path(f"/proc/{process.pid}/fd").iterdir())
+    except (FileNotFoundError, ProcessLookupError):
+        return []
+    for descriptor in candidates:
         with suppress(OSError):
             if directory in descriptor.readlink().parents and descriptor.stat().st_size > 0:
                 descriptors.append(descriptor)
     return descriptors
 
 
-class Injector:
-    def __init__(self, testbed: Testbed, rng: random.Random) -> None:
-        self.testbed, self.rng = testbed, rng
-        self.corrupted_query_ids: set[str] = set()
-        self.faults: dict[str, Callable[[], Injection]] = {
-            "kill worker": lambda: kill_process(self.choose_worker()),
-            "pause worker": lambda: pause_process(self.choose_worker()),
-            "drain worker": lambda: drain_worker(self.choose_worker()),
-            "slow worker": lambda: slow_process(self.choose_worker()),
-            "cut worker off": partial(self.cut_worker, sent=True, received=True),
-            "cut what a worker sends": partial(self.cut_worker, sent=True, received=False),
-            "cut what a worker receives": partial(self.cut_worker, sent=False, received=True),
-            "cut two workers apart": partial(self.cut_worker, sent=True, received=True, is_pairwise=True),
-            "fill spill disk": self.fill_spill_disk,
-            "slow spill disk": self.slow_spill_disk,
-            "hang spill disk": self.hang_spill_disk,
-            "corrupt spill files": self.corrupt_spill_files,
-            "kill coordinator": lambda: kill_process(rng.choice(testbed.cluster.coordinators)),
-            "pause coordinator": lambda: pause_process(rng.choice(testbed.cluster.coordinators)),
-            "corrupt results": self.corrupt_results,
-            "hang store": lambda: freeze_disk(testbed.store, None),
-        }
+def kill_minio(minio: Minio) -> Injection:
+    try:
+        yield from kill_process(minio)
+    finally:
+        minio.wait_until_ready()
 
-    def shuffle_workers(self) -> list[Process]:
-        """Put the busy workers first: a fault of one that an earlier fault has excluded affects no query."""
-        cluster = self.testbed.cluster
-        busy_rows = cluster.fetch_rows("SELECT pid FROM system.workers WHERE reserved_bytes > 0")
-        workers = self.rng.sample(cluster.workers, len(cluster.workers))
-        return sorted(workers, key=lambda worker: (worker.pid,) not in busy_rows)
 
-    def choose_worker(self) -> Process:
-        return self.shuffle_workers()[0]
+def corrupt_results(store: Path, corrupted_query_ids: set[str]) -> Injection:
+    """Corrupt the parts that appear from now on, before or after their publication."""
+    results = store / "results"
+    old_directories = set(results.glob("*"))
 
-    def cut_worker(self, *, sent: bool, received: bool, is_pairwise: bool = False) -> Injection:
-        worker, other_worker = self.shuffle_workers()[:2]
-        peers = [other_worker] if is_pairwise else self.testbed.cluster.processes
-        return cut_process(self.testbed.network, worker, peers, sent, received)
+    def corrupt_new_parts() -> None:
+        for directory in set(results.glob("*")) - old_directories:
+            corrupted_query_ids.add(directory.stem)
+            with suppress(OSError):
+                corrupt_files(directory.iterdir(), store)
 
-    def fill_spill_disk(self) -> Injection:
-        worker = self.choose_worker()
-        path = self.testbed.spill_disks[worker] / "filler"
-        with path.open("wb") as filler:
-            path.unlink()
-
-            def take_free_space() -> None:
-                status = os.fstatvfs(filler.fileno())
-                with suppress(OSError):
-                    size = os.fstat(filler.fileno()).st_size
-                    os.posix_fallocate(filler.fileno(), size, status.f_bavail * status.f_frsize)
-
-            yield from repeat_action(take_free_space, worker)
-
-    def slow_spill_disk(self) -> Injection:
-        worker = self.choose_worker()
-
-        def stall_briefly() -> None:
-            for _ in freeze_disk(self.testbed.spill_disks[worker], worker):
-                time.sleep(0.3)
-
-        return repeat_action(stall_briefly, worker)
-
-    def hang_spill_disk(self) -> Injection:
-        worker = self.choose_worker()
-        return freeze_disk(self.testbed.spill_disks[worker], worker)
-
-    def corrupt_spill_files(self) -> Injection:
-        worker = self.choose_worker()
-        disk = self.testbed.spill_disks[worker]
-        return repeat_action(lambda: corrupt_files(list_open_files(worker, disk), disk), worker)
-
-    def corrupt_results(self) -> Injection:
-        """Corrupt the parts that appear from now on, before or after their publication."""
-        results = self.testbed.store / "results"
-        old_directories = set(results.glob("*"))
-
-        def corrupt_new_parts() -> None:
-            for directory in set(results.glob("*")) - old_directories:
-                self.corrupted_query_ids.add(directory.stem)
-                with suppress(OSError):
-                    corrupt_files(directory.iterdir(), self.testbed.store)
-
-        return repeat_action(corrupt_new_parts, None)
+    return repeat_action(corrupt_new_parts, None)

@@ -99,9 +99,8 @@ class FaultDriver:
 
     def limit_link(self) -> None:
         assert self.network
-        self.network.limit_rate(self.target, self.fault.value * 1e6)
-        self.wait_for_load()
-        self.network.remove_rate_limit()
+        with self.network.limit_rate(self.target, self.fault.value * 1e6):
+            self.wait_for_load()
 
     def cut_target(self, peers: list[Process]) -> None:
         assert self.network

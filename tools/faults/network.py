@@ -5,7 +5,9 @@ has sent on it, which identifies both ends of every packet.
 """
 
 import ctypes
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from itertools import chain
 
 from harness.cluster import Cluster
 from harness.process import Process, run_command
@@ -22,10 +24,10 @@ TABLE = """table ip plimsoll {
 }"""
 
 
-def replace_rules(chain: str, rules: Iterable[str]) -> None:
+def replace_rules(chain_name: str, rules: Iterable[str]) -> None:
     commands = [
-        f"flush chain ip plimsoll {chain}",
-        *(f"add rule ip plimsoll {chain} {rule}" for rule in rules),
+        f"flush chain ip plimsoll {chain_name}",
+        *(f"add rule ip plimsoll {chain_name} {rule}" for rule in rules),
     ]
     run_command("nft", "-f", "-", stdin="\n".join(commands) + "\n")
 
@@ -38,6 +40,7 @@ class PrivateNetwork:
         run_command("ip", "link", "set", "lo", "up")
         run_command("nft", "-f", "-", stdin=TABLE)
         self.indexes: dict[Process, int] = {}
+        self.rule_sets: list[list[str]] = []
 
     def add_cluster(self, cluster: Cluster) -> None:
         """Restart each process of `cluster` with its own group id."""
@@ -62,15 +65,27 @@ class PrivateNetwork:
     def get_mark(self, process: Process) -> int:
         return 1 << self.indexes[process]
 
-    def cut_links(self, links: Iterable[tuple[Process, Process]]) -> None:
-        """Drop the packets of each (sender, receiver), and heal all other links."""
-        rules = [
-            f"meta mark {self.get_mark(sender)} ct mark & {self.get_mark(receiver)} != 0 drop"
-            for sender, receiver in links
-        ]
-        replace_rules("cuts", rules)
+    def match_link(self, sender: Process, receiver: Process) -> str:
+        return f"meta mark {self.get_mark(sender)} ct mark & {self.get_mark(receiver)} != 0 meta l4proto tcp"
 
-    def limit_rate(self, process: Process, bytes_per_second: float) -> None:
+    def match_port(self, sender: Process, port: int) -> str:
+        return f"meta mark {self.get_mark(sender)} tcp dport {port}"
+
+    @contextmanager
+    def apply_rules(self, rules: list[str]) -> Iterator[None]:
+        """Filter the received packets by the nftables `rules`, in addition to those of other callers."""
+        self.rule_sets.append(rules)
+        try:
+            replace_rules("cuts", chain.from_iterable(self.rule_sets))
+            yield
+        finally:
+            self.rule_sets.remove(rules)
+            replace_rules("cuts", chain.from_iterable(self.rule_sets))
+
+    @contextmanager
+    def limit_rate(
+        self, process: Process, bytes_per_second: float, limits_received: bool = True
+    ) -> Iterator[None]:
         """Queue what `process` sends, and separately what it receives. Other packets bypass the queues."""
         run_command("tc", "qdisc", "add", "dev", "lo", "root", "handle", "1:", "htb")
         for class_id in ("1:1", "1:2"):
@@ -81,11 +96,10 @@ class PrivateNetwork:
             )
             run_command("tc", "-batch", "-", stdin=commands)
         mark = self.get_mark(process)
-        replace_rules(
-            "limits",
-            [f"ct mark & {mark} != 0 meta priority set 1:2", f"meta mark {mark} meta priority set 1:1"],
-        )
-
-    def remove_rate_limit(self) -> None:
-        replace_rules("limits", [])
-        run_command("tc", "qdisc", "del", "dev", "lo", "root")
+        received_rules = [f"ct mark & {mark} != 0 meta priority set 1:2"] if limits_received else []
+        replace_rules("limits", [*received_rules, f"meta mark {mark} meta priority set 1:1"])
+        try:
+            yield
+        finally:
+            replace_rules("limits", [])
+            run_command("tc", "qdisc", "del", "dev", "lo", "root")

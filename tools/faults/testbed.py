@@ -1,17 +1,22 @@
 """A cluster whose links can be cut, and whose spill disks and store are file systems of their own.
 
-It needs root, in private mount and pid namespaces.
+It needs root, in private mount and pid namespaces. Each worker has a mount namespace of its own.
 """
 
 import os
 from contextlib import ExitStack
+from dataclasses import replace
 from pathlib import Path
 
 from faults.network import PrivateNetwork
 from harness.cluster import Cluster, ClusterConfig
+from harness.minio import Minio
 from harness.process import run_command
+from harness.proxy import Proxy, SharedRateLimit
 
 DISK_BYTES = 8 << 30
+STORE_KINDS = ("directory", "s3")
+NAMESPACE_COMMAND = ("unshare", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc")
 
 
 def mount_disk(directory: Path, stack: ExitStack) -> Path:
@@ -27,14 +32,41 @@ def mount_disk(directory: Path, stack: ExitStack) -> Path:
 
 
 class Testbed:
-    def __init__(self, config: ClusterConfig, directory: Path, stack: ExitStack) -> None:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        directory: Path,
+        stack: ExitStack,
+        store_kind: str,
+        table_limit: SharedRateLimit | None = None,
+    ) -> None:
+        """With `table_limit`, the tables are in S3, and it limits what all workers receive from there."""
         if os.getpid() != 1:
             raise RuntimeError("the fault check needs its own namespaces: use scripts/check-faults")
         self.network = PrivateNetwork()
-        self.store = mount_disk(directory / "store", stack)
+        self.store_disk = mount_disk(directory / "store", stack)
+        self.store_kind = store_kind
+        self.minio: Minio | None = None
+        self.worker_s3_port = 0
+        if store_kind == "s3" or table_limit:
+            self.minio = stack.enter_context(
+                Minio(self.store_disk if store_kind == "s3" else directory / "s3")
+            )
+            self.worker_s3_port = self.minio.port
+            config = replace(config, environment=self.minio.client_environment)
+            if store_kind == "s3":
+                config = replace(config, store=self.minio.get_url("store"))
+            if table_limit:
+                config = replace(config, data=self.minio.upload_directory(Path(str(config.data)), "tables"))
+                proxy = stack.enter_context(Proxy(self.minio.port))
+                proxy.reply_limit, self.worker_s3_port = table_limit, proxy.port
         disks = [
             mount_disk(directory / f"spill/worker-{index}", stack) for index in range(config.worker_count)
         ]
         self.cluster = stack.enter_context(Cluster(config, directory, coordinator_count=2))
         self.spill_disks = dict(zip(self.cluster.workers, disks, strict=True))
+        for worker in self.cluster.workers:
+            worker.command[:0] = ["unshare", "--mount"]
+            if self.minio:
+                worker.environment["AWS_ENDPOINT"] = f"http://127.0.0.1:{self.worker_s3_port}"
         self.network.add_cluster(self.cluster)

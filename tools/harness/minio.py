@@ -72,9 +72,12 @@ class Minio(Process):
             return False
         return True
 
-    def __enter__(self) -> Self:
+    def wait_until_ready(self) -> None:
         self.wait_for_port(self.port)
         wait_until(self.try_create_bucket, "MinIO has initialized")
+
+    def __enter__(self) -> Self:
+        self.wait_until_ready()
         return self
 
     def __exit__(self, *_exception: object) -> None:

@@ -1,5 +1,6 @@
 """A TCP proxy on loopback that can hold up either direction, as a network partition does."""
 
+import math
 import socket
 import threading
 import time
@@ -11,21 +12,42 @@ from harness.cluster import Cluster
 from harness.process import Process, find_free_port
 
 
-def start_thread(function: Callable[..., None], *arguments: object) -> None:
+def start_thread(function: Callable[..., object], *arguments: object) -> None:
     threading.Thread(target=function, args=arguments, daemon=True).start()
+
+
+class SharedRateLimit:
+    """Limits the total rate of several connections, which it serves in order of arrival."""
+
+    CHUNK_BYTES = 2048
+
+    def __init__(self) -> None:
+        self.bytes_per_second = math.inf
+        self.byte_count = 0
+        self.next_time = 0.0
+        self.lock = threading.Lock()
+
+    def acquire_bytes(self, byte_count: int) -> None:
+        with self.lock:
+            self.byte_count += byte_count
+            self.next_time = max(self.next_time, time.monotonic()) + byte_count / self.bytes_per_second
+            send_time = self.next_time
+        time.sleep(max(0, send_time - time.monotonic()))
 
 
 class Proxy:
     """Forwards `port` to `target_port`. During a cut, neither bytes nor a close get through.
 
     Bytes for the target are delayed by `delay_seconds`. `request_rate` and `reply_rate` limit the bytes a
-    second to and from the target, on each connection that is opened after they are set.
+    second to and from the target, on each connection that is opened after they are set. `reply_limit`
+    limits the replies of all such connections together.
     """
 
     def __init__(self, target_port: int, delay_seconds: float = 0) -> None:
         self.target_port, self.delay_seconds = target_port, delay_seconds
         self.request_rate: int | None = None
         self.reply_rate: int | None = None
+        self.reply_limit: SharedRateLimit | None = None
         self.connection_count = 0
         self.listener = socket.create_server(("127.0.0.1", 0), backlog=socket.SOMAXCONN)
         self.port: int = self.listener.getsockname()[1]
@@ -53,7 +75,7 @@ class Proxy:
         with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
             replies = threading.Thread(
                 target=forward_bytes,
-                args=(target, client, self.passes_from_target, 0, self.reply_rate),
+                args=(target, client, self.passes_from_target, 0, self.reply_rate, self.reply_limit),
                 daemon=True,
             )
             replies.start()
@@ -75,10 +97,14 @@ def forward_bytes(
     passes: threading.Event,
     delay_seconds: float = 0,
     rate: int | None = None,
+    limit: SharedRateLimit | None = None,
 ) -> None:
+    chunk_bytes = limit.CHUNK_BYTES if limit else rate or 1 << 18
     with suppress(OSError):
         destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        while (data := source.recv(rate or 1 << 18)) and passes.wait():
+        while (data := source.recv(chunk_bytes)) and passes.wait():
+            if limit:
+                limit.acquire_bytes(len(data))
             if delay_seconds:
                 time.sleep(delay_seconds)
             destination.sendall(data)

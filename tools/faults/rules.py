@@ -1,0 +1,129 @@
+"""Which errors, reruns and delays each fault permits. The functions read only the record of a run."""
+
+import math
+import re
+from dataclasses import dataclass, field
+from itertools import pairwise
+
+from faults.clients import DIVISION_BY_ZERO, FAILING_SQL, Request
+from faults.worker_faults import S3_FAULTS, STORE_FAULTS, TABLE_MOUNT_FAULTS
+
+RECOVERY_SECONDS = 60
+MAX_ATTEMPT_COUNT = 4
+QUERY_CANCELED = "57014"
+# A query may fail this long after a fault's repair, because a timeout had already started.
+REPAIR_GRACE_SECONDS = 2
+# A shorter outage of the store is within every timeout.
+MIN_OUTAGE_SECONDS = 10
+# The default `--orphan-timeout`, less the age that a coordinator's claims can have when it is paused.
+MIN_ORPHANING_SECONDS = 15
+PASS_FAULT = "kill worker in a shared pass"
+STORAGE_FAULTS = {*STORE_FAULTS["directory"], *STORE_FAULTS["s3"], *TABLE_MOUNT_FAULTS, *S3_FAULTS}
+# Only these faults of a worker count towards `MAX_ATTEMPT_COUNT`. Pauses, cuts, drains and slowness do not.
+CHARGED_FAULTS = {
+    "kill worker",
+    PASS_FAULT,
+    "fill spill disk",
+    "hang spill disk",
+    "corrupt spill files",
+    *STORAGE_FAULTS,
+}
+# The errors of a shared pass for which a fault lets its members run again alone.
+SEPARATING_ERRORS = {
+    "unmount worker's tables": "the file was removed during the query$",
+    "give worker wrong credentials": "403 Forbidden",
+}
+
+
+@dataclass
+class Fault:
+    name: str
+    target: str | None
+    start_time: float
+    end_time: float = math.inf
+    recovery_seconds: float | None = None
+    """Until every query that was in progress had ended or restarted. None if the fault was repaired first."""
+    retry_seconds: list[float] = field(default_factory=list)
+    """Until each query that was running, and restarted during the fault, did so."""
+
+
+def list_concurrent_faults(faults: list[Fault], start_time: float, end_time: float) -> list[Fault]:
+    return [
+        fault
+        for fault in faults
+        if fault.start_time <= end_time and start_time <= fault.end_time + REPAIR_GRACE_SECONDS
+    ]
+
+
+def list_permitted_sqlstates(
+    request: Request, fault: Fault, corrupted_query_ids: set[str]
+) -> set[str | None]:
+    """None stands for a closed connection. No fault of one worker permits any error."""
+    seconds = fault.end_time - fault.start_time
+    is_own_coordinator = fault.target == request.coordinator
+    match fault.name:
+        case "corrupt results" if request.query_id in corrupted_query_ids:
+            return {"XX001"}
+        case "hang store" | "kill store" if seconds >= MIN_OUTAGE_SECONDS:
+            return {"40003", "53000", "58030"}
+        case "kill coordinator" if is_own_coordinator:
+            return {None}
+        case "pause coordinator" if is_own_coordinator and not request.query_id:
+            # The login has timed out.
+            return {None}
+        case "pause coordinator" if is_own_coordinator and seconds >= MIN_ORPHANING_SECONDS:
+            # Another coordinator has collected the query's files.
+            return {"40001"}
+    return set()
+
+
+def is_error_allowed(request: Request, faults: list[Fault], corrupted_query_ids: set[str]) -> bool:
+    if request.sqlstate == DIVISION_BY_ZERO:
+        return request.sql == FAILING_SQL
+    if request.sqlstate == QUERY_CANCELED:
+        return request.is_cancelled
+    faults = list_concurrent_faults(faults, request.start_time, request.get_end_time())
+    has_used_all_attempts = (
+        sum(fault.name in CHARGED_FAULTS for fault in faults) >= MAX_ATTEMPT_COUNT
+        and len(request.attempt_times) >= MAX_ATTEMPT_COUNT
+        and f"failed {MAX_ATTEMPT_COUNT} times" in str(request.error)
+    )
+    return has_used_all_attempts or any(
+        request.sqlstate in list_permitted_sqlstates(request, fault, corrupted_query_ids) for fault in faults
+    )
+
+
+def is_pass_error_allowed(error: str, error_time: float, faults: list[Fault]) -> bool:
+    """Return whether the members of a shared pass that failed with `error` may run again alone."""
+    faults = list_concurrent_faults(faults, error_time, error_time)
+    patterns = [SEPARATING_ERRORS[fault.name] for fault in faults if fault.name in SEPARATING_ERRORS]
+    return any(re.search(pattern, error) for pattern in ["^division by zero$", *patterns])
+
+
+def is_separation_allowed(request: Request, faults: list[Fault]) -> bool:
+    faults = list_concurrent_faults(faults, request.start_time, request.get_end_time())
+    return request.sql == FAILING_SQL or any(fault.name in SEPARATING_ERRORS for fault in faults)
+
+
+def compute_stall_seconds(request: Request, requests: list[Request], faults: list[Fault]) -> float:
+    """Return the longest time in which `request` neither ended nor began an attempt.
+
+    The pauses of its coordinator do not count. The wait for the first attempt has no promised limit, so there
+    the end of an earlier request counts as progress too.
+    """
+    end_time = request.get_end_time()
+    times = [request.start_time, *(min(each, end_time) for each in request.attempt_times), end_time]
+    if times[1] - times[0] > RECOVERY_SECONDS:
+        earlier_end_times = (each.end_time or 0 for each in requests if each.start_time < request.start_time)
+        times += [each for each in earlier_end_times if times[0] < each < min(times[1], end_time)]
+    pauses = [fault for fault in faults if fault.target == request.coordinator]
+    return max(
+        end - start - sum(max(0, min(end, each.end_time) - max(start, each.start_time)) for each in pauses)
+        for start, end in pairwise(sorted(times))
+    )
+
+
+def count_reshared_answers(requests: list[Request]) -> int:
+    """Count the answers that came from a shared pass after a fault had interrupted an earlier one."""
+    answered = [request for request in requests if request.digest]
+    return sum(request.has_interrupted_pass() and request.is_last_attempt_shared() for request in answered)
