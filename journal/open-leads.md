@@ -20,8 +20,6 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 - "too many operators spill at once" is a final 53200, although other queries can cause it.
 - A member that has left a shared pass leaves its plan's fixed memory, its part of the slot, and its short predicates until the group ends.
 - A plan that fits only with the smallest worker's bound reserves too little fixed memory on a larger worker.
-- A worker that crashes in a loop is never excluded, since each process has a new identity.
-- The 40 s rule for repeated faults also fails queued queries.
 - A symbolic link that is pointed away from a hung mount stays blocked until the mounts change.
 - 256 hung footer reads delay the planning of every other table.
 - 4,096 different hung paths exhaust the threads that plan tables in directories.

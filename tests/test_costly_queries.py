@@ -78,7 +78,7 @@ def test_costly_expression_yields_and_stops(config, tmp_path, name):
         (
             """SELECT count(*) FROM depots a JOIN depots b ON a.id / 10000 = b.id / 10000
             JOIN depots c ON c.id / 10000 = a.id / 10000 AND a.id + b.id <> c.id""",
-            12,
+            40,
         ),
     ],
     ids=["projections", "joins"],
@@ -92,3 +92,13 @@ def test_underestimated_queries_starve_no_other(config, tmp_path, costly_sql, qu
             wait_until(lambda sql=sql: cluster.fetch_value(sql), f"costly query {index} gets a CPU")
         check_cheap_queries(cluster)
         cluster.check_memory_cap()
+
+
+def test_query_that_waits_for_threads_has_a_wait_reason(config, tmp_path):
+    with Cluster(config, tmp_path) as cluster, ExitStack() as stack:
+        for user_name in ("ann", "bob", "cy"):
+            connection = stack.enter_context(cluster.connect(user_name, options="-csharing=off"))
+            stack.enter_context(run_in_background(connection, COSTLY_STATEMENTS["scan filter"]))
+        sql = """SELECT count(*) FROM system.queries
+            WHERE state = 'running' AND wait_reason = 'waiting for threads that other queries use'"""
+        wait_until(lambda: cluster.fetch_value(sql) == 2, "two queries wait for the only thread")

@@ -6,7 +6,14 @@
 
 **Fix.** A crash is no longer charged to a query once an attempt of it has computed twice as long as the crashed one, plus 3 s.
 
-**Left.** Of several long neighbours only the first runs alone. The others start together with the crashing query after 30 s, and can fail with it
-(`tests/known_bugs/H20_second_neighbour_fails.py`). Sparing all last attempts of a shared crash would let a query crash up to 16 workers.
+That left the second of two long neighbours, which started together with the crashing query after 30 s (found by the scheduler tester, a model).
 
-**Test.** `simulation/recovery.rs`: `a_long_query_outlives_a_query_that_kills_workers`.
+**Second fix.** `scheduler/crashes.rs`. A worker lets one suspect compute at a time, with the earliest deadline, until it is cleared. A crash fails a suspect
+only if no other was active, and the failure refunds its crashes to the rest. Crashes and storage errors are counted separately.
+
+**Cost.** The query may crash more workers: up to 6 in the simulation, beside 12 long neighbours.
+
+**Left.** The evidence is circumstantial. A suspect that has not been cleared still fails if a fourth crash has another cause, such as a second
+crashing query with fewer than three crashes. Excluding that would need each suspect to have its workers to itself.
+
+**Tests.** `simulation/crashes.rs`, `a_long_query_outlives_a_query_that_kills_workers`, and `tests/test_restarts.py`.

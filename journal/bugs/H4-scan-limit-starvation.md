@@ -11,7 +11,8 @@ to any query that is more urgent than one with a live task, for one drain and on
 **Cost.** More scans can be suspended at once, within the same total and the same half of the pool. A query in the reserve runs on one lane.
 Each thread of the reserve touched about 50 kB of stack: 3.3 MB in all at 200 MB, against an allowance of 3.1 MB and 1 MB of slack.
 
-**Left.** Each suspended task keeps its scratch, so enough costly queries still use up the pool: on a worker of 200 MB, a cheap
-query ran beside 16 to 20 of them, and not beside 20 to 24 (`tests/known_bugs/H4_runaways_fill_scratch.py`). Only restarting one would help.
+**Second fix.** Each suspended task keeps its thread and scratch, so about 20 costly queries still filled the reserve at 200 MB, and more filled the slots of
+short queries. A query that has been starved for 2 s now preempts an underestimated one (`worker/src/control/preemption.rs`), which loses its work.
+Preempting only demoted queries failed: among 30, most got too little CPU time to be demoted.
 
-**Tests.** `tests/test_costly_queries.py::test_underestimated_queries_starve_no_other`, and the tests of `worker/src/scheduler/limits.rs`.
+**Tests.** `tests/test_costly_queries.py::test_underestimated_queries_starve_no_other`, `demoted_queries_do_not_keep_the_slots_of_short_ones` in the simulation, and the tests of `worker/src/scheduler/limits.rs`.

@@ -13,7 +13,17 @@ After a storage error a restart still lets others go first, for those 15 s.
 **Test.** `simulation/recovery.rs`, and `World::check_restarts` at every step of every simulation. On the old logic,
 `one_fault_of_one_worker_fails_no_long_query_and_each_restarts_in_time` found H5 with seeds 15 and 50, and H6 with 20 and 35.
 
-**Still open**, found by the scheduler tester (a model): `tests/known_bugs/H5_group_loses_slot_at_restart.py`. A single query keeps its failed placement until it
-requests the next. A group's is released when its last member leaves (`leave_group`), so queued queries take the room while the members are planned
-again, and the members fail after 40 s. Keeping that placement would not be enough: a retry's minimum can be larger than the failed one's, or be on other
-workers, and no running query is ever stopped for it. No fix has been tried.
+## The retry lost its memory
+
+**Found by** the scheduler tester (a model). After one crash, the members of a shared pass failed at the 40 s timeout.
+
+**Cause.** A group's placement was released with its last member, so queued queries took the room while the members were planned again. A retry's
+minimum can also be larger than the failed one's, or be on other workers, and no running query was ever stopped for it.
+
+**Fix.** The coordinator retains an interrupted group's slots until its members are planned. After 15 s a restart preempts the executions that do not
+fit beside it (`worker/src/control/preemption.rs`). Only planning, or a lack of workers, now reaches the 40 s.
+
+**Cost.** A preempted query loses its work and waits without a bound, like any queued one. If the survivors cannot hold all interrupted queries, each
+starts, but some are preempted at once by the next: no schedule lets all run.
+
+**Tests.** `tests/test_restarts.py`, and in `simulation/recovery.rs` the tests of an interrupted group's slots, of preemption, and of workers that cannot hold all.

@@ -8,4 +8,7 @@
 
 **Cost.** A slow link goes unnoticed where a worker hears only one sender: on two workers, and at the end of a gather. The query then finishes slowly.
 
-**Test.** `exchange/src/endpoint/tests.rs`: `the_frames_of_a_single_sender_do_not_time_the_link`.
+**Second fix.** Two slow senders alternate, so their frames were still timed (found by the scheduler tester, a model). A link now counts as saturated only
+for frames that follow those of half of the exchange's senders. Counting the channels with a backlog instead failed: slow senders hold several grants each.
+
+**Tests.** `tests/test_slow_links.py`, and the last two of `exchange/src/endpoint/tests.rs`.

@@ -1,14 +1,12 @@
 """Known issues of the client interfaces. Each test asserts the correct behaviour, and is expected to fail."""
 
-from contextlib import ExitStack
-
 import psycopg
 import pytest
 from pyarrow import flight
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
-from harness.session import raises_sqlstate, run_in_background
+from harness.session import raises_sqlstate
 from harness.wire import build_flight_descriptor
 
 LARGE_QUERY = "SELECT repeat(md5((a * b)::text), 8) FROM generate_series(1, 500) a, generate_series(1, 600) b"
@@ -71,21 +69,3 @@ def test_delivery_of_a_killed_coordinator_is_not_finished(tmp_path):
         assert cluster.fetch_rows(f"SELECT state FROM system.queries WHERE sql = '{LARGE_QUERY}'") != [
             ("finished",)
         ]
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="a known issue, if the first query occupies every thread")
-def test_query_that_waits_inside_the_workers_has_a_wait_reason(freight_cluster):
-    routes_sql = "SELECT route_id FROM routes ORDER BY 1 LIMIT 4000"
-    sql = f"SELECT sum(length(md5((parcel_id + route_id)::text))) FROM scan_events, ({routes_sql}) r"
-
-    def fetch_status(query_id):
-        status_sql = f"SELECT cpu_ms, wait_reason FROM system.queries WHERE query_id = '{query_id}'"
-        return freight_cluster.fetch_rows(status_sql)[0]
-
-    with ExitStack() as stack:
-        query_ids = []
-        for name in ("ann", "bob", "cy"):
-            connection = stack.enter_context(freight_cluster.connect(name, options="-c sharing=off"))
-            query_ids.append(stack.enter_context(run_in_background(connection, sql))[0])
-        wait_until(lambda: any(fetch_status(id_text)[0] > 3000 for id_text in query_ids), "a query has run")
-        assert all(cpu_ms > 100 or reason for cpu_ms, reason in map(fetch_status, query_ids))

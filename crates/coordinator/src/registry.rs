@@ -173,9 +173,11 @@ impl State {
             return info;
         }
         info.record.elapsed_ms = info.get_elapsed_us(now) / 1000;
-        if let Some(statistics) = self.scheduler.get_statistics(info.query_id, now) {
+        if let Some(mut statistics) = self.scheduler.get_statistics(info.query_id, now) {
             if statistics.wait_reason.is_some() {
                 info.state = QueryState::Queued;
+            } else {
+                statistics.wait_reason = self.scheduler.describe_execution_wait(info.query_id, now);
             }
             info.record.statistics = statistics;
         }

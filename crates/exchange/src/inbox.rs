@@ -69,6 +69,13 @@ impl Inbox {
         Ok(Self { state })
     }
 
+    /// Sets the number of senders that have a route to this worker, this one included. Until then, the inbox's frames
+    /// never count as saturating the link.
+    pub fn set_channel_count(&self, channel_count: usize) {
+        let exchange_id = self.state.exchange_id;
+        self.state.endpoint.update_state(|endpoint| endpoint.set_channel_count(exchange_id, channel_count));
+    }
+
     /// Waits until a frame is ready, and returns the least `max_row_bytes` with which [`Self::try_take`] accepts
     /// it: 0, unless it belongs to a row of more than `MAX_PAGE_BYTES`. Returns `None` once the inbox is
     /// complete, every frame has been taken and the row count is verified.

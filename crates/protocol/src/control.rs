@@ -14,6 +14,7 @@
 //!   Yield       ──────────────────▶             queues it again, unless Start was already sent
 //!   Start       ──────────────────▶             once every worker has granted
 //!   Command     ◀─────────────────▶  Event
+//!               ◀──────────────────  Preempted  only if another execution needs what it holds
 //!   Release     ──────────────────▶             in any state
 //! ```
 
@@ -45,10 +46,21 @@ pub struct SlotRequest {
     pub scratch_bytes: u64,
     /// The peak memory if nothing spills.
     pub estimated_memory_bytes: u64,
-    /// A worker runs at most one such execution at a time.
+    /// Workers have repeatedly crashed under the query. A worker suspends all suspects but one.
+    pub is_suspect: bool,
+    /// The request is granted only while no other suspect has a slot.
     pub is_isolated: bool,
-    /// The query had a slot before a fault. It goes before all other requests, and needs room only for its minimum.
-    pub is_restart: bool,
+    pub precedence: Precedence,
+}
+
+/// Orders requests before their deadlines do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Precedence {
+    /// A restart that preempts running executions if its minimum does not fit.
+    OverdueRestart,
+    /// The query had a slot before a fault. It needs room only for its minimum.
+    Restart,
+    Normal,
 }
 
 /// What all workers of an execution need in order to run it. Each finds its own partition in `peers`.
@@ -114,6 +126,8 @@ pub enum CoordinatorMessage {
     Command(ExecutionId, StageCommand),
     /// Whether the execution keeps this worker busy while it leaves most others idle.
     SetOccupying(ExecutionId, bool),
+    /// Ends [`SlotRequest::is_suspect`] for a running execution.
+    ClearSuspicion(ExecutionId),
     Release(ExecutionId),
 }
 
@@ -132,6 +146,10 @@ pub enum WorkerMessage {
     Speeds(Speeds),
     Granted(ExecutionId),
     Recalled(ExecutionId),
+    /// The running execution must be released.
+    Preempted(ExecutionId),
+    /// Another suspect has just started or computed on the worker, so a crash now would not identify this one.
+    IsolationBroken(ExecutionId),
     Event(ExecutionId, StageEvent),
     Metrics(ExecutionId, ExecutionMetrics),
 }

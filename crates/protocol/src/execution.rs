@@ -206,6 +206,20 @@ pub struct ExecutionMetrics {
     pub spilled_bytes: u64,
     /// What the execution has failed for lack of, although it may fit in the pool.
     pub refused_scratch: ScratchDemand,
+    /// See [`StageCommand::SetSuspended`].
+    pub is_suspended: bool,
+    pub tasks: TaskStatus,
+}
+
+/// The state of one execution's compute tasks on one worker.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskStatus {
+    /// A task holds a thread and its scratch.
+    pub has_live: bool,
+    /// A task waits to start, or for a CPU.
+    pub has_queued: bool,
+    /// Since the previous status, a task was denied a thread or scratch although the execution held none.
+    pub is_starved: bool,
 }
 
 /// Scratch whose size is known only once a query has met the row or page that needs it.

@@ -23,6 +23,8 @@ pub(crate) const WORKER_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 const STALLED_WORKER_WAIT_TIMEOUT: Duration = Duration::from_secs(40);
 /// How long a retry waits for more workers if over half are gone, as they are briefly after a reconnection.
 const REJOIN_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Longer than the interval between two metrics of an execution.
+const MIN_REPORTED_WAIT: Duration = Duration::from_secs(1);
 
 pub(crate) fn build_no_worker_error() -> plimsoll_protocol::Error {
     error!(
@@ -120,7 +122,8 @@ impl Scheduler {
         for query_id in self.find_queries(|query| match (&query.phase, &query.plan, &query.placement) {
             (Phase::Requesting { .. }, Some(plan), Some(placement)) => {
                 !plan.suits_workers(shape)
-                    || placement.is_restart != self.is_restart_urgent(query)
+                    || placement.precedence != self.get_precedence(query)
+                    || placement.is_suspect != query.is_suspect()
                     || placement.is_isolated != query.needs_isolation(now)
                     || placement
                         .connections
@@ -196,7 +199,7 @@ impl Scheduler {
         connections: Vec<ConnectionId>,
         now: Duration,
     ) -> Result<()> {
-        let is_restart = self.is_restart_urgent(&self.queries[&query_id]);
+        let precedence = self.get_precedence(&self.queries[&query_id]);
         let query = self.queries.get_mut(&query_id).expect("a placed query exists");
         let (Some(plan), Some(priority)) = (&query.plan, query.get_priority()) else {
             unreachable!("a planned query is placed only after it has left the queue");
@@ -217,15 +220,16 @@ impl Scheduler {
         // Query ids are random.
         let execution_id = ExecutionId((query_id.0 as u64).wrapping_add(query.placement_count.into()));
         let estimated_memory_bytes = plan.decoded.estimated_memory_bytes;
-        let is_isolated = query.needs_isolation(now);
+        let (is_suspect, is_isolated) = (query.is_suspect(), query.needs_isolation(now));
         let request = SlotRequest {
             execution_id,
             priority,
             minimum_bytes,
             scratch_bytes: query.restart.scratch.task_bytes,
             estimated_memory_bytes,
+            is_suspect,
             is_isolated,
-            is_restart,
+            precedence,
         };
         self.effects.push(Effect::Send(connections.clone(), CoordinatorMessage::Request(request)));
         self.query_ids.insert(execution_id, query_id);
@@ -235,8 +239,9 @@ impl Scheduler {
             execution_id,
             connections,
             partitions,
+            is_suspect,
             is_isolated,
-            is_restart,
+            precedence,
         });
         self.set_phase(query_id, phase);
         self.release_slots(previous);
@@ -267,6 +272,24 @@ impl Scheduler {
         } else if *granted_count == is_granted.len() {
             self.dispatch_queued(now);
         }
+    }
+
+    /// Returns why a running query has used no CPU for [`MIN_REPORTED_WAIT`], if other queries are the cause.
+    pub fn describe_execution_wait(&self, query_id: QueryId, now: Duration) -> Option<String> {
+        let (unit, _) = self.find_unit(self.queries.get(&query_id)?);
+        let Phase::Running(execution) = &unit.phase else { return None };
+        let reason = if now < execution.last_active_time + MIN_REPORTED_WAIT {
+            return None;
+        } else if execution.metrics.iter().any(|metrics| metrics.tasks.has_queued) {
+            "waiting for threads that other queries use"
+        } else if !execution.metrics.iter().any(|metrics| metrics.is_suspended) {
+            return None;
+        } else if unit.is_suspect() {
+            "waiting to compute alone, after three crashed workers"
+        } else {
+            "waiting for worker memory that other queries use"
+        };
+        Some(reason.into())
     }
 
     pub(super) fn describe_wait(&self, query: &Query) -> Option<String> {

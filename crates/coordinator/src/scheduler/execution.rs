@@ -94,9 +94,14 @@ impl Scheduler {
             let command = CoordinatorMessage::Command(execution_id, StageCommand::SetConditionScratch(bytes));
             self.effects.push(Effect::Send(connections.clone(), command));
         }
+        query.restart.crashes.is_attempt_suspect = placement.is_suspect;
         let absent = query.members.iter().enumerate().filter(|(_, member)| member.is_none());
         let absent_members = absent.map(|(index, _)| 1 << index).sum();
         self.set_phase(query_id, Phase::Running(Box::new(execution)));
+        let query = &self.queries[&query_id];
+        if query.restart.crashes.is_attempt_suspect {
+            self.effects.extend(query.build_priority_update());
+        }
         self.drive_stages(execution_id, now, |driver| driver.remove_members(absent_members));
     }
 

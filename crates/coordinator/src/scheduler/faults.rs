@@ -61,6 +61,19 @@ impl FaultLog {
         self.faults.insert(pair, Fault { reported_at: now, duration, is_active: true, kind });
     }
 
+    /// Excludes the process that replaces one of a crash loop, until it has run twice as long as its predecessor.
+    pub fn record_crash_loop(&mut self, worker_id: WorkerId, previous_uptime: Duration, now: Duration) {
+        let duration = (FAULT_EXCLUSION + 2 * previous_uptime).min(MAX_EXCLUSION);
+        let fault = Fault { reported_at: now, duration, is_active: true, kind: FaultKind::Failure };
+        self.faults.insert([worker_id; 2], fault);
+    }
+
+    /// Whether the loss of `worker_id` after `uptime` continues the crash loop of its predecessors.
+    pub fn is_early_loss(&self, worker_id: WorkerId, uptime: Duration, now: Duration) -> bool {
+        uptime < RECURRENCE_WINDOW
+            || self.faults.get(&[worker_id; 2]).is_some_and(|fault| fault.is_recent(now))
+    }
+
     pub fn withdraw_storage_fault(&mut self, worker_id: WorkerId) {
         self.faults.retain(|pair, fault| *pair != [worker_id; 2] || fault.kind != FaultKind::Storage);
     }

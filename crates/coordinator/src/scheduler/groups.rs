@@ -125,17 +125,41 @@ impl Scheduler {
         let group = self.queries.get_mut(&group_id).expect("a group outlives its members");
         group.add_share(&mut statistics);
         group.members[member_index] = None;
-        if group.members.iter().all(Option::is_none) {
+        let is_last = group.members.iter().all(Option::is_none);
+        let is_restarting = self.queries[&query_id].restart.pending.is_some();
+        if let Some(Query { phase: Phase::Running(execution), .. }) = self.queries.get_mut(&group_id)
+            && (!is_last || is_restarting)
+        {
+            execution.driver.remove_members(1 << member_index);
+            self.apply_stage_actions(group_id);
+        }
+        if is_last {
+            let group = self.queries.get_mut(&group_id).expect("a group outlives its members");
+            if let Some(placement) = group.placement.take_if(|_| is_restarting) {
+                self.query_ids.remove(&placement.execution_id);
+                self.retained_placements.insert(group_id, placement);
+            }
             self.remove_query(
                 group_id,
                 Err(error!(Cancelled, "the group has no members")),
                 QueryStatistics::default(),
             );
-        } else if let Phase::Running(execution) = &mut group.phase {
-            execution.driver.remove_members(1 << member_index);
-            self.apply_stage_actions(group_id);
         }
-        self.queries.get_mut(&query_id).expect("a member exists").statistics = statistics;
+        let query = self.queries.get_mut(&query_id).expect("a member exists");
+        (query.statistics, query.former_group_id) = (statistics, Some(group_id));
+    }
+
+    /// Releases the slots of each interrupted group that has no former member left in planning.
+    pub(super) fn release_retained_placements(&mut self) {
+        for group_id in Vec::from_iter(self.retained_placements.keys().copied()) {
+            let is_awaited = self.queries.values().any(|query| {
+                query.former_group_id == Some(group_id) && matches!(query.phase, Phase::Planning { .. })
+            });
+            if !is_awaited {
+                let placement = self.retained_placements.remove(&group_id);
+                self.release_slots(placement);
+            }
+        }
     }
 
     /// Has members run alone, after an error that they might not have had alone. It is not charged, but they

@@ -17,6 +17,8 @@ use super::speed::{Rates, SpeedMonitor, compute_median_rates};
 const UNRESPONSIVE_TICK_COUNT: u64 = 4;
 /// A control link is slow once a heartbeat is this many times as old as most workers' became, or as that timeout.
 const SLOW_LINK_FACTOR: u64 = 3;
+/// After this many consecutive processes of a worker have crashed early, the next one is excluded at first.
+const CRASH_LOOP_LENGTH: u32 = 3;
 /// How long a lost worker stays listed.
 const LOST_RETENTION: Duration = Duration::from_secs(600);
 
@@ -63,6 +65,9 @@ struct Member {
     progress_tick: u64,
     is_unresponsive: bool,
     speed: SpeedMonitor,
+    registered_at: Duration,
+    /// The consecutive crashes of the processes that this one replaces.
+    predecessor_crash_count: u32,
 }
 
 struct LostWorker {
@@ -70,6 +75,9 @@ struct LostWorker {
     /// When it leaves the list.
     expiry_time: Duration,
     speed: SpeedMonitor,
+    uptime: Duration,
+    /// The consecutive crashes, this loss included. It is 0 after a drain, and once the process has a successor.
+    crash_count: u32,
 }
 
 impl Member {
@@ -133,13 +141,44 @@ impl Membership {
     }
 
     /// A worker that returns keeps its weight and its faults.
-    pub fn add_worker(&mut self, connection: ConnectionId, registration: Registration) {
-        let speed = self.lost.remove(&registration.peer.worker_id).map(|lost| lost.speed).unwrap_or_default();
+    pub fn add_worker(&mut self, connection: ConnectionId, registration: Registration, now: Duration) {
+        let (speed, predecessor_crash_count) = match self.lost.remove(&registration.peer.worker_id) {
+            Some(lost) => (lost.speed, lost.crash_count.saturating_sub(1)),
+            None => (SpeedMonitor::default(), self.inherit_crashes(&registration.peer, now)),
+        };
         self.connections.insert(registration.peer.worker_id, connection);
         self.members.insert(
             connection,
-            Member { registration, unanswered_tick: None, progress_tick: 0, is_unresponsive: false, speed },
+            Member {
+                registration,
+                unanswered_tick: None,
+                progress_tick: 0,
+                is_unresponsive: false,
+                speed,
+                registered_at: now,
+                predecessor_crash_count,
+            },
         );
+    }
+
+    /// Returns the crash count of the process that the new process `peer` replaces: the one that was last lost at its
+    /// address, or else at its IP address, since the port is usually ephemeral.
+    fn inherit_crashes(&mut self, peer: &Peer, now: Duration) -> u32 {
+        let address = peer.exchange_address;
+        let candidates = self
+            .lost
+            .values_mut()
+            .filter(|lost| lost.crash_count > 0 && lost.info.address.ip() == address.ip());
+        let Some(predecessor) =
+            candidates.max_by_key(|lost| (lost.info.address == address, lost.expiry_time))
+        else {
+            return 0;
+        };
+        if predecessor.crash_count >= CRASH_LOOP_LENGTH {
+            tracing::warn!(%address, predecessor.crash_count, "leaving out a worker that crashes repeatedly");
+            self.faults.record_crash_loop(peer.worker_id, predecessor.uptime, now);
+        }
+        std::mem::take(&mut predecessor.crash_count)
     }
 
     /// Returns the worker, and whether it was healthy until now.
@@ -149,9 +188,17 @@ impl Membership {
         let info =
             WorkerInfo { state, rss_bytes: 0, reserved_bytes: 0, spill_bytes: 0, ..member.build_info(false) };
         self.connections.remove(&info.worker_id);
+        let uptime = now - member.registered_at;
+        let crash_count = if member.registration.status.is_draining {
+            0
+        } else if self.faults.is_early_loss(info.worker_id, uptime, now) {
+            member.predecessor_crash_count + 1
+        } else {
+            1
+        };
         self.lost.insert(
             info.worker_id,
-            LostWorker { info, expiry_time: now + LOST_RETENTION, speed: member.speed },
+            LostWorker { info, expiry_time: now + LOST_RETENTION, speed: member.speed, uptime, crash_count },
         );
         Some((member.registration.peer, was_healthy))
     }

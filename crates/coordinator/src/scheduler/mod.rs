@@ -20,6 +20,7 @@
 
 mod admission;
 mod affinity;
+mod crashes;
 mod execution;
 mod faults;
 mod groups;
@@ -56,7 +57,7 @@ use plimsoll_protocol::{Error, Result, error};
 pub use plimsoll_store::QueryStatistics;
 use priority::ClientActivity;
 pub use query::{Completion, Submission};
-use query::{Phase, Query};
+use query::{Phase, Placement, Query};
 use queue::FairQueue;
 pub use queue::QueueLimits;
 use restart::RestartKind;
@@ -98,7 +99,9 @@ pub struct Scheduler {
     split_reassignments: affinity::SplitReassignments,
     /// The query of each execution that has not been released.
     query_ids: BTreeMap<ExecutionId, QueryId>,
-    /// The first and the last restart since a query last completed on several workers.
+    /// By interrupted group, the slots that no other query may take while its former members are planned again.
+    retained_placements: BTreeMap<QueryId, Placement>,
+    /// The first and the last restart since a query last completed on several workers, or a worker itself failed.
     failure_streak: Option<Range<Duration>>,
     clock: ClusterClock,
     client_activity: ClientActivity,
@@ -119,6 +122,7 @@ impl Scheduler {
             new_link_failures: BTreeMap::new(),
             split_reassignments: Default::default(),
             query_ids: BTreeMap::new(),
+            retained_placements: BTreeMap::new(),
             failure_streak: None,
             clock: ClusterClock::default(),
             client_activity: ClientActivity::default(),
@@ -129,6 +133,7 @@ impl Scheduler {
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {
+        self.release_retained_placements();
         std::mem::take(&mut self.effects)
     }
 
@@ -182,7 +187,7 @@ impl Scheduler {
         tracing::info!(address = %registration.peer.exchange_address, registration.pid, "worker registered");
         self.clock.observe_time(registration.cluster_time, now);
         let (worker_id, was_reset) = (registration.peer.worker_id, registration.was_reset);
-        self.membership.add_worker(connection, registration);
+        self.membership.add_worker(connection, registration, now);
         if self.refund_crash(worker_id) && was_reset {
             self.membership.record_fault(connection, connection, now);
         }
@@ -197,6 +202,7 @@ impl Scheduler {
         let error = error!(ConnectionFailure, "worker {} was lost: {reason}", peer.exchange_address);
         tracing::info!("{error}");
         self.effects.push(Effect::Close(connection));
+        self.failure_streak = None;
         if was_healthy {
             self.charge_crash(connection, peer.worker_id, &error, now);
         }
@@ -233,6 +239,8 @@ impl Scheduler {
             }
             WorkerMessage::Granted(id) => self.set_granted(id, connection, true, now),
             WorkerMessage::Recalled(id) => self.set_granted(id, connection, false, now),
+            WorkerMessage::Preempted(id) => self.handle_preemption(id, now),
+            WorkerMessage::IsolationBroken(id) => self.record_broken_isolation(id, now),
             WorkerMessage::Event(id, event) => self.handle_event(id, connection, event, now),
             WorkerMessage::Metrics(id, metrics) => self.handle_metrics(id, connection, metrics, now),
         }
@@ -244,6 +252,7 @@ impl Scheduler {
             self.remove_worker(connection, "its lease expired", now);
         }
         if !unresponsive.is_empty() && !self.membership.is_coordinator_suspected() {
+            self.failure_streak = None;
             for connection in unresponsive {
                 self.membership.record_fault(connection, connection, now);
                 self.avoid_worker(connection, RestartKind::Fault, "does not respond", now);

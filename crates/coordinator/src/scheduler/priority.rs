@@ -115,6 +115,13 @@ impl PriorityState {
         })
     }
 
+    /// Makes a short query medium, so that it cannot take the threads and slots of short ones again.
+    pub fn demote_on_preemption(&mut self) {
+        if self.class == QueryClass::Short {
+            (self.class, self.duration_limit) = (QueryClass::Medium, MAX_MEDIUM_DURATION);
+        }
+    }
+
     /// Assumes that a query that has overrun its limit needs several times as much, and so again each time that
     /// its CPU time doubles. Returns the new priority, if there is one.
     pub fn demote_on_overrun(&mut self, cpu_time: Duration) -> Option<Priority> {

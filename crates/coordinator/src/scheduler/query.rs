@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use plimsoll_protocol::control::{ClusterShape, ConnectionId};
+use plimsoll_protocol::control::{ClusterShape, ConnectionId, Precedence};
 use plimsoll_protocol::execution::{
     AttemptId, ExecutionId, ExecutionMetrics, NodeMetrics, Priority, QueryId, UserPriority,
 };
@@ -84,8 +84,9 @@ pub(super) struct Placement {
     /// By partition.
     pub connections: Vec<ConnectionId>,
     pub partitions: BTreeMap<ConnectionId, u32>,
+    pub is_suspect: bool,
     pub is_isolated: bool,
-    pub is_restart: bool,
+    pub precedence: Precedence,
 }
 
 pub(super) struct Execution {
@@ -125,6 +126,8 @@ pub(super) struct Query {
     pub merging: MergeState,
     /// By member index, until each leaves. It is empty unless this is a group.
     pub members: Vec<Option<QueryId>>,
+    /// The group that the query left last.
+    pub former_group_id: Option<QueryId>,
     pub statistics: QueryStatistics,
 }
 
@@ -142,6 +145,7 @@ impl Query {
             restart: RestartState::default(),
             merging: MergeState::default(),
             members: Vec::new(),
+            former_group_id: None,
             statistics: QueryStatistics::default(),
         }
     }

@@ -1,9 +1,8 @@
 //! What becomes of a query whose execution cannot finish.
 //!
 //! A *restart* places the query again, with its priority. It is *charged* only if the query may be the cause: if
-//! its storage or a spill disk fails, or a healthy worker crashes while the query is computing. A pause, a cut, a
-//! drain or a slow worker is never charged. A closed connection counts as a crash until its worker registers again,
-//! and a crash is charged only until an attempt has got well past it.
+//! its storage or a spill disk fails, or for a [crash](super::crashes). A pause, a cut, a drain, a slow worker or a
+//! preemption is never charged.
 //!
 //! A worker that reports a storage error is left out, since its mount, credentials or route may be the cause. If
 //! another worker fails in the same query, the storage is the cause, and both return when the query ends.
@@ -13,16 +12,18 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use plimsoll_protocol::control::{ConnectionId, TICK_INTERVAL};
-use plimsoll_protocol::execution::{QueryId, ScratchDemand, WorkerId};
+use plimsoll_protocol::control::{ConnectionId, Precedence, TICK_INTERVAL};
+use plimsoll_protocol::execution::{ExecutionId, QueryId, ScratchDemand, WorkerId};
 use plimsoll_protocol::plan::StageId;
 use plimsoll_protocol::sharing::MemberSet;
 use plimsoll_protocol::{Error, ErrorKind};
 
 use super::Scheduler;
+use super::crashes::CrashRecord;
+use super::priority::PriorityState;
 use super::query::{Phase, Query};
 
-/// Bounds the harm that a query does if it is what makes workers fail.
+/// The storage and spill errors at which a query fails.
 const MAX_CHARGE_COUNT: u32 = 4;
 /// A query runs alone after this many charges, which another member of its group may have caused.
 const MAX_SHARED_CHARGE_COUNT: u32 = 2;
@@ -32,22 +33,16 @@ const MAX_FAULT_COUNT: u32 = 16;
 const MAX_MOVE_COUNT: u32 = 3;
 /// The retries of a query that lacked scratch. Each asks for the most that any attempt has lacked.
 const MAX_SCRATCH_RETRY_COUNT: u32 = 8;
-/// After the first of these waits, a restart no longer lets other queries go first. After the second, it fails.
+/// After the first of these waits, a restart preempts other queries. After the second, it fails.
 /// Together with the 15 s that a fault may take to be noticed, that keeps the promised 60 s.
 const OVERDUE_WAIT_DURATION: Duration = Duration::from_secs(15);
 const RESTART_TIMEOUT: Duration = Duration::from_secs(40);
-/// How long a last attempt waits to run without the last attempts of other queries. It then starts regardless.
-const ISOLATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// The delay before the first retry after a storage error. It doubles with each charge.
 const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// Queries that need several workers fail once workers or connections have failed for the first of these
+/// Queries that need several workers fail once connections between responsive workers have failed for the first of these
 /// durations, with no gap as long as the second, and no such query has completed meanwhile.
 const MAX_STREAK_DURATION: Duration = Duration::from_secs(40);
 const MAX_STREAK_GAP: Duration = Duration::from_secs(12);
-/// A crash is charged to the queries that were computing on the worker this recently.
-const CRASH_WINDOW: Duration = Duration::from_secs(2);
-/// A crash was not a query's doing once an attempt has got twice as far, and this much further.
-const CRASH_MARGIN: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct RestartState {
@@ -57,32 +52,14 @@ pub(super) struct RestartState {
     pub answered: Option<Restart>,
     fault_count: u32,
     move_count: u32,
+    /// The storage and spill errors.
     charge_count: u32,
-    /// The crashes among the charges.
-    crashes: Vec<Crash>,
-    /// The CPU time for each thread that the latest execution had used at its last tick.
-    used_duration: Duration,
-    /// The worker that a peer could not reach, and when the query last computed. Peers may notice a crash first.
-    unreachable: Option<(ConnectionId, Duration)>,
+    pub crashes: CrashRecord,
     /// The workers that have reported a storage error for the query.
     storage_reporters: BTreeSet<WorkerId>,
     /// What earlier attempts have lacked.
     pub scratch: ScratchDemand,
     scratch_retry_count: u32,
-}
-
-struct Crash {
-    worker_id: WorkerId,
-    used_duration: Duration,
-}
-
-impl RestartState {
-    /// Takes back the charges for the matching crashes. Returns whether there were any.
-    fn refund_crashes(&mut self, predicate: impl Fn(&Crash) -> bool) -> bool {
-        let refund_count = self.crashes.extract_if(.., |crash| predicate(crash)).count();
-        self.charge_count -= refund_count as u32;
-        refund_count > 0
-    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -110,22 +87,11 @@ impl Restart {
 
 /// Whether `error`, if a worker reports it, may come from that worker's access to the store or to a table's files.
 fn is_storage_error(error: &Error) -> bool {
-    use ErrorKind::{DataCorrupted, Io, PermissionDenied, SourceChanged};
-    matches!(error.kind, Io | PermissionDenied | SourceChanged | DataCorrupted)
+    use ErrorKind::{DataCorrupted, InvalidAuthorization, Io, PermissionDenied, SourceChanged};
+    matches!(error.kind, Io | InvalidAuthorization | PermissionDenied | SourceChanged | DataCorrupted)
 }
 
 impl Query {
-    /// Returns whether a worker has crashed in each attempt but the last. The query then either kills workers, or
-    /// has shared them with one that does. Such queries run one at a time, so that only the former fails.
-    pub(super) fn needs_isolation(&self, now: Duration) -> bool {
-        self.restart.crashes.len() == MAX_CHARGE_COUNT as usize - 1
-            && self
-                .restart
-                .pending
-                .as_ref()
-                .is_some_and(|restart| now < restart.failed_at + ISOLATION_TIMEOUT)
-    }
-
     pub(super) fn is_retry_delayed(&self, now: Duration) -> bool {
         let RestartState { pending: Some(Restart { cause, failed_at, .. }), charge_count, .. } =
             &self.restart
@@ -151,9 +117,40 @@ impl Scheduler {
         self.has_restart(unit, Restart::is_overdue)
     }
 
-    /// Whether the unit's request goes before all others. After a storage error it first lets them have their turn.
-    pub(super) fn is_restart_urgent(&self, unit: &Query) -> bool {
-        self.has_restart(unit, |restart| restart.cause.kind != ErrorKind::Io || restart.is_overdue())
+    /// After a storage error, a restart first lets other requests have their turn.
+    pub(super) fn get_precedence(&self, unit: &Query) -> Precedence {
+        if self.is_restart_overdue(unit) {
+            Precedence::OverdueRestart
+        } else if self.has_restart(unit, |restart| restart.cause.kind != ErrorKind::Io) {
+            Precedence::Restart
+        } else {
+            Precedence::Normal
+        }
+    }
+
+    /// Stops an execution at a worker's request. Its queries keep their deadlines, and wait like queued ones.
+    pub(super) fn handle_preemption(&mut self, execution_id: ExecutionId, now: Duration) {
+        let retained =
+            (self.retained_placements.extract_if(.., |_, placement| placement.execution_id == execution_id))
+                .next();
+        self.release_slots(retained.map(|(_, placement)| placement));
+        let Some(&unit_id) = self.query_ids.get(&execution_id) else { return };
+        let unit = self.queries.get_mut(&unit_id).expect("a query releases its execution when it ends");
+        let (placement, is_running) = (unit.placement.take(), unit.is_running());
+        self.release_slots(placement);
+        if !is_running {
+            return;
+        }
+        self.arrival_count += 1;
+        for query_id in self.list_members(unit_id) {
+            tracing::warn!(%query_id, "requeueing a preempted query");
+            let query = self.queries.get_mut(&query_id).expect("a member exists");
+            query.restart.answered = None;
+            query.priority_state.iter_mut().for_each(PriorityState::demote_on_preemption);
+            query.statistics.retry_reason = Some("another query needed its memory or threads".into());
+            self.place_query(query_id, now);
+        }
+        self.dispatch_queued(now);
     }
 
     /// Fails the queries whose restart has not started in time.
@@ -213,7 +210,9 @@ impl Scheduler {
             self.new_link_failures.insert([reporter, peer], error.clone());
             let unreachable = Some((peer, execution.last_active_time));
             for member in self.list_members(query_id) {
-                self.queries.entry(member).and_modify(|member| member.restart.unreachable = unreachable);
+                self.queries
+                    .entry(member)
+                    .and_modify(|member| member.restart.crashes.unreachable = unreachable);
             }
         }
         self.fail_execution(query_id, stage, error, now);
@@ -300,53 +299,6 @@ impl Scheduler {
         true
     }
 
-    /// Charges the crash of a worker to the queries that may have caused it.
-    pub(super) fn charge_crash(
-        &mut self,
-        worker: ConnectionId,
-        worker_id: WorkerId,
-        error: &Error,
-        now: Duration,
-    ) {
-        let find_last_use = |query: &Query| match self.find_unit(query).0 {
-            unit @ Query { phase: Phase::Running(execution), .. } if unit.is_running_on(worker) => {
-                Some(execution.last_active_time)
-            }
-            _ => query.restart.unreachable.filter(|(peer, _)| *peer == worker).map(|(_, time)| time),
-        };
-        for query_id in self.find_queries(|query| {
-            !query.is_group() && find_last_use(query).is_some_and(|time| now < time + CRASH_WINDOW)
-        }) {
-            let restart = &mut self.queries.get_mut(&query_id).expect("a charged query exists").restart;
-            restart.crashes.push(Crash { worker_id, used_duration: restart.used_duration });
-            self.charge_query(query_id, error, now);
-        }
-    }
-
-    /// Takes back the charges for a worker that has turned out to be alive. Returns whether there were any.
-    pub(super) fn refund_crash(&mut self, worker_id: WorkerId) -> bool {
-        let restarts = self.queries.values_mut().map(|query| &mut query.restart);
-        restarts.fold(false, |is_refunded, restart| {
-            is_refunded | restart.refund_crashes(|crash| crash.worker_id == worker_id)
-        })
-    }
-
-    /// Records how far each running query has got, and takes back the charges for the crashes that it is well past.
-    pub(super) fn refund_outlived_crashes(&mut self) {
-        let progress = Vec::from_iter(self.queries.iter().filter_map(|(query_id, query)| {
-            let Query { phase: Phase::Running(execution), plan: Some(plan), .. } = self.find_unit(query).0
-            else {
-                return None;
-            };
-            Some((*query_id, execution.cpu_time / (plan.width as u32 * plan.shape.thread_count)))
-        }));
-        for (query_id, used_duration) in progress {
-            let restart = &mut self.queries.get_mut(&query_id).expect("a running query exists").restart;
-            restart.used_duration = used_duration;
-            restart.refund_crashes(|crash| used_duration > crash.used_duration * 2 + CRASH_MARGIN);
-        }
-    }
-
     fn charge_query(&mut self, query_id: QueryId, error: &Error, now: Duration) {
         let restart = &mut self.queries.get_mut(&query_id).expect("a charged query exists").restart;
         restart.charge_count += 1;
@@ -387,7 +339,7 @@ impl Scheduler {
         self.arrival_count += 1;
         for &query_id in &members {
             let Some(query) = self.queries.get_mut(&query_id) else { continue };
-            if query.restart.charge_count >= MAX_SHARED_CHARGE_COUNT {
+            if query.restart.charge_count + query.restart.crashes.get_count() >= MAX_SHARED_CHARGE_COUNT {
                 query.merging.max_member_count = 1;
             } else if query.statistics.attempt_count > 1 {
                 query.merging.max_member_count = members.len().div_ceil(2);

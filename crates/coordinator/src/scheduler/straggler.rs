@@ -46,6 +46,8 @@ impl Query {
             return None;
         };
         let priority = match execution.stragglers.occupied.is_empty() {
+            // A suspect must compute to be cleared, and other suspects wait for that.
+            true if placement.is_suspect => Priority { deadline: 0, ..self.get_priority()? },
             true => self.get_priority()?,
             false => Priority { class: QueryClass::Long, deadline: u64::MAX },
         };

@@ -24,6 +24,7 @@ use crate::store::{Outcome, Store};
 #[derive(Debug)]
 pub struct QueryRecord {
     pub statement: Statement,
+    pub submitted_at: Duration,
     /// The time and the workers of each execution that started.
     pub starts: Vec<(Duration, Vec<usize>)>,
     /// The priority with which each execution started.
@@ -57,8 +58,9 @@ pub struct Coordinator {
     /// The manifest or tombstone that each query is proposing.
     commits: BTreeMap<QueryId, LocalBoxFuture<'static, Result<Outcome>>>,
     next_tick_time: Duration,
-    /// While it is set, no plan is ready.
+    /// While it is set, only the plans of `undelayed_query_ids` are ready.
     pub is_planning_delayed: bool,
+    pub undelayed_query_ids: BTreeSet<QueryId>,
 }
 
 impl Coordinator {
@@ -75,6 +77,7 @@ impl Coordinator {
             commits: BTreeMap::new(),
             next_tick_time: Duration::ZERO,
             is_planning_delayed: false,
+            undelayed_query_ids: BTreeSet::new(),
         }
     }
 
@@ -133,7 +136,9 @@ impl Coordinator {
             }
         }
         for (query_id, directive) in std::mem::take(&mut self.directives) {
-            let is_delayed = self.is_planning_delayed && matches!(directive, Directive::Plan(_));
+            let is_delayed = self.is_planning_delayed
+                && !self.undelayed_query_ids.contains(&query_id)
+                && matches!(directive, Directive::Plan(_));
             match environment.random.random_bool(0.5) && !is_delayed {
                 true => self.follow_directive(query_id, directive, environment, records),
                 false => self.directives.push_back((query_id, directive)),

@@ -51,7 +51,7 @@ pub struct Execution {
     pub start: ExecutionStart,
     pub minimum_bytes: u64,
     pub metrics: ExecutionMetrics,
-    is_suspended: bool,
+    pub is_suspended: bool,
     plan: QueryPlan,
     pub partition: u32,
     running: BTreeMap<StageId, Partition>,

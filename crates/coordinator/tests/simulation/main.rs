@@ -5,6 +5,7 @@
 //! delays and the faults. `SIMULATION_SEEDS=FIRST..END` replays or extends the random test.
 
 mod coordinator;
+mod crashes;
 mod environment;
 mod executor;
 mod plans;
@@ -93,6 +94,7 @@ fn simulate(seed: u64, bug: Option<PlantedBug>) -> String {
         .map(|index| world.submit_query(index % size.0, "cy", draw_statement(random, may_share)))
         .collect();
     world.check_final_state();
+    world.check_errors();
     for query_id in burst {
         let record = &world.records[&query_id.unwrap()];
         // A restart for a merge is a start, but not an attempt.

@@ -11,12 +11,24 @@ use crate::plans::Statement;
 use crate::scenarios::{HOUR, WIDE, check_all_succeeded, get_error_message, start_world, submit_queries};
 use crate::world::{World, parse_limits};
 
-fn build_long_statement(seconds: u64) -> Statement {
+pub fn build_long_statement(seconds: u64) -> Statement {
     Statement {
         computing_duration: Duration::from_secs(seconds),
         estimated_cpu_ms: seconds * 100_000,
         ..WIDE
     }
+}
+
+fn draw_worker_fault(random: &mut StdRng, worker_count: usize) -> Fault {
+    let worker = random.random_range(0..worker_count);
+    let faults = [
+        Fault::CrashWorker(worker),
+        Fault::PowerOffWorker(worker),
+        Fault::FillDisk(worker),
+        Fault::StallDisk(worker),
+        Fault::CutSender(worker),
+    ];
+    faults[random.random_range(0..faults.len())]
 }
 
 /// Runs a few long queries, each more urgent than the one before, and then gives one worker a lasting fault.
@@ -36,15 +48,7 @@ fn simulate_one_fault(seed: u64) {
         world.submit_query(random.random_range(0..coordinator_count), &format!("user{index}"), statement);
         world.run_for(Duration::from_secs(3));
     }
-    let worker = random.random_range(0..worker_count);
-    let faults = [
-        Fault::CrashWorker(worker),
-        Fault::PowerOffWorker(worker),
-        Fault::FillDisk(worker),
-        Fault::StallDisk(worker),
-        Fault::CutSender(worker),
-    ];
-    world.inject_fault(faults[random.random_range(0..faults.len())], HOUR);
+    world.inject_fault(draw_worker_fault(random, worker_count), HOUR);
     world.run_for(Duration::from_secs(900));
     world.check_final_state();
     check_all_succeeded(&world);
@@ -87,7 +91,7 @@ fn a_cut_sender_is_left_out_however_long_an_attempt_takes_to_notice() {
     }
 }
 
-fn delay_planning(world: &mut World, is_delayed: bool) {
+pub fn delay_planning(world: &mut World, is_delayed: bool) {
     world.coordinators[0].as_mut().unwrap().is_planning_delayed = is_delayed;
 }
 
@@ -188,4 +192,80 @@ fn a_long_query_outlives_a_query_that_kills_workers() {
         get_error_message(&world.records[&killer], ErrorKind::ConnectionFailure).contains("failed 4 times")
     );
     assert_eq!(world.records[&neighbour].response, Some(Ok(())));
+}
+
+/// Its minimum fits on a worker only once.
+fn build_exclusive_statement(seconds: u64) -> Statement {
+    Statement { minimum_bytes: 40 << 20, ..build_long_statement(seconds) }
+}
+
+#[test]
+fn queued_queries_do_not_take_the_slots_of_an_interrupted_group() {
+    let mut world = start_world(1, 3);
+    let shared = Statement { minimum_bytes: 20 << 20, table: Some(0), ..build_long_statement(70) };
+    let members = submit_queries(&mut world, 2, "ann", shared);
+    world.run_for(Duration::from_secs(3));
+    let queued = submit_queries(&mut world, 2, "bob", build_exclusive_statement(70));
+    world.run_for(Duration::from_secs(3));
+    let coordinator = world.coordinators[0].as_ref().unwrap();
+    let statistics = coordinator.scheduler.get_statistics(members[0], world.environment.now).unwrap();
+    assert_eq!(statistics.shared_with_count, 1);
+
+    // The queued queries are planned again before the members.
+    delay_planning(&mut world, true);
+    world.inject_fault(Fault::CrashWorker(1), HOUR);
+    world.coordinators[0].as_mut().unwrap().undelayed_query_ids.extend(&queued);
+    world.run_for(Duration::from_secs(2));
+    delay_planning(&mut world, false);
+    let deadline = world.environment.now + Duration::from_secs(1);
+    world.check_final_state();
+    check_all_succeeded(&world);
+    assert!(members.iter().all(|query_id| world.records[query_id].starts.last().unwrap().0 < deadline));
+    assert!(queued.iter().all(|query_id| world.records[query_id].starts.len() == 1));
+}
+
+#[test]
+fn a_restart_preempts_the_latest_execution_if_the_remaining_workers_are_full() {
+    for coordinator_count in [1, 2] {
+        let mut world = start_world(coordinator_count, 2);
+        let statement = Statement { minimum_bytes: 25 << 20, width: 1, ..build_long_statement(100) };
+        let mut query_ids = [0, 0, coordinator_count - 1].map(|coordinator| {
+            world.run_for(Duration::from_secs(1));
+            world.submit_query(coordinator, "ann", statement).unwrap()
+        });
+        world.run_for(Duration::from_secs(1));
+        let get_worker = |query_id: &_| world.records[query_id].starts[0].1[0];
+        let shared_worker = get_worker(&query_ids[2]);
+        // The query that has a worker to itself comes first.
+        query_ids.sort_by_key(|query_id| get_worker(query_id) == shared_worker);
+        world.inject_fault(Fault::CrashWorker(1 - shared_worker), HOUR);
+        world.check_final_state();
+        check_all_succeeded(&world);
+        assert_eq!(query_ids.map(|query_id| world.records[&query_id].starts.len()), [2, 1, 2]);
+    }
+}
+
+#[test]
+fn one_fault_fails_no_query_if_the_remaining_workers_cannot_hold_all() {
+    for seed in crate::get_seeds().step_by(5) {
+        println!("seed {seed}");
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (coordinator_count, worker_count) = (random.random_range(1..=2), random.random_range(2..=5));
+        let mut world = World::start(seed, (coordinator_count, worker_count), parse_limits(&[]), None);
+        for index in 0..random.random_range(4..12) {
+            let statement = Statement {
+                seed: random.random(),
+                minimum_bytes: random.random_range(10..50) << 20,
+                width: [1, 2, u32::MAX][random.random_range(0..3)],
+                table: random.random_bool(0.5).then_some(0),
+                ..build_long_statement(random.random_range(45..70))
+            };
+            world.submit_query(random.random_range(0..coordinator_count), &format!("user{index}"), statement);
+        }
+        world.run_for(Duration::from_secs(3));
+        world.inject_fault(draw_worker_fault(random, worker_count), HOUR);
+        world.run_for(Duration::from_secs(600));
+        world.check_final_state();
+        check_all_succeeded(&world);
+    }
 }

@@ -164,3 +164,21 @@ fn every_query_fails_within_a_minute_if_no_workers_can_talk() {
     world.run_for(Duration::from_secs(60));
     assert!(world.records.values().all(|record| matches!(record.response, Some(Err(_)))));
 }
+
+#[test]
+fn demoted_queries_do_not_keep_the_slots_of_short_ones() {
+    let mut world = start_world(1, 1);
+    let short = Statement { estimated_cpu_ms: 1, ..WIDE };
+    for index in 0..50 {
+        let underestimated = Statement { computing_duration: Duration::from_secs(100), ..short };
+        submit_queries(&mut world, 1, &format!("user{index}"), underestimated);
+        world.run_for(Duration::from_millis(200));
+    }
+    world.run_for(Duration::from_secs(20));
+    let query_id = submit_queries(&mut world, 1, "ann", short)[0];
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.records[&query_id].response, Some(Ok(())));
+    world.check_final_state();
+    check_all_succeeded(&world);
+    assert!(world.records.values().all(|record| record.starts.len() <= 2));
+}

@@ -192,6 +192,9 @@ impl Worker {
         for (execution_id, execution) in &mut self.executions {
             let statement = environment.statements[&execution.list_members()[0]];
             execution.metrics.memory_bytes = statement.estimated_memory_bytes.min(POOL_BYTES);
+            if execution.is_suspended && execution.metrics.cpu_microseconds == 0 {
+                continue;
+            }
             if execution.partition == 0
                 && u128::from(execution.metrics.cpu_microseconds) < statement.straggling_duration.as_micros()
             {

@@ -1,9 +1,11 @@
 //! The simulated cluster, and the promises that it checks at each step.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use clap::{Args, FromArgMatches};
 use plimsoll_coordinator::QueueLimits;
+use plimsoll_protocol::ErrorKind;
 use plimsoll_protocol::execution::QueryId;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -19,6 +21,7 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a query may stay on a failed worker. If most workers fail at once, it takes the lease.
 const DETECTION_TIMEOUT: Duration = Duration::from_secs(12);
 const RESTART_TIMEOUT: Duration = Duration::from_secs(60);
+const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(30);
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub fn parse_limits(arguments: &[&str]) -> QueueLimits {
@@ -34,6 +37,8 @@ pub struct World {
     pub workers: Vec<Option<Worker>>,
     /// When a process was last paused. Promised times count from the resumption.
     last_pause_time: Duration,
+    /// Every injected fault, and when it was active.
+    fault_history: Vec<(Fault, Range<Duration>)>,
     limits: QueueLimits,
     store: Store,
 }
@@ -63,6 +68,7 @@ impl World {
             coordinators: (0..coordinator_count).map(|_| None).collect(),
             workers: (0..worker_count).map(|_| None).collect(),
             last_pause_time: Duration::ZERO,
+            fault_history: Vec::new(),
             limits,
             store: Store::new(StdRng::seed_from_u64(!seed), bug == Some(PlantedBug::IgnoreCreateCondition)),
         };
@@ -73,7 +79,10 @@ impl World {
     /// Does nothing if the fault is already active.
     pub fn inject_fault(&mut self, fault: Fault, duration: Duration) {
         let now = self.environment.now;
-        self.environment.faults.entry(fault).or_insert((now, now + duration));
+        self.environment.faults.entry(fault).or_insert_with(|| {
+            self.fault_history.push((fault, now..now + duration));
+            (now, now + duration)
+        });
         let Some(worker) = fault.get_worker() else { return };
         for coordinator in self.coordinators.iter().flatten() {
             for query_id in &coordinator.live {
@@ -107,6 +116,7 @@ impl World {
         coordinator.submit_query(query_id, user_name, now);
         let record = QueryRecord {
             statement,
+            submitted_at: now,
             starts: Vec::new(),
             priorities: Vec::new(),
             attempt_ids: Default::default(),
@@ -256,6 +266,48 @@ impl World {
                     _ => {}
                 }
             }
+        }
+    }
+
+    /// Checks that the faults during each failed query's lifetime permit its error.
+    pub fn check_errors(&self) {
+        for record in self.records.values() {
+            let Some(Err(error)) = &record.response else { continue };
+            let faults = Vec::from_iter(self.fault_history.iter().filter_map(|(fault, period)| {
+                let overlaps =
+                    period.start <= record.ended_at? && record.submitted_at < period.end + DETECTION_TIMEOUT;
+                overlaps.then_some(*fault)
+            }));
+            let count_faults =
+                |predicate: fn(&Fault) -> bool| faults.iter().copied().filter(predicate).count();
+            let is_unusable = |worker| {
+                faults
+                    .iter()
+                    .any(|fault| fault.get_worker() == Some(worker) || *fault == Fault::DrainWorker(worker))
+            };
+            let is_every_worker_faulty = (0..self.workers.len()).all(is_unusable);
+            let is_permitted = match error.kind {
+                _ if ["abandoned", "the coordinator crashed"].contains(&&*error.message) => true,
+                ErrorKind::InsufficientResources => is_every_worker_faulty,
+                // The timeout of a publication, which follows the scheduler's end, includes the coordinator's pauses.
+                ErrorKind::Io => {
+                    let end_time = record.ended_at.unwrap();
+                    faults.contains(&Fault::StoreOutage)
+                        || self.fault_history.iter().any(|(fault, period)| {
+                            matches!(fault, Fault::StoreOutage | Fault::PauseCoordinator(_))
+                                && (end_time..end_time + PUBLICATION_TIMEOUT).contains(&period.start)
+                        })
+                }
+                // At most half of the workers are excluded, so a query can meet one of several faults repeatedly.
+                ErrorKind::DiskFull | ErrorKind::SpillFailure | ErrorKind::ConnectionFailure => {
+                    is_every_worker_faulty
+                        || count_faults(|fault| fault.get_worker().is_some() || *fault == Fault::StoreOutage)
+                            > 1
+                            && record.starts.len() >= 4
+                }
+                _ => false,
+            };
+            assert!(is_permitted, "the faults {faults:?} do not permit the error {error:?}");
         }
     }
 

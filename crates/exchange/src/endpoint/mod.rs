@@ -61,6 +61,9 @@ pub struct TransportMetrics {
     pub timed_bytes: u64,
     pub transfer_duration: Duration,
     pub weighted_rate_sum: f64,
+    /// The part of `transfer_duration` for frames that follow those of half of the inbox's senders. A slow link of
+    /// this worker delays all senders in turn, whereas slow senders are soon the only ones left.
+    pub contended_duration: Duration,
 }
 
 /// Why an outbox or inbox failed, and which peer is the cause.
@@ -274,7 +277,8 @@ pub(crate) struct Endpoint {
     blocked_grants: ByClass<VecDeque<ReceivedGrant>>,
     blocked_inboxes: ByClass<VecDeque<ExchangeId>>,
     metrics: TransportMetrics,
-    last_timed_sender: Option<WorkerId>,
+    /// The distinct senders of the last large frames, the latest first.
+    recent_senders: VecDeque<WorkerId>,
     /// The driver sets it before each call. Only the metrics depend on it.
     pub(crate) now: Duration,
     effects: Effects,
@@ -294,7 +298,7 @@ impl Endpoint {
             blocked_grants: ByClass::default(),
             blocked_inboxes: ByClass::default(),
             metrics: TransportMetrics::default(),
-            last_timed_sender: None,
+            recent_senders: VecDeque::with_capacity(receiving::RECENT_SENDER_COUNT),
             now: Duration::ZERO,
             effects: Effects::default(),
         }

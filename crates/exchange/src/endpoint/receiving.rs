@@ -37,6 +37,8 @@ const MIN_TIMED_FRAME_BYTES: u32 = 16 << 10;
 /// A slow link delays a frame's end after its header, whereas workers that wait for a CPU delay both alike. A frame
 /// counts as using the link for at most this multiple of that delay, since the header's packet holds part of it.
 const MAX_PAYLOAD_DELAY_FACTOR: u32 = 4;
+/// In a wider exchange, this many senders count as half.
+pub(super) const RECENT_SENDER_COUNT: usize = 32;
 
 pub(super) struct IssuedGrant {
     issued_at: Duration,
@@ -70,6 +72,8 @@ pub(super) struct InboxState {
     pub(super) is_blocked: bool,
     /// The channels that have announced a backlog and not yet delivered its frame.
     pub(super) active_channel_count: usize,
+    /// The channels that the plan has for this inbox, the local one included.
+    channel_count: Option<usize>,
     ready_frames: VecDeque<ReadyFrame>,
     pub(super) spilled_bytes: usize,
     /// Alternates, so that neither the local channel nor the remote ones starve.
@@ -138,6 +142,7 @@ impl Endpoint {
             requests: VecDeque::new(),
             is_blocked: false,
             active_channel_count: 0,
+            channel_count: None,
             ready_frames: VecDeque::new(),
             spilled_bytes: 0,
             prefers_local: false,
@@ -147,6 +152,10 @@ impl Endpoint {
         };
         self.inboxes.insert(exchange_id, inbox);
         Ok(())
+    }
+
+    pub(crate) fn set_channel_count(&mut self, exchange_id: ExchangeId, channel_count: usize) {
+        self.inboxes.get_mut(&exchange_id).expect("the inbox is open").channel_count = Some(channel_count);
     }
 
     /// Frames that were already granted are still read, and then dropped.
@@ -338,11 +347,15 @@ impl Endpoint {
         self.metrics.received_bytes += u64::from(header.byte_count);
         if header.byte_count >= MIN_TIMED_FRAME_BYTES
             && !duration.is_zero()
-            && self.last_timed_sender.replace(connection_id.worker_id) != Some(connection_id.worker_id)
+            && let other_sender_count @ 1.. = self.record_sender(connection_id.worker_id)
         {
             self.metrics.timed_bytes += u64::from(header.byte_count);
-            self.metrics.transfer_duration +=
-                duration.min(MAX_PAYLOAD_DELAY_FACTOR * (self.now - started_at));
+            let transfer_duration = duration.min(MAX_PAYLOAD_DELAY_FACTOR * (self.now - started_at));
+            self.metrics.transfer_duration += transfer_duration;
+            let channel_count = self.inboxes.get(&exchange_id).and_then(|inbox| inbox.channel_count);
+            if channel_count.is_some_and(|count| other_sender_count >= (count / 2).min(RECENT_SENDER_COUNT)) {
+                self.metrics.contended_duration += transfer_duration;
+            }
             self.metrics.weighted_rate_sum +=
                 f64::from(header.byte_count) * delivered_bytes as f64 / duration.as_secs_f64();
         }
@@ -363,6 +376,15 @@ impl Endpoint {
             backlog_bytes => self.handle_announcement(connection_id, header.channel_id, backlog_bytes)?,
         }
         Ok(())
+    }
+
+    /// Returns how many other senders have delivered a large frame since the last one of `sender`.
+    fn record_sender(&mut self, sender: WorkerId) -> usize {
+        let senders = &mut self.recent_senders;
+        let index = senders.iter().position(|other| *other == sender).unwrap_or(RECENT_SENDER_COUNT);
+        senders.remove(index.min(RECENT_SENDER_COUNT - 1));
+        senders.push_front(sender);
+        index
     }
 
     pub(super) fn fail_inboxes(

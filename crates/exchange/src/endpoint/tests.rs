@@ -404,6 +404,32 @@ fn a_queued_dial_ends_with_its_last_outbox() {
 }
 
 #[test]
+fn the_frames_of_a_minority_of_senders_do_not_saturate_the_link() {
+    // The first frame of each sender always counts.
+    for (channel_count, expected_seconds) in [(3, 6), (12, 2)] {
+        let mut fixture = Fixture::create_large(1);
+        fixture.open_inbox(0);
+        let (channel_id, byte_count) = (create_channel_id(0), SEGMENT_BYTES as u32);
+        fixture.endpoint.set_channel_count(channel_id.exchange_id, channel_count);
+        let handles =
+            [fixture.handle.clone(), fixture.endpoint.accept_connection(WorkerId(2).into()).unwrap()];
+        let (endpoint, header) = (&mut fixture.endpoint, create_frame(channel_id, byte_count));
+        for handle in handles.iter().cycle().take(6) {
+            endpoint
+                .handle_message(handle, Message::Announce { channel_id, backlog_bytes: byte_count })
+                .unwrap();
+            let lease = endpoint.handle_message(handle, Message::Frame(header)).unwrap().unwrap();
+            endpoint.now += Duration::from_secs(1);
+            let segment = Segment { bytes: vec![0; SEGMENT_BYTES], row_count: 1, fragment: None, lease };
+            endpoint.finish_frame(handle, &header, segment).unwrap();
+        }
+        let metrics = endpoint.get_metrics();
+        assert_eq!(metrics.transfer_duration, Duration::from_secs(6));
+        assert_eq!(metrics.contended_duration, Duration::from_secs(expected_seconds));
+    }
+}
+
+#[test]
 fn the_frames_of_a_single_sender_do_not_time_the_link() {
     for (sender_count, expected_count) in [(1, 1), (2, 6)] {
         let mut fixture = Fixture::create_large(1);

@@ -3,6 +3,7 @@
 mod config;
 mod connection;
 mod execution_task;
+mod preemption;
 mod slots;
 mod speed_meter;
 pub mod state;

@@ -9,10 +9,13 @@
 //! A request with scratch also waits until that fits beside the other minimums. It claims nothing meanwhile, so it
 //! delays no other request.
 //!
-//! A restart goes first and needs only the former, since it must start within a fixed time.
+//! A restart goes first and needs only the former, since it must start within a fixed time. Once it is overdue, it
+//! [preempts](super::preemption) running executions.
 //!
 //! A running execution that no longer fits beside earlier running ones is *suspended*: it takes no further splits,
 //! since it would only spill their rows.
+//!
+//! Of the running suspects, all but one are suspended, so that a crash identifies its query.
 //!
 //! A grant is tentative until its execution starts, and is recalled if an earlier deadline needs the room. Every
 //! worker orders requests alike, so the first in the cluster waits only for running executions, whichever
@@ -21,8 +24,10 @@
 use std::collections::BTreeMap;
 
 use plimsoll_memory::compute_scratch_capacity;
-use plimsoll_protocol::control::{ConnectionId, SlotRequest, WorkerMessage, compute_admission_bytes};
-use plimsoll_protocol::execution::{ExecutionId, Priority, QueryClass, StageCommand};
+use plimsoll_protocol::control::{
+    ConnectionId, Precedence, SlotRequest, WorkerMessage, compute_admission_bytes,
+};
+use plimsoll_protocol::execution::{ExecutionId, ExecutionMetrics, Priority, QueryClass, StageCommand};
 
 use super::state::Effect;
 
@@ -46,10 +51,14 @@ pub struct Slot {
     pub request: SlotRequest,
     /// A demotion changes this, but not the capacity from which the minimum was granted.
     pub priority: Priority,
-    /// Whether the execution has unassigned splits, and so is expected to grow.
-    pub is_reading: bool,
     pub is_occupying: bool,
-    pub used_bytes: u64,
+    pub metrics: ExecutionMetrics,
+    /// The number of executions that started on this worker before this one.
+    pub start_index: u64,
+    /// The coordinator has been asked to release the execution.
+    pub is_preempted: bool,
+    /// The consecutive ticks at which a small request had no grant, or an execution no thread or scratch.
+    pub starved_tick_count: u32,
     is_suspended: bool,
     state: GrantState,
 }
@@ -59,14 +68,23 @@ impl Slot {
         self.state == GrantState::Running
     }
 
-    fn is_restarting(&self) -> bool {
-        self.request.is_restart && !self.is_running()
+    pub fn is_running_suspect(&self) -> bool {
+        self.request.is_suspect && self.is_running()
+    }
+
+    pub fn get_precedence(&self) -> Precedence {
+        if self.is_running() { Precedence::Normal } else { self.request.precedence }
+    }
+
+    /// Returns the order of grants, which is equal on all workers.
+    pub fn get_rank(&self) -> (Precedence, u64, ExecutionId) {
+        (self.get_precedence(), self.priority.deadline, self.request.execution_id)
     }
 }
 
 /// The capacity that a set of minimums leaves free.
 #[derive(Clone, Copy)]
-struct Capacity {
+pub struct Capacity {
     shared_bytes: u64,
     short_reserve_bytes: u64,
     min_charge_bytes: u64,
@@ -75,13 +93,13 @@ struct Capacity {
 
 impl Capacity {
     /// Whether the request is of a short query that needs so little memory that it waits for no other.
-    fn is_small(&self, request: &SlotRequest) -> bool {
+    pub fn is_small(&self, request: &SlotRequest) -> bool {
         request.priority.class == QueryClass::Short
             && request.minimum_bytes.max(request.estimated_memory_bytes) <= self.max_small_bytes
     }
 
     /// Subtracts `request` if it fits, from the reserve first.
-    fn try_take(&mut self, request: &SlotRequest) -> bool {
+    pub fn try_take(&mut self, request: &SlotRequest) -> bool {
         let bytes = request.minimum_bytes.max(self.min_charge_bytes);
         let reserve_bytes = if self.is_small(request) { bytes.min(self.short_reserve_bytes) } else { 0 };
         let Some(shared_bytes) = self.shared_bytes.checked_sub(bytes - reserve_bytes) else { return false };
@@ -99,8 +117,9 @@ struct Claims {
 }
 
 pub struct Slots {
-    pool_bytes: u64,
-    capacity: Capacity,
+    pub pool_bytes: u64,
+    pub capacity: Capacity,
+    start_count: u64,
     /// An execution is requested on one connection only, because losing a connection ends its executions.
     slots: BTreeMap<ExecutionId, Slot>,
 }
@@ -114,7 +133,7 @@ impl Slots {
             min_charge_bytes: shared_bytes / MAX_SHARED_SLOT_COUNT,
             max_small_bytes: pool_bytes / SHORT_RESERVE_DIVISOR / 2,
         };
-        Self { pool_bytes, capacity, slots: BTreeMap::new() }
+        Self { pool_bytes, capacity, start_count: 0, slots: BTreeMap::new() }
     }
 
     /// Returns the largest minimum that can be granted.
@@ -122,7 +141,7 @@ impl Slots {
         self.capacity.shared_bytes
     }
 
-    pub fn list_slots(&self) -> impl Iterator<Item = &Slot> {
+    pub fn list_slots(&self) -> impl Iterator<Item = &Slot> + Clone {
         self.slots.values()
     }
 
@@ -132,9 +151,11 @@ impl Slots {
             connection,
             request,
             priority: request.priority,
-            is_reading: true,
             is_occupying: false,
-            used_bytes: 0,
+            metrics: ExecutionMetrics::default(),
+            start_index: 0,
+            is_preempted: false,
+            starved_tick_count: 0,
             is_suspended: false,
             state,
         };
@@ -154,7 +175,9 @@ impl Slots {
     pub fn start_execution(&mut self, execution_id: ExecutionId) -> Option<u64> {
         let slot = self.slots.get_mut(&execution_id)?;
         matches!(slot.state, GrantState::Granted | GrantState::Recalled).then(|| {
-            slot.state = GrantState::Running;
+            (slot.state, slot.start_index, slot.starved_tick_count) =
+                (GrantState::Running, self.start_count, 0);
+            self.start_count += 1;
             slot.request.minimum_bytes
         })
     }
@@ -163,26 +186,50 @@ impl Slots {
         self.slots.remove(&execution_id);
     }
 
-    /// Grants, recalls and suspends as the present requests require. The executions of
+    /// Updates [`Slot::starved_tick_count`], and preempts for the slots that are starved.
+    pub fn advance_tick(&mut self) -> Vec<Effect> {
+        for slot in self.slots.values_mut() {
+            let is_starved = slot.metrics.tasks.is_starved
+                || slot.state == GrantState::Waiting && self.capacity.is_small(&slot.request);
+            slot.starved_tick_count = if is_starved { slot.starved_tick_count + 1 } else { 0 };
+        }
+        self.preempt_executions(&self.list_starving_others())
+    }
+
+    fn preempt_executions(&mut self, execution_ids: &[ExecutionId]) -> Vec<Effect> {
+        let victims = self.slots.iter_mut().filter(|(id, _)| execution_ids.contains(id));
+        Vec::from_iter(victims.map(|(id, slot)| {
+            slot.is_preempted = true;
+            Effect::Send(slot.connection, WorkerMessage::Preempted(*id))
+        }))
+    }
+
+    /// Grants, recalls, preempts and suspends as the present requests require. The executions of
     /// a coordinator that `is_silent` get no splits, so they claim nothing.
     pub fn decide_grants(&mut self, is_silent: impl Fn(ConnectionId) -> bool) -> Vec<Effect> {
-        // `free` is what is really free. `planned` is what would be free if every recall had been answered.
+        let mut effects = self.preempt_executions(&self.list_displaced());
+        // `free` is what is really free. `planned` is what would be free after all recalls and preemptions.
         let (mut free, mut planned) = (self.capacity, self.capacity);
         for slot in self.slots.values().filter(|slot| slot.state != GrantState::Waiting) {
             assert!(free.try_take(&slot.request), "the granted minimums exceed the capacity");
-            if slot.is_running() {
+            if slot.is_running() && !slot.is_preempted {
                 planned.try_take(&slot.request);
             }
         }
-        let isolated = self.slots.values().filter(|slot| slot.request.is_isolated);
-        let mut is_isolation_granted = isolated.clone().any(|slot| slot.state != GrantState::Waiting);
-        let mut is_isolation_planned = isolated.clone().any(Slot::is_running);
+        let suspects = self.slots.values().filter(|slot| slot.request.is_suspect);
+        let mut is_isolation_granted = suspects.clone().any(|slot| slot.state != GrantState::Waiting);
+        let active_suspect_id = (suspects.filter(|slot| slot.is_running()).map(|slot| slot.request))
+            .min_by_key(|request| (!request.is_isolated, request.priority.deadline, request.execution_id))
+            .map(|request| request.execution_id);
+        let mut is_isolation_planned = active_suspect_id.is_some();
         let mut slots = Vec::from_iter(self.slots.values_mut());
-        slots.sort_by_key(|slot| (!slot.is_restarting(), slot.priority.deadline, slot.request.execution_id));
+        slots.sort_by_key(|slot| slot.get_rank());
 
-        let (mut class_claims, mut effects) = ([[Claims::default(); 2]; QueryClass::ALL.len()], Vec::new());
+        let mut class_claims = [[Claims::default(); 2]; QueryClass::ALL.len()];
         for slot in slots {
             let SlotRequest { execution_id, estimated_memory_bytes, is_isolated, .. } = slot.request;
+            let (used_bytes, is_reading) = (slot.metrics.memory_bytes, !slot.metrics.has_read_input);
+            let is_inactive_suspect = slot.is_running_suspect() && active_suspect_id != Some(execution_id);
             let expected_bytes = estimated_memory_bytes.min(self.pool_bytes);
             let [all_claims, running_claims] = &mut class_claims[slot.priority.class as usize];
             // A request suspends nothing, because it may be waiting for the minimum of a later execution.
@@ -190,12 +237,13 @@ impl Slots {
             // Executions that have read their input are about to free their memory.
             let needed_bytes = match claims.is_any_reading {
                 true => expected_bytes,
-                false => expected_bytes.min(slot.used_bytes + self.pool_bytes / OVERLAP_DIVISOR),
+                false => expected_bytes.min(used_bytes + self.pool_bytes / OVERLAP_DIVISOR),
             };
-            let mut fits = !slot.is_reading
-                || slot.is_restarting()
+            let mut fits = !is_reading
+                || slot.get_precedence() != Precedence::Normal
                 || self.capacity.is_small(&SlotRequest { priority: slot.priority, ..slot.request })
                 || claims.bytes + needed_bytes <= self.pool_bytes;
+            fits &= !is_inactive_suspect;
             let awaits_scratch = slot.request.scratch_bytes > 0 && !slot.is_running();
             if let taken_bytes @ 1.. = self.capacity.shared_bytes - planned.shared_bytes
                 && awaits_scratch
@@ -203,12 +251,12 @@ impl Slots {
                 fits &= taken_bytes + slot.request.minimum_bytes + slot.request.scratch_bytes
                     <= compute_scratch_capacity(self.pool_bytes as usize) as u64;
             }
-            if !is_silent(slot.connection) && !awaits_scratch {
+            if !is_silent(slot.connection) && !awaits_scratch && !is_inactive_suspect {
                 for claims in
                     [Some(all_claims), slot.is_running().then_some(running_claims)].into_iter().flatten()
                 {
-                    claims.bytes += slot.used_bytes.max(if slot.is_reading { expected_bytes } else { 0 });
-                    claims.is_any_reading |= slot.is_reading;
+                    claims.bytes += used_bytes.max(if is_reading { expected_bytes } else { 0 });
+                    claims.is_any_reading |= is_reading;
                 }
             }
             if slot.is_running() {

@@ -28,16 +28,18 @@ impl<Counters: Default> Default for Period<Counters> {
 }
 
 impl<Counters> Period<Counters> {
+    /// `contended_duration` is the part of `busy_duration` for which only this resource can have been the bottleneck.
     fn take_sample(
         &mut self,
         counters: Counters,
         busy_duration: Duration,
+        contended_duration: Duration,
         compute_rate: impl FnOnce(Duration) -> f64,
     ) -> Option<Speed> {
         let elapsed = self.0.elapsed();
         (elapsed >= MIN_PERIOD && busy_duration >= MIN_BUSY_DURATION).then(|| {
             *self = Self(Instant::now(), counters);
-            Speed { rate: compute_rate(elapsed), is_saturated: busy_duration * 2 >= elapsed }
+            Speed { rate: compute_rate(elapsed), is_saturated: contended_duration * 2 >= elapsed }
         })
     }
 }
@@ -65,7 +67,8 @@ impl SpeedMeter {
     fn measure_cpu(&mut self, current: CpuCounters, thread_count: u32) -> Option<Speed> {
         let held_time = current.held_time - self.cpu.1.held_time;
         let cpu_time = current.cpu_time - self.cpu.1.cpu_time;
-        self.cpu.take_sample(current, held_time / thread_count, |_| {
+        let busy_duration = held_time / thread_count;
+        self.cpu.take_sample(current, busy_duration, busy_duration, |_| {
             cpu_time.div_duration_f64(held_time) / time_fixed_work().as_secs_f64()
         })
     }
@@ -76,7 +79,9 @@ impl SpeedMeter {
             .saturating_sub(current.run_queue_delay - previous.run_queue_delay);
         let work_bytes = current.byte_count - previous.byte_count
             + (current.access_count - previous.access_count) * ACCESS_OVERHEAD_BYTES;
-        self.disk.take_sample(current, busy_duration, |_| work_bytes as f64 / busy_duration.as_secs_f64())
+        self.disk.take_sample(current, busy_duration, busy_duration, |_| {
+            work_bytes as f64 / busy_duration.as_secs_f64()
+        })
     }
 
     /// Both the throughput and the mean rate of single frames are lower bounds on a link's capacity. The first is
@@ -86,7 +91,9 @@ impl SpeedMeter {
         let byte_count = (current.received_bytes - previous.received_bytes) as f64;
         let frame_rate = (current.weighted_rate_sum - previous.weighted_rate_sum)
             / (current.timed_bytes - previous.timed_bytes) as f64;
-        self.link.take_sample(current, current.transfer_duration - previous.transfer_duration, |elapsed| {
+        let busy_duration = current.transfer_duration - previous.transfer_duration;
+        let contended_duration = current.contended_duration - previous.contended_duration;
+        self.link.take_sample(current, busy_duration, contended_duration, |elapsed| {
             frame_rate.max(byte_count / elapsed.as_secs_f64())
         })
     }

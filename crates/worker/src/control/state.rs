@@ -113,23 +113,53 @@ impl ControlState {
             CoordinatorMessage::SetOccupying(id, value) => {
                 self.slots.update_slot(id, |slot| slot.is_occupying = value)
             }
+            CoordinatorMessage::ClearSuspicion(id) => self.slots.update_slot(id, |slot| {
+                (slot.request.is_suspect, slot.request.is_isolated) = (false, false);
+            }),
             CoordinatorMessage::Request(request) => self.slots.add_request(connection, request),
             CoordinatorMessage::Yield(id) => self.slots.yield_grant(id),
             CoordinatorMessage::Release(id) => self.drop_execution(id),
             CoordinatorMessage::Start(start) => match self.slots.start_execution(start.execution_id) {
-                Some(minimum_bytes) => self.effects.push(Effect::Start { connection, start, minimum_bytes }),
+                Some(minimum_bytes) => {
+                    if self.report_broken_isolation(start.execution_id) {
+                        self.effects.push(Effect::Send(
+                            connection,
+                            WorkerMessage::IsolationBroken(start.execution_id),
+                        ));
+                    }
+                    self.effects.push(Effect::Start { connection, start, minimum_bytes });
+                }
                 None => self.remove_connection(connection),
             },
         }
         self.update_slots();
     }
 
+    /// If `active_id` is a suspect, tells the coordinators of the other running suspects. Returns whether there are any.
+    fn report_broken_isolation(&mut self, active_id: ExecutionId) -> bool {
+        let suspects = self.slots.list_slots().filter(|slot| slot.is_running_suspect());
+        let (active, others): (Vec<_>, Vec<_>) =
+            suspects.partition(|slot| slot.request.execution_id == active_id);
+        if active.is_empty() {
+            return false;
+        }
+        self.effects.extend(others.iter().map(|slot| {
+            Effect::Send(slot.connection, WorkerMessage::IsolationBroken(slot.request.execution_id))
+        }));
+        !others.is_empty()
+    }
+
     /// Updates the execution's claim, and passes the metrics on to its coordinator.
     pub fn handle_metrics(&mut self, execution_id: ExecutionId, metrics: ExecutionMetrics) {
+        let mut has_computed = false;
         self.slots.update_slot(execution_id, |slot| {
-            (slot.used_bytes, slot.is_reading) = (metrics.memory_bytes, !metrics.has_read_input);
+            has_computed = metrics.cpu_microseconds > slot.metrics.cpu_microseconds;
+            slot.metrics = metrics;
             self.effects.push(Effect::Send(slot.connection, WorkerMessage::Metrics(execution_id, metrics)));
         });
+        if has_computed {
+            self.report_broken_isolation(execution_id);
+        }
         self.update_slots();
     }
 
@@ -146,6 +176,7 @@ impl ControlState {
             }
         }
         self.set_status(status);
+        self.effects.extend(self.slots.advance_tick());
         // Any execution may be waiting for the storage, or for memory that a stalled write holds.
         for slot in self.slots.list_slots().filter(|slot| status.is_storage_stalled && slot.is_running()) {
             let error =

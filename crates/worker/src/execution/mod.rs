@@ -195,6 +195,8 @@ impl Execution {
             peak_memory_bytes: self.state.memory.get_peak_bytes() as u64,
             spilled_bytes: self.state.spill_space.get_query_written_bytes(),
             refused_scratch: self.state.memory.get_refused_scratch(),
+            is_suspended: *self.state.is_suspended.borrow(),
+            tasks: self.state.scheduler.take_task_status(&Vec::from_iter(self.state.iterate_task_groups())),
         }
     }
 }
@@ -296,8 +298,10 @@ impl ExecutionState {
             let spill_space = &self.get_resources(producer).spill_space;
             let consumer_width = spec.plan.stages[consumer].width;
             if spec.partition < consumer_width {
-                *state.inbox.lock() =
-                    Some(Arc::new(transport.open_inbox(id, stage.width as usize, memory, spill_space)?));
+                let inbox = transport.open_inbox(id, stage.width as usize, memory, spill_space)?;
+                let route_count = stage.width as usize * hop.get_max_route_count(consumer_width as usize);
+                inbox.set_channel_count(route_count / consumer_width as usize);
+                *state.inbox.lock() = Some(Arc::new(inbox));
             }
             if spec.partition < stage.width {
                 let routes = hop.list_routes(spec.partition as usize, consumer_width as usize);

@@ -129,6 +129,22 @@ impl TaskLimits {
         self.leave_reserve(sequence);
     }
 
+    pub fn has_live_task(&self, task_group: &Arc<TaskGroup>) -> bool {
+        self.live_groups.iter().any(|live| Arc::ptr_eq(&live.task_group, task_group))
+    }
+
+    /// Whether the group of `spec` has a live drain if `spec` is one, and otherwise any other live task.
+    pub fn has_equivalent_task(&self, spec: &TaskSpec) -> bool {
+        self.live_groups.iter().any(|live| {
+            let count = if spec.kind == TaskKind::Drain {
+                live.drain_count
+            } else {
+                live.scan_count + live.produce_count
+            };
+            Arc::ptr_eq(&live.task_group, &spec.task_group) && count > 0
+        })
+    }
+
     /// Returns the number of live tasks with the group and kind of `spec`.
     fn get_live_count(&mut self, spec: &TaskSpec) -> &mut usize {
         let found = self.live_groups.iter().position(|live| Arc::ptr_eq(&live.task_group, &spec.task_group));
@@ -176,14 +192,10 @@ impl TaskLimits {
         if let Some(holder) = self.reserve_tasks.iter().find(|other| is_equivalent(other)) {
             return holder.sequence == sequence;
         }
-        let has_live_task = self.live_groups.iter().any(|live| {
-            let count = if is_drain { live.drain_count } else { live.scan_count + live.produce_count };
-            Arc::ptr_eq(&live.task_group, task_group) && count > 0
-        });
         let max_count = (task_group.memory.get_pool_capacity_bytes() / POOL_BYTES_PER_RESERVE_TASK)
             .min(MAX_RESERVE_TASK_COUNT);
         let (count, rank) = (self.reserve_tasks.len(), task_group.get_rank());
-        let is_admitted = !has_live_task
+        let is_admitted = !self.has_equivalent_task(spec)
             && match task_group.is_short() {
                 true => count < max_count + SHORT_RESERVE_TASK_COUNT,
                 false => {

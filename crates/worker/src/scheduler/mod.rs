@@ -31,7 +31,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use plimsoll_memory::audit::Owner;
 use plimsoll_memory::{MemoryPool, QueryMemory, ScratchRequest};
-use plimsoll_protocol::execution::{Priority, QueryClass, ScratchDemand};
+use plimsoll_protocol::execution::{Priority, QueryClass, ScratchDemand, TaskStatus};
 use plimsoll_protocol::plan::StageId;
 use plimsoll_protocol::preemption::run_with_check;
 use plimsoll_protocol::{Result, bail, error};
@@ -51,7 +51,7 @@ const POOL_SCRATCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a short query's task waits for scratch before other queries spill for it.
 const SHORT_SCRATCH_TIMEOUT: Duration = Duration::from_millis(200);
 /// A short query that has used more CPU time on a worker was underestimated. Its coordinator demotes it only later.
-const MAX_SHORT_CPU_TIME: Duration = Duration::from_millis(100);
+pub const MAX_SHORT_CPU_TIME: Duration = Duration::from_millis(100);
 /// The CPU time of a task group in level 0. Each further level lasts twice as long.
 const FIRST_LEVEL_CPU_TIME: Duration = Duration::from_millis(250);
 
@@ -83,6 +83,8 @@ pub struct TaskGroup {
     pub memory: QueryMemory,
     priority: Mutex<Priority>,
     is_cancelled: AtomicBool,
+    /// See [`TaskStatus::is_starved`].
+    is_starved: AtomicBool,
     cpu_nanoseconds: AtomicU64,
     /// The CPU time of other groups' slices that have ended in [`Task::run_branch`] for this one.
     pub branch_nanoseconds: AtomicU64,
@@ -95,6 +97,7 @@ impl TaskGroup {
             memory,
             priority: Mutex::new(priority),
             is_cancelled: false.into(),
+            is_starved: false.into(),
             cpu_nanoseconds: 0.into(),
             branch_nanoseconds: 0.into(),
             start_time: Instant::now(),
@@ -287,6 +290,17 @@ impl TaskScheduler {
         state.queue.push(Waiter { start, ..waiter });
         self.dispatch_tasks(state);
         Ok(())
+    }
+
+    /// Returns the status of the execution that consists of `task_groups`, and begins its next period.
+    pub fn take_task_status(&self, task_groups: &[&Arc<TaskGroup>]) -> TaskStatus {
+        let queue = &self.state.lock().queue;
+        let starved_count = task_groups.iter().filter(|group| group.is_starved.swap(false, Relaxed)).count();
+        TaskStatus {
+            has_live: task_groups.iter().any(|group| queue.limits.has_live_task(group)),
+            has_queued: task_groups.iter().any(|group| queue.has_waiter(group)),
+            is_starved: starved_count > 0,
+        }
     }
 
     pub fn get_cpu_counters(&self) -> CpuCounters {

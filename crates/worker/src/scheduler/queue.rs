@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use plimsoll_protocol::execution::QueryClass;
@@ -96,6 +97,10 @@ impl<T> Queue<T> {
         waiter
     }
 
+    pub fn has_waiter(&self, task_group: &Arc<TaskGroup>) -> bool {
+        self.lists.iter().any(|list| Arc::ptr_eq(&list.task_group, task_group))
+    }
+
     /// Whether a CPU is idle because live tasks hold the scratch or threads that a waiting task needs.
     pub fn is_starved(&self) -> bool {
         self.is_starved
@@ -131,6 +136,12 @@ impl<T> Queue<T> {
             for (index, Waiter { spec, sequence, start, .. }) in list.waiters.iter_mut().enumerate() {
                 let scratch =
                     start.as_mut().and_then(|request| self.limits.try_start(spec, *sequence, request));
+                if start.is_some() {
+                    let is_starved = scratch.is_none()
+                        && !self.limits.is_oversize(spec)
+                        && !self.limits.has_equivalent_task(spec);
+                    spec.task_group.is_starved.store(is_starved, Relaxed);
+                }
                 if start.is_none() || scratch.is_some() {
                     self.free_cpu_count -= 1;
                     return Some((self.remove_at(list_index, index), scratch));
@@ -230,11 +241,7 @@ mod tests {
             submit(&mut queue, "earlier", QueryClass::Short, 0, kind, MIB);
             submit(&mut queue, "later", QueryClass::Short, 1, kind, MIB);
             let (waiter, _) = queue.pop(Instant::now()).unwrap();
-            waiter
-                .spec
-                .task_group
-                .cpu_nanoseconds
-                .store(cpu_time.as_nanos() as u64, std::sync::atomic::Ordering::Relaxed);
+            waiter.spec.task_group.cpu_nanoseconds.store(cpu_time.as_nanos() as u64, Relaxed);
             queue.release_cpu(QueryClass::Short, cpu_time);
             queue.push(Waiter { start: None, ..waiter });
             assert_eq!(pop_name(&mut queue), Some(expected_name));

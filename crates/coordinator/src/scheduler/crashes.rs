@@ -1,0 +1,139 @@
+//! Identifies a query that crashes workers, and fails only that one.
+//!
+//! A crash is charged to every query that was computing on the worker. A closed connection counts as a crash until
+//! its worker registers again. A charge is refunded once an attempt has got well past it, or once another query has
+//! failed for that crash.
+//!
+//! A query with [`SUSPECT_CRASH_COUNT`] charges is a *suspect*. Each worker lets one suspect compute at a time, with
+//! the earliest deadline, until refunds clear it. A suspect fails at a crash only if no other was active.
+
+use std::time::Duration;
+
+use plimsoll_protocol::Error;
+use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage};
+use plimsoll_protocol::execution::{ExecutionId, WorkerId};
+
+use super::query::{Phase, Query};
+use super::{Effect, Scheduler};
+
+const SUSPECT_CRASH_COUNT: u32 = 3;
+/// How long a suspect waits for the other suspects to end or be cleared. It then starts, but is suspended.
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// A crash is charged to the queries that were computing on the worker this recently.
+const CRASH_WINDOW: Duration = Duration::from_secs(2);
+/// A query did not cause a crash once an attempt has computed twice as long, and this much longer.
+const CRASH_MARGIN: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct CrashRecord {
+    charges: Vec<Crash>,
+    /// The CPU time for each thread that the latest execution had used at its last tick.
+    used_duration: Duration,
+    /// The worker that a peer could not reach, and when the query last computed. Peers may notice a crash first.
+    pub unreachable: Option<(ConnectionId, Duration)>,
+    /// Whether the workers treat the latest execution as a suspect.
+    pub is_attempt_suspect: bool,
+    /// When another suspect was last active on one of the query's workers.
+    isolation_broken_at: Option<Duration>,
+}
+
+struct Crash {
+    worker_id: WorkerId,
+    used_duration: Duration,
+}
+
+impl CrashRecord {
+    pub fn get_count(&self) -> u32 {
+        self.charges.len() as u32
+    }
+
+    fn is_conclusive(&self, now: Duration) -> bool {
+        self.get_count() > SUSPECT_CRASH_COUNT
+            && self.is_attempt_suspect
+            && self.isolation_broken_at.is_none_or(|time| now >= time + CRASH_WINDOW)
+    }
+}
+
+impl Query {
+    pub(super) fn is_suspect(&self) -> bool {
+        self.restart.crashes.get_count() >= SUSPECT_CRASH_COUNT
+    }
+
+    pub(super) fn needs_isolation(&self, now: Duration) -> bool {
+        let pending = self.restart.pending.as_ref();
+        self.is_suspect() && pending.is_some_and(|restart| now < restart.failed_at + ISOLATION_TIMEOUT)
+    }
+}
+
+impl Scheduler {
+    /// Charges the crash of a worker to the queries that may have caused it, and fails the one that it identifies.
+    pub(super) fn charge_crash(
+        &mut self,
+        worker: ConnectionId,
+        worker_id: WorkerId,
+        error: &Error,
+        now: Duration,
+    ) {
+        let find_last_use = |query: &Query| match self.find_unit(query).0 {
+            unit @ Query { phase: Phase::Running(execution), .. } if unit.is_running_on(worker) => {
+                Some(execution.last_active_time)
+            }
+            _ => query.restart.crashes.unreachable.filter(|(peer, _)| *peer == worker).map(|(_, time)| time),
+        };
+        let mut culprits = Vec::new();
+        for query_id in self.find_queries(|query| {
+            !query.is_group() && find_last_use(query).is_some_and(|time| now < time + CRASH_WINDOW)
+        }) {
+            let record =
+                &mut self.queries.get_mut(&query_id).expect("a charged query exists").restart.crashes;
+            record.charges.push(Crash { worker_id, used_duration: record.used_duration });
+            if record.is_conclusive(now) {
+                culprits.push((query_id, std::mem::take(&mut record.charges)));
+            }
+        }
+        for (query_id, charges) in culprits {
+            charges.iter().for_each(|crash| _ = self.refund_crash(crash.worker_id));
+            let message = format!("{error}; the query has failed {} times and is not retried", charges.len());
+            self.end_query(query_id, Err(Error::new(error.kind, message)), now);
+        }
+    }
+
+    /// Refunds every charge for the crash of `worker_id`. Returns whether there were any.
+    pub(super) fn refund_crash(&mut self, worker_id: WorkerId) -> bool {
+        let records = self.queries.values_mut().map(|query| &mut query.restart.crashes);
+        let refunds =
+            records.flat_map(|record| record.charges.extract_if(.., |crash| crash.worker_id == worker_id));
+        refunds.count() > 0
+    }
+
+    pub(super) fn record_broken_isolation(&mut self, execution_id: ExecutionId, now: Duration) {
+        // A peer's report of the crash may already have ended the execution.
+        let query = self.query_ids.get(&execution_id).and_then(|query_id| self.queries.get_mut(query_id));
+        query.into_iter().for_each(|query| query.restart.crashes.isolation_broken_at = Some(now));
+    }
+
+    /// Records how far each running query has got, refunds the crashes that it is well past, and clears suspects.
+    pub(super) fn refund_outlived_crashes(&mut self) {
+        let progress = Vec::from_iter(self.queries.iter().filter_map(|(query_id, query)| {
+            let Query { phase: Phase::Running(execution), plan: Some(plan), .. } = self.find_unit(query).0
+            else {
+                return None;
+            };
+            Some((*query_id, execution.cpu_time / (plan.width as u32 * plan.shape.thread_count)))
+        }));
+        for (query_id, used_duration) in progress {
+            let query = self.queries.get_mut(&query_id).expect("a running query exists");
+            let record = &mut query.restart.crashes;
+            record.used_duration = used_duration;
+            record.charges.retain(|crash| used_duration <= crash.used_duration * 2 + CRASH_MARGIN);
+            if !query.is_suspect()
+                && let Some(placement) = query.placement.as_mut().filter(|placement| placement.is_suspect)
+            {
+                (placement.is_suspect, query.restart.crashes.is_attempt_suspect) = (false, false);
+                let message = CoordinatorMessage::ClearSuspicion(placement.execution_id);
+                self.effects.push(Effect::Send(placement.connections.clone(), message));
+                self.effects.extend(query.build_priority_update());
+            }
+        }
+    }
+}

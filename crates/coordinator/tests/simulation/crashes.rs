@@ -1,0 +1,119 @@
+//! Repeated crashes: which query fails for them, and which worker is excluded.
+
+use std::time::Duration;
+
+use plimsoll_protocol::ErrorKind;
+use plimsoll_protocol::execution::QueryId;
+
+use crate::environment::Fault;
+use crate::plans::Statement;
+use crate::recovery::{build_long_statement, delay_planning};
+use crate::scenarios::{check_all_succeeded, get_error_message, start_world, submit_queries};
+use crate::world::World;
+
+/// Crashes a worker in each attempt of `query_id` until the query fails, and removes its record from `world`. The crash
+/// comes once `is_due` accepts the attempt's age and its CPU time on that worker. Returns the number of crashes.
+fn crash_until_failed(
+    world: &mut World,
+    query_id: QueryId,
+    is_due: impl Fn(Duration, Duration) -> bool,
+) -> usize {
+    let mut crashed_attempt_count = 0;
+    while world.records[&query_id].response.is_none() {
+        let starts = &world.records[&query_id].starts;
+        if let Some((start_time, workers)) = starts.last().filter(|_| starts.len() > crashed_attempt_count) {
+            let executions = world.workers[workers[0]].iter().flat_map(|worker| worker.executions.values());
+            let own = executions.filter(|execution| execution.list_members() == [query_id]);
+            let cpu_time =
+                Duration::from_micros(own.map(|execution| execution.metrics.cpu_microseconds).sum());
+            if is_due(world.environment.now - *start_time, cpu_time) {
+                crashed_attempt_count = starts.len();
+                world.inject_fault(Fault::CrashWorker(workers[0]), Duration::from_secs(1));
+            }
+        }
+        world.step();
+    }
+    world.run_for(Duration::from_secs(1));
+    let record = world.records.remove(&query_id).unwrap();
+    assert!(get_error_message(&record, ErrorKind::ConnectionFailure).contains("times and is not retried"));
+    crashed_attempt_count
+}
+
+#[test]
+fn a_query_that_crashes_workers_fails_none_of_its_long_neighbours() {
+    for coordinator_count in 1..=3 {
+        for (neighbour_count, cpu_time_ms) in [(2, 300), (12, 300), (3, 11_000), (3, 50_000)] {
+            let mut world = start_world(coordinator_count, 8);
+            submit_queries(&mut world, neighbour_count, "bob", build_long_statement(200));
+            world.run_for(Duration::from_secs(3));
+            let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(200))[0];
+            let is_due = |_, cpu_time| cpu_time >= Duration::from_millis(cpu_time_ms);
+            let crash_count = crash_until_failed(&mut world, query_id, is_due);
+            assert!((4..=6).contains(&crash_count), "{crash_count} crashes beside {neighbour_count} queries");
+            world.run_for(Duration::from_secs(600));
+            world.check_final_state();
+            check_all_succeeded(&world);
+        }
+    }
+}
+
+#[test]
+fn a_crash_at_the_start_of_a_suspended_suspect_fails_no_other() {
+    for coordinator_count in 1..=3 {
+        let mut world = start_world(coordinator_count, 8);
+        submit_queries(&mut world, 8, "high", build_long_statement(200));
+        let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(200))[0];
+        crash_until_failed(&mut world, query_id, |age, _| age >= Duration::from_millis(300));
+        world.check_final_state();
+        check_all_succeeded(&world);
+    }
+}
+
+#[test]
+fn a_resubmitted_query_that_crashes_workers_fails_no_neighbour() {
+    let mut world = start_world(1, 8);
+    submit_queries(&mut world, 2, "bob", build_long_statement(200));
+    for _ in 0..3 {
+        let query_id = submit_queries(&mut world, 1, "high", build_long_statement(200))[0];
+        crash_until_failed(&mut world, query_id, |_, cpu_time| cpu_time >= Duration::from_millis(300));
+    }
+    world.check_final_state();
+    check_all_succeeded(&world);
+}
+
+#[test]
+fn a_worker_in_a_crash_loop_is_excluded() {
+    for (worker_count, uptime_seconds) in [(2, 3), (4, 3), (4, 20)] {
+        let mut world = start_world(1, worker_count);
+        let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(100))[0];
+        for _ in 0..20 {
+            world.run_for(Duration::from_secs(uptime_seconds));
+            // The next process registers before the query is planned again.
+            delay_planning(&mut world, true);
+            world.inject_fault(Fault::CrashWorker(1), Duration::from_millis(200));
+            world.run_for(Duration::from_secs(1));
+            delay_planning(&mut world, false);
+        }
+        world.check_final_state();
+        check_all_succeeded(&world);
+        assert_eq!(world.records[&query_id].starts.len(), 4);
+
+        world.run_for(Duration::from_secs(uptime_seconds * 2));
+        let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(1))[0];
+        world.run_until_answered();
+        assert_eq!(world.records[&query_id].starts[0].1.len(), worker_count);
+    }
+}
+
+#[test]
+fn a_minute_of_pauses_fails_neither_running_nor_queued_queries() {
+    let mut world = start_world(1, 8);
+    let statement = Statement { minimum_bytes: 40 << 20, ..build_long_statement(30) };
+    submit_queries(&mut world, 3, "ann", statement);
+    for worker in 0..8 {
+        world.run_for(Duration::from_secs(8));
+        world.inject_fault(Fault::PauseWorker(worker), Duration::from_secs(4));
+    }
+    world.check_final_state();
+    check_all_succeeded(&world);
+}

@@ -1,0 +1,71 @@
+"""Which queries run, and which fail, after workers crash."""
+
+from contextlib import ExitStack
+
+import duckdb
+import pytest
+
+from harness.cluster import Cluster, ClusterConfig
+from harness.process import wait_until
+from harness.session import ENDLESS_QUERY, run_in_background
+
+
+@pytest.fixture(scope="module")
+def data(tmp_path_factory):
+    data = tmp_path_factory.mktemp("tables")
+    (data / "numbers").mkdir()
+    duckdb.execute(f"COPY (SELECT id FROM range(3000) t(id)) TO '{data}/depots.parquet'")
+    for index in range(16):
+        duckdb.execute(f"""COPY (SELECT * FROM range({index}, 600000, 16) t(value))
+            TO '{data}/numbers/{index}.parquet'""")
+    return data
+
+
+def start_query(cluster, stack, sql, user_name):
+    """Return the query's id and its future."""
+    connection = stack.enter_context(cluster.connect(user_name, options="-csharing=off"))
+    return stack.enter_context(run_in_background(connection, sql))
+
+
+def fetch_attempt_count(cluster, query_id):
+    return cluster.fetch_value(f"SELECT attempt_count FROM system.queries WHERE query_id = '{query_id}'")
+
+
+def test_retry_preempts_a_query_if_the_remaining_worker_is_full(data, tmp_path):
+    # The size of the expression gives the query a large minimum reservation. Its plan has one partition.
+    branches = " ".join(f"WHEN id + {index} = -1 THEN {index}" for index in range(3000))
+    sql = f"""SELECT sum(CASE {branches} ELSE 1 END), max(md5(repeat(md5(id::text), 240000))),
+        max(regexp_count(repeat('a', 2000000 + id::int), 'a|a.*b')) FROM depots"""
+    config = ClusterConfig(data=data, worker_count=2, thread_count=1)
+    with Cluster(config, tmp_path) as cluster, ExitStack() as stack:
+        queries = [start_query(cluster, stack, sql, f"user_{index}") for index in range(20)]
+        waiting_sql = """SELECT count(*) FILTER (WHERE wait_reason LIKE '%memory on%') > 0
+            AND count(*) FILTER (WHERE wait_reason = 'planning') = 0 FROM system.queries"""
+        wait_until(lambda: cluster.fetch_value(waiting_sql), "the workers are full")
+        cluster.workers[0].kill()
+        lost_sql = "SELECT query_id FROM system.queries WHERE retry_reason LIKE '%was lost%'"
+        for (query_id,) in wait_until(lambda: cluster.fetch_rows(lost_sql), "the crash is noticed"):
+            wait_until(lambda query_id=query_id: fetch_attempt_count(cluster, query_id) > 1, "a retry", 60)
+        assert [future.exception() for _, future in queries if future.done()] == []
+
+
+def test_query_that_crashes_workers_fails_none_of_two_long_neighbours(data, tmp_path):
+    config = ClusterConfig(data=data, worker_count=4, thread_count=1)
+    with Cluster(config, tmp_path) as cluster, ExitStack() as stack:
+        neighbours = [start_query(cluster, stack, ENDLESS_QUERY, "ann") for _ in range(2)]
+        query_id, future = start_query(cluster, stack, ENDLESS_QUERY, "bob")
+        query_ids = [query_id, *(neighbour_id for neighbour_id, _ in neighbours)]
+        wait_until(lambda: all(fetch_attempt_count(cluster, it) for it in query_ids), "all queries run")
+        attempt_count = 0
+
+        def has_next_attempt():
+            return future.done() or fetch_attempt_count(cluster, query_id) > attempt_count
+
+        while wait_until(has_next_attempt, "the next attempt starts", 60) and not future.done():
+            attempt_count = fetch_attempt_count(cluster, query_id)
+            worker = cluster.workers[attempt_count % len(cluster.workers)]
+            worker.kill()
+            worker.start()
+            cluster.wait_for_workers([worker])
+        assert "times and is not retried" in str(future.exception())
+        assert [future.exception() for _, future in neighbours if future.done()] == []
