@@ -13,12 +13,17 @@ from harness.session import run_in_background
 
 CHEAP_SQL = "SELECT count(*) FROM parcels WHERE id % 4 = 0"
 QUADRATIC_COUNT = "regexp_count(repeat('a', 2000000), 'a|a.*b')"
+# About a thousand of its states are active in hexadecimal text.
+MANY_STATES = "[0-7]" + "[0-f]{250}" * 7 + "[g-z]"
 COSTLY_STATEMENTS = {
     "scan filter": "SELECT count(*) FROM parcels WHERE md5(repeat(label, 240000)) = 'x'",
     "join condition": """SELECT count(*) FROM parcels a JOIN parcels b
         ON a.id = b.id AND md5(repeat(a.label || b.label, 100000)) = 'x'""",
     "long constant": "SELECT count(*) FROM parcels WHERE repeat('a', 900000) ILIKE '%aaaa' || label",
     "one regular expression": "SELECT max(regexp_count(repeat(label, 200000), '.|..*x')) FROM parcels",
+    "one search": f"SELECT count(*) FROM notes WHERE body ~ '{MANY_STATES}'",
+    "one match": f"SELECT max(regexp_instr(body, '{MANY_STATES}')) FROM notes",
+    "one longest match": f"SELECT max(regexp_instr(body, '.|.*{MANY_STATES}')) FROM notes",
     "one trim": "SELECT max(ltrim(repeat('é', 2000000), repeat(label, 100000) || 'é')) FROM parcels",
     "one translation": "SELECT max(translate(repeat('x', 4000000), repeat(label, 100000), '')) FROM parcels",
     "numeric power": "SELECT count(*) FROM parcels WHERE round(7.7 ^ (2000 + id * 1e-9) / 7.7 ^ 2000) = 0",
@@ -36,6 +41,7 @@ def config(tmp_path_factory):
     duckdb.execute(f"""
         COPY (SELECT id, md5(id::text) label FROM range(400000) t(id)) TO '{data}/parcels.parquet';
         COPY (SELECT id FROM range(3000) t(id)) TO '{data}/depots.parquet';
+        COPY (SELECT string_agg(md5(id::text), '') body FROM range(250000) t(id)) TO '{data}/notes.parquet';
         COPY (SELECT 1 id, 'a' depot) TO '{data}/trips' (FORMAT parquet, PARTITION_BY depot)""")
     return ClusterConfig(data=data, worker_count=1, thread_count=1)
 

@@ -14,7 +14,8 @@ A task that is suspended inside an expression runs no drain on its thread, becau
 
 **Cost.** On 4 million rows, best of five on a busy machine: `LIKE` 385 to 422 ms, `~` 797 to 845, `btrim` with a set of characters 312 to 563.
 
-**Left.** One search of the `regex` crates cannot be interrupted. It is linear in the text, but a text of megabytes and a pattern of
-a thousand states took over 30 s (`tests/known_bugs/H3_one_regex_search.py`). A limit on their product would refuse searches that work today.
+**One search.** A search by the `regex` crates cannot be interrupted, and 8 MB of text with a pattern of a thousand states took over 30 s. A limit on their
+product would refuse searches that work. So from 2^29 bytes times states, `regex/simulation.rs` runs Pike's algorithm on the crates' automaton, and reports
+each byte. Their lazy DFA can be stepped too, but has neither groups nor Unicode word boundaries. Such a search loses the DFA and the prefilter.
 
-**Test.** `tests/test_costly_queries.py::test_costly_expression_yields_and_stops`.
+**Test.** `tests/test_costly_queries.py::test_costly_expression_yields_and_stops`, and `tests/test_long_regex.py` for the simulation's matches.

@@ -4,6 +4,7 @@
 //! The rows of a batch are grouped by pattern, so that each is compiled at most once for the batch.
 
 mod pattern;
+mod simulation;
 mod syntax;
 
 use std::cell::{LazyCell, RefCell};
@@ -183,7 +184,7 @@ fn translate_similar_bracket(
 }
 
 fn test_match(row: &Row, flags: &str) -> Result<bool> {
-    apply_pattern(row, flags, |regex| Ok(regex.is_match(row.get_text(0))))
+    apply_pattern(row, flags, |regex| regex.is_match(row.get_text(0)))
 }
 
 fn get_positive_argument(row: &Row, argument: usize, name: &str) -> Result<i64> {

@@ -9,16 +9,17 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::HashMap;
 use std::ops::Range;
 
-use plimsoll_protocol::preemption::report_steps;
+use plimsoll_protocol::preemption::{CHECK_STEP_COUNT, report_steps};
 use plimsoll_protocol::{Error, Result, bail, error};
 use regex_automata::meta::{Config, Regex};
-use regex_automata::nfa::thompson::WhichCaptures;
+use regex_automata::nfa::thompson::{self, NFA, WhichCaptures};
 use regex_automata::util::captures::Captures;
 use regex_automata::{Anchored, Input, MatchKind};
 use regex_syntax::ast::parse::ParserBuilder;
 use regex_syntax::ast::{Ast, Repetition, RepetitionKind, RepetitionRange};
 use regex_syntax::hir::{Hir, HirKind};
 
+use super::simulation::{Selection, simulate_search};
 use super::syntax::{MAX_GROUP_COUNT, MAX_NESTING_DEPTH, translate_pattern};
 use crate::values::text::quote_input;
 
@@ -29,6 +30,10 @@ const MAX_SUBEXPRESSION_BYTES: usize = 512 << 10;
 const SUBEXPRESSION_CACHE_BYTES: usize = 16 << 10;
 /// The limit on the bytes that are scanned to divide one match, which can take quadratic time.
 const MAX_SCANNED_BYTES: usize = 1 << 28;
+/// The limit on bytes times states for a search by the `regex` crates, which cannot be cancelled. It allows a few seconds.
+const MAX_UNCHECKED_WORK: usize = 1 << 29;
+/// A program of [`MAX_PROGRAM_BYTES`] has at most this many states.
+const MAX_STATE_COUNT: usize = MAX_PROGRAM_BYTES / size_of::<thompson::State>();
 
 pub type Groups = [Option<Range<usize>>; MAX_GROUP_COUNT + 1];
 
@@ -57,6 +62,8 @@ enum NodeKind {
 
 pub struct Pattern {
     regex: Regex,
+    /// The automaton of `regex`, once a long text has needed it.
+    nfa: OnceCell<NFA>,
     captures: RefCell<Captures>,
     pub group_count: usize,
     /// The bytes of a match before and after the only group, if they are the same in every match.
@@ -106,6 +113,7 @@ impl Pattern {
                 .then(|| measure_group_margins(&source, &syntax))
                 .flatten(),
             regex,
+            nfa: OnceCell::new(),
             letter_blocks: translation.letter_blocks,
             root,
             source,
@@ -117,17 +125,41 @@ impl Pattern {
         })
     }
 
-    pub fn is_match(&self, text: &str) -> bool {
-        self.regex.is_match(text)
+    /// Returns the automaton of the whole pattern, if a search of `byte_count` bytes must simulate it.
+    fn get_simulated_nfa(&self, byte_count: usize) -> Result<Option<&NFA>> {
+        if byte_count * MAX_STATE_COUNT <= MAX_UNCHECKED_WORK {
+            return Ok(None);
+        }
+        if self.nfa.get().is_none() {
+            _ = self.nfa.set(self.build_nfa(&self.source)?);
+        }
+        Ok(self.nfa.get().filter(|nfa| byte_count * nfa.states().len() > MAX_UNCHECKED_WORK))
+    }
+
+    fn build_nfa(&self, source: &str) -> Result<NFA> {
+        report_steps(CHECK_STEP_COUNT)?;
+        let nfa = NFA::compiler().syntax(self.syntax.nest_limit(MAX_NESTING_DEPTH + 2)).build(source);
+        nfa.map_err(|cause| build_pattern_error(&self.source, cause))
+    }
+
+    pub fn is_match(&self, text: &str) -> Result<bool> {
+        Ok(match self.get_simulated_nfa(text.len())? {
+            Some(nfa) => simulate_search(nfa, text, 0..text.len(), false, Selection::Shortest)?.is_some(),
+            None => self.regex.is_match(text),
+        })
     }
 
     pub fn find_match(&self, text: &str, start: usize) -> Result<Option<Range<usize>>> {
         report_steps(text.len() - start)?;
-        let Some(found) = self.regex.find(Input::new(text).range(start..)) else { return Ok(None) };
-        let Some(root) = &self.root else { return Ok(Some(found.range())) };
+        let found = match self.get_simulated_nfa(text.len() - start)? {
+            Some(nfa) => simulate_search(nfa, text, start..text.len(), false, Selection::Preferred)?
+                .and_then(|[whole, ..]| whole),
+            None => self.regex.find(Input::new(text).range(start..)).map(|found| found.range()),
+        };
+        let (Some(found), Some(root)) = (&found, &self.root) else { return Ok(found) };
         let end =
-            self.find_end(root.expression, text, found.start()..text.len(), root.is_greedy == Some(false))?;
-        Ok(end.map(|end| found.start()..end))
+            self.find_end(root.expression, text, found.start..text.len(), root.is_greedy == Some(false))?;
+        Ok(end.map(|end| found.start..end))
     }
 
     /// Returns a group of the match `found`, which is itself group 0.
@@ -146,6 +178,9 @@ impl Pattern {
             return Ok(groups);
         }
         let Some(root) = &self.root else {
+            if let Some(nfa) = self.get_simulated_nfa(found.len())? {
+                return Ok(simulate_search(nfa, text, found, true, Selection::Preferred)?.unwrap_or_default());
+            }
             let mut captures = self.captures.borrow_mut();
             self.regex.captures(Input::new(text).range(found).anchored(Anchored::Yes), &mut captures);
             return Ok(std::array::from_fn(|group| captures.get_group(group).map(|span| span.range())));
@@ -155,14 +190,18 @@ impl Pattern {
         self.divide_match(root, text, found, &mut groups).map(|()| groups)
     }
 
+    fn format_source(&self, expression: usize) -> String {
+        let (range, quantifier) = &self.sources[expression];
+        // The line break ends a comment.
+        let separator = if self.syntax.get_ignore_whitespace() { "\n" } else { "" };
+        format!("(?:{}{separator}){quantifier}", &self.source[range.clone()])
+    }
+
     fn get_program(&self, expression: usize) -> Result<&Regex> {
         if let Some(program) = self.programs[expression].get() {
             return Ok(program);
         }
-        let (range, quantifier) = &self.sources[expression];
-        // The line break ends a comment.
-        let separator = if self.syntax.get_ignore_whitespace() { "\n" } else { "" };
-        let source = format!("(?:{}{separator}){quantifier}", &self.source[range.clone()]);
+        let source = self.format_source(expression);
         let config = Config::new()
             .match_kind(MatchKind::All)
             .which_captures(WhichCaptures::Implicit)
@@ -192,6 +231,14 @@ impl Pattern {
         is_shortest: bool,
     ) -> Result<Option<usize>> {
         report_steps(range.len())?;
+        if let Some(whole_nfa) = self.get_simulated_nfa(range.len())? {
+            let is_root = self.root.as_ref().is_some_and(|root| root.expression == expression);
+            let nfa =
+                if is_root { whole_nfa.clone() } else { self.build_nfa(&self.format_source(expression))? };
+            let selection = if is_shortest { Selection::Shortest } else { Selection::Longest };
+            let groups = simulate_search(&nfa, text, range, true, selection)?;
+            return Ok(groups.and_then(|[whole, ..]| Some(whole?.end)));
+        }
         let input = Input::new(text).range(range).anchored(Anchored::Yes).earliest(is_shortest);
         Ok(self.get_program(expression)?.search_half(&input).map(|end| end.offset()))
     }
