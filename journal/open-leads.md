@@ -26,7 +26,6 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 - The hidden staging file of a killed export is not collected, and staged parts are outside `--spill-quota`.
 - asyncpg's array parameters fail, because its catalog query needs `WITH RECURSIVE`. Seen once.
 - Two workers with the same bad credentials look like a fault of the storage, so neither stays excluded. With one, a replaced file often gives 42501 instead of 40001.
-- False errors in `numeric`, each seen once: `random()::numeric < 0.5` on a million rows, products with a scale over 30, and `least(power(p, 0.5), 'Infinity')::int`.
 
 ## Checks
 

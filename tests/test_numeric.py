@@ -40,6 +40,7 @@ VALUE_EXPRESSIONS = [
     "CASE years WHEN 1 THEN fee WHEN 2 THEN fee / 7 WHEN 3 THEN '1.5' WHEN 4 THEN NULL ELSE 1 END",
     "fee / 30 / 8",
     "fee * 1000 / 30 / 8",
+    "fee * id / 7 / 8",
     "round(fee * power(0.5, years), 2)::float8",
     "fee ^ 2",
     "power(1 + rate, id / 12.0)::float8",
@@ -56,8 +57,19 @@ QUERIES = [
     "SELECT count(*) FROM contracts a JOIN contracts b ON a.id::text = b.code::numeric::text",
     "SELECT round(daily / 8 * 120, 2) FROM (SELECT fee / 30 AS daily FROM contracts) AS d",
     """SELECT sum(code::numeric), min(label::numeric), max(label::numeric), avg(fee), avg(code::numeric),
-        sum(DISTINCT fee / 4), sum(fee / 30) FILTER (WHERE id > 9) / 8
+        sum(DISTINCT fee / 4), sum(fee / 30) FILTER (WHERE id > 9), sum(fee) FILTER (WHERE id > 9) / 30 / 8
         FROM contracts GROUP BY ROLLUP (years)""",
+    """WITH c AS (SELECT id, code::numeric AS number FROM contracts)
+        SELECT a.number::text, b.number::text FROM c a LEFT JOIN c b ON a.id = b.id + 9""",
+    "SELECT number, count(*) FROM (SELECT label::numeric AS number FROM contracts) AS c GROUP BY number",
+    "SELECT DISTINCT label::numeric FROM contracts",
+    "SELECT x FROM (VALUES (2.5), (1.25), (3), (NULL), ('4.0'), (10 / 3.0)) AS v (x)",
+    "SELECT x FROM contracts, LATERAL (VALUES (fee), (rate), (1), (code::numeric)) AS v (x)",
+    "SELECT fee FROM contracts UNION ALL SELECT rate FROM contracts",
+    "SELECT x::text FROM (SELECT code::numeric FROM contracts UNION SELECT 5 UNION SELECT NULL) AS u (x)",
+    "SELECT code::numeric FROM contracts UNION SELECT 0.5 UNION SELECT NULL",
+    "SELECT id FROM contracts EXCEPT SELECT fee FROM contracts",
+    "SELECT (SELECT label::numeric FROM contracts b WHERE b.id = a.id + 1) FROM contracts a",
     "SELECT sum(fee) / 3 / 8 FROM contracts GROUP BY years",
     "SELECT avg(fee) OVER (PARTITION BY years) / 7 FROM contracts",
     "SELECT (SELECT avg(fee) FROM contracts b WHERE b.years = a.years) / 7 FROM contracts a",
@@ -76,6 +88,25 @@ QUERIES = [
     """SELECT round(sum(share * share), 10) FROM
         (SELECT id::numeric * id * id * id / 7e12 AS share FROM contracts) AS s""",
     "SELECT sum(fee * power(0.5, id / 3.0))::numeric(20,6) FROM contracts",
+    "SELECT fee::numeric(38,20) / 7 FROM contracts",
+    "SELECT round(id::numeric(38,18) * fee / 7, 18) FROM contracts",
+    """SELECT years, avg(x) = sum(x) / count(x) FROM (SELECT years, fee / 7 AS x FROM contracts) AS q
+        GROUP BY years""",
+    # The quotient of 0 has scale 20, and so has the sum.
+    "SELECT avg(x), sum(x) / 7 FROM (SELECT CASE id WHEN 1 THEN 0 ELSE fee END / 7 AS x FROM contracts) AS q",
+    "SELECT rate / 7 * 50000 / 12 FROM contracts WHERE rate > 0.01",
+    "SELECT (fee / 7)::numeric(38,20) / 3, fee / 7 / 3 FROM contracts WHERE fee > 100",
+    """SELECT number::text, number || '', (-number * 1.5)::text
+        FROM (SELECT code::numeric AS number FROM contracts) AS c""",
+    "SELECT sum(code::numeric)::text, max(weight::numeric)::text FROM contracts",
+    """SELECT count(*) FROM contracts JOIN (SELECT code::numeric AS number FROM contracts) AS parsed
+        ON code::numeric::text = number::text""",
+    # The floats have digits beyond the 20th decimal.
+    """SELECT id, (weight / 3e22)::numeric > 0, (0.5 - weight / 3e15)::numeric = 0.5, (weight / 7e9)::numeric
+        BETWEEN 0.000000001 AND 0.00000001, (-weight / 3e22)::numeric IN (0, 1),
+        (weight / 7e9)::numeric < weight FROM contracts""",
+    "SELECT least(power(fee, 0.5), 'Infinity')::int FROM contracts",
+    "SELECT round(rate::numeric(18,16) * rate::numeric(18,16) * 100000000 + 1000, 2) FROM contracts",
 ]
 VARIANCE_ARGUMENTS = ["revenue", "-revenue::numeric(38,20)", "token", "token * 1e19", "fee / 7 + 1000000000"]
 
@@ -125,7 +156,7 @@ def draw_expression(rng, depth):
     return rng.choice(forms)
 
 
-def test_random_expressions_have_eleven_digits(connection, postgres):
+def test_random_expressions_have_fourteen_digits(connection, postgres):
     rng = random.Random(0)
     for _ in range(300):
         sql = f"SELECT id, ({draw_expression(rng, 4)})::numeric(38,9) FROM contracts WHERE id % 20 = 1"
@@ -133,7 +164,50 @@ def test_random_expressions_have_eleven_digits(connection, postgres):
             [float(value) for _, value in sorted(endpoint.execute(sql))]
             for endpoint in (connection, postgres)
         )
-        assert actual == pytest.approx(expected, rel=1e-11, abs=2e-9), sql
+        assert actual == pytest.approx(expected, rel=1e-14, abs=1.1e-9), sql
+
+
+def draw_ratio(rng):
+    """Return the steps of an expression, each of which reads the previous one as `{x}`."""
+    factors = ["1", "120", "1.08", "id", "(rate + 1)", "id::numeric(38,18)"]
+    divisors = ["3", "7", "12", "30", "1.08", "0.3", "(years + 3)", "(rate + 0.5)"]
+    quotient_steps = [
+        "{x}",
+        "abs(-{x})",
+        "coalesce({x}, 0)",
+        "CASE WHEN years > 0 THEN {x} END",
+        "max({x}) OVER (PARTITION BY years)",
+        "lag({x}, 1, 0) OVER (ORDER BY id)",
+    ]
+    return [
+        f"({{x}} * {rng.choice(factors)} + {rng.choice(['0', 'fee', '0.005'])})",
+        f"({{x}} / {rng.choice(divisors)})",
+        rng.choice(quotient_steps),
+        f"({{x}} / {rng.choice(divisors)})",
+        rng.choice(["{x}", "round({x} * 120, 2)"]),
+    ]
+
+
+def has_known_scale(quotient):
+    """Return whether the leading digit of `quotient` in base 10,000 exceeds 1, which determines its scale."""
+    return quotient is None or quotient >= 2 * 10_000 ** (quotient.adjusted() // 4)
+
+
+def test_random_ratios_are_exact_inline_and_through_columns(connection, postgres):
+    rng, compared_count = random.Random(0), 0
+    for _ in range(100):
+        expressions, source = ["fee"], "(SELECT *, fee AS x FROM contracts WHERE fee > 200)"
+        for step in draw_ratio(rng):
+            expressions.append(step.format(x=expressions[-1]))
+            source = f"(SELECT id, fee, rate, years, {step.format(x='x')} AS x FROM {source} AS c)"
+        inline_sql = f"SELECT id, {expressions[-1]}, {expressions[3]} FROM contracts WHERE fee > 200"
+        actual = {row[0]: row[1] for row in connection.execute(inline_sql)}
+        assert dict(connection.execute(f"SELECT id, x FROM {source} AS c").fetchall()) == actual, inline_sql
+        for row_id, expected, quotient in postgres.execute(inline_sql):
+            if has_known_scale(quotient):
+                assert actual[row_id] == expected, (inline_sql, row_id)
+                compared_count += 1
+    assert compared_count > 30_000
 
 
 @pytest.mark.parametrize("argument", VARIANCE_ARGUMENTS)
@@ -173,22 +247,17 @@ def test_value_beyond_its_column_is_refused(connection, sql):
         "SELECT power(10.0, id % 30) FROM contracts",
         "SELECT exp(rate) FROM contracts",
         "SELECT fee / 3e15 / 7e9 * 1e20 FROM contracts",
-        "SELECT fee * id / 7 / 8 FROM contracts",
-        "SELECT fee::numeric(38,20) / 7 FROM contracts",
+        "SELECT sum(fee / 30) FILTER (WHERE id > 9) / 8 FROM contracts GROUP BY ROLLUP (years)",
+        "SELECT round((fee / 7 + 1) * 7 / 2, 2) FROM contracts",
+        "SELECT a / b / 0.3 FROM (VALUES (22.0, 20), (7.7, 7)) AS v (a, b)",
         "SELECT round(fee / 30 / 8 * 120, 2) FROM (VALUES (0.01), (3000.01)) AS v (fee)",
         "SELECT power(1.05, years) FROM contracts",
         "SELECT (fee / 7)::text FROM contracts",
         "SELECT coalesce(nullif(fee, 79.2), 0)::text FROM contracts",
-        "SELECT number::text FROM (SELECT code::numeric AS number FROM contracts) AS c",
-        "SELECT sum(code::numeric)::text FROM contracts",
+        "SELECT number::text FROM (SELECT label::numeric AS number FROM contracts) AS c",
         "SELECT x::text FROM (VALUES (2.5), (1.25)) AS v (x)",
         "SELECT x::text FROM (SELECT fee FROM contracts UNION ALL SELECT rate FROM contracts) AS u (x)",
         "SELECT x::text FROM stored_values",
-        "SELECT round(id::numeric(38,18) * fee / 7, 18) FROM contracts",
-        """SELECT years, avg(x) = sum(x) / count(x) FROM (SELECT years, fee / 7 AS x FROM contracts) AS q
-            GROUP BY years""",
-        """SELECT count(*) FROM contracts JOIN (SELECT code::numeric AS number FROM contracts) AS parsed
-            ON code::numeric::text = number::text""",
     ],
 )
 def test_column_of_values_with_different_scales(connection, postgres, sql):

@@ -22,6 +22,11 @@ VALUES = [
     "(fee / 7) ^ 2",
     "power(0.5, id / 1.5)",
     "fee * power(1.1, years)",
+    "fee::numeric(38,20)",
+    "(fee / 7)::numeric(38,20)",
+    "fee / 7 + 1",
+    "id::text::numeric",
+    "id::float8::numeric",
 ]
 # Each reads the value `{x}`.
 READERS = [
@@ -45,6 +50,16 @@ BOUNDARIES = [
     ("x", "SELECT id, {readers} FROM " + COMPUTED + " p GROUP BY id, ROLLUP ((fee, x)) HAVING fee > 0"),
     ("x", "SELECT id, (SELECT {readers} FROM prices q WHERE q.id = p.id) FROM " + COMPUTED + " AS p"),
     ("x", "SELECT id, {readers} FROM stored_prices"),
+    ("x", "SELECT id, {readers} FROM viewed_prices"),
+    (
+        "x",
+        """SELECT id, {readers} FROM (SELECT id, fee, {value} AS x FROM prices UNION ALL SELECT 0, 1, 0) AS p
+            WHERE id > 0""",
+    ),
+    ("x", "SELECT id, {readers} FROM (" + COMPUTED + " INTERSECT " + COMPUTED + ") AS p"),
+    ("x", "SELECT id, {readers} FROM " + COMPUTED + " p FULL JOIN " + COMPUTED + " q USING (id, fee, x)"),
+    ("(array_agg({value} ORDER BY id))[1]", "SELECT id, {readers} FROM prices GROUP BY id, fee"),
+    ("(lead({value}, 0, 0) OVER (ORDER BY id))", "SELECT id, {readers} FROM prices"),
     ("max({value})", "SELECT id, {readers} FROM prices GROUP BY id, fee"),
     ("(lag({value}, 0) OVER (ORDER BY id))", "SELECT id, {readers} FROM prices"),
     ("(SELECT {value} FROM prices q WHERE q.id = prices.id)", "SELECT id, {readers} FROM prices"),
@@ -66,6 +81,8 @@ def build_readers(operand):
 def test_value_is_the_same_through_each_boundary(connection, value):
     connection.execute("DROP TABLE IF EXISTS stored_prices")
     connection.execute(f"CREATE TABLE stored_prices AS SELECT *, {value} AS x FROM prices")
+    connection.execute("DROP VIEW IF EXISTS viewed_prices")
+    connection.execute(f"CREATE VIEW viewed_prices AS SELECT *, {value} AS x FROM prices")
     expected = sorted(connection.execute(f"SELECT id, {build_readers(f'({value})')} FROM prices"))
     for operand, template in BOUNDARIES:
         sql = template.format(value=value, readers=build_readers(operand.format(value=value)))
@@ -118,7 +135,7 @@ def test_random_expression_equals_its_steps(connection):
 
 @pytest.mark.xfail(strict=True, reason="a column has one scale and one type", raises=AssertionError)
 @pytest.mark.parametrize(
-    ("reader", "value"), [("{x}::text", "id::text::numeric"), ("floor({x})", "fee * power(10.0, years)")]
+    ("reader", "value"), [("{x}::text", "fee::text::numeric"), ("floor({x})", "fee * power(10.0, years)")]
 )
 def test_exact_operand_differs_from_its_column(connection, reader, value):
     direct = f"SELECT id, {reader.format(x=f'({value})')} FROM prices"

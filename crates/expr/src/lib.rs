@@ -24,7 +24,9 @@ mod text_writer;
 mod types;
 mod values;
 
-pub use bind::{Binder, Forms, LARGE_NUMBER, build_equality_key, list_function_names};
+pub use bind::{
+    Binder, Forms, LARGE_NUMBER, ScaleOperand, VariableScale, build_equality_key, list_function_names,
+};
 pub use exact_sum::{CompactSum, ExactSum, UNIT_EXPONENT};
 pub use functions::clear_pattern_cache;
 pub use functions::numeric_cast::relax_operand_cast;

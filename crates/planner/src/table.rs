@@ -1,5 +1,6 @@
 //! A Parquet table as DataFusion's name resolution sees it, and what a table is told about its statement.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -19,18 +20,27 @@ use plimsoll_scan::{NameUsage, Table};
 
 use crate::normalize_name;
 use crate::relation::{ColumnSet, Operator, Query, Relation};
+use crate::scalar::restore_variable_scales;
 
 /// A logical plan that scans this provider keeps its file list, so every attempt reads the same files.
 #[derive(Debug)]
-pub struct ParquetTable(Arc<Table>);
+pub struct ParquetTable {
+    table: Arc<Table>,
+    schema: SchemaRef,
+}
 
 impl ParquetTable {
     pub fn new(table: Arc<Table>) -> Self {
-        Self(table)
+        Self { schema: table.get_schema().clone(), table }
+    }
+
+    /// `scales` is the result of [`crate::list_variable_scales`] for the query that wrote the table.
+    pub fn with_variable_scales(self, scales: &BTreeMap<String, String>) -> Self {
+        Self { schema: Arc::new(restore_variable_scales(&self.schema, scales)), ..self }
     }
 
     pub fn get_table(&self) -> &Arc<Table> {
-        &self.0
+        &self.table
     }
 }
 
@@ -38,7 +48,7 @@ impl ParquetTable {
 impl TableProvider for ParquetTable {
     fn schema(&self) -> SchemaRef {
         plimsoll_budget::check_budget();
-        self.0.get_schema().clone()
+        self.schema.clone()
     }
 
     fn table_type(&self) -> TableType {
@@ -131,7 +141,7 @@ pub fn report_name_usage(plan: &LogicalPlan, usage: &NameUsage) -> Result<()> {
         if let LogicalPlan::TableScan(scan) = node
             && let Some(table) = source_as_provider(&scan.source)?.downcast_ref::<ParquetTable>()
         {
-            table.0.add_name_usage(usage);
+            table.table.add_name_usage(usage);
         }
         Ok(TreeNodeRecursion::Continue)
     };

@@ -130,11 +130,15 @@ impl Execution<'_> {
             column_names: get_column_names(&schema, &target.column_names)?,
             quota_bytes: service.config.table_quota.as_u64(),
         };
+        let scales = plimsoll_planner::list_variable_scales(&plan, &spec.column_names);
         let begin = Change::SetPending { query_id: self.handle.get_id().to_string(), is_pending: true };
         service.store.update_catalog(|_| Ok(vec![begin.clone()])).await?;
         let manifest = self.run_plan(&plan, spec).await?.manifest;
         self.handle.begin_span(SpanKind::Verification);
-        let definition = service.store.verify_table(&manifest).await?;
+        let mut definition = service.store.verify_table(&manifest).await?;
+        if let Definition::Managed { variable_scales, .. } = &mut definition {
+            *variable_scales = scales;
+        }
         Ok(match self.add_relation(target, definition).await? {
             true => format!("SELECT {}", manifest.get_row_count()),
             false => "CREATE TABLE AS".into(),

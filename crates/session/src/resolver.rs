@@ -101,7 +101,10 @@ impl<'a> Resolver<'a> {
     pub async fn describe_relation(&self, name: &str) -> Result<SchemaRef> {
         let provider = self.open_relation(name, 0).await?;
         if provider.get_logical_plan().is_none() {
-            return Ok(provider.schema());
+            let fields = provider.schema().fields().clone();
+            let remove_metadata =
+                |field: &Arc<Field>| field.as_ref().clone().with_metadata(Default::default());
+            return Ok(Arc::new(Schema::new(Vec::from_iter(fields.iter().map(remove_metadata)))));
         }
         run_planning_task(&self.state, move |state, _| {
             compute_result_schema(state, &provider.get_logical_plan().expect("it is a view"))
@@ -155,11 +158,11 @@ impl<'a> Resolver<'a> {
     ) -> Result<Arc<dyn TableProvider>> {
         let service = &self.session.service;
         match definition {
-            Definition::Managed { directory, file_sizes, has_checksums } => {
+            Definition::Managed { directory, file_sizes, has_checksums, variable_scales } => {
                 let url = format!("{}/{directory}", service.store.get_url());
                 let files = ManagedFiles { sizes: file_sizes.as_ref(), has_checksums: *has_checksums };
                 let table = Table::open_with_files(&service.storage, &url, name, files).await?;
-                Ok(Arc::new(ParquetTable::new(table)))
+                Ok(Arc::new(ParquetTable::new(table).with_variable_scales(variable_scales)))
             }
             Definition::External { location, columns } => {
                 let fields =

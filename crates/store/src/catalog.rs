@@ -40,6 +40,9 @@ pub enum Definition {
         /// Whether each file has its block checksums beside it.
         #[serde(default)]
         has_checksums: bool,
+        /// How the planner recovers the scale of each value in a computed `numeric` column, by column name.
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        variable_scales: BTreeMap<String, String>,
     },
     View {
         sql: String,

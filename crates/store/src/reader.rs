@@ -185,6 +185,7 @@ impl Store {
             directory: get_attempt_prefix(manifest.target, manifest.attempt_id),
             file_sizes: Some(file_sizes.collect()),
             has_checksums: true,
+            variable_scales: Default::default(),
         })
     }
 

@@ -6,12 +6,14 @@
 
 mod conversion;
 mod operators;
+mod variable_scale;
 mod wide;
 
 use arrow::datatypes::DataType;
 use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar};
 use plimsoll_protocol::{Result, bail};
 
+pub use self::variable_scale::{ScaleOperand, VariableScale};
 pub use self::wide::Forms;
 use crate::functions::fields::get_field_scale;
 use crate::functions::{Type, list_public_names, select_overload};

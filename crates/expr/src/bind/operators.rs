@@ -40,6 +40,10 @@ fn find_function(table: &[(&str, Function)], name: &str) -> Option<Function> {
     table.iter().find(|(symbol, _)| *symbol == name).map(|(_, function)| function.clone())
 }
 
+pub(super) fn is_comparison(name: &str) -> bool {
+    name.starts_with("between") || find_function(COMPARISONS, name).is_some()
+}
+
 fn build_predicate<C: ColumnReference>(function: Function, arguments: Vec<Expr<C>>) -> Expr<C> {
     Expr::build_call(function, arguments, Boolean)
 }

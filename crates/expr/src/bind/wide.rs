@@ -11,16 +11,20 @@ use arrow::datatypes::DataType::{self, *};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar};
 
-use super::operators::QUOTIENT_SCALE;
+use super::operators::{QUOTIENT_SCALE, is_comparison};
+use super::variable_scale::{Origin, VariableScale, is_result_argument};
 use super::{Binder, LARGE_NUMBER, build_named_call, resolve_alias};
 use crate::functions::is_defined;
 use crate::functions::numeric_cast::relax_operand_casts;
 use crate::types::{MAX_PRECISION, get_exact_digits, get_scale};
+use crate::values::decimal::DecimalLiteral;
 
 #[derive(Clone)]
 pub struct Forms<C> {
     pub fixed: Expr<C>,
     wide: Option<WideForm<C>>,
+    /// The caller of [`Binder::bind_forms`] sets it in the result.
+    pub variable_scale: Option<VariableScale>,
 }
 
 #[derive(Clone)]
@@ -32,7 +36,7 @@ struct WideForm<C> {
 
 impl<C> From<Expr<C>> for Forms<C> {
     fn from(fixed: Expr<C>) -> Self {
-        Self { fixed, wide: None }
+        Self { fixed, wide: None, variable_scale: None }
     }
 }
 
@@ -43,7 +47,7 @@ impl<C: ColumnReference> Forms<C> {
         let wide = self
             .wide
             .map(|WideForm { expr, is_parsed }| convert(expr).map(|expr| WideForm { expr, is_parsed }));
-        Ok(Forms { fixed, wide: wide.transpose()? })
+        Ok(Forms { fixed, wide: wide.transpose()?, variable_scale: self.variable_scale })
     }
 
     pub fn get_wide_expr(&self) -> Option<&Expr<C>> {
@@ -61,15 +65,45 @@ impl<C: ColumnReference> Forms<C> {
         match (&self.wide, &self.fixed) {
             (Some(wide), _) => Some(wide.expr.clone()),
             (_, Expr::Literal(Scalar::Null, _)) => Some(Expr::Literal(Scalar::Null, BinaryView)),
-            (_, Expr::Literal(text, Utf8)) => Some(Expr::Literal(text.clone(), Utf8View)),
+            // A float's literal can be `Infinity`.
+            (_, Expr::Literal(literal @ Scalar::Text(text), Utf8)) => {
+                DecimalLiteral::parse(text).is_ok().then(|| Expr::Literal(literal.clone(), Utf8View))
+            }
+            (_, fixed) if let Some(scale) = self.variable_scale.filter(|scale| scale.is_parsed()) => {
+                Some(pad_to_scale(fixed.clone(), scale.min_scale))
+            }
             (_, fixed) => get_exact_digits(&fixed.get_type(types)).map(|_| fixed.clone()),
         }
     }
 
-    fn to_text(&self) -> Expr<C> {
-        let convert =
-            |wide: &WideForm<C>| build_named_call("wide_to_text", vec![wide.expr.clone()], Utf8View);
-        self.wide.as_ref().filter(|wide| wide.is_parsed).map_or_else(|| self.fixed.clone(), convert)
+    /// Returns the operand with the scale that is the minimum for its quotient, root or power.
+    fn to_scaled_operand(&self, types: &[DataType]) -> Option<Expr<C>> {
+        let (operand, data_type) = (self.to_operand(types)?, self.fixed.get_type(types));
+        let restore_scale = |name, min_scale| {
+            let scales = [min_scale, get_scale(&data_type)].map(build_scale_literal);
+            build_wide_call(name, [operand.clone()].into_iter().chain(scales).collect())
+        };
+        Some(match self.variable_scale.map(|scale| (scale.origin, scale.min_scale)) {
+            Some((Origin::Quotient, min_scale)) => restore_scale("restore quotient", min_scale),
+            Some((Origin::Rounded, min_scale)) => restore_scale("restore rounded", min_scale),
+            Some((Origin::Float, min_scale)) => pad_to_scale(operand, min_scale),
+            _ if operand.get_type(types) == BinaryView && !data_type.is_floating() => {
+                pad_to_scale(operand, get_scale(&data_type))
+            }
+            _ => operand,
+        })
+    }
+
+    /// Returns the value's text, if it differs from that of the fixed form.
+    fn to_text(&self, types: &[DataType]) -> Option<Expr<C>> {
+        let is_parsed = self.wide.as_ref().is_some_and(|wide| wide.is_parsed);
+        let operand = match self.variable_scale.filter(|scale| scale.is_parsed()) {
+            Some(_) if is_parsed => self.to_operand(types)?,
+            Some(scale) => pad_to_scale(self.to_operand(types)?, scale.min_scale),
+            None if is_parsed && self.fixed.get_type(types).is_floating() => self.to_operand(types)?,
+            None => return None,
+        };
+        Some(build_named_call("wide_to_text", vec![operand], Utf8View))
     }
 }
 
@@ -86,22 +120,21 @@ fn convert_to_fixed<C: ColumnReference>(wide: Expr<C>, data_type: DataType) -> E
     )
 }
 
-fn build_scale_literal<C: ColumnReference>(data_type: &DataType) -> Expr<C> {
-    Expr::Literal(Scalar::Integer(get_scale(data_type).into()), Int32)
+fn build_scale_literal<C: ColumnReference>(scale: i8) -> Expr<C> {
+    Expr::Literal(Scalar::Integer(scale.into()), Int32)
+}
+
+/// Adds or removes trailing zeros of `operand`, so that its scale is as near to `scale` as its digits allow.
+fn pad_to_scale<C: ColumnReference>(operand: Expr<C>, scale: i8) -> Expr<C> {
+    build_wide_call("pad", vec![operand, build_scale_literal(scale)])
 }
 
 /// Rounds `wide` to the value of its fixed form, which has `data_type`.
 fn fit_to_type<C: ColumnReference>(wide: Expr<C>, data_type: &DataType) -> Expr<C> {
     match data_type {
-        Decimal128(..) => build_wide_call("fit", vec![wide, build_scale_literal(data_type)]),
+        Decimal128(_, scale) => build_wide_call("fit", vec![wide, build_scale_literal(*scale)]),
         _ => wide,
     }
-}
-
-/// Returns whether the trailing zeros of `data_type` count as a quotient's padding. Division by a literal can also give
-/// `numeric(38,18)`, but that is a common declared type, whose scale must count.
-fn is_quotient_type(data_type: &DataType) -> bool {
-    matches!(data_type, Decimal128(_, QUOTIENT_SCALE) | Decimal128(MAX_PRECISION, 16 | 17 | 19))
 }
 
 /// Returns whether the root of `fixed` rounds the result of exact operands.
@@ -127,15 +160,25 @@ impl Binder<'_> {
     ) -> Result<Forms<C>> {
         let name = resolve_alias(name);
         if matches!(name, "||" | "concat" | "concat_ws" | "format") {
-            return Ok(bind(arguments.iter().map(Forms::to_text).collect())?.into());
+            let to_text = |argument: &Forms<C>| {
+                argument.to_text(self.input_types).unwrap_or_else(|| argument.fixed.clone())
+            };
+            return Ok(bind(arguments.iter().map(to_text).collect())?.into());
+        }
+        if is_comparison(name) {
+            let comparands = (0..arguments.len()).map(|index| self.select_comparand(arguments, index));
+            return Ok(bind(comparands.collect())?.into());
         }
         let fixed =
             relax_operand_casts(bind(arguments.iter().map(|argument| argument.fixed.clone()).collect())?);
         let wide = match (name, arguments) {
-            ("cast", [Forms { fixed: source, wide: Some(wide) }, _]) => {
+            ("cast", [source, _]) if fixed.get_type(self.input_types) == Utf8View => {
+                return Ok(source.to_text(self.input_types).unwrap_or(fixed).into());
+            }
+            ("cast", [Forms { fixed: source, wide: Some(wide), .. }, _]) => {
                 return self.cast_wide(wide, &source.get_type(self.input_types), fixed).map(Forms::from);
             }
-            ("numeric", [Forms { fixed: source, wide: Some(wide) }])
+            ("numeric", [Forms { fixed: source, wide: Some(wide), .. }])
                 if wide.is_parsed || !source.get_type(self.input_types).is_floating() =>
             {
                 Some(wide.clone())
@@ -153,7 +196,30 @@ impl Binder<'_> {
             }
             _ => return Ok(self.widen_function(name, arguments, fixed)),
         };
-        Ok(Forms { fixed, wide })
+        Ok(Forms { fixed, wide, variable_scale: None })
+    }
+
+    /// Returns the form of `operands[index]` to compare with the others. A parsed value can have digits that its type lacks.
+    fn select_comparand<C: ColumnReference>(&self, operands: &[Forms<C>], index: usize) -> Expr<C> {
+        let Forms { fixed, wide: Some(WideForm { expr: wide, is_parsed: true }), .. } = &operands[index]
+        else {
+            return operands[index].fixed.clone();
+        };
+        let data_type = fixed.get_type(self.input_types);
+        let others = operands.iter().enumerate().filter(|(other_index, _)| *other_index != index);
+        let other_types = Vec::from_iter(others.map(|(_, other)| other.fixed.get_type(self.input_types)));
+        let has_smaller_scale = |other: &DataType| {
+            other.is_null() || get_exact_digits(other).is_some_and(|(_, scale)| scale < get_scale(&data_type))
+        };
+        match data_type {
+            Decimal128(..) if other_types.iter().all(has_smaller_scale) => {
+                build_named_call("wide_to_comparand", vec![wide.clone()], data_type)
+            }
+            Decimal128(..) if other_types.iter().all(DataType::is_floating) => {
+                convert_to_fixed(wide.clone(), Float64)
+            }
+            _ => fixed.clone(),
+        }
     }
 
     /// `fixed` is the cast of the fixed form.
@@ -165,7 +231,6 @@ impl Binder<'_> {
     ) -> Result<Expr<C>> {
         let target = fixed.get_type(self.input_types);
         let (name, data_type) = match &target {
-            Utf8View if wide.is_parsed => ("wide_to_text", Utf8View),
             Float64 if !source.is_floating() => ("wide_to_float", Float64),
             Int16 | Int32 | Int64 => ("cast_wide", Decimal128(MAX_PRECISION, 0)),
             // A set operation widens its inputs by casts, which must not round a value away.
@@ -185,10 +250,7 @@ impl Binder<'_> {
         fixed: &Expr<C>,
         bind: &dyn Fn(Vec<Expr<C>>) -> Result<Expr<C>>,
     ) -> Result<Option<WideForm<C>>> {
-        let is_value = |index: usize| match name {
-            "coalesce" => true,
-            _ => index + 1 == arguments.len() || index > 0 && (arguments.len() - index).is_multiple_of(2),
-        };
+        let is_value = |index| is_result_argument(name, index, arguments.len());
         let values = Vec::from_iter(
             (0..arguments.len()).filter(|&index| is_value(index)).map(|index| &arguments[index]),
         );
@@ -224,36 +286,31 @@ impl Binder<'_> {
         let is_decimal = matches!(data_type, Decimal128(..));
         // A `numeric` power is a product, which `wide power` would round at another digit.
         let is_supported = if is_decimal { name != "power" } else { data_type == Float64 };
-        if !is_supported || !(has_wide_operand || rounds_result) || !is_defined(&format!("wide {name}")) {
+        // Such a type has fewer digits before the point than a quotient's.
+        let has_small_range = matches!(data_type, Decimal128(MAX_PRECISION, scale) if scale > QUOTIENT_SCALE);
+        if !is_supported
+            || !(has_wide_operand || rounds_result || has_small_range)
+            || !is_defined(&format!("wide {name}"))
+        {
             return fixed.into();
         }
         // An operand's scale is the least at which a quotient, root or power is rounded.
-        let needs_rescaling = |argument: &Forms<C>| {
-            let operand_type = argument.fixed.get_type(self.input_types);
-            rounds_result
-                && name != "*"
-                && (is_quotient_type(&operand_type) || argument.wide.is_some() && !operand_type.is_floating())
-        };
-        let to_operand = |argument: &Forms<C>| {
-            let operand = argument.to_operand(self.input_types)?;
-            if !needs_rescaling(argument) {
-                return Some(operand);
-            }
-            let operand_type = argument.fixed.get_type(self.input_types);
-            let name = if is_quotient_type(&operand_type) { "infer scale" } else { "pad" };
-            Some(build_wide_call(name, vec![operand, build_scale_literal(&operand_type)]))
-        };
-        let operands: Option<Vec<_>> = arguments.iter().map(to_operand).collect();
+        let reads_scales = rounds_result && name != "*";
+        let to_operand = if reads_scales { Forms::to_scaled_operand } else { Forms::to_operand };
+        let operands: Option<Vec<_>> =
+            arguments.iter().map(|argument| to_operand(argument, self.input_types)).collect();
+        let has_variable_scale =
+            |argument: &Forms<C>| argument.variable_scale.is_some_and(|scale| scale.origin != Origin::Parsed);
         let Some(mut operands) = operands else { return fixed.into() };
         if name == "/" && is_decimal {
-            operands.push(build_scale_literal(&data_type));
+            operands.push(build_scale_literal(get_scale(&data_type)));
         }
         let expr = build_wide_call(name, operands);
         let is_parsed = (!rounds_result || name == "*")
             && arguments.iter().any(|argument| argument.is_parsed_for(&data_type, self.input_types));
         let is_explicit_rounding = matches!(name, "round" | "trunc" | "floor" | "ceil");
         let reads_wide_form = match is_decimal || rounds_result {
-            true => has_wide_operand || arguments.iter().any(needs_rescaling),
+            true => has_wide_operand || reads_scales && arguments.iter().any(has_variable_scale),
             false => is_explicit_rounding || is_parsed,
         };
         let fixed = if reads_wide_form { convert_to_fixed(expr.clone(), data_type.clone()) } else { fixed };
@@ -267,6 +324,7 @@ impl Binder<'_> {
         Forms {
             fixed,
             wide: (!has_fixed_scale).then(|| WideForm { expr: fit_to_type(expr, &data_type), is_parsed }),
+            variable_scale: None,
         }
     }
 

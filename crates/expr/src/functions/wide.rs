@@ -43,9 +43,14 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_wide!("/", |left, right, scale| divide_for_column(left, right, convert_scale(scale))?)
         .mark_partial_in(&[1]),
     define_wide!("fit", |value, scale| round_for_column(value, convert_scale(scale))).mark_overflowing(),
-    define_wide!("pad", |value, scale| pad_operand(value, convert_scale(scale))).mark_overflowing(),
-    define_wide!("infer scale", |value, scale| value.infer_quotient_scale(convert_scale(scale)))
+    define_wide!("pad", |value, scale| value.remove_trailing_zeros().pad(convert_scale(scale)))
         .mark_overflowing(),
+    define_wide!("restore quotient", |value, min_scale, max_scale| value
+        .restore_quotient_scale(convert_scale(min_scale), convert_scale(max_scale)))
+    .mark_overflowing(),
+    define_wide!("restore rounded", |value, min_scale, max_scale| value
+        .restore_rounded_scale(convert_scale(min_scale), convert_scale(max_scale)))
+    .mark_overflowing(),
     define_wide!("%", |left, right| left.compute_remainder(right)?).mark_partial_in(&[1]),
     define_wide!("div", |left, right| left.divide_to_integer(right)?).mark_partial_in(&[1]),
     define_wide!("abs", |value| WideDecimal::new(value.unscaled.abs(), value.scale)).mark_overflowing(),
@@ -104,6 +109,10 @@ pub(super) const OVERLOADS: &[Overload] = &[
     })
     .mark_overflowing(),
     define_decimal("cast_wide", &[Bytes], |row| fit_result(row, &read_operand(row, 0)?)).mark_partial(),
+    define_decimal("wide_to_comparand", &[Bytes], |row| {
+        fit_result(row, &round_for_comparison(read_operand(row, 0)?, get_scale(row.result_type).into()))
+    })
+    .mark_overflowing(),
     // A term of a sum, which may be rounded to no significant digit.
     define_decimal("wide_to_term", &[Bytes], |row| fit_result(row, &read_operand(row, 0)?))
         .mark_overflowing(),
@@ -162,17 +171,19 @@ fn round_for_column(value: WideDecimal, scale: i32) -> WideDecimal {
     if has_too_few_wide_digits(&rounded) { value } else { rounded }
 }
 
+/// Returns a value of `scale` that compares with every value of a smaller scale as `value` does.
+fn round_for_comparison(value: WideDecimal, scale: i32) -> WideDecimal {
+    let truncated = value.clone().truncate(scale);
+    if !(&truncated.unscaled % 10u8).is_zero() || truncated.clone().compare(value.clone()).is_eq() {
+        return truncated;
+    }
+    truncated.add(WideDecimal::new(value.unscaled.signum(), scale))
+}
+
 /// Rounds the quotient once, as the vectorized division into a column of `scale` does, unless it would underflow there.
 fn divide_for_column(dividend: WideDecimal, divisor: WideDecimal, scale: i32) -> Result<WideDecimal> {
     let quotient = dividend.clone().divide_with_max_scale(divisor.clone(), scale)?;
     if has_too_few_wide_digits(&quotient) { dividend.divide(divisor) } else { Ok(quotient) }
-}
-
-/// Gives `value` the `scale` of its column, unless it has more nonzero digits.
-fn pad_operand(value: WideDecimal, scale: i32) -> WideDecimal {
-    let value = value.remove_trailing_zeros();
-    let scale = scale.max(value.scale);
-    value.round(scale)
 }
 
 fn is_underflow(value: WideDecimal, rounded: Decimal) -> bool {

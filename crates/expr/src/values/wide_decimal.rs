@@ -17,6 +17,11 @@ pub(crate) const MAX_DIGITS: i32 = 2000;
 /// The largest scale at which an inexact result is rounded.
 pub(super) const MAX_ROUNDING_SCALE: i32 = 1000;
 
+/// PostgreSQL computes in base 10,000.
+const GROUP_DIGITS: i32 = 4;
+/// The scale of a quotient from 1 to 9,999.
+const QUOTIENT_DIGITS: i32 = 16;
+
 /// The number `unscaled / 10^scale`. `scale` is not negative.
 #[derive(Clone, Debug)]
 pub(crate) struct WideDecimal {
@@ -108,12 +113,42 @@ impl WideDecimal {
         self.divide_at_scale(divisor, scale.min(max_scale))
     }
 
-    /// Returns the value with the scale that a quotient of its magnitude has, or with more if it has more digits.
-    pub fn infer_quotient_scale(self, max_scale: i32) -> Self {
-        let groups = [self.get_leading_group(), (0, 0)];
+    /// Returns a quotient with the largest scale up to `max_scale` that it can have had, if no operand's exceeded `min_scale`.
+    pub fn restore_quotient_scale(self, min_scale: i32, max_scale: i32) -> Self {
+        let (weight, leading_group) = self.get_leading_group();
         let value = self.remove_trailing_zeros();
-        let scale = choose_quotient_scale(groups, 0, max_scale).max(value.scale);
-        value.round(scale)
+        let mut scale = QUOTIENT_DIGITS - GROUP_DIGITS * weight;
+        // Operands with equal leading groups give a quotient whose leading group is 1, and which has one more group.
+        if leading_group <= 1 && !value.is_rounded_at(scale, min_scale) {
+            scale += GROUP_DIGITS;
+        }
+        let scale = match scale.max(min_scale).max(0) {
+            scale if scale >= value.scale => scale.min(max_scale),
+            _ => max_scale,
+        };
+        value.pad(scale)
+    }
+
+    /// Returns a value that was rounded once with the scale that its last digits show, or else with `max_scale`.
+    pub fn restore_rounded_scale(self, min_scale: i32, max_scale: i32) -> Self {
+        let value = self.remove_trailing_zeros();
+        let is_rounded = value.is_rounded_at(QUOTIENT_DIGITS, min_scale);
+        value.pad(if is_rounded { QUOTIENT_DIGITS.min(max_scale) } else { max_scale })
+    }
+
+    /// Returns whether the last digit, which is not 0, is in the group that ends at `scale`, and stems neither from an
+    /// operand of `operand_scale` nor from an exact division by a power of two.
+    fn is_rounded_at(&self, scale: i32, operand_scale: i32) -> bool {
+        let group_start = scale - GROUP_DIGITS;
+        (operand_scale..scale).contains(&group_start)
+            && (group_start + 1..=scale).contains(&self.scale)
+            && !(&self.unscaled % 5u32.pow(GROUP_DIGITS as u32)).is_zero()
+    }
+
+    /// Appends zeros, unless the scale is at least `scale`.
+    pub fn pad(self, scale: i32) -> Self {
+        let scale = scale.max(self.scale);
+        self.round(scale)
     }
 
     pub(super) fn divide_at_scale(self, divisor: Self, scale: i32) -> Result<Self> {

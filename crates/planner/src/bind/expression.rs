@@ -16,7 +16,7 @@ use crate::convert_error;
 use crate::expression::{build_boolean, build_cast, build_predicate, reads_any};
 use crate::guard::build_truth_test;
 use crate::relation::{ColumnId, Expr, PositionalExpr, Relation, SortKey};
-use crate::scalar::{get_engine_type, lower_expr};
+use crate::scalar::{get_engine_type, get_variable_scale, lower_expr, set_variable_scale};
 use crate::simplify::simplify_expr;
 use crate::sql::get_subquery;
 
@@ -72,7 +72,11 @@ impl Binder<'_> {
             plimsoll_budget::check_budget();
             let name = leaves.len().to_string();
             let data_type = expr.get_type(&scope.schema)?;
-            fields.push(Arc::new(Field::new(&name, data_type.clone(), true)));
+            let scale = match data_type.is_decimal() {
+                true => get_variable_scale(&expr.to_field(&scope.schema)?.1),
+                false => None,
+            };
+            fields.push(Arc::new(set_variable_scale(Field::new(&name, data_type.clone(), true), scale)));
             leaves.push(Leaf { expr, data_type, value: None });
             Ok(Transformed::new(
                 logical::Expr::Column(Column::from_name(name)),

@@ -156,7 +156,7 @@ impl Binder<'_> {
         // Equal keys of different calls must become the same column.
         let mut key_columns = std::collections::HashMap::new();
         for (expr, field) in plan.window_expr.iter().zip(&plan.schema.fields()[columns.len()..]) {
-            let logical::Expr::WindowFunction(call) = expr.clone().unalias_nested().data else {
+            let logical::Expr::WindowFunction(call) = expr.clone().unalias().unalias_nested().data else {
                 bail!(Unsupported, "{expr} is not supported as a window function");
             };
             let (order_by, range_offsets) = split_range_offsets(&call.params.order_by);

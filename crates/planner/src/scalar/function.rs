@@ -10,7 +10,7 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr as LogicalExpr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
     Signature, TypeSignature, Volatility,
 };
-use plimsoll_expr::{Binder, CompiledExpr, get_engine_type, list_function_names};
+use plimsoll_expr::{Binder, CompiledExpr, VariableScale, get_engine_type, list_function_names};
 use plimsoll_page::Batch;
 use plimsoll_protocol::expr::{Expr, Scalar};
 use plimsoll_protocol::{Result, error};
@@ -18,6 +18,7 @@ use plimsoll_protocol::{Result, error};
 use super::lower::{check_node_count, convert_argument, count_nodes};
 use super::parameters::PARAMETER;
 use super::resolve::{build_timestamp_literal, get_time_zone};
+use super::variable_scale::{describe_field, set_variable_scale};
 use super::wrap_error;
 
 /// Carries the offsets of a RANGE frame, in order, through DataFusion. It is never evaluated.
@@ -148,7 +149,11 @@ impl ScalarUDFImpl for SqlFunction {
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> DataFusionResult<FieldRef> {
         let types: Vec<_> = call.arg_fields.iter().map(|field| field.data_type().clone()).collect();
         let expr = self.bind_template(call.scalar_arguments, &types).map_err(wrap_error)?;
-        Ok(Arc::new(Field::new(&self.name, expr.get_type(&types), true)))
+        let field = Field::new(&self.name, expr.get_type(&types), true);
+        let arguments = call.arg_fields.iter().zip(call.scalar_arguments);
+        let operands = Vec::from_iter(arguments.map(|(field, literal)| describe_field(field, *literal)));
+        let scale = VariableScale::derive(&self.name, &operands, field.data_type());
+        Ok(Arc::new(set_variable_scale(field, scale)))
     }
 
     fn simplify(

@@ -8,13 +8,16 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{BinaryExpr, Expr as LogicalExpr, Operator};
-use plimsoll_expr::{Binder, Forms, evaluate_constant, get_engine_type, get_scalar, is_deterministic};
+use plimsoll_expr::{
+    Binder, Forms, VariableScale, evaluate_constant, get_engine_type, get_scalar, is_deterministic,
+};
 use plimsoll_protocol::expr::{Expr, Function, Scalar};
 use plimsoll_protocol::{Result, bail};
 
 use super::function::SqlFunction;
 use super::operators::convert_operator;
 use super::parameters::get_placeholder;
+use super::variable_scale::{build_operand, get_variable_scale};
 use crate::convert_error;
 
 /// BETWEEN, NULLIF and simple CASE repeat an operand, so nesting them grows an expression exponentially.
@@ -29,7 +32,7 @@ pub fn lower_expr(expr: &LogicalExpr, schema: &DFSchema) -> Result<Forms<usize>>
     let input_types: Vec<_> =
         input_types.map(|data_type| get_engine_type(data_type).unwrap_or(data_type.clone())).collect();
     let column_indexes = schema.fields().iter().map(|field| field.name().as_str()).zip(0..).collect();
-    Lowering { column_indexes, input_types: &input_types }.lower(&expr.data().map_err(convert_error)?)
+    Lowering { schema, column_indexes, input_types: &input_types }.lower(&expr.data().map_err(convert_error)?)
 }
 
 fn convert_literal<C>(value: &ScalarValue) -> Result<Expr<C>> {
@@ -56,6 +59,7 @@ pub fn convert_argument<C>(value: &ScalarValue) -> Result<Expr<C>> {
 }
 
 struct Lowering<'a> {
+    schema: &'a DFSchema,
     column_indexes: HashMap<&'a str, usize>,
     input_types: &'a [DataType],
 }
@@ -68,7 +72,12 @@ impl Lowering<'_> {
         }
         match expr {
             LogicalExpr::Alias(alias) => self.lower(&alias.expr),
-            LogicalExpr::Column(column) => Ok(Expr::Column(self.column_indexes[column.name()]).into()),
+            LogicalExpr::Column(column) => {
+                let index = self.column_indexes[column.name()];
+                let mut forms = Forms::from(Expr::Column(index));
+                forms.variable_scale = get_variable_scale(self.schema.field(index));
+                Ok(forms)
+            }
             LogicalExpr::Literal(value, _) => convert_literal(value).map(Forms::from),
             LogicalExpr::Not(operand) => self.lower_logic("not", &[operand]),
             LogicalExpr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
@@ -98,11 +107,21 @@ impl Lowering<'_> {
         };
         let forms = arguments.iter().map(lower_argument).collect::<Result<Vec<_>>>()?;
         let binder = Binder { input_types: self.input_types, time_zone: &function.time_zone };
-        binder.bind_forms(&function.name, &forms, &|lowered| {
+        let mut result = binder.bind_forms(&function.name, &forms, &|lowered| {
             let get_literal =
                 |index: usize| arguments[index].as_literal().filter(|_| lowered[index] == forms[index].fixed);
             self.bind_call(function, &Vec::from_iter((0..arguments.len()).map(get_literal)), &lowered)
-        })
+        })?;
+        let operands = Vec::from_iter(forms.iter().zip(arguments).map(|(forms, argument)| {
+            build_operand(
+                &forms.fixed.get_type(self.input_types),
+                forms.variable_scale,
+                argument.as_literal(),
+            )
+        }));
+        result.variable_scale =
+            VariableScale::derive(&function.name, &operands, &result.fixed.get_type(self.input_types));
+        Ok(result)
     }
 
     /// A call's type must be the one that DataFusion saw, so it is bound to the same literals. A comparison

@@ -21,10 +21,11 @@ mod row_comparison;
 mod series;
 mod sql_types;
 mod syntax;
+mod variable_scale;
 
 use std::sync::Arc;
 
-pub use common_type::{build_values, unify_exprs, unify_plans};
+pub use common_type::{build_values, unify_default, unify_plans};
 use datafusion::common::DataFusionError;
 use datafusion::execution::SessionStateBuilder;
 pub use dialect::SqlDialect;
@@ -37,6 +38,10 @@ pub use plimsoll_expr::get_engine_type;
 pub use resolve::{get_time_zone, resolve_types};
 pub use series::scan_table_function;
 pub use syntax::{build_call, list_arguments, rewrite_statement};
+pub use variable_scale::{
+    build_scale_metadata, derive_field, get_variable_scale, list_variable_scales, restore_variable_scales,
+    set_variable_scale,
+};
 
 /// Replaces DataFusion's scalar functions, operators and literal rules.
 pub fn configure(mut builder: SessionStateBuilder) -> SessionStateBuilder {

@@ -18,7 +18,7 @@ use super::scope::{
 };
 use super::syntax::{convert_to_flow, normalize_name, quote_name};
 use crate::convert_error;
-use crate::scalar::{unify_exprs, wrap_error};
+use crate::scalar::{unify_default, wrap_error};
 
 impl Planner<'_> {
     /// Plans `expr` for `clause`, which precedes grouping, as an expression of an operator over `inputs`.
@@ -88,7 +88,7 @@ impl Planner<'_> {
             && let (name @ ("lag" | "lead"), [value, _, default]) =
                 (window.fun.name(), &mut window.params.args[..])
         {
-            unify_exprs(vec![value, default], name).map_err(convert_error)?;
+            unify_default(value, default, name).map_err(convert_error)?;
         }
         let (qualifier, level) = (build_qualifier(self.get_depth(), "window"), self.get_level());
         if let Some(clause) = level.ungrouped_clause {

@@ -11,6 +11,7 @@ pub fn build_table_change(name: &str, directory: &str) -> Change {
             directory: directory.into(),
             file_sizes: None,
             has_checksums: false,
+            variable_scales: Default::default(),
         },
     };
     Change::SetRelation { name: name.into(), relation: Some(Arc::new(relation)) }

@@ -45,6 +45,7 @@ async fn format_1_is_readable() {
             directory: get_table_directory(&store, &*read_manifest(&store, 3).await).await,
             file_sizes: None,
             has_checksums: false,
+            variable_scales: Default::default(),
         },
         Definition::View {
             sql: "TABLE managed".into(),

@@ -1,0 +1,27 @@
+"""Documented behaviour that gives another value than PostgreSQL, with no error. Each test is expected to fail."""
+
+import pytest
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT INTERVAL '1' WEEK",
+        "SELECT sum(x)::text FROM (VALUES (0.1::real), (0.2::real)) AS v (x)",
+        "SELECT var_samp(x)::text FROM (VALUES (1), (2), (4)) AS v (x)",
+        """SELECT (DATE '2021-02-01' + percentile_cont(0.5) WITHIN GROUP (ORDER BY x))::text
+            FROM (VALUES (INTERVAL '1 month')) AS v (x)""",
+        "SELECT day::text FROM generate_series(DATE '2021-02-01', DATE '2021-02-01', INTERVAL '1 day') AS day",
+        "SELECT '\N{LATIN SMALL LETTER LONG S}' ~* 's'",
+    ],
+)
+def test_value_matches_postgres(empty_cluster, postgres, sql):
+    assert empty_cluster.fetch_rows(sql) == postgres.execute(sql).fetchall()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_clock_is_fixed_for_a_transaction(empty_cluster):
+    with empty_cluster.connect() as connection, connection.transaction():
+        start_time = connection.execute("SELECT now()").fetchall()
+        assert connection.execute("SELECT now()").fetchall() == start_time
