@@ -130,6 +130,12 @@ def test_each_fault_permits_only_its_own_errors(
     assert rules.is_error_allowed(request, faults, {"damaged"}) == is_allowed
 
 
+@pytest.mark.parametrize(("end_time", "is_allowed"), [(25, True), (60, False)])
+def test_an_outage_permits_no_error_long_after_its_repair(end_time, is_allowed):
+    request = Request("SELECT 1", "coordinator-0", 0, end_time=end_time, sqlstate="58030")
+    assert rules.is_error_allowed(request, [Fault("hang store", None, 0, 20)], set()) == is_allowed
+
+
 @pytest.mark.parametrize("fault_name", list_fault_names("directory") + list_fault_names("s3"))
 def test_no_fault_permits_an_internal_error_in_a_pass(fault_name):
     faults = [Fault(fault_name, "worker-0", 0, 20)]

@@ -15,6 +15,8 @@ QUERY_CANCELED = "57014"
 REPAIR_GRACE_SECONDS = 2
 # A shorter outage of the store is within every timeout.
 MIN_OUTAGE_SECONDS = 10
+# A request to the store that was sent during an outage can fail this long after it.
+OUTAGE_GRACE_SECONDS = 15
 # The default `--orphan-timeout`, less the age that a coordinator's claims can have when it is paused.
 MIN_ORPHANING_SECONDS = 15
 PASS_FAULT = "kill worker in a shared pass"
@@ -55,6 +57,12 @@ def list_concurrent_faults(faults: list[Fault], start_time: float, end_time: flo
     ]
 
 
+def is_outage(fault: Fault) -> bool:
+    return (
+        fault.name in ("hang store", "kill store") and fault.end_time - fault.start_time >= MIN_OUTAGE_SECONDS
+    )
+
+
 def list_permitted_sqlstates(
     request: Request, fault: Fault, corrupted_query_ids: set[str]
 ) -> set[str | None]:
@@ -64,7 +72,7 @@ def list_permitted_sqlstates(
     match fault.name:
         case "corrupt results" if request.query_id in corrupted_query_ids:
             return {"XX001"}
-        case "hang store" | "kill store" if seconds >= MIN_OUTAGE_SECONDS:
+        case _ if is_outage(fault) and request.get_end_time() <= fault.end_time + OUTAGE_GRACE_SECONDS:
             return {"40003", "53000", "58030"}
         case "kill coordinator" if is_own_coordinator:
             return {None}
@@ -83,10 +91,14 @@ def is_error_allowed(request: Request, faults: list[Fault], corrupted_query_ids:
     if request.sqlstate == QUERY_CANCELED:
         return request.is_cancelled
     faults = list_concurrent_faults(faults, request.start_time, request.get_end_time())
-    has_used_all_attempts = (
-        sum(fault.name in CHARGED_FAULTS for fault in faults) >= MAX_ATTEMPT_COUNT
-        and len(request.attempt_times) >= MAX_ATTEMPT_COUNT
-        and f"failed {MAX_ATTEMPT_COUNT} times" in str(request.error)
+    # A worker's fault ends one attempt. An outage that the query survives can end all but the last.
+    charge_count = sum(
+        MAX_ATTEMPT_COUNT - 1 if is_outage(fault) else fault.name in CHARGED_FAULTS for fault in faults
+    )
+    max_failure_count = min(charge_count, len(request.attempt_times))
+    has_used_all_attempts = any(
+        f"failed {count} times" in str(request.error)
+        for count in range(MAX_ATTEMPT_COUNT, max_failure_count + 1)
     )
     return has_used_all_attempts or any(
         request.sqlstate in list_permitted_sqlstates(request, fault, corrupted_query_ids) for fault in faults
