@@ -1,5 +1,6 @@
 """Runs faults under load, and lists the violations of each promise in docs/promises.md."""
 
+import math
 import random
 import threading
 import time
@@ -189,6 +190,8 @@ class Checker:
         for fault in self.faults[first_index:]:
             fault.end_time = time.monotonic()
             print(ending, fault, flush=True)
+        if ending == "cancelling":
+            self.check_release()
 
     def compute_stall_seconds(self, request: Request) -> float:
         return rules.compute_stall_seconds(request, self.clients.requests, self.faults)
@@ -250,6 +253,8 @@ class Checker:
         except TimeoutError as error:
             self.report_violation(str(error))
         workers = [worker for worker in self.cluster.workers if worker not in self.targets]
+        if any(release.is_store_disk_hung(fault) and fault.end_time == math.inf for fault in self.faults):
+            workers = []
         start_time = time.monotonic()
         if holders := release.wait_for_release(self.testbed, self.list_healthy_coordinators(), workers):
             self.report_violation(
