@@ -5,7 +5,6 @@ import pytest
 from pyarrow import flight
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.process import wait_until
 from harness.session import raises_sqlstate
 from harness.wire import build_flight_descriptor
 
@@ -51,21 +50,3 @@ def test_syntax_error_is_listed(cluster):
     with raises_sqlstate("42601"):
         cluster.execute("SELEC 1")
     assert cluster.fetch_rows("SELECT 1 FROM system.queries WHERE sql = 'SELEC 1'")
-
-
-@mark_known_issue(AssertionError)
-def test_delivery_of_a_killed_coordinator_is_not_finished(tmp_path):
-    with Cluster(ClusterConfig(worker_count=1), tmp_path) as cluster:
-        [coordinator] = cluster.coordinators
-        client = flight.connect(f"grpc://127.0.0.1:{coordinator.flight_port}")
-        reader = client.do_get(
-            client.get_flight_info(build_flight_descriptor(LARGE_QUERY)).endpoints[0].ticket
-        )
-        reader.read_chunk()
-        wait_until(lambda: list(tmp_path.glob("store/history/*")), "the history is saved")
-        coordinator.kill()
-        coordinator.start()
-        cluster.wait_until_whole()
-        assert cluster.fetch_rows(f"SELECT state FROM system.queries WHERE sql = '{LARGE_QUERY}'") != [
-            ("finished",)
-        ]

@@ -60,7 +60,7 @@ pub struct QueryInfo {
     pub record: QueryRecord,
     delivery_state: DeliveryState,
     /// Whether rows of the first delivery are being sent now. The query is then listed as running.
-    pub is_sending: bool,
+    is_sending: bool,
     /// Stops the query, and then its first delivery.
     cancellation: Arc<SetOnce<Error>>,
 }
@@ -296,8 +296,8 @@ impl Cluster {
         })
     }
 
-    /// An `error` becomes the query's outcome.
-    pub fn end_sending(&self, query_id: QueryId, error: Option<Error>) {
+    /// An `error` becomes the query's outcome. Returns the error of [`Self::fail_deliveries`] if that came first.
+    pub fn end_sending(&self, query_id: QueryId, error: Option<Error>) -> Option<Error> {
         if let Some(error) = &error {
             tracing::info!(%query_id, sqlstate = error.kind.get_sqlstate(), "delivery failed");
         }
@@ -306,7 +306,34 @@ impl Cluster {
                 info.is_sending = false;
                 info.set_outcome(error);
             }
+            state.registry.find_delivery(query_id, DeliveryState::Closed)?.record.error.clone()
+        })
+    }
+
+    /// Ends each delivery that is sending rows with `error`, and returns their final entries.
+    pub fn fail_deliveries(&self, error: &Error) -> Vec<QueryInfo> {
+        self.shared.update_state(|state, now| {
+            let queries = state.registry.evicted.iter_mut().chain(&mut state.registry.ended);
+            let fail_delivery = |info: &mut QueryInfo| {
+                (info.is_sending, info.delivery_state) = (false, DeliveryState::Closed);
+                info.set_outcome(Some(error.clone()));
+                info.update_timeline(now, Timeline::end_span);
+                info.clone()
+            };
+            queries.filter(|info| info.is_sending).map(fail_delivery).collect()
+        })
+    }
+
+    /// Returns the records of the queries that are live or whose first delivery is in progress, oldest first.
+    pub fn list_incomplete_records(&self) -> Vec<QueryRecord> {
+        let mut records: Vec<_> = self.shared.update_state(|state, now| {
+            let Registry { live, evicted, ended, .. } = &state.registry;
+            let deliveries =
+                evicted.iter().chain(ended).filter(|info| info.delivery_state == DeliveryState::InProgress);
+            live.values().chain(deliveries).map(|info| state.refresh_info(info.clone(), now).record).collect()
         });
+        records.sort_by_key(|record| record.submitted_at);
+        records
     }
 
     /// Returns the query's final entry.

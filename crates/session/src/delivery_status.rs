@@ -7,9 +7,10 @@ use plimsoll_protocol::{Error, Result, error};
 use plimsoll_store::SpanKind;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::maintenance::ListedState;
 use crate::{Interrupt, RowStream, Service};
 
-/// Dropping it ends a finished query's timeline, and saves the query in the history again.
+/// Dropping it ends a finished query's timeline, and saves the query in the history.
 pub(crate) struct DeliveryGuard {
     service: Arc<Service>,
     query_id: QueryId,
@@ -28,10 +29,7 @@ impl Service {
 
     /// Records `error` as the outcome of each query whose rows are being sent, for a process that is about to exit.
     pub fn fail_deliveries(&self, error: &Error) {
-        for info in self.cluster.list_queries().into_iter().filter(|info| info.is_sending) {
-            self.cluster.end_sending(info.query_id, Some(error.clone()));
-            self.record_query(self.cluster.end_delivery(info.query_id));
-        }
+        self.cluster.fail_deliveries(error).into_iter().for_each(|info| self.record_query(Some(info)));
     }
 }
 
@@ -74,24 +72,27 @@ impl RowStream {
 }
 
 impl SendingGuard {
-    /// Records `outcome` as that of the query, and returns it.
-    pub fn finish<T>(mut self, outcome: Result<T>) -> Result<T> {
-        self.record_outcome(|| outcome.as_ref().err().cloned());
-        outcome
-    }
-
-    fn record_outcome(&mut self, get_error: impl FnOnce() -> Option<Error>) {
-        if let Some((guard, _)) = self.delivery.take() {
-            guard.service.cluster.end_sending(guard.query_id, get_error());
+    /// Records `outcome` as that of the query, and returns it unless a shutdown has already recorded a failure.
+    ///
+    /// If the query's rows have been dropped, the delivery is complete, and the caller may confirm it once this returns.
+    pub async fn finish<T>(mut self, outcome: Result<T>) -> Result<T> {
+        let Some((guard, _)) = self.delivery.take() else { return outcome };
+        let (service, query_id) = (guard.service.clone(), guard.query_id);
+        let shutdown_error = service.cluster.end_sending(query_id, outcome.as_ref().err().cloned());
+        let value = outcome.and_then(|value| shutdown_error.map_or(Ok(value), Err))?;
+        if Arc::into_inner(guard).map(drop).is_some() {
+            service.update_listed_query(query_id, ListedState::Ended).await;
         }
+        Ok(value)
     }
 }
 
 impl Drop for SendingGuard {
     fn drop(&mut self) {
-        let reason = self.interrupt.check().err();
-        self.record_outcome(|| {
-            reason.or_else(|| Some(error!(Cancelled, "the client abandoned the delivery")))
-        });
+        if let Some((guard, _)) = self.delivery.take() {
+            let reason = self.interrupt.check().err();
+            let reason = reason.or_else(|| Some(error!(Cancelled, "the client abandoned the delivery")));
+            guard.service.cluster.end_sending(guard.query_id, reason);
+        }
     }
 }

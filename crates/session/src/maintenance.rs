@@ -1,13 +1,13 @@
 //! A coordinator's background work on the store: history, its claim on live queries, and collection.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use plimsoll_coordinator::{MAX_ENDED_COUNT, QueryInfo};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, error};
-use plimsoll_store::{Activity, Collector, QueryRecord};
+use plimsoll_store::{Activity, Collector, QueryRecord, build_lost_delivery_error};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Identity, Service};
@@ -24,17 +24,32 @@ const PASSES_PER_ORPHAN_TIMEOUT: u32 = 5;
 /// An activity object is rewritten often, so it holds only the start of each statement, and no stages.
 const MAX_ACTIVITY_SQL_BYTES: usize = 1 << 10;
 
+/// How a query in the stored activity enters the history if this process is lost.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ListedState {
+    /// As failed, unless it has committed a table. It is live, or its first delivery is in progress.
+    Incomplete,
+    /// With its own outcome.
+    Ended,
+}
+
 /// What this coordinator last wrote as its activity.
 #[derive(Default)]
 pub struct WrittenActivity {
-    query_ids: Vec<String>,
+    states: BTreeMap<String, ListedState>,
     claimed_query_ids: BTreeSet<String>,
     written_at: Option<Instant>,
+    /// Whether a later write has failed or been abandoned, and may have taken effect.
+    is_uncertain: bool,
 }
 
 impl Service {
     pub(crate) async fn start_maintenance(self: &Arc<Self>) -> Result<()> {
-        self.restore_history(self.store.read_history(MAX_ENDED_COUNT).await?.into_iter().rev());
+        let activity = self.store.read_activity().await?;
+        let live_ids = BTreeSet::from_iter(activity.into_iter().map(|record| record.query_id));
+        let records = self.store.read_history(MAX_ENDED_COUNT).await?.into_iter().rev();
+        // A query whose delivery began after its record was saved has no outcome yet.
+        self.restore_history(records.filter(|record| !live_ids.contains(&record.query_id)));
         tokio::spawn(run_flushes(Arc::downgrade(self)));
         tokio::spawn(run_history_writes(Arc::downgrade(self)));
         let collector = Collector::new(self.store.clone(), self.config.get_retention());
@@ -60,21 +75,38 @@ impl Service {
         self.writing_query_ids.lock().insert(query_id.to_string());
     }
 
-    /// Removes an ended query from the stored activity, which would enter the history as lost if this process were.
-    pub(crate) async fn flush_ended_query(self: &Arc<Self>, query_id: QueryId) {
-        let service = self.clone();
-        let flush = tokio::spawn(async move {
-            let is_listed = service.activity.lock().await.query_ids.contains(&query_id.to_string());
-            if is_listed { service.flush_history().await } else { Ok(()) }
-        });
-        // The periodic flushes repeat it, and report their errors.
-        _ = timeout(END_RECORD_TIMEOUT, flush).await;
+    /// Waits until the stored activity has the query in `state`, its present one, or does not list it.
+    ///
+    /// The write adds no other query, since each of those would then need a write of its own before it is confirmed.
+    pub(crate) async fn update_listed_query(&self, query_id: QueryId, state: ListedState) {
+        let query_id = query_id.to_string();
+        let is_listed = || self.listed_query_ids.lock().contains(&query_id);
+        let update = async {
+            let mut written = self.activity.lock().await;
+            match is_listed() && (written.is_uncertain || written.states.get(&query_id) != Some(&state)) {
+                true => self.write_activity(&mut written, false).await,
+                false => Ok(()),
+            }
+        };
+        if is_listed() {
+            // The periodic flushes repeat it, and report their errors.
+            _ = timeout(END_RECORD_TIMEOUT, update).await;
+        }
+    }
+
+    /// Ensures that a finished query whose first delivery has just begun does not stay finished if this process is lost.
+    pub(crate) async fn withdraw_record(&self, query_id: QueryId) {
+        let id_text = query_id.to_string();
+        if self.unsaved_history.lock().extract_if(.., |record| record.query_id == id_text).count() == 0 {
+            self.listed_query_ids.lock().insert(id_text);
+        }
+        self.update_listed_query(query_id, ListedState::Incomplete).await;
     }
 
     /// Saves the queries that have ended, and claims those that have not, and the files that sessions need.
     pub async fn flush_history(&self) -> Result<()> {
-        let (saving, renewal) = tokio::join!(self.save_history(), self.renew_activity());
-        saving.and(renewal)
+        let saving = self.save_history().await;
+        saving.and(self.renew_activity().await)
     }
 
     async fn save_history(&self) -> Result<()> {
@@ -85,55 +117,96 @@ impl Service {
     }
 
     async fn renew_activity(&self) -> Result<()> {
-        let mut written = self.activity.lock().await;
-        let (live_queries, writing_query_ids) = {
-            let (mut writing_ids, live_queries) = (self.writing_query_ids.lock(), self.list_live_records());
-            writing_ids.retain(|query_id| live_queries.iter().any(|record| record.query_id == *query_id));
-            (live_queries, writing_ids.clone())
+        self.write_activity(&mut *self.activity.lock().await, true).await
+    }
+
+    /// Lists the queries of `listed_query_ids`. A renewal adds the incomplete ones, and omits those that the history has.
+    async fn write_activity(&self, written: &mut WrittenActivity, is_renewal: bool) -> Result<()> {
+        let (live_queries, writing_query_ids, mut omitted_ids) = {
+            // A query that ends after the records are read finds itself in `listed_ids`.
+            let mut listed_ids = self.listed_query_ids.lock();
+            let mut writing_ids = self.writing_query_ids.lock();
+            let mut records = self.cluster.list_incomplete_records();
+            writing_ids.retain(|query_id| records.iter().any(|record| record.query_id == *query_id));
+            records.retain(|record| is_renewal || listed_ids.contains(&record.query_id));
+            let live_ids = BTreeSet::from_iter(records.iter().map(|record| record.query_id.clone()));
+            let omitted_ids = &*listed_ids - &live_ids;
+            listed_ids.extend(live_ids);
+            (records, writing_ids.clone(), omitted_ids)
         };
+        let ended_ids = omitted_ids.iter().filter(|query_id| !is_renewal || self.may_be_unsaved(query_id));
+        let ended_queries = Vec::from_iter(ended_ids.filter_map(|query_id| self.find_record(query_id)));
         // A query takes its claims before it ends, so in this order it is in at least one of the two.
         let claimed_query_ids = self.store.list_claimed_query_ids();
-        let query_ids: Vec<_> = live_queries.iter().map(|record| record.query_id.clone()).collect();
-        let is_due = written.written_at.is_some_and(|instant| instant.elapsed() >= self.get_pass_interval());
-        if query_ids != written.query_ids || claimed_query_ids != written.claimed_query_ids || is_due {
-            let activity = self.build_activity(live_queries, claimed_query_ids.clone(), writing_query_ids);
+        let live_states =
+            live_queries.iter().map(|record| (record.query_id.clone(), ListedState::Incomplete));
+        let ended_states = ended_queries.iter().map(|record| (record.query_id.clone(), ListedState::Ended));
+        let states = BTreeMap::from_iter(live_states.chain(ended_states));
+        omitted_ids.retain(|query_id| !states.contains_key(query_id));
+        let is_due = written.is_uncertain
+            || written.written_at.is_some_and(|instant| instant.elapsed() >= self.get_pass_interval());
+        if states != written.states || claimed_query_ids != written.claimed_query_ids || is_due {
+            let activity = self.build_activity(
+                live_queries,
+                ended_queries,
+                claimed_query_ids.clone(),
+                writing_query_ids,
+            );
+            written.is_uncertain = true;
             self.store.write_activity(self.coordinator_id, activity).await?;
             // An empty activity is renewed too, because an earlier request may take effect after this one.
-            *written = WrittenActivity { query_ids, claimed_query_ids, written_at: Some(Instant::now()) };
+            let written_at = Some(Instant::now());
+            *written = WrittenActivity { states, claimed_query_ids, written_at, is_uncertain: false };
         }
+        let mut listed_ids = self.listed_query_ids.lock();
+        // A delivery may have begun during the write.
+        for record in self.cluster.list_incomplete_records() {
+            omitted_ids.remove(&record.query_id);
+        }
+        listed_ids.retain(|query_id| !omitted_ids.contains(query_id));
         Ok(())
+    }
+
+    fn may_be_unsaved(&self, query_id: &str) -> bool {
+        let is_queued = self.unsaved_history.lock().iter().any(|record| record.query_id == query_id);
+        is_queued || self.history_write_lock.try_lock().is_err()
+    }
+
+    fn find_record(&self, query_id: &str) -> Option<QueryRecord> {
+        Some(self.cluster.find_query(query_id.parse().ok()?)?.record)
     }
 
     fn build_activity(
         &self,
         mut live_queries: Vec<QueryRecord>,
+        mut ended_queries: Vec<QueryRecord>,
         claimed_query_ids: BTreeSet<String>,
         writing_query_ids: BTreeSet<String>,
     ) -> Activity {
         let find_record = |query_id: &String| {
-            let info = query_id.parse().ok().and_then(|query_id| self.cluster.find_query(query_id));
-            info.map_or_else(
-                || QueryRecord { query_id: query_id.clone(), ..QueryRecord::default() },
-                |info| info.record,
-            )
+            let build_default = || QueryRecord { query_id: query_id.clone(), ..QueryRecord::default() };
+            self.find_record(query_id).unwrap_or_else(build_default)
         };
         let mut uncommitted_queries: Vec<_> = claimed_query_ids
             .intersection(&self.store.get_cached_catalog().pending_query_ids)
             .filter(|query_id| live_queries.iter().all(|record| record.query_id != **query_id))
             .map(find_record)
             .collect();
-        for record in live_queries.iter_mut().chain(&mut uncommitted_queries) {
+        for record in live_queries.iter_mut().chain(&mut ended_queries).chain(&mut uncommitted_queries) {
             record.sql = record.sql[..record.sql.floor_char_boundary(MAX_ACTIVITY_SQL_BYTES)].into();
             Arc::make_mut(&mut record.timeline).limit_stages(0);
             record.plan_text = None;
         }
-        Activity { live_queries, uncommitted_queries, claimed_query_ids, writing_query_ids }
+        for record in live_queries.iter_mut().filter(|record| !writing_query_ids.contains(&record.query_id)) {
+            record.error.get_or_insert_with(build_lost_delivery_error);
+        }
+        Activity { live_queries, ended_queries, uncommitted_queries, claimed_query_ids, writing_query_ids }
     }
 
     async fn synchronize_with_store(&self) -> Result<()> {
         let catalog = self.store.read_catalog().await;
         self.renew_activity().await?;
-        if !self.activity.lock().await.query_ids.is_empty() {
+        if !self.listed_query_ids.lock().is_empty() {
             for query_id in self.store.list_cancellations().await? {
                 self.cluster.cancel_query(query_id);
             }
@@ -154,15 +227,6 @@ impl Service {
 
     fn get_pass_interval(&self) -> Duration {
         *self.config.orphan_timeout / PASSES_PER_ORPHAN_TIMEOUT
-    }
-
-    fn list_live_records(&self) -> Vec<QueryRecord> {
-        self.cluster
-            .list_queries()
-            .into_iter()
-            .filter(|info| !info.state.has_ended())
-            .map(|info| info.record)
-            .collect()
     }
 
     fn restore_history(&self, records: impl IntoIterator<Item = QueryRecord>) {
@@ -205,8 +269,8 @@ async fn run_history_writes(service: Weak<Service>) -> Option<()> {
 
 async fn run_collections(service: Weak<Service>, mut collector: Collector, interval: Duration) -> Option<()> {
     loop {
-        let live_query_ids =
-            service.upgrade()?.list_live_records().into_iter().map(|record| record.query_id).collect();
+        let live_records = service.upgrade()?.cluster.list_incomplete_records();
+        let live_query_ids = live_records.into_iter().map(|record| record.query_id).collect();
         let outcome = collector.collect(live_query_ids).await;
         for query_id in collector.take_resumed_query_ids().iter().filter_map(|text| text.parse().ok()) {
             service.upgrade()?.cluster.remove_restored_query(query_id);

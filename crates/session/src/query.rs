@@ -18,6 +18,7 @@ use plimsoll_store::SpanKind;
 use crate::binding::{BindingMode, BoundQuery};
 use crate::command::{Command, Query, Statement};
 use crate::local::LOCAL_SHAPE;
+use crate::maintenance::ListedState;
 use crate::namespace::SYSTEM_SCHEMA;
 use crate::plans::build_executable_plan;
 use crate::resolver::{Purpose, Resolver};
@@ -97,14 +98,19 @@ impl Session {
             }
         }
         .await;
-        self.service.record_query(handle.finish(response.as_ref().map(drop)));
-        if let Ok(Response::Done(_)) = response {
-            self.service.flush_ended_query(handle.get_id()).await;
-        }
+        let (query_id, info) = (handle.get_id(), handle.finish(response.as_ref().map(drop)));
         if let Ok(Response::Rows { rows, .. } | Response::Copy { rows, .. }) = &mut response
             && !self.omits_saved_rows
         {
-            rows.delivery_guard = self.service.begin_delivery(handle.get_id(), SpanKind::Delivery);
+            rows.delivery_guard = self.service.begin_delivery(query_id, SpanKind::Delivery);
+            // The delivery decides the outcome, so its guard saves the record.
+            if rows.delivery_guard.is_some() {
+                return response;
+            }
+        }
+        self.service.record_query(info);
+        if response.is_ok() {
+            self.service.update_listed_query(query_id, ListedState::Ended).await;
         }
         response
     }
@@ -120,6 +126,9 @@ impl Session {
         if let Some(query_id) = query.whole_result_id {
             let manifest = self.read_manifest(query_id).await?;
             let delivery_guard = self.service.begin_delivery(query_id, SpanKind::Verification);
+            if delivery_guard.is_some() {
+                self.service.withdraw_record(query_id).await;
+            }
             let mut rows = RowStream::read_result(&self.service, manifest).await?;
             rows.delivery_guard = delivery_guard.inspect(|guard| guard.end_verification());
             return rows.charge_account(&self.account).map(Route::Local);

@@ -100,6 +100,8 @@ pub struct Service {
     /// Keeps the segments of the history in order.
     pub(crate) history_write_lock: tokio::sync::Mutex<()>,
     pub(crate) writing_query_ids: Mutex<BTreeSet<String>>,
+    /// The queries that the stored activity may list, including those of a write in progress.
+    pub(crate) listed_query_ids: Mutex<BTreeSet<String>>,
     pub(crate) activity: tokio::sync::Mutex<WrittenActivity>,
 }
 
@@ -129,6 +131,7 @@ impl Service {
             unsaved_history: Mutex::default(),
             history_write_lock: Default::default(),
             writing_query_ids: Mutex::default(),
+            listed_query_ids: Mutex::default(),
             activity: Default::default(),
             config,
             cluster,

@@ -14,7 +14,10 @@ use crate::{QueryRecord, Store};
 
 #[derive(Clone, Debug, Default)]
 pub struct Activity {
+    /// The `error` of each is its outcome if the coordinator is lost after the query's result was published.
     pub live_queries: Vec<QueryRecord>,
+    /// The final records of queries that were live in the previous write, and may not be in the history yet.
+    pub ended_queries: Vec<QueryRecord>,
     /// The ended queries whose tables are in open transactions.
     pub uncommitted_queries: Vec<QueryRecord>,
     /// From [`Store::list_claimed_query_ids`].
@@ -32,6 +35,8 @@ pub(crate) struct StoredActivity {
     queries: Vec<QueryRecord>,
     #[serde(default)]
     uncommitted_count: usize,
+    #[serde(default)]
+    pub ended_queries: Vec<QueryRecord>,
     #[serde(default)]
     pub claimed_query_ids: BTreeSet<String>,
     #[serde(default)]
@@ -56,10 +61,14 @@ impl Store {
             nonce: rand::random(),
             uncommitted_count: activity.uncommitted_queries.len(),
             queries: [activity.live_queries, activity.uncommitted_queries].concat(),
+            ended_queries: activity.ended_queries,
             claimed_query_ids: activity.claimed_query_ids,
             writing_query_ids: activity.writing_query_ids,
         };
-        match stored.queries.is_empty() && stored.claimed_query_ids.is_empty() {
+        match stored.queries.is_empty()
+            && stored.ended_queries.is_empty()
+            && stored.claimed_query_ids.is_empty()
+        {
             true => self.delete_object(&key).await,
             false => self.overwrite_document(&key, &stored).await,
         }

@@ -36,6 +36,11 @@ const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(3600);
 const RESUMPTION_RECORD_COUNT: usize = 32;
 const LOST_MESSAGE: &str = "the query's coordinator was lost";
 
+/// Returns the outcome of a query whose coordinator is lost between its publication and the end of its first delivery.
+pub fn build_lost_delivery_error() -> Error {
+    error!(ConnectionFailure, "{LOST_MESSAGE} before it had delivered the rows; query_result returns them")
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Retention {
     pub results: Duration,
@@ -213,19 +218,25 @@ impl Collector {
                 continue;
             }
             queries.retain(|query| !pass.live_query_ids.contains(&query.query_id));
+            let mut resumable_ids = Vec::new();
             for query in &mut queries {
                 let is_writing = activity.writing_query_ids.contains(&query.query_id);
-                query.error = self.end_lost_query(query, is_writing).await?;
+                let error = self.end_lost_query(query, is_writing).await?;
+                let is_resumable = match error {
+                    Some(_) => query.statistics.attempt_count == 0 || is_writing,
+                    None => query.error.is_some(),
+                };
+                resumable_ids.extend(is_resumable.then(|| query.query_id.clone()));
+                query.error = error.or(query.error.take());
             }
+            let ended_queries = activity.ended_queries.into_iter();
+            queries.extend(ended_queries.filter(|query| !pass.live_query_ids.contains(&query.query_id)));
             if let Err(error) = self.store.append_history(&queries).await {
                 tracing::warn!("cannot record the queries of a lost coordinator: {error}");
                 continue;
             }
             self.store.delete_object(key).await?;
-            let resumable = queries.iter().filter(|query| query.error.is_some()).filter(|query| {
-                query.statistics.attempt_count == 0 || activity.writing_query_ids.contains(&query.query_id)
-            });
-            self.resumable_ids.extend(resumable.map(|query| (query.query_id.clone(), Instant::now())));
+            self.resumable_ids.extend(resumable_ids.into_iter().map(|query_id| (query_id, Instant::now())));
             lost_queries.extend(queries);
         }
         Ok(lost_queries)

@@ -35,7 +35,7 @@ pub use activity::Activity;
 pub use boundary::{Boundary, Overlap};
 pub use catalog::{Catalog, Change, Definition, Relation, Role, User};
 pub use claims::TableClaim;
-pub use collector::{Collector, Retention};
+pub use collector::{Collector, Retention, build_lost_delivery_error};
 pub use commit::commit_content;
 pub use history::{HistoryPage, QueryRecord, QueryStatistics};
 pub use layout::EXPORT_PREFIX;

@@ -116,8 +116,10 @@ fn build_row_body(RowResponse { rows, guard, interrupt }: RowResponse, permit: R
                 delivery.consume_bytes(piece.len());
                 return Some((Frame::data(piece), Some((delivery, guard, interrupt, permit))));
             }
-            end => guard.finish(end),
+            end => end,
         };
+        drop(delivery);
+        let outcome = guard.finish(outcome).await;
         let status = outcome.map_or_else(convert_error, |_| Status::ok(""));
         let mut trailers = HeaderMap::new();
         // A client treats trailers without a status as a failure.

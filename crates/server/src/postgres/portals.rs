@@ -201,7 +201,7 @@ impl Connection {
             Response::Copy { rows, format } => {
                 self.queue_description(description, None, &[])?;
                 let guard = rows.begin_sending(&interrupt);
-                let row_count = guard.finish(self.send_copy(rows, format, &interrupt).await)?;
+                let row_count = guard.finish(self.send_copy(rows, format, &interrupt).await).await?;
                 return self.queue_tag(format!("COPY {row_count}"));
             }
         };
@@ -211,7 +211,7 @@ impl Connection {
             self.queue_description(description, Some(&rows.schema), &portal.format_codes)?;
             self.send_rows(&mut rows, row_limit, &portal.format_codes, &interrupt).await
         };
-        let row_count = guard.finish(sending.await)?;
+        let row_count = guard.finish(sending.await).await?;
         self.portals.insert(name.into(), Portal { state: PortalState::Open { rows, tag }, ..portal });
         match tag {
             _ if Some(row_count) == row_limit => self.writer.queue_message(PortalSuspended::new()),
@@ -249,7 +249,8 @@ impl Connection {
                 };
                 let guard = rows.begin_sending(interrupt);
                 let state = PortalState::Open { rows, tag };
-                let portal = guard.finish(self.create_portal(name, state, vec![i16::from(*is_binary)]))?;
+                let portal =
+                    guard.finish(self.create_portal(name, state, vec![i16::from(*is_binary)])).await?;
                 self.portals.insert(name.clone(), Portal { is_held: *is_held, ..portal });
                 "DECLARE CURSOR"
             }
@@ -292,7 +293,7 @@ impl Connection {
             format!("MOVE {}", skipped_rows.end - skipped_rows.start)
         } else {
             let guard = rows.begin_sending(interrupt);
-            format!("FETCH {}", guard.finish(self.send_rows(rows, row_limit, codes, interrupt).await)?)
+            format!("FETCH {}", guard.finish(self.send_rows(rows, row_limit, codes, interrupt).await).await?)
         };
         self.portals.insert(name.into(), cursor);
         Ok(tag)
