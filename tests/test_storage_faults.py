@@ -244,8 +244,9 @@ def test_hung_mount_fails_only_its_own_tables(tmp_path):
         coordinator.start()
         cluster.add_worker()
         cluster.wait_until_whole()
-        for name in ("hung", "healthy"):
-            cluster.execute(f"CREATE EXTERNAL TABLE {name} LOCATION '{tmp_path}/{name}/numbers'")
+        (link := tmp_path / "healthy/current").symlink_to("../hung")
+        for name, path in [("hung", "hung"), ("healthy", "healthy"), ("linked", "healthy/current")]:
+            cluster.execute(f"CREATE EXTERNAL TABLE {name} LOCATION '{tmp_path}/{path}/numbers'")
 
         def submit_query(_index):
             with cluster.connect(options="-cstatement_timeout=200") as connection, raises_sqlstate("57014"):
@@ -261,6 +262,16 @@ def test_hung_mount_fails_only_its_own_tables(tmp_path):
                 list(executor.map(submit_query, range(600)))
             assert len(os.listdir(f"/proc/{coordinator.pid}/task")) < 300
             assert cluster.fetch_rows("SELECT value FROM healthy") == [(7,)]
+            # Two abandoned accesses block a path, for as long as it resolves in the same way.
+            for _ in range(2):
+                with (
+                    cluster.connect(options="-cstatement_timeout=3s") as connection,
+                    raises_sqlstate("57014"),
+                ):
+                    connection.execute("SELECT value FROM linked")
+            link.unlink()
+            link.symlink_to(tmp_path / "healthy")
+            assert cluster.fetch_rows("SELECT value FROM linked") == [(7,)]
             # The abandoned accesses still hang after the mount has been detached.
             subprocess.run(
                 [*command[:3], "umount", "--lazy", "--no-canonicalize", tmp_path / "hung"], check=True
@@ -297,3 +308,18 @@ def test_hung_prefix_delays_no_other_table(minio, tmp_path):
             wait_until(lambda: proxy.hung_read_count >= read_count + 2, "further reads hang")
             with cluster.connect(options="-cstatement_timeout=10s") as connection:
                 assert connection.execute("SELECT sum(id) FROM healthy").fetchall() == [(7,)]
+
+
+def test_hung_footer_reads_delay_no_other_table(minio, tmp_path):
+    names = [f"hung_{index}" for index in range(32)]
+    for key in ["healthy_0/0", *(f"{name}/{index}" for name in names for index in range(12))]:
+        pq.write_table(pa.table({"id": [7]}), f"plimsoll/lake/{key}.parquet", filesystem=minio.filesystem)
+    with PrefixProxy(minio.port) as proxy:
+        environment = {**minio.client_environment, "AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
+        config = ClusterConfig(data=minio.get_url("lake"), environment=environment)
+        with ThreadPoolExecutor(len(names)) as executor, Cluster(config, tmp_path) as cluster:
+            for name in names:
+                executor.submit(cluster.execute, f"SELECT sum(id) FROM {name}")
+            wait_until(lambda: proxy.hung_read_count >= 256, "every shared permit is taken")
+            with cluster.connect(options="-cstatement_timeout=10s") as connection:
+                assert connection.execute("SELECT sum(id) FROM healthy_0").fetchall() == [(7,)]

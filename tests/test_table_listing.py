@@ -183,6 +183,7 @@ def test_many_partitions_share_requests(bucket, bucket_cluster, large_day):
     "body",
     [
         b"<Error><Code>InternalError</Code></Error>",
+        b"<ListBucketResult><Error><Code>InternalError</Code></Error></ListBucketResult>",
         b"<html><body>Bad gateway</body></html>",
         b"<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
         b"<ListBucketResult><Contents><Key>tables/t/a",

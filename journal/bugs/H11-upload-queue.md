@@ -12,6 +12,7 @@ was in the queues of `Fetcher` and of a coordinator's part reads. A wait there n
 
 **Test.** `test_worker_that_cannot_reach_the_store_is_left_out` in `tests/test_storage_faults.py`.
 
-**Still open**, found by the storage tester (a model): `tests/known_bugs/H11_hung_upload_after_cancellation.py`. If only a worker's uploads hang, the fix
-of H25 takes its answered `HEAD` requests for progress. A cancelled upload records no failure, so the next one starts its own 42 s. 73f8706 restarted the query after 14 s.
-Probing with a small write would cover this case, but not a hang of large requests only. No fix has been tried.
+**A regression**, found by the storage tester (a model). If only a worker's uploads hung, the fix of H25 took its answered `HEAD` requests for progress.
+A cancelled upload recorded no failure, so the next one started its own 42 s, and a query waited 78 s. The probe is now an upload (H25), and an upload
+that has waited 15 s without any answered chunk fails when its predecessor is cancelled. On a link below 350 kB/s, such a cancellation therefore
+restarts the waiting queries. The test is `test_hung_upload_ends_an_attempt_within_a_minute_despite_a_cancellation` in `tests/test_slow_uploads.py`.

@@ -9,10 +9,13 @@ and adapted their concurrency.
 
 **Fix.** `TimedClient` times out on silence alone, in both directions, for exports too. Footers and parts are read through `Fetcher`,
 which moved to `storage`. The progress of a body is seen only up to the socket's buffer, of at most 4 MiB, so an upload's timeout
-includes the time in which that drains at 128 KiB/s. Meanwhile a worker requests `format` every 3 s, so a silent store is still a stall
-after 15 s.
+includes the time in which that drains at 128 KiB/s. That was too short where a proxy buffers the body and forwards it more slowly.
+So after 3 s, a writer sends parts of 1 byte and 32 KiB to a multipart upload that it later aborts. Their difference gives the link's rate, and the timeout
+covers the body at half that rate. An unanswered probe is a stall after 15 s. The measured rate does not replace the fixed one, since a rate limiter
+may pass a small probe at once.
 
-**Cost.** If one large upload hangs while the store answers other requests, that is noticed after up to 42 s instead of 10 s (30 s for
-an export). Where a proxy buffers megabytes, an upload still needs about 100 kB/s.
+**Cost.** If one large upload hangs while the store accepts small ones, that is noticed after up to 42 s instead of 10 s (30 s for
+an export). An upload of over 3 s sends 32 KiB more every 3 s, and needs about 3 kB/s for that.
 
-**Tests.** `test_slow_link_fails_no_transfer` in `tests/test_storage_faults.py`, and those in `storage/src/http_client.rs`.
+**Tests.** `test_slowly_forwarded_uploads_do_not_time_out` in `tests/test_slow_uploads.py`,
+`test_slow_link_fails_no_transfer` in `tests/test_storage_faults.py`, and those in `storage/src/http_client.rs`.

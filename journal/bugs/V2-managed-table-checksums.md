@@ -11,7 +11,12 @@ and each split carries the checksums of its row groups' blocks. A worker verifie
 S3 request is aligned to them. Rejected: checksums in the catalog (32 MB for a table at the quota), and one checksum for each column chunk (it needs a second
 read, whose bytes are not the decoded ones). The underscore hides the file from 73f8706, so both releases share a store.
 
-Cost: one more object for each file, one more request when a footer is not cached, and a CRC of each byte read. Tables of earlier releases have no checksums, and none
-can be derived for them.
+Cost: one more object for each file, one more request when a footer is not cached, and a CRC of each byte read.
+
+**Tables of earlier releases.** Each coordinator adds `_NAME.crc` to their files in the background. It changes neither a file nor the catalog, where a new
+definition would conflict with open transactions. Wrong checksums would make an intact table unreadable, so a file must have its recorded size, end as a Parquet file
+does, and read twice alike. While the query's manifest exists, the file is compared with the CRC-64 there. After that, earlier damage cannot be found: the
+files have no page checksums, and a changed value gives a file that the release could have written. The checksums also show a lost file in a table of 7eb0671.
+The tests are `test_released_table_*` and `test_partly_copied_table_gains_no_checksums` in `tests/session/test_store_upgrade.py`.
 
 **Test.** `tests/session/test_managed_tables.py`, on a directory and on S3.

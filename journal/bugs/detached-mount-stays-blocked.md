@@ -9,6 +9,7 @@
 **Fix.** A path gets one further thread for each state of the mount table. An expiry was rejected: a short one leaks threads during a long hang, and a
 long one delays the recovery.
 
-**Left.** A symbolic link that is pointed away from a mount that still hangs stays blocked until the mounts change.
+A symbolic link that was pointed away from a mount that still hung stayed blocked in the same way. The state therefore includes the targets of the
+path's links, which are read one component at a time, on such threads too.
 
 **Test.** The end of `test_hung_mount_fails_only_its_own_tables` in `tests/test_storage_faults.py`.

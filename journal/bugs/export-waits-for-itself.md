@@ -8,6 +8,4 @@
 
 **Fix.** The first reservation is at most three quarters of that, and grows if the encoder needs more.
 
-**Left.** With 24,000 rows the footer does outgrow that budget, and the export fails with 53200. 73f8706 did not reserve the footer.
-
 **Test.** `test_export_whose_estimate_exceeds_the_pool_does_not_wait_for_its_own_statement` in `tests/session/test_coordinator_memory.py`.

@@ -12,6 +12,4 @@
 | 150 concurrent commits on S3 took eight times longer | Every waiter polled the store | Those of one process take turns in memory | None, since it is only speed |
 | One of two coordinators that started on a backup exited | Both renamed a version | A missing one is ignored | None, since it is a race |
 
-Two cases stay open, both with backups that an earlier release wrote, and both in `tests/known_bugs/`. Its versions name no parent, so an
-abandoned one cannot be told from one that an old coordinator confirmed during a rolling upgrade. They also record no URL, so a location
-under the old store's `exports/` cannot be told from one in another directory of that name.
+Two cases with [backups of earlier releases](backups-of-earlier-releases.md) stay open.

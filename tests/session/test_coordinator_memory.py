@@ -178,6 +178,18 @@ def test_parquet_export_of_long_values_in_many_columns(cluster, tmp_path):
     check_budget_and_other_sessions(cluster)
 
 
+def test_export_with_many_wide_row_groups_fits_in_the_smallest_budget(tmp_path):
+    data, flags = tmp_path / "data", pa.array(["no", "yes"] * 20_000)
+    data.mkdir()
+    pq.write_table(pa.table({f"flag_{index}": flags for index in range(1500)}), data / "flags.parquet")
+    config = ClusterConfig(data=data, worker_count=1, coordinator_arguments=["--memory-budget=640MiB"])
+    with Cluster(config, tmp_path) as cluster:
+        cluster.execute("COPY flags TO 'wide.parquet'")
+        assert read_peak_rss_bytes(cluster.coordinators[0].pid) < 640 << 20
+    column = pq.read_table(tmp_path / "store/exports/wide.parquet", columns=["flag_1499"])[0]
+    assert sorted(column.to_pylist()) == sorted(flags.to_pylist())
+
+
 def test_export_whose_estimate_exceeds_the_pool_does_not_wait_for_its_own_statement(tmp_path):
     data, flags = tmp_path / "data", pa.array(["no", "yes"] * 10_500)
     data.mkdir()

@@ -5,6 +5,7 @@ import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -113,10 +114,39 @@ def test_dropped_table_is_deleted_after_other_writes_have_used_the_reserve(clust
     wait_until_usable(cluster, disk, 10 << 20)
 
 
-def test_export_to_a_hung_file_system_ends(data, mount_point, tmp_path):
-    run_command("truncate", "--size=64M", image := tmp_path / "disk.image")
+def mount_ext4(mount_point):
+    run_command("truncate", "--size=64M", image := mount_point.parent / "disk.image")
     run_command("mkfs.ext4", "-q", image)
     run_command("mount", "-o", "loop", image, mount_point)
+
+
+def count_uninterruptible_threads(pid):
+    thread_count = 0
+    for path in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(OSError):
+            thread_count += "State:\tD" in (path / "status").read_text()
+    return thread_count
+
+
+def test_abandoned_exports_to_a_frozen_file_system_do_not_each_keep_a_thread(data, mount_point, tmp_path):
+    mount_ext4(mount_point)
+    config = ClusterConfig(data, 1, coordinator_arguments=[f"--export-location={mount_point}"])
+    with Cluster(config, tmp_path) as cluster, ThreadPoolExecutor(4) as executor:
+
+        def submit_export(_index):
+            with cluster.connect(options="-cstatement_timeout=500") as connection, raises_sqlstate("57014"):
+                connection.execute("COPY shipments TO 'shipments.csv'")
+
+        run_command("fsfreeze", "--freeze", mount_point)
+        try:
+            list(executor.map(submit_export, range(80)))
+            assert count_uninterruptible_threads(cluster.coordinators[0].pid) < 30
+        finally:
+            run_command("fsfreeze", "--unfreeze", mount_point)
+
+
+def test_export_to_a_hung_file_system_ends(data, mount_point, tmp_path):
+    mount_ext4(mount_point)
     config = ClusterConfig(data=data, coordinator_arguments=[f"--export-location={mount_point}"])
     with Cluster(config, tmp_path) as cluster, ThreadPoolExecutor() as executor:
         run_command("fsfreeze", "--freeze", mount_point)

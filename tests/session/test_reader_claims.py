@@ -34,6 +34,27 @@ def test_queued_query_keeps_only_the_tables_that_it_reads(start_cluster, store):
         store.wait_for_table_directories(set())
 
 
+def test_query_that_has_lost_its_claim_fails_instead_of_returning_fewer_rows(start_cluster, store):
+    with (
+        start_cluster("--max-running-queries-per-user=1", coordinator_count=2, worker_count=1) as cluster,
+        cluster.connect() as reader,
+    ):
+        paused, writer = cluster.coordinators
+        writer.execute("CREATE TABLE dropped AS TABLE numbers")
+        with cluster.connect() as blocker, run_in_background(blocker, ENDLESS_QUERY):
+            wait_until(lambda: store.is_claimed('"attempt_count":1'), "the first query runs")
+            with run_in_background(reader, "SELECT sum(value) FROM dropped") as (query_id, future):
+                state_sql = f"SELECT 1 FROM system.queries WHERE query_id = '{query_id}' AND state = 'queued'"
+                wait_until(lambda: paused.fetch_rows(state_sql), "the query is queued")
+                paused.pause()
+                writer.execute("DROP TABLE dropped")
+                store.wait_for_table_directories(set())
+                paused.resume()
+                blocker.cancel_safe()
+                with raises_sqlstate("40001"):
+                    future.result(60)
+
+
 def test_cursor_outlives_the_retention_of_its_result(start_cluster, store):
     # The result exceeds the coordinator's cache, so its parts are read as the cursor advances.
     sql = "SELECT repeat(md5(value::text), 30) FROM numbers"

@@ -104,3 +104,16 @@ def test_store_may_share_its_directory_with_data_and_spill_files(data, tmp_path)
     shutil.copytree(data, tmp_path / "data")
     with Cluster(ClusterConfig(tmp_path / "data", 1, store=tmp_path), tmp_path) as cluster:
         assert cluster.fetch_value("SELECT sum(id) FROM shipments") == 3
+
+
+@pytest.mark.parametrize("pattern", ["tables", "tables/*", "tables/*/*.parquet"])
+def test_link_below_a_table_does_not_lead_into_the_store(tmp_path, pattern):
+    (directory := tmp_path / "data/linked/nested").mkdir(parents=True)
+    with Cluster(ClusterConfig(tmp_path / "data", 1), tmp_path) as cluster:
+        cluster.execute("CREATE TABLE private AS SELECT 1 AS n; COPY (SELECT 2 AS n) TO 'public.parquet'")
+        (directory / "public.parquet").symlink_to(tmp_path / "store/exports/public.parquet")
+        (directory / ".hidden").symlink_to(tmp_path / "store")
+        assert cluster.fetch_rows("TABLE linked") == [(2,)]
+        (directory / "private.parquet").symlink_to(next((tmp_path / "store").glob(pattern)))
+        with raises_sqlstate("42501", "--store"):
+            cluster.execute("TABLE linked")

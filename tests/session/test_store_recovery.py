@@ -4,7 +4,7 @@ import re
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 from itertools import count
 from threading import Event
 
@@ -13,7 +13,7 @@ import pytest
 
 from harness.cluster import Cluster, ClusterConfig, Coordinator
 from harness.process import REPOSITORY_ROOT, wait_until
-from harness.proxy import Proxy, start_thread
+from harness.proxy import Proxy, forward_bytes, start_thread
 from harness.session import ENDLESS_QUERY, Store, raises_sqlstate, run_in_background, watch_query_ids
 
 
@@ -141,6 +141,47 @@ def test_backup_over_that_of_another_lineage_restores_only_its_own(store, create
     copy_objects(fork, backup, names)
     with start_on_store(backup, tmp_path, worker_count=0) as cluster:
         assert sorted(list_views(cluster)) == ["common", *new_views]
+
+
+class DiscardProxy(Proxy):
+    """Holds each request that saves a discarded version, until `passes_to_target` is set."""
+
+    def __init__(self, target_port):
+        self.has_request = Event()
+        super().__init__(target_port)
+        self.cut(from_target=False)
+
+    def serve_connection(self, client):
+        with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
+            start_thread(forward_bytes, target, client, self.passes_from_target)
+            while data := client.recv(1 << 16):
+                if data.startswith(b"PUT ") and b".discarded-" in data:
+                    self.has_request.set()
+                    self.passes_to_target.wait()
+                target.sendall(data)
+
+
+def test_late_start_on_a_backup_discards_no_new_version(minio, tmp_path):
+    store, backup = (Store.create(tmp_path / name, minio) for name in ["late_source", "late_backup"])
+    with start_on_store(store, tmp_path, worker_count=0) as cluster:
+        cluster.execute("CREATE VIEW common AS SELECT 1")
+        copy_objects(store, backup, ["format", "catalog_head"])
+        for name in ["missed", "discarded"]:
+            cluster.execute(f"CREATE VIEW {name} AS SELECT 1")
+    copy_objects(store, backup, ["catalog"])
+    backup.filesystem.delete_file(list_versions(backup)[1])
+    with DiscardProxy(minio.port) as proxy:
+        environment = {**backup.environment, "AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
+        config = ClusterConfig(store=backup.url, environment=environment, worker_count=0)
+        with closing(Coordinator(config, tmp_path, 9)) as late:
+            assert proxy.has_request.wait(30)
+            with start_on_store(backup, tmp_path, worker_count=0) as cluster:
+                cluster.execute("CREATE VIEW confirmed AS SELECT 1")
+                proxy.heal()
+                wait_until(lambda: not late.is_running() or "ready" in late.read_log(), "its start ends")
+                assert late.is_running(), late.read_log()
+    with start_on_store(backup, tmp_path, worker_count=0) as cluster:
+        assert sorted(list_views(cluster)) == ["common", "confirmed"]
 
 
 def test_distant_coordinator_commits_beside_a_busy_one(minio, tmp_path):

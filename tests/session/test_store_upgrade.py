@@ -12,7 +12,7 @@ import pytest
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
-from harness.session import fetch_with_id, raises_sqlstate
+from harness.session import ENDLESS_QUERY, fetch_with_id, raises_sqlstate, run_in_background
 from harness.store_documents import decode_document, encode_document
 
 DIRECTORY = Path(__file__).parent
@@ -58,6 +58,95 @@ def test_released_store_opens_whole(start_cluster, store, name, priorities):
                 store.wait_for_collection(cluster)
             assert len(store.list_table_directories()) == 2
             assert b"summary" in store.read_object("checkpoint")
+
+
+def copy_released_store(name, store, omitted_prefix):
+    """Return the key of the file of the table `series`."""
+    for path in filter(Path.is_file, (DIRECTORY / name).rglob("*")):
+        if path.parent.name != omitted_prefix:
+            store.write_object(str(path.relative_to(DIRECTORY / name)), path.read_bytes())
+    return max(store.list_keys("tables"), key=lambda key: len(store.read_object(key)))
+
+
+def wait_for_checksums(store, key):
+    directory, _, name = key.rpartition("/")
+    wait_until(lambda: f"{directory}/_{name}.crc" in store.list_keys("tables"), "the file has checksums")
+
+
+def damage_value(store, key):
+    store.write_object(key, store.read_object(key)[:100] + b"\x7f" + store.read_object(key)[101:])
+
+
+@pytest.mark.parametrize("name", ["released_store", "released_store_73f8706"])
+def test_released_table_gains_checksums(start_cluster, store, name):
+    key, sql = copy_released_store(name, store, "manifests"), "SELECT sum(n) FROM series"
+    original, versions = store.read_object(key), store.list_keys("catalog")
+    with start_cluster(worker_count=1) as cluster:
+        wait_for_checksums(store, key)
+        assert (cluster.fetch_value(sql), store.read_object(key)) == (5050, original)
+        # Only the first start on a backup commits a version.
+        assert len(store.list_keys("catalog")) <= len(versions) + 1
+        damage_value(store, key)
+        with raises_sqlstate("XX001", "fails its checksum"):
+            cluster.execute(sql)
+        store.filesystem.delete_file(key)
+        with raises_sqlstate("XX001", "is missing"):
+            cluster.execute(sql)
+        store.write_object(key, original)
+        assert cluster.fetch_value(sql) == 5050
+
+
+def test_released_table_is_verified_against_its_manifest(start_cluster, store):
+    key = copy_released_store("released_store", store, None)
+    damage_value(store, key)
+    with start_cluster(worker_count=1) as cluster:
+        wait_for_checksums(store, key)
+        with raises_sqlstate("XX001", "fails its checksum"):
+            cluster.execute("SELECT sum(n) FROM series")
+
+
+@pytest.mark.parametrize("name", ["released_store", "released_store_73f8706"])
+def test_partly_copied_table_gains_no_checksums(start_cluster, store, name):
+    key = copy_released_store(name, store, "manifests")
+    original = store.read_object(key)
+    store.write_object(key, original[:500])
+    with start_cluster(worker_count=1) as cluster:
+        wait_until(
+            lambda: "cannot add checksums" in cluster.coordinators[0].read_log(), "the file is skipped"
+        )
+        store.write_object(key, original)
+        assert cluster.fetch_value("SELECT sum(n) FROM series") == 5050
+
+
+@pytest.mark.parametrize("is_abandoned", [True, False])
+def test_earlier_releases_version_after_the_head_is_replayed_unless_it_predates_it(
+    store, create_store, tmp_path, is_abandoned
+):
+    def write_version(target, version, name, relation):
+        change = {"change": "set_relation", "name": name, "relation": relation}
+        content = encode_document("catalog", {"nonce": version, "changes": [change]})
+        target.write_object(f"catalog/{version:020}", content)
+
+    def list_relations(target):
+        config = ClusterConfig(store=target.url, environment=target.environment, worker_count=0)
+        with Cluster(config, tmp_path) as cluster:
+            return [name for (name,) in cluster.fetch_rows("SELECT name FROM system.relations ORDER BY 1")]
+
+    definition = {"kind": "view", "sql": "SELECT 1", "column_names": [], "dependencies": []}
+    view, backup = {"owner": "", "definition": definition}, create_store()
+    write_version(store, 1, "kept", view)
+    if is_abandoned:
+        write_version(backup, 2, "abandoned", view)
+        write_version(backup, 3, "kept", None)
+        # A bucket's times have whole seconds.
+        time.sleep(3)
+    assert list_relations(store) == ["kept"]
+    if not is_abandoned:
+        write_version(backup, 3, "confirmed", view)
+        time.sleep(3)
+    for key in ["catalog_head", *store.list_keys("catalog")]:
+        backup.write_object(key, store.read_object(key))
+    assert list_relations(backup) == (["kept"] if is_abandoned else ["confirmed", "kept"])
 
 
 def test_earlier_release_keeps_the_attributes_that_it_does_not_know(start_cluster, store):
@@ -162,3 +251,31 @@ def test_previous_and_new_coordinators_share_a_store(start_cluster, store):
             for query_id, rows in results:
                 assert query_id in states
                 assert cluster.fetch_rows(f"SELECT * FROM query_result('{query_id}')") == rows
+
+
+def test_previous_collector_keeps_what_a_new_coordinator_reads(start_cluster, store):
+    """The previous build is in HARNESS_PREVIOUS_BINARY_DIRECTORY. Without one, both are this build."""
+    previous_directory = os.environ.get("HARNESS_PREVIOUS_BINARY_DIRECTORY")
+    arguments = ["--result-retention=2s", "--max-running-queries-per-user=1"]
+    with (
+        start_cluster(*arguments, worker_count=1, binary_directory=previous_directory) as old,
+        start_cluster(*arguments, worker_count=1) as new,
+        new.connect() as blocker,
+        new.connect() as reader,
+    ):
+        old.execute("CREATE TABLE dropped AS TABLE numbers")
+        # The result exceeds the coordinator's cache, so its parts are read as the cursor advances.
+        reader.execute("DECLARE slow CURSOR WITH HOLD FOR SELECT repeat(md5(value::text), 30) FROM numbers")
+        with run_in_background(blocker, ENDLESS_QUERY) as (blocker_id, _):
+            state_sql = "SELECT 1 FROM system.queries WHERE query_id = '{}' AND {}"
+            wait_until(lambda: new.fetch_rows(state_sql.format(blocker_id, "cpu_ms > 0")), "the blocker runs")
+            with run_in_background(reader, "SELECT sum(value) FROM dropped") as (query_id, future):
+                wait_until(
+                    lambda: new.fetch_rows(state_sql.format(query_id, "state = 'queued'")), "it is queued"
+                )
+                old.execute("DROP TABLE dropped")
+                store.wait_for_collection(old)
+                blocker.cancel_safe()
+                assert future.result(60).fetchall() == [(sum(range(300_000)),)]
+        reader.execute("MOVE 299990 IN slow")
+        assert len(reader.execute("FETCH ALL IN slow").fetchall()) == 10

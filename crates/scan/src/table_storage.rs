@@ -4,6 +4,7 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use plimsoll_protocol::Result;
 use plimsoll_storage::{Fetcher, Storage};
 use tokio::runtime::Handle;
@@ -16,10 +17,13 @@ use crate::table::{FooterCache, SampleCache, SharedEntries};
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
+type CheckLink = dyn Fn(String) -> BoxFuture<'static, Result<()>> + Send + Sync;
+
 #[derive(Clone)]
 pub struct TableStorage {
     storage: Storage,
     check_cancellation: fn() -> Result<()>,
+    pub(crate) check_link: Option<Arc<CheckLink>>,
     pub(crate) fetcher: Arc<Fetcher>,
     /// The bytes that one scan requests ahead of its decoders.
     pub(crate) prefetch_bytes: usize,
@@ -36,6 +40,7 @@ impl TableStorage {
         Self {
             storage: Storage::new(runtime, before_io),
             check_cancellation: || Ok(()),
+            check_link: None,
             fetcher: Arc::default(),
             prefetch_bytes: 4 << 20,
             input_cache: None,
@@ -59,6 +64,14 @@ impl TableStorage {
     /// `check_cancellation` fails if the calling thread's task is cancelled. It must not block.
     pub fn with_cancellation_check(self, check_cancellation: fn() -> Result<()>) -> Self {
         Self { check_cancellation, ..self }
+    }
+
+    /// `check_link` gets the URL of each symbolic link below a table's directory, and fails if it may not be followed.
+    pub fn with_link_check(
+        self,
+        check_link: impl Fn(String) -> BoxFuture<'static, Result<()>> + Send + Sync + 'static,
+    ) -> Self {
+        Self { check_link: Some(Arc::new(check_link)), ..self }
     }
 
     /// Like [`Storage::block_on`], but fails once the calling task is cancelled.

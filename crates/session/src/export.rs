@@ -66,6 +66,8 @@ impl Execution<'_> {
         // A link may have appeared while the query ran.
         let url = service.locations.resolve_writable(location).await?;
         let mut upload = FileUpload::start(&service.storage, &url).await?;
+        let _staging_intent =
+            service.store.record_staging_file(self.handle.get_id(), upload.get_staging_url()).await;
         let writing = async {
             match format.cloned() {
                 Some(format) => {
@@ -82,6 +84,7 @@ impl Execution<'_> {
         };
         let row_count = writing.await?;
         upload.flush().await?;
+        let _name_intent = service.store.lock_export_name(self.handle.get_id(), &url).await?;
         let outcome = self.session.interrupt.begin_commit().map(|()| row_count);
         upload.finish(outcome).await.map(|row_count| format!("COPY {row_count}"))
     }
@@ -102,9 +105,9 @@ async fn write_encoded(
     upload.write(encoder.encode_trailer()).await.map(|()| delivery.row_count)
 }
 
-/// Returns the memory that [`write_parquet`] will probably need for the footer, in its two forms.
+/// Returns the memory that [`write_parquet`] will probably need for the footer.
 pub fn estimate_footer_bytes(rows: &RowStream) -> usize {
-    ParquetEncoder::<Vec<u8>>::estimate_footer_bytes(&rows.schema, rows.count_remaining_rows()) * 3 / 2
+    ParquetEncoder::<Vec<u8>>::estimate_footer_bytes(&rows.schema, rows.count_remaining_rows())
 }
 
 /// Returns the row count. `reservation` grows if the encoder needs more.
@@ -118,17 +121,19 @@ pub async fn write_parquet(
     while let Some(batch) = batches.try_next().await? {
         let batch = Batch::new(batch.columns().to_vec(), batch.num_rows());
         row_count += batch.row_count as u64;
-        // The footer is encoded in memory too.
-        let encoder_bytes = encoder.bound_memory_bytes(Some(&batch)) + encoder.bound_footer_bytes() / 4;
-        reservation.cover_encoder(encoder_bytes).await?;
+        reservation.cover_encoder(encoder.bound_export_bytes(&batch)).await?;
         let encoding = tokio::task::spawn_blocking(move || {
             encoder.buffer_batch(&batch).map(|()| (encoder, reservation))
         });
         (encoder, reservation) = encoding.await.map_err(build_error)?.map_err(build_error)?;
         upload.write(std::mem::take(encoder.get_sink())).await?;
     }
-    let encoding = tokio::task::spawn_blocking(move || encoder.finish());
-    upload.write(encoding.await.map_err(build_error)?.map_err(build_error)?).await.map(|()| row_count)
+    let encoding = tokio::task::spawn_blocking(move || encoder.finish_rows());
+    let (bytes, footer_pieces) = encoding.await.map_err(build_error)?.map_err(build_error)?;
+    for piece in [bytes].into_iter().chain(footer_pieces) {
+        upload.write(piece).await?;
+    }
+    Ok(row_count)
 }
 
 fn build_error(cause: impl std::fmt::Display) -> Error {

@@ -1,10 +1,11 @@
 //! The locations that SQL may reach: those that the operator configured and what is under them, except the store.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use plimsoll_protocol::{Result, bail};
+use plimsoll_protocol::{ErrorKind, Result, bail};
 use plimsoll_storage::normalize_url;
 use plimsoll_store::{Boundary, EXPORT_PREFIX, Overlap, Store};
 
@@ -50,6 +51,14 @@ impl Locations {
     pub async fn check_data_table(&self, url: &str) -> Result<()> {
         let target = self.store_boundary.canonicalize_location(url).await?;
         check_overlap(url, self.store_boundary.find_overlap(&target))
+    }
+
+    /// So may an entry below a table's directory. A cycle of links fails only the queries that select it.
+    pub async fn check_link(self: Arc<Self>, url: String) -> Result<()> {
+        match self.check_data_table(&url).await {
+            Err(error) if error.kind == ErrorKind::InvalidArgument => Ok(()),
+            outcome => outcome,
+        }
     }
 
     pub async fn resolve_writable(&self, location: &str) -> Result<String> {

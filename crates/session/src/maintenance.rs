@@ -7,7 +7,7 @@ use std::time::Duration;
 use plimsoll_coordinator::{MAX_ENDED_COUNT, QueryInfo};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, error};
-use plimsoll_store::{Activity, Collector, QueryRecord, build_lost_delivery_error};
+use plimsoll_store::{Activity, ChecksumMigration, Collector, QueryRecord, build_lost_delivery_error};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Identity, Service};
@@ -21,6 +21,7 @@ const MIN_HANG_DURATION: Duration = Duration::from_secs(15);
 const END_RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 /// How many times activity is renewed, and collection runs, within one orphan timeout.
 const PASSES_PER_ORPHAN_TIMEOUT: u32 = 5;
+const MIGRATION_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 /// An activity object is rewritten often, so it holds only the start of each statement, and no stages.
 const MAX_ACTIVITY_SQL_BYTES: usize = 1 << 10;
 
@@ -52,6 +53,8 @@ impl Service {
         self.restore_history(records.filter(|record| !live_ids.contains(&record.query_id)));
         tokio::spawn(run_flushes(Arc::downgrade(self)));
         tokio::spawn(run_history_writes(Arc::downgrade(self)));
+        let migration = ChecksumMigration::new(self.store.clone());
+        tokio::spawn(run_checksum_migration(Arc::downgrade(self), migration));
         let collector = Collector::new(self.store.clone(), self.config.get_retention());
         tokio::spawn(run_collections(Arc::downgrade(self), collector, self.get_pass_interval()));
         Ok(())
@@ -264,6 +267,18 @@ async fn run_history_writes(service: Weak<Service>) -> Option<()> {
         if let Err(error) = service.upgrade()?.save_history().await {
             tracing::warn!("cannot save the history: {error}");
         }
+    }
+}
+
+/// It never ends, since a coordinator of an earlier release may still create tables.
+async fn run_checksum_migration(service: Weak<Service>, mut migration: ChecksumMigration) -> Option<()> {
+    loop {
+        if let Err(error) = migration.migrate_tables().await {
+            tracing::warn!("cannot add checksums to a table of an earlier release: {error}");
+            sleep(MIGRATION_RETRY_INTERVAL).await;
+        }
+        let interval = service.upgrade()?.get_pass_interval();
+        sleep(interval).await;
     }
 }
 

@@ -87,7 +87,7 @@ pub struct Service {
     pub(crate) cluster: Cluster,
     pub(crate) store: Store,
     pub(crate) storage: TableStorage,
-    pub(crate) locations: Locations,
+    pub(crate) locations: Arc<Locations>,
     pub(crate) memory: MemoryPools,
     /// `None` if every client is trusted.
     pub(crate) credentials: Option<Credentials>,
@@ -120,8 +120,11 @@ impl Service {
             tracing::warn!("cannot record that the store was restored: {error}");
         }
         let planner_config = SessionConfig::new().with_default_catalog_and_schema(CATALOG_NAME, USER_SCHEMA);
+        let locations = Arc::new(Locations::new(&config, &store).await?);
+        let link_locations = locations.clone();
+        let storage = storage.with_link_check(move |url| Box::pin(link_locations.clone().check_link(url)));
         let service = Arc::new(Self {
-            locations: Locations::new(&config, &store).await?,
+            locations,
             memory: MemoryPools::new(config.memory_budget)?,
             credentials: config.admin_password_file.as_deref().map(Credentials::load).transpose()?,
             planner_state: create_session_state(planner_config),

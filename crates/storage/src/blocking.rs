@@ -2,17 +2,25 @@
 //!
 //! Such an access cannot be interrupted, so it keeps its thread when its caller gives up. These threads are therefore
 //! apart from the runtime's, and a path gets no new one while an abandoned access to it is in progress, unless
-//! that may have begun under other mounts: an access to a mount that has since been detached can hang forever.
+//! that may have begun under other mounts or symbolic links: an access to a mount that the path has left can hang forever.
 
 use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use plimsoll_protocol::{Result, error};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
+use crate::FILE_SCHEME;
+
 const MAX_THREAD_COUNT: usize = 4096;
+/// Linux's limit for one path.
+pub const MAX_LINK_COUNT: usize = 40;
+/// A component of a blocked path that takes longer counts as being on the hung mount.
+const LINK_TIMEOUT: Duration = Duration::from_secs(1);
 
 static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_current_thread();
@@ -27,8 +35,9 @@ static BLOCKING_ACCESSES: Mutex<BTreeMap<String, BlockingAccess>> = Mutex::new(B
 struct BlockingAccess {
     /// Closes when the access ends.
     completion: watch::Receiver<()>,
-    /// As the access began. Only a replacement has it, because ordinary accesses do not read it.
-    mount_table: Option<Vec<u8>>,
+    /// The mount table and the targets of the path's links, as the access began. Only a replacement has them, because
+    /// ordinary accesses do not read them.
+    resolution: Option<(Vec<u8>, Vec<PathBuf>)>,
 }
 
 impl BlockingAccess {
@@ -37,15 +46,19 @@ impl BlockingAccess {
     }
 }
 
-/// Returns the access to `url` that a new one must wait for. One whose mounts may differ is replaced by `completion`.
-fn find_blocking_access(url: &str, completion: &watch::Receiver<()>) -> Option<watch::Receiver<()>> {
+/// Returns the access to `url` that a new one must wait for. One whose resolution may differ is replaced by `completion`.
+fn find_blocking_access(
+    url: &str,
+    link_targets: Vec<PathBuf>,
+    completion: &watch::Receiver<()>,
+) -> Option<watch::Receiver<()>> {
     let mut accesses = BLOCKING_ACCESSES.lock();
     let access = accesses.get_mut(url).filter(|access| access.is_running())?;
-    let mount_table = Some(std::fs::read("/proc/self/mountinfo").unwrap_or_default());
-    if access.mount_table == mount_table {
+    let resolution = Some((std::fs::read("/proc/self/mountinfo").unwrap_or_default(), link_targets));
+    if access.resolution == resolution {
         return Some(access.completion.clone());
     }
-    *access = BlockingAccess { completion: completion.clone(), mount_table };
+    *access = BlockingAccess { completion: completion.clone(), resolution };
     None
 }
 
@@ -60,7 +73,7 @@ impl Drop for AccessGuard<'_> {
         if self.completion.has_changed().is_ok() {
             let mut accesses = BLOCKING_ACCESSES.lock();
             accesses.retain(|_, access| access.is_running());
-            let access = BlockingAccess { completion: self.completion.clone(), mount_table: None };
+            let access = BlockingAccess { completion: self.completion.clone(), resolution: None };
             accesses.entry(self.url.into()).or_insert(access);
         }
     }
@@ -71,8 +84,44 @@ pub async fn run_file_access<T: Send + 'static>(
     url: &str,
     access: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T> {
+    let is_blocked = BLOCKING_ACCESSES.lock().get(url).is_some_and(BlockingAccess::is_running);
+    let link_targets = match url.strip_prefix(FILE_SCHEME) {
+        Some(path) if is_blocked => read_link_targets(path.into()).await,
+        _ => Vec::new(),
+    };
+    run_on_thread(url, link_targets, access).await
+}
+
+/// Returns the targets of the symbolic links through which `path` resolves, as far as its mounts answer.
+async fn read_link_targets(mut path: PathBuf) -> Vec<PathBuf> {
+    let (mut targets, mut resolved_count) = (Vec::new(), 0);
+    while resolved_count < path.components().count() && targets.len() < MAX_LINK_COUNT {
+        resolved_count += 1;
+        let prefix = PathBuf::from_iter(path.components().take(resolved_count));
+        let (name, link) = (format!("link {}", prefix.display()), prefix.clone());
+        match tokio::time::timeout(LINK_TIMEOUT, run_on_thread(&name, Vec::new(), move || link.read_link()))
+            .await
+        {
+            Ok(Ok(Ok(target))) => {
+                let remainder = PathBuf::from_iter(path.components().skip(resolved_count));
+                path = prefix.parent().unwrap_or(Path::new("/")).join(&target).join(remainder);
+                resolved_count = 0;
+                targets.push(target);
+            }
+            Ok(_) => {}
+            Err(_) => break,
+        }
+    }
+    targets
+}
+
+async fn run_on_thread<T: Send + 'static>(
+    url: &str,
+    link_targets: Vec<PathBuf>,
+    access: impl FnOnce() -> T + Send + 'static,
+) -> Result<T> {
     let (sender, completion) = watch::channel(());
-    if let Some(mut blocking) = find_blocking_access(url, &completion) {
+    if let Some(mut blocking) = find_blocking_access(url, link_targets, &completion) {
         _ = blocking.changed().await;
     }
     let _guard = AccessGuard { url, completion };

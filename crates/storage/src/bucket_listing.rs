@@ -12,6 +12,7 @@ use object_store::client::{
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use plimsoll_protocol::{Result, error};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use crate::{Entries, FileEntry, SILENCE_TIMEOUT, TimedClient, convert_storage_error, send_request};
@@ -24,6 +25,9 @@ struct Page {
     #[serde(skip_serializing_if = "Option::is_none")]
     next_continuation_token: Option<String>,
     is_truncated: bool,
+    /// A server that fails after it has begun the body can only append its error.
+    #[serde(skip_serializing)]
+    error: Option<IgnoredAny>,
 }
 
 /// The variant is the name of the body's root element. A response with status 200 can hold an error instead.
@@ -38,6 +42,9 @@ fn parse_page(body: &[u8]) -> Result<Page, HttpError> {
         |cause: String| HttpError::new(HttpErrorKind::Interrupted, error!(Io, "invalid listing: {cause}"));
     let Body::ListBucketResult(mut page) =
         quick_xml::de::from_reader(body).map_err(|source| build_error(source.to_string()))?;
+    if page.error.is_some() {
+        return Err(build_error("ListBucketResult has an Error element".into()));
+    }
     page.next_continuation_token.take_if(|token| token.is_empty());
     if page.is_truncated && page.next_continuation_token.is_none() {
         return Err(build_error("IsTruncated is true, but there is no NextContinuationToken".into()));
@@ -100,6 +107,7 @@ impl HttpService for ListingClient {
                 .collect(),
             next_continuation_token: page.next_continuation_token.clone(),
             is_truncated: page.is_truncated,
+            error: None,
         };
         let body = quick_xml::se::to_string(&filtered)
             .map_err(|source| HttpError::new(HttpErrorKind::Decode, source))?;

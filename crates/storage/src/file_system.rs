@@ -109,6 +109,7 @@ fn add_entry(entries: &mut Entries, entry: &fs::DirEntry) -> Result<bool> {
         Some(metadata)
     };
     let name = entry.file_name();
+    entries.links.extend(file_type.is_symlink().then(|| name.to_string_lossy().into()));
     match name.to_str().zip(metadata) {
         Some((name, metadata)) => entries.files.push(build_entry(name, &metadata)),
         None => entries.directories.push(name.to_string_lossy().into()),

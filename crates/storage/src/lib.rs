@@ -25,11 +25,11 @@ use plimsoll_protocol::{Error, Result, bail, error};
 use tokio::runtime::Handle;
 
 use crate::access::{Access, AccessTracker};
-pub use crate::blocking::run_file_access;
+pub use crate::blocking::{MAX_LINK_COUNT, run_file_access};
 use crate::bucket_listing::ListingConnector;
 pub use crate::fetcher::Fetcher;
 pub use crate::file_system::{add_checksum, follow_links, open_version, read_local_range};
-pub use crate::http_client::{SILENCE_TIMEOUT, TimedClient};
+pub use crate::http_client::{SILENCE_TIMEOUT, TimedClient, record_upload_rate};
 pub use crate::listing::{Entries, FileEntry, Preview};
 pub use crate::response::send_request;
 

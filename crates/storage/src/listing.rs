@@ -22,6 +22,8 @@ pub struct Entries {
     pub files: Vec<FileEntry>,
     /// Sorted. An entry that cannot be examined, such as a dangling link, is here too, and listing it fails.
     pub directories: Vec<String>,
+    /// The names of the entries that are symbolic links.
+    pub links: Vec<String>,
     /// Whether the directory had exactly these entries at one instant.
     pub is_atomic: bool,
     /// The directory's change time in nanoseconds, before and after it was read. Both are 0 in a bucket.

@@ -5,13 +5,10 @@ use std::path::{Path, PathBuf};
 
 use futures::future::try_join_all;
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_storage::{limit_file_request, normalize_url, run_file_access};
+use plimsoll_storage::{MAX_LINK_COUNT, limit_file_request, normalize_url, run_file_access};
 
 use crate::Store;
 use crate::layout::{EXPORT_PREFIX, list_reserved_names};
-
-/// Linux's limit for one path.
-const MAX_LINK_COUNT: usize = 40;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Overlap {

@@ -9,11 +9,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{TryStreamExt, try_join};
-use object_store::ObjectStoreExt;
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Error, Result, error};
 use serde::{Deserialize, Serialize};
@@ -21,24 +19,24 @@ use serde_json::Value;
 
 use crate::commit_queue::QueuePosition;
 use crate::document::{Document, skip_unreadable};
-use crate::layout::{CATALOG_PREFIX, CHECKPOINT_KEY, EXPORT_PREFIX, HEAD_KEY, PROBE_KEY};
+use crate::history_keys::convert_to_microseconds;
+use crate::layout::{CATALOG_PREFIX, CHECKPOINT_KEY, EXPORT_PREFIX, HEAD_KEY};
 use crate::objects::READ_CONCURRENCY;
 use crate::reserve::ReserveUser;
 use crate::{Catalog, Change, Definition, Store};
 
-/// Lets the other coordinators that start on a backup finish renaming versions, before one of the numbers is used.
-const LINEAGE_DELAY: Duration = Duration::from_secs(1);
-
-#[derive(Serialize, Deserialize)]
-struct Transaction {
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Transaction {
     /// Distinguishes equal changes by two processes when a key is read back.
-    nonce: u64,
+    pub nonce: u64,
     /// That of the previous version. Earlier releases omit it.
-    parent_nonce: Option<u64>,
+    pub parent_nonce: Option<u64>,
     /// Where the store was. Earlier releases omit it.
-    store_url: Option<String>,
+    pub store_url: Option<String>,
+    /// A lower bound, in microseconds since the Unix epoch on the store's clock. Earlier releases omit it.
+    pub committed_at: Option<u64>,
     /// Each is a [`Change`], without the fields that its writer did not know.
-    changes: Vec<Value>,
+    pub changes: Vec<Value>,
 }
 
 impl Document for Transaction {
@@ -47,9 +45,9 @@ impl Document for Transaction {
 
 /// Overwritten after each commit. Writes can fail or overtake each other, so it is a lower bound.
 #[derive(Default, Serialize, Deserialize)]
-struct Head {
-    version: u64,
-    nonce: u64,
+pub(crate) struct Head {
+    pub version: u64,
+    pub nonce: u64,
 }
 
 impl Document for Head {
@@ -94,7 +92,7 @@ impl Catalog {
     }
 }
 
-fn get_version_key(version: u64) -> String {
+pub(crate) fn get_version_key(version: u64) -> String {
     format!("{CATALOG_PREFIX}/{version:020}")
 }
 
@@ -155,14 +153,12 @@ impl Store {
     pub async fn verify_catalog(&self) -> Result<()> {
         let is_starting = self.get_cached_catalog().version == 0;
         if is_starting {
+            self.discard_earlier_lineage().await?;
             self.load_checkpoint().await?;
         }
         let head = self.read_head().await?;
         let (known, checkpoint_version) = (self.get_cached_catalog(), self.checkpoint_version.load(Relaxed));
-        let offset = get_version_key(checkpoint_version).into();
-        let objects: Vec<_> = self.stream_objects(CATALOG_PREFIX, Some(&offset)).try_collect().await?;
-        let mut versions: BTreeSet<u64> =
-            objects.iter().filter_map(|object| object.location.filename()?.parse().ok()).collect();
+        let mut versions = self.list_versions_after(checkpoint_version).await?;
         if let Some(version) =
             (checkpoint_version + 1..=known.version).find(|version| !versions.contains(version))
         {
@@ -178,50 +174,22 @@ impl Store {
             self.verify_version(head.version, head.nonce).await?;
         }
         let later_versions = versions.split_off(&(catalog.version + 1));
-        if !(later_versions.is_empty() || is_starting && self.trim_backup(later_versions).await?) {
-            return Err(self.record_loss(lost_version));
+        if let Some(&last_version) = later_versions.last() {
+            if is_starting {
+                self.trim_backup(&catalog, later_versions).await?;
+            }
+            if !is_starting || self.read_new_versions().await?.0.version < last_version {
+                return Err(self.record_loss(lost_version));
+            }
         }
         *self.catalog_error.lock() = None;
         Ok(())
     }
 
-    /// Commits an empty transaction if the store is a backup that no coordinator has used. The versions that followed
-    /// it in the original store then no longer continue this log, should a later backup be copied over them.
-    pub async fn start_lineage(&self) -> Result<()> {
-        if self.read_metadata(PROBE_KEY).await?.is_none() && self.read_head().await?.version > 0 {
-            tokio::time::sleep(LINEAGE_DELAY).await;
-            self.append_version(&mut self.read_catalog().await?, &[]).await?;
-        }
-        Ok(())
-    }
-
-    /// Renames `versions`, which do not continue the log, if the store is a backup that no coordinator has used.
-    /// Returns whether it is.
-    ///
-    /// A directory is not listed in order, so a copy can have any subset of the versions that were committed while it was
-    /// made. Its destination can also hold the end of another log. A backup has no probe, and a store in use does.
-    async fn trim_backup(&self, versions: BTreeSet<u64>) -> Result<bool> {
-        for version in versions.into_iter().rev() {
-            // Another coordinator that is starting may have renamed it.
-            let Some(transaction) = self.read_transaction(version).await? else { continue };
-            // An earlier release may have used the store without writing a probe.
-            if transaction.parent_nonce.is_none() || self.read_metadata(PROBE_KEY).await?.is_some() {
-                return Ok(false);
-            }
-            let key = get_version_key(version);
-            let new_key = format!("{key}.discarded-{:016x}", transaction.nonce);
-            tracing::warn!(
-                "renaming {key} to {new_key}, because it is after the end of this backup's catalog"
-            );
-            let renaming = async {
-                match self.objects.rename(&key.as_str().into(), &new_key.into()).await {
-                    Err(object_store::Error::NotFound { .. }) => Ok(()),
-                    response => response,
-                }
-            };
-            self.run_request(&key, renaming).await?;
-        }
-        Ok(true)
+    pub(crate) async fn list_versions_after(&self, version: u64) -> Result<BTreeSet<u64>> {
+        let offset = get_version_key(version).into();
+        let objects: Vec<_> = self.stream_objects(CATALOG_PREFIX, Some(&offset)).try_collect().await?;
+        Ok(objects.iter().filter_map(|object| object.location.filename()?.parse().ok()).collect())
     }
 
     /// Returns false if later versions than `catalog` were found. Fails if the store has lost its version or the next.
@@ -252,11 +220,11 @@ impl Store {
         Err(self.record_loss(version))
     }
 
-    async fn read_transaction(&self, version: u64) -> Result<Option<Transaction>> {
+    pub(crate) async fn read_transaction(&self, version: u64) -> Result<Option<Transaction>> {
         self.read_document(&get_version_key(version)).await
     }
 
-    async fn read_head(&self) -> Result<Head> {
+    pub(crate) async fn read_head(&self) -> Result<Head> {
         Ok(skip_unreadable(self.read_document(HEAD_KEY).await)?.flatten().unwrap_or_default())
     }
 
@@ -301,7 +269,11 @@ impl Store {
     }
 
     /// Commits `changes` and applies them to `catalog`. Returns false if another transaction has taken the version.
-    async fn append_version(&self, catalog: &mut Arc<Catalog>, changes: &[Change]) -> Result<bool> {
+    pub(crate) async fn append_version(
+        &self,
+        catalog: &mut Arc<Catalog>,
+        changes: &[Change],
+    ) -> Result<bool> {
         let version = catalog.version + 1;
         let convert_error = |source| build_format_error(version, source);
         let changes =
@@ -310,6 +282,7 @@ impl Store {
             nonce: rand::random(),
             parent_nonce: Some(catalog.nonce),
             store_url: Some(self.url.to_string()),
+            committed_at: self.estimate_time().await.ok().map(convert_to_microseconds),
             changes,
         };
         if self.create_document(&get_version_key(version), &transaction).await?.is_some() {

@@ -41,6 +41,10 @@ pub fn build_lost_delivery_error() -> Error {
     error!(ConnectionFailure, "{LOST_MESSAGE} before it had delivered the rows; query_result returns them")
 }
 
+fn get_end_us(record: &QueryRecord) -> u64 {
+    record.timeline.spans.last().map_or(0, |span| span.end_us)
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Retention {
     pub results: Duration,
@@ -62,8 +66,8 @@ pub struct Collector {
     expired: HashMap<AttemptId, Instant>,
     next_expiry: Instant,
     was_unwritable: bool,
-    /// When each query was reported as lost that its coordinator may still complete.
-    resumable_ids: HashMap<String, Instant>,
+    /// When each query was reported as lost that its coordinator may still complete, and where its timeline then ended.
+    resumable_ids: HashMap<String, (Instant, u64)>,
     resumed_ids: Vec<String>,
 }
 
@@ -137,7 +141,10 @@ impl Collector {
         }
         self.collect_tables(&pass).await?;
         match self.read_resumed_records().await {
-            Ok(records) => lost_queries.extend(records),
+            Ok(records) => {
+                lost_queries.retain(|query| records.iter().all(|record| record.query_id != query.query_id));
+                lost_queries.extend(records);
+            }
             Err(error) => tracing::warn!("cannot read the history: {error}"),
         }
         if is_expiry_due && let Err(error) = self.write_checkpoint().await {
@@ -226,7 +233,9 @@ impl Collector {
                     Some(_) => query.statistics.attempt_count == 0 || is_writing,
                     None => query.error.is_some(),
                 };
-                resumable_ids.extend(is_resumable.then(|| query.query_id.clone()));
+                resumable_ids.extend(
+                    is_resumable.then(|| (query.query_id.clone(), (Instant::now(), get_end_us(query)))),
+                );
                 query.error = error.or(query.error.take());
             }
             let ended_queries = activity.ended_queries.into_iter();
@@ -236,7 +245,7 @@ impl Collector {
                 continue;
             }
             self.store.delete_object(key).await?;
-            self.resumable_ids.extend(resumable_ids.into_iter().map(|query_id| (query_id, Instant::now())));
+            self.resumable_ids.extend(resumable_ids);
             lost_queries.extend(queries);
         }
         Ok(lost_queries)
@@ -274,13 +283,15 @@ impl Collector {
 
     /// Returns the records that coordinators have saved of queries that were reported as lost.
     async fn read_resumed_records(&mut self) -> Result<Vec<QueryRecord>> {
-        self.resumable_ids.retain(|_, reported_at| reported_at.elapsed() < RESUMPTION_TIMEOUT);
+        self.resumable_ids.retain(|_, (reported_at, _)| reported_at.elapsed() < RESUMPTION_TIMEOUT);
         if self.resumable_ids.is_empty() {
             return Ok(Vec::new());
         }
         let mut records = self.store.read_history_page(None, RESUMPTION_RECORD_COUNT).await?.queries;
         records.retain(|record| {
             record.error.as_ref().is_none_or(|error| !error.message.starts_with(LOST_MESSAGE))
+                // The history may have a record from before the query's delivery.
+                && self.resumable_ids.get(&record.query_id).is_some_and(|(_, end_us)| get_end_us(record) >= *end_us)
                 && self.resumable_ids.remove(&record.query_id).is_some()
         });
         self.resumed_ids.extend(records.iter().map(|record| record.query_id.clone()));
@@ -310,6 +321,8 @@ impl Collector {
         let expired = self.published.extract_if(|attempt_id| !retained_ids.contains(&attempt_id.query_id));
         self.expired.extend(expired.map(|attempt_id| (attempt_id, Instant::now())));
         self.expire_query_objects(pass, CANCELLATION_PREFIX, now).await?;
+        let is_live = |query_id: &str| pass.live_query_ids.contains(query_id);
+        self.store.expire_export_intents(now, self.retention.results, is_live).await?;
         for prefix in [""].into_iter().chain(DOCUMENT_PREFIXES) {
             self.store.delete_staging_files(prefix, now, self.retention.orphan_timeout).await?;
         }

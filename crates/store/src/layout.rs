@@ -8,6 +8,7 @@ pub(crate) const ACTIVITY_PREFIX: &str = "activity";
 pub(crate) const CANCELLATION_PREFIX: &str = "cancellations";
 pub(crate) const CATALOG_PREFIX: &str = "catalog";
 pub(crate) const COMMIT_QUEUE_PREFIX: &str = "commit_queue";
+pub(crate) const EXPORT_INTENT_PREFIX: &str = "export_intents";
 pub(crate) const HISTORY_PREFIX: &str = "history";
 pub(crate) const MANIFEST_PREFIX: &str = "manifests";
 pub(crate) const RESERVE_PREFIX: &str = "reserve";
@@ -17,11 +18,12 @@ pub(crate) const TABLE_PREFIX: &str = "tables";
 pub const EXPORT_PREFIX: &str = "exports";
 
 /// The prefixes that hold small objects, as opposed to parts.
-pub(crate) const DOCUMENT_PREFIXES: [&str; 7] = [
+pub(crate) const DOCUMENT_PREFIXES: [&str; 8] = [
     ACTIVITY_PREFIX,
     CANCELLATION_PREFIX,
     CATALOG_PREFIX,
     COMMIT_QUEUE_PREFIX,
+    EXPORT_INTENT_PREFIX,
     HISTORY_PREFIX,
     MANIFEST_PREFIX,
     RESERVE_PREFIX,

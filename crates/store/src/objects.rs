@@ -297,7 +297,7 @@ impl Store {
     }
 
     /// Returns whether the object was created.
-    async fn put_new(&self, key: &str, content: Bytes) -> Result<bool> {
+    pub(crate) async fn put_new(&self, key: &str, content: Bytes) -> Result<bool> {
         self.run_request(key, async {
             match self.objects.put_opts(&Path::from(key), content.into(), PutMode::Create.into()).await {
                 Err(object_store::Error::AlreadyExists { .. }) => Ok(false),

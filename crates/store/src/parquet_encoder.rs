@@ -11,12 +11,15 @@ use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use parquet::arrow::ArrowSchemaConverter;
 use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowRowGroupWriterFactory, compute_leaves};
 use parquet::basic::Compression;
-use parquet::errors::Result;
+use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::statistics::Statistics;
-use parquet::file::writer::SerializedFileWriter;
+use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter, TrackedWrite};
+use parquet::schema::types::SchemaDescPtr;
 use plimsoll_page::{Batch, Strings, get_decoded_width};
+
+use crate::parquet_footer::{MAGIC, ParquetFooter};
 
 const ROW_GROUP_BYTES: usize = 32 << 20;
 const PAGE_BYTES: usize = 128 << 10;
@@ -26,11 +29,15 @@ const MAX_SUMMARIZED_VALUE_BYTES: usize = PAGE_BYTES / 2;
 const MAX_COMPRESSED_VALUE_BYTES: usize = 2 * PAGE_BYTES;
 /// The dictionary of one column, and the copies of its open page.
 const COLUMN_ENCODER_BYTES: usize = 2 << 20;
-/// An upper bound on the heap that a finished column chunk takes until the footer is written.
+/// An upper bound on the heap that a finished column chunk takes until its row group ends.
 const CHUNK_METADATA_BYTES: usize = 1280;
+/// An estimate of a column chunk in the footer, without its name.
+const ENCODED_CHUNK_BYTES: usize = 160;
 
 pub struct ParquetEncoder<W: Write> {
-    file: SerializedFileWriter<W>,
+    file: TrackedWrite<W>,
+    footer: ParquetFooter,
+    parquet_schema: SchemaDescPtr,
     schema: SchemaRef,
     /// The arrays of the open row group, by column.
     columns: Vec<Vec<ArrayRef>>,
@@ -55,11 +62,7 @@ fn get_max_value_bytes(arrays: &[ArrayRef]) -> usize {
     strings.map(|strings| strings.get_max_length()).max().unwrap_or(0)
 }
 
-fn create_file<W: Write + Send>(
-    sink: W,
-    schema: &Schema,
-    max_value_bytes: usize,
-) -> Result<SerializedFileWriter<W>> {
+fn build_properties(max_value_bytes: usize) -> Arc<WriterProperties> {
     let is_summarized = max_value_bytes <= MAX_SUMMARIZED_VALUE_BYTES;
     let is_compressed = max_value_bytes <= MAX_COMPRESSED_VALUE_BYTES;
     let properties = WriterProperties::builder()
@@ -73,15 +76,16 @@ fn create_file<W: Write + Send>(
             EnabledStatistics::None
         })
         .set_offset_index_disabled(true);
-    let root = ArrowSchemaConverter::new().convert(schema)?.root_schema_ptr();
-    SerializedFileWriter::new(sink, root, Arc::new(properties.build()))
+    Arc::new(properties.build())
 }
 
 /// Each array is freed once it is encoded, which makes room for the chunk's pages.
 fn encode_chunk(field: &FieldRef, arrays: Vec<ArrayRef>) -> Result<ArrowColumnChunk> {
     // A factory creates the writers of all its columns at once, so each column gets its own.
     let schema = Arc::new(Schema::new([field.clone()]));
-    let template = create_file(io::sink(), &schema, get_max_value_bytes(&arrays))?;
+    let root = ArrowSchemaConverter::new().convert(&schema)?.root_schema_ptr();
+    let template =
+        SerializedFileWriter::new(io::sink(), root, build_properties(get_max_value_bytes(&arrays)))?;
     let mut writer = ArrowRowGroupWriterFactory::new(&template, schema).create_column_writers(0)?.remove(0);
     for array in arrays {
         compute_leaves(field, &array)?.iter().try_for_each(|leaf| writer.write(leaf))?;
@@ -104,8 +108,12 @@ fn copy_decimal_bounds(metadata: &mut ColumnChunkMetaData) -> Result<()> {
 impl<W: Write + Send> ParquetEncoder<W> {
     /// `schema` has at least one column, and no nested type.
     pub fn new(sink: W, schema: SchemaRef) -> Result<Self> {
+        let mut file = TrackedWrite::new(sink);
+        file.write_all(MAGIC)?;
         Ok(Self {
-            file: create_file(sink, &schema, 0)?,
+            file,
+            footer: ParquetFooter::default(),
+            parquet_schema: Arc::new(ArrowSchemaConverter::new().convert(&schema)?),
             columns: vec![Vec::new(); schema.fields().len()],
             buffered_bytes: 0,
             max_value_bytes: 0,
@@ -114,11 +122,13 @@ impl<W: Write + Send> ParquetEncoder<W> {
         })
     }
 
-    /// Estimates the final [`Self::bound_footer_bytes`] of `row_count` rows whose strings are short.
+    /// Estimates the memory for the footer of `row_count` rows whose strings are short.
     pub fn estimate_footer_bytes(schema: &Schema, row_count: u64) -> usize {
         let row_bytes: usize = schema.fields().iter().map(|field| get_decoded_width(field.data_type())).sum();
         // The arrays of a wide batch take about as much as its values.
-        (1 + (2 * row_bytes * row_count as usize).div_ceil(ROW_GROUP_BYTES)) * compute_metadata_bytes(schema)
+        let row_group_count = (2 * row_bytes * row_count as usize).div_ceil(ROW_GROUP_BYTES);
+        let chunk_bytes = schema.fields().iter().map(|field| ENCODED_CHUNK_BYTES + field.name().len());
+        compute_metadata_bytes(schema) + row_group_count * chunk_bytes.sum::<usize>()
     }
 
     pub fn get_sink(&mut self) -> &mut W {
@@ -126,21 +136,31 @@ impl<W: Write + Send> ParquetEncoder<W> {
     }
 
     /// Returns the most memory that the encoder takes to buffer `next_batch`, if any, and to end its row group.
-    pub fn bound_memory_bytes(&self, next_batch: Option<&Batch>) -> usize {
+    /// It allows for the decoded footer, which makes a table's writer end its file early when memory is short.
+    pub(crate) fn bound_memory_bytes(&self, next_batch: Option<&Batch>) -> usize {
+        self.bound_row_group_bytes(next_batch) + self.bound_footer_bytes()
+    }
+
+    /// Like [`Self::bound_memory_bytes`], with the footer's actual size, for a writer that cannot start another file.
+    pub fn bound_export_bytes(&self, next_batch: &Batch) -> usize {
+        let footer_bytes = self.row_group_metadata_bytes + self.footer.get_row_group_bytes();
+        self.bound_row_group_bytes(Some(next_batch)) + footer_bytes
+    }
+
+    fn bound_row_group_bytes(&self, next_batch: Option<&Batch>) -> usize {
         // A compacted batch keeps up to twice its strings.
         let (batch_bytes, value_bytes) = next_batch.map_or((0, 0), |batch| {
             (2 * batch.get_decoded_bytes() + batch.get_overhead_bytes(), get_max_value_bytes(&batch.columns))
         });
-        let row_group_bytes = match self.buffered_bytes + batch_bytes {
+        match self.buffered_bytes + batch_bytes {
             0 => 0,
             bytes => bytes + compute_scratch_bytes(&self.schema) + 2 * value_bytes.max(self.max_value_bytes),
-        };
-        row_group_bytes + self.bound_footer_bytes()
+        }
     }
 
-    /// Returns an upper bound on the metadata of the schema and the finished row groups, in memory or encoded.
-    pub fn bound_footer_bytes(&self) -> usize {
-        (1 + self.file.flushed_row_groups().len()) * self.row_group_metadata_bytes
+    /// Returns an upper bound on the metadata of the schema and the finished row groups, encoded or decoded.
+    pub(crate) fn bound_footer_bytes(&self) -> usize {
+        (1 + self.footer.get_row_group_count()) * self.row_group_metadata_bytes
     }
 
     /// Adds a copy of `batch` to the open row group, and ends that if it is full.
@@ -160,9 +180,18 @@ impl<W: Write + Send> ParquetEncoder<W> {
     }
 
     /// Writes the remaining rows and the footer.
-    pub fn finish(mut self) -> Result<W> {
+    pub fn finish(self) -> Result<W> {
+        let (mut sink, footer_pieces) = self.finish_rows()?;
+        footer_pieces.into_iter().try_for_each(|piece| sink.write_all(&piece))?;
+        Ok(sink)
+    }
+
+    /// Writes the remaining rows. Also returns the pieces of the footer, which must follow them.
+    pub fn finish_rows(mut self) -> Result<(W, Vec<Vec<u8>>)> {
         self.end_row_group()?;
-        self.file.into_inner()
+        // Unlike `into_inner`, this keeps the type of the sink's error.
+        self.file.flush()?;
+        Ok((self.file.into_inner()?, self.footer.finish(self.parquet_schema)?))
     }
 
     fn add_arrays(&mut self, batch: Batch) {
@@ -173,11 +202,14 @@ impl<W: Write + Send> ParquetEncoder<W> {
         if self.columns.iter().all(Vec::is_empty) {
             return Ok(());
         }
-        let mut row_group = self.file.next_row_group()?;
+        let ordinal = i16::try_from(self.footer.get_row_group_count())
+            .map_err(|_| ParquetError::General(format!("a file has at most {} row groups", i16::MAX)))?;
+        let (schema, properties) = (self.parquet_schema.clone(), build_properties(0));
+        let mut row_group = SerializedRowGroupWriter::new(schema, properties, &mut self.file, ordinal, None);
         for (field, arrays) in self.schema.fields().iter().zip(&mut self.columns) {
             encode_chunk(field, std::mem::take(arrays))?.append_to_row_group(&mut row_group)?;
         }
         (self.buffered_bytes, self.max_value_bytes) = (0, 0);
-        row_group.close().map(drop)
+        self.footer.add_row_group(Arc::unwrap_or_clone(row_group.close()?))
     }
 }

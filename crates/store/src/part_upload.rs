@@ -7,24 +7,33 @@ use std::time::Duration;
 
 use crc_fast::{CrcAlgorithm, Digest};
 use object_store::path::Path;
-use object_store::{MultipartUpload, ObjectStoreExt, PutPayload};
+use object_store::{ObjectStoreExt, PutPayload};
 use plimsoll_protocol::{Error, ErrorKind, Result};
+use plimsoll_storage::Location;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-use crate::layout::FORMAT_KEY;
 use crate::part_file::Destination;
+use crate::upload_probe::{IncompleteUpload, probe_uploads};
 
 /// The smallest chunk that S3 accepts in a multipart upload.
 const CHUNK_BYTES: u64 = 5 << 20;
-const PROBE_INTERVAL: Duration = Duration::from_secs(3);
+/// An upload does not start if it has waited this long without an answer to another. That one was then cancelled, and
+/// its timeout would otherwise start again.
+const MAX_UNANSWERED_WAIT: Duration = Duration::from_secs(15);
 
 /// Admits one upload at a time, because a worker's memory budget allows for one upload buffer.
-///
-/// It holds the store's latest failure and its time. The uploads that were waiting then fail with it, since each would
-/// otherwise wait for its own timeout in turn.
 #[derive(Default)]
-pub(crate) struct UploadQueue(Mutex<Option<(Instant, Error)>>);
+pub(crate) struct UploadQueue(Mutex<QueueState>);
+
+#[derive(Default)]
+struct QueueState {
+    /// The store's latest failure and its time. The uploads that were waiting then fail with it, since each would
+    /// otherwise wait for its own timeout in turn.
+    failure: Option<(Instant, Error)>,
+    /// When the store last accepted a chunk.
+    answer_time: Option<Instant>,
+}
 
 pub(crate) struct StagedPart<'a> {
     pub destination: &'a Destination,
@@ -35,70 +44,48 @@ pub(crate) struct StagedPart<'a> {
     pub checksum: u64,
 }
 
-/// Dropping it aborts the upload in the background, since the store may hang.
-struct IncompleteUpload(Option<Box<dyn MultipartUpload>>);
-
-impl Drop for IncompleteUpload {
-    fn drop(&mut self) {
-        if let Some(mut upload) = self.0.take() {
-            tokio::spawn(async move { upload.abort().await });
-        }
-    }
-}
-
 impl StagedPart<'_> {
     pub async fn upload_file(self) -> Result<()> {
-        let start_time = Instant::now();
-        let mut failure = self.destination.store.upload_queue.0.lock().await;
+        let (store, start_time) = (&self.destination.store, Instant::now());
+        let mut state = store.upload_queue.0.lock().await;
         self.destination.check_cancellation()?;
-        if let Some((_, error)) = failure.as_ref().filter(|(time, _)| *time > start_time) {
+        if let Some((_, error)) = state.failure.as_ref().filter(|(time, _)| *time > start_time) {
             return Err(error.clone());
         }
+        if state.answer_time.map_or(start_time, |time| time.max(start_time)).elapsed() > MAX_UNANSWERED_WAIT {
+            let cause = format!("no answer to an earlier upload within {MAX_UNANSWERED_WAIT:?}");
+            return Err(store.build_error(self.key, cause));
+        }
+        let location = Location { store: store.objects.clone(), path: Path::from(self.key) };
         let outcome = tokio::select! {
             biased;
-            outcome = self.send_chunks() => outcome,
-            error = self.probe_store() => Err(error),
+            outcome = self.send_chunks(&location, &mut state.answer_time) => outcome,
+            source = probe_uploads(&store.storage, &location) => Err(store.build_error(self.key, source)),
         };
-        if let Err(error @ Error { kind: ErrorKind::Io, .. }) = &outcome {
-            *failure = Some((Instant::now(), error.clone()));
+        match &outcome {
+            Ok(()) => state.answer_time = Some(Instant::now()),
+            Err(error) if error.kind == ErrorKind::Io => {
+                state.failure = Some((Instant::now(), error.clone()))
+            }
+            Err(_) => {}
         }
         outcome
     }
 
-    /// A chunk gets no answer until all of it has arrived, so only other requests tell a slow link from a silent
-    /// store. The time since the last answer counts as a stall.
-    async fn probe_store(&self) -> Error {
-        let store = &self.destination.store;
-        loop {
-            let _access = store.storage.start_access();
-            tokio::time::sleep(PROBE_INTERVAL).await;
-            if let Err(error) = store.read_metadata(FORMAT_KEY).await {
-                return error;
-            }
-        }
-    }
-
-    async fn send_chunks(&self) -> Result<()> {
-        let (store, path) = (&self.destination.store, Path::from(self.key));
-        let convert_error = |source| store.build_error(self.key, source);
+    async fn send_chunks(&self, location: &Location, answer_time: &mut Option<Instant>) -> Result<()> {
+        let convert_error = |source| self.destination.store.build_error(self.key, source);
         let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
         if self.byte_count <= CHUNK_BYTES {
-            return store
-                .objects
-                .put(&path, self.read_chunk(&mut digest)?)
-                .await
-                .map(drop)
-                .map_err(convert_error);
+            let content = self.read_chunk(&mut digest)?;
+            return location.store.put(&location.path, content).await.map(drop).map_err(convert_error);
         }
-        let mut incomplete = IncompleteUpload(None);
-        let upload = incomplete.0.insert(store.objects.put_multipart(&path).await.map_err(convert_error)?);
+        let mut upload = IncompleteUpload::start(location).await.map_err(convert_error)?;
         while digest.get_amount() < self.byte_count {
             self.destination.check_cancellation()?;
-            upload.put_part(self.read_chunk(&mut digest)?).await.map_err(convert_error)?;
+            upload.get_upload().put_part(self.read_chunk(&mut digest)?).await.map_err(convert_error)?;
+            *answer_time = Some(Instant::now());
         }
-        upload.complete().await.map_err(convert_error)?;
-        incomplete.0 = None;
-        Ok(())
+        upload.complete().await.map_err(convert_error)
     }
 
     /// Returns the chunk after the bytes in `digest`, and adds it. The last is returned only if the file is intact.

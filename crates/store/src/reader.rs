@@ -225,16 +225,8 @@ impl Store {
     async fn verify_file(&self, manifest: &Manifest, index: usize) -> Result<()> {
         let part = &manifest.parts[index];
         let key = get_part_key(manifest.target, manifest.attempt_id, part.partition, part.sequence);
-        let (path, mut digest) = (Path::from(key.as_str()), Digest::new(CrcAlgorithm::Crc64Nvme));
-        let file_bytes = self.run_request(&key, self.objects.head(&path)).await?.size;
-        let mut checksums = Vec::new();
-        for start in (0..file_bytes).step_by(VERIFY_RANGE_BYTES as usize) {
-            let range = start..file_bytes.min(start + VERIFY_RANGE_BYTES);
-            let read_file = self.run_request(&key, self.objects.get_range(&path, range.clone()).map_ok(Some));
-            let blocks = self.read_part_range(&key, range, read_file).await?;
-            digest.update(&blocks);
-            checksums.extend(compute_checksums(&blocks));
-        }
+        let file_bytes = self.run_request(&key, self.objects.head(&Path::from(key.as_str()))).await?.size;
+        let (digest, checksums) = self.digest_file(&key, file_bytes).await?;
         check_part(part, &key, digest.get_amount(), digest.finalize())?;
         let key = get_checksum_path(&key);
         self.run_request(
@@ -243,6 +235,23 @@ impl Store {
         )
         .await
         .map(drop)
+    }
+
+    /// Returns the digest of a table's file, and the checksums of its blocks.
+    pub(crate) async fn digest_file(&self, key: &str, file_bytes: u64) -> Result<(Digest, Vec<u32>)> {
+        let (mut digest, mut checksums) = (Digest::new(CrcAlgorithm::Crc64Nvme), Vec::new());
+        for start in (0..file_bytes).step_by(VERIFY_RANGE_BYTES as usize) {
+            let blocks = self.read_file_range(key, start..file_bytes.min(start + VERIFY_RANGE_BYTES)).await?;
+            digest.update(&blocks);
+            checksums.extend(compute_checksums(&blocks));
+        }
+        Ok((digest, checksums))
+    }
+
+    pub(crate) async fn read_file_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
+        let path = Path::from(key);
+        let read_file = self.run_request(key, self.objects.get_range(&path, range.clone()).map_ok(Some));
+        self.read_part_range(key, range, read_file).await
     }
 }
 

@@ -13,14 +13,17 @@ use plimsoll_protocol::execution::{AttemptId, QueryId};
 use plimsoll_protocol::result::ResultTarget;
 use plimsoll_protocol::{Error, Result, error};
 use plimsoll_storage::{
-    Location, Storage, convert_storage_error, is_local, limit_file_request, normalize_url, split_bucket,
+    Location, Storage, convert_storage_error, is_local, limit_file_request, normalize_url, run_file_access,
+    split_bucket,
 };
 use tokio::task::{JoinHandle, JoinSet};
 
 use crate::Store;
 use crate::conditional_upload::ConditionalUploadConnector;
 use crate::part_file::get_attempt_prefix;
+use crate::upload_probe::probe_uploads;
 
+pub(crate) const STAGING_NAME_PREFIX: &str = ".plimsoll-";
 const CHUNK_BYTES: usize = 8 << 20;
 const MAX_PENDING_CHUNK_COUNT: usize = 2;
 /// A directory's file is synchronized at once, which may take this long, and a second for each [`SYNC_BYTES_PER_SECOND`].
@@ -30,6 +33,7 @@ const TOKEN_ATTRIBUTE: Attribute = Attribute::Metadata(Cow::Borrowed("plimsoll-u
 
 /// It ends with [`Self::finish`]. Dropping it before that discards the file.
 pub struct FileUpload {
+    storage: Storage,
     url: String,
     location: Location,
     commit: Commit,
@@ -104,16 +108,18 @@ impl FileUpload {
             }
             None => {
                 let staging_path =
-                    location.path.parent().unwrap_or_default().join(format!(".plimsoll-{token}"));
+                    location.path.parent().unwrap_or_default().join(format!("{STAGING_NAME_PREFIX}{token}"));
                 let (objects, path) = (location.store.clone(), staging_path.clone());
-                // This request creates the file on the thread that polls it.
-                let creation = tokio::task::spawn_blocking(move || {
-                    futures::executor::block_on(objects.put_multipart(&path))
-                });
-                (run_request(url, async { creation.await? }).await?, Commit::Link(staging_path))
+                // This request creates the file on the thread that polls it. The name differs from the directory's
+                // URL, since a frozen file system still serves reads.
+                let access_name = format!("a new file in /{}", path.parent().unwrap_or_default());
+                let create_file = move || futures::executor::block_on(objects.put_multipart(&path));
+                let creation = limit_file_request(url, run_file_access(&access_name, create_file)).await??;
+                (creation.map_err(convert_storage_error)?, Commit::Link(staging_path))
             }
         };
         Ok(Self {
+            storage: storage.clone(),
             url: url.into(),
             location,
             commit,
@@ -124,6 +130,11 @@ impl FileUpload {
             byte_count: 0,
             is_flushed: false,
         })
+    }
+
+    /// Returns `None` for a bucket.
+    pub fn get_staging_url(&self) -> Option<String> {
+        if let Commit::Link(path) = &self.commit { Some(format!("file:///{path}")) } else { None }
     }
 
     pub async fn write(&mut self, bytes: Vec<u8>) -> Result<()> {
@@ -208,7 +219,17 @@ impl FileUpload {
     async fn wait_for_chunks(&mut self, max_count: usize) -> Result<()> {
         while self.pending_chunks.len() > max_count {
             let next = self.pending_chunks.join_next();
-            run_request(&self.url, async { next.await.expect("a chunk is pending")? }).await?;
+            let probing = async {
+                if !is_local(&self.url) {
+                    probe_uploads(&self.storage, &self.location).await;
+                }
+                // The chunk has a timeout of its own.
+                std::future::pending().await
+            };
+            tokio::select! {
+                outcome = run_request(&self.url, async { next.await.expect("a chunk is pending")? }) => outcome?,
+                () = probing => {}
+            }
         }
         Ok(())
     }

@@ -134,6 +134,14 @@ impl Directory {
             differences.extend(describe_damaged_files(&entries.files, file_sizes));
             differences.extend(added.map(|name| format!("{name} is unexpected")));
         }
+        // The checksums are the only record of the files of a table from the first release.
+        for file in checksum_files.iter().filter(|_| expected.sizes.is_none()) {
+            if let Some(name) = file.name.strip_prefix('_').and_then(|name| name.strip_suffix(".crc"))
+                && entries.files.binary_search_by(|other| (*other.name).cmp(name)).is_err()
+            {
+                differences.push(format!("file {name} is missing or empty"));
+            }
+        }
         for file in entries.files.iter().filter(|_| expected.has_checksums) {
             if find_checksum_file(&checksum_files, file).is_none() {
                 differences.push(format!("file {} is missing", get_checksum_path(&file.name)));
@@ -222,13 +230,27 @@ impl Directory {
             None => remove_uncommitted_files(storage, &self.url, &mut entries.files).await?,
         }
         remove_hidden_entries(&mut entries);
+        self.check_links(storage, &mut entries).await?;
         self.build_listing(storage, entries, entry_hash, committed.as_deref())
+    }
+
+    /// Fails if one of `entries` is a symbolic link that a table may not follow.
+    async fn check_links(&self, storage: &TableStorage, entries: &mut Entries) -> Result<()> {
+        let (Some(check_link), mut names) = (&storage.check_link, std::mem::take(&mut entries.links)) else {
+            return Ok(());
+        };
+        names.retain(|name| {
+            entries.files.binary_search_by(|file| (*file.name).cmp(name)).is_ok()
+                || entries.directories.binary_search(name).is_ok()
+        });
+        let checks = stream::iter(names).map(|name| check_link(format!("{}/{name}", self.url)));
+        checks.buffer_unordered(CONCURRENT_LISTINGS).try_collect().await
     }
 
     fn build_listing(
         &self,
         storage: &TableStorage,
-        Entries { files, directories, is_atomic, change_times }: Entries,
+        Entries { files, directories, is_atomic, change_times, .. }: Entries,
         entry_hash: u64,
         committed: Option<&CommittedTree>,
     ) -> Result<Listing> {

@@ -31,7 +31,7 @@ pub struct File {
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Origin {
     Source,
-    /// `checksum_file` is `None` if an earlier release wrote the table.
+    /// `checksum_file` is `None` until the table of an earlier release has been migrated.
     Managed {
         checksum_file: Option<FileEntry>,
     },
@@ -45,6 +45,11 @@ impl File {
 
     fn get_directory_url(&self) -> &str {
         self.url.rsplit_once('/').unwrap_or_default().0
+    }
+
+    /// Returns the URL of the directory above the file's partition directories.
+    pub(super) fn get_table_url(&self) -> &str {
+        self.get_directory_url().rsplitn(self.partition.len() + 1, '/').last().unwrap_or_default()
     }
 
     fn get_fetcher(&self, storage: &TableStorage) -> Arc<Fetcher> {
@@ -78,7 +83,7 @@ impl File {
 
     async fn load_footer(self, storage: TableStorage) -> Result<(Self, Arc<Footer>)> {
         let cache = storage.footers.get_or_init(Arc::default).clone();
-        if let Some(footer) = cache.get_footer(&self.url, &self.version) {
+        if let Some(footer) = cache.get_footer(&self) {
             return Ok((self, footer));
         }
         let (file, fetcher) = (self.clone(), self.get_fetcher(&storage));

@@ -27,16 +27,30 @@ const TAIL_BYTES: u64 = 32 << 10;
 const MAX_FOOTER_BYTES: u64 = 64 << 20;
 const CACHE_BYTES: u64 = 256 << 20;
 const MAX_CONCURRENT_READS: usize = 256;
+const TABLE_READ_COUNT: usize = 4;
 const MAX_FETCHER_COUNT: usize = 4096;
+
+/// A file's URL and version, and whether it has checksums, which that of an earlier release gains later.
+type FooterKey = (Arc<str>, Arc<str>, bool);
+
+fn build_key(file: &File) -> FooterKey {
+    (
+        file.url.clone(),
+        file.version.clone(),
+        matches!(file.origin, Origin::Managed { checksum_file: Some(_) }),
+    )
+}
 
 /// The footers of recently used file versions, shared by all queries.
 pub struct FooterCache {
-    footers: quick_cache::sync::Cache<(Arc<str>, Arc<str>), Arc<Footer>, FooterWeighter>,
+    footers: quick_cache::sync::Cache<FooterKey, Arc<Footer>, FooterWeighter>,
     /// The latest failed read of a URL, and when it ended.
     failures: quick_cache::sync::Cache<Arc<str>, (Instant, Error)>,
     /// One for each directory, so that requests which hang below one prefix delay no others.
     fetchers: quick_cache::sync::Cache<String, Arc<Fetcher>>,
     reads: Semaphore,
+    /// Further permits for each table, so that it advances while hung reads of other tables hold all of `reads`.
+    table_reads: quick_cache::sync::Cache<String, Arc<Semaphore>>,
     /// One permit a byte, for the footers larger than the tail.
     large_reads: Semaphore,
 }
@@ -44,8 +58,8 @@ pub struct FooterCache {
 #[derive(Clone)]
 struct FooterWeighter;
 
-impl quick_cache::Weighter<(Arc<str>, Arc<str>), Arc<Footer>> for FooterWeighter {
-    fn weight(&self, (url, _): &(Arc<str>, Arc<str>), footer: &Arc<Footer>) -> u64 {
+impl quick_cache::Weighter<FooterKey, Arc<Footer>> for FooterWeighter {
+    fn weight(&self, (url, ..): &FooterKey, footer: &Arc<Footer>) -> u64 {
         const ENTRY_BYTES: usize = 384;
         const ALLOCATION_BYTES: usize = 24;
         let get_bound_bytes = |bound: &Scalar| match bound {
@@ -88,6 +102,7 @@ impl Default for FooterCache {
             failures: quick_cache::sync::Cache::new(MAX_CONCURRENT_READS),
             fetchers: quick_cache::sync::Cache::new(MAX_FETCHER_COUNT),
             reads: Semaphore::new(MAX_CONCURRENT_READS),
+            table_reads: quick_cache::sync::Cache::new(MAX_FETCHER_COUNT),
             large_reads: Semaphore::new(MAX_FOOTER_BYTES as usize),
         }
     }
@@ -100,13 +115,13 @@ impl FooterCache {
         fetcher
     }
 
-    pub fn get_footer(&self, url: &Arc<str>, version: &Arc<str>) -> Option<Arc<Footer>> {
-        self.footers.get(&(url.clone(), version.clone()))
+    pub fn get_footer(&self, file: &File) -> Option<Arc<Footer>> {
+        self.footers.get(&build_key(file))
     }
 
     /// Concurrent calls for one file version share a read, also if the storage fails it.
     pub async fn load_footer(&self, storage: &TableStorage, file: &File) -> Result<Arc<Footer>> {
-        let key = (file.url.clone(), file.version.clone());
+        let key = build_key(file);
         let start_time = Instant::now();
         let reading = async {
             if let Some((_, error)) = self.failures.get(&file.url).filter(|(time, _)| *time > start_time) {
@@ -122,7 +137,13 @@ impl FooterCache {
     }
 
     async fn read_footer(&self, storage: &TableStorage, file: &File) -> Result<Arc<Footer>> {
-        let (_permit, file_bytes) = (self.reads.acquire().await, file.bytes);
+        let create_permits = || Ok::<_, Infallible>(Arc::new(Semaphore::new(TABLE_READ_COUNT)));
+        let Ok(table_reads) = self.table_reads.get_or_insert_with(file.get_table_url(), create_permits);
+        let _permit = tokio::select! {
+            permit = self.reads.acquire() => permit,
+            permit = table_reads.acquire() => permit,
+        };
+        let file_bytes = file.bytes;
         let (checksums, is_managed) = (file.read_checksums(storage).await?, file.origin != Origin::Source);
         let tail_range = file_bytes.saturating_sub(TAIL_BYTES)..file_bytes;
         let tail = read_verified_range(storage, file, checksums.as_ref(), tail_range).await?;

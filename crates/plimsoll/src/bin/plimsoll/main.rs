@@ -1,5 +1,8 @@
 //! The `plimsoll` command.
 
+// The future of a client's session nests more deeply than the default allows.
+#![recursion_limit = "256"]
+
 mod cluster;
 mod demo;
 mod generate;
