@@ -4,13 +4,9 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 
 ## Data and answers
 
-- Two S3 exports to `a` and `a/b` can race past the check that a file hides no directory.
-- An S3 listing with an `Error` element inside `ListBucketResult` counts as empty.
-- If the store loses its newest catalog versions and the writes of `catalog_head` too, nothing records them.
+No fix is possible for [lost claims, or the loss of a store's newest objects](store-limits.md).
+
 - An unknown `::regtype` is NULL.
-- A dropped table ages while the store is full, when another coordinator cannot write a new claim on it.
-- A coordinator that starts over 1 s late on a forked backup may rename the new lineage's first version.
-- `fail_deliveries` may record `failed` for a delivery that completes during the final flush.
 
 ## Hangs and failures
 
@@ -20,10 +16,8 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 - "too many operators spill at once" is a final 53200, although other queries can cause it.
 - A member that has left a shared pass leaves its plan's fixed memory, its part of the slot, and its short predicates until the group ends.
 - A plan that fits only with the smallest worker's bound reserves too little fixed memory on a larger worker.
-- A symbolic link that is pointed away from a hung mount stays blocked until the mounts change.
-- 256 hung footer reads delay the planning of every other table.
 - 4,096 different hung paths exhaust the threads that plan tables in directories.
-- The hidden staging file of a killed export is not collected, and staged parts are outside `--spill-quota`.
+- The parts that a worker stages for S3 are outside `--spill-quota`.
 - asyncpg's array parameters fail, because its catalog query needs `WITH RECURSIVE`. Seen once.
 - Two workers with the same bad credentials look like a fault of the storage, so neither stays excluded. With one, a replaced file often gives 42501 instead of 40001.
 

@@ -29,7 +29,7 @@ impl ChecksumMigration {
     pub async fn migrate_tables(&mut self) -> Result<()> {
         let (catalog, mut outcome) = (self.store.get_cached_catalog(), Ok(()));
         for definition in catalog.relations.values().map(|relation| &relation.definition) {
-            if let Definition::Managed { directory, file_sizes, has_checksums: false } = definition
+            if let Definition::Managed { directory, file_sizes, has_checksums: false, .. } = definition
                 && !self.completed_directories.contains(directory)
             {
                 let query_id = definition.get_query_id().unwrap_or_default();
