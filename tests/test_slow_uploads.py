@@ -67,6 +67,21 @@ def test_hung_upload_ends_an_attempt_within_a_minute_despite_a_cancellation(mini
         assert time.monotonic() - start_time < 60
 
 
+def test_upload_that_times_out_restarts_the_other_queries_of_its_worker(minio, tmp_path):
+    """The probes pass, so only the timeout shows the fault."""
+    proxy = UploadProxy(minio.port, 100_000)
+    sources = ", ".join(f"generate_series(1, 1000) {name}" for name in "abcd")
+    with start_proxied_worker(minio, proxy, tmp_path) as cluster, ExitStack() as stack:
+        first, second = (stack.enter_context(cluster.connect(name)) for name in ["ann", "bob"])
+        endless_sql = f"SELECT count(*) FROM {sources} WHERE (a * b + c * d) % 1000003 = 17"
+        query_id, _ = stack.enter_context(run_in_background(first, endless_sql))
+        status_sql = f"SELECT {{}} FROM system.queries WHERE query_id = '{query_id}'"
+        wait_until(lambda: cluster.fetch_value(status_sql.format("cpu_ms")), "the first query runs")
+        stack.enter_context(run_in_background(second, f"CREATE TABLE digests AS {DIGESTS_SQL.format(8)}"))
+        assert proxy.has_hung.wait(30)
+        wait_until(lambda: cluster.fetch_value(status_sql.format("retry_reason")), "it is retried", 40)
+
+
 def test_slowly_forwarded_uploads_do_not_time_out(minio, tmp_path):
     """Each upload fits in the proxy's buffer and takes about 40 s. They run at once, since they only wait."""
 

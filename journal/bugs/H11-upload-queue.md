@@ -16,3 +16,7 @@ was in the queues of `Fetcher` and of a coordinator's part reads. A wait there n
 A cancelled upload recorded no failure, so the next one started its own 42 s, and a query waited 78 s. The probe is now an upload (H25), and an upload
 that has waited 15 s without any answered chunk fails when its predecessor is cancelled. On a link below 350 kB/s, such a cancellation therefore
 restarts the waiting queries. The test is `test_hung_upload_ends_an_attempt_within_a_minute_despite_a_cancellation` in `tests/test_slow_uploads.py`.
+
+**Serial timeouts**, found by the fault check. With only large packets dropped, each upload timed out just before the 15 s of a stall, and failed only those
+that were waiting. The worker's other queries reached their uploads in turn, the last after 66 s. An upload's timeout now counts as a stall, so all of that
+worker's queries restart at once. The test is `test_upload_that_times_out_restarts_the_other_queries_of_its_worker`.

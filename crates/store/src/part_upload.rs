@@ -22,6 +22,9 @@ const CHUNK_BYTES: u64 = 5 << 20;
 /// its timeout would otherwise start again.
 const MAX_UNANSWERED_WAIT: Duration = Duration::from_secs(15);
 
+/// A part of the HTTP client's error for a timeout. `object_store` has no variant for it.
+const TIMEOUT_MESSAGE: &str = "no answer within";
+
 /// Admits one upload at a time, because a worker's memory budget allows for one upload buffer.
 #[derive(Default)]
 pub(crate) struct UploadQueue(Mutex<QueueState>);
@@ -65,7 +68,11 @@ impl StagedPart<'_> {
         match &outcome {
             Ok(()) => state.answer_time = Some(Instant::now()),
             Err(error) if error.kind == ErrorKind::Io => {
-                state.failure = Some((Instant::now(), error.clone()))
+                state.failure = Some((Instant::now(), error.clone()));
+                // The worker's other queries would otherwise reach their uploads, and time out, one after another.
+                if error.message.contains(TIMEOUT_MESSAGE) {
+                    store.storage.start_access().record_timeout();
+                }
             }
             Err(_) => {}
         }
