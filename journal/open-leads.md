@@ -17,7 +17,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - A member that has left a shared pass leaves its plan's fixed memory, its part of the slot, and its short predicates until the group ends.
 - A plan that fits only with the smallest worker's bound reserves too little fixed memory on a larger worker.
 - 4,096 different hung paths exhaust the threads that plan tables in directories.
-- The parts that a worker stages for S3 are outside `--spill-quota`.
+- The parts that a worker stages for S3 are outside `--spill-quota`. Charging them would fail results under a small quota; a full disk restarts the query.
 - asyncpg's array parameters fail, because its catalog query needs `WITH RECURSIVE`. Seen once.
 - Two workers with the same bad credentials look like a fault of the storage, so neither stays excluded. With one, a replaced file often gives 42501 instead of 40001.
 

@@ -81,6 +81,8 @@ def test_expiry_lists_only_the_oldest_history(bucket, tmp_path):
 def test_catalog_is_replayed_only_after_its_checkpoint(bucket, tmp_path):
     sql = "SELECT definition FROM system.relations ORDER BY 1"
     add_versions(bucket, range(1, 3001))
+    # Without a probe the store would be a backup, on which the first start commits version 3001.
+    bucket.add_objects([("store/probe", StoredObject(partial(encode_document, "store", {}), 0))])
     with start_coordinator(bucket, tmp_path):
         checkpoint = wait_until(lambda: bucket.objects.get("store/checkpoint"), "a checkpoint exists", 20)
     assert len(decode_document(checkpoint.read_content())["end_versions"]) == 1000
