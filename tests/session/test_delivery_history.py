@@ -1,12 +1,15 @@
 """The history has the outcome that a query's client saw, whenever its coordinator is lost."""
 
-from contextlib import closing
+import socket
+import threading
+from contextlib import closing, suppress
 
 import pytest
 from pyarrow import flight
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
+from harness.proxy import Proxy, forward_bytes, start_thread
 from harness.session import Store, fetch_with_id, run_in_background
 from harness.wire import RawSession, build_flight_descriptor, build_message
 
@@ -96,3 +99,40 @@ def test_delivery_that_outlasts_a_pause_is_recorded_as_finished(cluster, store):
     paused.resume()
     assert reader.read_all().num_rows == 300_000
     wait_until(lambda: other.fetch_rows(OUTCOME_SQL) == [("finished", None)], "its record is replaced")
+
+
+class FinalFlushProxy(Proxy):
+    """Holds the write that records a shutdown's error, until `passes_to_target` is set."""
+
+    def __init__(self, target_port):
+        self.has_write = threading.Event()
+        super().__init__(target_port)
+        self.cut(from_target=False)
+
+    def serve_connection(self, client):
+        with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
+            start_thread(forward_bytes, target, client, self.passes_from_target)
+            while data := client.recv(1 << 16):
+                if b"outlasted --shutdown-timeout" in data:
+                    self.has_write.set()
+                    self.passes_to_target.wait()
+                target.sendall(data)
+
+
+def test_delivery_that_a_shutdown_has_recorded_as_failed_is_not_confirmed(data, minio, tmp_path):
+    with FinalFlushProxy(minio.port) as proxy:
+        config = ClusterConfig(
+            data=data,
+            worker_count=1,
+            store=minio.get_url(tmp_path.name),
+            environment={**minio.client_environment, "AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"},
+            coordinator_arguments=["--shutdown-timeout=500ms"],
+        )
+        with Cluster(config, tmp_path) as cluster:
+            client = flight.connect(f"grpc://127.0.0.1:{cluster.coordinators[0].flight_port}")
+            info = client.get_flight_info(build_flight_descriptor(LARGE_QUERY))
+            reader = client.do_get(info.endpoints[0].ticket)
+            cluster.coordinators[0].popen.terminate()
+            assert proxy.has_write.wait(30)
+            with pytest.raises(flight.FlightError):
+                reader.read_all()
