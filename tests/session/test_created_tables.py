@@ -26,6 +26,8 @@ SHAPES = {
     "largest_rows": (f"{LONG_VALUE.format(250_000)} AS c0", 6, "sum(length(c0)), max(md5(c0))"),
     "values_of_each_size": (f"{LONG_VALUE.format('100 * value::int')} AS c0", 200, "max(md5(c0))"),
     "many_integers": (join_terms("value + {0} AS c{0}", 1600), 6000, "sum(c0), sum(c1599)"),
+    # The heap rounds each array of a batch up to nearly twice its size.
+    "arrays_of_half_a_page": (join_terms("value + {0} AS c{0}", 230), 40_000, "sum(c0), sum(c229)"),
     "many_strings": (join_terms("(value + {0})::text AS c{0}", 300), 10_000, "max(c0), max(c299)"),
     "wide_decimals": ("value::numeric(38, 2) AS c0, -value::numeric(20) AS c1", 300_000, "sum(c0), min(c1)"),
     "large_dictionaries": (

@@ -7,7 +7,7 @@ use arrow::compute::{concat, take};
 use arrow::datatypes::DataType;
 use plimsoll_protocol::Result;
 
-use crate::{RowFilter, Strings};
+use crate::{BUFFER_OVERHEAD_BYTES, RowFilter, Strings};
 
 /// The most rows that an operator emits in one batch.
 pub const MAX_BATCH_ROWS: usize = 8192;
@@ -95,6 +95,18 @@ impl Batch {
     /// Returns the capacity of the buffers that the batch keeps alive.
     pub fn get_buffer_bytes(&self) -> usize {
         self.columns.iter().map(|column| column.get_buffer_memory_size()).sum()
+    }
+
+    /// Returns all the heap that the batch keeps alive, given the heap's cost of a buffer of each capacity.
+    pub fn measure_heap_bytes(&self, get_allocation_bytes: impl Fn(usize) -> usize) -> usize {
+        let buffer_bytes = self.columns.iter().map(|array| {
+            let data = array.to_data();
+            let buffers = data.buffers().iter().chain(data.nulls().map(|nulls| nulls.buffer()));
+            buffers
+                .map(|buffer| get_allocation_bytes(buffer.capacity()) + BUFFER_OVERHEAD_BYTES)
+                .sum::<usize>()
+        });
+        buffer_bytes.sum::<usize>() + self.get_overhead_bytes()
     }
 
     /// Returns the size of the rows if every string were copied, whatever buffers they share now.

@@ -17,6 +17,7 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::statistics::Statistics;
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter, TrackedWrite};
 use parquet::schema::types::SchemaDescPtr;
+use plimsoll_memory::get_allocation_bytes;
 use plimsoll_page::{Batch, Strings, get_decoded_width};
 
 use crate::parquet_footer::{MAGIC, ParquetFooter};
@@ -166,8 +167,9 @@ impl<W: Write + Send> ParquetEncoder<W> {
     /// Adds a copy of `batch` to the open row group, and ends that if it is full.
     pub fn buffer_batch(&mut self, batch: &Batch) -> Result<()> {
         let copy = batch.copy_rows().map_err(io::Error::other)?;
-        self.buffered_bytes +=
-            copy.get_buffer_bytes().max(copy.get_decoded_bytes()) + copy.get_overhead_bytes();
+        self.buffered_bytes += copy
+            .measure_heap_bytes(get_allocation_bytes)
+            .max(copy.get_decoded_bytes() + copy.get_overhead_bytes());
         self.max_value_bytes = self.max_value_bytes.max(get_max_value_bytes(&copy.columns));
         self.add_arrays(copy);
         if self.buffered_bytes >= ROW_GROUP_BYTES { self.end_row_group() } else { Ok(()) }

@@ -137,14 +137,16 @@ impl Audit {
             record.scratch_bytes.load(Relaxed),
             self.format_owners(account),
         );
-        let backtrace = Backtrace::capture();
-        let text = match backtrace.status() {
-            BacktraceStatus::Captured => format!("{message}\n{backtrace}"),
-            _ => format!("{message}\n"),
-        };
-        if record.violation.set(message).is_ok() {
-            // SAFETY: `write` reads only `text`. The standard library's stream is not reentrant.
-            unsafe { libc::write(libc::STDERR_FILENO, text.as_ptr().cast(), text.len()) };
+        // SAFETY: `write` reads only `text`. The standard library's stream is not reentrant.
+        let print =
+            |text: String| unsafe { libc::write(libc::STDERR_FILENO, text.as_ptr().cast(), text.len()) };
+        if record.violation.set(message.clone()).is_ok() {
+            // The message goes first, since resolving the symbols can exhaust a full heap.
+            print(format!("{message}\n"));
+            let backtrace = Backtrace::capture();
+            if backtrace.status() == BacktraceStatus::Captured {
+                print(backtrace.to_string());
+            }
         }
     }
 

@@ -23,9 +23,7 @@ use arrow::datatypes::DataType;
 use parking_lot::Mutex;
 use plimsoll_memory::{Reservation, Revocable, get_allocation_bytes};
 use plimsoll_page::format::MAX_PAGE_BYTES;
-use plimsoll_page::{
-    ARRAY_OVERHEAD_BYTES, BUFFER_OVERHEAD_BYTES, Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width,
-};
+use plimsoll_page::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROWS, get_decoded_width};
 use plimsoll_protocol::Result;
 use plimsoll_protocol::plan::SortKey;
 
@@ -326,16 +324,9 @@ pub(crate) fn detach_batch(batch: Batch) -> Result<Batch> {
 
 /// Returns what to reserve for keeping a detached batch until it is spilled.
 pub(crate) fn get_retained_bytes(batch: &Batch) -> usize {
-    let array_bytes = batch.columns.iter().map(|array| {
-        let data = array.to_data();
-        let buffers = data.buffers().iter().chain(data.nulls().map(|nulls| nulls.buffer()));
-        let buffer_bytes =
-            buffers.map(|buffer| get_allocation_bytes(buffer.capacity()) + BUFFER_OVERHEAD_BYTES);
-        ARRAY_OVERHEAD_BYTES + buffer_bytes.sum::<usize>()
-    });
     // A revocation has no scratch for the two copies that spilling an oversize row makes.
     let copy_bytes = if batch.row_count == 1 { 2 * batch.get_decoded_bytes() } else { 0 };
-    array_bytes.sum::<usize>() + copy_bytes
+    batch.measure_heap_bytes(get_allocation_bytes) + copy_bytes
 }
 
 /// Returns the decoded bytes of the batch's largest row.
