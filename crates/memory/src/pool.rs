@@ -59,6 +59,8 @@ type Holder = (Weak<dyn Revocable>, Owner);
 struct Account {
     minimum_bytes: usize,
     used_bytes: usize,
+    /// The part of `used_bytes` that no reservation holds: see [`Reservation::transfer_to_account`].
+    kept_bytes: usize,
     peak_bytes: usize,
     priority: Priority,
     holders: Vec<Holder>,
@@ -90,7 +92,7 @@ struct Ledger {
     scratch_entries: Vec<ScratchEntry>,
     committed_bytes: usize,
     next_id: u64,
-    /// The rounds of revocation since a waiter was last granted its bytes.
+    /// The rounds of revocation since a grant last left room for all other waiters.
     failed_round_count: usize,
 }
 
@@ -102,6 +104,10 @@ impl Ledger {
     fn get_awaited_bytes(&self, capacity_bytes: usize) -> usize {
         let scratch_bytes = self.find_next_scratch(capacity_bytes).map_or(0, |entry| entry.bytes);
         scratch_bytes + self.waiters.iter().map(|(_, bytes)| bytes).sum::<usize>()
+    }
+
+    fn get_shortfall_bytes(&self, capacity_bytes: usize) -> usize {
+        (self.committed_bytes + self.get_awaited_bytes(capacity_bytes)).saturating_sub(capacity_bytes)
     }
 
     /// Returns the holders of the accounts that satisfy `filter`, least urgent first, each with its account's id.
@@ -162,6 +168,7 @@ impl MemoryPool {
         let account = Account {
             minimum_bytes: 0,
             used_bytes: 0,
+            kept_bytes: 0,
             peak_bytes: 0,
             priority,
             holders: Vec::new(),
@@ -252,7 +259,9 @@ impl MemoryPool {
                 let mut ledger = self.ledger.lock();
                 if ledger.committed_bytes + bytes <= self.capacity_bytes && try_grant(&mut ledger) {
                     ledger.committed_bytes += bytes;
-                    ledger.failed_round_count = 0;
+                    if ledger.get_shortfall_bytes(self.capacity_bytes) == 0 {
+                        ledger.failed_round_count = 0;
+                    }
                     break;
                 }
             }
@@ -263,9 +272,7 @@ impl MemoryPool {
     }
 
     fn get_shortfall_bytes(&self) -> usize {
-        let ledger = self.ledger.lock();
-        (ledger.committed_bytes + ledger.get_awaited_bytes(self.capacity_bytes))
-            .saturating_sub(self.capacity_bytes)
+        self.ledger.lock().get_shortfall_bytes(self.capacity_bytes)
     }
 
     fn get_limit_bytes(&self, usage: Usage, class: QueryClass) -> usize {
@@ -299,6 +306,7 @@ impl Drop for AccountHandle {
     fn drop(&mut self) {
         let mut ledger = self.pool.ledger.lock();
         ledger.committed_bytes -= ledger.get_account(self.id).get_committed_bytes();
+        self.owner.record_reservation(-(ledger.get_account(self.id).kept_bytes as isize));
         ledger.accounts.remove(&self.id);
         ledger.waiters.retain(|(id, _)| *id != self.id);
         self.pool.released.notify_waiters();
@@ -430,6 +438,11 @@ impl QueryMemory {
         account.peak_bytes = account.peak_bytes.max(used_bytes);
         ledger.committed_bytes += borrowed_bytes;
         true
+    }
+
+    pub(crate) fn keep_until_close(&self, bytes: usize) {
+        self.update_account(|account| account.kept_bytes += bytes);
+        self.get_owner().record_reservation(bytes as isize);
     }
 
     pub(crate) fn release(&self, bytes: usize) {

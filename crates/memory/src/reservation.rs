@@ -106,6 +106,13 @@ impl Reservation {
         }
     }
 
+    /// Keeps the bytes reserved until the account closes, and so for as long as any of the query's operators lives.
+    pub fn transfer_to_account(mut self) {
+        let bytes = std::mem::take(&mut self.bytes);
+        self.consumer.memory.keep_until_close(bytes);
+        self.consumer.owner.record_reservation(-(bytes as isize));
+    }
+
     /// Moves `bytes` into a new sibling.
     ///
     /// # Panics

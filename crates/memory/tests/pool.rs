@@ -75,6 +75,20 @@ fn a_lowered_minimum_frees_the_bytes_that_are_not_in_use() {
 }
 
 #[test]
+fn a_transferred_reservation_lasts_until_the_last_holder_of_the_account_is_dropped() {
+    let pool = MemoryPool::new(CAPACITY_BYTES);
+    let memory = open_account(&pool, 0, 0);
+    let holder = Holder::new(&memory, 100);
+    let mut reservation = memory.create_reservation(Usage::State);
+    assert!(reservation.try_grow(400));
+    reservation.transfer_to_account();
+    drop(memory);
+    assert_eq!(pool.get_reserved_bytes(), 500);
+    drop(holder);
+    assert_eq!(pool.get_reserved_bytes(), 0);
+}
+
+#[test]
 fn state_leaves_headroom_for_streams() {
     let memory = open_account(&MemoryPool::new(CAPACITY_BYTES), 0, 0);
     let mut state = memory.create_reservation(Usage::State);
@@ -109,6 +123,21 @@ fn a_minimum_passes_one_that_waits_for_revocation() {
     pool.revoke_for_waiters();
     poll_once(large).unwrap();
     assert_eq!(holder.get_revocable_bytes(), 750);
+}
+
+#[test]
+fn small_holders_are_revoked_for_a_waiter_although_other_queries_keep_starting() {
+    let pool = MemoryPool::new(CAPACITY_BYTES);
+    let borrower = open_account(&pool, 0, 0);
+    let holders = Vec::from_iter((0..300).map(|_| Holder::new(&borrower, 5)));
+    let mut large = pin!(pool.open_account(800, create_priority(1)));
+    let round_count = (0..100).position(|_| {
+        drop(open_account(&pool, 50, 2));
+        pool.revoke_for_waiters();
+        poll_once(large.as_mut()).is_some()
+    });
+    assert!(matches!(round_count, Some(16..=17)), "{round_count:?}");
+    assert_eq!(holders.iter().map(|holder| holder.get_revocable_bytes()).sum::<usize>(), 800);
 }
 
 #[test]

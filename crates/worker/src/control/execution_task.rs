@@ -73,6 +73,8 @@ async fn run_execution(
     );
     let plan: Arc<QueryPlan> = Arc::new(memory.get_owner().run(|| decode_message(&{ plan }))?);
     plan_reservation.shrink_to(minimum_bytes.saturating_sub(plan.minimum_reservation_bytes as usize));
+    // A task or a revocation may still hold an operator after the execution has ended.
+    plan_reservation.transfer_to_account();
     if let Some(probability) = worker.config.refusal_probability {
         memory.set_random_refusals(probability, rand::random());
     }
@@ -82,7 +84,6 @@ async fn run_execution(
     let spec = ExecutionSpec { execution_id, plan, peers, weights, partition, priority, results };
     let execution =
         worker.get_executor().start_execution(spec, memory, move |event| _ = event_sender.send(event));
-    execution.hold_plan_reservation(plan_reservation);
     let report_metrics = || {
         let metrics = execution.get_metrics();
         worker.update_state(|state| state.handle_metrics(execution_id, metrics));

@@ -23,7 +23,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use plimsoll_exchange::{ExchangeId, Inbox, Outbox, Transport};
 use plimsoll_memory::audit::Owner;
-use plimsoll_memory::{MemoryPool, QueryMemory, Reservation};
+use plimsoll_memory::{MemoryPool, QueryMemory};
 use plimsoll_operators::pipeline::REVOCATION_SCRATCH_BYTES;
 use plimsoll_operators::spool::Spool;
 use plimsoll_protocol::execution::{ExecutionMetrics, ExecutionSpec, StageCommand, StageEvent};
@@ -112,7 +112,6 @@ impl Executor {
             is_suspended: watch::Sender::new(false),
             spools: Mutex::default(),
             runtime_filters: Mutex::default(),
-            plan_reservation: Mutex::default(),
             spec,
         });
         if let Err(error) = state.memory.get_owner().create_sibling("Output").run(|| state.open_exchanges()) {
@@ -143,11 +142,6 @@ pub struct Execution {
 }
 
 impl Execution {
-    /// Keeps `reservation` for as long as the plan, which the tasks of a cancelled execution still hold.
-    pub fn hold_plan_reservation(&self, reservation: Reservation) {
-        *self.state.plan_reservation.lock() = Some(reservation);
-    }
-
     pub fn handle_command(&self, command: StageCommand) {
         let state = &self.state;
         match command {
@@ -252,7 +246,6 @@ struct ExecutionState {
     is_suspended: watch::Sender<bool>,
     spools: Mutex<HashMap<StageId, Arc<Spool>>>,
     runtime_filters: Mutex<FilterRegistry>,
-    plan_reservation: Mutex<Option<Reservation>>,
 }
 
 impl ExecutionState {
