@@ -16,7 +16,7 @@ JOIN = "scan_events JOIN parcels USING (parcel_id)"
 
 def check_estimates(cluster, sql, node_prefix, max_factor=1.3):
     lines = [line.strip() for (line,) in cluster.fetch_rows(f"EXPLAIN ANALYZE {sql}")]
-    lines = [line for line in lines if line.startswith(node_prefix) and "estimated rows: 0)" not in line]
+    lines = [line for line in lines if line.startswith(node_prefix)]
     assert lines
     for line in lines:
         estimated_count, row_count = map(int, re.findall(r"rows: (\d+)", line))

@@ -229,6 +229,14 @@ impl Case {
 
     /// Joins with every build partition cold. Returns whether some probe row hit a cache.
     fn check_caching(&self, join_type: JoinType, mode: Mode, seed: u64) -> bool {
+        // The lanes end after each call. Within one long call, they can all pass a lane that is loading segments.
+        [usize::MAX, 4]
+            .map(|batch_count| self.check_probe_calls(join_type, mode, seed, batch_count))
+            .contains(&true)
+    }
+
+    /// Like [`Self::check_caching`], with `batch_count` probe batches in each call.
+    fn check_probe_calls(&self, join_type: JoinType, mode: Mode, seed: u64, batch_count: usize) -> bool {
         let spec = JoinSpec { build_position_column: Some(self.types.len()), ..self.build_spec(join_type) };
         let (harness, random) = (Harness::new(mode, 512 << 10, seed), &mut StdRng::seed_from_u64(seed));
         let build_types = [&self.types[..], &[DataType::Int32]].concat();
@@ -247,9 +255,8 @@ impl Case {
         let Some(probe) = CachingProbe::try_new(&table_phase, 20 * self.build.len() as u64) else {
             return false;
         };
-        // The lanes end after each call, so that they cannot all pass a lane that is loading segments.
         let mut batches: Vec<_> = build_batches(random, &self.types, &self.probe)
-            .chunks(4)
+            .chunks(batch_count)
             .flat_map(|chunk| harness.push_batches(&*probe, chunk).unwrap())
             .collect();
         batches.extend(harness.drain_source(&*probe).unwrap());
