@@ -97,9 +97,15 @@ def test_deferred_rows_keep_their_order_and_pass_a_limit(cluster, tables):
     assert_matches_duckdb(cluster, connect_duckdb(tables), sql, ordered=True)
 
 
-@pytest.mark.parametrize("index", range(6))
+# These plans never fit on their clusters.
+REFUSED_SEEDS = {13}
+
+
+@pytest.mark.parametrize("index", range(12))
 def test_random_plans(tables, tmp_path, index):
     seeds = range(index * PLANS_PER_CLUSTER, (index + 1) * PLANS_PER_CLUSTER)
     report = check_cluster(seeds, tables, tmp_path, budget_bytes=100_000_000)
     assert report.list_failures() == []
-    assert sum(result.outcome is Outcome.CORRECT for result in report.results) > len(seeds) / 2
+    assert {
+        result.seed for result in report.results if result.outcome is not Outcome.CORRECT
+    } <= REFUSED_SEEDS

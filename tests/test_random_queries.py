@@ -1,12 +1,18 @@
-"""The quick form of `python -m sql_fuzz`."""
+"""The quick forms of `python -m sql_fuzz` and `python -m sql_fuzz.scopes`."""
+
+from collections import Counter
 
 from harness.cluster import Cluster, ClusterConfig
+from harness.postgres import PG_CTL_PATH, run_postgres
+from harness.programs import require_program
 from harness.reference import connect_duckdb
+from sql_fuzz import scopes
 from sql_fuzz.comparison import Outcome, compare_queries
 from sql_fuzz.queries import generate_queries
 from sql_fuzz.tables import write_tables
 
 QUERY_COUNT = 300
+NESTED_QUERY_COUNT = 2000
 
 
 def test_random_queries_equal_duckdb_under_forced_spilling(tmp_path):
@@ -28,3 +34,15 @@ def test_quick_form_uses_every_feature():
         return {feature for seed in range(query_count) for feature in next(generate_queries(seed)).features}
 
     assert list_features(QUERY_COUNT) == list_features(10 * QUERY_COUNT)
+
+
+def test_nested_queries_equal_postgres(tmp_path):
+    require_program(PG_CTL_PATH)
+    with Cluster(ClusterConfig(), tmp_path) as cluster, run_postgres() as postgres:
+        comparisons = list(
+            scopes.compare_seeds(postgres, cluster.get_conninfo(), range(NESTED_QUERY_COUNT), 2)
+        )
+        counts = Counter(comparison.outcome for comparison in comparisons)
+        assert scopes.list_run_failures(cluster, counts) == []
+    assert [each for each in comparisons if each.outcome is scopes.Outcome.DIFFERENT] == []
+    assert counts[scopes.Outcome.EQUAL] > NESTED_QUERY_COUNT * 0.55

@@ -4,6 +4,7 @@ import re
 from datetime import datetime
 
 from harness.cluster import Cluster
+from harness.logs import find_log_lines
 
 SEPARATION_REASON = "the query could not finish in a shared pass"
 """The `retry_reason` of a member that runs again alone."""
@@ -11,8 +12,7 @@ SEPARATION_REASON = "the query could not finish in a shared pass"
 
 def list_merge_failures(cluster: Cluster) -> list[str]:
     """Return the coordinators' log lines about groups that could not be planned."""
-    logs = [coordinator.log_path.read_text() for coordinator in cluster.coordinators]
-    return [line for log in logs for line in log.splitlines() if "cannot merge queries" in line]
+    return find_log_lines(cluster, "cannot merge queries")
 
 
 def list_pass_errors(cluster: Cluster) -> list[tuple[float, str]]:
@@ -22,3 +22,9 @@ def list_pass_errors(cluster: Cluster) -> list[tuple[float, str]]:
         match for coordinator in cluster.coordinators for match in pattern.findall(coordinator.read_log())
     ]
     return [(datetime.fromisoformat(timestamp).timestamp(), error) for timestamp, error in matches]
+
+
+def list_unexpected_pass_errors(cluster: Cluster, expected_pattern: str) -> list[str]:
+    """Describe each error of a pass whose text does not match `expected_pattern`."""
+    errors = [error for _, error in list_pass_errors(cluster) if not re.search(expected_pattern, error)]
+    return [f"a shared pass failed: {error}" for error in errors]

@@ -1,5 +1,6 @@
 """Runs random plans on workers that audit their memory. The exit status is 1 after an abort, unreserved
-memory, a wrong result, an error other than a refusal, or a delayed short query."""
+memory, a wrong result, an error other than a refusal, the refusal of a plan that succeeds alone, too many
+refusals, or a delayed short query."""
 
 import argparse
 import re
@@ -10,7 +11,7 @@ from itertools import groupby
 from multiprocessing import get_context
 from pathlib import Path
 
-from memory_fuzz.plans import PlanGenerator
+from harness.refusals import check_refusal_count
 from memory_fuzz.runner import (
     MAX_SHORT_QUERY_SECONDS,
     PLANS_PER_CLUSTER,
@@ -18,7 +19,11 @@ from memory_fuzz.runner import (
     Outcome,
     check_cluster,
 )
+from memory_fuzz.statements import generate_case
 from memory_fuzz.tables import write_tables
+
+# Measured with the default `--budget-bytes`.
+EXPECTED_REFUSAL_SHARE = 0.03
 
 
 def parse_options() -> argparse.Namespace:
@@ -45,6 +50,8 @@ def print_summary(reports: list[ClusterReport]) -> None:
         name for result in results if result.outcome is Outcome.CORRECT for name in set(result.step_names)
     )
     print("Correct plans by step:", ", ".join(f"{count} {name}" for name, count in step_counts.most_common()))
+    mode_counts = Counter(result.mode.value for result in results if result.outcome is Outcome.CORRECT)
+    print("Correct plans by mode:", ", ".join(f"{count} {name}" for name, count in mode_counts.most_common()))
     refusals = [result.message for result in results if result.outcome is Outcome.REFUSED]
     reasons = Counter(re.sub(r"(?<= )\d+", "N", re.sub(r"while reading \S+ ", "", text)) for text in refusals)
     for reason, count in reasons.most_common():
@@ -54,7 +61,11 @@ def print_summary(reports: list[ClusterReport]) -> None:
         f"{len(results)} plans:",
         ", ".join(f"{outcome_counts[outcome]} {outcome.value}" for outcome in Outcome),
     )
-    print(f"{sum(report.spilling_plan_count for report in reports)} plans spilled")
+    print(f"{sum(report.spilling_plan_count for report in reports)} statements spilled")
+    print(f"{sum(report.shared_query_count for report in reports)} statements shared a pass")
+    print(
+        f"{sum(report.has_mixed_workers for report in reports)} of {len(reports)} clusters had mixed workers"
+    )
     print(f"{sum(len(report.worker_failures) for report in reports)} worker failures")
     seconds = [value for report in reports for value in report.short_query_seconds]
     print(f"{len(seconds)} short queries, the slowest in {max(seconds, default=0):.2f} s")
@@ -63,7 +74,8 @@ def print_summary(reports: list[ClusterReport]) -> None:
 def main() -> int:
     options = parse_options()
     if options.print_sql:
-        print(PlanGenerator(options.seed, options.budget_bytes).generate_plan().sql)
+        case = generate_case(options.seed, options.budget_bytes)
+        print(f"-- {case.mode.value}", *(f"{plan.sql};" for plan in case.plans), sep="\n")
         return 0
     directory = options.directory.resolve()
     write_tables(directory / "tables")
@@ -86,7 +98,10 @@ def main() -> int:
                 print(failure, flush=True)
             failure_count += len(failures)
     print_summary(reports)
-    return 1 if failure_count else 0
+    refusal_count = sum(result.outcome is Outcome.REFUSED for report in reports for result in report.results)
+    if excess := check_refusal_count("plans were refused", refusal_count, len(seeds), EXPECTED_REFUSAL_SHARE):
+        print(*excess)
+    return 1 if failure_count or excess else 0
 
 
 if __name__ == "__main__":

@@ -34,11 +34,23 @@ class Relation:
 
 @dataclass(frozen=True)
 class Plan:
-    sql: str
-    reference_sql: str
-    """An equivalent query that DuckDB runs in much less memory."""
+    with_clause: str
+    reference_with_clause: str
+    """An equivalent clause that DuckDB runs in much less memory."""
+    relation: Relation
+    """The last one that the clause defines."""
+    final_query: str
+    """Reads only `relation`."""
     is_ordered: bool
     step_names: list[str]
+
+    @property
+    def sql(self) -> str:
+        return self.with_clause + self.final_query
+
+    @property
+    def reference_sql(self) -> str:
+        return self.reference_with_clause + self.final_query
 
 
 def measure_row(columns: Iterable[Column]) -> float:
@@ -70,7 +82,8 @@ class PlanGenerator:
         self.reference_definitions: list[str] = []
         self.step_names: list[str] = []
 
-    def generate_plan(self) -> Plan:
+    def generate_plan(self, max_step_count: int | None = None) -> Plan:
+        """With `max_step_count`, the plan has only that many of the seed's first steps."""
         weights: dict[Callable[[Relation], Relation], int] = {
             self.add_columns: 4,
             self.add_long_values: 5,
@@ -89,7 +102,8 @@ class PlanGenerator:
             self.add_union: 1,
         }
         relation = self.add_scan()
-        for step in self.random.choices(list(weights), list(weights.values()), k=self.step_count):
+        steps = self.random.choices(list(weights), list(weights.values()), k=self.step_count)
+        for step in steps[:max_step_count]:
             self.step_names.append(step.__name__.removeprefix("add_"))
             relation = step(relation)
         is_ordered = relation.row_count * len(relation.columns) < 50_000 and self.random.random() < 0.3
@@ -98,11 +112,11 @@ class PlanGenerator:
         else:
             sums = [f"sum(({build_checksum(column)}) * (1 + id % 7))" for column in relation.columns]
             query = f"SELECT count(*), sum(id), {', '.join(sums)} FROM {relation.name}"
-        sql, reference_sql = (
-            "WITH " + ",\n".join(definitions) + "\n" + query
+        with_clause, reference_with_clause = (
+            "WITH " + ",\n".join(definitions) + "\n"
             for definitions in (self.definitions, self.reference_definitions)
         )
-        return Plan(sql, reference_sql, is_ordered, self.step_names)
+        return Plan(with_clause, reference_with_clause, relation, query, is_ordered, self.step_names)
 
     def draw_size(self, low: int, high: float) -> int:
         """Draw from a log-uniform distribution."""

@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from enum import Enum
 from pathlib import Path
 from random import Random
@@ -15,10 +15,14 @@ from random import Random
 import duckdb
 import psycopg
 
-from harness.cluster import Cluster, ClusterConfig, format_options
+from harness.cluster import Cluster, ClusterConfig, Row, format_options
+from harness.logs import list_process_failures
 from harness.process import find_free_port, get_binary_path
-from harness.reference import assert_same_rows, connect_duckdb, use_postgres_dialect
-from memory_fuzz.plans import PlanGenerator
+from harness.reference import assert_same_rows, connect_duckdb
+from harness.refusals import is_refused_before_start
+from harness.sharing import list_merge_failures, list_unexpected_pass_errors
+from memory_fuzz.plans import Plan
+from memory_fuzz.statements import Case, Mode, StatementRunner, generate_case
 
 # Seeds with the same quotient by this number share a cluster.
 PLANS_PER_CLUSTER = 10
@@ -26,10 +30,13 @@ AUDIT_ARGUMENT = "--audit-memory=256KiB"
 SHORT_QUERY = "SELECT count(*) FROM small WHERE id % 3 = 0"
 SHORT_QUERY_INTERVAL_SECONDS = 0.1
 MAX_SHORT_QUERY_SECONDS = 2
-STATEMENT_TIMEOUT_MS = 120_000
+# The errors of a shared pass that need not recur when its members run alone.
+PASS_LIMIT_PATTERN = r"a row or Parquet page needs|a join condition needs|held up the other queries"
 
 
 class Outcome(Enum):
+    """In order of severity."""
+
     CORRECT = "correct"
     UNCHECKED = "unchecked because DuckDB ran out of memory"
     REFUSED = "refused"
@@ -39,6 +46,7 @@ class Outcome(Enum):
 @dataclass(frozen=True)
 class PlanResult:
     seed: int
+    mode: Mode
     outcome: Outcome
     step_names: list[str]
     message: str = ""
@@ -52,12 +60,14 @@ class ClusterReport:
     max_short_query_ms: int = 0
     """As the coordinator measures it."""
     spilling_plan_count: int = 0
+    shared_query_count: int = 0
+    has_mixed_workers: bool = False
     worker_failures: list[str] = field(default_factory=list)
-    """Aborts, and the audit's reports."""
+    """Aborts, the audit's reports, and errors that no client has received."""
 
     def list_failures(self) -> list[str]:
         failed = [result for result in self.results if result.outcome is Outcome.FAILED]
-        failures = [f"seed {result.seed}: {result.message}" for result in failed]
+        failures = [f"seed {result.seed} ({result.mode.value}): {result.message}" for result in failed]
         failures += [
             text for text in self.worker_failures if not any(text in failure for failure in failures)
         ]
@@ -88,29 +98,60 @@ def draw_cluster_config(random: Random, tables: Path) -> ClusterConfig:
     )
 
 
-def check_plan(
-    cluster: Cluster, reference: duckdb.DuckDBPyConnection, seed: int, budget_bytes: int
-) -> PlanResult:
-    plan = PlanGenerator(seed, budget_bytes).generate_plan()
+def draw_worker_configs(random: Random, config: ClusterConfig) -> list[ClusterConfig]:
+    """Return `config` for each worker. In half of the clusters, all but the first have another size."""
+    configs = [config] * config.worker_count
+    if random.random() < 0.5:
+        for index in range(1, config.worker_count):
+            other = draw_cluster_config(random, Path())
+            configs[index] = replace(
+                config, thread_count=other.thread_count, memory_cap_bytes=other.memory_cap_bytes
+            )
+    return configs
+
+
+def is_refusal(error: psycopg.Error) -> bool:
+    """Return whether `error` says that the plan cannot run on the cluster, whatever else runs there."""
+    is_row_too_large = error.sqlstate == "53200" and "bytes to process, but the worker has" in str(error)
+    return is_row_too_large or is_refused_before_start(error)
+
+
+def classify_result(
+    runner: StatementRunner, plan: Plan, result: list[Row] | psycopg.Error
+) -> tuple[Outcome, str]:
+    if isinstance(result, psycopg.Error):
+        return Outcome.REFUSED if is_refusal(result) else Outcome.FAILED, f"{result.sqlstate} {result}"
     try:
-        with cluster.connect() as connection:
-            connection.execute(f"SET statement_timeout = {STATEMENT_TIMEOUT_MS}")
-            connection.execute(f"SET force_runtime_filters = {'always' if len(plan.sql) % 2 else 'off'}")
-            rows = connection.execute(plan.sql).fetchall()
-    except psycopg.Error as error:
-        is_refusal = (error.sqlstate or "").startswith(("53", "54"))
-        outcome = Outcome.REFUSED if is_refusal else Outcome.FAILED
-        return PlanResult(seed, outcome, plan.step_names, f"{error.sqlstate} {error}")
-    try:
-        with reference.cursor() as cursor:
-            expected_rows = use_postgres_dialect(cursor).execute(plan.reference_sql).fetchall()
+        assert_same_rows(result, runner.fetch_reference_rows(plan.reference_sql), ordered=plan.is_ordered)
     except duckdb.OutOfMemoryException:
-        return PlanResult(seed, Outcome.UNCHECKED, plan.step_names)
-    try:
-        assert_same_rows(rows, expected_rows, ordered=plan.is_ordered)
+        return Outcome.UNCHECKED, ""
     except AssertionError as error:
-        return PlanResult(seed, Outcome.FAILED, plan.step_names, f"wrong result: {error!s:.1000}")
-    return PlanResult(seed, Outcome.CORRECT, plan.step_names)
+        return Outcome.FAILED, f"wrong result: {error!s:.1000}"
+    return Outcome.CORRECT, ""
+
+
+def confirm_refusal(runner: StatementRunner, case: Case, plan: Plan, message: str) -> tuple[Outcome, str]:
+    """Run `plan`, which was refused with `message`, on the idle cluster. It must be refused again."""
+    runner.cluster.wait_until_released()
+    outcome, second_message = classify_result(runner, plan, runner.run_plan(case, plan, "-csharing=off"))
+    if outcome is Outcome.REFUSED:
+        return outcome, message
+    return Outcome.FAILED, f"{message}, but alone: {second_message or 'it succeeds'}"
+
+
+def classify_case(runner: StatementRunner, case: Case) -> list[tuple[Outcome, str]]:
+    results = runner.run_case(case)
+    return [classify_result(runner, plan, result) for plan, result in zip(case.plans, results, strict=True)]
+
+
+def summarize_case(runner: StatementRunner, case: Case, outcomes: list[tuple[Outcome, str]]) -> PlanResult:
+    """Confirm the refusals among `outcomes`, and return the most severe outcome."""
+    confirmed = [
+        confirm_refusal(runner, case, plan, message) if outcome is Outcome.REFUSED else (outcome, message)
+        for plan, (outcome, message) in zip(case.plans, outcomes, strict=True)
+    ]
+    outcome, message = max(confirmed, key=lambda pair: list(Outcome).index(pair[0]))
+    return PlanResult(case.seed, case.mode, outcome, case.plans[0].step_names, message)
 
 
 def repeat_short_query(cluster: Cluster, report: ClusterReport, stopped: threading.Event) -> None:
@@ -128,37 +169,43 @@ def check_cluster(seeds: Sequence[int], tables: Path, directory: Path, budget_by
     """Run `seeds`, which must share a cluster, with its state in a new subdirectory of `directory`."""
     random = Random(f"cluster {seeds[0] // PLANS_PER_CLUSTER}")
     config, client_count = draw_cluster_config(random, tables), random.choice([1, 1, 2, 4])
+    worker_configs = draw_worker_configs(random, config)
+    sizes = [f"{each.thread_count} threads x {each.memory_cap_bytes // 10**6} MB" for each in worker_configs]
     report = ClusterReport(
-        f"seeds {seeds[0]}-{seeds[-1]}, {client_count} at once on {config.worker_count} workers"
-        f" x {config.thread_count} threads x {config.memory_cap_bytes // 10**6} MB"
+        f"seeds {seeds[0]}-{seeds[-1]}, {client_count} at once on {' + '.join(sizes)}",
+        has_mixed_workers=len(set(sizes)) > 1,
     )
+    cases = [generate_case(seed, budget_bytes) for seed in seeds]
     state_directory, stopped = directory / f"cluster-{seeds[0]}", threading.Event()
     shutil.rmtree(state_directory, ignore_errors=True)
     with (
-        Cluster(config, state_directory) as cluster,
+        Cluster(replace(config, worker_count=0), state_directory) as cluster,
         connect_duckdb(tables, 1) as reference,
-        ThreadPoolExecutor(client_count + 1) as executor,
+        ThreadPoolExecutor(1) as background,
+        ThreadPoolExecutor(client_count) as clients,
     ):
+        for worker_config in worker_configs:
+            cluster.config = worker_config
+            cluster.add_worker()
+        cluster.wait_for_workers(cluster.workers)
         reference.execute("SET memory_limit = '2GB'")
         reference.execute("SET temp_directory = ?", [str(state_directory / "duckdb")])
-        neighbour = executor.submit(repeat_short_query, cluster, report, stopped)
+        runner = StatementRunner(cluster, reference)
+        neighbour = background.submit(repeat_short_query, cluster, report, stopped)
         try:
-            report.results += executor.map(
-                lambda seed: check_plan(cluster, reference, seed, budget_bytes), seeds
-            )
+            outcomes = list(clients.map(lambda case: classify_case(runner, case), cases))
         finally:
             stopped.set()
         neighbour.result()
-        report.spilling_plan_count = cluster.fetch_value(
-            "SELECT count(*) FROM system.queries WHERE spilled_bytes > 0"
-        )
+        report.results += (summarize_case(runner, *pair) for pair in zip(cases, outcomes, strict=True))
+        count_sql = "SELECT count(*) FROM system.queries WHERE {} > 0"
+        report.spilling_plan_count = cluster.fetch_value(count_sql.format("spilled_bytes"))
+        report.shared_query_count = cluster.fetch_value(count_sql.format("shared_with_count"))
         report.max_short_query_ms = cluster.fetch_value(
             "SELECT coalesce(max(elapsed_ms), 0) FROM system.queries WHERE user_name = 'neighbour'"
         )
-        for worker in cluster.workers:
-            report.worker_failures += re.findall(r"^unreserved memory: .*", worker.read_log(), re.MULTILINE)
-            if not worker.is_running():
-                report.worker_failures.append(f"a worker aborted: {worker.read_log()[-300:]}")
-    if not report.list_failures():
-        shutil.rmtree(state_directory)
+        report.worker_failures += list_process_failures(cluster) + list_merge_failures(cluster)
+        report.worker_failures += list_unexpected_pass_errors(cluster, PASS_LIMIT_PATTERN)
+    # The store holds the created tables, and only the logs explain a failure.
+    shutil.rmtree(state_directory / "store" if report.list_failures() else state_directory)
     return report

@@ -1,4 +1,5 @@
-"""Runs groups of random queries in shared passes. The exit status is 1 if any member's outcome differs."""
+"""Runs groups of random queries in shared passes. The exit status is 1 if any member's outcome differs,
+a query is retried, a pass has an error that no member should have, or too many groups are not admitted."""
 
 import argparse
 import sys

@@ -17,10 +17,12 @@ import duckdb
 import psycopg
 
 from harness.cluster import Cluster, ClusterConfig, Row
+from harness.logs import list_process_failures, list_retries
 from harness.process import wait_until
 from harness.reference import assert_same_rows, connect_duckdb, use_postgres_dialect
+from harness.refusals import check_refusal_count
 from harness.session import watch_query_ids
-from harness.sharing import SEPARATION_REASON, list_merge_failures
+from harness.sharing import SEPARATION_REASON, list_merge_failures, list_unexpected_pass_errors
 from sharing_fuzz.queries import Behavior, GroupGenerator, Member
 from sharing_fuzz.tables import append_facts, write_tables
 
@@ -29,7 +31,12 @@ Outcome = list[Row] | str | None
 
 SQLSTATES = {Behavior.DIVISION: "22012", Behavior.OVERFLOW: "22003", Behavior.QUOTA: "53400"}
 OUTCOME_TIMEOUT_SECONDS = 120
+# The messages of the errors in `SQLSTATES`.
+MEMBER_ERROR_PATTERN = r"division by zero|out of range|the result exceeds the quota"
 RERUN_LABEL = "rerun alone"
+REFUSAL_LABEL = "group not admitted"
+# The measured share of members whose group is not admitted.
+EXPECTED_REFUSAL_SHARE = 0.0
 MODE_PATTERNS = {
     "shared scan": r"Scan, shared",
     "shared shuffle": r"fan out.*\n  Receive, shared",
@@ -63,7 +70,7 @@ def fetch_outcome(connection: psycopg.Connection[Row], sql: str) -> Outcome:
 def classify_retry(query: Any) -> str:
     if query["retry_reason"] != SEPARATION_REASON:
         return "retried"
-    return RERUN_LABEL if query["attempt_count"] > 1 else "group not admitted"
+    return RERUN_LABEL if query["attempt_count"] > 1 else REFUSAL_LABEL
 
 
 @dataclass
@@ -94,7 +101,9 @@ class GroupRunner:
         if member.behavior in SQLSTATES:
             with self.connect_member(member, f"{options} -csharing=off") as connection:
                 outcome = fetch_outcome(connection, member.sql)
-            return outcome if isinstance(outcome, list) else SQLSTATES[member.behavior]
+            if not isinstance(outcome, list) and outcome != SQLSTATES[member.behavior]:
+                self.report.differences.append(f"({options}): {member.sql}\nfailed alone with {outcome}")
+            return outcome
         cursor = use_postgres_dialect(self.reference.cursor()).execute(f"SET TimeZone = '{member.time_zone}'")
         return cursor.execute(member.sql).fetchall()
 
@@ -149,7 +158,8 @@ class GroupRunner:
                     raise AssertionError(
                         f"got {str(outcome)[:99]} ({error}), expected {str(expected_outcome)[:99]}"
                     )
-                if classify_retry(query) == RERUN_LABEL and outcome != SQLSTATES.get(member.behavior):
+                may_fail_in_pass = member.has_failing_rows or outcome == SQLSTATES.get(member.behavior)
+                if classify_retry(query) == RERUN_LABEL and not may_fail_in_pass:
                     raise AssertionError(f"query {query_id} ran again alone, but did not fail then")
             except AssertionError as difference:
                 self.report.differences.append(f"seed {seed} ({options}): {member.sql}\n{difference}")
@@ -163,6 +173,20 @@ class GroupRunner:
         if (query["shared_with_count"] or RERUN_LABEL in labels) and isinstance(outcome, str):
             labels += [outcome] if query["shared_with_count"] else [outcome, member.behavior.value]
         self.report.shared_counts.update(labels)
+
+    def check_cluster(self) -> None:
+        """Report what the members' outcomes do not show. No fault is injected, so no retry is expected."""
+        cluster, report = self.cluster, self.report
+        report.differences += list_process_failures(cluster) + list_retries(cluster)
+        report.differences += list_merge_failures(cluster) + list_unexpected_pass_errors(
+            cluster, MEMBER_ERROR_PATTERN
+        )
+        report.differences += check_refusal_count(
+            "members were in a group that was not admitted",
+            report.shared_counts[REFUSAL_LABEL],
+            report.member_count,
+            EXPECTED_REFUSAL_SHARE,
+        )
 
 
 def compare_groups(
@@ -184,7 +208,7 @@ def compare_groups(
         runner = GroupRunner(cluster, directory / "tables", reference)
         for seed in seeds:
             runner.run_group(seed)
-        runner.report.differences += list_merge_failures(cluster)
+        runner.check_cluster()
         cluster.wait_until_released()
         cluster.check_memory_cap()
     return runner.report

@@ -28,6 +28,8 @@ class Member:
     shape: str
     behavior: Behavior
     time_zone: str
+    has_failing_rows: bool
+    """Whether an expression fails on some rows of `fact`. A plan may drop them before it evaluates that."""
 
 
 class GroupGenerator:
@@ -103,9 +105,11 @@ class GroupGenerator:
         measures = rng.sample(measures, rng.randint(1, 3))
         if self.has_payload:
             measures.append("count(*) FILTER (WHERE f.payload < p.payload)")
+        subtrahend, factor = rng.choice([5, 50, 1000000]), rng.choice([1000, 30_000_000])
+        has_failing_rows = {Behavior.DIVISION: subtrahend < 100, Behavior.OVERFLOW: factor > 1000}
         fallible = {
-            Behavior.DIVISION: f"100 / (f.v - {rng.choice([5, 50, 1000000])})",
-            Behavior.OVERFLOW: f"f.v * {rng.choice([1000, 30_000_000])}",
+            Behavior.DIVISION: f"100 / (f.v - {subtrahend})",
+            Behavior.OVERFLOW: f"f.v * {factor}",
             Behavior.VOLATILE: "floor(random())::int + f.v",
         }.get(behavior)
         if fallible and rng.random() < 0.5:
@@ -136,4 +140,5 @@ class GroupGenerator:
                 ]
             )
         time_zone = rng.choice(TIME_ZONES) if behavior is Behavior.TIME_ZONE else "UTC"
-        return Member(sql.replace("PARENT", parent_alias), shape, behavior, time_zone)
+        sql = sql.replace("PARENT", parent_alias)
+        return Member(sql, shape, behavior, time_zone, has_failing_rows.get(behavior, False))

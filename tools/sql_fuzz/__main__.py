@@ -1,4 +1,5 @@
-"""Compares random queries with DuckDB under forced spilling. The exit status is 1 if any result differs."""
+"""Compares random queries with DuckDB under forced spilling. The exit status is 1 if any result differs,
+or any query is refused or retried."""
 
 import argparse
 import sys

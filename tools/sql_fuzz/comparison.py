@@ -10,7 +10,8 @@ from itertools import islice
 import duckdb
 import psycopg
 
-from harness.cluster import Endpoint, Row
+from harness.cluster import Cluster, Endpoint, Row
+from harness.logs import list_process_failures, list_retries
 from harness.reference import assert_same_rows
 from sql_fuzz.queries import Query, generate_queries
 
@@ -32,6 +33,7 @@ class Report:
     feature_counts: Counter[str] = field(default_factory=Counter)
     """The queries with equal results that use each feature."""
     differences: list[str] = field(default_factory=list)
+    """Also refusals, since the generator uses only supported SQL, and retries, since no fault is injected."""
 
 
 def choose_query(reference: duckdb.DuckDBPyConnection, seed: int) -> tuple[Query, list[Row] | None]:
@@ -48,28 +50,33 @@ def choose_query(reference: duckdb.DuckDBPyConnection, seed: int) -> tuple[Query
 
 def compare_query(endpoint: Endpoint, query: Query, expected: list[Row] | None) -> tuple[Outcome, str]:
     """Return the outcome, and a description of any difference."""
-    if expected is None:
-        return Outcome.SKIPPED, ""
     try:
         with endpoint.connect() as connection:
             connection.execute(f"SET force_distribution = {query.distribution}")
             connection.execute(f"SET force_routing = {query.routing}")
             connection.execute(f"SET force_runtime_filters = {query.runtime_filters}")
             rows = connection.execute(query.sql).fetchall()
+    except psycopg.Error as error:
+        # Without a reference result, the query or its data may be invalid, but the engine must not fail.
+        if expected is None and (error.sqlstate or "").startswith(("0A", "21", "22", "42")):
+            return Outcome.SKIPPED, ""
+        outcome = Outcome.UNSUPPORTED if error.sqlstate == "0A000" else Outcome.DIFFERENT
+        return outcome, f"{error.sqlstate} {error}"
+    if expected is None:
+        return Outcome.SKIPPED, ""
+    try:
         assert_same_rows(rows, expected, ordered=query.is_ordered)
-    except psycopg.errors.FeatureNotSupported:
-        return Outcome.UNSUPPORTED, ""
-    except (AssertionError, psycopg.Error) as error:
+    except AssertionError as error:
         return Outcome.DIFFERENT, str(error)
     return Outcome.EQUAL if expected else Outcome.EMPTY, ""
 
 
 def compare_queries(
-    endpoint: Endpoint, reference: duckdb.DuckDBPyConnection, seeds: Iterable[int], client_count: int
+    cluster: Cluster, reference: duckdb.DuckDBPyConnection, seeds: Iterable[int], client_count: int
 ) -> Report:
     def compare_seed(seed: int) -> tuple[int, Query, Outcome, str]:
         query, expected = choose_query(reference, seed)
-        return seed, query, *compare_query(endpoint, query, expected)
+        return seed, query, *compare_query(cluster, query, expected)
 
     report = Report()
     with ThreadPoolExecutor(client_count) as clients:
@@ -77,7 +84,8 @@ def compare_queries(
             report.outcome_counts[outcome] += 1
             if outcome in (Outcome.EQUAL, Outcome.EMPTY):
                 report.feature_counts.update(query.features)
-            elif outcome == Outcome.DIFFERENT:
+            elif outcome in (Outcome.DIFFERENT, Outcome.UNSUPPORTED):
                 settings = f"{query.distribution}, {query.routing}, {query.runtime_filters}"
                 report.differences.append(f"seed {seed}, {settings}: {query.sql}\n{difference}")
+    report.differences += list_process_failures(cluster) + list_retries(cluster)
     return report

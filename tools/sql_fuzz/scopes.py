@@ -1,4 +1,5 @@
-"""Compare random nested queries with PostgreSQL 15. The exit status is 1 if any result differs."""
+"""Compare random nested queries with PostgreSQL 15. The exit status is 1 if any result differs, any query
+fails while it runs or is retried, or refusals or unequal errors become more frequent."""
 
 import argparse
 import sys
@@ -9,12 +10,15 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from enum import Enum
 from functools import partial
+from multiprocessing import get_context
 from pathlib import Path
 
 import psycopg
 
 from harness.cluster import Cluster, ClusterConfig, Row
+from harness.logs import list_process_failures, list_retries
 from harness.postgres import run_postgres
+from harness.refusals import check_refusal_count, is_refused_before_start
 from sql_fuzz.postgres import connect
 from sql_fuzz.scope_model import TABLES
 from sql_fuzz.scope_queries import Query, generate_query
@@ -30,9 +34,13 @@ class Outcome(Enum):
     EQUAL_ERROR = "both fail with one SQLSTATE"
     OTHER_ERROR = "both fail, with different SQLSTATEs"
     UNSUPPORTED = "refused with 0A000"
-    TOO_COMPLEX = "refused with class 53 or 54"
+    TOO_COMPLEX = "refused by planning or admission"
     POSTGRES_ERROR = "only PostgreSQL fails, on a valid query"
     DIFFERENT = "different"
+
+
+# The higher of the shares in seeds 0 to 99,999 and in seeds 0 to 19,999.
+EXPECTED_SHARES = {Outcome.OTHER_ERROR: 0.0013, Outcome.UNSUPPORTED: 0.0144, Outcome.TOO_COMPLEX: 0.0011}
 
 
 @dataclass
@@ -66,9 +74,10 @@ def classify_results(expected: Result, actual: Result) -> Outcome:
     expected_state, actual_state = (getattr(result, "sqlstate", "") for result in (expected, actual))
     if actual_state == "0A000":
         return Outcome.UNSUPPORTED
-    if actual_state.startswith(("53", "54")):
+    if isinstance(actual, psycopg.Error) and is_refused_before_start(actual):
         return Outcome.TOO_COMPLEX
-    if expected_state and actual_state and not actual_state.startswith("XX"):
+    # Only an invalid query or value explains an error, even if PostgreSQL fails too.
+    if expected_state and actual_state.startswith(("21", "22", "42")):
         return Outcome.EQUAL_ERROR if expected_state == actual_state else Outcome.OTHER_ERROR
     if expected_state and not actual_state and not expected_state.startswith("42"):
         return Outcome.POSTGRES_ERROR
@@ -97,8 +106,16 @@ def compare_seeds(postgres: str, plimsoll: str, seeds: range, client_count: int)
     """Create the tables through the connection strings `postgres` and `plimsoll`, and compare each seed."""
     for conninfo in (postgres, plimsoll):
         create_tables(conninfo)
-    with ProcessPoolExecutor(client_count) as pool:
+    with ProcessPoolExecutor(client_count, get_context("spawn")) as pool:
         yield from pool.map(partial(compare_seed, postgres, plimsoll), seeds, chunksize=20)
+
+
+def list_run_failures(cluster: Cluster, counts: Counter[Outcome]) -> list[str]:
+    """Return the failures that no single comparison shows, given the `counts` of all outcomes."""
+    failures = list_process_failures(cluster) + list_retries(cluster)
+    for outcome, share in EXPECTED_SHARES.items():
+        failures += check_refusal_count(f"queries: {outcome.value}", counts[outcome], counts.total(), share)
+    return failures
 
 
 def main() -> int:
@@ -126,8 +143,10 @@ def main() -> int:
             counts[comparison.outcome] += 1
             if comparison.outcome in printed:
                 print(comparison.outcome.value, comparison.seed, comparison.description, sep="\t", flush=True)
-    print(*(f"{counts[outcome]:7} {outcome.value}" for outcome in Outcome), sep="\n", file=sys.stderr)
-    return 1 if counts[Outcome.DIFFERENT] else 0
+        failures = list_run_failures(cluster, counts)
+    summary = [f"{counts[outcome]:7} {outcome.value}" for outcome in Outcome]
+    print(*summary, *failures, sep="\n", file=sys.stderr)
+    return 1 if counts[Outcome.DIFFERENT] or failures else 0
 
 
 if __name__ == "__main__":
