@@ -1,15 +1,27 @@
 """Queries stay within the memory that they have reserved, as workers with `--audit-memory` verify."""
 
 import math
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
+import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
+from harness.logs import list_retries
+from harness.process import wait_until
 from harness.reference import assert_matches_duckdb, connect_duckdb
-from memory_fuzz.runner import AUDIT_ARGUMENT, PLANS_PER_CLUSTER, Outcome, check_cluster
+from harness.session import run_in_background
+from memory_fuzz.plans import PlanGenerator
+from memory_fuzz.runner import (
+    AUDIT_ARGUMENT,
+    PLANS_PER_CLUSTER,
+    Outcome,
+    check_cluster,
+    find_minimum_cap_bytes,
+)
 from memory_fuzz.tables import write_tables
 
 
@@ -66,6 +78,17 @@ def test_empty_operators_are_reserved_on_a_larger_worker(cluster, tables, aggreg
         assert connection.execute(sql).fetchall() == connect_duckdb(tables).execute(sql).fetchall()
 
 
+def test_empty_operators_that_exceed_the_smallest_worker_are_reserved_on_a_larger_one(tables, tmp_path):
+    config = ClusterConfig(tables, 1, 1, 110_000_000, worker_arguments=[AUDIT_ARGUMENT])
+    sql = f"""SELECT {join_terms("max(a{})", 600)} FROM (
+        SELECT {join_terms("sum(id + {0}) OVER (PARTITION BY c1) a{0}", 600)} FROM small WHERE id < 20) t"""
+    with Cluster(config, tmp_path) as cluster:
+        cluster.config = replace(config, thread_count=32, memory_cap_bytes=2_000_000_000)
+        cluster.wait_for_workers([cluster.add_worker()])
+        with cluster.connect(options="-cforce_distribution=hash") as connection:
+            assert connection.execute(sql).fetchall() == connect_duckdb(tables).execute(sql).fetchall()
+
+
 def test_wide_float_sums(tmp_path):
     """Each group has 40 terms of 1e-200 and 40 of 1e200, and so a sum on the heap."""
     (data_directory := tmp_path / "data").mkdir()
@@ -95,6 +118,25 @@ def test_wide_cube(cluster):
 def test_deferred_rows_keep_their_order_and_pass_a_limit(cluster, tables):
     sql = f"SELECT id, {LONG_VALUE} FROM (SELECT * FROM small ORDER BY id LIMIT 2500) t ORDER BY id"
     assert_matches_duckdb(cluster, connect_duckdb(tables), sql, ordered=True)
+
+
+@pytest.mark.xfail(raises=psycopg.errors.OutOfMemory, reason="a retry's scratch exceeds a reservation")
+def test_long_strings_in_a_join_condition_beside_another_query_at_the_smallest_cap(tables, tmp_path):
+    """The plan succeeds alone. The other query's minimum leaves no room for the strings of its condition."""
+    plan = PlanGenerator(302491, 400_000_000).generate_plan()
+    sql = f"CREATE TABLE created AS {plan.with_clause} SELECT * FROM {plan.relation.name}"
+    branches = " ".join(f"WHEN a.id + b.id + {index} = -1 THEN {index}" for index in range(1500))
+    endless_sql = f"SELECT sum(CASE {branches} ELSE 1 END) FROM large a, medium b"
+    with (
+        Cluster(ClusterConfig(tables, 1, 3, find_minimum_cap_bytes(3)), tmp_path) as cluster,
+        cluster.connect(options="-cpriority=low") as other,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        with run_in_background(other, endless_sql):
+            wait_until(lambda: cluster.fetch_value("SELECT max(cpu_ms) FROM system.queries"), "it computes")
+            future = executor.submit(cluster.execute, sql)
+            wait_until(lambda: future.done() or list_retries(cluster), "the statement is retried")
+        future.result()
 
 
 # These plans never fit on their clusters.

@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from dataclasses import replace
 
 import duckdb
 import pyarrow as pa
@@ -9,6 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
+from harness.logs import list_retries
 from harness.process import wait_until
 from harness.session import raises_sqlstate, run_in_background
 from memory_fuzz.runner import AUDIT_ARGUMENT
@@ -25,6 +27,7 @@ def tables(tmp_path_factory):
     pq.write_table(pa.table({"id": range(3000)}), directory / "depots.parquet")
     for name, row_count in [
         ("pages", PAGE_ROW_COUNT),
+        ("medium_pages", 101_000),
         ("large_pages", 108_000),
         ("huge_pages", 2 * PAGE_ROW_COUNT),
     ]:
@@ -65,12 +68,71 @@ def test_long_strings_in_a_join_condition_on_a_full_pool(tables, tmp_path, join)
         assert cluster.fetch_value(sql) == 1_000_000
 
 
+def build_case_sum(branch_count):
+    """Return a subquery whose `m` is 10. Each branch adds about 3.5 kB to the query's minimum."""
+    branches = " ".join(f"WHEN length(label) + {index} = 0 THEN {index}" for index in range(branch_count))
+    return f"(SELECT sum(CASE {branches} ELSE 1 END) m FROM items WHERE id < 10) b"
+
+
+def test_queries_that_also_need_static_scratch_do_not_wait_for_each_other(tables, tmp_path):
+    """The page needs more than the pool can give, and the rest does not fit beside both minimums."""
+    sql = f"""SELECT sum(length(body) + n + m) FROM medium_pages,
+        (SELECT count(*) n FROM items WHERE md5(repeat(label, 30)) <> '') a, {build_case_sum(2000)}"""
+    with (
+        Cluster(ClusterConfig(data=tables, worker_count=1), tmp_path) as cluster,
+        ThreadPoolExecutor(2) as executor,
+    ):
+        assert list(executor.map(cluster.fetch_value, [sql] * 2)) == [101_000 * 1_001_010] * 2
+        assert [line for line in list_retries(cluster) if "another query already waits" not in line] == []
+
+
+def test_a_query_is_retried_for_as_long_as_others_take_its_room(tables, tmp_path):
+    """The fast query asks for its scratch first, so the slow one is retried."""
+    slow_sql = f"""SELECT sum(length(body) + n + m) FROM pages,
+        (SELECT count(*) n FROM items WHERE md5(repeat(label, 30)) <> '') a, {build_case_sum(2000)}"""
+    fast_sql = f"SELECT sum(length(body) + m) FROM pages, {build_case_sum(2000)}"
+
+    def has_reached_ten_attempts():
+        with (
+            cluster.connect("slow", options="-cpriority=low") as connection,
+            run_in_background(connection, slow_sql) as (query_id, future),
+        ):
+            attempt_sql = f"SELECT attempt_count FROM system.queries WHERE query_id = '{query_id}'"
+            while not future.done() and cluster.fetch_value(attempt_sql) < 10:
+                assert cluster.fetch_value(fast_sql) == PAGE_ROW_COUNT * 1010
+            assert future.result().fetchall() == [(PAGE_ROW_COUNT * 1_001_010,)]
+            return cluster.fetch_value(attempt_sql) >= 10
+
+    with Cluster(ClusterConfig(data=tables, worker_count=1), tmp_path) as cluster:
+        wait_until(has_reached_ten_attempts, "the slow query has succeeded after nine retries", 300)
+
+
+@pytest.mark.parametrize("distribution", ["off", "hash"])
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        pytest.param("SELECT max(length(body)) FROM pages", 1000, id="page"),
+        pytest.param(
+            f"SELECT m + max(id) FROM items, {build_case_sum(8000)} GROUP BY m", 1_000_009, id="minimum"
+        ),
+    ],
+)
+def test_a_query_that_exceeds_the_smallest_worker_runs_on_the_others(
+    tables, tmp_path, sql, expected, distribution
+):
+    config = ClusterConfig(data=tables, worker_count=2, thread_count=1, memory_cap_bytes=110_000_000)
+    with Cluster(config, tmp_path) as cluster:
+        cluster.config = replace(config, thread_count=2, memory_cap_bytes=500_000_000)
+        cluster.wait_for_workers([cluster.add_worker()])
+        with cluster.connect(options=f"-cforce_distribution={distribution}") as connection:
+            # Placement rotates over the workers.
+            assert [connection.execute(sql).fetchall() for _ in range(3)] == [[(expected,)]] * 3
+
+
 def test_queries_whose_minimums_exclude_each_others_scratch_run_in_turn(tables, tmp_path):
     """Each has a minimum of about 10 MB, and its last scan needs about 102 MB of scratch."""
-    branches = " ".join(f"WHEN length(label) + {index} = 0 THEN {index}" for index in range(2000))
     sql = f"""SELECT sum(length(body) + n + m) FROM pages,
-        (SELECT count(*) n FROM items WHERE md5(repeat(label, 30)) <> '') a,
-        (SELECT sum(CASE {branches} ELSE 1 END) m FROM items WHERE id < 10) b"""
+        (SELECT count(*) n FROM items WHERE md5(repeat(label, 30)) <> '') a, {build_case_sum(2000)}"""
     with (
         Cluster(ClusterConfig(data=tables, worker_count=1), tmp_path) as cluster,
         ThreadPoolExecutor(3) as executor,

@@ -1,6 +1,7 @@
 """Tells the refusal of a random query from a failure, and detects a rise in the share of refusals."""
 
 import math
+import re
 
 import psycopg
 
@@ -10,6 +11,8 @@ MAX_DEVIATION_COUNT = 4
 
 def is_refused_before_start(error: psycopg.Error) -> bool:
     """Return whether planning or admission has found the query too large."""
+    if planning := re.search(r"cannot reserve (\d+) bytes for planning.* allows (\d+)", str(error)):
+        return int(planning[1]) > int(planning[2])
     return error.sqlstate == "54001" or (
         error.sqlstate == "53000" and "a worker admits at most" in str(error)
     )

@@ -22,8 +22,8 @@ from memory_fuzz.runner import (
 from memory_fuzz.statements import generate_case
 from memory_fuzz.tables import write_tables
 
-# Measured with the default `--budget-bytes`.
-EXPECTED_REFUSAL_SHARE = 0.03
+# Measured on 5,000 plans with the default `--budget-bytes`.
+EXPECTED_REFUSAL_SHARE = 0.018
 
 
 def parse_options() -> argparse.Namespace:

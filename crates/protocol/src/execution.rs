@@ -229,6 +229,8 @@ pub struct ScratchDemand {
     pub task_bytes: u64,
     /// For the strings that a join's condition computes from one pair of rows.
     pub condition_bytes: u64,
+    /// Whether other queries' minimums or scratch left no room for `task_bytes`.
+    pub is_contended: bool,
 }
 
 impl ScratchDemand {
@@ -236,6 +238,7 @@ impl ScratchDemand {
         Self {
             task_bytes: self.task_bytes.max(other.task_bytes),
             condition_bytes: self.condition_bytes.max(other.condition_bytes),
+            is_contended: self.is_contended || other.is_contended,
         }
     }
 }

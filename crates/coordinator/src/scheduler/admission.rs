@@ -121,6 +121,10 @@ impl Scheduler {
         let shape = self.membership.get_shape(&usable);
         for query_id in self.find_queries(|query| match (&query.phase, &query.plan, &query.placement) {
             (Phase::Requesting { .. }, Some(plan), Some(placement)) => {
+                let shape = match query.restart.exceeded_pool_bytes {
+                    0 => shape,
+                    bytes => self.membership.get_shape(&self.membership.select_larger(usable.clone(), bytes)),
+                };
                 !plan.suits_workers(shape)
                     || placement.precedence != self.get_precedence(query)
                     || placement.is_suspect != query.is_suspect()
@@ -163,7 +167,8 @@ impl Scheduler {
 
     /// Asks for slots, or first waits for a retry's turn, for workers, or for a plan that suits them.
     pub(super) fn place_query(&mut self, query_id: QueryId, now: Duration) {
-        let usable = self.membership.list_usable();
+        let exceeded_pool_bytes = self.queries[&query_id].restart.exceeded_pool_bytes;
+        let usable = self.membership.select_larger(self.membership.list_usable(), exceeded_pool_bytes);
         let shape = self.membership.get_shape(&usable);
         let query = self.queries.get_mut(&query_id).expect("a placed query exists");
         let is_delayed = query.is_retry_delayed(now);
@@ -182,8 +187,11 @@ impl Scheduler {
         match query.plan.as_ref().filter(|plan| plan.suits_workers(Some(shape))) {
             Some(plan) => {
                 let connections = self.membership.choose_workers(&usable, plan.width);
-                if let Err(error) = self.request_slots(query_id, connections, now) {
-                    self.end_query(query_id, Err(error), now);
+                if let Err(error) = self.request_slots(query_id, connections.clone(), now) {
+                    match self.exclude_smallest_workers(query_id, &connections) {
+                        true => self.place_query(query_id, now),
+                        false => self.end_query(query_id, Err(error), now),
+                    }
                 }
             }
             None => {
@@ -191,6 +199,21 @@ impl Scheduler {
                 self.effects.push(Effect::Direct(query_id, Directive::Plan(shape)));
             }
         }
+    }
+
+    /// Keeps a query that does not fit on `workers` off all whose pool is no larger than the smallest of theirs.
+    /// Returns false, and does nothing, if it is a group or no usable worker would remain.
+    pub(super) fn exclude_smallest_workers(&mut self, query_id: QueryId, workers: &[ConnectionId]) -> bool {
+        let pool_bytes =
+            self.membership.find_minimum(workers, |worker| worker.pool_bytes).unwrap_or(u64::MAX);
+        let has_larger = self.get_shape().is_some_and(|shape| shape.max_pool_bytes > pool_bytes);
+        let query = self.queries.get_mut(&query_id).expect("a placed query exists");
+        if !has_larger || query.is_group() {
+            return false;
+        }
+        query.restart.exceeded_pool_bytes = query.restart.exceeded_pool_bytes.max(pool_bytes);
+        query.merging.max_member_count = 1;
+        true
     }
 
     fn request_slots(

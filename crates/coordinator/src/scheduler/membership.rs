@@ -368,6 +368,16 @@ impl Membership {
         reliable.map(|(connection, _)| *connection).collect()
     }
 
+    /// Returns those of `workers` whose pool exceeds `pool_bytes`, or all if there are none.
+    pub fn select_larger(&self, mut workers: Vec<ConnectionId>, pool_bytes: u64) -> Vec<ConnectionId> {
+        let is_larger =
+            |connection: &ConnectionId| self.members[connection].registration.pool_bytes > pool_bytes;
+        if workers.iter().any(is_larger) {
+            workers.retain(is_larger);
+        }
+        workers
+    }
+
     /// Describes `workers` by the smallest of them. Returns `None` if there are none.
     pub fn get_shape(&self, workers: &[ConnectionId]) -> Option<ClusterShape> {
         let registrations = workers.iter().map(|connection| &self.members[connection].registration);

@@ -31,7 +31,8 @@ const MAX_SHARED_CHARGE_COUNT: u32 = 2;
 const MAX_FAULT_COUNT: u32 = 16;
 /// After this many restarts for slow workers, a query stays where it is.
 const MAX_MOVE_COUNT: u32 = 3;
-/// The retries of a query that lacked scratch. Each asks for the most that any attempt has lacked.
+/// The retries of a query that lacked scratch, apart from those for which other queries left no room. Each asks for
+/// the most that any attempt has lacked.
 const MAX_SCRATCH_RETRY_COUNT: u32 = 8;
 /// After the first of these waits, a restart preempts other queries. After the second, it fails.
 /// Together with the 15 s that a fault may take to be noticed, that keeps the promised 60 s.
@@ -60,6 +61,8 @@ pub(super) struct RestartState {
     /// What earlier attempts have lacked.
     pub scratch: ScratchDemand,
     scratch_retry_count: u32,
+    /// The largest pool in which the query is known not to fit.
+    pub exceeded_pool_bytes: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -280,21 +283,30 @@ impl Scheduler {
         }
     }
 
-    /// Places a query again, alone and with the scratch that it has failed for lack of. Returns whether it did.
+    /// Places a query that has failed for memory again: alone, and with the scratch that it lacked or else on larger
+    /// workers. Returns whether it did.
     fn retry_with_scratch(&mut self, query_id: QueryId, error: &Error, now: Duration) -> bool {
         let query = self.queries.get_mut(&query_id).expect("a failed query exists");
-        let (Phase::Running(execution), restart) = (&query.phase, &mut query.restart) else { return false };
+        let (Phase::Running(execution), Some(placement), ErrorKind::OutOfMemory) =
+            (&query.phase, &query.placement, error.kind)
+        else {
+            return false;
+        };
         let refused = (execution.metrics.iter().map(|metrics| metrics.refused_scratch))
             .fold(ScratchDemand::default(), ScratchDemand::compute_union);
-        if error.kind != ErrorKind::OutOfMemory
-            || refused == ScratchDemand::default()
-            || restart.scratch_retry_count == MAX_SCRATCH_RETRY_COUNT
+        let restart = &mut query.restart;
+        if refused != ScratchDemand::default()
+            && (refused.is_contended || restart.scratch_retry_count < MAX_SCRATCH_RETRY_COUNT)
         {
-            return false;
+            restart.scratch = restart.scratch.compute_union(refused);
+            restart.scratch_retry_count += u32::from(!refused.is_contended);
+        } else {
+            let workers = placement.connections.clone();
+            if !self.exclude_smallest_workers(query_id, &workers) {
+                return false;
+            }
         }
         tracing::warn!(%query_id, %error, "retrying a query with more scratch");
-        restart.scratch = restart.scratch.compute_union(refused);
-        restart.scratch_retry_count += 1;
         self.requeue_alone(query_id, error.message.clone(), now);
         true
     }

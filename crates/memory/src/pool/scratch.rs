@@ -68,6 +68,16 @@ impl QueryMemory {
         pool.ledger.lock().compute_scratch_limit(pool.capacity_bytes, |id| id == self.handle.id)
     }
 
+    /// Whether the minimums of all queries and the scratch of the others leave no room for `bytes` of scratch.
+    pub fn is_scratch_contended(&self, bytes: usize) -> bool {
+        let (pool, id) = (&self.handle.pool, self.handle.id);
+        let ledger = pool.ledger.lock();
+        let granted =
+            ledger.scratch_entries.iter().filter(|entry| entry.is_granted && entry.account_id != id);
+        bytes + granted.map(|entry| entry.bytes).sum::<usize>()
+            > ledger.compute_scratch_limit(pool.capacity_bytes, |_| true)
+    }
+
     /// Records that the query fails for lack of `demand`, which a retry can ask for in advance.
     pub fn record_refused_scratch(&self, demand: ScratchDemand) {
         self.update_account(|account| {

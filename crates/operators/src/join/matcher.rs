@@ -200,7 +200,7 @@ impl<'a> Matcher<'a> {
             if !reservation.try_resize(missing_bytes)
                 && !reservation.try_grow_guaranteed(missing_bytes - reservation.get_bytes())
             {
-                memory.record_refused_scratch(ScratchDemand { task_bytes: 0, condition_bytes: bytes as u64 });
+                memory.record_refused_scratch(ScratchDemand { condition_bytes: bytes as u64, ..Default::default() });
                 bail!(
                     OutOfMemory,
                     "a join condition needs {bytes} bytes for the strings of one pair of rows, which are not free"

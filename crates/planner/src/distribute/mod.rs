@@ -110,7 +110,7 @@ impl<'a> Distributor<'a> {
         self.stages
             .iter()
             .for_each(|stage| duplicates::mark_ignored_duplicates(&stage.root, false, &mut self.scans));
-        let mut plan = QueryPlan {
+        let plan = QueryPlan {
             minimum_reservation_bytes: resources::compute_minimum_reservation(&self.stages),
             fixed_memory_bytes: fixed_memory::bound_fixed_bytes(
                 &self.stages,
@@ -126,14 +126,6 @@ impl<'a> Distributor<'a> {
             stages: self.stages,
             scans: self.scans,
         };
-        let shape = self.cost_model.shape;
-        // All workers reserve the same minimum, and the smallest must not refuse a plan for the tables of a larger one.
-        if self.cost_model.is_minimal && !is_admissible(&plan, &shape) {
-            let (max_thread_count, max_pool_bytes) = (shape.thread_count, shape.pool_bytes);
-            let smallest_shape = crate::ClusterShape { max_thread_count, max_pool_bytes, ..shape };
-            plan.fixed_memory_bytes =
-                fixed_memory::bound_fixed_bytes(&plan.stages, &plan.scans, &smallest_shape);
-        }
         limits::check_plan(&plan, self.cost_model.is_local)?;
         plan.validate()?;
         Ok((plan, self.tables))

@@ -114,6 +114,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn waiting_for_a_cpu_does_not_make_a_disk_slow() {
+        let [idle_rate, contended_rate] = [Duration::ZERO, 9 * MIN_PERIOD].map(|run_queue_delay| {
+            let mut meter = SpeedMeter::default();
+            meter.disk.0 -= MIN_PERIOD;
+            let busy_duration = MIN_PERIOD + run_queue_delay;
+            let counters = DiskCounters { busy_duration, run_queue_delay, access_count: 50, byte_count: 0 };
+            meter.measure_disk(counters).unwrap().rate
+        });
+        assert_eq!(contended_rate, idle_rate);
+    }
+
+    #[test]
     fn the_number_of_threads_does_not_change_the_cpu_speed() {
         let [small_rate, large_rate] = [1, 10_000].map(|thread_count| {
             let mut meter = SpeedMeter::default();

@@ -63,8 +63,11 @@ pub struct TaskLimits {
     live_task_count: usize,
     live_groups: Vec<LiveGroup>,
     reserve_tasks: Vec<ReserveTask>,
-    /// The sequence of the one task that adds static scratch to its claim, and those bytes.
-    supplement: Option<(u64, usize)>,
+    /// The sequences of the tasks that add the *supplement*, half of the static budget, to their claims. They hold it
+    /// together, so that all queue in the pool, which can then see that they wait for each other's queries.
+    supplement_holders: Vec<u64>,
+    /// The one holder that has started.
+    supplement_user: Option<u64>,
 }
 
 impl TaskLimits {
@@ -77,7 +80,8 @@ impl TaskLimits {
             live_task_count: 0,
             live_groups: Vec::new(),
             reserve_tasks: Vec::new(),
-            supplement: None,
+            supplement_holders: Vec::new(),
+            supplement_user: None,
         }
     }
 
@@ -90,8 +94,12 @@ impl TaskLimits {
     pub fn compute_claim_bytes(&self, spec: &TaskSpec) -> usize {
         match spec.scratch_bytes <= spec.task_group.memory.get_max_scratch_bytes() {
             true => spec.scratch_bytes,
-            false => spec.scratch_bytes.saturating_sub(self.max_static_bytes / 2),
+            false => spec.scratch_bytes.saturating_sub(self.get_supplement_bytes()),
         }
+    }
+
+    fn get_supplement_bytes(&self) -> usize {
+        self.max_static_bytes / 2
     }
 
     pub fn try_start(
@@ -101,6 +109,13 @@ impl TaskLimits {
         request: &mut StartRequest,
     ) -> Option<Scratch> {
         if !self.has_free_thread(spec) && !self.try_enter_reserve(spec, sequence) {
+            return None;
+        }
+        if request.claim.is_some()
+            && !spec.task_group.is_cancelled()
+            && self.supplement_holders.contains(&sequence)
+            && *self.supplement_user.get_or_insert(sequence) != sequence
+        {
             return None;
         }
         let scratch = if request.claim.is_some() || spec.task_group.is_cancelled() {
@@ -165,22 +180,31 @@ impl TaskLimits {
     /// held most of the pool while it waited would stop all others.
     fn try_take_supplement(&mut self, spec: &TaskSpec, sequence: u64) -> bool {
         let claim_bytes = self.compute_claim_bytes(spec);
-        let bytes = spec.scratch_bytes - claim_bytes;
         // A claim that can never be granted fails at once.
-        if bytes == 0 || claim_bytes > spec.task_group.memory.get_max_scratch_bytes() {
+        if claim_bytes == spec.scratch_bytes
+            || claim_bytes > spec.task_group.memory.get_max_scratch_bytes()
+            || self.supplement_holders.contains(&sequence)
+        {
             return true;
         }
-        if self.supplement.is_none() && bytes + DRAIN_SCRATCH_BYTES <= self.free_static_bytes {
-            self.free_static_bytes -= bytes;
-            self.supplement = Some((sequence, bytes));
+        if self.supplement_holders.is_empty() {
+            if self.get_supplement_bytes() + DRAIN_SCRATCH_BYTES > self.free_static_bytes {
+                return false;
+            }
+            self.free_static_bytes -= self.get_supplement_bytes();
         }
-        self.supplement.is_some_and(|(holder, _)| holder == sequence)
+        self.supplement_holders.push(sequence);
+        true
     }
 
-    /// Also releases the task's supplement.
+    /// Also ends the task's hold on the supplement.
     pub fn leave_reserve(&mut self, sequence: u64) {
-        let supplement = self.supplement.take_if(|(holder, _)| *holder == sequence);
-        self.free_static_bytes += supplement.map_or(0, |(_, bytes)| bytes);
+        self.supplement_user.take_if(|user| *user == sequence);
+        if self.supplement_holders.extract_if(.., |holder| *holder == sequence).count() > 0
+            && self.supplement_holders.is_empty()
+        {
+            self.free_static_bytes += self.get_supplement_bytes();
+        }
         self.reserve_tasks.retain(|task| task.sequence != sequence);
     }
 
@@ -333,6 +357,27 @@ mod tests {
             let scratch = limits.try_start(&spec, 0, &mut StartRequest::default()).unwrap();
             limits.finish_task(&spec, 0, scratch);
         }
+    }
+
+    #[test]
+    fn tasks_that_need_the_supplement_claim_together_and_start_in_turn() {
+        let (mut limits, pool) = (TaskLimits::new(4, 68 * MIB), MemoryPool::new(64 * MIB));
+        let mut tasks = [0, 1].map(|sequence| {
+            let (spec, mut request) =
+                (create_scan(&pool, QueryClass::Long, 80 * MIB), StartRequest::default());
+            assert!(limits.try_start(&spec, sequence, &mut request).is_none());
+            assert!(request.claim_signal.notified().now_or_never().is_some());
+            request.claim = spec.task_group.memory.request_scratch(limits.compute_claim_bytes(&spec)).ok();
+            (spec, request)
+        });
+        let [(first, first_request), (second, second_request)] = &mut tasks;
+        let scratch = limits.try_start(second, 1, second_request).unwrap();
+        assert!(limits.try_start(first, 0, first_request).is_none());
+        limits.finish_task(second, 1, scratch);
+        let scratch = limits.try_start(first, 0, first_request).unwrap();
+        assert_eq!(limits.free_static_bytes, 36 * MIB);
+        limits.finish_task(first, 0, scratch);
+        assert_eq!(limits.free_static_bytes, 68 * MIB);
     }
 
     #[test]

@@ -281,8 +281,9 @@ impl TaskScheduler {
             state.queue.limits.leave_reserve(sequence);
             self.dispatch_tasks(state);
             if claim_bytes <= memory.get_max_scratch_bytes() {
-                let task_bytes = claim_bytes as u64;
-                memory.record_refused_scratch(ScratchDemand { task_bytes, condition_bytes: 0 });
+                let (task_bytes, is_contended) =
+                    (claim_bytes as u64, memory.is_scratch_contended(claim_bytes));
+                memory.record_refused_scratch(ScratchDemand { task_bytes, condition_bytes: 0, is_contended });
             }
             return Err(error);
         }
