@@ -59,6 +59,7 @@ QUERIES = {
         "SELECT lag(instant, 1, day) OVER (ORDER BY id) FROM items",
         "SELECT lag(day, 1, local_time) OVER (ORDER BY id) FROM items",
         "SELECT lag(id::smallint, 1, 100000) OVER (ORDER BY id) FROM items",
+        "SELECT lag(1::real, 1, 0.1::float8) OVER (), lag(2.5, 1, '1.25') OVER ()",
         "SELECT lag(price, 1, 100000.25) OVER (ORDER BY id) FROM items",
     ],
     "input_order": [

@@ -7,6 +7,7 @@ as an aggregate's argument, a group key, a join key, a sort key and a payload.
 import random
 from decimal import Decimal
 
+import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -106,3 +107,17 @@ def test_column_that_crosses_a_boundary(type_name, tmp_path):
                 for distribution in ("off", "hash"):
                     connection.execute(f"SET force_distribution = {distribution}")
                     assert_same_rows(connection.execute(sql).fetchall(), expected)
+
+
+def test_time_at_the_limit_of_its_width_does_not_wrap(tmp_path):
+    """The next lower values mean `-infinity`."""
+    data = tmp_path / "data"
+    data.mkdir()
+    moments, days = pa.array([2 - 2**63], pa.timestamp("us")), pa.array([2 - 2**31], pa.date32())
+    pq.write_table(pa.table({"moment": moments, "day": days}), data / "extremes.parquet")
+    expressions = [f"date_trunc('{unit}', moment)" for unit in ("second", "hour", "month", "century")]
+    expressions += ["moment - INTERVAL '1 day'", "moment - INTERVAL '1 month'", "day - 3", "day::timestamp"]
+    with Cluster(ClusterConfig(data=data), tmp_path / "state") as cluster:
+        for expression in expressions:
+            with pytest.raises(psycopg.errors.DatetimeFieldOverflow):
+                cluster.execute(f"SELECT {expression} > '2000-01-01' FROM extremes")

@@ -3,6 +3,7 @@
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -12,8 +13,9 @@ import pytest
 
 from harness.cgroup import can_create_cgroups
 from harness.cluster import Cluster, ClusterConfig
-from harness.process import run_plimsoll
+from harness.process import run_plimsoll, wait_until
 from harness.reference import assert_matches_duckdb, assert_same_rows, connect_duckdb
+from harness.session import run_in_background
 from harness.workload import QUERY_NAMES, draw_query
 
 CONCURRENT_QUERY_NAMES = ["route_day"] * 5 + ["parcel_rollup", "undelivered"] * 13
@@ -50,6 +52,16 @@ def test_queries_larger_than_the_cap_spill(generate_freight, tmp_path, use_cgrou
         assert cluster.fetch_value("SELECT max(attempt_count) FROM system.queries") == 1
 
 
+@contextmanager
+def occupy_all_threads(cluster):
+    """Keep the queries with `priority = low` from computing, and so from ending."""
+    sql = "SELECT max(regexp_count(repeat('a', 300000 + route_id::int), 'a|a.*b')) FROM parcels"
+    with cluster.connect() as connection, run_in_background(connection, sql) as (query_id, _):
+        cpu_sql = f"SELECT cpu_ms FROM system.queries WHERE query_id = '{query_id}'"
+        wait_until(lambda: cluster.fetch_value(cpu_sql) > 0, "the competing query is computing")
+        yield
+
+
 @pytest.mark.parametrize(("memory_cap_bytes", "do_all_fit"), [(200_000_000, False), (8_000_000_000, True)])
 def test_31_queries_run_at_once_if_memory_allows(generate_freight, tmp_path, memory_cap_bytes, do_all_fit):
     data = generate_freight(0.01)
@@ -60,13 +72,18 @@ def test_31_queries_run_at_once_if_memory_allows(generate_freight, tmp_path, mem
 
     def check_query(query):
         # A query that may share waits for its turn in a pass, whatever the memory.
-        with cluster.connect("burst", options=f"-csharing={not do_all_fit}") as connection:
+        options = "-csharing=off -cpriority=low" if do_all_fit else ""
+        with cluster.connect("burst", options=options) as connection:
             barrier.wait(60)
             assert_same_rows(connection.execute(query.sql).fetchall(), expected_rows[query])
 
     config = ClusterConfig(data=data, worker_count=4, memory_cap_bytes=memory_cap_bytes)
     with ThreadPoolExecutor(len(queries)) as executor, Cluster(config, tmp_path) as cluster:
-        list(executor.map(check_query, queries))
+        with occupy_all_threads(cluster) if do_all_fit else nullcontext():
+            checks = executor.map(check_query, queries)
+            sql = "SELECT count(*) FROM system.queries WHERE user_name = 'burst' AND attempt_count > 0"
+            wait_until(lambda: not do_all_fit or cluster.fetch_value(sql) == 31, "all queries have started")
+        list(checks)
         rows = cluster.fetch_rows(
             "SELECT submitted_at, queued_ms, elapsed_ms FROM system.queries WHERE user_name = 'burst'"
         )

@@ -192,6 +192,7 @@ def test_copy_is_atomic_and_never_overwrites(cluster, connection, store):
     assert store.read_object("exports/out/race.csv") == f"writer\n{winner}\n".encode()
     assert store.read_object("exports/out/all.parquet") == content
     expected_keys = ["exports/out/all.parquet", "exports/out/race.csv"]
+    assert [key for key in store.list_keys("exports") if "/.plimsoll-" not in key] == expected_keys
     wait_until(lambda: store.list_keys("exports") == expected_keys, "the staging files are deleted")
 
 

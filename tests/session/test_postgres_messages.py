@@ -165,6 +165,16 @@ def test_described_columns_cannot_change_silently(cluster, target, columns):
     assert (tags.endswith("2DCZCCCZ2EZ"), sqlstates) == (True, ["0A000"]), tags
 
 
+def test_described_columns_cannot_change_before_the_first_execution(cluster):
+    def build_definition(value):
+        return build_message(b"Q", b"CREATE OR REPLACE VIEW unexecuted AS SELECT " + value + b" AS value\0")
+
+    prepare = build_message(b"P", b"s\0SELECT * FROM unexecuted\0\0\0") + build_message(b"D", b"Ss\0") + SYNC
+    execute = build_message(b"B", b"\0s\0" + bytes(6)) + build_execute() + SYNC
+    request = STARTUP + build_definition(b"1") + prepare + build_definition(b"'one'") + execute
+    assert exchange_messages(cluster, request) == ("CZ1tTZCZ2EZ", ["0A000"])
+
+
 def test_parameter_values_do_not_change_the_described_columns(cluster):
     request = STARTUP + build_message(b"P", b"s\0SELECT $1, $2\0" + struct.pack("!H2I", 2, 25, 1700))
     values = struct.pack("!HHi1si4sH", 0, 2, 1, b"a", 4, b"1.25", 0)
