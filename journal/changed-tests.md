@@ -1,0 +1,49 @@
+# Changed tests
+
+An independent review (by a model that wrote none of them) of each assertion, limit, workload and seed that the commits from 73f8706 to cee5c46 changed in an
+existing test. It includes tests that one of those commits added and a later one changed. Changes that only follow a new signature or field are left out.
+
+## Weaker, and restored
+
+| Test | Change | Now |
+|---|---|---|
+| `test_catalog.py`, `test_copy_is_atomic_and_never_overwrites` | It waited up to 60 s for the listing of `exports/`. Only a staging file is deleted in the background (H12), but the wait also excused a failed export that appeared briefly | Visible names are asserted at once. Only `.plimsoll-*` files may go later |
+| `test_postgres_messages.py`, `test_described_columns_cannot_change_silently` | Nine cases for one, but each executes once before the change, and only the last message tags are compared | The old case is back beside them, with its exact tags |
+| `test_value_boundaries.py`, `test_time_at_the_limit_of_its_width_does_not_wrap` | Deleted in 1bafae2 without a reason. Its values had come to mean `-infinity` | Back, with the next values |
+| `differences/semantics.slt` | Two refusals of `lag` were removed, since both calls now run | Both are compared with PostgreSQL in `test_query_semantics.py` |
+
+## Weaker, and not restored
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_numeric.py`, 66c3d27 | Text became values, powers are cast to `float8`, and 300 random expressions went from exact text to 11 digits. Nine queries were dropped | It follows the undoing of [V21's first attempt](bugs/V21-numeric-intermediates.md), and no test of 73f8706 was loosened. Each kind of difference has a strict expected failure. The nine queries equal PostgreSQL's by value, so dropping them was needless |
+| `scripts/check-worker` | The limit rose from 35,000,000 to 36,000,000 bytes, for 35,004,195 | The changelog gives the growth of 0.3 MB, but not a further 1 MB. The old limit needs less code |
+
+## Justified by a documented change
+
+| Test | Change | Reason |
+|---|---|---|
+| `test_sharing.py`, the division test; `sharing_fuzz` | A failing member has two attempts, not one, and its SQLSTATE counts after the second | P3. The counts are still exact, and the other member still has one attempt. The fuzzer now also checks the error of the pass |
+| `limits.rs`, the reserve | 12 tasks, not 4 | H4: four, and one for each 8 MiB of the pool. The list is still exact |
+| `blocking.rs` | A hung path keeps two threads, not one | [A detached mount](bugs/detached-mount-stays-blocked.md). Still none of 1,000 further accesses starts |
+| `results.rs`, a table with any memory | It skips the checksum files, and gives the reader the schema | V2 and H2 changed the files. Every id and label is still compared |
+| `semantics.slt`, `test_error_messages.py`, `test_query_semantics.py` | `exp` for `sqrt`; `ROWS -1` for `ROWS 1.5`; 42601 for 0A000 | The old statements now behave as in PostgreSQL |
+| `test_costly_queries.py`, `test_partial_functions.py` | Another costly power; each cast to `numeric` in a comparison and as text | 66c3d27 made `power` a float again, and a bare cast a column with one scale |
+| `test_full_store.py` | It empties MinIO's trash itself | MinIO takes five minutes, as docs/store.md says. Only what the engine deleted is there |
+| `pyproject.toml` | Two style rules are off for `tests/known_bugs/` | Those scripts are kept as their finders wrote them |
+
+## As strict or stricter
+
+| Test | Change |
+|---|---|
+| `edge_values.rs` | The old assertion remains. An error must also be an overflow or be declared |
+| `test_store_age.py`, `test_store_upgrade.py` | A helper moved. A second release's store is checked too |
+| `test_faults.py`, `faults/checker.py` | Each fault permits only its own SQLSTATEs |
+| `test_control.py` | A query that cannot end, assertions that it still runs, and a wait for the reservation before the pause |
+| `test_sharing.py`, seeds and runaways | Seeds 25 to 69 and the cost of 20,000 are back. There are up to 8 runaways |
+| `test_sharing.py`, the interrupted pass | A join in place of a scan, held by a competing query until the kill. The counts are the same |
+| `collector.rs` | The later attempt is written first, because its writer would now delete the earlier one before the collector could. Live queries count as started, as all did before H22 |
+| `checkpoint.rs` | The filler versions name no parent. The assertions are the same |
+| `test_store_recovery.py` | The cut response is provoked by a statement, not by a background request. The backup test has one more case |
+| `test_parameter_types.py`, `test_created_tables.py`, `test_scratch_retry.py` | One exception fewer, and more cases |
+| The simulation | More faults, and the check of the 60 s |
