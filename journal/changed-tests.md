@@ -16,7 +16,8 @@ existing test. It includes tests that one of those commits added and a later one
 
 | Test | Change | Verdict |
 |---|---|---|
-| `test_numeric.py`, 66c3d27 | Text became values, powers are cast to `float8`, and 300 random expressions went from exact text to 11 digits. Nine queries were dropped | It follows the undoing of [V21's first attempt](bugs/V21-numeric-intermediates.md), and no test of 73f8706 was loosened. Each kind of difference has a strict expected failure. The nine queries equal PostgreSQL's by value, so dropping them was needless |
+| `test_numeric.py`, 66c3d27 | Text became values, powers are cast to `float8`, and 300 random expressions went from exact text to 11 digits. Nine queries were dropped | It follows the undoing of [V21's first attempt](bugs/V21-numeric-intermediates.md), and no test of 73f8706 was loosened. Each kind of difference has a strict expected failure. The nine queries equal PostgreSQL's by value, so dropping them was needless. e0d2bb1 put them back, and requires 14 digits |
+| `test_numeric.py`, e0d2bb1 | `sum(fee / 30) FILTER (...) / 8` became a strict expected failure | It passed in cee5c46 by a guess from the type. The journal shows two sums with equal values and different scales, so no rule can match both. Seven other expected failures now pass |
 | `scripts/check-worker` | The limit rose from 35,000,000 to 36,000,000 bytes, for 35,004,195 | The changelog gives the growth of 0.3 MB, but not a further 1 MB. The old limit needs less code |
 
 ## Justified by a documented change

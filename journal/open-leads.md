@@ -11,11 +11,10 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 ## Hangs and failures
 
 - A panic in one of the coordinator's essential background tasks does not end the process.
-- A query whose Parquet page needs most of the pool waits without a timeout while other queries leave no room. It fails with 53200 after 8 retries if
-  new queries keep taking that room.
+- A query whose Parquet page needs most of the pool waits without a timeout while other queries leave no room.
+- Queries that wait for each other's memory on different workers are retried only after 30 s. That probably caused the three timeouts in `memory_fuzz` seeds 303750 to 303759.
 - "too many operators spill at once" is a final 53200, although other queries can cause it.
 - A member that has left a shared pass leaves its plan's fixed memory, its part of the slot, and its short predicates until the group ends.
-- A plan that fits only with the smallest worker's bound reserves too little fixed memory on a larger worker.
 - 4,096 different hung paths exhaust the threads that plan tables in directories.
 - The parts that a worker stages for S3 are outside `--spill-quota`. Charging them would fail results under a small quota; a full disk restarts the query.
 - asyncpg's array parameters fail, because its catalog query needs `WITH RECURSIVE`. Seen once.
@@ -24,4 +23,4 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 ## Checks
 
 - The fault check has no S3 store and no overlapping faults.
-- Not run on the fixes: the 16-worker fault matrix with long queries, a long `memory_fuzz`, and the tests on two cores.
+- Not run on the fixes: the 16-worker fault matrix with long queries and the tests on two cores.
