@@ -72,8 +72,11 @@ class StatementRunner:
 
     @staticmethod
     def read_through_table(connection: psycopg.Connection[Row], plan: Plan, table_name: str) -> list[Row]:
+        # A second run must read the same files, since their layout decides the scratch of the scan.
         name = plan.relation.name
-        connection.execute(f"CREATE OR REPLACE TABLE {table_name} AS {plan.with_clause} SELECT * FROM {name}")
+        connection.execute(
+            f"CREATE TABLE IF NOT EXISTS {table_name} AS {plan.with_clause} SELECT * FROM {name}"
+        )
         return connection.execute(
             f"WITH {name} AS (SELECT * FROM {table_name}) {plan.final_query}"
         ).fetchall()
