@@ -165,6 +165,16 @@ def test_sigterm_drains_without_a_retry(config, expected_rows, tmp_path):
         assert set(list_queries(cluster, "attempt_count")) == {(1,)}
 
 
+def test_restarts_of_an_idle_worker_are_not_a_crash_loop(tmp_path):
+    with Cluster(ClusterConfig(), tmp_path) as cluster:
+        worker = cluster.workers[0]
+        for _ in range(8):
+            assert worker.stop() == 0
+            worker.start()
+            cluster.wait_for_workers([worker])
+            assert cluster.fetch_value("SELECT min(weight) FROM system.workers WHERE state = 'active'") == 1
+
+
 def test_drain_ends_at_its_timeout(config, tmp_path):
     config = replace(config, worker_arguments=["--drain-timeout=2"])
     with Cluster(config, tmp_path) as cluster, run_endless_query(cluster):

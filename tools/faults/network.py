@@ -54,8 +54,10 @@ class PrivateNetwork:
             for index in self.indexes.values()
         ]
         replace_rules("senders", rules)
+        # No new coordinator may see a worker's exit, which it would count as a crash.
         for process in cluster.processes:
             process.kill()
+        for process in cluster.processes:
             group_id = FIRST_GROUP_ID + self.indexes[process]
             # When a shell's exit orphans a process group with a paused member, the kernel sends it SIGHUP.
             process.command[:0] = ["setsid", "setpriv", f"--regid={group_id}", "--clear-groups"]

@@ -76,7 +76,11 @@ async fn drain(worker: &Arc<Worker>) {
     worker.draining.cancel();
     let status = worker.measure_status();
     worker.update_state(|state| state.set_status(status));
-    if tokio::time::timeout(timeout, worker.drained.cancelled()).await.is_err() {
+    // An idle worker would otherwise exit before it has sent that status, which coordinators count as a crash.
+    let status_delivery = tokio::time::sleep(TICK_INTERVAL);
+    let (outcome, ()) =
+        tokio::join!(tokio::time::timeout(timeout, worker.drained.cancelled()), status_delivery);
+    if outcome.is_err() {
         tracing::warn!("--drain-timeout has passed; the remaining queries will be retried on other workers");
     }
 }
