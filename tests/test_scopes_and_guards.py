@@ -201,6 +201,24 @@ GUARD_QUERIES = {
         [("2",), ("2",)],
     ),
     "EXCEPT": ("SELECT a FROM (SELECT a FROM t EXCEPT SELECT 0) q WHERE 6 / a > 2", [(1,), (2,)]),
+    "operand of BETWEEN SYMMETRIC": (
+        "WITH p (id, weight) AS (VALUES (1, 3), (2, 4), (3, 9)) SELECT id FROM p WHERE weight "
+        "BETWEEN SYMMETRIC 5 AND (SELECT avg(weight) - 3 FROM p other WHERE other.id * p.id > 0)",
+        [(1,), (2,)],
+    ),
+    "operand of date_part with a variable unit": (
+        "WITH e (id, unit, at) AS (VALUES (2, 'minute', timestamptz '2024-03-01 11:30+00')) "
+        "SELECT date_part(unit, (SELECT max(at) FROM e other WHERE other.id >= e.id)) FROM e",
+        [(30.0,)],
+    ),
+    "unreached volatile cast": (
+        "SELECT coalesce(x, (SELECT (random() * 100)::int)) FROM (VALUES (7), (8)) p (x)",
+        [(7,), (8,)],
+    ),
+    "unreached volatile cast of an aggregate": (
+        "SELECT x FROM (VALUES (7), (8)) p (x) WHERE x > 0 OR x = (SELECT (random() * max(k))::int FROM v)",
+        [(7,), (8,)],
+    ),
     "reached division": ("SELECT CASE WHEN a < 2 THEN (SELECT max(6 / t.a) FROM v) END FROM t", "42803"),
     "reached uncorrelated cast": (
         "SELECT CASE WHEN k > 3 THEN (SELECT max(s::int) FROM t) END FROM v",
@@ -261,6 +279,20 @@ def test_only_a_cte_shares_volatile_values(connection, sql, value_count):
     connection.execute("CREATE OR REPLACE VIEW random_view AS SELECT random()")
     rows = connection.execute(sql).fetchall()
     assert (len(rows), len(set(rows))) == (2, value_count)
+
+
+def test_correlated_cte_in_a_view_reads_the_columns_of_that_view(connection):
+    spread_sql = """WITH own AS (
+            SELECT minutes FROM (VALUES (10, 1), (10, 6), (20, 1), (20, 101)) stops (route, minutes)
+            WHERE stops.route = p.route
+        ) SELECT (SELECT max(minutes) FROM own) - (SELECT min(minutes) FROM own)"""
+    parcels, claims = (f"(VALUES (1, {first}), (2, {30 - first})) p (id, route)" for first in (10, 20))
+    connection.execute(f"CREATE VIEW spreads AS SELECT id, ({spread_sql}) AS spread FROM {parcels}")
+    sql = f"SELECT id, spread FROM {claims} JOIN spreads USING (id)"
+    assert fetch_outcome(connection, sql) == [(1, 5), (2, 100)]
+    # The reader has an equal CTE of its own.
+    sql = f"SELECT id, ({spread_sql} + 1000 * spread FROM spreads WHERE spreads.id = p.id) FROM {claims}"
+    assert fetch_outcome(connection, sql) == [(1, 5100), (2, 100_005)]
 
 
 def test_exponential_decorrelation_is_refused(connection):

@@ -35,6 +35,13 @@ def test_invariant_holds_in_every_row(empty_cluster, invariant):
     assert empty_cluster.fetch_value(f"SELECT count(m) FROM {join}") == 2000
 
 
+@pytest.mark.parametrize("condition", ["random() < 0.5", "(SELECT random() < 0.5 + n - n)"])
+def test_filter_is_evaluated_once_for_an_array_element(empty_cluster, condition):
+    sample = f"(array_agg(n + 1 ORDER BY n) FILTER (WHERE {condition}))[1]"
+    samples = f"SELECT {sample} AS sample FROM {ROWS} GROUP BY n % 40"
+    assert empty_cluster.fetch_value(f"SELECT count(sample) FROM ({samples}) AS samples") == 40
+
+
 def test_filter_is_evaluated_once_for_all_arguments(empty_cluster):
     """Half of the rows pass, with a standard deviation of 22. Two evaluations would pass a quarter."""
     count = empty_cluster.fetch_value(f"SELECT regr_count(n, n) FILTER (WHERE random() < 0.5) FROM {ROWS}")

@@ -49,11 +49,34 @@ impl Binder<'_> {
         scope: &Scope,
         input: &mut Relation,
     ) -> Result<Vec<Expr>> {
-        let mut filter = filter.map(|filter| self.bind_predicate(filter, scope, &mut [input])).transpose()?;
-        // The guard and each argument read the filter.
-        if let Some(filter) = filter.as_mut().filter(|filter| !is_deterministic(filter)) {
-            *filter = Expr::Column(self.types.compute_column(input, filter.clone()));
-        }
+        let filter = filter.map(|filter| self.bind_aggregate_filter(filter, scope, input)).transpose()?;
+        self.bind_filtered_arguments(name, arguments, filter, scope, input)
+    }
+
+    /// Returns a predicate that has the same value wherever it is repeated.
+    pub(super) fn bind_aggregate_filter(
+        &mut self,
+        filter: &logical::Expr,
+        scope: &Scope,
+        input: &mut Relation,
+    ) -> Result<Expr> {
+        let filter = self.bind_predicate(filter, scope, &mut [input])?;
+        Ok(if is_deterministic(&filter) {
+            filter
+        } else {
+            Expr::Column(self.types.compute_column(input, filter))
+        })
+    }
+
+    /// Like [`Self::bind_aggregate_arguments`], with the result of [`Self::bind_aggregate_filter`].
+    pub(super) fn bind_filtered_arguments(
+        &mut self,
+        name: &str,
+        arguments: &[logical::Expr],
+        filter: Option<Expr>,
+        scope: &Scope,
+        input: &mut Relation,
+    ) -> Result<Vec<Expr>> {
         self.guard.extend(filter.clone().map(build_truth_test));
         let arguments: Vec<Forms<ColumnId>> = match arguments {
             [] => vec![build_boolean(true).into()],

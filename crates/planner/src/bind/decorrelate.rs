@@ -15,6 +15,7 @@ use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::plan::AggregateFunction;
 
 use super::Binder;
+use super::subquery::is_single_row;
 use super::window::{add_row_number, limit_groups};
 use crate::expression::{
     build_bigint, build_comparison, build_predicate, collect_columns, decode_identity, encode_identity,
@@ -76,7 +77,9 @@ impl Binder<'_> {
             let conditions = decorrelator.build_conditions(&columns);
             self.join_groups(outer, subquery, conditions);
         } else {
-            outer.add_join(JoinKind::Inner, subquery, vec![]);
+            // If no row reaches the subquery, its protection can remove its own row.
+            let kind = if is_single_row(&subquery) { JoinKind::Inner } else { JoinKind::Left };
+            outer.add_join(kind, subquery, vec![]);
         }
         Ok(())
     }

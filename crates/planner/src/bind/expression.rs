@@ -30,7 +30,8 @@ impl Scope {
 struct Leaf {
     expr: logical::Expr,
     data_type: DataType,
-    value: Option<Expr>,
+    /// Each with the guard that it was bound under.
+    values: Vec<(Vec<Expr>, Expr)>,
 }
 
 impl Binder<'_> {
@@ -77,7 +78,7 @@ impl Binder<'_> {
                 false => None,
             };
             fields.push(Arc::new(set_variable_scale(Field::new(&name, data_type.clone(), true), scale)));
-            leaves.push(Leaf { expr, data_type, value: None });
+            leaves.push(Leaf { expr, data_type, values: vec![] });
             Ok(Transformed::new(
                 logical::Expr::Column(Column::from_name(name)),
                 true,
@@ -91,10 +92,17 @@ impl Binder<'_> {
             (0..leaves.len()).filter(|&index| get_subquery(&leaves[index].expr).is_some()).collect();
         bind_selected(lowered, &mut |lowered| {
             let bound = self.bind_leaves(lowered, &subqueries, &mut |binder, index| {
-                // BETWEEN and NULLIF repeat an operand, whose first occurrence is evaluated whenever a later one is.
+                // BETWEEN and NULLIF repeat an operand. A subquery has a value only for the rows that passed its guard.
                 let leaf = &mut leaves[index];
-                let value = leaf.value.take().map_or_else(|| binder.bind_leaf(leaf, scope, inputs), Ok)?;
-                Ok(leaf.value.insert(value).clone())
+                if let Some((_, value)) =
+                    leaf.values.iter().find(|(guard, _)| binder.guard.starts_with(guard))
+                {
+                    return Ok(value.clone());
+                }
+                let value = binder.bind_leaf(leaf, scope, inputs)?;
+                let guard = if subqueries.contains(&index) { binder.guard.clone() } else { vec![] };
+                leaf.values.push((guard, value.clone()));
+                Ok(value)
             })?;
             Ok(simplify_expr(bound, &self.types))
         })
@@ -149,15 +157,17 @@ impl Binder<'_> {
         self.guard.push(simplify_expr(term, &self.types));
     }
 
+    pub(super) fn find_outer_column(&self, column: &Column) -> Option<ColumnId> {
+        self.outer_scopes.iter().rev().find_map(|scope| scope.find_column(column))
+    }
+
     fn bind_leaf(&mut self, leaf: &Leaf, scope: &Scope, inputs: &mut [&mut Relation]) -> Result<Expr> {
         plimsoll_budget::check_budget();
         let Leaf { expr, data_type, .. } = leaf;
         let target = get_engine_type(data_type)?;
         let column = match expr {
             logical::Expr::Column(name) => scope.find_column(name),
-            logical::Expr::OuterReferenceColumn(_, name) => {
-                self.outer_scopes.iter().rev().find_map(|scope| scope.find_column(name))
-            }
+            logical::Expr::OuterReferenceColumn(_, name) => self.find_outer_column(name),
             _ => {
                 let guard = self.guard.clone();
                 let value = self.bind_subquery_value(expr, scope, inputs)?;

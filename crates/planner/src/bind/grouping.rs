@@ -30,6 +30,7 @@ use crate::relation::{
 };
 use crate::scalar::{build_logical_call, get_engine_type};
 use crate::simplify::simplify_expr;
+use crate::sql::is_volatile;
 
 /// Primitive aggregates whose arguments are not computed yet, each with its output column.
 #[derive(Default)]
@@ -117,7 +118,7 @@ fn guard_ordered_call(call: &AggregateFunctionParams) -> AggregateFunctionParams
     for expr in guarded.args.iter_mut().chain(guarded.order_by.iter_mut().map(|key| &mut key.expr)) {
         if (expr.any_column_refs() || has_subquery(expr))
             && expr.try_as_col().is_none()
-            && !filter.is_volatile()
+            && !is_volatile(filter)
         {
             *expr =
                 build_logical_call("case", vec![(**filter).clone(), expr.clone(), lit(ScalarValue::Null)]);

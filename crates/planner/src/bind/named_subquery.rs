@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use datafusion::common::TableReference;
 use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{Column, DFSchemaRef, TableReference};
 use datafusion::logical_expr::{self as logical, LogicalPlan, Subquery, SubqueryAlias};
 use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::{Error, Result, error};
@@ -12,7 +12,7 @@ use super::window::{add_row_number, break_ties};
 use super::{Binder, Bound, Scope};
 use crate::convert_error;
 use crate::expression::{build_comparison, collect_columns};
-use crate::relation::{ColumnMap, ColumnSet, Expr, JoinKind, Relation, SortKey};
+use crate::relation::{ColumnId, ColumnMap, ColumnSet, Expr, JoinKind, Relation, SortKey};
 use crate::sql::{CTE_MARK, VIEW_MARK, is_volatile_plan};
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -20,6 +20,8 @@ pub(super) struct PlanIdentity {
     plan: Arc<LogicalPlan>,
     /// Equality of plans ignores their table sources.
     source_addresses: Vec<usize>,
+    /// Equal names can mean the columns of different enclosing queries.
+    outer_columns: Vec<Option<ColumnId>>,
     /// If the plan is volatile, the references to views that enclose it. Each has values of its own.
     view_marks: Vec<TableReference>,
 }
@@ -32,22 +34,46 @@ fn build_unshared_error() -> Error {
     )
 }
 
-/// Returns the marks in `plan` of correlated CTEs with several references, inner ones first.
-fn collect_repeated_marks(plan: &LogicalPlan) -> Result<Vec<SubqueryAlias>> {
-    let mut marks = Vec::new();
-    let visit = |node: &LogicalPlan| {
-        plimsoll_budget::check_budget();
-        if let LogicalPlan::SubqueryAlias(mark) = node
-            && mark.alias.schema() == Some(CTE_MARK)
-            && matches!(*mark.input, LogicalPlan::Subquery(_))
-        {
-            marks.push(mark.clone());
-        }
+/// Adds the marks in `plan` of correlated CTEs with several references, outer ones first, unless they read a relation
+/// inside `plan` or one of `inner_schemas`. Qualifiers cannot tell that: those in a view or CTE may equal its reader's.
+fn collect_repeated_marks(
+    plan: &LogicalPlan,
+    inner_schemas: &mut Vec<DFSchemaRef>,
+    marks: &mut Vec<SubqueryAlias>,
+) {
+    plimsoll_budget::check_budget();
+    if let LogicalPlan::SubqueryAlias(mark) = plan
+        && mark.alias.schema() == Some(CTE_MARK)
+        && matches!(*mark.input, LogicalPlan::Subquery(_))
+        && !list_outer_columns(mark)
+            .any(|column| inner_schemas.iter().any(|schema| schema.has_column(column)))
+    {
+        marks.push(mark.clone());
+    }
+    let schema_count = inner_schemas.len();
+    inner_schemas.extend(plan.inputs().iter().map(|input| input.schema().clone()));
+    _ = plan.apply_subqueries(|subquery| {
+        collect_repeated_marks(subquery, inner_schemas, marks);
         Ok(TreeNodeRecursion::Continue)
-    };
-    plan.apply_with_subqueries(visit).map_err(convert_error)?;
-    marks.reverse();
-    Ok(marks)
+    });
+    inner_schemas.truncate(schema_count);
+    for input in plan.inputs() {
+        collect_repeated_marks(input, inner_schemas, marks);
+        if let LogicalPlan::Join(_) = plan {
+            inner_schemas.push(input.schema().clone());
+        }
+    }
+    inner_schemas.truncate(schema_count);
+}
+
+/// Returns the columns of enclosing queries that `mark` reads, if it has several references.
+fn list_outer_columns(mark: &SubqueryAlias) -> impl Iterator<Item = &Column> {
+    let references =
+        if let LogicalPlan::Subquery(cte) = &*mark.input { &cte.outer_ref_columns[..] } else { &[] };
+    references.iter().filter_map(|reference| match reference {
+        logical::Expr::OuterReferenceColumn(_, column) => Some(column),
+        _ => None,
+    })
 }
 
 impl Binder<'_> {
@@ -65,6 +91,7 @@ impl Binder<'_> {
         Ok(PlanIdentity {
             plan: Arc::new(LogicalPlan::SubqueryAlias(mark.clone())),
             source_addresses,
+            outer_columns: list_outer_columns(mark).map(|column| self.find_outer_column(column)).collect(),
             view_marks,
         })
     }
@@ -106,12 +133,12 @@ impl Binder<'_> {
         outer: &mut Relation,
         guard: &[Expr],
     ) -> Result<Bound> {
-        let is_in_scope = |reference: &logical::Expr| matches!(reference, logical::Expr::OuterReferenceColumn(_, column) if scope.schema.has_column(column));
-        let mut identities = Vec::new();
-        for mark in collect_repeated_marks(plan)? {
+        let (mut identities, mut marks) = (Vec::new(), Vec::new());
+        collect_repeated_marks(plan, &mut Vec::new(), &mut marks);
+        for mark in marks.into_iter().rev() {
             let identity = self.identify_plan(&mark)?;
             if let LogicalPlan::Subquery(cte) = &*mark.input
-                && cte.outer_ref_columns.iter().all(is_in_scope)
+                && list_outer_columns(&mark).all(|column| scope.schema.has_column(column))
                 && !self.named_subqueries.contains_key(&identity)
             {
                 let mut bound = self.bind_plan(&cte.subquery)?;

@@ -42,8 +42,13 @@ impl Binder<'_> {
         scope: &Scope,
         input: &mut Relation,
     ) -> Result<(WindowFunction, Vec<SortKey>)> {
+        let filter = call
+            .filter
+            .as_deref()
+            .map(|filter| self.bind_aggregate_filter(filter, scope, input))
+            .transpose()?;
         let value = self
-            .bind_aggregate_arguments("array_agg", &call.args[..1], call.filter.as_deref(), scope, input)?
+            .bind_filtered_arguments("array_agg", &call.args[..1], filter.clone(), scope, input)?
             .remove(0);
         let (false, [Expr::Literal(Scalar::Integer(number @ 1..), DataType::Int32 | DataType::Int64)]) =
             (call.distinct, &self.bind_exprs(call.args.get(1), scope, input)?[..])
@@ -57,8 +62,7 @@ impl Binder<'_> {
         // Rows that FILTER rejects come last, and the value breaks ties.
         let mut order = [input_order, &self.bind_order(&call.order_by, scope, input)?].concat();
         order.push(SortKey { column, is_descending: false, nulls_first: false });
-        if let Some(filter) = &call.filter {
-            let filter = self.bind_predicate(filter, scope, &mut [input])?;
+        if let Some(filter) = filter {
             let is_accepted = build_conditional(filter, build_boolean(true), &self.types);
             let column = self.types.compute_column(input, is_accepted);
             order.insert(0, SortKey { column, is_descending: false, nulls_first: false });

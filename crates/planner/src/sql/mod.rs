@@ -31,7 +31,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use limits::{MAX_NESTING, MAX_SQL_BYTES, clone_unchecked_expr};
 use plimsoll_protocol::{Result, bail};
 pub use query::{CTE_MARK, VIEW_MARK};
-pub use scope::{get_subquery, is_volatile_plan};
+pub use scope::{get_subquery, is_volatile, is_volatile_plan};
 pub use syntax::{build_number, convert_to_flow, normalize_name};
 use tokio::runtime::Handle;
 
