@@ -129,6 +129,17 @@ def test_worker_with_stale_credentials_is_left_out(data, minio, tmp_path, locati
         check_fault_is_hidden(cluster, data, "403")
 
 
+def test_worker_without_credentials_is_left_out(data, minio, tmp_path):
+    config = ClusterConfig(data=minio.upload_directory(data, "data"), environment=minio.client_environment)
+    with Cluster(config, tmp_path) as cluster:
+        worker = cluster.workers[0]
+        worker.kill()
+        worker.command[:0] = ["env", "--unset=AWS_ACCESS_KEY_ID", "--unset=AWS_SECRET_ACCESS_KEY"]
+        worker.start()
+        cluster.wait_for_workers([worker])
+        check_fault_is_hidden(cluster, data, "no S3 credentials")
+
+
 @pytest.mark.parametrize(("location", "reason"), [("data", "was removed"), ("store", "is it mounted")])
 def test_worker_without_a_mount_is_left_out(data, tmp_path, location, reason):
     require_mount_namespace()

@@ -8,6 +8,8 @@ import pytest
     "sql",
     [
         "SELECT INTERVAL '1' WEEK",
+        """SELECT position('b' IN s) FROM (VALUES ('ab')) AS v (s)
+            GROUP BY GROUPING SETS ((s), (strpos(s, 'b'))) HAVING grouping(s) = 0""",
         "SELECT sum(x)::text FROM (VALUES (0.1::real), (0.2::real)) AS v (x)",
         "SELECT var_samp(x)::text FROM (VALUES (1), (2), (4)) AS v (x)",
         """SELECT (DATE '2021-02-01' + percentile_cont(0.5) WITHIN GROUP (ORDER BY x))::text

@@ -57,6 +57,9 @@ impl Binder<'_> {
         if let Some(function) = find_function(COMPARISONS, name)
             && (arguments.len() == 2 || function == Function::In && arguments.len() > 2)
         {
+            if name == "in" {
+                arguments = self.type_listed_times(arguments)?;
+            }
             if function == Function::In {
                 arguments = self.round_list_to_real(arguments, name == "in")?;
             }
@@ -87,6 +90,10 @@ impl Binder<'_> {
                     vec![operand, Expr::Literal(Scalar::Boolean(name == "is true"), Boolean)],
                 ))
             }
+            ("is not true" | "is not false", [_]) => Ok(build_predicate(
+                Function::Not,
+                vec![self.bind_operator(&name.replace("not ", ""), arguments)?],
+            )),
             ("is not null", [_]) => {
                 Ok(build_predicate(Function::IsNotNull, self.resolve_literals(arguments)?))
             }

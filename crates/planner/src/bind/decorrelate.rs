@@ -338,9 +338,22 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
         Ok(columns)
     }
 
+    /// The volatile outputs of an `input` have a value for each outer row, even if only other inputs are correlated.
+    fn add_to_union_input(&mut self, input: &mut Relation) -> Result<Vec<ColumnId>> {
+        let is_volatile_map =
+            matches!(input.operator, Operator::Map(_)) && !input.has_only(&Operator::has_deterministic_exprs);
+        match is_volatile_map && !self.is_correlated(input) {
+            true => self.add_to_union_input(&mut input.inputs[0]),
+            false => self.add_parameters(input),
+        }
+    }
+
     fn add_to_union(&mut self, union: &mut Relation) -> Result<Vec<ColumnId>> {
-        let sources =
-            union.inputs.iter_mut().map(|input| self.add_parameters(input)).collect::<Result<Vec<_>>>()?;
+        let sources = union
+            .inputs
+            .iter_mut()
+            .map(|input| self.add_to_union_input(input))
+            .collect::<Result<Vec<_>>>()?;
         let columns: Vec<_> =
             self.parameters.iter().map(|&parameter| self.binder.types.copy_column(parameter)).collect();
         if let Operator::Union(definitions) = &mut union.operator {

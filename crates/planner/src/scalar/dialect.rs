@@ -15,7 +15,7 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use super::syntax::{build_call, negate_if};
 use crate::sql::{MAX_NESTING, clone_unchecked_expr};
 
-/// The operator between a pattern and its escape character, if that is a parameter.
+/// The operator between a pattern and its escape character, if that is not a literal.
 pub(super) const ESCAPE_OPERATOR: &str = "ESCAPE";
 
 /// The parser backtracks, which takes exponential time on some nested input. The dialect therefore limits
@@ -122,7 +122,7 @@ impl SqlDialect {
             } else if is_next_isnull(parser) {
                 parser.advance_token();
                 Expr::IsNull(clone_left()?)
-            } else if is_next_escape_parameter(parser) {
+            } else if is_next_escape_expression(parser) {
                 parser.advance_token();
                 let op = BinaryOperator::Custom(ESCAPE_OPERATOR.into());
                 Expr::BinaryOp { left: clone_left()?, op, right: parse_right(parser)? }
@@ -196,7 +196,7 @@ impl Dialect for SqlDialect {
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
         match parser.peek_token_ref().token {
             _ if is_next_isnull(parser) => Some(Ok(self.prec_value(Precedence::Is))),
-            _ if is_next_escape_parameter(parser) => Some(Ok(self.prec_value(Precedence::Like) + 1)),
+            _ if is_next_escape_expression(parser) => Some(Ok(self.prec_value(Precedence::Like) + 1)),
             Token::Tilde
             | Token::TildeAsterisk
             | Token::ExclamationMarkTilde
@@ -262,9 +262,13 @@ fn peek_keyword(parser: &Parser, index: usize) -> Keyword {
     }
 }
 
-/// sqlparser's own ESCAPE has no expression, so no parameter in it would be bound.
-fn is_next_escape_parameter(parser: &Parser) -> bool {
-    peek_keyword(parser, 0) == ESCAPE && matches!(parser.peek_nth_token_ref(1).token, Token::Placeholder(_))
+/// sqlparser's own ESCAPE has no expression. It would bind no parameter, and apply a cast to the whole predicate.
+fn is_next_escape_expression(parser: &Parser) -> bool {
+    peek_keyword(parser, 0) == ESCAPE
+        && matches!(
+            [1, 2].map(|index| &parser.peek_nth_token_ref(index).token),
+            [Token::Placeholder(_), _] | [_, Token::DoubleColon | Token::StringConcat]
+        )
 }
 
 fn is_next_isnull(parser: &Parser) -> bool {

@@ -45,6 +45,13 @@ pub(super) fn rewrite_comparison(expr: Expr, repeated_bytes: &mut usize) -> Resu
                         [test_fields("is null", (**left).clone()), Expr::value(Value::Boolean(!is_any))];
                     return Ok(connect_all(&mut terms, if is_any { &And } else { &Or }));
                 }
+                // PostgreSQL compares such rows as records, in which NULL is a value.
+                _ if matches!(**left, Expr::Tuple(_)) => {
+                    bail!(
+                        Unsupported,
+                        "comparing a row with the elements of an array is not supported: use IN"
+                    )
+                }
                 (Eq, true) | (NotEq, false) => {
                     return Ok(build_in(left, &array_elements, compare_op == &NotEq));
                 }

@@ -161,8 +161,8 @@ fn rewrite_expr(expr: Expr) -> Result<Expr> {
         Expr::IsTrue(operand) => build_call("is true", [*operand]),
         Expr::IsFalse(operand) => build_call("is false", [*operand]),
         Expr::IsUnknown(operand) => build_call("is null", [*operand]),
-        Expr::IsNotTrue(operand) => negate_if(true, build_call("is true", [*operand])),
-        Expr::IsNotFalse(operand) => negate_if(true, build_call("is false", [*operand])),
+        Expr::IsNotTrue(operand) => build_call("is not true", [*operand]),
+        Expr::IsNotFalse(operand) => build_call("is not false", [*operand]),
         Expr::IsNotUnknown(operand) => build_call("is not null", [*operand]),
         Expr::IsDistinctFrom(left, right) => test_distinctness(true, *left, *right)?,
         Expr::IsNotDistinctFrom(left, right) => test_distinctness(false, *left, *right)?,
@@ -222,7 +222,9 @@ fn rewrite_string_syntax(expr: Expr) -> Expr {
         Expr::SimilarTo { negated, expr, pattern, escape_char } => {
             let (pattern, escape) = split_escape(*pattern, escape_char);
             let regex = build_call("similar_to_escape", [pattern].into_iter().chain(escape));
-            negate_if(negated, build_call("~", [*expr, regex]))
+            let operator =
+                if negated { BinaryOperator::PGRegexNotMatch } else { BinaryOperator::PGRegexMatch };
+            build_operation(*expr, operator, regex)
         }
         Expr::Position { expr, r#in: text } => build_call("strpos", [*text, *expr]),
         Expr::Substring { expr, substring_from, substring_for, shorthand, .. } => {
@@ -254,7 +256,7 @@ fn rewrite_string_syntax(expr: Expr) -> Expr {
     }
 }
 
-/// Returns a pattern and its escape character, which is either `escape` or a parameter in `pattern`.
+/// Returns a pattern and its escape character, which is either `escape` or an operand in `pattern`.
 fn split_escape(pattern: Expr, escape: Option<ValueWithSpan>) -> (Expr, Option<Expr>) {
     match (pattern, escape) {
         (Expr::BinaryOp { left, op: BinaryOperator::Custom(name), right }, None)

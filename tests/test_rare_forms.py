@@ -1,0 +1,31 @@
+"""Rare forms of expressions, each compared with PostgreSQL."""
+
+import pytest
+
+from harness.session import raises_sqlstate
+
+TIMES = "(VALUES (date '2024-03-01', timestamp '2020-01-01', timestamptz '2020-01-01')) t (day, at, instant)"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT 'a%' LIKE 'a#%' ESCAPE '#'::text, 'ab' NOT ILIKE 'A#%' ESCAPE '' || '#' AND true",
+        "SELECT 'a%' SIMILAR TO 'a#%' ESCAPE '#'::text, 'ab' NOT SIMILAR TO 'a_', NULL NOT SIMILAR TO 'a'",
+        f"SELECT day IN ('2024-03-01 10:00', at) FROM {TIMES}",
+        f"SELECT day NOT IN ('2024-03-01 10:00', '2024-03-02', at) FROM {TIMES}",
+        f"SELECT day IN ('2024-03-01 10:00', timestamp '2021-01-01', at) FROM {TIMES}",
+        f"SELECT at IN ('2020-01-01 00:00+05', instant + interval '9 days') FROM {TIMES}",
+        """SELECT p IS NOT TRUE, p IS NOT FALSE, count(*) FROM (VALUES (true), (false), (false), (NULL)) t (p)
+            GROUP BY ROLLUP (p IS TRUE, p IS FALSE, p) ORDER BY 1, 2, 3""",
+        "SELECT count(DISTINCT x) FROM generate_series(1, 100) id, unnest(ARRAY[random(), id * 0]) x",
+        "SELECT count(DISTINCT x) FROM generate_series(1, 9) id, LATERAL (VALUES (random()), (id)) v (x)",
+    ],
+)
+def test_result_equals_postgres(empty_cluster, postgres, sql):
+    assert empty_cluster.fetch_rows(sql) == postgres.execute(sql).fetchall()
+
+
+def test_row_is_not_compared_with_an_array_of_rows(empty_cluster):
+    with raises_sqlstate("0A000"):
+        empty_cluster.execute("SELECT (a, b) = ALL (ARRAY[(a, b)]) FROM (VALUES (1, NULL::int)) t (a, b)")
