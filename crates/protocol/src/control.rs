@@ -107,6 +107,7 @@ pub struct WorkerStatus {
     pub peak_rss_bytes: u64,
     pub reserved_bytes: u64,
     pub spill_bytes: u64,
+    pub query_spill_quota_bytes: u64,
     /// The worker exits when its executions have ended.
     pub is_draining: bool,
     pub is_storage_stalled: bool,

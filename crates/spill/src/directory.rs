@@ -146,7 +146,7 @@ impl SpillDirectory {
     }
 
     /// Returns the limits on one query and on the worker.
-    fn get_quotas(&self) -> (u64, u64) {
+    pub fn get_quotas(&self) -> (u64, u64) {
         let SpillConfig { query_quota_bytes, worker_quota_bytes, .. } = self.config;
         self.disk_share.as_ref().map_or((query_quota_bytes, worker_quota_bytes), |share| {
             (

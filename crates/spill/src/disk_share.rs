@@ -7,8 +7,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// One query may spill this fraction of the worker's quota.
 pub const QUERY_QUOTA_DIVISOR: u64 = 4;
-/// A disk is full while less than this fraction of it is available for spilling.
-const FULL_DISK_DIVISOR: u64 = 10;
 
 /// Limits a worker to 90% of the most space that has been available to it, so that a disk which was full at
 /// start-up limits nothing once it is freed.
@@ -18,25 +16,17 @@ pub struct DiskShare {
     /// Whether it also limits each query.
     limits_queries: bool,
     available_bytes: AtomicU64,
-    disk_bytes: AtomicU64,
 }
 
 impl DiskShare {
     pub fn new(excluded_bytes: u64, limits_queries: bool) -> Self {
-        Self {
-            excluded_bytes,
-            limits_queries,
-            available_bytes: AtomicU64::new(0),
-            disk_bytes: AtomicU64::new(0),
-        }
+        Self { excluded_bytes, limits_queries, available_bytes: AtomicU64::new(0) }
     }
 
     /// `spilled_bytes` are the worker's own, which count as available.
     pub(crate) fn measure_disk(&self, path: &Path, spilled_bytes: u64) -> io::Result<()> {
         let statistics = rustix::fs::statvfs(path)?;
         self.available_bytes.fetch_max(statistics.f_bavail * statistics.f_frsize + spilled_bytes, Relaxed);
-        let usable_block_count = statistics.f_blocks.saturating_sub(statistics.f_bfree) + statistics.f_bavail;
-        self.disk_bytes.store(usable_block_count * statistics.f_frsize, Relaxed);
         Ok(())
     }
 
@@ -44,13 +34,7 @@ impl DiskShare {
         self.available_bytes.load(Relaxed).saturating_sub(self.excluded_bytes) / 10 * 9
     }
 
-    /// On a full disk, what a query exceeds is the worker's quota, so that it is retried on other workers.
     pub(crate) fn get_query_quota_bytes(&self) -> u64 {
-        let is_full = self.available_bytes.load(Relaxed) < self.disk_bytes.load(Relaxed) / FULL_DISK_DIVISOR;
-        if self.limits_queries && !is_full {
-            self.get_worker_quota_bytes() / QUERY_QUOTA_DIVISOR
-        } else {
-            u64::MAX
-        }
+        if self.limits_queries { self.get_worker_quota_bytes() / QUERY_QUOTA_DIVISOR } else { u64::MAX }
     }
 }

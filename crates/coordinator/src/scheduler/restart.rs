@@ -198,6 +198,10 @@ impl Scheduler {
         {
             return;
         }
+        // A default quota follows the worker's free space, and the query may fit on the other workers.
+        let is_disk_short =
+            error.kind == ErrorKind::QuotaExceeded && self.membership.has_small_spill_quota(reporter);
+        let error = if is_disk_short { Error::new(ErrorKind::DiskFull, error.message) } else { error };
         if matches!(error.kind, ErrorKind::SpillFailure | ErrorKind::DiskFull) {
             self.membership.record_fault(reporter, reporter, now);
         } else if is_storage_error(&error) {

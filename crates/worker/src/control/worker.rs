@@ -176,6 +176,7 @@ impl Worker {
             peak_rss_bytes: parse_bytes("VmHWM:").unwrap_or(0),
             reserved_bytes: self.pool.get_reserved_bytes() as u64,
             spill_bytes: self.spill_directory.get_used_bytes(),
+            query_spill_quota_bytes: self.spill_directory.get_quotas().0,
             is_draining: self.draining.is_cancelled(),
             is_storage_stalled: self.spill_directory.get_stall_duration() > DISK_STALL_TIMEOUT
                 || self.cache_directory.get_stall_duration() > DISK_STALL_TIMEOUT
