@@ -18,7 +18,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - 4,096 different hung paths exhaust the threads that plan tables in directories.
 - The parts that a worker stages for S3 are outside `--spill-quota`. Charging them would fail results under a small quota; a full disk restarts the query.
 - asyncpg's array parameters fail, because its catalog query needs `WITH RECURSIVE`. Seen once.
-- Two workers with the same bad credentials look like a fault of the storage, so neither stays excluded. With one, a replaced file often gives 42501 instead of 40001.
+- With one worker that has bad credentials, a replaced file often gives 42501 instead of 40001.
 
 ## Checks
 

@@ -31,7 +31,7 @@ def list_excluded_hosts(cluster: Cluster) -> list[str]:
 
 
 def run_case(directory: Path, namespace_pid: int, direction: str) -> None:
-    """Limit the `direction`, outgoing or incoming, of the link to the network namespace of `namespace_pid`."""
+    """Limit the `direction`, outgoing or incoming, of the link to the namespace of `namespace_pid`."""
     healthy_count, slow_count = (10, 2) if direction == "outgoing" else (5, 1)
     wait_until(
         lambda: os.readlink(f"/proc/{namespace_pid}/ns/net") != os.readlink("/proc/self/ns/net"),
@@ -87,9 +87,7 @@ def run_case(directory: Path, namespace_pid: int, direction: str) -> None:
             else:
                 run_command("tc", "qdisc", "add", "dev", "host0", *rate_limit)
                 with run_in_background(connection, JOIN_SQL):
-                    wait_until(
-                        lambda: SLOW_ADDRESS in list_excluded_hosts(cluster), "the receiver is excluded"
-                    )
+                    wait_until(lambda: SLOW_ADDRESS in list_excluded_hosts(cluster), "an exclusion")
 
 
 @pytest.mark.parametrize("direction", ["outgoing", "incoming"])

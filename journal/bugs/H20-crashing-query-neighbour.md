@@ -11,9 +11,11 @@ That left the second of two long neighbours, which started together with the cra
 **Second fix.** `scheduler/crashes.rs`. A worker lets one suspect compute at a time, with the earliest deadline, until it is cleared. A crash fails a suspect
 only if no other was active, and the failure refunds its crashes to the rest. Crashes and storage errors are counted separately.
 
-**Cost.** The query may crash more workers: up to 6 in the simulation, beside 12 long neighbours.
+A second crashing query with fewer than three crashes could still fail an innocent suspect. So beside queries that have never been suspects, a suspect
+fails only from its seventh crash, by which time those are suspects too.
 
-**Left.** The evidence is circumstantial. A suspect that has not been cleared still fails if a fourth crash has another cause, such as a second
-crashing query with fewer than three crashes. Excluding that would need each suspect to have its workers to itself.
+**Cost.** Under load the query crashes seven or more workers instead of four.
+
+**Left.** The evidence is circumstantial. Seven crashes with different causes fail a query that none of its attempts has outlived.
 
 **Tests.** `simulation/crashes.rs`, `a_long_query_outlives_a_query_that_kills_workers`, and `tests/test_restarts.py`.

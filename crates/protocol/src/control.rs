@@ -46,11 +46,20 @@ pub struct SlotRequest {
     pub scratch_bytes: u64,
     /// The peak memory if nothing spills.
     pub estimated_memory_bytes: u64,
-    /// Workers have repeatedly crashed under the query. A worker suspends all suspects but one.
-    pub is_suspect: bool,
+    pub suspicion: Suspicion,
     /// The request is granted only while no other suspect has a slot.
     pub is_isolated: bool,
     pub precedence: Precedence,
+}
+
+/// What is known of whether a query crashes workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Suspicion {
+    Unknown,
+    /// Workers have repeatedly crashed under the query. A worker suspends all suspects but one.
+    Suspect,
+    /// It was a suspect, and has computed past those crashes.
+    Cleared,
 }
 
 /// Orders requests before their deadlines do.
@@ -127,7 +136,7 @@ pub enum CoordinatorMessage {
     Command(ExecutionId, StageCommand),
     /// Whether the execution keeps this worker busy while it leaves most others idle.
     SetOccupying(ExecutionId, bool),
-    /// Ends [`SlotRequest::is_suspect`] for a running execution.
+    /// Makes a running suspect [`Suspicion::Cleared`].
     ClearSuspicion(ExecutionId),
     Release(ExecutionId),
 }
@@ -149,8 +158,8 @@ pub enum WorkerMessage {
     Recalled(ExecutionId),
     /// The running execution must be released.
     Preempted(ExecutionId),
-    /// Another suspect has just started or computed on the worker, so a crash now would not identify this one.
-    IsolationBroken(ExecutionId),
+    /// An execution with this suspicion has just been active beside the suspect, and could be the cause of a crash.
+    IsolationBroken(ExecutionId, Suspicion),
     Event(ExecutionId, StageEvent),
     Metrics(ExecutionId, ExecutionMetrics),
 }

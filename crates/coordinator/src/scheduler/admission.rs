@@ -250,7 +250,7 @@ impl Scheduler {
             minimum_bytes,
             scratch_bytes: query.restart.scratch.task_bytes,
             estimated_memory_bytes,
-            is_suspect,
+            suspicion: query.get_suspicion(),
             is_isolated,
             precedence,
         };

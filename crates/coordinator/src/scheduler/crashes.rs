@@ -6,11 +6,12 @@
 //!
 //! A query with [`SUSPECT_CRASH_COUNT`] charges is a *suspect*. Each worker lets one suspect compute at a time, with
 //! the earliest deadline, until refunds clear it. A suspect fails at a crash only if no other was active.
+//! If queries that have never been suspects were active, it first takes as many more crashes as make those suspects.
 
 use std::time::Duration;
 
 use plimsoll_protocol::Error;
-use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage};
+use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, Suspicion};
 use plimsoll_protocol::execution::{ExecutionId, WorkerId};
 
 use super::query::{Phase, Query};
@@ -33,8 +34,10 @@ pub(super) struct CrashRecord {
     pub unreachable: Option<(ConnectionId, Duration)>,
     /// Whether the workers treat the latest execution as a suspect.
     pub is_attempt_suspect: bool,
-    /// When another suspect was last active on one of the query's workers.
-    isolation_broken_at: Option<Duration>,
+    was_cleared: bool,
+    /// When another suspect, and a query of [`Suspicion::Unknown`], was last active on one of the query's workers.
+    suspect_active_at: Option<Duration>,
+    unknown_active_at: Option<Duration>,
 }
 
 struct Crash {
@@ -48,15 +51,23 @@ impl CrashRecord {
     }
 
     fn is_conclusive(&self, now: Duration) -> bool {
-        self.get_count() > SUSPECT_CRASH_COUNT
-            && self.is_attempt_suspect
-            && self.isolation_broken_at.is_none_or(|time| now >= time + CRASH_WINDOW)
+        let is_recent = |time: Option<Duration>| time.is_some_and(|time| now < time + CRASH_WINDOW);
+        let max_count = SUSPECT_CRASH_COUNT * if is_recent(self.unknown_active_at) { 2 } else { 1 };
+        self.get_count() > max_count && self.is_attempt_suspect && !is_recent(self.suspect_active_at)
     }
 }
 
 impl Query {
     pub(super) fn is_suspect(&self) -> bool {
         self.restart.crashes.get_count() >= SUSPECT_CRASH_COUNT
+    }
+
+    pub(super) fn get_suspicion(&self) -> Suspicion {
+        match (self.is_suspect(), self.restart.crashes.was_cleared) {
+            (true, _) => Suspicion::Suspect,
+            (false, true) => Suspicion::Cleared,
+            (false, false) => Suspicion::Unknown,
+        }
     }
 
     pub(super) fn needs_isolation(&self, now: Duration) -> bool {
@@ -106,10 +117,20 @@ impl Scheduler {
         refunds.count() > 0
     }
 
-    pub(super) fn record_broken_isolation(&mut self, execution_id: ExecutionId, now: Duration) {
+    pub(super) fn record_broken_isolation(
+        &mut self,
+        execution_id: ExecutionId,
+        suspicion: Suspicion,
+        now: Duration,
+    ) {
         // A peer's report of the crash may already have ended the execution.
         let query = self.query_ids.get(&execution_id).and_then(|query_id| self.queries.get_mut(query_id));
-        query.into_iter().for_each(|query| query.restart.crashes.isolation_broken_at = Some(now));
+        let Some(record) = query.map(|query| &mut query.restart.crashes) else { return };
+        match suspicion {
+            Suspicion::Suspect => record.suspect_active_at = Some(now),
+            Suspicion::Unknown => record.unknown_active_at = Some(now),
+            Suspicion::Cleared => {}
+        }
     }
 
     /// Records how far each running query has got, refunds the crashes that it is well past, and clears suspects.
@@ -130,6 +151,7 @@ impl Scheduler {
                 && let Some(placement) = query.placement.as_mut().filter(|placement| placement.is_suspect)
             {
                 (placement.is_suspect, query.restart.crashes.is_attempt_suspect) = (false, false);
+                query.restart.crashes.was_cleared = true;
                 let message = CoordinatorMessage::ClearSuspicion(placement.execution_id);
                 self.effects.push(Effect::Send(placement.connections.clone(), message));
                 self.effects.extend(query.build_priority_update());

@@ -20,7 +20,7 @@ const MAX_EXCLUSION: Duration = Duration::from_secs(960);
 /// A reporter, and the peer that it could not talk to. Any other fault pairs a worker with itself.
 type Pair = [WorkerId; 2];
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum FaultKind {
     /// Queries can still finish on the worker.
     Slowness,
@@ -101,7 +101,7 @@ impl FaultLog {
         is_healthy: impl Fn(WorkerId) -> bool,
     ) -> BTreeSet<WorkerId> {
         let mut active = Vec::from_iter(self.faults.iter().filter(|(_, fault)| fault.is_active));
-        active.sort_by_key(|(_, fault)| (fault.kind, fault.reported_at));
+        active.sort_by_key(|(_, fault)| (fault.kind != FaultKind::Slowness, fault.reported_at));
         let mut excluded = BTreeSet::new();
         for (&pair, _) in active.into_iter().rev() {
             let is_usable = |worker_id| is_healthy(worker_id) && !excluded.contains(&worker_id);

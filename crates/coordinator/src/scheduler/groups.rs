@@ -18,6 +18,9 @@ use super::merging::MergeRequest;
 use super::priority::PriorityState;
 use super::query::{Phase, Plan, Query};
 
+/// It replaces the text of a shared pass's error, which could describe another user's query.
+pub(super) const SEPARATION_REASON: &str = "the query could not finish in a shared pass";
+
 impl Query {
     /// Adds to a member's `statistics` an equal share of this group's.
     pub(super) fn add_share(&self, statistics: &mut QueryStatistics) {
@@ -166,8 +169,7 @@ impl Scheduler {
     /// rank like new queries, and so behind the rest of the group.
     pub(super) fn separate_members(&mut self, members: Vec<QueryId>, now: Duration) {
         for query_id in members {
-            // The error's own text could describe another user's query.
-            self.requeue_alone(query_id, "the query could not finish in a shared pass".into(), now);
+            self.requeue_alone(query_id, SEPARATION_REASON.into(), now);
         }
     }
 

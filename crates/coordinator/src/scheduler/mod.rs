@@ -240,7 +240,7 @@ impl Scheduler {
             WorkerMessage::Granted(id) => self.set_granted(id, connection, true, now),
             WorkerMessage::Recalled(id) => self.set_granted(id, connection, false, now),
             WorkerMessage::Preempted(id) => self.handle_preemption(id, now),
-            WorkerMessage::IsolationBroken(id) => self.record_broken_isolation(id, now),
+            WorkerMessage::IsolationBroken(id, suspicion) => self.record_broken_isolation(id, suspicion, now),
             WorkerMessage::Event(id, event) => self.handle_event(id, connection, event, now),
             WorkerMessage::Metrics(id, metrics) => self.handle_metrics(id, connection, metrics, now),
         }

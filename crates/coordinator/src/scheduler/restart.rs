@@ -5,11 +5,12 @@
 //! preemption is never charged.
 //!
 //! A worker that reports a storage error is left out, since its mount, credentials or route may be the cause. If
-//! another worker fails in the same query, the storage is the cause, and both return when the query ends.
+//! another worker fails in the same query, the storage is the cause, and both return when the query ends. Credentials
+//! are each worker's own, so a denial shows a fault of the storage only if the query fails with one.
 //!
 //! After any of these functions, the caller calls [`Scheduler::revisit_waiting`].
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use plimsoll_protocol::control::{ConnectionId, Precedence, TICK_INTERVAL};
@@ -20,6 +21,7 @@ use plimsoll_protocol::{Error, ErrorKind};
 
 use super::Scheduler;
 use super::crashes::CrashRecord;
+use super::groups::SEPARATION_REASON;
 use super::priority::PriorityState;
 use super::query::{Phase, Query};
 
@@ -56,8 +58,8 @@ pub(super) struct RestartState {
     /// The storage and spill errors.
     charge_count: u32,
     pub crashes: CrashRecord,
-    /// The workers that have reported a storage error for the query.
-    storage_reporters: BTreeSet<WorkerId>,
+    /// The workers that have reported a storage error for the query, and the kind of each one's last.
+    storage_reporters: BTreeMap<WorkerId, ErrorKind>,
     /// What earlier attempts have lacked.
     pub scratch: ScratchDemand,
     scratch_retry_count: u32,
@@ -92,6 +94,17 @@ impl Restart {
 fn is_storage_error(error: &Error) -> bool {
     use ErrorKind::{DataCorrupted, InvalidAuthorization, Io, PermissionDenied, SourceChanged};
     matches!(error.kind, Io | InvalidAuthorization | PermissionDenied | SourceChanged | DataCorrupted)
+}
+
+fn is_denial(kind: ErrorKind) -> bool {
+    matches!(kind, ErrorKind::InvalidAuthorization | ErrorKind::PermissionDenied)
+}
+
+impl RestartState {
+    /// Whether several workers have reported errors that their credentials do not explain.
+    fn is_storage_suspected(&self) -> bool {
+        self.storage_reporters.values().filter(|kind| !is_denial(**kind)).count() > 1
+    }
 }
 
 impl Query {
@@ -205,7 +218,7 @@ impl Scheduler {
         if matches!(error.kind, ErrorKind::SpillFailure | ErrorKind::DiskFull) {
             self.membership.record_fault(reporter, reporter, now);
         } else if is_storage_error(&error) {
-            if self.record_storage_fault(query_id, reporter, now) {
+            if self.record_storage_fault(query_id, reporter, error.kind, now) {
                 self.charge_query(query_id, &error, now);
                 return self.restart_members(vec![query_id], RestartKind::Fault, &error, now);
             }
@@ -227,25 +240,42 @@ impl Scheduler {
 
     /// Leaves out a worker that has reported a storage error. Returns whether the query runs alone, and other workers
     /// have yet to show that they would fail too.
-    fn record_storage_fault(&mut self, query_id: QueryId, reporter: ConnectionId, now: Duration) -> bool {
+    fn record_storage_fault(
+        &mut self,
+        query_id: QueryId,
+        reporter: ConnectionId,
+        kind: ErrorKind,
+        now: Duration,
+    ) -> bool {
         let worker_id = self.membership.get_peer(reporter).worker_id;
         self.membership.record_storage_fault(worker_id, now);
         for member in self.list_members(query_id) {
             self.queries
                 .entry(member)
-                .and_modify(|member| _ = member.restart.storage_reporters.insert(worker_id));
+                .and_modify(|member| _ = member.restart.storage_reporters.insert(worker_id, kind));
         }
         let query = &self.queries[&query_id];
         !query.is_group()
-            && query.restart.storage_reporters.len() == 1
+            && !query.restart.is_storage_suspected()
             && !self.membership.list_usable().contains(&reporter)
     }
 
-    /// Lets the workers return that an ending query has left out for a fault of the storage itself.
+    /// Lets the workers return that an ending query has left out for a fault of the storage itself, unless another
+    /// query has evidence against the worker. If that is such a fault too, the worker returns when that query ends.
     pub(super) fn withdraw_storage_faults(&mut self, query_id: QueryId, error: Option<&Error>) {
-        let reporters = &self.queries[&query_id].restart.storage_reporters;
-        if reporters.len() > 1 || error.is_some_and(is_storage_error) {
-            reporters.iter().for_each(|&worker_id| self.membership.withdraw_storage_fault(worker_id));
+        let restart = &self.queries[&query_id].restart;
+        if !restart.is_storage_suspected() && !error.is_some_and(is_storage_error) {
+            return;
+        }
+        for &worker_id in restart.storage_reporters.keys() {
+            let is_blamed = self.queries.iter().any(|(other_id, Query { restart, .. })| {
+                *other_id != query_id
+                    && restart.storage_reporters.contains_key(&worker_id)
+                    && !restart.is_storage_suspected()
+            });
+            if !is_blamed {
+                self.membership.withdraw_storage_fault(worker_id);
+            }
         }
     }
 
@@ -281,7 +311,19 @@ impl Scheduler {
         } else if query.is_group() {
             // Even a member's own expression may have failed on a row that its scan would have pruned.
             tracing::warn!(member_count = members.len(), %error, "retrying the members of a shared pass alone");
-            self.separate_members(members, now);
+            if !is_storage_error(&error) {
+                return self.separate_members(members, now);
+            }
+            // One worker's mount or credentials may be the cause, so the retries have the bounds of a restart.
+            for member in members {
+                self.queries.entry(member).and_modify(|member| member.merging.max_member_count = 1);
+                self.restart_query(
+                    member,
+                    RestartKind::Fault,
+                    Error::new(error.kind, SEPARATION_REASON),
+                    now,
+                );
+            }
         } else if !self.retry_with_scratch(query_id, &error, now) {
             self.end_query(query_id, Err(error), now);
         }

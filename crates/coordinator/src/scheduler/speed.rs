@@ -16,6 +16,9 @@ const SLOW_SAMPLE_COUNT: usize = 3;
 const SAMPLE_COUNT: usize = 5;
 /// How long a worker's last rate counts for the median.
 const RATE_RETENTION: Duration = Duration::from_secs(60);
+/// The least median of a resource that only one of several workers has used. Beside it, a spill disk is an outlier if
+/// an access of 256 KiB takes over 0.1 s.
+const NOMINAL_RATES: Rates = [0.0, (16 << 20) as f64, 0.0];
 
 /// By resource. 0 stands for an unknown rate.
 pub type Rates = [f64; RESOURCE_NAMES.len()];
@@ -77,7 +80,9 @@ pub fn compute_median_rates<'a>(
         let mut rates =
             Vec::from_iter(samples.filter(|(_, time)| now < *time + RATE_RETENTION).map(|(rate, _)| rate));
         rates.sort_unstable_by(f64::total_cmp);
-        rates.get(rates.len() / 2).copied().unwrap_or(0.0)
+        let is_incomparable = rates.len() == 1 && monitors.clone().nth(1).is_some();
+        let min_median = if is_incomparable { NOMINAL_RATES[index] } else { 0.0 };
+        rates.get(rates.len() / 2).map_or(0.0, |median| median.max(min_median))
     })
 }
 
@@ -101,6 +106,29 @@ mod tests {
     fn a_weight_follows_a_lasting_change() {
         assert_eq!(list_weights(&[0.5, 0.5, 0.5, 1.0, 1.0, 1.0], true), [16, 16, 8, 8, 8, 16]);
         assert_eq!(list_weights(&[0.1, 1.0, 0.1, 0.1, 1.0, 1.0], true), [16, 16, 16, 0, 2, 4]);
+    }
+
+    #[test]
+    fn a_slow_disk_is_an_outlier_although_no_other_worker_spills() {
+        for (worker_count, spilling_count, rate, is_expected) in
+            [(3, 1, 1e6, true), (3, 1, 50e6, false), (3, 2, 1e6, false), (1, 1, 1e6, false)]
+        {
+            let mut monitors = Vec::from_iter((0..worker_count).map(|_| SpeedMonitor::default()));
+            let speeds = [None, Some(Speed { rate, is_saturated: true }), None];
+            let mut outlier_count = 0;
+            for _ in 0..SAMPLE_COUNT {
+                let medians = compute_median_rates(monitors.iter(), Duration::ZERO);
+                for monitor in &mut monitors[..spilling_count] {
+                    outlier_count +=
+                        usize::from(monitor.record_speeds(speeds, medians, Duration::ZERO).is_some());
+                }
+            }
+            assert_eq!(
+                outlier_count > 0,
+                is_expected,
+                "{spilling_count} of {worker_count} workers at {rate}"
+            );
+        }
     }
 
     #[test]

@@ -117,3 +117,21 @@ fn a_minute_of_pauses_fails_neither_running_nor_queued_queries() {
     world.check_final_state();
     check_all_succeeded(&world);
 }
+
+#[test]
+fn a_second_query_that_crashes_workers_fails_no_suspect() {
+    for coordinator_count in 1..=3 {
+        let mut world = start_world(coordinator_count, 8);
+        submit_queries(&mut world, 3, "bob", build_long_statement(200));
+        world.run_for(Duration::from_secs(1));
+        // These crashes stand for those of a first query that is then cancelled.
+        for worker in 0..3 {
+            world.inject_fault(Fault::CrashWorker(worker), Duration::from_secs(1));
+            world.run_for(Duration::from_secs(1));
+        }
+        let query_id = submit_queries(&mut world, 1, "ann", build_long_statement(200))[0];
+        crash_until_failed(&mut world, query_id, |_, cpu_time| cpu_time >= Duration::from_millis(300));
+        world.check_final_state();
+        check_all_succeeded(&world);
+    }
+}

@@ -42,6 +42,11 @@ pub enum Fault {
         coordinator: usize,
     },
     StoreOutage,
+    /// One worker's requests to the storage fail, or are denied.
+    FailStorage {
+        worker: usize,
+        is_denied: bool,
+    },
     /// Closes the control connections of a worker, which keeps running.
     ResetConnections(usize),
 }
@@ -55,6 +60,7 @@ impl Fault {
             | Self::PauseWorker(worker)
             | Self::StallDisk(worker)
             | Self::FillDisk(worker)
+            | Self::FailStorage { worker, .. }
             | Self::CutPeers(worker, _)
             | Self::CutSender(worker)
             | Self::CutUpstream { worker, .. }

@@ -269,3 +269,70 @@ fn one_fault_fails_no_query_if_the_remaining_workers_cannot_hold_all() {
         check_all_succeeded(&world);
     }
 }
+
+fn count_excluded(world: &World) -> usize {
+    let workers = world.coordinators[0].as_ref().unwrap().scheduler.list_workers();
+    workers.iter().filter(|worker| worker.weight == 0.0).count()
+}
+
+#[test]
+fn workers_with_bad_credentials_are_excluded_unless_all_are_denied() {
+    for (denied_count, expected_error, excluded_count) in
+        [(2, None, 2), (8, Some(ErrorKind::PermissionDenied), 0)]
+    {
+        let mut world = start_world(1, 8);
+        (0..denied_count)
+            .for_each(|worker| world.inject_fault(Fault::FailStorage { worker, is_denied: true }, HOUR));
+        let query_id = submit_queries(&mut world, 1, "ann", WIDE)[0];
+        world.run_until_answered();
+        let error_kind = world.records[&query_id].response.clone().unwrap().err().map(|error| error.kind);
+        assert_eq!((error_kind, count_excluded(&world)), (expected_error, excluded_count));
+    }
+}
+
+#[test]
+fn a_query_from_an_earlier_outage_does_not_withdraw_a_workers_storage_fault() {
+    let mut world = start_world(1, 4);
+    let earlier_id = submit_queries(&mut world, 1, "ann", build_long_statement(20))[0];
+    for worker in [1, 2] {
+        let (fault, start_count) =
+            (Fault::FailStorage { worker, is_denied: false }, world.records[&earlier_id].starts.len().max(1));
+        world.inject_fault(fault, HOUR);
+        while world.records[&earlier_id].starts.len() <= start_count {
+            world.step();
+        }
+        world.environment.faults.remove(&fault);
+    }
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(count_excluded(&world), 0);
+    world.inject_fault(Fault::FailStorage { worker: 1, is_denied: false }, HOUR);
+    submit_queries(&mut world, 1, "bob", WIDE);
+    world.run_for(Duration::from_millis(500));
+    let (coordinator, now) = (world.coordinators[0].as_mut().unwrap(), world.environment.now);
+    coordinator.abandon_query(earlier_id, now, &mut world.records);
+    assert_eq!(count_excluded(&world), 1);
+}
+
+#[test]
+fn an_earlier_exclusion_does_not_keep_a_worker_with_a_storage_fault_in_use() {
+    let mut world = start_world(1, 3);
+    for fault in [Fault::FillDisk(0), Fault::FailStorage { worker: 1, is_denied: true }] {
+        world.inject_fault(fault, Duration::from_secs(3));
+        submit_queries(&mut world, 1, "ann", WIDE);
+        world.run_for(Duration::from_secs(3));
+    }
+    world.check_final_state();
+    check_all_succeeded(&world);
+}
+
+#[test]
+fn members_that_one_worker_denies_access_restart_before_queued_queries() {
+    let mut world = start_world(1, 4);
+    let shared = Statement { minimum_bytes: 20 << 20, table: Some(0), ..build_long_statement(10) };
+    let members = submit_queries(&mut world, 2, "ann", shared);
+    world.run_for(Duration::from_secs(3));
+    submit_queries(&mut world, 2, "high", build_exclusive_statement(100));
+    world.inject_fault(Fault::FailStorage { worker: 1, is_denied: true }, HOUR);
+    world.run_for(Duration::from_secs(60));
+    assert!(members.iter().all(|query_id| world.records[query_id].response == Some(Ok(()))));
+}

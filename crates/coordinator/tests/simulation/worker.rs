@@ -19,6 +19,8 @@ pub const MAX_PEER_COUNT: u64 = 1000;
 /// How long the transport and the stall detector take to notice a fault.
 const CUT_DETECTION_DURATION: Duration = Duration::from_millis(2700);
 const STALL_DETECTION_DURATION: Duration = Duration::from_secs(10);
+/// For a disk or a link, in bytes per second.
+const FULL_RATE: f64 = 1e9;
 const SLOWDOWN_FACTOR: u32 = 200;
 
 pub struct Worker {
@@ -171,8 +173,8 @@ impl Worker {
         });
         if environment.now >= self.next_sample_time {
             self.next_sample_time = environment.now + Duration::from_secs(1);
-            let speeds =
-                slowdowns.map(|slowdown| Some(Speed { rate: 1.0 / f64::from(slowdown), is_saturated: true }));
+            let speeds = slowdowns
+                .map(|slowdown| Some(Speed { rate: FULL_RATE / f64::from(slowdown), is_saturated: true }));
             self.connections
                 .iter()
                 .flatten()
@@ -231,6 +233,18 @@ impl Worker {
             } else if environment.has_fault(Fault::FillDisk(self.index)) {
                 vec![StageEvent::Failed {
                     error: error!(DiskFull, "the disk is full"),
+                    stage: None,
+                    peer: None,
+                }]
+            } else if environment.has_fault(Fault::FailStorage { worker: self.index, is_denied: true }) {
+                vec![StageEvent::Failed {
+                    error: error!(PermissionDenied, "access is denied"),
+                    stage: None,
+                    peer: None,
+                }]
+            } else if environment.has_fault(Fault::FailStorage { worker: self.index, is_denied: false }) {
+                vec![StageEvent::Failed {
+                    error: error!(Io, "the request timed out"),
                     stage: None,
                     peer: None,
                 }]

@@ -25,7 +25,7 @@ use std::collections::BTreeMap;
 
 use plimsoll_memory::compute_scratch_capacity;
 use plimsoll_protocol::control::{
-    ConnectionId, Precedence, SlotRequest, WorkerMessage, compute_admission_bytes,
+    ConnectionId, Precedence, SlotRequest, Suspicion, WorkerMessage, compute_admission_bytes,
 };
 use plimsoll_protocol::execution::{ExecutionId, ExecutionMetrics, Priority, QueryClass, StageCommand};
 
@@ -69,7 +69,7 @@ impl Slot {
     }
 
     pub fn is_running_suspect(&self) -> bool {
-        self.request.is_suspect && self.is_running()
+        self.request.suspicion == Suspicion::Suspect && self.is_running()
     }
 
     pub fn get_precedence(&self) -> Precedence {
@@ -216,7 +216,7 @@ impl Slots {
                 planned.try_take(&slot.request);
             }
         }
-        let suspects = self.slots.values().filter(|slot| slot.request.is_suspect);
+        let suspects = self.slots.values().filter(|slot| slot.request.suspicion == Suspicion::Suspect);
         let mut is_isolation_granted = suspects.clone().any(|slot| slot.state != GrantState::Waiting);
         let active_suspect_id = (suspects.filter(|slot| slot.is_running()).map(|slot| slot.request))
             .min_by_key(|request| (!request.is_isolated, request.priority.deadline, request.execution_id))

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use plimsoll_protocol::clock::ClusterClock;
 use plimsoll_protocol::control::{
-    ConnectionId, CoordinatorMessage, ExecutionStart, LEASE_TICK_COUNT, WorkerMessage, WorkerStatus,
+    ConnectionId, CoordinatorMessage, ExecutionStart, LEASE_TICK_COUNT, Suspicion, WorkerMessage,
+    WorkerStatus,
 };
 use plimsoll_protocol::error;
 use plimsoll_protocol::execution::{ExecutionId, ExecutionMetrics, StageCommand, StageEvent};
@@ -114,19 +115,16 @@ impl ControlState {
                 self.slots.update_slot(id, |slot| slot.is_occupying = value)
             }
             CoordinatorMessage::ClearSuspicion(id) => self.slots.update_slot(id, |slot| {
-                (slot.request.is_suspect, slot.request.is_isolated) = (false, false);
+                (slot.request.suspicion, slot.request.is_isolated) = (Suspicion::Cleared, false);
             }),
             CoordinatorMessage::Request(request) => self.slots.add_request(connection, request),
             CoordinatorMessage::Yield(id) => self.slots.yield_grant(id),
             CoordinatorMessage::Release(id) => self.drop_execution(id),
             CoordinatorMessage::Start(start) => match self.slots.start_execution(start.execution_id) {
                 Some(minimum_bytes) => {
-                    if self.report_broken_isolation(start.execution_id) {
-                        self.effects.push(Effect::Send(
-                            connection,
-                            WorkerMessage::IsolationBroken(start.execution_id),
-                        ));
-                    }
+                    self.report_broken_isolation(|suspect_id, other_id| {
+                        [suspect_id, other_id].contains(&start.execution_id)
+                    });
                     self.effects.push(Effect::Start { connection, start, minimum_bytes });
                 }
                 None => self.remove_connection(connection),
@@ -135,18 +133,23 @@ impl ControlState {
         self.update_slots();
     }
 
-    /// If `active_id` is a suspect, tells the coordinators of the other running suspects. Returns whether there are any.
-    fn report_broken_isolation(&mut self, active_id: ExecutionId) -> bool {
-        let suspects = self.slots.list_slots().filter(|slot| slot.is_running_suspect());
-        let (active, others): (Vec<_>, Vec<_>) =
-            suspects.partition(|slot| slot.request.execution_id == active_id);
-        if active.is_empty() {
-            return false;
+    /// Reports each pair of a running suspect and another running execution whose ids satisfy `is_active`.
+    fn report_broken_isolation(&mut self, is_active: impl Fn(ExecutionId, ExecutionId) -> bool) {
+        for suspect in self.slots.list_slots().filter(|slot| slot.is_running_suspect()) {
+            let suspect_id = suspect.request.execution_id;
+            for suspicion in [Suspicion::Unknown, Suspicion::Suspect] {
+                let mut others =
+                    self.slots.list_slots().filter(|slot| slot.is_running()).map(|slot| slot.request);
+                if others.any(|other| {
+                    other.suspicion == suspicion
+                        && other.execution_id != suspect_id
+                        && is_active(suspect_id, other.execution_id)
+                }) {
+                    let message = WorkerMessage::IsolationBroken(suspect_id, suspicion);
+                    self.effects.push(Effect::Send(suspect.connection, message));
+                }
+            }
         }
-        self.effects.extend(others.iter().map(|slot| {
-            Effect::Send(slot.connection, WorkerMessage::IsolationBroken(slot.request.execution_id))
-        }));
-        !others.is_empty()
     }
 
     /// Updates the execution's claim, and passes the metrics on to its coordinator.
@@ -158,7 +161,7 @@ impl ControlState {
             self.effects.push(Effect::Send(slot.connection, WorkerMessage::Metrics(execution_id, metrics)));
         });
         if has_computed {
-            self.report_broken_isolation(execution_id);
+            self.report_broken_isolation(|_, other_id| other_id == execution_id);
         }
         self.update_slots();
     }
