@@ -9,6 +9,7 @@ use plimsoll_protocol::execution::{
 };
 use plimsoll_protocol::plan::{Distribution, Node, NodeKind, Output, QueryPlan, ScanId, StageId};
 use plimsoll_protocol::result::ResultPart;
+use plimsoll_protocol::sharing::MemberSet;
 use rand::Rng;
 use rand::rngs::StdRng;
 
@@ -53,6 +54,7 @@ pub struct Execution {
     pub metrics: ExecutionMetrics,
     pub is_suspended: bool,
     plan: QueryPlan,
+    stage_members: Vec<MemberSet>,
     pub partition: u32,
     running: BTreeMap<StageId, Partition>,
     started: BTreeSet<StageId>,
@@ -72,8 +74,10 @@ impl Execution {
         minimum_bytes: u64,
         worker_id: WorkerId,
     ) -> Self {
+        let plan: QueryPlan = decode_message(&start.plan).unwrap();
         Self {
-            plan: decode_message(&start.plan).unwrap(),
+            stage_members: plan.list_stage_members(),
+            plan,
             partition: start.peers.iter().position(|peer| peer.worker_id == worker_id).unwrap() as u32,
             connection,
             start,
@@ -93,6 +97,15 @@ impl Execution {
 
     pub fn list_members(&self) -> Vec<QueryId> {
         self.start.results.iter().flatten().map(|(attempt_id, _)| attempt_id.query_id).collect()
+    }
+
+    /// Returns the members of each stage that is running or holds a spool.
+    pub fn list_stage_owners(&self) -> impl Iterator<Item = Vec<QueryId>> {
+        self.running.keys().chain(self.spools.keys()).map(|&stage| {
+            let results = self.start.results.iter().enumerate();
+            let owned = results.filter(|(index, _)| self.stage_members[stage] >> index & 1 == 1);
+            Vec::from_iter(owned.filter_map(|(_, result)| Some(result.as_ref()?.0.query_id)))
+        })
     }
 
     fn get_destination_count(&self, stage: StageId) -> u32 {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::environment::Fault;
 use crate::plans::Statement;
+use crate::recovery::build_long_statement;
 use crate::scenarios::{WIDE, check_all_succeeded, start_queries, start_world, submit_queries};
 use crate::world::World;
 
@@ -82,6 +83,19 @@ fn the_members_of_a_group_that_overruns_run_alone() {
     assert!(find_largest_running_group(&world) > 2);
     world.run_for(Duration::from_secs(4));
     assert!(find_largest_running_group(&world) <= 2);
+}
+
+#[test]
+fn a_cancelled_member_releases_its_stages_while_its_group_runs() {
+    let mut world = start_world(1, 2);
+    let query_ids =
+        submit_queries(&mut world, 4, "ann", Statement { table: Some(0), ..build_long_statement(60) });
+    world.run_for(Duration::from_secs(3));
+    assert_eq!(find_largest_running_group(&world), 4);
+    let (coordinator, now) = (world.coordinators[0].as_mut().unwrap(), world.environment.now);
+    query_ids[1..].iter().for_each(|&query_id| coordinator.abandon_query(query_id, now, &mut world.records));
+    world.check_final_state();
+    assert_eq!(world.records[&query_ids[0]].response, Some(Ok(())));
 }
 
 #[test]

@@ -202,16 +202,20 @@ impl World {
         self.check_restarts();
     }
 
+    /// Checks that each execution, and each stage of a group's, is gone 30 s after the last query that needed it.
     fn check_release(&self) {
+        let is_overdue = |query_id: &QueryId| {
+            let ended_at = self.records[query_id].ended_at;
+            ended_at
+                .is_some_and(|time| self.environment.now >= time.max(self.last_pause_time) + RELEASE_TIMEOUT)
+        };
         for execution in self.workers.iter().flatten().flat_map(|worker| worker.executions.values()) {
-            let mut end_times =
-                execution.list_members().into_iter().map(|query_id| self.records[&query_id].ended_at);
-            let Some(ended_at) = end_times.try_fold(Duration::ZERO, |last, time| Some(last.max(time?)))
-            else {
-                continue;
-            };
-            let deadline = ended_at.max(self.last_pause_time) + RELEASE_TIMEOUT;
-            assert!(self.environment.now < deadline, "an execution is not released");
+            let members = execution.list_members();
+            if members.iter().any(is_overdue) {
+                assert!(!members.iter().all(is_overdue), "an execution is not released");
+                let is_released = !execution.list_stage_owners().any(|owners| owners.iter().all(is_overdue));
+                assert!(is_released, "a member's stage is not released");
+            }
         }
     }
 
