@@ -13,6 +13,7 @@ Each thread of the reserve touched about 50 kB of stack: 3.3 MB in all at 200 MB
 
 **Second fix.** Each suspended task keeps its thread and scratch, so about 20 costly queries still filled the reserve at 200 MB, and more filled the slots of
 short queries. A query that has been starved for 2 s now preempts an underestimated one (`worker/src/control/preemption.rs`), which loses its work.
-Preempting only demoted queries failed: among 30, most got too little CPU time to be demoted.
+Preempting only demoted queries failed: among 30, most got too little CPU time to be demoted. Four large short queries that waited for memory
+also kept a small one in the fair queue (found by the second scheduler tester, a model), so each now does that for half a second at most.
 
 **Tests.** `tests/test_costly_queries.py::test_underestimated_queries_starve_no_other`, `demoted_queries_do_not_keep_the_slots_of_short_ones` in the simulation, and the tests of `worker/src/scheduler/limits.rs`.

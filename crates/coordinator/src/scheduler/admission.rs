@@ -17,6 +17,8 @@ use super::{Directive, Effect, Scheduler};
 /// A query asks for its slots once fewer than this many of its class are asking ahead of it. Until then it stays
 /// in the fair queue.
 const MAX_REQUESTING_COUNT: usize = 4;
+/// How long a short query's request keeps later ones in the fair queue. Those may fit in the reserve for small queries.
+const MAX_SHORT_BLOCKING_DURATION: Duration = Duration::from_millis(500);
 /// How long a query waits for the cluster to have a usable worker.
 pub(crate) const WORKER_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The same, while a worker only waits for its storage. A stall is reported after at most 15 s.
@@ -35,9 +37,12 @@ pub(crate) fn build_no_worker_error() -> plimsoll_protocol::Error {
 
 impl Query {
     /// A query that waits for room for its scratch does not count, since that can take as long as another query.
-    fn is_requesting_before(&self, priority: Priority) -> bool {
+    /// Nor does a short query after [`MAX_SHORT_BLOCKING_DURATION`].
+    fn is_requesting_before(&self, priority: Priority, now: Duration) -> bool {
+        let is_stalled = |placement: &Placement| now >= placement.requested_at + MAX_SHORT_BLOCKING_DURATION;
         matches!(self.phase, Phase::AwaitingWorkers | Phase::Planning { .. } | Phase::Requesting { .. })
             && self.restart.scratch.task_bytes == 0
+            && !(priority.class == QueryClass::Short && self.placement.as_ref().is_some_and(is_stalled))
             && self.get_priority().is_some_and(|own| own.class == priority.class && own <= priority)
     }
 }
@@ -102,7 +107,7 @@ impl Scheduler {
             while let Some((query_id, origin)) = self.queue.pop(class, now, |deadline| {
                 let priority =
                     Priority { class, deadline: self.clock.convert_time(deadline).as_micros() as u64 };
-                self.queries.values().filter(|query| query.is_requesting_before(priority)).count()
+                self.queries.values().filter(|query| query.is_requesting_before(priority, now)).count()
                     < MAX_REQUESTING_COUNT
             }) {
                 let state = self.queries.get_mut(&query_id).and_then(|query| query.priority_state.as_mut());
@@ -262,6 +267,7 @@ impl Scheduler {
             execution_id,
             connections,
             partitions,
+            requested_at: now,
             is_suspect,
             is_isolated,
             precedence,

@@ -84,6 +84,7 @@ pub(super) struct Placement {
     /// By partition.
     pub connections: Vec<ConnectionId>,
     pub partitions: BTreeMap<ConnectionId, u32>,
+    pub requested_at: Duration,
     pub is_suspect: bool,
     pub is_isolated: bool,
     pub precedence: Precedence,

@@ -331,8 +331,20 @@ fn members_that_one_worker_denies_access_restart_before_queued_queries() {
     let shared = Statement { minimum_bytes: 20 << 20, table: Some(0), ..build_long_statement(10) };
     let members = submit_queries(&mut world, 2, "ann", shared);
     world.run_for(Duration::from_secs(3));
-    submit_queries(&mut world, 2, "high", build_exclusive_statement(100));
+    let queued = submit_queries(&mut world, 2, "high", build_exclusive_statement(100));
+    delay_planning(&mut world, true);
+    world.coordinators[0].as_mut().unwrap().undelayed_query_ids.extend(&queued);
     world.inject_fault(Fault::FailStorage { worker: 1, is_denied: true }, HOUR);
-    world.run_for(Duration::from_secs(60));
+    world.run_for(Duration::from_secs(10));
+    for query_id in &members {
+        let statistics = world.coordinators[0]
+            .as_ref()
+            .unwrap()
+            .scheduler
+            .get_statistics(*query_id, world.environment.now);
+        assert_eq!(statistics.unwrap().retry_reason.unwrap(), "the query could not finish in a shared pass");
+    }
+    delay_planning(&mut world, false);
+    world.run_for(Duration::from_secs(50));
     assert!(members.iter().all(|query_id| world.records[query_id].response == Some(Ok(()))));
 }

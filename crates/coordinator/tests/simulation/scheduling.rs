@@ -182,3 +182,15 @@ fn demoted_queries_do_not_keep_the_slots_of_short_ones() {
     check_all_succeeded(&world);
     assert!(world.records.values().all(|record| record.starts.len() <= 2));
 }
+
+#[test]
+fn short_queries_that_wait_for_memory_do_not_keep_a_small_one_in_the_queue() {
+    let mut world = start_world(1, 1);
+    let short = Statement { estimated_cpu_ms: 1, ..WIDE };
+    let large = Statement { minimum_bytes: 20 << 20, computing_duration: Duration::from_secs(30), ..short };
+    submit_queries(&mut world, 10, "bob", large);
+    world.run_for(Duration::from_secs(3));
+    let query_id = submit_queries(&mut world, 1, "ann", short)[0];
+    world.run_for(Duration::from_secs(2));
+    assert_eq!(world.records[&query_id].response, Some(Ok(())));
+}

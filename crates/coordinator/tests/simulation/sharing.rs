@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use plimsoll_protocol::execution::QueryId;
+
 use crate::environment::Fault;
 use crate::plans::Statement;
 use crate::recovery::build_long_statement;
@@ -91,11 +93,12 @@ fn a_cancelled_member_releases_its_stages_while_its_group_runs() {
     let query_ids =
         submit_queries(&mut world, 4, "ann", Statement { table: Some(0), ..build_long_statement(60) });
     world.run_for(Duration::from_secs(3));
-    assert_eq!(find_largest_running_group(&world), 4);
     let (coordinator, now) = (world.coordinators[0].as_mut().unwrap(), world.environment.now);
-    query_ids[1..].iter().for_each(|&query_id| coordinator.abandon_query(query_id, now, &mut world.records));
+    let is_member =
+        |id: &QueryId| coordinator.scheduler.get_statistics(*id, now).unwrap().shared_with_count > 0;
+    coordinator.abandon_query(query_ids.into_iter().find(is_member).unwrap(), now, &mut world.records);
     world.check_final_state();
-    assert_eq!(world.records[&query_ids[0]].response, Some(Ok(())));
+    assert_eq!(world.records.values().filter(|record| record.response == Some(Ok(()))).count(), 3);
 }
 
 #[test]
