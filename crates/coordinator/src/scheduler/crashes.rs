@@ -35,6 +35,8 @@ pub(super) struct CrashRecord {
     /// Whether the workers treat the latest execution as a suspect.
     pub is_attempt_suspect: bool,
     was_cleared: bool,
+    /// The consecutive crashes for which only queries of [`Suspicion::Unknown`] kept this suspect from failing.
+    excused_count: u32,
     /// When another suspect, and a query of [`Suspicion::Unknown`], was last active on one of the query's workers.
     suspect_active_at: Option<Duration>,
     unknown_active_at: Option<Duration>,
@@ -50,10 +52,19 @@ impl CrashRecord {
         self.charges.len() as u32
     }
 
-    fn is_conclusive(&self, now: Duration) -> bool {
+    /// Charges a crash, and returns whether it identifies the query.
+    fn add_charge(&mut self, worker_id: WorkerId, now: Duration) -> bool {
+        self.charges.push(Crash { worker_id, used_duration: self.used_duration });
         let is_recent = |time: Option<Duration>| time.is_some_and(|time| now < time + CRASH_WINDOW);
-        let max_count = SUSPECT_CRASH_COUNT * if is_recent(self.unknown_active_at) { 2 } else { 1 };
-        self.get_count() > max_count && self.is_attempt_suspect && !is_recent(self.suspect_active_at)
+        if self.get_count() <= SUSPECT_CRASH_COUNT
+            || !self.is_attempt_suspect
+            || is_recent(self.suspect_active_at)
+        {
+            self.excused_count = 0;
+            return false;
+        }
+        self.excused_count += 1;
+        !is_recent(self.unknown_active_at) || self.excused_count > SUSPECT_CRASH_COUNT
     }
 }
 
@@ -91,14 +102,16 @@ impl Scheduler {
             }
             _ => query.restart.crashes.unreachable.filter(|(peer, _)| *peer == worker).map(|(_, time)| time),
         };
-        let mut culprits = Vec::new();
-        for query_id in self.find_queries(|query| {
+        let charged_ids = self.find_queries(|query| {
             !query.is_group() && find_last_use(query).is_some_and(|time| now < time + CRASH_WINDOW)
-        }) {
-            let record =
-                &mut self.queries.get_mut(&query_id).expect("a charged query exists").restart.crashes;
-            record.charges.push(Crash { worker_id, used_duration: record.used_duration });
-            if record.is_conclusive(now) {
+        });
+        let mut culprits = Vec::new();
+        for (&query_id, query) in &mut self.queries {
+            let record = &mut query.restart.crashes;
+            if !charged_ids.contains(&query_id) {
+                // The query that caused its last crashes may have failed on another coordinator.
+                record.excused_count = 0;
+            } else if record.add_charge(worker_id, now) {
                 culprits.push((query_id, std::mem::take(&mut record.charges)));
             }
         }

@@ -9,7 +9,7 @@ use crate::environment::Fault;
 use crate::plans::Statement;
 use crate::recovery::{build_long_statement, delay_planning};
 use crate::scenarios::{check_all_succeeded, get_error_message, start_world, submit_queries};
-use crate::world::World;
+use crate::world::{World, parse_limits};
 
 /// Crashes a worker in each attempt of `query_id` until the query fails, and removes its record from `world`. The crash
 /// comes once `is_due` accepts the attempt's age and its CPU time on that worker. Returns the number of crashes.
@@ -71,14 +71,16 @@ fn a_crash_at_the_start_of_a_suspended_suspect_fails_no_other() {
 
 #[test]
 fn a_resubmitted_query_that_crashes_workers_fails_no_neighbour() {
-    let mut world = start_world(1, 8);
-    submit_queries(&mut world, 2, "bob", build_long_statement(200));
-    for _ in 0..3 {
-        let query_id = submit_queries(&mut world, 1, "high", build_long_statement(200))[0];
-        crash_until_failed(&mut world, query_id, |_, cpu_time| cpu_time >= Duration::from_millis(300));
+    for (coordinator_count, seed) in (1..=2).flat_map(|count| (0..10).map(move |seed| (count, seed))) {
+        let mut world = World::start(seed, (coordinator_count, 8), parse_limits(&[]), None);
+        submit_queries(&mut world, 2, "bob", build_long_statement(200));
+        for _ in 0..3 {
+            let query_id = submit_queries(&mut world, 1, "high", build_long_statement(200))[0];
+            crash_until_failed(&mut world, query_id, |_, cpu_time| cpu_time >= Duration::from_millis(300));
+        }
+        world.check_final_state();
+        check_all_succeeded(&world);
     }
-    world.check_final_state();
-    check_all_succeeded(&world);
 }
 
 #[test]
