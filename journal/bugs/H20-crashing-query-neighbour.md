@@ -12,7 +12,7 @@ That left the second of two long neighbours, which started together with the cra
 only if no other was active, and the failure refunds its crashes to the rest. Crashes and storage errors are counted separately.
 
 A second crashing query with fewer than three crashes could still fail an innocent suspect. So beside queries that have never been suspects, a suspect
-fails only from its seventh crash, by which time those are suspects too.
+fails only from its seventh crash, by which time those are suspects too. The second scheduler tester (a model) found this case independently.
 
 **Cost.** Under load the query crashes seven or more workers instead of four.
 
