@@ -1,6 +1,7 @@
 //! From a new socket to an authenticated session: TLS, the start-up message and SCRAM-SHA-256.
 
 use std::collections::BTreeMap;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,6 +40,7 @@ const PROTOCOL_VERSION_3_0: i32 = 3 << 16;
 pub async fn serve_client(server: Arc<PostgresServer>, socket: TcpStream) -> Option<()> {
     let deadline = Instant::now() + STARTUP_TIMEOUT;
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE).ok()?;
+    let descriptor = socket.as_raw_fd();
     let negotiation = timeout_at(deadline, negotiate_tls::<()>(socket, server.tls_acceptor.clone()));
     let drain_deadline = async {
         server.draining.cancelled().await;
@@ -49,7 +51,8 @@ pub async fn serve_client(server: Arc<PostgresServer>, socket: TcpStream) -> Opt
         () = drain_deadline => return None,
     };
     let (is_secure, parts) = (framed.is_secure(), framed.into_parts());
-    let (mut reader, mut writer) = split_socket(parts.io, parts.read_buf, &server.service.create_account());
+    let (mut reader, mut writer) =
+        split_socket(parts.io, descriptor, parts.read_buf, &server.service.create_account());
     let mut handshake = Handshake { server: &server, reader: &mut reader, writer: &mut writer };
     match timeout_at(deadline, handshake.log_in(is_secure)).await.ok()? {
         Ok(Some((registration, identity, settings))) => {

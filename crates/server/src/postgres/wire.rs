@@ -1,5 +1,6 @@
 //! The two directions of a client's socket, as messages.
 
+use std::os::fd::RawFd;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bytes::{Buf, BytesMut};
@@ -13,6 +14,7 @@ use plimsoll_protocol::{Error, Result, bail, error};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 
 use super::described_columns::CHANGED_RESULT_MESSAGE;
+use super::peer_monitor::PeerMonitor;
 
 const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// The limit until the client has authenticated.
@@ -20,12 +22,19 @@ const MAX_STARTUP_MESSAGE_BYTES: usize = 10_000;
 const READ_BYTES: usize = 8 << 10;
 const WRITE_BYTES: usize = 16 << 10;
 
-pub fn split_socket(socket: MaybeTls, received: BytesMut, account: &Account) -> (Reader, Writer) {
+/// `descriptor` is that of `socket`.
+pub fn split_socket(
+    socket: MaybeTls,
+    descriptor: RawFd,
+    received: BytesMut,
+    account: &Account,
+) -> (Reader, Writer) {
     let (input, output) = tokio::io::split(socket);
     let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
     context.awaiting_frontend_ssl = false;
     let reader = Reader {
         input,
+        monitor: PeerMonitor::new(descriptor),
         buffer: received,
         context,
         limit_bytes: MAX_STARTUP_MESSAGE_BYTES,
@@ -33,7 +42,8 @@ pub fn split_socket(socket: MaybeTls, received: BytesMut, account: &Account) -> 
         message_charge: account.create_charge(),
         pipeline_charge: account.create_charge(),
     };
-    (reader, Writer { output, buffer: BytesMut::new(), charge: account.create_charge() })
+    let monitor = PeerMonitor::new(descriptor);
+    (reader, Writer { output, monitor, buffer: BytesMut::new(), charge: account.create_charge() })
 }
 
 fn build_connection_error(cause: impl std::fmt::Display) -> Error {
@@ -42,6 +52,7 @@ fn build_connection_error(cause: impl std::fmt::Display) -> Error {
 
 pub struct Reader {
     input: ReadHalf<MaybeTls>,
+    monitor: PeerMonitor,
     buffer: BytesMut,
     context: DecodeContext,
     limit_bytes: usize,
@@ -138,7 +149,12 @@ impl Reader {
 
     async fn fill_buffer(&mut self) -> Result<()> {
         self.buffer.reserve(READ_BYTES);
-        match self.input.read_buf(&mut self.buffer).await.map_err(build_connection_error)? {
+        match self
+            .monitor
+            .run_io(self.input.read_buf(&mut self.buffer))
+            .await
+            .map_err(build_connection_error)?
+        {
             0 => Err(build_connection_error("end of input")),
             _ => Ok(()),
         }
@@ -184,6 +200,7 @@ fn decode_frame(mut frame: BytesMut, context: &DecodeContext) -> Result<PgWireFr
 
 pub struct Writer {
     output: WriteHalf<MaybeTls>,
+    monitor: PeerMonitor,
     buffer: BytesMut,
     charge: Charge,
 }
@@ -238,10 +255,13 @@ impl Writer {
 
     /// Cancel-safe.
     pub async fn flush(&mut self) -> Result<()> {
-        self.output.write_all_buf(&mut self.buffer).await.map_err(build_connection_error)?;
+        self.monitor
+            .run_io(self.output.write_all_buf(&mut self.buffer))
+            .await
+            .map_err(build_connection_error)?;
         self.buffer = BytesMut::new();
         self.charge.resize(0)?;
-        self.output.flush().await.map_err(build_connection_error)
+        self.monitor.run_io(self.output.flush()).await.map_err(build_connection_error)
     }
 
     /// Reports why the connection ends, if the client is still there to read it.
@@ -250,7 +270,7 @@ impl Writer {
             _ = self.queue_error("FATAL", &error);
         }
         _ = self.flush().await;
-        _ = self.output.shutdown().await;
+        _ = self.monitor.run_io(self.output.shutdown()).await;
     }
 }
 

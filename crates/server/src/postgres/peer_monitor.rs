@@ -1,0 +1,57 @@
+//! Detects a client that is cut off while data is unacknowledged, in which state TCP sends no keepalive.
+//!
+//! `TCP_USER_TIMEOUT` would also disconnect a live client that does not read for that long.
+
+use std::io;
+use std::os::fd::RawFd;
+use std::time::Duration;
+
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Retransmissions or window probes. A live client answers each probe, but they can be two minutes apart.
+const MIN_UNANSWERED_COUNT: u8 = 3;
+
+pub struct PeerMonitor {
+    /// The monitor's owner keeps this socket open.
+    descriptor: RawFd,
+    checks: Interval,
+}
+
+impl PeerMonitor {
+    pub fn new(descriptor: RawFd) -> Self {
+        let mut checks = interval_at(Instant::now() + CHECK_INTERVAL, CHECK_INTERVAL);
+        checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Self { descriptor, checks }
+    }
+
+    /// Fails if the client is lost before `operation` completes. It is cancel-safe if `operation` is.
+    pub async fn run_io<T>(&mut self, operation: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        let wait_for_loss = async {
+            loop {
+                self.checks.tick().await;
+                if is_peer_lost(self.descriptor) {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = operation => outcome,
+            outcome = wait_for_loss => outcome,
+        }
+    }
+}
+
+fn is_peer_lost(descriptor: RawFd) -> bool {
+    // SAFETY: `tcp_info` consists of integers, for which zero is valid.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the call writes at most `length` bytes to `info`. If it fails, the zeros count as a live client.
+    unsafe {
+        libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length)
+    };
+    info.tcpi_retransmits.max(info.tcpi_probes) >= MIN_UNANSWERED_COUNT
+        && Duration::from_millis(info.tcpi_last_ack_recv.into()) >= ACKNOWLEDGEMENT_TIMEOUT
+}
