@@ -1,12 +1,23 @@
 """A detached, hung or full file system loses nothing, and stops only the queries that need it."""
 
+import shutil
+from contextlib import contextmanager
+from dataclasses import replace
+from pathlib import Path
+
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.mounts import require_mount_namespace, restart_in_namespace, run_in_namespace
-from harness.process import run_command
+from harness.mounts import (
+    hang_directory,
+    require_mount_namespace,
+    restart_in_namespace,
+    run_in_namespace,
+    start_in_namespace,
+)
+from harness.process import run_command, wait_until
 from harness.session import raises_sqlstate
 
 SPILLED_ROW_COUNT = 6_000_000
@@ -64,3 +75,137 @@ def test_runaway_fails_alone_on_nearly_full_disks(spilling_cluster):
     with raises_sqlstate("53400"):
         spilling_cluster.execute(SPILLING_SQL)
     assert spilling_cluster.fetch_rows("SELECT attempt_count FROM system.queries") == [(1,)]
+
+
+@contextmanager
+def start_with_mount(tmp_path, config):
+    """Yield a cluster whose coordinator and worker see `tmp_path/disk` at `tmp_path/mount point`."""
+    require_mount_namespace()
+    for name in ("disk", "mount point"):
+        (tmp_path / name).mkdir(exist_ok=True)
+    with Cluster(replace(config, store=None, worker_count=1), tmp_path) as cluster:
+        [coordinator], [worker] = cluster.coordinators, cluster.workers
+        coordinator.kill()
+        worker.kill()
+        if config.store:
+            coordinator.command = [
+                f"--store={config.store}" if str(argument).startswith("--store=") else argument
+                for argument in coordinator.command
+            ]
+        script = f'mount --bind "{tmp_path}/disk" "{tmp_path}/mount point"'
+        for process in (coordinator, worker):
+            start_in_namespace(process, script)
+        cluster.wait_until_whole()
+        yield cluster
+
+
+@contextmanager
+def detach_mount(cluster, tmp_path):
+    """Detach the mount of `start_with_mount` on the coordinator, which must write nothing below it."""
+    mount_point = tmp_path / "mount point"
+    run_in_namespace(cluster.coordinators[0], "umount", "--lazy", mount_point)
+    yield
+    assert not list(mount_point.rglob("*.*"))
+    run_in_namespace(cluster.coordinators[0], "mount", "--bind", tmp_path / "disk", mount_point)
+
+
+@pytest.mark.parametrize("has_catalog", [False, True])
+def test_detached_store_confirms_nothing_and_recovers(tmp_path, has_catalog):
+    statements = [
+        "COPY (SELECT * FROM generate_series(1, 1)) TO 'one.csv'",
+        "CREATE VIEW later AS SELECT 1",
+        "CREATE USER reader PASSWORD 'long secret'",
+    ]
+    with start_with_mount(tmp_path, ClusterConfig(store=tmp_path / "mount point/store")) as cluster:
+        if has_catalog:
+            cluster.execute("CREATE VIEW earlier AS SELECT 1")
+        with cluster.connect() as connection, detach_mount(cluster, tmp_path):
+            for sql in statements:
+                with raises_sqlstate("58030"):
+                    connection.execute(sql)
+        for sql in statements:
+            cluster.execute(sql)
+        assert cluster.fetch_rows("TABLE later") == [(1,)]
+        assert (tmp_path / "disk/store/exports/one.csv").read_text() == "1\n"
+
+
+def test_coordinator_creates_no_store_under_a_configured_mount_point(tmp_path):
+    require_mount_namespace()
+    if not Path("/etc/fstab").exists():
+        pytest.skip("needs /etc/fstab as a mount point")
+    mount_point = tmp_path / "mount"
+    mount_point.mkdir()
+    (tmp_path / "fstab").write_text(f"server:/export {mount_point} nfs nofail 0 0\n")
+    config = ClusterConfig(store=mount_point / "store", worker_count=0)
+    with Cluster(config, tmp_path) as cluster:
+        [coordinator] = cluster.coordinators
+        coordinator.kill()
+        shutil.rmtree(config.store)
+        start_in_namespace(coordinator, f"mount --bind {tmp_path}/fstab /etc/fstab")
+        wait_until(lambda: not coordinator.is_running(), "the coordinator has exited", 30)
+        assert "is not mounted" in coordinator.read_log()
+        assert not list(mount_point.iterdir())
+        (mount_point / "local").touch()
+        coordinator.start()
+        cluster.wait_until_whole()
+        assert (config.store / "format").exists()
+
+
+@pytest.mark.parametrize("suffix", ["", "/exports"], ids=["at", "below"])
+def test_export_to_a_detached_mount_fails(tmp_path, suffix):
+    location = f"{tmp_path}/mount point{suffix}"
+    config = ClusterConfig(coordinator_arguments=[f"--export-location={location}"])
+    with start_with_mount(tmp_path, config) as cluster:
+        cluster.execute("COPY (SELECT 1 AS value) TO 'daily/1.parquet'")
+        cluster.execute(f"CREATE EXTERNAL TABLE daily LOCATION '{location}/daily'")
+        export_sql = "COPY (SELECT 2 AS value) TO 'daily/2.parquet'"
+        with detach_mount(cluster, tmp_path):
+            for sql in (export_sql, "TABLE daily"):
+                with raises_sqlstate("58030", "is not mounted"):
+                    cluster.execute(sql)
+        cluster.execute(export_sql)
+        assert cluster.fetch_value("SELECT sum(value) FROM daily") == 3
+
+
+def test_table_at_or_above_a_detached_mount_fails(tmp_path):
+    mount_point = tmp_path / "mount point"
+    write_table(tmp_path / "disk")
+    write_table(tmp_path / "events/day=1")
+    (tmp_path / "events/day=2").symlink_to(mount_point)
+    (tmp_path / "events/day=3").mkdir()
+    config = ClusterConfig(coordinator_arguments=[f"--external-location={mount_point},{tmp_path}/events"])
+    with start_with_mount(tmp_path, config) as cluster:
+        cluster.execute(f"CREATE EXTERNAL TABLE mounted (value bigint) LOCATION '{mount_point}'")
+        cluster.execute(f"CREATE EXTERNAL TABLE events LOCATION '{tmp_path}/events'")
+        with detach_mount(cluster, tmp_path):
+            for sql in (
+                "SELECT count(*) FROM mounted",
+                "SELECT count(*) FROM events",
+                "SELECT column_name FROM information_schema.columns WHERE table_name = 'mounted'",
+            ):
+                with raises_sqlstate("58030", "is not mounted"):
+                    cluster.execute(sql)
+        assert cluster.fetch_value("SELECT count(*) FROM events") == 6
+        (tmp_path / "disk/0.parquet").unlink()
+        assert cluster.fetch_value("SELECT count(*) FROM mounted") == 0
+
+
+def test_hung_link_in_data_delays_no_other_table_or_its_metadata(tmp_path):
+    require_mount_namespace("/dev/fuse")
+    for directory in ("data/numbers", "mount/archive"):
+        write_table(tmp_path / directory)
+    (tmp_path / "data/archive").symlink_to(tmp_path / "mount/archive")
+    (tmp_path / "data/Linked.parquet").symlink_to(tmp_path / "data/numbers/0.parquet")
+    with Cluster(ClusterConfig(data=tmp_path / "data", worker_count=1), tmp_path) as cluster:
+        restart_in_namespace(cluster, cluster.coordinators[0])
+        with hang_directory(cluster.coordinators[0], tmp_path / "mount"):
+            cluster.execute("CREATE TABLE managed AS TABLE numbers")
+            for name in ("numbers", "linked", "managed", "generate_series(1, 3)"):
+                assert cluster.fetch_value(f"SELECT count(*) FROM {name}") == 3
+            sql = "SELECT table_name FROM information_schema.tables ORDER BY 1"
+            assert cluster.fetch_rows(sql) == [("Linked",), ("archive",), ("managed",), ("numbers",)]
+            sql = "SELECT column_name FROM information_schema.columns WHERE table_name = 'numbers'"
+            assert cluster.fetch_rows(sql) == [("value",)]
+        with hang_directory(cluster.coordinators[0], tmp_path / "data"):
+            assert cluster.fetch_value("SELECT count(*) FROM managed") == 3
+            cluster.execute("DROP TABLE managed")

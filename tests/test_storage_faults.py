@@ -3,8 +3,6 @@
 import os
 import shutil
 import socket
-import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -14,6 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
+from harness.mounts import hang_directory, require_mount_namespace, restart_in_namespace, run_in_namespace
 from harness.process import wait_until
 from harness.proxy import Proxy, add_worker_with_s3_proxy, forward_bytes, start_thread
 from harness.reference import connect_duckdb
@@ -64,11 +63,6 @@ def list_staged_files(cluster, workers):
 
 def count_staged_files(cluster):
     return len([os.close(descriptor) for descriptor in list_staged_files(cluster, cluster.workers)])
-
-
-def require_mount_namespace():
-    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode:
-        pytest.skip("needs a mount namespace")
 
 
 @pytest.mark.parametrize("sql", [WIDE_SQL, f"CREATE TABLE totals AS {WIDE_SQL}"], ids=["result", "table"])
@@ -229,19 +223,8 @@ def test_slow_link_fails_no_transfer(minio, tmp_path):
     assert outcomes == [(400_000, 1), (400_000, 1), (200_000, 1), (10, 1)]
 
 
-MOUNT_SCRIPT = """
-import ctypes, os, sys
-options = f"fd={os.open('/dev/fuse', os.O_RDWR)},rootmode=40000,user_id=0,group_id=0"
-assert ctypes.CDLL(None).mount(b"hung", sys.argv[1].encode(), b"fuse", 0, options.encode()) == 0
-print(flush=True)
-sys.stdin.read()
-"""
-
-
 def test_hung_mount_fails_only_its_own_tables(tmp_path):
-    require_mount_namespace()
-    if not os.access("/dev/fuse", os.W_OK):
-        pytest.skip("needs /dev/fuse")
+    require_mount_namespace("/dev/fuse")
     for name in ("hung", "healthy"):
         (tmp_path / name / "numbers").mkdir(parents=True)
         pq.write_table(pa.table({"value": [7]}), tmp_path / name / "numbers/0.parquet")
@@ -250,9 +233,7 @@ def test_hung_mount_fails_only_its_own_tables(tmp_path):
     )
     with Cluster(config, tmp_path) as cluster:
         [coordinator] = cluster.coordinators
-        coordinator.kill()
-        coordinator.command[:0] = ["unshare", "--mount"]
-        coordinator.start()
+        restart_in_namespace(cluster, coordinator)
         cluster.add_worker()
         cluster.wait_until_whole()
         (link := tmp_path / "healthy/current").symlink_to("../hung")
@@ -263,12 +244,7 @@ def test_hung_mount_fails_only_its_own_tables(tmp_path):
             with cluster.connect(options="-cstatement_timeout=200") as connection, raises_sqlstate("57014"):
                 connection.execute("SELECT value FROM hung")
 
-        # A FUSE mount with no server never answers, like a hard NFS mount whose server is down.
-        command = ["nsenter", f"--target={coordinator.pid}", "--mount", sys.executable, "-c", MOUNT_SCRIPT]
-        with subprocess.Popen(
-            [*command, tmp_path / "hung"], stdin=subprocess.PIPE, stdout=subprocess.PIPE
-        ) as mount:
-            assert mount.stdout.readline()
+        with hang_directory(coordinator, tmp_path / "hung"):
             with ThreadPoolExecutor(20) as executor:
                 list(executor.map(submit_query, range(600)))
             assert len(os.listdir(f"/proc/{coordinator.pid}/task")) < 300
@@ -284,9 +260,7 @@ def test_hung_mount_fails_only_its_own_tables(tmp_path):
             link.symlink_to(tmp_path / "healthy")
             assert cluster.fetch_rows("SELECT value FROM linked") == [(7,)]
             # The abandoned accesses still hang after the mount has been detached.
-            subprocess.run(
-                [*command[:3], "umount", "--lazy", "--no-canonicalize", tmp_path / "hung"], check=True
-            )
+            run_in_namespace(coordinator, "umount", "--lazy", "--no-canonicalize", tmp_path / "hung")
             assert cluster.fetch_rows("SELECT value FROM hung") == [(7,)]
 
 

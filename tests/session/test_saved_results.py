@@ -1,8 +1,11 @@
 """Saved results and history, on a directory and on S3."""
 
+import os
+
 import psycopg
 import pytest
 
+from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
 from harness.session import ENDLESS_QUERY, fetch_with_id, raises_sqlstate, run_in_background
 
@@ -117,3 +120,31 @@ def test_history_survives_a_restart_and_reports_lost_queries(start_cluster, stor
             (ENDLESS_QUERY, "failed", "08006"),
         ]
         wait_until(lambda: not store.list_keys("results"), "the unpublished part is deleted", 30)
+
+
+def test_damaged_copy_of_a_result_fails_its_reader(data, tmp_path):
+    with (
+        Cluster(ClusterConfig(data=data, worker_count=1), tmp_path) as cluster,
+        cluster.connect() as connection,
+    ):
+        result_id, _ = fetch_with_id(connection, "SELECT random() AS amount FROM numbers")
+        [worker] = cluster.workers
+        worker.stop()
+        sql = f"SELECT sum(amount) FROM query_result('{result_id}')"
+        with run_in_background(connection, sql) as (reader_id, future):
+            paths = wait_until(
+                lambda: list((tmp_path / "store/results").glob(f"{reader_id}.*/**/*.parquet")),
+                "the copy exists",
+            )
+            wait_sql = (
+                f"SELECT wait_reason LIKE '%usable worker' FROM system.queries WHERE query_id = '{reader_id}'"
+            )
+            wait_until(lambda: cluster.fetch_value(wait_sql), "the query waits for a worker")
+            # A media error changes neither the size nor the modification time.
+            status, content = paths[0].stat(), bytearray(paths[0].read_bytes())
+            content[len(content) // 2] ^= 1
+            paths[0].write_bytes(content)
+            os.utime(paths[0], ns=(status.st_atime_ns, status.st_mtime_ns))
+            worker.start()
+            with raises_sqlstate("XX001", "fails its checksum"):
+                future.result(60)

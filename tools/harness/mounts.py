@@ -29,11 +29,15 @@ def require_mount_namespace(*devices: str) -> None:
             pytest.skip(f"needs {device}")
 
 
-def restart_in_namespace(cluster: Cluster, process: Process, script: str = "") -> None:
-    """Restart `process` in a private mount namespace, after the shell `script`."""
-    process.kill()
+def start_in_namespace(process: Process, script: str) -> None:
+    """Start the stopped `process` in a private mount namespace, after the shell `script`."""
     process.command[:0] = ["unshare", "--mount", "sh", "-ec", f'{script}\nexec "$@"', "sh"]
     process.start()
+
+
+def restart_in_namespace(cluster: Cluster, process: Process, script: str = "") -> None:
+    process.kill()
+    start_in_namespace(process, script)
     cluster.wait_until_whole()
 
 

@@ -19,7 +19,7 @@ pub use read::{
     CACHE_INDEX_BYTES_PER_BLOCK, InputCache, ReadAhead, RuntimeFilters, ScanOutcome, Scanner, SplitProgress,
 };
 pub use table::{
-    ColumnStatistics, CombinedScans, File, FileList, ManagedFiles, NameUsage, ScanEstimate, ScanFiles, Table,
-    list_tables,
+    ColumnStatistics, CombinedScans, DataDirectory, File, FileList, ManagedFiles, NameUsage, ScanEstimate,
+    ScanFiles, Table,
 };
 pub use table_storage::TableStorage;

@@ -25,7 +25,7 @@ use crate::command::Statement;
 use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA};
 use crate::parser::parse_tree;
 use crate::saved_result::{bind_result_call, find_whole_result};
-use crate::{SERVER_VERSION, Session, Settings, pg_catalog};
+use crate::{RelationPattern, SERVER_VERSION, Session, Settings, pg_catalog};
 
 const MAX_DECIMAL_PRECISION: usize = 38;
 /// Bounds how far repeated references to large parameters expand a query.
@@ -41,6 +41,8 @@ pub struct BoundQuery {
     pub untyped_array_numbers: Vec<usize>,
     /// The query whose saved result this one returns unchanged.
     pub whole_result_id: Option<QueryId>,
+    /// The relations whose column metadata it needs.
+    pub described_relations: Vec<RelationPattern>,
     /// The relations that it names as values of `regclass`.
     required_relations: Vec<String>,
 }
@@ -100,8 +102,10 @@ impl Session {
         let query = budget.run_parsing_task(text_bytes, move || context.bind_tree(parse_tree(&sql)?)).await?;
         if !query.required_relations.is_empty() {
             let namespace = self.read_namespace().await?;
-            if let Some(name) = query.required_relations.iter().find(|name| !namespace.has_relation(name)) {
-                bail!(UndefinedTable, "relation \"{name}\" does not exist");
+            for name in &query.required_relations {
+                if !namespace.has_relation(name).await? {
+                    bail!(UndefinedTable, "relation \"{name}\" does not exist");
+                }
             }
         }
         Ok(query)
@@ -121,16 +125,22 @@ impl BindingContext {
             reads_catalog: false,
         };
         tree.visit(&mut binder).break_value().map_or(Ok(()), Err)?;
-        let required_relations = match binder.reads_catalog || !binder.has_relations {
-            true => pg_catalog::rewrite_query(&mut tree)?,
-            false => Vec::new(),
-        };
+        let (required_relations, mut described_relations) =
+            match binder.reads_catalog || !binder.has_relations {
+                true => pg_catalog::rewrite_query(&mut tree)?,
+                false => (Vec::new(), vec![RelationPattern::Any]),
+            };
         let statement = PlannerStatement::Statement(Box::new(ast::Statement::Query(tree)));
         let (references, _) = resolve_table_references(&statement, true).map_err(convert_error)?;
+        // A user's view can read column metadata too.
+        if !references.iter().all(pg_catalog::is_builtin_relation) {
+            described_relations = vec![RelationPattern::Any];
+        }
         Ok(BoundQuery {
             whole_result_id: find_whole_result(&statement, &references),
             statement,
             references,
+            described_relations,
             required_relations,
             untyped_array_numbers: binder.untyped_array_numbers,
         })

@@ -101,12 +101,15 @@ impl Execution<'_> {
             let binding = self.resolver.bind_sql(&query.sql, &[], BindingMode::View);
             let references = binding.await?.references.into_iter();
             let namespace = self.resolver.get_namespace().await?;
-            let dependencies = references
-                .filter(|reference| matches!(reference.schema(), None | Some(USER_SCHEMA)))
-                .filter(|reference| pg_catalog::find_view_sql(reference).is_none())
-                .map(|reference| reference.table().to_owned())
-                .filter(|name| namespace.has_relation(name))
-                .collect();
+            let mut dependencies = Vec::new();
+            for reference in references {
+                if matches!(reference.schema(), None | Some(USER_SCHEMA))
+                    && pg_catalog::find_view_sql(&reference).is_none()
+                    && namespace.has_relation(reference.table()).await?
+                {
+                    dependencies.push(reference.table().to_owned());
+                }
+            }
             let column_names = target.column_names.clone();
             self.add_relation(
                 target,
@@ -151,7 +154,7 @@ impl Execution<'_> {
             bail!(DuplicateTable, "relation \"{}\" already exists in pg_catalog", target.name);
         }
         let namespace = self.resolver.get_namespace().await?;
-        match namespace.find_data_table(&target.name) {
+        match namespace.find_data_table(&target.name).await? {
             None => check_replacement(&self.session.identity, &namespace.catalog, target, is_new_view),
             Some(_) if target.if_not_exists => Ok(false),
             Some(_) => bail!(DuplicateTable, "relation \"{}\" already exists in --data", target.name),
@@ -204,10 +207,16 @@ impl Execution<'_> {
         self.session.change_catalog(plan_changes).await.map(|_| *outcome.lock())
     }
 
-    /// Returns those of `names` that are tables in `--data`.
+    /// Returns those of `names` that refer to tables in `--data`.
     async fn filter_data_tables(&self, names: &[String]) -> Result<BTreeSet<String>> {
         let namespace = self.resolver.get_namespace().await?;
-        Ok(names.iter().filter(|name| namespace.find_data_table(name).is_some()).cloned().collect())
+        let mut data_tables = BTreeSet::new();
+        for name in names {
+            if !namespace.catalog.relations.contains_key(name) && namespace.has_relation(name).await? {
+                data_tables.insert(name.clone());
+            }
+        }
+        Ok(data_tables)
     }
 
     async fn drop_relations(&self, command: &DropRelations) -> Result<String> {

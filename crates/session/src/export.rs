@@ -65,7 +65,7 @@ impl Execution<'_> {
         let reservation = service.memory.reserve_file_writer(footer_bytes).await?;
         // A link may have appeared while the query ran.
         let url = service.locations.resolve_writable(location).await?;
-        let mut upload = FileUpload::start(&service.storage, &url).await?;
+        let mut upload = FileUpload::start(&service.store, &url).await?;
         let _staging_intent =
             service.store.record_staging_file(self.handle.get_id(), upload.get_staging_url()).await;
         let writing = async {

@@ -49,7 +49,7 @@ pub use self::delivery_status::SendingGuard;
 pub use self::identity::{Identity, SCRAM_ITERATION_COUNT};
 pub use self::interrupt::{Interrupt, run_with_observer};
 pub use self::namespace::{CATALOG_NAME, USER_SCHEMA};
-pub use self::relations::RelationInfo;
+pub use self::relations::{RelationInfo, RelationPattern};
 pub use self::rows::RowStream;
 pub use self::service::{Service, ServiceConfig};
 pub use self::settings::{SERVER_VERSION, Settings};

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use plimsoll_protocol::{Result, bail};
-use plimsoll_scan::list_tables;
+use plimsoll_scan::DataDirectory;
 use plimsoll_store::{Catalog, CatalogTransaction, Relation, TableClaim};
+use tokio::sync::OnceCell;
 
 use crate::{Service, Session};
 
@@ -29,8 +30,9 @@ pub fn get_relation_name(mut parts: Vec<String>) -> Result<String> {
 pub struct Namespace {
     /// Includes the session's uncommitted changes.
     pub catalog: Arc<Catalog>,
-    /// The URLs of each table name in `--data`. A directory and a file may have the same name.
-    pub data_tables: BTreeMap<String, Vec<String>>,
+    service: Arc<Service>,
+    /// It is read only for a name that is not in the catalog, since its mount may hang.
+    data_directory: OnceCell<DataDirectory>,
     table_claim: Arc<TableClaim>,
     transaction: Arc<Mutex<CatalogTransaction>>,
 }
@@ -47,24 +49,24 @@ impl Namespace {
         self.table_claim.release_unopened_tables();
     }
 
-    pub fn has_relation(&self, name: &str) -> bool {
-        self.catalog.relations.contains_key(name) || self.find_data_table(name).is_some()
+    pub async fn has_relation(&self, name: &str) -> Result<bool> {
+        Ok(self.catalog.relations.contains_key(name) || self.find_data_table(name).await?.is_some())
     }
 
     /// A name in lower case also finds a table whose directory has capitals.
-    pub fn find_data_table(&self, name: &str) -> Option<&Vec<String>> {
-        let mut folded = self.data_tables.iter().filter(|(other, _)| other.to_ascii_lowercase() == name);
-        self.data_tables
-            .get(name)
-            .or_else(|| folded.next().filter(|_| folded.next().is_none()).map(|(_, urls)| urls))
+    pub async fn find_data_table(&self, name: &str) -> Result<Option<Vec<String>>> {
+        let mut tables = self.list_data_tables(Some(name)).await?;
+        let is_folded = tables.len() == 1 && name == name.to_ascii_lowercase();
+        Ok(if is_folded { tables.into_values().next() } else { tables.remove(name) })
     }
-}
 
-impl Service {
-    pub(crate) async fn list_data_tables(&self) -> Result<BTreeMap<String, Vec<String>>> {
-        let Some(url) = &self.locations.data else { return Ok(BTreeMap::new()) };
-        let mut tables = BTreeMap::<_, Vec<_>>::new();
-        for (name, table_url) in list_tables(&self.storage, url).await? {
+    /// Returns the URLs of each table name in `--data`. A directory and a file may have the same name.
+    /// With `name`, returns only the names that equal it apart from case.
+    pub async fn list_data_tables(&self, name: Option<&str>) -> Result<BTreeMap<String, Vec<String>>> {
+        let (storage, mut tables) = (&self.service.storage, BTreeMap::<_, Vec<_>>::new());
+        let Some(url) = &self.service.locations.data else { return Ok(tables) };
+        let directory = self.data_directory.get_or_try_init(|| DataDirectory::read(storage, url)).await?;
+        for (name, table_url) in directory.list_tables(storage, name).await? {
             tables.entry(name).or_default().push(table_url);
         }
         Ok(tables)
@@ -74,14 +76,16 @@ impl Service {
 impl Session {
     pub(crate) async fn read_namespace(&self) -> Result<Namespace> {
         let store = &self.service.store;
-        let claim_catalog = async {
-            let committed = store.read_catalog().await?;
-            Ok((store.claim_tables(committed.clone()), committed))
-        };
-        let ((table_claim, committed), data_tables) =
-            tokio::try_join!(claim_catalog, self.service.list_data_tables())?;
+        let committed = store.read_catalog().await?;
+        let table_claim = store.claim_tables(committed.clone());
         let catalog = self.catalog_transaction.lock().overlay_changes(committed);
-        Ok(Namespace { catalog, data_tables, table_claim, transaction: self.catalog_transaction.clone() })
+        Ok(Namespace {
+            catalog,
+            service: self.service.clone(),
+            data_directory: OnceCell::new(),
+            table_claim,
+            transaction: self.catalog_transaction.clone(),
+        })
     }
 
     /// Returns the newest catalog that this coordinator has seen, with the session's uncommitted changes.

@@ -4,7 +4,6 @@
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use datafusion::common::TableReference;
 use datafusion::logical_expr::LogicalPlan;
 use plimsoll_coordinator::{QueryHandle, QueryOutcome, Submission};
 use plimsoll_pgformat::Parameter;
@@ -12,14 +11,13 @@ use plimsoll_planner::{
     format_plan, get_planning_budget, get_result_schema, plan_local_query, plan_query, run_planning_task,
 };
 use plimsoll_protocol::result::{ResultSpec, ResultTarget};
-use plimsoll_protocol::{Result, bail};
+use plimsoll_protocol::{ErrorKind, Result, bail};
 use plimsoll_store::SpanKind;
 
 use crate::binding::{BindingMode, BoundQuery};
 use crate::command::{Command, Query, Statement};
 use crate::local::LOCAL_SHAPE;
 use crate::maintenance::ListedState;
-use crate::namespace::SYSTEM_SCHEMA;
 use crate::plans::build_executable_plan;
 use crate::resolver::{Purpose, Resolver};
 use crate::timeline::format_timeline;
@@ -80,6 +78,10 @@ impl Session {
         );
         let mut response = async {
             let bound = if let Route::Cluster(bound) = route? { bound } else { None };
+            if bound.is_none() {
+                // An attempt on the coordinator holds memory, and system tables that may be too large for a worker's plan.
+                resolver = Resolver::new(self, Purpose::Run(None))?;
+            }
             self.send_notice(Notice::QueryStarted(handle.get_id()));
             resolver.set_query_id(handle.get_id());
             let execution = Execution { session: self, handle: &handle, resolver, parameters };
@@ -133,14 +135,14 @@ impl Session {
             rows.delivery_guard = delivery_guard.inspect(|guard| guard.end_verification());
             return rows.charge_account(&self.account).map(Route::Local);
         }
-        let is_local = |reference: &TableReference| {
-            reference.schema() == Some(SYSTEM_SCHEMA) || pg_catalog::find_view_sql(reference).is_some()
-        };
-        if !query.references.iter().all(is_local) {
+        if !query.references.iter().all(pg_catalog::is_builtin_relation) {
             return Ok(Route::Cluster(Some(Box::new(query))));
         }
-        let planned =
-            plan_local_query(&resolver.state, resolver.plan_query(query).await?, &LOCAL_SHAPE).await?;
+        let plan = match resolver.plan_query(query).await {
+            Err(error) if error.kind == ErrorKind::LimitExceeded => return Ok(Route::Cluster(None)),
+            plan => plan?,
+        };
+        let planned = plan_local_query(&resolver.state, plan, &LOCAL_SHAPE).await?;
         let rows = self.service.local_executor.run_query(planned).await?;
         // Rows for which the session has no memory are computed again on the cluster, which saves them.
         let rows = rows.and_then(|rows| rows.charge_account(&self.account).ok());

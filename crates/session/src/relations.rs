@@ -2,11 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use arrow::array::StringArray;
+use arrow::compute::like;
 use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
 use plimsoll_planner::get_result_schema;
 use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_store::{Definition, Relation};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::namespace::CATALOG_NAME;
 use crate::resolver::{Purpose, Resolver};
@@ -19,13 +22,43 @@ const FIRST_OBJECT_ID: u32 = 16_384;
 /// The id of the first relation of `information_schema`.
 const FIRST_BUILTIN_ID: i32 = 13_001;
 
+/// Bounds the memory of the statements that open more than [`OPEN_CONCURRENCY`] relations, which no pool covers.
+static DESCRIPTION_PERMITS: Semaphore = Semaphore::const_new(2);
+
 pub struct RelationInfo {
     /// Derived from the name, so that coordinators agree on it.
     pub id: i32,
     pub name: String,
     pub relation: Relation,
-    /// `None` if it was not asked for, or if the relation cannot be opened.
+    /// `None` if it was not asked for, or if the relation is invalid.
     pub schema: Option<SchemaRef>,
+}
+
+/// Selects relations.
+#[derive(Clone)]
+pub enum RelationPattern {
+    Any,
+    Id(i32),
+    Name(String),
+    /// Ignores case.
+    FoldedName(String),
+    Like(String),
+}
+
+impl RelationPattern {
+    fn matches_relation(&self, info: &RelationInfo) -> bool {
+        match self {
+            Self::Any => true,
+            Self::Id(id) => *id == info.id,
+            Self::Name(name) => *name == info.name,
+            Self::FoldedName(name) => name.to_lowercase() == info.name.to_lowercase(),
+            // The query reports an invalid pattern.
+            Self::Like(pattern) => {
+                like(&StringArray::new_scalar(&info.name), &StringArray::new_scalar(pattern))
+                    .map_or(true, |matches| matches.value(0))
+            }
+        }
+    }
 }
 
 /// The owner of `--data` has the id of PostgreSQL's bootstrap user, who owns the schemas.
@@ -39,12 +72,22 @@ fn compute_object_id(name: &str) -> i32 {
 
 impl Session {
     /// Returns the relations in name order. Those of `--data` belong to the user `plimsoll`.
-    pub async fn list_relations(&self, with_schemas: bool) -> Result<Vec<RelationInfo>> {
+    /// Only those that match one of `patterns` are opened, and have a schema.
+    pub async fn list_relations(&self, patterns: &[RelationPattern]) -> Result<Vec<RelationInfo>> {
+        Ok(self.describe_relations(patterns).await?.0)
+    }
+
+    /// Like [`Self::list_relations`]. The schemas of many relations come with a permit, which the caller holds until
+    /// it has dropped them or reserved their memory.
+    pub(crate) async fn describe_relations(
+        &self,
+        patterns: &[RelationPattern],
+    ) -> Result<(Vec<RelationInfo>, Option<SemaphorePermit<'static>>)> {
         let resolver = Resolver::new(self, Purpose::Describe)?;
         let namespace = resolver.get_namespace().await?;
-        let data_tables = namespace.data_tables.iter().map(|(name, urls)| {
+        let data_tables = namespace.list_data_tables(None).await?.into_iter().map(|(name, urls)| {
             let definition = Definition::External { location: urls[0].clone(), columns: Vec::new() };
-            (name.clone(), Relation { owner: CATALOG_NAME.into(), definition })
+            (name, Relation { owner: CATALOG_NAME.into(), definition })
         });
         let defined =
             namespace.catalog.relations.iter().map(|(name, relation)| (name.clone(), (**relation).clone()));
@@ -55,16 +98,31 @@ impl Session {
             RelationInfo { id, name, relation, schema: None }
         });
         let (infos, resolver): (Vec<_>, _) = (infos.collect(), &resolver);
-        let add_schema = |mut info: RelationInfo| async move {
-            if with_schemas {
+        let is_selected = |info: &RelationInfo| patterns.iter().any(|pattern| pattern.matches_relation(info));
+        let selection = Vec::from_iter(infos.iter().map(is_selected));
+        let permit = match selection.iter().filter(|&&is_selected| is_selected).count() {
+            0..=OPEN_CONCURRENCY => None,
+            _ => DESCRIPTION_PERMITS.acquire().await.ok(),
+        };
+        let add_schema = |(mut info, is_selected): (RelationInfo, bool)| async move {
+            if is_selected {
                 info.schema = match resolver.describe_relation(&info.name).await {
-                    Err(error) if error.kind == ErrorKind::OutOfMemory => return Err(error),
+                    // A valid relation must not appear to have no columns.
+                    Err(error)
+                        if matches!(
+                            error.kind,
+                            ErrorKind::OutOfMemory | ErrorKind::Io | ErrorKind::SourceChanged
+                        ) =>
+                    {
+                        return Err(error);
+                    }
                     schema => schema.ok(),
                 };
             }
             Ok(info)
         };
-        stream::iter(infos).map(add_schema).buffered(OPEN_CONCURRENCY).try_collect().await
+        let infos = stream::iter(infos.into_iter().zip(selection)).map(add_schema).buffered(OPEN_CONCURRENCY);
+        Ok((infos.try_collect().await?, permit))
     }
 
     /// Returns the relations of `information_schema`, with their schemas.

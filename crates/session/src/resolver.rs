@@ -25,12 +25,12 @@ use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_scan::{ManagedFiles, Table};
 use plimsoll_store::{Definition, SpanKind};
-use tokio::sync::OnceCell;
+use tokio::sync::{Mutex, OnceCell};
 
 use crate::binding::{BindingMode, BoundQuery};
 use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA, Namespace, SYSTEM_SCHEMA, USER_SCHEMA};
 use crate::saved_result::RESULT_SCHEMA;
-use crate::{Session, pg_catalog, system_tables};
+use crate::{RelationPattern, Session, pg_catalog, system_tables};
 
 const MAX_VIEW_DEPTH: usize = 32;
 
@@ -48,12 +48,16 @@ pub struct Resolver<'a> {
     pub state: Arc<SessionState>,
     namespace: OnceCell<Namespace>,
     schemas: Arc<MemoryCatalogProvider>,
+    /// The relations that `system.columns` describes. The lock is held while a system table is built.
+    described_relations: Mutex<Vec<RelationPattern>>,
 }
 
 impl<'a> Resolver<'a> {
     pub fn new(session: &'a Session, purpose: Purpose) -> Result<Self> {
         let (schemas, catalogs) = (Arc::new(MemoryCatalogProvider::new()), MemoryCatalogProviderList::new());
-        register_empty_schemas(&schemas);
+        for name in [USER_SCHEMA, SYSTEM_SCHEMA, RESULT_SCHEMA, "pg_catalog", INFORMATION_SCHEMA] {
+            schemas.register_schema(name, Arc::new(MemorySchemaProvider::new())).map_err(convert_error)?;
+        }
         catalogs.register_catalog(CATALOG_NAME.into(), schemas.clone());
         let mut state = session.service.planner_state.clone();
         state.register_catalog_list(Arc::new(catalogs));
@@ -64,14 +68,20 @@ impl<'a> Resolver<'a> {
         set_forced_filters(&mut state, session.get_settings().get_entry("force_runtime_filters")?.1);
         state.config_mut().set_extension(Arc::new(PlanningBudget::new(&session.service.memory.statements)));
         state.mark_start_execution();
-        Ok(Self { session, purpose, state: Arc::new(state), namespace: OnceCell::new(), schemas })
+        let described_relations = Mutex::new(vec![RelationPattern::Any]);
+        Ok(Self {
+            session,
+            purpose,
+            state: Arc::new(state),
+            namespace: OnceCell::new(),
+            schemas,
+            described_relations,
+        })
     }
 
     /// Gives the statement its id. The time spent on listing then goes to its timeline.
     pub fn set_query_id(&mut self, query_id: QueryId) {
         self.purpose = Purpose::Run(Some(query_id));
-        // An attempt on the coordinator has inlined its system tables, which may be too large for a worker's plan.
-        register_empty_schemas(&self.schemas);
         let cluster = self.session.service.cluster.clone();
         let observer = ListingObserver(Box::new(move |is_listing| {
             cluster.begin_span(query_id, if is_listing { SpanKind::Listing } else { SpanKind::Planning });
@@ -92,7 +102,9 @@ impl<'a> Resolver<'a> {
         self.session.bind_sql(&get_planning_budget(&self.state), sql, parameters, mode).await
     }
 
+    /// A resolver plans one query, since its system tables hold only the rows that this query needs.
     pub async fn plan_query(&self, query: BoundQuery) -> Result<Arc<LogicalPlan>> {
+        self.described_relations.lock().await.clone_from(&query.described_relations);
         let plan = self.plan_at_depth(query, 0).await;
         self.namespace.get().into_iter().for_each(Namespace::release_unread_tables);
         plan
@@ -141,7 +153,7 @@ impl<'a> Resolver<'a> {
             }
             return self.open_definition(name, &relation.definition, depth).await;
         }
-        let urls = namespace.find_data_table(name);
+        let urls = namespace.find_data_table(name).await?;
         let urls = urls.ok_or_else(|| error!(UndefinedTable, "relation \"{name}\" does not exist"))?;
         let [url] = &urls[..] else {
             bail!(DuplicateTable, "relation \"{name}\" is ambiguous; rename one of {}", urls.join(" and "))
@@ -210,7 +222,12 @@ impl<'a> Resolver<'a> {
             (_, USER_SCHEMA, _) => self.open_relation(name, depth).await?,
             (_, SYSTEM_SCHEMA, _) => {
                 let budget = get_planning_budget(&self.state);
-                system_tables::build_table(self.session, name, self.purpose, &budget)
+                let described_relations = self.described_relations.lock().await;
+                // A second copy would wait for memory while the statement holds that of the first.
+                if schema.table_exist(name) {
+                    return Ok(());
+                }
+                system_tables::build_table(self.session, name, self.purpose, &budget, &described_relations)
                     .await?
                     .ok_or_else(build_error)?
             }
@@ -228,7 +245,8 @@ impl<'a> Resolver<'a> {
 
     /// A relation may have the name of a table function.
     async fn is_table_function(&self, name: &str) -> Result<bool> {
-        Ok(self.state.table_functions().contains_key(name) && !self.get_namespace().await?.has_relation(name))
+        Ok(self.state.table_functions().contains_key(name)
+            && !self.get_namespace().await?.has_relation(name).await?)
     }
 
     async fn open_table(&self, url: &str, columns: &[Field]) -> Result<Arc<dyn TableProvider>> {
@@ -242,13 +260,6 @@ impl<'a> Resolver<'a> {
             self.bind_sql(&format!("SELECT CAST(NULL AS {sql_type})"), &[], BindingMode::View).await?;
         let plan = create_logical_plan(&self.state, query.statement).await?;
         Ok(get_result_schema(&self.state, &plan).await?.field(0).clone().with_name(name))
-    }
-}
-
-fn register_empty_schemas(schemas: &MemoryCatalogProvider) {
-    for name in [USER_SCHEMA, SYSTEM_SCHEMA, RESULT_SCHEMA, "pg_catalog", INFORMATION_SCHEMA] {
-        let schema = Arc::new(MemorySchemaProvider::new());
-        schemas.register_schema(name, schema).expect("a catalog in memory replaces any schema");
     }
 }
 

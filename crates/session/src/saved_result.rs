@@ -16,8 +16,8 @@ use futures::TryStreamExt;
 use plimsoll_planner::{ParquetTable, convert_error};
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_scan::Table;
-use plimsoll_store::{FileUpload, Manifest, Outcome};
+use plimsoll_scan::{ManagedFiles, Table};
+use plimsoll_store::{Manifest, Outcome};
 
 use crate::binding::get_string_argument;
 use crate::export::{check_parquet_types, estimate_footer_bytes, is_parquet_type, write_parquet};
@@ -150,11 +150,11 @@ impl Session {
         let service = &self.service;
         check_parquet_types(&rows.schema)?;
         let reservation = service.memory.reserve_file_writer(estimate_footer_bytes(&rows)).await?;
-        let url = service.store.create_temporary_url(reader);
-        let mut upload = FileUpload::start(&service.storage, &url).await?;
-        let outcome = write_parquet(&mut upload, rows, reservation).await;
-        upload.finish(outcome).await?;
-        Ok(Arc::new(ParquetTable::new(Table::open(&service.storage, &url).await?)))
+        let mut table = service.store.start_temporary_table(reader).await?;
+        write_parquet(&mut table.upload, rows, reservation).await?;
+        let (url, files) = (table.finish().await?, ManagedFiles { sizes: None, has_checksums: true });
+        let table = Table::open_with_files(&service.storage, &url, "temporary copy", files).await?;
+        Ok(Arc::new(ParquetTable::new(table)))
     }
 }
 

@@ -14,7 +14,7 @@ use plimsoll_coordinator::{Cluster, QueryInfo};
 use plimsoll_planner::create_session_state;
 use plimsoll_protocol::execution::QueryId;
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_scan::TableStorage;
+use plimsoll_scan::{DataDirectory, TableStorage};
 use plimsoll_store::{QueryRecord, Retention, Store};
 use tokio::sync::OnceCell;
 
@@ -142,7 +142,9 @@ impl Service {
             storage,
         });
         // A wrong --data fails the start, not the first query.
-        service.list_data_tables().await?;
+        if let Some(url) = &service.locations.data {
+            DataDirectory::read(&service.storage, url).await?;
+        }
         service.start_maintenance().await?;
         Ok(service)
     }

@@ -11,13 +11,13 @@ use datafusion::catalog::TableProvider;
 use plimsoll_budget::PlanningBudget;
 use plimsoll_coordinator::{QueryInfo, WorkerInfo};
 use plimsoll_pgformat::{get_postgres_type, get_type_modifier};
-use plimsoll_protocol::Result;
+use plimsoll_protocol::{Result, bail};
 use plimsoll_store::Definition;
 
 use crate::relations::compute_owner_id;
 use crate::resolver::Purpose;
 use crate::saved_result::build_memory_table;
-use crate::{RelationInfo, RowStream, Session};
+use crate::{RelationInfo, RelationPattern, RowStream, Session};
 
 /// Leaves room in a worker's plan for several scans of the table.
 const MAX_INLINED_BYTES: usize = 128 << 10;
@@ -25,6 +25,10 @@ const MAX_INLINED_BYTES: usize = 128 << 10;
 const MAX_UNQUEUED_TEXT_BYTES: usize = 4 << 20;
 /// Planning holds the values in the query, in its copy for distribution, and in the plan.
 const PLANNING_COPY_COUNT: usize = 3;
+/// The workers answer a query that needs more rows of `system.columns`.
+const MAX_LOCAL_COLUMN_COUNT: usize = 50_000;
+/// The peak heap of planning, for each row of `system.columns` that is inlined.
+const PLANNING_BYTES_PER_COLUMN: usize = 2 << 10;
 
 type Columns = Vec<(&'static str, ArrayRef)>;
 
@@ -33,11 +37,16 @@ pub async fn build_table(
     name: &str,
     purpose: Purpose,
     budget: &PlanningBudget,
+    described_relations: &[RelationPattern],
 ) -> Result<Option<Arc<dyn TableProvider>>> {
-    let list_relations = async |with_schemas| match purpose {
-        Purpose::Describe => Ok(Vec::new()),
-        Purpose::Run(_) => session.list_relations(with_schemas).await,
+    let (relations, _permit) = match (purpose, name) {
+        (Purpose::Run(_), "relations") => session.describe_relations(&[]).await?,
+        (Purpose::Run(_), "columns") => session.describe_relations(described_relations).await?,
+        _ => Default::default(),
     };
+    if purpose == Purpose::Run(None) {
+        reserve_inlined_columns(&relations, budget).await?;
+    }
     let list_builtin_relations = async || match purpose {
         Purpose::Describe => Ok(&[][..]),
         Purpose::Run(_) => session.list_builtin_relations().await,
@@ -47,8 +56,8 @@ pub async fn build_table(
         "queries" => list_query_columns(&list_queries(session, purpose, budget).await?)?,
         "users" => list_user_columns(session),
         "settings" => list_setting_columns(session),
-        "relations" => list_relation_columns(&list_relations(false).await?),
-        "columns" => list_field_columns(&list_relations(true).await?),
+        "relations" => list_relation_columns(&relations),
+        "columns" => list_field_columns(&relations),
         "builtin_relations" => list_relation_columns(list_builtin_relations().await?),
         "builtin_columns" => list_field_columns(list_builtin_relations().await?),
         _ => return Ok(None),
@@ -62,6 +71,19 @@ pub async fn build_table(
         _ => build_memory_table(batch.schema(), vec![batch]),
     }
     .map(Some)
+}
+
+/// Readers of many columns wait for their memory while they hold none, so that they do not each get a part of it.
+async fn reserve_inlined_columns(relations: &[RelationInfo], budget: &PlanningBudget) -> Result<()> {
+    let column_count: usize =
+        relations.iter().flat_map(|info| &info.schema).map(|schema| schema.fields().len()).sum();
+    if column_count > MAX_LOCAL_COLUMN_COUNT {
+        bail!(
+            LimitExceeded,
+            "the coordinator inlines at most {MAX_LOCAL_COLUMN_COUNT} rows of system.columns"
+        );
+    }
+    budget.reserve_ahead(PLANNING_BYTES_PER_COLUMN * column_count).await
 }
 
 fn count_value_bytes(batch: &RecordBatch) -> usize {

@@ -15,6 +15,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
 use crate::FILE_SCHEME;
+use crate::mounts::MOUNT_TABLE_PATH;
 
 const MAX_THREAD_COUNT: usize = 4096;
 /// Linux's limit for one path.
@@ -54,7 +55,7 @@ fn find_blocking_access(
 ) -> Option<watch::Receiver<()>> {
     let mut accesses = BLOCKING_ACCESSES.lock();
     let access = accesses.get_mut(url).filter(|access| access.is_running())?;
-    let resolution = Some((std::fs::read("/proc/self/mountinfo").unwrap_or_default(), link_targets));
+    let resolution = Some((std::fs::read(MOUNT_TABLE_PATH).unwrap_or_default(), link_targets));
     if access.resolution == resolution {
         return Some(access.completion.clone());
     }

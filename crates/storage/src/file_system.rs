@@ -14,7 +14,10 @@ use std::sync::Arc;
 use plimsoll_protocol::{Error, Result, bail, error};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Entries, FILE_SCHEME, FileEntry, Preview, is_local, limit_request, name_file, run_file_access};
+use crate::{
+    Entries, FILE_SCHEME, FileEntry, Preview, check_mount, is_local, limit_request, name_file,
+    run_file_access,
+};
 
 /// The bytes at the end of a file that a version's checksum covers.
 const CHECKSUM_BYTES: usize = 32 << 10;
@@ -64,10 +67,28 @@ fn build_entry(name: &str, metadata: &Metadata) -> FileEntry {
 
 pub(crate) fn describe_file(path: &Path) -> Result<Option<FileEntry>> {
     let metadata = allow_missing(fs::metadata(path))?.filter(Metadata::is_file);
+    if metadata.is_none() {
+        check_mount(path)?;
+    }
     Ok(metadata.zip(path.file_name()).map(|(metadata, name)| build_entry(&name.to_string_lossy(), &metadata)))
 }
 
-pub(crate) fn list_directory(path: &Path) -> Result<Option<Entries>> {
+/// Returns `None` if the target of the symbolic link at `path` is a directory, or cannot be examined.
+fn read_link_target(path: &Path) -> Option<Metadata> {
+    fs::metadata(path).ok().filter(|target| !target.is_dir())
+}
+
+/// Returns the entry that a listing has in [`Entries::files`] for the symbolic link at a local `url`, if any.
+pub async fn describe_link_target(url: &str) -> Result<Option<FileEntry>> {
+    let describe_target = |path: &Path| {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        Ok(read_link_target(path).map(|target| build_entry(&name, &target)))
+    };
+    run_blocking(url, describe_target).await
+}
+
+/// Unless `examines_links`, a symbolic link is only in [`Entries::links`].
+pub(crate) fn list_directory(path: &Path, examines_links: bool) -> Result<Option<Entries>> {
     let (Some(before), Some(reader)) =
         (allow_missing(fs::metadata(path))?, allow_missing(fs::read_dir(path))?)
     else {
@@ -89,7 +110,10 @@ pub(crate) fn list_directory(path: &Path) -> Result<Option<Entries>> {
     let mut entries = Entries { is_atomic: true, ..Default::default() };
     for entry in reader {
         let Some(entry) = allow_missing(entry)? else { return Ok(None) };
-        entries.is_atomic &= add_entry(&mut entries, &entry)?;
+        entries.is_atomic &= add_entry(&mut entries, &entry, examines_links)?;
+    }
+    if entries.files.is_empty() && entries.directories.is_empty() {
+        check_mount(path)?;
     }
     let Some(after) = allow_missing(fs::metadata(path))? else { return Ok(None) };
     entries.change_times = [&before, &after].map(get_change_time);
@@ -98,18 +122,23 @@ pub(crate) fn list_directory(path: &Path) -> Result<Option<Entries>> {
 }
 
 /// Returns false if the entry has been removed.
-fn add_entry(entries: &mut Entries, entry: &fs::DirEntry) -> Result<bool> {
+fn add_entry(entries: &mut Entries, entry: &fs::DirEntry, examines_links: bool) -> Result<bool> {
     let Some(file_type) = allow_missing(entry.file_type())? else { return Ok(false) };
+    let name = entry.file_name();
+    if file_type.is_symlink() {
+        entries.links.push(name.to_string_lossy().into());
+        if !examines_links {
+            return Ok(true);
+        }
+    }
     let metadata = if file_type.is_dir() {
         None
     } else if file_type.is_symlink() {
-        fs::metadata(entry.path()).ok().filter(|target| !target.is_dir())
+        read_link_target(&entry.path())
     } else {
         let Some(metadata) = allow_missing(entry.metadata())? else { return Ok(false) };
         Some(metadata)
     };
-    let name = entry.file_name();
-    entries.links.extend(file_type.is_symlink().then(|| name.to_string_lossy().into()));
     match name.to_str().zip(metadata) {
         Some((name, metadata)) => entries.files.push(build_entry(name, &metadata)),
         None => entries.directories.push(name.to_string_lossy().into()),

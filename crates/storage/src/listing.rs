@@ -55,9 +55,17 @@ impl Storage {
             Some((bucket, prefix)) => {
                 bucket_listing::list_prefix(&*self.connect_bucket(bucket)?, prefix, usize::MAX).await?
             }
-            None => run_blocking(url, file_system::list_directory).await?,
+            None => run_blocking(url, |path| file_system::list_directory(path, true)).await?,
         };
         Ok(entries.map(Entries::sort_names))
+    }
+
+    /// Like [`Self::list_directory`], but a symbolic link is only in [`Entries::links`].
+    pub async fn list_without_link_targets(&self, url: &str) -> Result<Option<Entries>> {
+        if !is_local(url) {
+            return self.list_directory(url).await;
+        }
+        Ok(run_blocking(url, |path| file_system::list_directory(path, false)).await?.map(Entries::sort_names))
     }
 
     /// Lists as many of the first `urls` as one request to a bucket covers. They are below `root_url`, end with a

@@ -52,5 +52,5 @@ pub use parquet_encoder::ParquetEncoder;
 pub use reader::{LoadedPart, ResultReader, decode_inline_result};
 pub use timeline::{Span, SpanKind, StageSpan, Timeline};
 pub use transaction::CatalogTransaction;
-pub use upload::FileUpload;
+pub use upload::{FileUpload, TemporaryTable};
 pub use writer::ResultWriter;

@@ -2,7 +2,8 @@
 
 use std::io::ErrorKind::{DirectoryNotEmpty, NotFound};
 use std::path::PathBuf;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
@@ -14,7 +15,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_storage::{Fetcher, Location, Storage, limit_file_request, normalize_url};
+use plimsoll_storage::{Fetcher, Location, Storage, check_mount, limit_file_request, normalize_url};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
@@ -38,6 +39,8 @@ pub struct Store {
     pub(crate) url: Arc<str>,
     /// The store's directory, unless it is a bucket.
     pub(crate) directory: Option<PathBuf>,
+    /// Set once this process has found or created `format`.
+    is_initialized: Arc<AtomicBool>,
     pub(crate) upload_queue: Arc<UploadQueue>,
     pub(crate) fetcher: Arc<Fetcher>,
     pub(crate) part_read_permits: Arc<Semaphore>,
@@ -70,6 +73,7 @@ impl Store {
             directory: url.strip_prefix("file://").map(PathBuf::from),
             objects: Arc::new(PrefixStore::new(objects, prefix)),
             url: url.into(),
+            is_initialized: Arc::default(),
             upload_queue: Arc::default(),
             fetcher: Arc::default(),
             part_read_permits: Arc::new(Semaphore::new(crate::reader::READ_PERMIT_COUNT)),
@@ -94,6 +98,7 @@ impl Store {
     pub async fn initialize_and_verify_format(&self) -> Result<()> {
         let key = FORMAT_KEY;
         if let Some(directory) = &self.directory {
+            check_mount(directory).map_err(|source| self.build_error(key, source))?;
             // It holds every user's results, and the password hashes.
             for prefix in [RESULT_PREFIX, TABLE_PREFIX] {
                 let path = directory.join(prefix);
@@ -106,6 +111,7 @@ impl Store {
         }
         self.sync_directory(key).await?;
         self.read_document::<Marker>(key).await?;
+        self.is_initialized.store(true, Relaxed);
         match self.put_new(key, Marker {}.encode()?).await {
             Ok(false) => Ok(()),
             // Only a running coordinator can free space.
@@ -192,8 +198,14 @@ impl Store {
             Some(offset) => self.objects.list_with_offset(Some(&Path::from(prefix)), offset),
             None => self.objects.list(Some(&Path::from(prefix))),
         };
-        stream::try_unfold(objects, move |mut objects| async move {
-            Ok(self.run_request(prefix, objects.try_next()).await?.map(|object| (object, objects)))
+        stream::try_unfold((objects, true), move |(mut objects, is_first)| async move {
+            if is_first {
+                self.check_attached().await?;
+            }
+            match self.limit_request(prefix, objects.try_next()).await? {
+                Some(object) => Ok(Some((object, (objects, false)))),
+                None => self.check_attached().await.map(|()| None),
+            }
         })
         .boxed()
     }
@@ -229,9 +241,10 @@ impl Store {
     }
 
     pub(crate) async fn list_directories(&self, prefix: &str) -> Result<Vec<Path>> {
-        let listing =
-            limit_file_request(&self.url, self.objects.list_with_delimiter(Some(&Path::from(prefix))))
-                .await?;
+        let path = Path::from(prefix);
+        let listing = self
+            .run_attached(limit_file_request(&self.url, self.objects.list_with_delimiter(Some(&path))))
+            .await?;
         Ok(listing.map_err(|source| self.build_error(prefix, source))?.common_prefixes)
     }
 
@@ -279,7 +292,37 @@ impl Store {
         self.run_request(prefix, removal).await
     }
 
+    /// Fails if the directory of an initialized store lacks `format`, as when its file system is unmounted.
+    async fn check_attached(&self) -> Result<()> {
+        let Some(directory) = self.directory.as_ref().filter(|_| self.is_initialized.load(Relaxed)) else {
+            return Ok(());
+        };
+        match self.limit_request(FORMAT_KEY, tokio::fs::try_exists(directory.join(FORMAT_KEY))).await? {
+            true => Ok(()),
+            false => Err(self.build_error(
+                FORMAT_KEY,
+                "the file does not exist; is the store mounted on this coordinator?",
+            )),
+        }
+    }
+
+    /// Fails unless the store is attached before and after `access`. Under a bare mount point, a write would succeed on
+    /// the local disk, and every object would appear to be absent.
+    pub(crate) async fn run_attached<T>(&self, access: impl Future<Output = Result<T>>) -> Result<T> {
+        self.check_attached().await?;
+        let value = access.await?;
+        self.check_attached().await.map(|()| value)
+    }
+
     pub(crate) async fn run_request<T, E: std::fmt::Display>(
+        &self,
+        key: &str,
+        request: impl Future<Output = Result<T, E>>,
+    ) -> Result<T> {
+        self.run_attached(self.limit_request(key, request)).await
+    }
+
+    async fn limit_request<T, E: std::fmt::Display>(
         &self,
         key: &str,
         request: impl Future<Output = Result<T, E>>,

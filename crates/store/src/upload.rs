@@ -12,9 +12,10 @@ use object_store::{
 use plimsoll_protocol::execution::{AttemptId, QueryId};
 use plimsoll_protocol::result::ResultTarget;
 use plimsoll_protocol::{Error, Result, error};
+use plimsoll_storage::block_checksums::{compute_checksums, encode_checksums, get_checksum_path};
 use plimsoll_storage::{
-    Location, Storage, convert_storage_error, is_local, limit_file_request, normalize_url, run_file_access,
-    split_bucket,
+    Location, Storage, check_mount, convert_storage_error, is_local, limit_file_request, normalize_url,
+    run_file_access, split_bucket,
 };
 use tokio::task::{JoinHandle, JoinSet};
 
@@ -29,6 +30,7 @@ const MAX_PENDING_CHUNK_COUNT: usize = 2;
 /// A directory's file is synchronized at once, which may take this long, and a second for each [`SYNC_BYTES_PER_SECOND`].
 const SYNC_TIMEOUT: Duration = Duration::from_secs(30);
 const SYNC_BYTES_PER_SECOND: u64 = 50 << 20;
+const TEMPORARY_FILE_NAME: &str = "rows.parquet";
 const TOKEN_ATTRIBUTE: Attribute = Attribute::Metadata(Cow::Borrowed("plimsoll-upload"));
 
 /// It ends with [`Self::finish`]. Dropping it before that discards the file.
@@ -44,6 +46,8 @@ pub struct FileUpload {
     chunk: Vec<u8>,
     pending_chunks: JoinSet<object_store::Result<()>>,
     byte_count: u64,
+    /// Of the blocks of the chunks that were sent. Only a temporary table's file has them.
+    checksums: Option<Vec<u32>>,
     is_flushed: bool,
 }
 
@@ -93,7 +97,9 @@ impl FileUpload {
         check_location(url, &storage.resolve_url(url)?).await
     }
 
-    pub async fn start(storage: &Storage, url: &str) -> Result<Self> {
+    /// `url` may be outside `store`.
+    pub async fn start(store: &Store, url: &str) -> Result<Self> {
+        let storage = &store.storage;
         let location = storage.resolve_url(url)?;
         let token = format!("{:032x}", rand::random::<u128>());
         let (upload, commit) = match split_bucket(&normalize_url(url)?) {
@@ -113,9 +119,17 @@ impl FileUpload {
                 // This request creates the file on the thread that polls it. The name differs from the directory's
                 // URL, since a frozen file system still serves reads.
                 let access_name = format!("a new file in /{}", path.parent().unwrap_or_default());
-                let create_file = move || futures::executor::block_on(objects.put_multipart(&path));
-                let creation = limit_file_request(url, run_file_access(&access_name, create_file)).await??;
-                (creation.map_err(convert_storage_error)?, Commit::Link(staging_path))
+                // It also creates missing directories, even under the mount point of a detached file system.
+                // If that is detached later, the staging file is not found.
+                let create_file = move || {
+                    check_mount(format!("/{path}").as_ref())?;
+                    futures::executor::block_on(objects.put_multipart(&path)).map_err(convert_storage_error)
+                };
+                let creation =
+                    async { limit_file_request(url, run_file_access(&access_name, create_file)).await?? };
+                let is_in_store = std::path::Path::new(url).starts_with(&*store.url);
+                let upload = if is_in_store { store.run_attached(creation).await? } else { creation.await? };
+                (upload, Commit::Link(staging_path))
             }
         };
         Ok(Self {
@@ -128,6 +142,7 @@ impl FileUpload {
             chunk: Vec::new(),
             pending_chunks: JoinSet::new(),
             byte_count: 0,
+            checksums: None,
             is_flushed: false,
         })
     }
@@ -212,6 +227,9 @@ impl FileUpload {
     fn send_chunk(&mut self) {
         let chunk = std::mem::take(&mut self.chunk);
         self.byte_count += chunk.len() as u64;
+        if let Some(checksums) = &mut self.checksums {
+            checksums.extend(compute_checksums(&chunk));
+        }
         let upload = self.upload.as_mut().expect("a complete upload gets no more bytes");
         self.pending_chunks.spawn(upload.put_part(chunk.into()));
     }
@@ -260,11 +278,33 @@ impl Drop for FileUpload {
     }
 }
 
+/// An input of a query, which is collected when the query has ended: a directory with one file and its checksums.
+pub struct TemporaryTable<'a> {
+    pub upload: FileUpload,
+    store: &'a Store,
+    prefix: String,
+}
+
+impl TemporaryTable<'_> {
+    /// Returns the URL of the directory.
+    pub async fn finish(self) -> Result<String> {
+        let Self { mut upload, store, prefix } = self;
+        upload.flush().await?;
+        let content = encode_checksums(&upload.checksums.take().unwrap_or_default());
+        upload.finish(Ok(())).await?;
+        store.put_new(&get_checksum_path(&format!("{prefix}/{TEMPORARY_FILE_NAME}")), content.into()).await?;
+        Ok(format!("{}/{prefix}", store.url))
+    }
+}
+
 impl Store {
-    /// Returns a new URL for an input of a query, which is collected when the query has ended.
-    pub fn create_temporary_url(&self, query_id: QueryId) -> String {
+    pub async fn start_temporary_table(&self, query_id: QueryId) -> Result<TemporaryTable<'_>> {
         // No real attempt has this number, so no manifest keeps its directory.
         let prefix = get_attempt_prefix(ResultTarget::Client, AttemptId { query_id, attempt: u32::MAX });
-        format!("{}/{prefix}/{:016x}.parquet", self.url, rand::random::<u64>())
+        let prefix = format!("{prefix}/{:016x}", rand::random::<u64>());
+        let mut upload =
+            FileUpload::start(self, &format!("{}/{prefix}/{TEMPORARY_FILE_NAME}", self.url)).await?;
+        upload.checksums = Some(Vec::new());
+        Ok(TemporaryTable { upload, store: self, prefix })
     }
 }

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use plimsoll_protocol::{ErrorKind, Result, bail, error};
+use plimsoll_protocol::{Result, bail, error};
 use plimsoll_storage::block_checksums::get_checksum_path;
 use plimsoll_storage::{Entries, FileEntry, is_local, normalize_url};
 use tokio::sync::OnceCell;
@@ -15,7 +15,6 @@ use tokio::sync::OnceCell;
 use super::batch_listing::list_in_batches;
 use super::commit_markers::remove_uncommitted_files;
 use super::file::{File, Origin, run_in_parallel};
-use super::footer::MAGIC;
 use super::formats::{check_ancestors, check_directory};
 use super::stream_log::{CommittedTree, STREAM_LOG_NAME};
 use crate::TableStorage;
@@ -96,7 +95,10 @@ impl Directory {
     /// Opens a directory, or the parent of a single file as a directory of that file alone.
     pub async fn open_root(storage: &TableStorage, url: &str) -> Result<Arc<Self>> {
         let url = normalize_url(url)?;
-        let (found, committed) = tokio::try_join!(find_root(storage, &url), check_ancestors(storage, &url))?;
+        let (found, committed) = tokio::try_join!(
+            find_root(storage, &url, storage.list_directory(&url)),
+            check_ancestors(storage, &url)
+        )?;
         let (root, listing) = match found {
             // The log may name files that were written after the listing.
             Root::Directory(_) if committed.is_some() => return Ok(Self::create_root(url, committed).into()),
@@ -307,14 +309,19 @@ fn find_checksum_file<'a>(checksum_files: &'a [FileEntry], file: &FileEntry) -> 
     checksum_files.binary_search_by(|other| (*other.name).cmp(&name)).ok().map(|index| &checksum_files[index])
 }
 
-enum Root {
+pub enum Root {
     Directory(Entries),
     File { parent_url: String, entry: FileEntry },
 }
 
-async fn find_root(storage: &TableStorage, url: &str) -> Result<Root> {
+/// `listing` lists the directory at `url`.
+pub async fn find_root(
+    storage: &TableStorage,
+    url: &str,
+    listing: impl Future<Output = Result<Option<Entries>>>,
+) -> Result<Root> {
     // A bucket may have both an object and a prefix of this name, and may permit only one of the two requests.
-    match tokio::join!(storage.describe_file(url), storage.list_directory(url)) {
+    match tokio::join!(storage.describe_file(url), listing) {
         // Some tools mark a directory with an empty object of its name.
         (Ok(Some(FileEntry { bytes: 0, .. }) | None) | Err(_), Ok(Some(entries))) => {
             Ok(Root::Directory(entries))
@@ -355,7 +362,7 @@ pub fn is_number(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
-fn remove_hidden_entries(entries: &mut Entries) {
+pub fn remove_hidden_entries(entries: &mut Entries) {
     entries.files.retain(is_data_file);
     // A partition key may start with an underscore.
     entries
@@ -375,33 +382,4 @@ fn parse_partition(name: &str) -> Result<Option<(String, Option<String>)>> {
         Err(_) => Err(error!(InvalidData, "partition directory \"{name}\" does not decode to UTF-8")),
     };
     Ok(Some((decode(key)?, (value != NULL_PARTITION).then(|| decode(value)).transpose()?)))
-}
-
-/// Returns the name and URL of each subdirectory and top-level Parquet file of `url`, sorted by name.
-pub async fn list_tables(storage: &TableStorage, url: &str) -> Result<Vec<(String, String)>> {
-    let url = normalize_url(url)?;
-    let (url, mut entries) = match find_root(storage, &url).await? {
-        Root::Directory(entries) => (url, entries),
-        Root::File { parent_url, entry } => {
-            (parent_url, Entries { files: vec![entry], ..Entries::default() })
-        }
-    };
-    remove_hidden_entries(&mut entries);
-    let directories = entries.directories.iter().filter(|name| !name.is_empty());
-    let mut tables: Vec<_> = directories.map(|name| (name.clone(), format!("{url}/{name}"))).collect();
-    for entry in &entries.files {
-        let file = File::new(&url, entry, Partition::default());
-        let name = match entry.name.rsplit_once('.') {
-            Some((stem, "parquet" | "parq")) => stem,
-            None => match file.read_start(storage, 4).await {
-                Ok(bytes) if bytes == MAGIC => &entry.name,
-                Err(error) if error.kind == ErrorKind::Io => return Err(error),
-                _ => continue,
-            },
-            _ => continue,
-        };
-        tables.push((name.to_owned(), file.url.to_string()));
-    }
-    tables.sort();
-    Ok(tables)
 }

@@ -7,6 +7,7 @@
 mod batch_listing;
 mod combination;
 mod commit_markers;
+mod data_directory;
 mod directory;
 mod estimate;
 mod file;
@@ -38,9 +39,10 @@ use plimsoll_protocol::{Result, bail};
 use tokio::sync::OnceCell;
 
 pub use self::combination::{CombinedScans, ScanFiles};
+pub use self::data_directory::DataDirectory;
 use self::directory::Directory;
+pub use self::directory::ManagedFiles;
 pub(crate) use self::directory::SharedEntries;
-pub use self::directory::{ManagedFiles, list_tables};
 pub use self::estimate::ScanEstimate;
 use self::file::load_footers;
 pub use self::file::{File, FileList};

@@ -11,7 +11,7 @@ use plimsoll_page::Batch;
 use plimsoll_protocol::ErrorKind;
 use plimsoll_protocol::expr::{Function, Scalar};
 use plimsoll_protocol::scan::ScanSpec;
-use plimsoll_scan::{Table, list_tables};
+use plimsoll_scan::{DataDirectory, Table};
 
 use crate::fixture::{Fixture, compare_column, encode_file, select_all};
 
@@ -255,7 +255,9 @@ fn lists_directories_and_parquet_files_as_tables() {
         .iter()
         .for_each(|name| write_id(&fixture, name, 1));
     ["README", "notes.txt"].iter().for_each(|name| _ = fixture.write_bytes(name, b"some text"));
-    let tables = fixture.runtime.block_on(list_tables(&fixture.storage, fixture.get_url())).unwrap();
+    let directory =
+        fixture.runtime.block_on(DataDirectory::read(&fixture.storage, fixture.get_url())).unwrap();
+    let tables = fixture.runtime.block_on(directory.list_tables(&fixture.storage, None)).unwrap();
     assert_eq!(tables.iter().map(|(name, _)| name).collect::<Vec<_>>(), ["depots", "events", "routes"]);
     for (_, url) in &tables {
         let table = fixture.runtime.block_on(Table::open(&fixture.storage, url)).unwrap();

@@ -6,7 +6,7 @@ use arrow_flight::error::FlightError;
 use arrow_flight::sql::metadata::SqlInfoDataBuilder;
 use arrow_flight::sql::{Command, SqlInfo};
 use plimsoll_protocol::{Result, bail, error};
-use plimsoll_session::{CATALOG_NAME, RelationInfo, Session, USER_SCHEMA};
+use plimsoll_session::{CATALOG_NAME, RelationInfo, RelationPattern, Session, USER_SCHEMA};
 use plimsoll_store::Definition;
 
 use super::encoding::convert_schema;
@@ -55,7 +55,10 @@ pub async fn build_metadata(session: &Session, command: Command) -> Result<Recor
             builder.build()
         }
         Command::CommandGetTables(command) => {
-            let relations = session.list_relations(command.include_schema).await?;
+            let pattern =
+                command.table_name_filter_pattern.clone().map_or(RelationPattern::Any, RelationPattern::Like);
+            let relations =
+                session.list_relations(command.include_schema.then_some(pattern).as_slice()).await?;
             let mut builder = command.into_builder();
             let appended =
                 relations.into_iter().try_for_each(|RelationInfo { name, relation, schema, .. }| {

@@ -48,7 +48,7 @@ pub(super) fn is_column(expr: &Expr) -> bool {
 }
 
 /// Returns the relation that the text of a `regclass` names, unless that is an id or a built-in relation.
-fn parse_user_relation(text: &str) -> Result<Option<String>> {
+pub(super) fn parse_user_relation(text: &str) -> Result<Option<String>> {
     if text.parse::<u32>().is_ok() {
         return Ok(None);
     }

@@ -4,6 +4,7 @@
 //! relations that are empty here, such as `pg_index`. [`prune`] removes those parts without changing the
 //! answer, and [`expand`] translates the rest.
 
+mod column_filter;
 mod expand;
 mod object_ids;
 mod prune;
@@ -21,7 +22,8 @@ use datafusion::sql::sqlparser::parser::Parser;
 use plimsoll_planner::{convert_error, normalize_name};
 use plimsoll_protocol::{Result, error};
 
-use crate::namespace::INFORMATION_SCHEMA;
+use crate::RelationPattern;
+use crate::namespace::{INFORMATION_SCHEMA, SYSTEM_SCHEMA};
 use crate::parser::tokens::{Tokens, split_statements};
 
 /// The `regclass` of the first relation of `pg_catalog`.
@@ -92,6 +94,11 @@ pub fn find_view_sql(reference: &TableReference) -> Option<&'static str> {
     DEFINITIONS.find_view(reference.schema(), reference.table()).map(|view| view.sql.as_str())
 }
 
+/// Returns whether `reference` is a relation of the two schemas, or a system table.
+pub fn is_builtin_relation(reference: &TableReference) -> bool {
+    reference.schema() == Some(SYSTEM_SCHEMA) || find_view_sql(reference).is_some()
+}
+
 /// Returns the name and the query of each relation of `information_schema`, in name order.
 pub fn list_information_schema() -> impl Iterator<Item = (&'static str, &'static str)> {
     DEFINITIONS.views.iter().filter_map(|(name, view)| {
@@ -126,10 +133,12 @@ fn find_named_view(name: &ObjectName) -> Option<&'static View> {
 }
 
 /// Rewrites a query that reads the catalog into SQL that the planner supports.
-/// Returns the names of the relations that must exist, although the query does not read them.
-pub fn rewrite_query(query: &mut ast::Query) -> Result<Vec<String>> {
+/// Returns the names of the relations that must exist, although the query does not read them, and the relations
+/// whose column metadata it needs.
+pub fn rewrite_query(query: &mut ast::Query) -> Result<(Vec<String>, Vec<RelationPattern>)> {
     prune::prune_query(query);
-    expand::expand_query(query)
+    let described_relations = column_filter::find_described_relations(query);
+    Ok((expand::expand_query(query)?, described_relations))
 }
 
 /// Returns the last part of `name`.

@@ -1,0 +1,84 @@
+//! Tells the mount point of a detached file system from an ordinary empty directory.
+//!
+//! A directory is *detached* if it is empty and nothing is mounted on it, although this process has seen a mount there
+//! or `/etc/fstab` configures one. Reading it would omit rows, and a file written below it would vanish at the remount.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+use plimsoll_protocol::{Result, bail};
+
+pub(crate) const MOUNT_TABLE_PATH: &str = "/proc/self/mountinfo";
+
+static KNOWN_MOUNT_POINTS: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+
+/// Returns the paths in the field at `field_index` of each line of a mount table.
+fn parse_mount_points(table: &[u8], field_index: usize) -> BTreeSet<PathBuf> {
+    let lines = table.split(|&byte| byte == b'\n').filter(|line| !line.trim_ascii().starts_with(b"#"));
+    let fields = lines.filter_map(|line| {
+        line.split(|byte| b" \t".contains(byte)).filter(|field| !field.is_empty()).nth(field_index)
+    });
+    fields.map(decode_octal_escapes).collect()
+}
+
+fn decode_octal_escapes(mut field: &[u8]) -> PathBuf {
+    let mut bytes = Vec::new();
+    loop {
+        field = match *field {
+            [] => return OsString::from_vec(bytes).into(),
+            [b'\\', high @ b'0'..=b'3', middle @ b'0'..=b'7', low @ b'0'..=b'7', ..] => {
+                bytes.push([high, middle, low].iter().fold(0, |value, digit| 8 * value + (digit - b'0')));
+                &field[4..]
+            }
+            [byte, ..] => {
+                bytes.push(byte);
+                &field[1..]
+            }
+        };
+    }
+}
+
+fn read_mount_points(table_path: &str, field_index: usize) -> std::io::Result<BTreeSet<PathBuf>> {
+    std::fs::read(table_path).map(|table| parse_mount_points(&table, field_index))
+}
+
+/// Adds the configured and the current mount points to the known ones.
+pub(crate) fn record_mount_points() {
+    for mount_points in [read_mount_points("/etc/fstab", 1), read_mount_points(MOUNT_TABLE_PATH, 4)] {
+        KNOWN_MOUNT_POINTS.lock().extend(mount_points.unwrap_or_default());
+    }
+}
+
+/// Fails if `path`, or else its nearest existing ancestor, is detached. It may block on the file system of `path`.
+pub fn check_mount(path: &Path) -> Result<()> {
+    let Some(directory) = path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok()) else {
+        return Ok(());
+    };
+    let is_known = KNOWN_MOUNT_POINTS.lock().contains(&directory);
+    // Listing the directory can trigger an automount, so it precedes the read of the mount table.
+    let is_empty = is_known && directory.read_dir().is_ok_and(|mut entries| entries.next().is_none());
+    let Ok(mount_points) = read_mount_points(MOUNT_TABLE_PATH, 4) else { return Ok(()) };
+    if is_empty && !mount_points.contains(&directory) {
+        bail!(
+            Io,
+            "the file system at {} is not mounted; mount it, or create a file there to use the local directory",
+            directory.display()
+        );
+    }
+    KNOWN_MOUNT_POINTS.lock().extend(mount_points);
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_escapes_and_skips_comments() {
+        let table = b" # source /comment\nserver:/data \t /mnt/a\\040b\\134/ nfs defaults 0 0\n\n";
+        assert_eq!(parse_mount_points(table, 1), BTreeSet::from(["/mnt/a b\\".into()]));
+    }
+}

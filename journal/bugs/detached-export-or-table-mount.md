@@ -1,0 +1,10 @@
+# An unmounted file system lost exports, and gave tables no rows
+
+- **Found by** the clients tester (a model).
+- **Symptom.** `COPY` confirmed a file on the local disk under the mount point. A table with declared columns at a mount point returned 0 rows.
+- **Cause.** Nothing told a bare mount point from an ordinary empty directory.
+- **Fix.** A process records the mount points of `/etc/fstab`, and those that it sees at start-up and whenever it opens a table or starts an export. One
+  that is empty and unmounted fails an export below it, a table's open, and a listing that reaches it (`crates/storage/src/mounts.rs`).
+- **Still open.** A mount point that has files of its own counts as a local directory. That includes the directories of an export that starts in the
+  instant of the unmount.
+- **Test.** `test_export_to_a_detached_mount_fails` and `test_table_at_or_above_a_detached_mount_fails` in `tests/test_mounts.py`.
