@@ -68,4 +68,7 @@ def test_query_that_crashes_workers_fails_none_of_two_long_neighbours(data, tmp_
             worker.start()
             cluster.wait_for_workers([worker])
         assert "times and is not retried" in str(future.exception())
+        queued_sql = "SELECT count(*) FROM system.queries WHERE user_name = 'ann' AND state = 'queued'"
+        wait_until(lambda: cluster.fetch_value(queued_sql) == 0, "the neighbours restart or end", 60)
+        assert cluster.fetch_value(queued_sql.replace("'queued'", "'running'")) == 2
         assert [future.exception() for _, future in neighbours if future.done()] == []

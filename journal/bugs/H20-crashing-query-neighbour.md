@@ -14,7 +14,10 @@ only if no other was active, and the failure refunds its crashes to the rest. Cr
 A second crashing query with fewer than three crashes could still fail an innocent suspect. So beside queries that have never been suspects, a suspect
 fails only from its seventh crash, by which time those are suspects too. The second scheduler tester (a model) found this case independently.
 
-**Cost.** Under load the query crashes seven or more workers instead of four.
+That tester also found a regression: a suspect that used one thread of many took minutes to be cleared, while the others stayed suspended. A suspect's
+progress is now also measured by the elapsed time in which it used any CPU.
+
+**Cost.** After three crashes a query may wait for each other suspect, for twice the time at which that one's crashes came, plus 3 s. Under load the query crashes seven or more workers instead of four.
 
 **Left.** The evidence is circumstantial. Seven crashes with different causes fail a query that none of its attempts has outlived.
 

@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use plimsoll_protocol::Error;
-use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, Suspicion};
+use plimsoll_protocol::control::{ConnectionId, CoordinatorMessage, Suspicion, TICK_INTERVAL};
 use plimsoll_protocol::execution::{ExecutionId, WorkerId};
 
 use super::query::{Phase, Query};
@@ -28,8 +28,8 @@ const CRASH_MARGIN: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(super) struct CrashRecord {
     charges: Vec<Crash>,
-    /// The CPU time for each thread that the latest execution had used at its last tick.
-    used_duration: Duration,
+    /// That of the latest execution, at its last tick.
+    progress: Progress,
     /// The worker that a peer could not reach, and when the query last computed. Peers may notice a crash first.
     pub unreachable: Option<(ConnectionId, Duration)>,
     /// Whether the workers treat the latest execution as a suspect.
@@ -44,7 +44,23 @@ pub(super) struct CrashRecord {
 
 struct Crash {
     worker_id: WorkerId,
+    progress: Progress,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    /// The CPU time for each thread of the execution's workers.
     used_duration: Duration,
+    /// The elapsed time in which it used any CPU.
+    active_duration: Duration,
+}
+
+impl Progress {
+    /// Elapsed time measures progress only for a suspect, which no other query of its class slows down.
+    fn is_past(self, crash: Self, is_suspect: bool) -> bool {
+        self.used_duration > crash.used_duration * 2 + CRASH_MARGIN
+            || is_suspect && self.active_duration > crash.active_duration * 2 + CRASH_MARGIN
+    }
 }
 
 impl CrashRecord {
@@ -54,7 +70,7 @@ impl CrashRecord {
 
     /// Charges a crash, and returns whether it identifies the query.
     fn add_charge(&mut self, worker_id: WorkerId, now: Duration) -> bool {
-        self.charges.push(Crash { worker_id, used_duration: self.used_duration });
+        self.charges.push(Crash { worker_id, progress: self.progress });
         let is_recent = |time: Option<Duration>| time.is_some_and(|time| now < time + CRASH_WINDOW);
         if self.get_count() <= SUSPECT_CRASH_COUNT
             || !self.is_attempt_suspect
@@ -147,19 +163,27 @@ impl Scheduler {
     }
 
     /// Records how far each running query has got, refunds the crashes that it is well past, and clears suspects.
-    pub(super) fn refund_outlived_crashes(&mut self) {
+    pub(super) fn refund_outlived_crashes(&mut self, now: Duration) {
+        for query in self.queries.values_mut() {
+            if let Phase::Running(execution) = &mut query.phase
+                && now < execution.last_active_time + 2 * TICK_INTERVAL
+            {
+                execution.active_duration += TICK_INTERVAL;
+            }
+        }
         let progress = Vec::from_iter(self.queries.iter().filter_map(|(query_id, query)| {
             let Query { phase: Phase::Running(execution), plan: Some(plan), .. } = self.find_unit(query).0
             else {
                 return None;
             };
-            Some((*query_id, execution.cpu_time / (plan.width as u32 * plan.shape.thread_count)))
+            let used_duration = execution.cpu_time / (plan.width as u32 * plan.shape.thread_count);
+            Some((*query_id, Progress { used_duration, active_duration: execution.active_duration }))
         }));
-        for (query_id, used_duration) in progress {
+        for (query_id, progress) in progress {
             let query = self.queries.get_mut(&query_id).expect("a running query exists");
             let record = &mut query.restart.crashes;
-            record.used_duration = used_duration;
-            record.charges.retain(|crash| used_duration <= crash.used_duration * 2 + CRASH_MARGIN);
+            record.progress = progress;
+            record.charges.retain(|crash| !progress.is_past(crash.progress, record.is_attempt_suspect));
             if !query.is_suspect()
                 && let Some(placement) = query.placement.as_mut().filter(|placement| placement.is_suspect)
             {

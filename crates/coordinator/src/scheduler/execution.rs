@@ -87,6 +87,7 @@ impl Scheduler {
             metrics: vec![ExecutionMetrics::default(); connections.len()],
             cpu_time: Duration::ZERO,
             last_active_time: now,
+            active_duration: Duration::ZERO,
             stragglers: Default::default(),
         };
         self.effects.push(Effect::Send(connections.clone(), CoordinatorMessage::Start(start)));

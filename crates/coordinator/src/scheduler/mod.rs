@@ -273,7 +273,7 @@ impl Scheduler {
         self.tick_executions(now);
         self.detect_stragglers();
         self.expire_unplaceable(now);
-        self.refund_outlived_crashes();
+        self.refund_outlived_crashes(now);
         self.expire_restarts(now);
         self.expire_merges(now);
         self.refresh_queued_phases();

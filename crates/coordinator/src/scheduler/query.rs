@@ -97,6 +97,8 @@ pub(super) struct Execution {
     pub cpu_time: Duration,
     /// When it started, or was last known to use a CPU.
     pub last_active_time: Duration,
+    /// The length of the ticks at which it was using a CPU.
+    pub active_duration: Duration,
     pub stragglers: StragglerMonitor,
 }
 

@@ -137,3 +137,19 @@ fn a_second_query_that_crashes_workers_fails_no_suspect() {
         check_all_succeeded(&world);
     }
 }
+
+#[test]
+fn a_suspect_that_uses_one_thread_is_cleared_as_soon_as_any_other() {
+    for seed in 0..4 {
+        let mut world = World::start(seed, (1, 40), parse_limits(&[]), None);
+        let serial = Statement { straggling_duration: Duration::from_secs(300), ..build_long_statement(0) };
+        submit_queries(&mut world, 1, "ann", Statement { estimated_cpu_ms: 500_000, ..serial });
+        let query_id = submit_queries(&mut world, 1, "bob", build_long_statement(10))[0];
+        for worker in 0..3 {
+            world.run_for(Duration::from_secs(1));
+            world.inject_fault(Fault::CrashWorker(worker), Duration::from_secs(1));
+        }
+        world.run_for(Duration::from_secs(30));
+        assert_eq!(world.records[&query_id].response, Some(Ok(())), "seed {seed}");
+    }
+}
