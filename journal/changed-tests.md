@@ -32,6 +32,9 @@ existing test. It includes tests that one of those commits added and a later one
 | `test_costly_queries.py`, `test_partial_functions.py` | Another costly power; each cast to `numeric` in a comparison and as text | 66c3d27 made `power` a float again, and a bare cast a column with one scale |
 | `test_full_store.py` | It empties MinIO's trash itself | MinIO takes five minutes, as docs/store.md says. Only what the engine deleted is there |
 | `pyproject.toml` | Two style rules are off for `tests/known_bugs/` | Those scripts are kept as their finders wrote them |
+| `test_restarts.py`, for the script of H5 | Single queries on full workers, in place of a shared pass | The script passed without checking if no pass had formed. `queued_queries_do_not_take_the_slots_of_an_interrupted_group` has that case in the simulation |
+| `test_restarts.py`, for the script of H20 | A crash as soon as an attempt starts, and a wait for the neighbours' state, in place of 0.3 s and 2 s | No durations on a loaded machine. `simulation/crashes.rs` has the 0.3 s |
+| `test_costly_queries.py`, for the script of H4 | 40 queries for 30, and 30 s for 10 s | Each of the 40 must also get a CPU. Before the fix, the 21st got none in 60 s |
 
 ## As strict or stricter
 
@@ -47,4 +50,4 @@ existing test. It includes tests that one of those commits added and a later one
 | `checkpoint.rs` | The filler versions name no parent. The assertions are the same |
 | `test_store_recovery.py` | The cut response is provoked by a statement, not by a background request. The backup test has one more case |
 | `test_parameter_types.py`, `test_created_tables.py`, `test_scratch_retry.py` | One exception fewer, and more cases |
-| The simulation | More faults, and the check of the 60 s |
+| The simulation | More faults, and the checks of the 60 s, of each error and of each member's release. Speeds are in bytes per second, and an execution that starts suspended does not compute |
