@@ -22,5 +22,6 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 
 ## Checks
 
-- The fault check has no S3 store and no overlapping faults.
-- Not run on the fixes: the 16-worker fault matrix with long queries and the tests on two cores.
+- The fault check has no full store and no writers. Its matrix chooses the faulty worker at random, so that is seldom the one that gathers.
+- A cancelled query that is blocked in a write to a frozen directory store keeps its reservation until the store recovers.
+- Not run on the fixes: the tests on two cores.

@@ -13,5 +13,6 @@ and a member that ran again alone was only counted. It checked reservations only
 - The release after a cancellation counts from the repair of a frozen directory store, as for any hung disk. A worker's task blocks in the kernel's write,
   and holds its reservation for as long. Moving those writes to other threads was not tried.
 
-**Test.** On 73f8706, `--store s3 --scale 0.0001 --refusal-probability 0.02 --seed 1` reported 77 violations: a cancelled member's spill (H13), 75 errors from one
-worker's missing mount, and a damaged result from its corrupting spill disk (both H10). 8 of 14 cases of `--matrix` failed there, for H6, H10 and the rolling restart.
+**Test.** On 73f8706, `--store s3 --scale 0.0001 --refusal-probability 0.02 --seed 1` fails for a cancelled member's spill (H13). A draft with one kind of fault less,
+and so another schedule, also reported 75 errors from one worker's missing mount and a damaged result from its corrupting spill disk (both H10). 8 of 14 cases of its
+`--matrix` failed there, for H6, H10 and the rolling restart.
