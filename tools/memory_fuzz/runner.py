@@ -207,5 +207,8 @@ def check_cluster(seeds: Sequence[int], tables: Path, directory: Path, budget_by
         report.worker_failures += list_process_failures(cluster) + list_merge_failures(cluster)
         report.worker_failures += list_unexpected_pass_errors(cluster, PASS_LIMIT_PATTERN)
     # The store holds the created tables, and only the logs explain a failure.
-    shutil.rmtree(state_directory / "store" if report.list_failures() else state_directory)
+    has_failed = (
+        report.list_failures() or max(report.short_query_seconds, default=0) > MAX_SHORT_QUERY_SECONDS
+    )
+    shutil.rmtree(state_directory / "store" if has_failed else state_directory)
     return report
