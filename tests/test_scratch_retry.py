@@ -39,6 +39,9 @@ def tables(tmp_path_factory):
             data_page_size=1 << 30,
             max_rows_per_page=row_count,
         )
+    (directory / "page_copies").mkdir()
+    for index in range(12):
+        (directory / f"page_copies/{index}.parquet").hardlink_to(directory / "pages.parquet")
     return directory
 
 
@@ -158,6 +161,67 @@ def start_query(cluster, user, sql, condition, options=""):
         state_sql = f"SELECT {condition} FROM system.queries WHERE query_id = '{query_id}'"
         wait_until(lambda: cluster.fetch_value(state_sql), f"{condition} holds for {user}", 120)
         yield
+
+
+def add_worker(cluster, memory_cap_bytes):
+    cluster.config = replace(cluster.config, memory_cap_bytes=memory_cap_bytes)
+    cluster.wait_for_workers([worker := cluster.add_worker()])
+    return worker
+
+
+# Each runs on all workers until it is stopped, and fits only on one of 500 MB.
+ENDLESS_LARGE_STATEMENTS = {
+    "53000": f"SELECT sum(a.id % (c.id + m)) FROM items a, items c, {build_case_sum(8000)}",
+    "53200": """SELECT count(*) FROM (SELECT length(body) AS n FROM page_copies) p
+        JOIN items ON id % 10 = n % 10 WHERE md5((n + id)::text) = ''""",
+}
+
+
+@pytest.mark.parametrize("sqlstate", ENDLESS_LARGE_STATEMENTS)
+def test_a_query_fails_once_the_only_worker_that_it_fits_on_is_lost(tables, tmp_path, sqlstate):
+    with Cluster(ClusterConfig(tables, 1, 1, 110_000_000), tmp_path) as cluster:
+        add_worker(cluster, 115_000_000)
+        largest = add_worker(cluster, 500_000_000)
+        with (
+            cluster.connect(options="-cforce_distribution=hash") as connection,
+            run_in_background(connection, ENDLESS_LARGE_STATEMENTS[sqlstate]) as (_, future),
+        ):
+            sql = f"""SELECT (SELECT max(cpu_ms) FROM system.queries) > 2000
+                AND bool_and((reserved_bytes > 0) = (pid = {largest.pid})) FROM system.workers"""
+            wait_until(lambda: cluster.fetch_value(sql), "only the largest worker runs the query", 120)
+            largest.kill()
+            with raises_sqlstate(sqlstate):
+                future.result(timeout=60)
+
+
+def test_a_query_that_exceeds_the_small_worker_uses_an_occupied_one(tables, tmp_path):
+    with Cluster(ClusterConfig(tables, 1, 1, 110_000_000), tmp_path) as cluster:
+        add_worker(cluster, 1_000_000_000)
+        # A worker is occupied after 2 s in which only it computes.
+        with start_query(
+            cluster, "batch", ENDLESS_LARGE_STATEMENTS["53000"], "cpu_ms > 5000", "-cpriority=low"
+        ):
+            assert cluster.fetch_value("SELECT max(length(body)) FROM pages") == 1000
+
+
+def test_a_retry_does_not_wait_on_a_worker_that_can_never_give_its_scratch(tables, tmp_path):
+    sql = f"""SELECT sum(length(body) + n + m) FROM pages,
+        (SELECT count(*) n FROM depots WHERE md5(repeat(id::text, 30000)) <> '') a, {build_case_sum(2000)}"""
+    endless_sql = (
+        "SELECT count(*) FROM items a JOIN items b ON a.id % 8 = b.id % 8 AND a.label || b.label = ''"
+    )
+    with (
+        ThreadPoolExecutor(6) as executor,
+        Cluster(ClusterConfig(tables, 2, 1, 140_000_000), tmp_path) as cluster,
+        start_query(cluster, "batch", endless_sql, "cpu_ms > 0", "-cpriority=low -cforce_distribution=hash"),
+    ):
+        cluster.config = replace(cluster.config, thread_count=2)
+        for _ in range(2):
+            add_worker(cluster, 200_000_000)
+        for _ in range(2):
+            assert (
+                list(executor.map(cluster.fetch_value, [sql] * 6, timeout=200)) == [PAGE_ROW_COUNT * 4010] * 6
+            )
 
 
 def check_ordinary_query(cluster):

@@ -14,3 +14,17 @@ fallback to the smallest worker's bound is deleted, so every plan is bounded for
 
 **Tests.** `test_a_query_that_exceeds_the_smallest_worker_runs_on_the_others` in `tests/test_scratch_retry.py`, and
 `test_empty_operators_that_exceed_the_smallest_worker_are_reserved_on_a_larger_one` in `tests/test_memory_audit.py`.
+
+## Regressions of this fix
+
+The tester of the SQL fixes (a model) found three. None was released.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With three sizes of pool, the coordinator's stack overflowed, or a query was retried without end, once the largest worker was lost or occupied | The query fell back to workers that were excluded already, and they were excluded again | An exclusion must raise the query's bound, or the query fails |
+| A query failed while another occupied the only larger worker | Occupied workers were removed before the larger ones were chosen | The larger ones are chosen first |
+| A retry waited on a worker that could never give its scratch | The worker granted such a request only when idle | It starts at once, and then moves to a larger worker |
+
+Their tests are in `tests/test_scratch_retry.py`, from `test_a_query_fails_once_the_only_worker_that_it_fits_on_is_lost` on.
+
+**Left.** The query still fails if every larger worker is excluded for a fault or for slowness, as in `memory_fuzz` seed 403997.

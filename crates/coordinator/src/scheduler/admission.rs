@@ -126,9 +126,13 @@ impl Scheduler {
         let shape = self.membership.get_shape(&usable);
         for query_id in self.find_queries(|query| match (&query.phase, &query.plan, &query.placement) {
             (Phase::Requesting { .. }, Some(plan), Some(placement)) => {
-                let shape = match query.restart.exceeded_pool_bytes {
-                    0 => shape,
-                    bytes => self.membership.get_shape(&self.membership.select_larger(usable.clone(), bytes)),
+                let larger;
+                let (usable, shape) = match query.restart.exceeded_pool_bytes {
+                    0 => (&usable, shape),
+                    bytes => {
+                        larger = self.membership.list_usable_above(bytes);
+                        (&larger, self.membership.get_shape(&larger))
+                    }
                 };
                 !plan.suits_workers(shape)
                     || placement.precedence != self.get_precedence(query)
@@ -173,7 +177,7 @@ impl Scheduler {
     /// Asks for slots, or first waits for a retry's turn, for workers, or for a plan that suits them.
     pub(super) fn place_query(&mut self, query_id: QueryId, now: Duration) {
         let exceeded_pool_bytes = self.queries[&query_id].restart.exceeded_pool_bytes;
-        let usable = self.membership.select_larger(self.membership.list_usable(), exceeded_pool_bytes);
+        let usable = self.membership.list_usable_above(exceeded_pool_bytes);
         let shape = self.membership.get_shape(&usable);
         let query = self.queries.get_mut(&query_id).expect("a placed query exists");
         let is_delayed = query.is_retry_delayed(now);
@@ -207,16 +211,17 @@ impl Scheduler {
     }
 
     /// Keeps a query that does not fit on `workers` off all whose pool is no larger than the smallest of theirs.
-    /// Returns false, and does nothing, if it is a group or no usable worker would remain.
+    /// Returns false, and does nothing, if it is a group, no worker would remain or they were excluded already. So each
+    /// `true` raises `exceeded_pool_bytes` to another worker's pool, which bounds a query's placements and retries.
     pub(super) fn exclude_smallest_workers(&mut self, query_id: QueryId, workers: &[ConnectionId]) -> bool {
         let pool_bytes =
             self.membership.find_minimum(workers, |worker| worker.pool_bytes).unwrap_or(u64::MAX);
-        let has_larger = self.get_shape().is_some_and(|shape| shape.max_pool_bytes > pool_bytes);
+        let has_larger = !self.membership.list_larger(pool_bytes).is_empty();
         let query = self.queries.get_mut(&query_id).expect("a placed query exists");
-        if !has_larger || query.is_group() {
+        if !has_larger || query.is_group() || pool_bytes <= query.restart.exceeded_pool_bytes {
             return false;
         }
-        query.restart.exceeded_pool_bytes = query.restart.exceeded_pool_bytes.max(pool_bytes);
+        query.restart.exceeded_pool_bytes = pool_bytes;
         query.merging.max_member_count = 1;
         true
     }

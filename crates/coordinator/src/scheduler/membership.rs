@@ -350,7 +350,13 @@ impl Membership {
     /// Returns the workers for new executions, in ascending order. Occupied ones are left out unless they are most,
     /// and so are those past any worker's limit on peers.
     pub fn list_usable(&self) -> Vec<ConnectionId> {
-        let reliable = self.list_reliable();
+        self.list_usable_above(0)
+    }
+
+    /// Like [`Self::list_usable`], among the workers whose pool exceeds `pool_bytes` if there are any.
+    pub fn list_usable_above(&self, pool_bytes: u64) -> Vec<ConnectionId> {
+        let larger = self.list_larger(pool_bytes);
+        let reliable = if larger.is_empty() { self.list_reliable() } else { larger };
         let is_free = |connection: &ConnectionId| !self.members[connection].registration.status.is_occupied;
         let free = Vec::from_iter(reliable.iter().copied().filter(is_free));
         let mut usable = if free.len() * 2 >= reliable.len() { free } else { reliable };
@@ -376,13 +382,10 @@ impl Membership {
         reliable.map(|(connection, _)| *connection).collect()
     }
 
-    /// Returns those of `workers` whose pool exceeds `pool_bytes`, or all if there are none.
-    pub fn select_larger(&self, mut workers: Vec<ConnectionId>, pool_bytes: u64) -> Vec<ConnectionId> {
-        let is_larger =
-            |connection: &ConnectionId| self.members[connection].registration.pool_bytes > pool_bytes;
-        if workers.iter().any(is_larger) {
-            workers.retain(is_larger);
-        }
+    /// Returns the reliable workers whose pool exceeds `pool_bytes`, occupied or not.
+    pub fn list_larger(&self, pool_bytes: u64) -> Vec<ConnectionId> {
+        let mut workers = self.list_reliable();
+        workers.retain(|connection| self.members[connection].registration.pool_bytes > pool_bytes);
         workers
     }
 

@@ -244,12 +244,16 @@ impl Slots {
                 || self.capacity.is_small(&SlotRequest { priority: slot.priority, ..slot.request })
                 || claims.bytes + needed_bytes <= self.pool_bytes;
             fits &= !is_inactive_suspect;
-            let awaits_scratch = slot.request.scratch_bytes > 0 && !slot.is_running();
+            let required_bytes = slot.request.minimum_bytes + slot.request.scratch_bytes;
+            let scratch_capacity_bytes = compute_scratch_capacity(self.pool_bytes as usize) as u64;
+            // Scratch that a larger worker refused may never fit here. Such an attempt starts, and fails if it needs it.
+            let awaits_scratch = slot.request.scratch_bytes > 0
+                && required_bytes <= scratch_capacity_bytes
+                && !slot.is_running();
             if let taken_bytes @ 1.. = self.capacity.shared_bytes - planned.shared_bytes
                 && awaits_scratch
             {
-                fits &= taken_bytes + slot.request.minimum_bytes + slot.request.scratch_bytes
-                    <= compute_scratch_capacity(self.pool_bytes as usize) as u64;
+                fits &= taken_bytes + required_bytes <= scratch_capacity_bytes;
             }
             if !is_silent(slot.connection) && !awaits_scratch && !is_inactive_suspect {
                 for claims in
