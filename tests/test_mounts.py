@@ -209,3 +209,12 @@ def test_hung_link_in_data_delays_no_other_table_or_its_metadata(tmp_path):
         with hang_directory(cluster.coordinators[0], tmp_path / "data"):
             assert cluster.fetch_value("SELECT count(*) FROM managed") == 3
             cluster.execute("DROP TABLE managed")
+
+
+def test_several_small_spill_quotas_are_no_fault(spilling_cluster):
+    cluster = spilling_cluster
+    small_workers = [cluster.add_worker("--query-spill-quota=1MB") for _ in range(2)]
+    cluster.wait_for_workers(small_workers)
+    with raises_sqlstate("53400"):
+        cluster.execute(SPILLING_SQL.replace(", 3)", ", 10)"))
+    assert cluster.fetch_rows("SELECT attempt_count FROM system.queries") == [(1,)]

@@ -364,12 +364,12 @@ impl Membership {
         usable
     }
 
-    /// Whether one query may spill less than half as much on `worker` as on the median usable one.
+    /// Whether one query may spill less than half as much on `worker` as on every other usable one. Several small quotas
+    /// are a property of the cluster, and not a fault.
     pub fn has_small_spill_quota(&self, worker: ConnectionId) -> bool {
         let get_quota = |connection| self.members[&connection].registration.status.query_spill_quota_bytes;
-        let mut quotas = Vec::from_iter(self.list_usable().into_iter().map(get_quota));
-        quotas.sort_unstable();
-        quotas.get(quotas.len() / 2).is_some_and(|median| get_quota(worker) < median / 2)
+        let others = self.list_usable().into_iter().filter(|other| *other != worker);
+        others.map(get_quota).min().is_some_and(|quota| get_quota(worker) < quota / 2)
     }
 
     /// Returns the healthy workers, less enough of them that no reported fault lies within the rest.
