@@ -15,6 +15,8 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - Queries that wait for each other's memory on different workers are retried only after 30 s. That probably caused the three timeouts in `memory_fuzz` seeds 303750 to 303759.
 - "too many operators spill at once" is a final 53200, although other queries can cause it.
 - A member that has left a shared pass leaves its plan's fixed memory, its part of the slot, and its short predicates until the group ends.
+- Two workers that start on full spill disks fail each query that spills on them with 53400, until the disks are freed.
+- `BETWEEN SYMMETRIC` with a volatile subquery, inside a correlated subquery, is refused with 0A000.
 - 4,096 different hung paths exhaust the threads that plan tables in directories.
 - The parts that a worker stages for S3 are outside `--spill-quota`. Charging them would fail results under a small quota; a full disk restarts the query.
 - asyncpg's array parameters fail, because its catalog query needs `WITH RECURSIVE`. Seen once.

@@ -27,6 +27,7 @@ from harness.session import raises_sqlstate
         ),
         ("WITH one AS (SELECT 1), other AS (TABLE one) TABLE other UNION TABLE one", 1),
         ("WITH one AS (SELECT 1) SELECT (TABLE one) FROM (TABLE one) AS other WHERE 1 IN (TABLE one)", 1),
+        ("SELECT count(*) table FROM generate_series(1, 3)", 3),
         ("SELECT ((SELECT 1) LIMIT 1)", 1),
         ("SELECT ((SELECT n FROM generate_series(1, 3) n) ORDER BY 1 DESC LIMIT 1) + 1", 4),
         ("SELECT max((n + 1) ORDER BY n DESC) FROM generate_series(1, 3) n", 4),

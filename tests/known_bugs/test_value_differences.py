@@ -8,6 +8,10 @@ import pytest
     "sql",
     [
         "SELECT INTERVAL '1' WEEK",
+        """SELECT day IN ('2024-03-01 10:00', at)
+            FROM (VALUES (date '2024-03-01', timestamp '2020-01-01')) AS v (day, at)""",
+        """SELECT count(DISTINCT x) FROM generate_series(1, 9) AS id,
+            LATERAL ((SELECT random() LIMIT 1) UNION ALL SELECT id) AS v (x)""",
         """SELECT position('b' IN s) FROM (VALUES ('ab')) AS v (s)
             GROUP BY GROUPING SETS ((s), (strpos(s, 'b'))) HAVING grouping(s) = 0""",
         "SELECT sum(x)::text FROM (VALUES (0.1::real), (0.2::real)) AS v (x)",

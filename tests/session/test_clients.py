@@ -80,6 +80,7 @@ def test_catalog_answers_correlated_subqueries(connection):
         ("to_regclass('numbers')", "numbers"),
         ("'numbers'::regclass UNION SELECT 'numbers'::regclass", "numbers"),
         ("CASE WHEN true THEN 'numbers'::regclass END", "numbers"),
+        ("coalesce(NULL, 'numbers'::regclass)", "numbers"),
         ("coalesce(to_regclass('missing'), 'numbers'::regclass)", "numbers"),
         ("(SELECT 'numbers'::regclass) || ''", "numbers"),
         (
@@ -99,6 +100,10 @@ def test_catalog_answers_correlated_subqueries(connection):
 )
 def test_catalog_expression(connection, expression, expected):
     assert connection.execute(f"SELECT {expression}").fetchall() == [(expected,)]
+
+
+def test_regclass_and_oid_are_operands_of_one_set_operation(connection):
+    assert connection.execute("SELECT 'numbers'::regclass EXCEPT SELECT oid FROM pg_class").fetchall() == []
 
 
 def test_pandas_through_sqlalchemy(cluster):

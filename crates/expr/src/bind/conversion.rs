@@ -175,27 +175,6 @@ impl Binder<'_> {
         operands.into_iter().enumerate().map(convert).collect()
     }
 
-    /// `operands` are a value and its IN list. The elements that read columns do not affect the type of a quoted time.
-    pub(super) fn type_listed_times<C: ColumnReference>(
-        &self,
-        operands: Vec<Expr<C>>,
-    ) -> Result<Vec<Expr<C>>> {
-        if operands[1..].iter().all(is_constant) {
-            return Ok(operands);
-        }
-        let constants = operands[1..].iter().filter(|operand| is_constant(operand));
-        let candidates = Vec::from_iter([&operands[0]].into_iter().chain(constants).cloned());
-        let Some(data_type) = self.find_common_type(&candidates, "IN").ok().filter(DataType::is_temporal)
-        else {
-            return Ok(operands);
-        };
-        let convert = |operand| match operand {
-            Expr::Literal(_, Utf8) => self.cast(operand, &data_type),
-            _ => Ok(operand),
-        };
-        operands.into_iter().map(convert).collect()
-    }
-
     /// Converts the operands of a comparison to one type. Where the literals fit the type of the other
     /// operands, those operands get no cast, which is faster and lets scans prune by them.
     pub(super) fn unify_operands<C: ColumnReference>(

@@ -57,9 +57,6 @@ impl Binder<'_> {
         if let Some(function) = find_function(COMPARISONS, name)
             && (arguments.len() == 2 || function == Function::In && arguments.len() > 2)
         {
-            if name == "in" {
-                arguments = self.type_listed_times(arguments)?;
-            }
             if function == Function::In {
                 arguments = self.round_list_to_real(arguments, name == "in")?;
             }

@@ -340,11 +340,11 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
 
     /// The volatile outputs of an `input` have a value for each outer row, even if only other inputs are correlated.
     fn add_to_union_input(&mut self, input: &mut Relation) -> Result<Vec<ColumnId>> {
-        let is_volatile_map =
-            matches!(input.operator, Operator::Map(_)) && !input.has_only(&Operator::has_deterministic_exprs);
-        match is_volatile_map && !self.is_correlated(input) {
-            true => self.add_to_union_input(&mut input.inputs[0]),
-            false => self.add_parameters(input),
+        let is_volatile = !self.is_correlated(input) && !input.has_only(&Operator::has_deterministic_exprs);
+        match input.operator {
+            Operator::Map(_) if is_volatile => self.add_to_union_input(&mut input.inputs[0]),
+            Operator::Union(_) if is_volatile => self.add_to_union(input),
+            _ => self.add_parameters(input),
         }
     }
 

@@ -227,11 +227,16 @@ impl Binder<'_> {
         input: &mut Relation,
     ) -> Result<Vec<SortKey>> {
         let columns = self.bind_columns(keys.iter().map(|key| &key.expr), scope, input)?;
-        let build_key = |(key, column): (&SortExpr, _)| SortKey {
-            column,
-            is_descending: !key.asc,
-            nulls_first: key.nulls_first,
-        };
-        Ok(keys.iter().zip(columns).map(build_key).collect())
+        Ok(build_sort_keys(keys, columns))
     }
+}
+
+/// `columns` hold the values of `keys`.
+pub(super) fn build_sort_keys(keys: &[SortExpr], columns: Vec<ColumnId>) -> Vec<SortKey> {
+    let build_key = |(key, column): (&SortExpr, _)| SortKey {
+        column,
+        is_descending: !key.asc,
+        nulls_first: key.nulls_first,
+    };
+    keys.iter().zip(columns).map(build_key).collect()
 }

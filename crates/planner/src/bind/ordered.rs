@@ -8,10 +8,13 @@ use datafusion::logical_expr::expr::AggregateFunctionParams;
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{Result, bail};
 
+use super::expression::build_sort_keys;
 use super::{Binder, Scope};
 use crate::expression::{build_bigint, build_boolean, build_cast, build_conditional, build_named_call};
+use crate::guard::{apply_guard, build_truth_test};
 use crate::relation::{Expr, Frame, FrameBound, OrderedAggregate, Relation, SortKey, WindowFunction};
 use crate::simplify::simplify_expr;
+use crate::sql::is_volatile;
 
 /// Intervals are interpolated as their lengths in microseconds.
 const LENGTH_TYPE: DataType = DataType::Decimal128(38, 0);
@@ -60,7 +63,8 @@ impl Binder<'_> {
         };
         let column = self.types.compute_column(input, value);
         // Rows that FILTER rejects come last, and the value breaks ties.
-        let mut order = [input_order, &self.bind_order(&call.order_by, scope, input)?].concat();
+        let mut order =
+            [input_order, &self.bind_filtered_order(call, filter.as_ref(), scope, input)?].concat();
         order.push(SortKey { column, is_descending: false, nulls_first: false });
         if let Some(filter) = filter {
             let is_accepted = build_conditional(filter, build_boolean(true), &self.types);
@@ -80,9 +84,13 @@ impl Binder<'_> {
         scope: &Scope,
         input: &mut Relation,
     ) -> Result<(WindowFunction, Vec<SortKey>)> {
-        let value = self
-            .bind_aggregate_arguments(name, &call.args[..1], call.filter.as_deref(), scope, input)?
-            .remove(0);
+        let filter = call
+            .filter
+            .as_deref()
+            .map(|filter| self.bind_aggregate_filter(filter, scope, input))
+            .transpose()?;
+        let value =
+            self.bind_filtered_arguments(name, &call.args[..1], filter.clone(), scope, input)?.remove(0);
         let value = match (name, value.get_type(&self.types)) {
             ("median" | "percentile_cont", DataType::Interval(_)) => build_cast(
                 plimsoll_expr::build_equality_key(value, &self.types),
@@ -109,7 +117,10 @@ impl Binder<'_> {
                     );
                 }
                 // The value breaks ties, so that the result does not depend on the order of arrival.
-                order.splice(..0, [input_order, &self.bind_order(&call.order_by, scope, input)?].concat());
+                order.splice(
+                    ..0,
+                    [input_order, &self.bind_filtered_order(call, filter.as_ref(), scope, input)?].concat(),
+                );
                 let delimiter = build_cast(delimiter, &DataType::Utf8View, &self.types);
                 let delimiter_column = self.types.compute_column(input, delimiter);
                 OrderedAggregate::StringAgg { column, delimiter_column, is_distinct: call.distinct }
@@ -125,6 +136,22 @@ impl Binder<'_> {
             (_, None) => OrderedAggregate::PercentileContinuous { fraction: 0.5 },
         };
         Ok((WindowFunction::Ordered(aggregate), order))
+    }
+
+    /// `filter` is the call's, already bound. A volatile one could not be copied into the sort keys, so it guards them here.
+    fn bind_filtered_order(
+        &mut self,
+        call: &AggregateFunctionParams,
+        filter: Option<&Expr>,
+        scope: &Scope,
+        input: &mut Relation,
+    ) -> Result<Vec<SortKey>> {
+        let filter = filter.filter(|_| call.filter.as_deref().is_some_and(is_volatile));
+        self.guard.extend(filter.cloned().map(build_truth_test));
+        let mut exprs = self.bind_exprs(call.order_by.iter().map(|key| &key.expr), scope, input)?;
+        let guard = std::mem::take(&mut self.guard);
+        exprs.iter_mut().for_each(|expr| apply_guard(expr, &guard, &self.types));
+        Ok(build_sort_keys(&call.order_by, self.types.compute_columns(input, exprs)))
     }
 
     fn get_fraction(&self, name: &str, argument: Expr) -> Result<f64> {

@@ -64,12 +64,21 @@ pub fn parse_sql(sql: &str) -> Result<Vec<Statement>> {
 
 /// Turns each `TABLE` that starts a query into `SELECT * FROM`. `tokens` have no whitespace.
 fn expand_table_commands(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
-    use Keyword::{ALL, DISTINCT, EXCEPT, INTERSECT, TABLE, UNION};
+    use Keyword::{ALL, DISTINCT, EXCEPT, INTERSECT, SELECT, TABLE, UNION};
     let mut expanded: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
+    // For each open parenthesis. After a SELECT, `) table` is a column's label and not the query of a WITH clause.
+    let mut select_flags = vec![false];
     for token in tokens {
+        match (&token.token, &mut select_flags[..]) {
+            (Token::LParen, _) => select_flags.push(false),
+            (Token::RParen, [_, _, ..]) => _ = select_flags.pop(),
+            (Token::Word(word), [.., has_select]) => *has_select |= word.keyword == SELECT,
+            _ => {}
+        }
         let can_start_query = match expanded.last().map(|previous| &previous.token) {
             Some(Token::Word(word)) => matches!(word.keyword, UNION | INTERSECT | EXCEPT | ALL | DISTINCT),
-            previous => matches!(previous, None | Some(Token::LParen | Token::RParen)),
+            Some(Token::RParen) => select_flags.last() == Some(&false),
+            previous => matches!(previous, None | Some(Token::LParen)),
         };
         if can_start_query && matches!(&token.token, Token::Word(word) if word.keyword == TABLE) {
             let words = [Token::make_keyword("SELECT"), Token::Mul, Token::make_keyword("FROM")];

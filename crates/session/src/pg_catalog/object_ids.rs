@@ -15,8 +15,7 @@ pub fn convert_output_ids(body: &mut SetExpr) -> Result<()> {
     match body {
         SetExpr::Select(select) => convert_select(select),
         SetExpr::Query(query) => convert_output_ids(&mut query.body),
-        // The first operand decides the type.
-        SetExpr::SetOperation { left, right, .. } if list_first_outputs(left).any(has_output_function) => {
+        SetExpr::SetOperation { left, right, .. } if has_equal_outputs(left, right) => {
             convert_output_ids(left).and_then(|()| convert_output_ids(right))
         }
         SetExpr::Values(values) => {
@@ -47,6 +46,20 @@ fn convert_select(select: &mut Select) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Whether all operands have the same kinds of id in the same columns, so that their names compare as the ids do.
+fn has_equal_outputs(left: &SetExpr, right: &SetExpr) -> bool {
+    fn is_uniform(body: &SetExpr) -> bool {
+        match body {
+            SetExpr::Query(query) => is_uniform(&query.body),
+            SetExpr::SetOperation { left, right, .. } => has_equal_outputs(left, right),
+            _ => body.as_select().is_some(),
+        }
+    }
+    let [left_kinds, right_kinds] =
+        [left, right].map(|body| list_first_outputs(body).map(find_output_function));
+    left_kinds.eq(right_kinds) && is_uniform(left) && is_uniform(right)
 }
 
 /// Returns the expressions of the first SELECT in `body`.
@@ -87,7 +100,10 @@ fn find_output_function(expr: &Expr) -> Option<&'static str> {
             return results.chain(else_result.as_deref()).find_map(find_output_function);
         }
         Expr::Function(function) if get_base_name(&function.name) == "coalesce" => {
-            return list_arguments(function)?.first().and_then(find_output_function);
+            let mut arguments = list_arguments(function)?.into_iter();
+            return find_output_function(
+                &arguments.find(|argument| *argument != Expr::value(ast::Value::Null))?,
+            );
         }
         Expr::Function(function) => get_base_name(&function.name).strip_prefix("to_")?.into(),
         _ => get_object_type_name(expr)?,
