@@ -64,15 +64,28 @@ def test_readers_of_a_large_history_stay_within_the_budget(cluster, resources):
 
 
 def test_large_history_is_read_on_the_workers(cluster):
-    texts = {f"SELECT '{index}{'x' * 60_000}' = value::text FROM numbers LIMIT 1" for index in range(300)}
-    with cluster.connect("historian") as connection:
+    texts = {f"SELECT '{index}{'x' * 60_000}' = value::text FROM numbers LIMIT 1" for index in range(900)}
+    with cluster.connect() as connection:
         for sql in texts:
             connection.execute(sql)
-        filter_sql = "WHERE sql LIKE '%LIMIT 1' AND state = 'finished'"
-        # The second result is too large for the coordinator, which hands the query on.
-        for source in ("system.queries JOIN numbers ON value = attempt_count", "system.queries"):
-            rows = connection.execute(f"SELECT sql FROM {source} {filter_sql}").fetchall()
-            assert sorted(rows) == sorted((sql,) for sql in texts)
+
+    def check_history(source):
+        with cluster.connect(options="-cstatement_timeout=120s") as connection:
+            sql = f"SELECT sql FROM {source} WHERE sql LIKE '%LIMIT 1' AND state = 'finished'"
+            assert sorted(connection.execute(sql).fetchall()) == sorted((sql,) for sql in texts)
+
+    # The second result is too large for the coordinator, which hands the query on.
+    for source in ("system.queries JOIN numbers ON value = attempt_count", "system.queries"):
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(check_history, [source] * 8))
+
+
+def test_statements_that_are_planned_together_wait_for_memory(cluster):
+    """Each needs a large part of the planning memory, which the length of its text does not show."""
+    sql = """SELECT count(*) FROM generate_series(1, 1000000) AS series (n)
+        WHERE n < 9 AND n = (SELECT count(*) FROM numbers WHERE value = 1)"""
+    with ThreadPoolExecutor(6) as executor:
+        assert list(executor.map(cluster.fetch_value, [sql] * 6)) == [1] * 6
 
 
 def test_idle_cursors_resume_at_their_position(cluster, connection, resources):

@@ -148,3 +148,15 @@ def test_damaged_copy_of_a_result_fails_its_reader(data, tmp_path):
             worker.start()
             with raises_sqlstate("XX001", "fails its checksum"):
                 future.result(60)
+
+
+@pytest.mark.parametrize("row_count", [1000, 20_000], ids=["inlined", "copied"])
+def test_saved_quotient_is_rounded_as_in_its_query(connection, row_count):
+    fees = f"SELECT (100 + value * 0.37)::numeric(12,2) AS fee FROM numbers WHERE value < {row_count}"
+    daily_sql = f"SELECT fee / 30 AS daily FROM ({fees}) AS fees"
+    query_id, _ = fetch_with_id(connection, daily_sql)
+    saved, inline = (
+        connection.execute(f"SELECT round(daily / 8 * 120, 2) FROM {source} AS days ORDER BY 1").fetchall()
+        for source in (f"query_result('{query_id}')", f"({daily_sql})")
+    )
+    assert saved == inline

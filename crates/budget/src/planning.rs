@@ -55,6 +55,8 @@ struct Usage {
     heap_bytes: usize,
     cpu_time: Duration,
     memory_wait_time: Duration,
+    /// Whether a task has given up waiting for memory.
+    has_timed_out: bool,
     /// The most `heap_bytes` since the latest plan was begun.
     peak_heap_bytes: usize,
     last_plan: Option<PlanUsage>,
@@ -78,6 +80,7 @@ impl PlanningBudget {
             heap_bytes,
             cpu_time,
             memory_wait_time,
+            has_timed_out: false,
             peak_heap_bytes,
             last_plan,
         })))
@@ -86,6 +89,12 @@ impl PlanningBudget {
     /// Returns the bytes that the tasks have allocated and not freed.
     pub fn get_heap_bytes(&self) -> usize {
         self.0.lock().heap_bytes
+    }
+
+    /// Whether a task has timed out waiting for memory, before the statement had a plan.
+    pub fn has_starved(&self) -> bool {
+        let usage = self.0.lock();
+        usage.has_timed_out && usage.last_plan.is_none()
     }
 
     /// Returns to the pool what was reserved for later tasks.
@@ -304,6 +313,7 @@ impl Task {
             let outcome = usage.reservation.resize(byte_count);
             let may_wait = self.caller.is_some() && usage.memory_wait_time < MEMORY_TIMEOUT;
             if outcome.is_ok() || !may_wait || byte_count > usage.reservation.pool.get_max_bytes() {
+                usage.has_timed_out |= outcome.is_err() && usage.memory_wait_time >= MEMORY_TIMEOUT;
                 return outcome;
             }
             usage.memory_wait_time += POLL_INTERVAL;

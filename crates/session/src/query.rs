@@ -20,6 +20,7 @@ use crate::local::LOCAL_SHAPE;
 use crate::maintenance::ListedState;
 use crate::plans::build_executable_plan;
 use crate::resolver::{Purpose, Resolver};
+use crate::saved_result::attach_variable_scales;
 use crate::timeline::format_timeline;
 use crate::{Interrupt, Notice, Response, RowStream, Session, pg_catalog};
 
@@ -96,7 +97,7 @@ impl Session {
             tokio::select! {
                 biased;
                 never = forward_cancellation => never,
-                response = interrupt.run(execution.run_command(&statement.command, bound)) => response,
+                response = interrupt.run(execution.run_with_retry(&statement.command, bound)) => response,
             }
         }
         .await;
@@ -160,6 +161,23 @@ fn build_response(command: &Command, rows: RowStream) -> Response {
 }
 
 impl Execution<'_> {
+    /// Large statements that are planned together can each hold a part of the memory that they need. One that gives up
+    /// has not run yet, so it starts again and waits for its memory while it holds none.
+    async fn run_with_retry(
+        mut self,
+        command: &Command,
+        mut bound: Option<Box<BoundQuery>>,
+    ) -> Result<Response> {
+        let outcome = self.run_command(command, bound.take()).await;
+        if outcome.is_ok() || !get_planning_budget(&self.resolver.state).has_starved() {
+            return outcome;
+        }
+        self.resolver = Resolver::new(self.session, Purpose::Run(None))?;
+        self.resolver.set_query_id(self.handle.get_id());
+        get_planning_budget(&self.resolver.state).reserve_ahead(usize::MAX).await?;
+        Box::pin(self.run_command(command, None)).await
+    }
+
     async fn run_command(&self, command: &Command, bound: Option<Box<BoundQuery>>) -> Result<Response> {
         match command {
             Command::Query(query) | Command::CopyToClient { query, .. } => {
@@ -207,8 +225,9 @@ impl Execution<'_> {
     pub async fn run_plan(&self, plan: &Arc<LogicalPlan>, spec: ResultSpec) -> Result<QueryOutcome> {
         let state = &self.resolver.state;
         let replan = |shape| async move {
-            let (planned, budget) =
+            let (mut planned, budget) =
                 (plan_query(state, plan.clone(), &shape).await?, get_planning_budget(state));
+            planned.schema = attach_variable_scales(&planned.schema, plan);
             Ok(build_executable_plan(
                 planned,
                 &self.session.service.memory.statements,

@@ -21,6 +21,8 @@ use crate::{RelationInfo, RelationPattern, RowStream, Session};
 
 /// Leaves room in a worker's plan for several scans of the table.
 const MAX_INLINED_BYTES: usize = 128 << 10;
+/// A writer reserves memory for a whole batch, and a row of the history can have over 64 KiB.
+const WRITTEN_BATCH_LENGTH: usize = 64;
 /// A statement that inlines less SQL text from the history plans at once, as one that reads no system table does.
 const MAX_UNQUEUED_TEXT_BYTES: usize = 4 << 20;
 /// Planning holds the values in the query, in its copy for distribution, and in the plan.
@@ -66,7 +68,11 @@ pub async fn build_table(
     let batch = RecordBatch::try_from_iter_with_nullable(columns)?;
     match purpose {
         Purpose::Run(Some(reader)) if count_value_bytes(&batch) > MAX_INLINED_BYTES => {
-            session.write_temporary_table(RowStream::from_batches(batch.schema(), vec![batch]), reader).await
+            let build_slice =
+                |offset| batch.slice(offset, WRITTEN_BATCH_LENGTH.min(batch.num_rows() - offset));
+            let slices = (0..batch.num_rows()).step_by(WRITTEN_BATCH_LENGTH).map(build_slice);
+            let rows = RowStream::from_batches(batch.schema(), slices.collect());
+            Ok(Arc::new(session.write_temporary_table(rows, reader).await?) as _)
         }
         _ => build_memory_table(batch.schema(), vec![batch]),
     }

@@ -1,0 +1,8 @@
+# A saved quotient was divided differently than in its query
+
+- **Found by** the numeric tester (a model). [V21's third attempt](V21-numeric-intermediates.md) caused it; no release has it.
+- **Symptom.** `round(daily / 8 * 120, 2)` over `query_result` differed by a cent from the same expression over a subquery, in 180 of 1,000 rows.
+- **Cause.** Only a created table stored which of its columns have a variable scale.
+- **Fix.** A manifest stores that too, in an optional field.
+- **Open.** An exported file does not, so its columns count as declared ones.
+- **Test.** `test_saved_quotient_is_rounded_as_in_its_query` in `tests/session/test_saved_results.py`.
