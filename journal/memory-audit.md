@@ -118,3 +118,24 @@ again without those. A budget shared by the rewrites would keep some of them, bu
 
 That fixed one query. Another still had 187 stages instead of 33: the NULL check of `IN`, `ANY` and `ALL` guarded a subquery that
 was already guarded, which inlined copies of the outer query. Guarding it once fixed the other two.
+
+## Tables, exports, shared passes and mixed workers
+
+Both runs had 5,000 new seeds and 6 cores, on a machine with a load average of over 100. Neither gave a wrong result.
+
+| Code | First seed | Correct | Refused | Failed | Unreserved memory | Slowest short query |
+|---|---|---|---|---|---|---|
+| cee5c46 | 300000 | 4,867 | 88 | 45 | 15 plans, one revocation, and one abort in the audit's backtrace | 10.5 s |
+| With the fixes, as of 76ba324 | 400000 | 4,923 | 69 | 8 | None | 32 s |
+
+The failures of the second run:
+
+| Seeds | Failure |
+|---|---|
+| 400233, 400234, 402943, 403495, 403827 | The statement timeout of 120 s. The last four finished when run again; 400233 had been queued behind 400234 |
+| 403655 | [A join condition's retry did not fit](bugs/join-condition-retry-does-not-fit.md), at the smallest cap |
+| 403997 | The only larger worker had been excluded as slow |
+| 401232 | The rerun wrote its table again, with other row groups. It now reads the same table |
+
+One worker drained and exited on a SIGTERM that the fuzzer had not sent. In 13 clusters a short query took over 2 s. Twelve repeats of seeds 400390 to 400399 did
+not show their 32 s again: the slowest took 7.6 s, and 5.9 s with cee5c46.

@@ -12,6 +12,8 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 
 - A panic in one of the coordinator's essential background tasks does not end the process.
 - A query whose Parquet page needs most of the pool waits without a timeout while other queries leave no room.
+- A query that fits only on larger workers fails with 53000 or 53200 while all of those are excluded as slow or faulty. Seen once, in `memory_fuzz` seed 403997.
+- A short query took 32 s on a worker with 16 threads and the smallest cap. Seen once, in `memory_fuzz` seeds 400390 to 400399.
 - Queries that wait for each other's memory on different workers are retried only after 30 s. That probably caused the three timeouts in `memory_fuzz` seeds 303750 to 303759.
 - "too many operators spill at once" is a final 53200, although other queries can cause it.
 - A member that has left a shared pass leaves its plan's fixed memory, its part of the slot, and its short predicates until the group ends.
