@@ -6,19 +6,22 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 
 No fix is possible for [lost claims, or the loss of a store's newest objects](store-limits.md).
 
-- An unknown `::regtype` is NULL.
+- An exported Parquet file does not record which `numeric` columns are quotients, so dividing one again can round differently than in its query.
 
 ## Hangs and failures
 
 - A panic in one of the coordinator's essential background tasks does not end the process.
 - A query whose Parquet page needs most of the pool waits without a timeout while other queries leave no room.
-- A query that fits only on larger workers fails with 53000 or 53200 while all of those are excluded as slow or faulty. Seen once, in `memory_fuzz` seed 403997.
 - A short query took 32 s on a worker with 16 threads and the smallest cap. Seen once, in `memory_fuzz` seeds 400390 to 400399.
 - Queries that wait for each other's memory on different workers are retried only after 30 s. That probably caused the three timeouts in `memory_fuzz` seeds 303750 to 303759.
 - "too many operators spill at once" is a final 53200, although other queries can cause it.
 - A member that has left a shared pass leaves its plan's fixed memory, its part of the slot, and its short predicates until the group ends.
-- Two workers that start on full spill disks fail each query that spills on them with 53400, until the disks are freed.
-- `BETWEEN SYMMETRIC` with a volatile subquery, inside a correlated subquery, is refused with 0A000.
+- An interrupted query that the remaining workers cannot hold starts, is preempted, and then waits in the queue without a bound.
+- Queued queries fail if workers that answer heartbeats cannot reach each other for 40 s.
+- Many queries that are planned again after one crash could together exceed the 40 s in which a retry must start.
+- If `--data` itself hangs, `CREATE`, table functions and listings of relations fail too.
+- Dictionary-encoded Flight SQL parameters fail with 22023, and `plimsoll sql` cannot run `COPY TO STDOUT`.
+- `CASE WHEN random() < 2 AND a > 0 THEN (SELECT 10 / a) END` fails with 22012, and `x::text COLLATE "C"` is a syntax error.
 - 4,096 different hung paths exhaust the threads that plan tables in directories.
 - The parts that a worker stages for S3 are outside `--spill-quota`. Charging them would fail results under a small quota; a full disk restarts the query.
 - asyncpg's array parameters fail, because its catalog query needs `WITH RECURSIVE`. Seen once.

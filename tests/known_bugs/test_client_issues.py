@@ -50,3 +50,9 @@ def test_syntax_error_is_listed(cluster):
     with raises_sqlstate("42601"):
         cluster.execute("SELEC 1")
     assert cluster.fetch_rows("SELECT 1 FROM system.queries WHERE sql = 'SELEC 1'")
+
+
+@mark_known_issue(pytest.fail.Exception)
+def test_unknown_regtype_is_an_error(cluster):
+    with raises_sqlstate("42704"):
+        cluster.execute("SELECT 'missing'::regtype")
