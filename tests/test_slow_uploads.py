@@ -4,14 +4,13 @@ import re
 import socket
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
-from harness.proxy import Proxy, forward_bytes, start_thread
+from harness.proxy import Proxy, SharedRateLimit, forward_bytes, start_thread
 from harness.session import run_in_background
 
 DIGESTS_SQL = "SELECT md5(a || '-' || b) FROM generate_series(1, 1000) a, generate_series(1, {}) b"
@@ -38,19 +37,48 @@ class UploadProxy(Proxy):
                     while client.recv(1 << 16):
                         pass
                     return
+                time.sleep(len(data) / self.request_rate if self.request_rate else 0)
                 target.sendall(data)
 
 
+class WriteDelayProxy(Proxy):
+    """Delays each PUT and POST by 6.5 s. Two delays and the probe interval exceed the 15 s of a stall."""
+
+    def serve_connection(self, client):
+        with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
+            start_thread(forward_bytes, target, client, self.passes_from_target)
+            while data := client.recv(1 << 18):
+                if data.startswith((b"PUT /", b"POST /")):
+                    time.sleep(6.5)
+                target.sendall(data)
+
+
+class SlowLinkProxy(Proxy):
+    """Forwards the requests of all connections at 150 kB/s in total."""
+
+    def __init__(self, target_port):
+        self.request_limit = SharedRateLimit()
+        self.request_limit.bytes_per_second, self.request_limit.CHUNK_BYTES = 150_000, 16 << 10
+        super().__init__(target_port)
+
+    def serve_connection(self, client):
+        with client, suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
+            start_thread(forward_bytes, target, client, self.passes_from_target)
+            forward_bytes(client, target, self.passes_to_target, limit=self.request_limit)
+
+
 @contextmanager
-def start_proxied_worker(minio, proxy, directory):
+def start_proxied_worker(minio, proxy, directory, worker_count=1, **options):
     store, environment = minio.get_url(directory.name), minio.client_environment
-    with (
-        proxy,
-        Cluster(ClusterConfig(worker_count=0, store=store, environment=environment), directory) as cluster,
-    ):
-        worker = cluster.add_worker(environment={"AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"})
-        cluster.wait_for_workers([worker])
+    config = ClusterConfig(worker_count=0, store=store, environment=environment, **options)
+    with proxy, Cluster(config, directory) as cluster:
+        endpoint = {"AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"}
+        cluster.wait_for_workers([cluster.add_worker(environment=endpoint) for _ in range(worker_count)])
         yield cluster
+
+
+def fetch_status(cluster, query_id, column):
+    return cluster.fetch_value(f"SELECT {column} FROM system.queries WHERE query_id = '{query_id}'")
 
 
 @pytest.mark.parametrize("min_hung_bytes", [0, 1 << 20], ids=["every_upload", "large_uploads"])
@@ -67,38 +95,61 @@ def test_hung_upload_ends_an_attempt_within_a_minute_despite_a_cancellation(mini
         assert time.monotonic() - start_time < 60
 
 
+def test_hung_upload_on_a_slow_link_ends_an_attempt_within_a_minute(minio, tmp_path):
+    proxy = UploadProxy(minio.port, 100_000)
+    proxy.request_rate = 100_000
+    with (
+        start_proxied_worker(minio, proxy, tmp_path) as cluster,
+        cluster.connect() as connection,
+        run_in_background(connection, f"CREATE TABLE digests AS {DIGESTS_SQL.format(300)}") as (query_id, _),
+    ):
+        assert proxy.has_hung.wait(30)
+        wait_until(lambda: fetch_status(cluster, query_id, "retry_reason"), "the query is retried", 60)
+
+
 def test_upload_that_times_out_restarts_the_other_queries_of_its_worker(minio, tmp_path):
-    """The probes pass, so only the timeout shows the fault."""
+    """The probes pass, so only the timeouts show the fault. They are no storage errors of the other query."""
     proxy = UploadProxy(minio.port, 100_000)
     sources = ", ".join(f"generate_series(1, 1000) {name}" for name in "abcd")
-    with start_proxied_worker(minio, proxy, tmp_path) as cluster, ExitStack() as stack:
+    with start_proxied_worker(minio, proxy, tmp_path, 2, thread_count=1) as cluster, ExitStack() as stack:
         first, second = (stack.enter_context(cluster.connect(name)) for name in ["ann", "bob"])
         endless_sql = f"SELECT count(*) FROM {sources} WHERE (a * b + c * d) % 1000003 = 17"
-        query_id, _ = stack.enter_context(run_in_background(first, endless_sql))
-        status_sql = f"SELECT {{}} FROM system.queries WHERE query_id = '{query_id}'"
-        wait_until(lambda: cluster.fetch_value(status_sql.format("cpu_ms")), "the first query runs")
-        stack.enter_context(run_in_background(second, f"CREATE TABLE digests AS {DIGESTS_SQL.format(8)}"))
+        query_id, aggregate = stack.enter_context(run_in_background(first, endless_sql))
+        wait_until(lambda: fetch_status(cluster, query_id, "cpu_ms"), "the first query runs")
+        table_sql = f"CREATE TABLE digests AS {DIGESTS_SQL.format(8)}"
+        _, creation = stack.enter_context(run_in_background(second, table_sql))
         assert proxy.has_hung.wait(30)
-        wait_until(lambda: cluster.fetch_value(status_sql.format("retry_reason")), "it is retried", 40)
-
-
-def test_slowly_forwarded_uploads_do_not_time_out(minio, tmp_path):
-    """Each upload fits in the proxy's buffer and takes about 40 s. They run at once, since they only wait."""
-
-    def create_table():
-        proxy = Proxy(minio.port)
-        proxy.request_rate = 10_000
-        with start_proxied_worker(minio, proxy, tmp_path / "slow_table") as cluster:
-            cluster.execute(f"CREATE TABLE digests AS {DIGESTS_SQL.format(12)}")
-            return cluster.fetch_value("SELECT max(attempt_count) FROM system.queries")
-
-    with Proxy(minio.port) as proxy, ThreadPoolExecutor() as executor:
-        proxy.request_rate, attempt_count = 10_000, executor.submit(create_table)
-        config = ClusterConfig(
-            worker_count=1,
-            coordinator_arguments=[f"--export-location={minio.get_url('very_slow_exports')}"],
-            environment={**minio.client_environment, "AWS_ENDPOINT": f"http://127.0.0.1:{proxy.port}"},
+        wait_until(
+            lambda: "upload" in (fetch_status(cluster, query_id, "retry_reason") or ""), "it is retried", 40
         )
-        with Cluster(config, tmp_path / "export") as cluster, cluster.connect() as connection:
-            assert connection.execute(f"COPY ({DIGESTS_SQL.format(12)}) TO 'a.csv'").rowcount == 12_000
-        assert attempt_count.result() == 1
+        assert creation.exception(180).sqlstate == "58030"
+        cpu_ms = fetch_status(cluster, query_id, "cpu_ms")
+        wait_until(
+            lambda: aggregate.done() or fetch_status(cluster, query_id, "cpu_ms") > cpu_ms + 2000,
+            "it continues",
+        )
+        assert not aggregate.done()
+
+
+def test_slow_answers_to_probes_are_no_stall(minio, tmp_path):
+    with start_proxied_worker(minio, WriteDelayProxy(minio.port), tmp_path, thread_count=1) as cluster:
+        cluster.execute(f"CREATE TABLE digests AS {DIGESTS_SQL.format(250)}")
+        assert cluster.fetch_value("SELECT max(attempt_count) FROM system.queries") == 1
+
+
+def test_cancellation_on_a_slow_link_fails_no_queued_upload(minio, tmp_path):
+    """The first query's chunk takes 35 s, so the second's upload has had no answer for over 15 s."""
+    proxy = SlowLinkProxy(minio.port)
+    sql = "CREATE TABLE {} AS SELECT md5(n::text) FROM generate_series(1, {}) n"
+    with start_proxied_worker(minio, proxy, tmp_path) as cluster, ExitStack() as stack:
+        first, second = (stack.enter_context(cluster.connect(name)) for name in ["ann", "bob"])
+        stack.enter_context(run_in_background(first, sql.format("large", 150_000)))
+        wait_until(lambda: proxy.request_limit.byte_count > 200_000, "the first upload has started")
+        query_id, future = stack.enter_context(run_in_background(second, sql.format("small", 10)))
+        wait_until(
+            lambda: proxy.request_limit.byte_count > 3_200_000, "the first upload has run for 20 s more"
+        )
+        assert not future.done()
+        first.cancel_safe()
+        assert future.result(90).statusmessage == "SELECT 10"
+        assert fetch_status(cluster, query_id, "attempt_count") == 1

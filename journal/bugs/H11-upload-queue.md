@@ -20,3 +20,12 @@ restarts the waiting queries. The test is `test_hung_upload_ends_an_attempt_with
 **Serial timeouts**, found by the fault check. With only large packets dropped, each upload timed out just before the 15 s of a stall, and failed only those
 that were waiting. The worker's other queries reached their uploads in turn, the last after 66 s. An upload's timeout now counts as a stall, so all of that
 worker's queries restart at once. The test is `test_upload_that_times_out_restarts_the_other_queries_of_its_worker`.
+
+**Two regressions of those fixes**, found by the store tester (a model).
+
+- A cancellation on a slow link failed every upload that had waited for 15 s. Such an upload now starts, and fails only if its first chunk has no answer 45 s after
+  the wait began. The test is `test_cancellation_on_a_slow_link_fails_no_queued_upload`. A full chunk below about 230 kB/s can still miss that deadline
+  (`tests/known_bugs/H11_cancellation_on_a_slow_link.py`). Letting the cancelled request run on would be exact, but could create a part after its query's files were deleted.
+- Each stall was a storage error of every query on the worker, so the four attempts of one `CREATE TABLE AS` failed a query that uploaded nothing. A timeout is
+  no stall any more. The scheduler instead restarts the worker's other queries, uncharged, and only if that worker is left out. With one worker they therefore meet the
+  fault in turn. `test_upload_that_times_out_restarts_the_other_queries_of_its_worker` checks both the restart and that the query survives.

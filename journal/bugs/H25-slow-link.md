@@ -9,13 +9,20 @@ and adapted their concurrency.
 
 **Fix.** `TimedClient` times out on silence alone, in both directions, for exports too. Footers and parts are read through `Fetcher`,
 which moved to `storage`. The progress of a body is seen only up to the socket's buffer, of at most 4 MiB, so an upload's timeout
-includes the time in which that drains at 128 KiB/s. That was too short where a proxy buffers the body and forwards it more slowly.
-So after 3 s, a writer sends parts of 1 byte and 32 KiB to a multipart upload that it later aborts. Their difference gives the link's rate, and the timeout
-covers the body at half that rate. An unanswered probe is a stall after 15 s. The measured rate does not replace the fixed one, since a rate limiter
-may pass a small probe at once.
+includes the time in which that drains at 128 KiB/s. After 3 s, a worker also sends parts of 32 KiB to a multipart upload that it later aborts. An unanswered
+probe is a stall after 15 s.
+
+**Still open.** The timeout is too short where a proxy buffers the body and forwards it more slowly: `tests/known_bugs/H25_very_slow_buffered_upload.py`.
+
+**Failed attempt.** The probes measured the link's rate, and the timeout covered the body at half that rate. The store tester (a model) found that a hung
+upload on a link of 100 kB/s then delayed its query for over 60 s. A client cannot tell that from a slow proxy, and the 60 s promise prevails, so the
+measurement was removed. The test is `test_hung_upload_on_a_slow_link_ends_an_attempt_within_a_minute`.
+
+**A regression**, found by the same tester. A server that took 6.5 s for each write counted as stalled, since one access spanned the probe's interval and
+two requests. Each answer now renews it. The test is `test_slow_answers_to_probes_are_no_stall`.
 
 **Cost.** If one large upload hangs while the store accepts small ones, that is noticed after up to 42 s instead of 10 s (30 s for
-an export). An upload of over 3 s sends 32 KiB more every 3 s, and needs about 3 kB/s for that.
+an export). A worker's upload of over 3 s sends 32 KiB more every 3 s, and needs about 3 kB/s for that.
 
-**Tests.** `test_slowly_forwarded_uploads_do_not_time_out` in `tests/test_slow_uploads.py`,
+**Tests.** Those above in `tests/test_slow_uploads.py`,
 `test_slow_link_fails_no_transfer` in `tests/test_storage_faults.py`, and those in `storage/src/http_client.rs`.

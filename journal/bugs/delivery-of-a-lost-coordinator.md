@@ -10,6 +10,6 @@
 - **Rejected.** Saving the history before each confirmation makes one object for each query. Rewriting the whole activity lists every running
   query, each of which then needs a write too. A first version took the record from before `DoGet` for that of a resumed coordinator.
 - **Cost.** A query that is live at a periodic write waits for one more write before its command tag, for at most 5 s.
-- **Limit.** No record can be atomic with a message. If a coordinator is killed between that write and the tag, the query is `finished`. A cursor that was
-  closed before its last row is `failed` if the coordinator is killed within the next second.
+- **Limit.** No record can be atomic with a message. If a coordinator is killed between that write and the tag, the query is `finished`. A cursor that ends
+  by a disconnect or an error is `failed` if the coordinator is killed within the next second.
 - **Tests.** `tests/session/test_delivery_history.py`.

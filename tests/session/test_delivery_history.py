@@ -81,6 +81,30 @@ def test_partly_fetched_cursor_is_recorded_as_failed(cluster, store):
         assert fetch_outcome_after_kill(cluster) == LOST_OUTCOME
 
 
+@pytest.mark.parametrize("ending", ["MOVE ALL IN digests", "CLOSE digests", "CLOSE ALL", "COMMIT"])
+def test_ended_cursor_is_recorded_as_finished(cluster, store, ending):
+    with closing(cluster.connect()) as connection:
+        connection.execute("BEGIN")
+        connection.execute(f"DECLARE digests CURSOR FOR {LARGE_QUERY}")
+        wait_until(lambda: store.is_claimed(LARGE_QUERY), "the query is listed as live")
+        connection.execute(ending)
+        assert fetch_outcome_after_kill(cluster) == [("finished", None)]
+
+
+def test_lost_delivery_replaces_a_restored_record(cluster, store):
+    client = flight.connect(f"grpc://127.0.0.1:{cluster.coordinators[0].flight_port}")
+    info = client.get_flight_info(build_flight_descriptor(LARGE_QUERY))
+    query_id = info.app_metadata.decode()
+    wait_for_history(store, query_id)
+    wait_until(lambda: not store.is_claimed(LARGE_QUERY), "the query is not listed")
+    survivor = cluster.add_coordinator()
+    assert survivor.fetch_rows(OUTCOME_SQL) == [("finished", None)]
+    reader = client.do_get(info.endpoints[0].ticket)
+    reader.read_chunk()
+    cluster.coordinators[0].kill()
+    wait_until(lambda: survivor.fetch_rows(OUTCOME_SQL) == LOST_OUTCOME, "its record is replaced")
+
+
 def test_confirmed_query_is_recorded_as_finished(cluster, store):
     with closing(cluster.connect()) as connection:
         cluster.workers[0].pause()

@@ -58,6 +58,8 @@ pub struct QueryInfo {
     pub query_id: QueryId,
     pub state: QueryState,
     pub record: QueryRecord,
+    /// Whether the query ended in another process.
+    pub is_restored: bool,
     delivery_state: DeliveryState,
     /// Whether rows of the first delivery are being sent now. The query is then listed as running.
     is_sending: bool,
@@ -71,6 +73,7 @@ impl QueryInfo {
             query_id,
             state: QueryState::Running,
             record,
+            is_restored: false,
             delivery_state: DeliveryState::Closed,
             is_sending: false,
             cancellation: Arc::default(),
@@ -229,7 +232,7 @@ impl Cluster {
     /// Lists a query that ended in another process.
     pub fn restore_query(&self, record: QueryRecord) {
         let Ok(query_id) = record.query_id.parse() else { return };
-        let mut info = QueryInfo::new(query_id, record);
+        let mut info = QueryInfo { is_restored: true, ..QueryInfo::new(query_id, record) };
         info.set_outcome(info.record.error.clone());
         self.shared.update_state(|state, _| state.registry.add_ended(info));
     }

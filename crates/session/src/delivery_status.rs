@@ -37,6 +37,14 @@ impl DeliveryGuard {
     pub fn end_verification(&self) {
         self.service.cluster.end_verification(self.query_id);
     }
+
+    /// If this is the last reference, the delivery ends, and the caller may confirm that once this returns.
+    async fn release_reference(self: Arc<Self>) {
+        let (service, query_id) = (self.service.clone(), self.query_id);
+        if Arc::into_inner(self).map(drop).is_some() {
+            service.update_listed_query(query_id, ListedState::Ended).await;
+        }
+    }
 }
 
 impl Drop for DeliveryGuard {
@@ -53,6 +61,15 @@ pub struct SendingGuard {
 }
 
 impl RowStream {
+    /// Moves past the next `row_limit` rows, or all that remain, and returns their count. The last ends the delivery.
+    pub async fn skip_rows(&mut self, row_limit: Option<u64>) -> u64 {
+        let skipped_rows = self.take_rows(row_limit);
+        if let Some(guard) = self.take_delivery_guard() {
+            guard.release_reference().await;
+        }
+        skipped_rows.end - skipped_rows.start
+    }
+
     /// Until the guard ends, cancelling the rows' query triggers `interrupt`, and the reverse.
     pub fn begin_sending(&self, interrupt: &Interrupt) -> SendingGuard {
         let delivery = self.delivery_guard.clone().and_then(|guard| {
@@ -77,12 +94,10 @@ impl SendingGuard {
     /// If the query's rows have been dropped, the delivery is complete, and the caller may confirm it once this returns.
     pub async fn finish<T>(mut self, outcome: Result<T>) -> Result<T> {
         let Some((guard, _)) = self.delivery.take() else { return outcome };
-        let (service, query_id) = (guard.service.clone(), guard.query_id);
-        let shutdown_error = service.cluster.end_sending(query_id, outcome.as_ref().err().cloned());
+        let error = outcome.as_ref().err().cloned();
+        let shutdown_error = guard.service.cluster.end_sending(guard.query_id, error);
         let value = outcome.and_then(|value| shutdown_error.map_or(Ok(value), Err))?;
-        if Arc::into_inner(guard).map(drop).is_some() {
-            service.update_listed_query(query_id, ListedState::Ended).await;
-        }
+        guard.release_reference().await;
         Ok(value)
     }
 }

@@ -232,11 +232,20 @@ impl Service {
         *self.config.orphan_timeout / PASSES_PER_ORPHAN_TIMEOUT
     }
 
+    /// A record replaces a restored one with another outcome, which was saved before the query's delivery began.
     fn restore_history(&self, records: impl IntoIterator<Item = QueryRecord>) {
-        let known_ids: BTreeSet<_> =
-            self.cluster.list_queries().into_iter().map(|info| info.record.query_id).collect();
-        let unknown_records = records.into_iter().filter(|record| !known_ids.contains(&record.query_id));
-        unknown_records.for_each(|record| self.cluster.restore_query(record));
+        let queries = self.cluster.list_queries();
+        let known_queries = BTreeMap::from_iter(queries.iter().map(|info| (&info.record.query_id, info)));
+        for record in records {
+            match known_queries.get(&record.query_id) {
+                None => {}
+                Some(info) if info.is_restored && info.record.error.is_none() && record.error.is_some() => {
+                    self.cluster.remove_restored_query(info.query_id);
+                }
+                Some(_) => continue,
+            }
+            self.cluster.restore_query(record);
+        }
     }
 }
 

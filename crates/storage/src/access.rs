@@ -3,9 +3,6 @@
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-/// For how long an access that has timed out still counts as stalled. It spans several of a worker's heartbeats.
-const TIMEOUT_STALL_DURATION: Duration = Duration::from_secs(2);
-
 #[derive(Default)]
 pub struct AccessTracker(Mutex<State>);
 
@@ -17,8 +14,6 @@ struct State {
     busy_since: Option<Instant>,
     /// The total length of the earlier periods in which `start_times` was not empty.
     past_busy_duration: Duration,
-    /// When an access last timed out.
-    timeout_time: Option<Instant>,
 }
 
 /// Dropping it ends the access.
@@ -37,13 +32,9 @@ impl AccessTracker {
         Access { tracker: self, start_time }
     }
 
-    /// Returns how long the oldest access in progress has taken, or the maximum just after a timeout.
+    /// Returns how long the oldest access in progress has taken.
     pub fn get_stall_duration(&self) -> Duration {
-        let state = self.lock_state();
-        if state.timeout_time.is_some_and(|time| time.elapsed() < TIMEOUT_STALL_DURATION) {
-            return Duration::MAX;
-        }
-        state.start_times.first().map_or(Duration::ZERO, Instant::elapsed)
+        self.lock_state().start_times.first().map_or(Duration::ZERO, Instant::elapsed)
     }
 
     /// Returns the total time in which at least one access was in progress.
@@ -54,13 +45,6 @@ impl AccessTracker {
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-impl Access<'_> {
-    /// Ends the access as stalled, however short its timeout was.
-    pub fn record_timeout(self) {
-        self.tracker.lock_state().timeout_time = Some(Instant::now());
     }
 }
 

@@ -14,10 +14,9 @@ use object_store::client::{
     HttpResponseBody, ReqwestConnector,
 };
 use object_store::{ClientOptions, PutPayload};
-use parking_lot::Mutex;
 use plimsoll_protocol::error;
 use tokio::sync::Notify;
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::{Sleep, sleep};
 
 pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The unit in which the progress of a request's body is observed.
@@ -26,33 +25,6 @@ const CHUNK_BYTES: usize = 64 << 10;
 const MAX_BUFFERED_BYTES: usize = 4 << 20;
 /// The timeout of a request is extended by the time in which its buffered bytes drain at this rate.
 const MIN_DRAIN_BYTES_PER_SECOND: usize = 128 << 10;
-/// For how long a measured rate extends timeouts, and how often a request then looks for a newer one.
-const RATE_LIFETIME: Duration = Duration::from_secs(30);
-const RATE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-
-/// The seconds for each byte in the latest measurement, and its time. A process has one S3 endpoint.
-static UPLOAD_RATE: Mutex<Option<(f64, Instant)>> = Mutex::new(None);
-
-/// Records that `byte_count` bytes took `duration` to reach the server. A proxy may hold a whole body, so no request
-/// times out before its body could have arrived at half that rate.
-pub fn record_upload_rate(byte_count: usize, duration: Duration) {
-    *UPLOAD_RATE.lock() = Some((duration.as_secs_f64() / byte_count as f64, Instant::now()));
-}
-
-/// Waits for `min_duration`, and then for as long as a body of `body_bytes` may still be on its way.
-async fn wait_for_silence(min_duration: Duration, body_bytes: usize) -> Duration {
-    let mut duration = min_duration;
-    sleep(duration).await;
-    loop {
-        let rate = UPLOAD_RATE.lock().filter(|(_, time)| time.elapsed() < RATE_LIFETIME);
-        let transfer_seconds = rate.map_or(0.0, |(byte_seconds, _)| 2.0 * byte_seconds * body_bytes as f64);
-        if duration.as_secs_f64() >= transfer_seconds {
-            return duration;
-        }
-        sleep(RATE_CHECK_INTERVAL).await;
-        duration += RATE_CHECK_INTERVAL;
-    }
-}
 
 #[derive(Debug)]
 pub struct TimedClient(HttpClient);
@@ -69,8 +41,7 @@ impl TimedClient {
         mut request: HttpRequest,
         timeout: Duration,
     ) -> Result<HttpResponse, HttpError> {
-        let body_bytes = request.body().content_length();
-        let buffered_bytes = body_bytes.min(MAX_BUFFERED_BYTES);
+        let buffered_bytes = request.body().content_length().min(MAX_BUFFERED_BYTES);
         let send_timeout =
             timeout + Duration::from_secs((buffered_bytes / MIN_DRAIN_BYTES_PER_SECOND) as u64);
         let progress = Arc::new(Notify::new());
@@ -84,7 +55,7 @@ impl TimedClient {
                 biased;
                 response = &mut execution => break response?,
                 () = progress.notified() => {}
-                duration = wait_for_silence(send_timeout, body_bytes) => return Err(build_timeout_error(duration)),
+                () = sleep(send_timeout) => return Err(build_timeout_error(send_timeout)),
             }
         };
         Ok(response.map(|body| HttpResponseBody::new(TimedBody { body, timeout, timer: None })))

@@ -32,7 +32,7 @@ pub use crate::fetcher::Fetcher;
 pub use crate::file_system::{
     add_checksum, describe_link_target, follow_links, open_version, read_local_range,
 };
-pub use crate::http_client::{SILENCE_TIMEOUT, TimedClient, record_upload_rate};
+pub use crate::http_client::{SILENCE_TIMEOUT, TimedClient};
 pub use crate::listing::{Entries, FileEntry, Preview};
 pub use crate::mounts::check_mount;
 pub use crate::response::send_request;

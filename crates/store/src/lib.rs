@@ -49,6 +49,7 @@ pub use layout::EXPORT_PREFIX;
 pub use manifest::{Manifest, Outcome};
 pub use objects::Store;
 pub use parquet_encoder::ParquetEncoder;
+pub use part_upload::is_upload_timeout;
 pub use reader::{LoadedPart, ResultReader, decode_inline_result};
 pub use timeline::{Span, SpanKind, StageSpan, Timeline};
 pub use transaction::CatalogTransaction;

@@ -11,19 +11,28 @@ use object_store::{ObjectStoreExt, PutPayload};
 use plimsoll_protocol::{Error, ErrorKind, Result};
 use plimsoll_storage::Location;
 use tokio::sync::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::part_file::Destination;
 use crate::upload_probe::{IncompleteUpload, probe_uploads};
 
 /// The smallest chunk that S3 accepts in a multipart upload.
 const CHUNK_BYTES: u64 = 5 << 20;
-/// An upload does not start if it has waited this long without an answer to another. That one was then cancelled, and
-/// its timeout would otherwise start again.
+/// If an upload has waited this long without an answer to another, that one was cancelled, and the store may hang.
 const MAX_UNANSWERED_WAIT: Duration = Duration::from_secs(15);
+/// The upload then fails unless its first chunk is answered within this time, which includes that wait. The request's
+/// own timeout of up to 42 s would otherwise follow the wait.
+const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// A part of the HTTP client's error for a timeout. `object_store` has no variant for it.
 const TIMEOUT_MESSAGE: &str = "no answer within";
+/// The start of a worker's error for an upload that has timed out.
+const UPLOAD_TIMEOUT_PREFIX: &str = "an upload timed out: ";
+
+/// Returns whether `error` reports that the store did not answer a worker's upload.
+pub fn is_upload_timeout(error: &Error) -> bool {
+    error.kind == ErrorKind::Io && error.message.starts_with(UPLOAD_TIMEOUT_PREFIX)
+}
 
 /// Admits one upload at a time, because a worker's memory budget allows for one upload buffer.
 #[derive(Default)]
@@ -55,44 +64,64 @@ impl StagedPart<'_> {
         if let Some((_, error)) = state.failure.as_ref().filter(|(time, _)| *time > start_time) {
             return Err(error.clone());
         }
-        if state.answer_time.map_or(start_time, |time| time.max(start_time)).elapsed() > MAX_UNANSWERED_WAIT {
-            let cause = format!("no answer to an earlier upload within {MAX_UNANSWERED_WAIT:?}");
-            return Err(store.build_error(self.key, cause));
-        }
+        let silence_start_time = state.answer_time.map_or(start_time, |time| time.max(start_time));
+        let deadline = (silence_start_time.elapsed() > MAX_UNANSWERED_WAIT)
+            .then(|| silence_start_time + FIRST_ANSWER_TIMEOUT);
         let location = Location { store: store.objects.clone(), path: Path::from(self.key) };
-        let outcome = tokio::select! {
+        let mut outcome = tokio::select! {
             biased;
-            outcome = self.send_chunks(&location, &mut state.answer_time) => outcome,
+            outcome = self.send_chunks(&location, deadline, &mut state.answer_time) => outcome,
             source = probe_uploads(&store.storage, &location) => Err(store.build_error(self.key, source)),
         };
-        match &outcome {
+        match &mut outcome {
             Ok(()) => state.answer_time = Some(Instant::now()),
             Err(error) if error.kind == ErrorKind::Io => {
-                state.failure = Some((Instant::now(), error.clone()));
-                // The worker's other queries would otherwise reach their uploads, and time out, one after another.
                 if error.message.contains(TIMEOUT_MESSAGE) {
-                    store.storage.start_access().record_timeout();
+                    error.message.insert_str(0, UPLOAD_TIMEOUT_PREFIX);
                 }
+                state.failure = Some((Instant::now(), error.clone()));
             }
             Err(_) => {}
         }
         outcome
     }
 
-    async fn send_chunks(&self, location: &Location, answer_time: &mut Option<Instant>) -> Result<()> {
-        let convert_error = |source| self.destination.store.build_error(self.key, source);
+    /// `deadline` applies until the first chunk is answered.
+    async fn send_chunks(
+        &self,
+        location: &Location,
+        mut deadline: Option<Instant>,
+        answer_time: &mut Option<Instant>,
+    ) -> Result<()> {
         let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
         if self.byte_count <= CHUNK_BYTES {
             let content = self.read_chunk(&mut digest)?;
-            return location.store.put(&location.path, content).await.map(drop).map_err(convert_error);
+            return self.run_request(deadline, location.store.put(&location.path, content)).await.map(drop);
         }
-        let mut upload = IncompleteUpload::start(location).await.map_err(convert_error)?;
+        let mut upload = self.run_request(deadline, IncompleteUpload::start(location)).await?;
         while digest.get_amount() < self.byte_count {
             self.destination.check_cancellation()?;
-            upload.get_upload().put_part(self.read_chunk(&mut digest)?).await.map_err(convert_error)?;
+            let request = upload.get_upload().put_part(self.read_chunk(&mut digest)?);
+            self.run_request(deadline.take(), request).await?;
             *answer_time = Some(Instant::now());
         }
-        upload.complete().await.map_err(convert_error)
+        self.run_request(None, upload.complete()).await
+    }
+
+    async fn run_request<T>(
+        &self,
+        deadline: Option<Instant>,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T> {
+        let store = &self.destination.store;
+        let response = match deadline {
+            Some(deadline) => timeout_at(deadline, request).await.map_err(|_| {
+                let cause = format!("no answer to this or an earlier upload within {FIRST_ANSWER_TIMEOUT:?}");
+                store.build_error(self.key, cause)
+            })?,
+            None => request.await,
+        };
+        response.map_err(|source| store.build_error(self.key, source))
     }
 
     /// Returns the chunk after the bytes in `digest`, and adds it. The last is returned only if the file is intact.

@@ -22,7 +22,6 @@ use tokio::task::{JoinHandle, JoinSet};
 use crate::Store;
 use crate::conditional_upload::ConditionalUploadConnector;
 use crate::part_file::get_attempt_prefix;
-use crate::upload_probe::probe_uploads;
 
 pub(crate) const STAGING_NAME_PREFIX: &str = ".plimsoll-";
 const CHUNK_BYTES: usize = 8 << 20;
@@ -35,7 +34,6 @@ const TOKEN_ATTRIBUTE: Attribute = Attribute::Metadata(Cow::Borrowed("plimsoll-u
 
 /// It ends with [`Self::finish`]. Dropping it before that discards the file.
 pub struct FileUpload {
-    storage: Storage,
     url: String,
     location: Location,
     commit: Commit,
@@ -133,7 +131,6 @@ impl FileUpload {
             }
         };
         Ok(Self {
-            storage: storage.clone(),
             url: url.into(),
             location,
             commit,
@@ -237,17 +234,7 @@ impl FileUpload {
     async fn wait_for_chunks(&mut self, max_count: usize) -> Result<()> {
         while self.pending_chunks.len() > max_count {
             let next = self.pending_chunks.join_next();
-            let probing = async {
-                if !is_local(&self.url) {
-                    probe_uploads(&self.storage, &self.location).await;
-                }
-                // The chunk has a timeout of its own.
-                std::future::pending().await
-            };
-            tokio::select! {
-                outcome = run_request(&self.url, async { next.await.expect("a chunk is pending")? }) => outcome?,
-                () = probing => {}
-            }
+            run_request(&self.url, async { next.await.expect("a chunk is pending")? }).await?;
         }
         Ok(())
     }

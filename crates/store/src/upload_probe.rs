@@ -7,8 +7,8 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use object_store::{MultipartUpload, ObjectStoreExt};
-use plimsoll_storage::{Location, Storage, record_upload_rate};
-use tokio::time::{Instant, sleep};
+use plimsoll_storage::{Location, Storage};
+use tokio::time::sleep;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 const PROBE_BYTES: usize = 32 << 10;
@@ -30,11 +30,6 @@ impl IncompleteUpload {
     pub async fn complete(mut self) -> object_store::Result<()> {
         self.get_upload().complete().await.map(|_| self.0 = None)
     }
-
-    async fn time_part(&mut self, byte_count: usize) -> object_store::Result<Duration> {
-        let start_time = Instant::now();
-        self.get_upload().put_part(vec![0; byte_count].into()).await.map(|()| start_time.elapsed())
-    }
 }
 
 impl Drop for IncompleteUpload {
@@ -45,21 +40,19 @@ impl Drop for IncompleteUpload {
     }
 }
 
-/// Measures the rate of uploads to `location`, on which their timeouts depend, until a request fails.
-/// The time since the last answer counts as a stall.
+/// Sends probes to `location` until a request fails. The time since the last answer counts as a stall.
 pub(crate) async fn probe_uploads(storage: &Storage, location: &Location) -> object_store::Error {
-    let Err(error) = measure_rates(storage, location).await;
+    let Err(error) = send_probes(storage, location).await;
     error
 }
 
-async fn measure_rates(storage: &Storage, location: &Location) -> object_store::Result<Infallible> {
+async fn send_probes(storage: &Storage, location: &Location) -> object_store::Result<Infallible> {
     let mut _access = storage.start_access();
     sleep(PROBE_INTERVAL).await;
     let mut upload = IncompleteUpload::start(location).await?;
+    _access = storage.start_access();
     loop {
-        let latency = upload.time_part(1).await?;
-        _access = storage.start_access();
-        record_upload_rate(PROBE_BYTES, upload.time_part(PROBE_BYTES).await?.saturating_sub(latency));
+        upload.get_upload().put_part(vec![0; PROBE_BYTES].into()).await?;
         _access = storage.start_access();
         sleep(PROBE_INTERVAL).await;
     }

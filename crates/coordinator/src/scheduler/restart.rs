@@ -17,7 +17,8 @@ use plimsoll_protocol::control::{ConnectionId, Precedence, TICK_INTERVAL};
 use plimsoll_protocol::execution::{ExecutionId, QueryId, ScratchDemand, WorkerId};
 use plimsoll_protocol::plan::StageId;
 use plimsoll_protocol::sharing::MemberSet;
-use plimsoll_protocol::{Error, ErrorKind};
+use plimsoll_protocol::{Error, ErrorKind, error};
+use plimsoll_store::is_upload_timeout;
 
 use super::Scheduler;
 use super::crashes::CrashRecord;
@@ -198,6 +199,25 @@ impl Scheduler {
 
     /// Handles the failure that the worker `reporter` reports for a running query.
     pub(super) fn handle_failure(
+        &mut self,
+        query_id: QueryId,
+        reporter: ConnectionId,
+        stage: Option<StageId>,
+        error: Error,
+        peer: Option<WorkerId>,
+        now: Duration,
+    ) {
+        let has_timed_out = is_upload_timeout(&error);
+        self.fail_reported_query(query_id, reporter, stage, error, peer, now);
+        if has_timed_out {
+            // The worker's other queries would otherwise reach their uploads, and time out, one after another.
+            // They are not charged, since they may upload nothing.
+            let cause = error!(SpillFailure, "the store did not answer a worker's upload for another query");
+            self.restart_queries(&[reporter], RestartKind::Fault, &cause, now);
+        }
+    }
+
+    fn fail_reported_query(
         &mut self,
         query_id: QueryId,
         reporter: ConnectionId,

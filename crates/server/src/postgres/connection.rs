@@ -257,7 +257,7 @@ impl Connection {
                 self.writer.queue_message(ParameterStatus::new(name.into(), value.into()))?;
             }
         }
-        self.close_expired_portals();
+        self.close_expired_portals().await;
         self.phase = Phase::Idle;
         self.writer.queue_message(ReadyForQuery::new(match self.session.get_transaction_status() {
             TransactionStatus::Idle => response::TransactionStatus::Idle,

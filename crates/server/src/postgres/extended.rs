@@ -55,7 +55,11 @@ impl Connection {
                 let name = close.name.unwrap_or_default();
                 match close.target_type {
                     TARGET_TYPE_BYTE_STATEMENT => _ = self.statements.remove(&name),
-                    TARGET_TYPE_BYTE_PORTAL => _ = self.portals.remove(&name),
+                    TARGET_TYPE_BYTE_PORTAL => {
+                        if let Some(portal) = self.portals.remove(&name) {
+                            portal.close_rows().await;
+                        }
+                    }
                     other => bail!(ProtocolViolation, "invalid Close target {other}"),
                 }
                 self.writer.queue_message(CloseComplete::new())

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
 use arrow::datatypes::SchemaRef;
+use futures::future::join_all;
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::EmptyQueryResponse;
 use plimsoll_budget::Charge;
@@ -52,6 +53,13 @@ impl Portal {
             charges: Vec::new(),
         }
     }
+
+    /// Ends the delivery of its rows. Unlike a drop, this waits until the store has the query's outcome.
+    pub async fn close_rows(self) {
+        if let PortalState::Open { mut rows, .. } = self.state {
+            rows.skip_rows(None).await;
+        }
+    }
 }
 
 fn build_boolean_row(name: &str, value: bool) -> Result<RowStream> {
@@ -90,10 +98,18 @@ impl Connection {
         self.check_headroom(name).map(|()| Portal { charges, ..Portal::new(state, format_codes) })
     }
 
-    pub fn close_expired_portals(&mut self) {
+    pub async fn close_expired_portals(&mut self) {
         if self.session.get_transaction_status() == TransactionStatus::Idle {
-            self.portals.retain(|_, portal| portal.is_held);
+            self.close_portals(|portal| !portal.is_held).await;
         }
+    }
+
+    async fn close_portals(&mut self, predicate: fn(&Portal) -> bool) {
+        let mut closings = Vec::new();
+        for (_, portal) in self.portals.extract_if(|_, portal| predicate(portal)) {
+            closings.push(portal.close_rows());
+        }
+        join_all(closings).await;
     }
 
     /// Returns the columns that `statement` would return now.
@@ -186,10 +202,11 @@ impl Connection {
                     let tag = self.run_connection_command(command, &parameters, output, &interrupt).await?;
                     return self.queue_tag(tag);
                 }
-                Command::Transaction(_) => self
-                    .run_statement(&statement, &[], &interrupt)
-                    .await
-                    .inspect(|_| self.close_expired_portals())?,
+                Command::Transaction(_) => {
+                    let response = self.run_statement(&statement, &[], &interrupt).await?;
+                    self.close_expired_portals().await;
+                    response
+                }
                 _ => self.run_statement(&statement, &parameters, &interrupt).await?,
             },
         };
@@ -254,10 +271,13 @@ impl Connection {
                 self.portals.insert(name.clone(), Portal { is_held: *is_held, ..portal });
                 "DECLARE CURSOR"
             }
-            ConnectionCommand::Close(Some(name)) => self.take_portal(name).map(|_| "CLOSE CURSOR")?,
+            ConnectionCommand::Close(Some(name)) => {
+                self.take_portal(name)?.close_rows().await;
+                "CLOSE CURSOR"
+            }
             ConnectionCommand::Deallocate(Some(name)) => self.take_statement(name).map(|_| "DEALLOCATE")?,
             ConnectionCommand::Close(None) => {
-                self.portals.clear();
+                self.close_portals(|_| true).await;
                 "CLOSE CURSOR ALL"
             }
             ConnectionCommand::Deallocate(None) => {
@@ -268,6 +288,7 @@ impl Connection {
                 if self.session.get_transaction_status() != TransactionStatus::Idle {
                     bail!(ActiveTransaction, "DISCARD ALL cannot run inside a transaction block");
                 }
+                self.close_portals(|_| true).await;
                 (self.portals, self.statements) = Default::default();
                 self.session.reset_settings();
                 "DISCARD ALL"
@@ -289,8 +310,7 @@ impl Connection {
         let codes = if description == Description::RowsOnly { &cursor.format_codes } else { requested_codes };
         self.queue_description(description, (!is_move).then_some(&rows.schema), codes)?;
         let tag = if is_move {
-            let skipped_rows = rows.take_rows(row_limit);
-            format!("MOVE {}", skipped_rows.end - skipped_rows.start)
+            format!("MOVE {}", rows.skip_rows(row_limit).await)
         } else {
             let guard = rows.begin_sending(interrupt);
             format!("FETCH {}", guard.finish(self.send_rows(rows, row_limit, codes, interrupt).await).await?)
