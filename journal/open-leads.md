@@ -7,9 +7,12 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 No fix is possible for [lost claims, or the loss of a store's newest objects](store-limits.md).
 
 - An exported Parquet file does not record which `numeric` columns are quotients, so dividing one again can round differently than in its query.
+- `estimate_time` writes `probe` before the lineage's version is committed, so a kill between the two may skip that version.
+- Only a coordinator whose collector finds a lost delivery replaces the `finished` record that it restored at its start. A third coordinator may keep it.
 
 ## Hangs and failures
 
+- Cancelling an export during the write of its intent may leave an intent that blocks `a` or `a/b` for an hour.
 - A panic in one of the coordinator's essential background tasks does not end the process.
 - A query whose Parquet page needs most of the pool waits without a timeout while other queries leave no room.
 - A short query took 32 s on a worker with 16 threads and the smallest cap. Seen once, in `memory_fuzz` seeds 400390 to 400399.
@@ -29,6 +32,8 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 
 ## Checks
 
+- `test_queued_query_outlasts_a_pause_of_its_coordinator[CREATE TABLE...]` timed out once in 31 runs at "the report is withdrawn", and never in 93 further runs of its
+  scenario. The collector withdraws the report as soon as an activity lists the query, so the query had probably ended at the resumption. The cause is unknown.
 - The fault check has no full store and no writers. Its matrix chooses the faulty worker at random, so that is seldom the one that gathers.
 - A cancelled query that is blocked in a write to a frozen directory store keeps its reservation until the store recovers.
 - Not run on the fixes: the tests on two cores.
