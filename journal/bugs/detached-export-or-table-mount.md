@@ -7,4 +7,6 @@
   that is empty and unmounted fails an export below it, a table's open, and a listing that reaches it (`crates/storage/src/mounts.rs`).
 - **Still open.** A mount point that has files of its own counts as a local directory. That includes the directories of an export that starts in the
   instant of the unmount.
+- **Second fix.** The mounts tester (a model) showed that a write which raced with the unmount left directories there, which then passed for the operator's
+  consent. Only a visible file counts now, an export checks again once its staging file exists, and a new store ignores the files in its own directory.
 - **Test.** `test_export_to_a_detached_mount_fails` and `test_table_at_or_above_a_detached_mount_fails` in `tests/test_mounts.py`.

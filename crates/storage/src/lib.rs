@@ -34,7 +34,7 @@ pub use crate::file_system::{
 };
 pub use crate::http_client::{SILENCE_TIMEOUT, TimedClient};
 pub use crate::listing::{Entries, FileEntry, Preview};
-pub use crate::mounts::check_mount;
+pub use crate::mounts::{check_mount, check_new_store_mount};
 pub use crate::response::send_request;
 
 const FILE_SCHEME: &str = "file://";

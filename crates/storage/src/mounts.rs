@@ -1,10 +1,11 @@
 //! Tells the mount point of a detached file system from an ordinary empty directory.
 //!
-//! A directory is *detached* if it is empty and nothing is mounted on it, although this process has seen a mount there
+//! A directory is *detached* if it holds no visible file and nothing is mounted on it, although this process has seen a mount there
 //! or `/etc/fstab` configures one. Reading it would omit rows, and a file written below it would vanish at the remount.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
+use std::fs::DirEntry;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
@@ -52,16 +53,46 @@ pub(crate) fn record_mount_points() {
     }
 }
 
-/// Fails if `path`, or else its nearest existing ancestor, is detached. It may block on the file system of `path`.
+/// Whether a visible file is in `directory` at any depth, other than below `excluded`. A write that races with an
+/// unmount leaves directories and hidden files, so those show no intent to use the local disk.
+fn has_visible_file(directory: &Path, excluded: Option<&Path>) -> bool {
+    let is_match = |entry: DirEntry| match entry.file_type() {
+        Ok(file_type) if file_type.is_dir() => has_visible_file(&entry.path(), excluded),
+        _ => !entry.file_name().as_encoded_bytes().starts_with(b"."),
+    };
+    Some(directory) != excluded && directory.read_dir().is_ok_and(|entries| entries.flatten().any(is_match))
+}
+
+/// Fails if `path` is at or below a detached directory. It may block on the file system of `path`.
 pub fn check_mount(path: &Path) -> Result<()> {
-    let Some(directory) = path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok()) else {
+    check_ancestors(path, false)
+}
+
+/// Like [`check_mount`], for a store that has yet to be created. Any files at `path` are left from such a race.
+pub fn check_new_store_mount(path: &Path) -> Result<()> {
+    check_ancestors(path, true)
+}
+
+fn check_ancestors(path: &Path, excludes_path: bool) -> Result<()> {
+    let Some(existing) = path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok()) else {
         return Ok(());
     };
-    let is_known = KNOWN_MOUNT_POINTS.lock().contains(&directory);
-    // Listing the directory can trigger an automount, so it precedes the read of the mount table.
-    let is_empty = is_known && directory.read_dir().is_ok_and(|mut entries| entries.next().is_none());
+    let known = {
+        let mount_points = KNOWN_MOUNT_POINTS.lock();
+        existing.ancestors().find(|ancestor| mount_points.contains(*ancestor))
+    };
+    // Opening the directory can trigger an automount, so it precedes the read of the mount table.
+    let is_readable = known.is_some_and(|directory| directory.read_dir().is_ok());
     let Ok(mount_points) = read_mount_points(MOUNT_TABLE_PATH, 4) else { return Ok(()) };
-    if is_empty && !mount_points.contains(&directory) {
+    if let Some(directory) = known.filter(|_| is_readable)
+        && !existing
+            .ancestors()
+            .any(|ancestor| ancestor.starts_with(directory) && mount_points.contains(ancestor))
+        && !has_visible_file(
+            directory,
+            path.canonicalize().ok().filter(|path| excludes_path && path != directory).as_deref(),
+        )
+    {
         bail!(
             Io,
             "the file system at {} is not mounted; mount it, or create a file there to use the local directory",

@@ -15,7 +15,9 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
 use plimsoll_protocol::{Error, Result, bail, error};
-use plimsoll_storage::{Fetcher, Location, Storage, check_mount, limit_file_request, normalize_url};
+use plimsoll_storage::{
+    Fetcher, Location, Storage, check_new_store_mount, limit_file_request, normalize_url,
+};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
@@ -98,7 +100,9 @@ impl Store {
     pub async fn initialize_and_verify_format(&self) -> Result<()> {
         let key = FORMAT_KEY;
         if let Some(directory) = &self.directory {
-            check_mount(directory).map_err(|source| self.build_error(key, source))?;
+            if !directory.join(key).exists() {
+                check_new_store_mount(directory).map_err(|source| self.build_error(key, source))?;
+            }
             // It holds every user's results, and the password hashes.
             for prefix in [RESULT_PREFIX, TABLE_PREFIX] {
                 let path = directory.join(prefix);

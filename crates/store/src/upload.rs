@@ -120,8 +120,10 @@ impl FileUpload {
                 // It also creates missing directories, even under the mount point of a detached file system.
                 // If that is detached later, the staging file is not found.
                 let create_file = move || {
-                    check_mount(format!("/{path}").as_ref())?;
-                    futures::executor::block_on(objects.put_multipart(&path)).map_err(convert_storage_error)
+                    let check_attached = || check_mount(format!("/{path}").as_ref());
+                    check_attached()?;
+                    let creation = futures::executor::block_on(objects.put_multipart(&path));
+                    check_attached().and(creation.map_err(convert_storage_error))
                 };
                 let creation =
                     async { limit_file_request(url, run_file_access(&access_name, create_file)).await?? };
