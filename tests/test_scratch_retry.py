@@ -194,6 +194,31 @@ def test_a_query_fails_once_the_only_worker_that_it_fits_on_is_lost(tables, tmp_
                 future.result(timeout=60)
 
 
+def test_a_query_returns_to_a_restarted_larger_worker(tables, tmp_path):
+    # The aggregate takes several seconds, and the page is read after it.
+    sql = """SELECT sum(length(body) + n) FROM huge_pages,
+        (SELECT count(*) AS n FROM items WHERE md5(repeat(label, 200)) <> '') AS digests"""
+    with Cluster(ClusterConfig(tables, 1, 1, 110_000_000), tmp_path) as cluster:
+        small, large = cluster.workers[0], add_worker(cluster, 500_000_000)
+
+        def wait_for_placement(worker):
+            placement_sql = f"""SELECT (SELECT max(attempt_count) FROM system.queries) > 1
+                AND bool_and((reserved_bytes > 0) = (pid = {worker.pid})) FROM system.workers"""
+            wait_until(
+                lambda: future.done() or cluster.fetch_value(placement_sql), "one worker runs the retry", 240
+            )
+
+        with (
+            cluster.connect(options="-cforce_distribution=hash") as connection,
+            run_in_background(connection, sql) as (_, future),
+        ):
+            wait_for_placement(large)
+            large.kill()
+            wait_for_placement(small)
+            large.start()
+            assert future.result(timeout=240).fetchall() == [(2 * PAGE_ROW_COUNT * 1_001_000,)]
+
+
 def test_a_query_that_exceeds_the_small_worker_uses_an_occupied_one(tables, tmp_path):
     with Cluster(ClusterConfig(tables, 1, 1, 110_000_000), tmp_path) as cluster:
         add_worker(cluster, 1_000_000_000)

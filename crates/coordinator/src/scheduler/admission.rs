@@ -211,14 +211,14 @@ impl Scheduler {
     }
 
     /// Keeps a query that does not fit on `workers` off all whose pool is no larger than the smallest of theirs.
-    /// Returns false, and does nothing, if it is a group, no worker would remain or they were excluded already. So each
-    /// `true` raises `exceeded_pool_bytes` to another worker's pool, which bounds a query's placements and retries.
+    /// Returns false, and does nothing, if it is a group or no worker would remain. So after `true` its next placement
+    /// has only larger workers, which bounds a query's placements and retries.
     pub(super) fn exclude_smallest_workers(&mut self, query_id: QueryId, workers: &[ConnectionId]) -> bool {
         let pool_bytes =
             self.membership.find_minimum(workers, |worker| worker.pool_bytes).unwrap_or(u64::MAX);
-        let has_larger = !self.membership.list_larger(pool_bytes).is_empty();
         let query = self.queries.get_mut(&query_id).expect("a placed query exists");
-        if !has_larger || query.is_group() || pool_bytes <= query.restart.exceeded_pool_bytes {
+        let pool_bytes = pool_bytes.max(query.restart.exceeded_pool_bytes);
+        if query.is_group() || self.membership.list_larger(pool_bytes).is_empty() {
             return false;
         }
         query.restart.exceeded_pool_bytes = pool_bytes;
