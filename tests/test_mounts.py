@@ -1,6 +1,7 @@
 """A detached, hung or full file system loses nothing, and stops only the queries that need it."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
@@ -145,6 +146,12 @@ def test_coordinator_creates_no_store_under_a_configured_mount_point(tmp_path):
         wait_until(lambda: not coordinator.is_running(), "the coordinator has exited", 30)
         assert "is not mounted" in coordinator.read_log()
         assert not list(mount_point.iterdir())
+        # A write that raced with an unmount can leave this.
+        (config.store / "activity").mkdir(parents=True)
+        (config.store / "activity/1").touch()
+        coordinator.start()
+        wait_until(lambda: not coordinator.is_running(), "the coordinator has exited again", 30)
+        shutil.rmtree(config.store)
         (mount_point / "local").touch()
         coordinator.start()
         cluster.wait_until_whole()
@@ -218,3 +225,33 @@ def test_several_small_spill_quotas_are_no_fault(spilling_cluster):
     with raises_sqlstate("53400"):
         cluster.execute(SPILLING_SQL.replace(", 3)", ", 10)"))
     assert cluster.fetch_rows("SELECT attempt_count FROM system.queries") == [(1,)]
+
+
+def test_remains_of_a_write_that_raced_with_an_unmount_permit_no_export(tmp_path):
+    exports = tmp_path / "mount point/exports"
+    config = ClusterConfig(coordinator_arguments=[f"--export-location={exports}"])
+    with start_with_mount(tmp_path, config) as cluster, detach_mount(cluster, tmp_path):
+        (exports / "daily").mkdir(parents=True)
+        with raises_sqlstate("58030"):
+            cluster.execute("COPY (SELECT 1) TO 'daily/one.csv'")
+
+
+def test_readers_of_a_hung_table_do_not_keep_others_from_column_metadata(tmp_path):
+    require_mount_namespace("/dev/fuse")
+    for name in ["mount/archive", *(f"data/healthy_{index}" for index in range(40))]:
+        write_table(tmp_path / name)
+    config = ClusterConfig(
+        tmp_path / "data", 1, coordinator_arguments=[f"--external-location={tmp_path}/mount"]
+    )
+    sql = "SELECT count(*) FROM information_schema.columns"
+    with Cluster(config, tmp_path) as cluster, ThreadPoolExecutor(6) as executor:
+        [coordinator] = cluster.coordinators
+        restart_in_namespace(cluster, coordinator)
+        cluster.execute(f"CREATE EXTERNAL TABLE archive LOCATION '{tmp_path}/mount/archive'")
+        with (
+            hang_directory(coordinator, tmp_path / "mount"),
+            cluster.connect(options="-cstatement_timeout=25s") as connection,
+        ):
+            futures = [executor.submit(cluster.fetch_value, sql) for _ in range(6)]
+            while not any(future.done() for future in futures):
+                assert connection.execute(f"{sql} WHERE table_name LIKE 'healthy%'").fetchall() == [(40,)]

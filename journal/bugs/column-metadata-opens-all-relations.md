@@ -7,4 +7,6 @@
 - **Fix.** `pg_catalog/column_filter.rs` derives from the query the relations that it can return, and only those are opened. Two statements at a time
   describe many relations, and each waits for its planning memory. Over 50,000 columns go to the workers as a temporary table. A storage error fails the statement.
 - **Rejected.** Pushing filters down in the planner, which gets the table only after it is built.
+- **Regression of the fix,** found by the mounts tester (a model). Readers held their permit while a mount hung, so the others waited 30 s for every two. A permit is
+  now given up after 3 s, so six such readers fail after 30 to 36 s. Each `LIKE` pattern was also compiled for each relation, which stalled the coordinator for seconds.
 - **Test.** `tests/session/test_column_metadata.py`, and the metadata queries in `tests/test_mounts.py`.

@@ -9,7 +9,7 @@ import pytest
 import sqlalchemy
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.process import read_peak_rss_bytes
+from harness.process import read_cpu_seconds, read_peak_rss_bytes
 from harness.programs import require_program
 
 COLUMN_COUNT = 200
@@ -107,3 +107,16 @@ def test_simultaneous_readers_stay_within_the_budget(tmp_path):
         assert row_counts == {COLUMN_COUNT}
         # The default --memory-budget, and the program itself.
         assert read_peak_rss_bytes(cluster.coordinators[0].pid) < (1024 + 90) << 20
+
+
+def test_patterns_are_not_compiled_for_each_relation(tmp_path):
+    (data := tmp_path / "data").mkdir()
+    pq.write_table(pa.table({"value": [1]}), data / "table_0.parquet")
+    for index in range(1, 2000):
+        (data / f"table_{index}.parquet").hardlink_to(data / "table_0.parquet")
+    patterns = " OR ".join(f"table_name LIKE '%ta_le_{index}_x%'" for index in range(40))
+    with Cluster(ClusterConfig(data=data, worker_count=1), tmp_path) as cluster:
+        assert (
+            cluster.fetch_rows(f"SELECT column_name FROM information_schema.columns WHERE {patterns}") == []
+        )
+        assert read_cpu_seconds(cluster.coordinators[0].pid) < 3

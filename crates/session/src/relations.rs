@@ -1,6 +1,8 @@
 //! The list of users' tables and views, for clients that browse them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::time::Duration;
 
 use arrow::array::StringArray;
 use arrow::compute::like;
@@ -10,12 +12,15 @@ use plimsoll_planner::get_result_schema;
 use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_store::{Definition, Relation};
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
 
 use crate::namespace::CATALOG_NAME;
 use crate::resolver::{Purpose, Resolver};
 use crate::{Session, pg_catalog};
 
 const OPEN_CONCURRENCY: usize = 8;
+/// A statement gives up its permit while it waits longer for storage, which may hang.
+const PERMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// PostgreSQL's first object id for users' objects.
 const FIRST_OBJECT_ID: u32 = 16_384;
 
@@ -46,19 +51,33 @@ pub enum RelationPattern {
 }
 
 impl RelationPattern {
-    fn matches_relation(&self, info: &RelationInfo) -> bool {
+    /// Returns whether each of `infos` matches. `names` are their names.
+    fn match_relations(&self, infos: &[RelationInfo], names: &StringArray) -> Vec<bool> {
+        let test_each = |is_match: &dyn Fn(&RelationInfo) -> bool| infos.iter().map(is_match).collect();
         match self {
-            Self::Any => true,
-            Self::Id(id) => *id == info.id,
-            Self::Name(name) => *name == info.name,
-            Self::FoldedName(name) => name.to_lowercase() == info.name.to_lowercase(),
-            // The query reports an invalid pattern.
-            Self::Like(pattern) => {
-                like(&StringArray::new_scalar(&info.name), &StringArray::new_scalar(pattern))
-                    .map_or(true, |matches| matches.value(0))
-            }
+            Self::Any => test_each(&|_| true),
+            Self::Id(id) => test_each(&|info| *id == info.id),
+            Self::Name(name) => test_each(&|info| *name == info.name),
+            Self::FoldedName(name) => test_each(&|info| name.to_lowercase() == info.name.to_lowercase()),
+            Self::Like(pattern) => match like(names, &StringArray::new_scalar(pattern)) {
+                Ok(matches) => matches.values().iter().collect(),
+                // The query reports an invalid pattern.
+                Err(_) => test_each(&|_| true),
+            },
         }
     }
+}
+
+/// Returns whether each of `infos` matches any of `patterns`.
+async fn select_relations(infos: &[RelationInfo], patterns: &[RelationPattern]) -> Vec<bool> {
+    let names = StringArray::from_iter_values(infos.iter().map(|info| &info.name));
+    let mut selection = vec![false; infos.len()];
+    for pattern in patterns {
+        let matches = pattern.match_relations(infos, &names);
+        selection.iter_mut().zip(matches).for_each(|(is_selected, is_match)| *is_selected |= is_match);
+        tokio::task::yield_now().await;
+    }
+    selection
 }
 
 /// The owner of `--data` has the id of PostgreSQL's bootstrap user, who owns the schemas.
@@ -98,8 +117,7 @@ impl Session {
             RelationInfo { id, name, relation, schema: None }
         });
         let (infos, resolver): (Vec<_>, _) = (infos.collect(), &resolver);
-        let is_selected = |info: &RelationInfo| patterns.iter().any(|pattern| pattern.matches_relation(info));
-        let selection = Vec::from_iter(infos.iter().map(is_selected));
+        let selection = select_relations(&infos, patterns).await;
         let permit = match selection.iter().filter(|&&is_selected| is_selected).count() {
             0..=OPEN_CONCURRENCY => None,
             _ => DESCRIPTION_PERMITS.acquire().await.ok(),
@@ -122,7 +140,13 @@ impl Session {
             Ok(info)
         };
         let infos = stream::iter(infos.into_iter().zip(selection)).map(add_schema).buffered(OPEN_CONCURRENCY);
-        Ok((infos.try_collect().await?, permit))
+        let mut description = pin!(infos.try_collect());
+        if let Ok(infos) = timeout(PERMIT_TIMEOUT, &mut description).await {
+            return Ok((infos?, permit));
+        }
+        let needs_permit = permit.map(drop).is_some();
+        let infos = description.await?;
+        Ok((infos, if needs_permit { DESCRIPTION_PERMITS.acquire().await.ok() } else { None }))
     }
 
     /// Returns the relations of `information_schema`, with their schemas.
