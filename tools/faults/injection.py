@@ -5,6 +5,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable, Generator, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 
@@ -118,13 +119,14 @@ def repeat_action(
         while not is_repaired.wait(interval_seconds):
             action()
 
-    thread = threading.Thread(target=run_action)
-    thread.start()
-    try:
-        yield target
-    finally:
-        is_repaired.set()
-        thread.join()
+    with ThreadPoolExecutor(1) as executor:
+        repetition = executor.submit(run_action)
+        try:
+            yield target
+        finally:
+            is_repaired.set()
+            # A fault or monitor that has stopped must fail the run.
+            repetition.result()
 
 
 def corrupt_files(paths: Iterable[Path], disk: Path) -> None:
