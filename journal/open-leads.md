@@ -25,6 +25,8 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - If `--data` itself hangs, `CREATE`, table functions and listings of relations fail too.
 - Dictionary-encoded Flight SQL parameters fail with 22023, and `plimsoll sql` cannot run `COPY TO STDOUT`.
 - `CASE WHEN random() < 2 AND a > 0 THEN (SELECT 10 / a) END` fails with 22012, and `x::text COLLATE "C"` is a syntax error.
+- A client that stops reading and is cut off later is noticed only after minutes.
+- One table's loop of links, or a file that is replaced meanwhile, fails a query of all tables' columns.
 - 4,096 different hung paths exhaust the threads that plan tables in directories.
 - The parts that a worker stages for S3 are outside `--spill-quota`. Charging them would fail results under a small quota; a full disk restarts the query.
 - asyncpg's array parameters fail, because its catalog query needs `WITH RECURSIVE`. Seen once.
@@ -35,5 +37,4 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - `test_queued_query_outlasts_a_pause_of_its_coordinator[CREATE TABLE...]` timed out once in 31 runs at "the report is withdrawn", and never in 93 further runs of its
   scenario. The collector withdraws the report as soon as an activity lists the query, so the query had probably ended at the resumption. The cause is unknown.
 - The fault check has no full store and no writers. Its matrix chooses the faulty worker at random, so that is seldom the one that gathers.
-- A cancelled query that is blocked in a write to a frozen directory store keeps its reservation until the store recovers.
 - Not run on the fixes: the tests on two cores.

@@ -8,6 +8,10 @@ import pytest
     "sql",
     [
         "SELECT INTERVAL '1' WEEK",
+        """SELECT day NOT IN ('2024-03-01 10:00', '2024-03-02', at)
+            FROM (VALUES (date '2024-03-01', timestamp '2020-01-01')) AS v (day, at)""",
+        """SELECT at IN ('2020-01-01 00:00+05', instant)
+            FROM (VALUES (timestamp '2020-01-01', timestamptz '2020-01-09')) AS v (at, instant)""",
         """SELECT day IN ('2024-03-01 10:00', at)
             FROM (VALUES (date '2024-03-01', timestamp '2020-01-01')) AS v (day, at)""",
         """SELECT count(DISTINCT x) FROM generate_series(1, 9) AS id,

@@ -13,7 +13,7 @@ import pytest
 from harness.cluster import Cluster, ClusterConfig
 from harness.minio import Minio
 from harness.process import run_command, wait_until
-from harness.session import Store, raises_sqlstate
+from harness.session import Store, raises_sqlstate, run_in_background
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
 
@@ -161,3 +161,22 @@ def test_export_to_a_hung_file_system_ends(data, mount_point, tmp_path):
         finally:
             run_command("fsfreeze", "--unfreeze", mount_point)
         assert list(mount_point.glob("*.csv")) == []
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_query_that_is_cancelled_on_a_frozen_store_releases_its_memory(data, mount_point, tmp_path):
+    mount_ext4(mount_point)
+    with Cluster(ClusterConfig(data=data, store=mount_point / "store", worker_count=1), tmp_path) as cluster:
+        run_command("fsfreeze", "--freeze", mount_point)
+        try:
+            with cluster.connect() as connection, run_in_background(connection, LARGE_SQL.format(2)):
+                worker_pid = cluster.workers[0].pid
+                wait_until(lambda: count_uninterruptible_threads(worker_pid), "the worker's write is blocked")
+                sql = "SELECT reserved_bytes FROM system.workers"
+                wait_until(lambda: cluster.fetch_value(sql), "the worker reports its reservation")
+                connection.cancel()
+                with suppress(TimeoutError):
+                    wait_until(lambda: not cluster.fetch_value(sql), "the reservation is released", 30)
+                assert cluster.fetch_value(sql) == 0
+        finally:
+            run_command("fsfreeze", "--unfreeze", mount_point)
