@@ -51,3 +51,19 @@ existing test. It includes tests that one of those commits added and a later one
 | `test_store_recovery.py` | The cut response is provoked by a statement, not by a background request. The backup test has one more case |
 | `test_parameter_types.py`, `test_created_tables.py`, `test_scratch_retry.py` | One exception fewer, and more cases |
 | The simulation | More faults, and the checks of the 60 s, of each error and of each member's release. Speeds are in bytes per second, and an execution that starts suspended does not compute |
+
+## Reviewed by the testers of later fixes
+
+Each tester (a model) read the tests that its group of fixes changed. These were less strict than what they replaced.
+
+| Test | Change | Now |
+|---|---|---|
+| The fault check's monitors | An exception ended a monitor without failing the run | It fails the run |
+| The fault check's release | A frozen directory store suspends the clock on all workers | [An open bug](bugs/frozen-store-keeps-reservation.md), with an expected failure |
+| The fault check's failures | A store outage excuses three failed attempts, and more than four are accepted for storage errors too | Unchanged |
+| `a_cancelled_member_releases_its_stages_while_its_group_runs` | It cancelled one member instead of three, and lost the group's size | Both cases, with the size |
+| `test_rare_forms.py` | Three `IN` lists went with an undone fix | Each is an expected failure |
+| `test_large_history_is_read_on_the_workers` | One session, where H15's script had 48 | Eight sessions, and 32 in the test beside it |
+| `test_store_upgrade.py`, L5 | A pause of 3 s, so a version under 1 s older than the commit is untested | Unchanged: modification times have that resolution |
+| `memory_fuzz/refusals.py` | An error for planning memory counts as a refusal | Unchanged. The permitted share of refusals fell from 3% to 1.8% |
+| `join.rs`, the cache | Either batching may give the hit | Unchanged. Its results are checked more strictly |

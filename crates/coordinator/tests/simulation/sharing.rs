@@ -89,16 +89,22 @@ fn the_members_of_a_group_that_overruns_run_alone() {
 
 #[test]
 fn a_cancelled_member_releases_its_stages_while_its_group_runs() {
-    let mut world = start_world(1, 2);
-    let query_ids =
-        submit_queries(&mut world, 4, "ann", Statement { table: Some(0), ..build_long_statement(60) });
-    world.run_for(Duration::from_secs(3));
-    let (coordinator, now) = (world.coordinators[0].as_mut().unwrap(), world.environment.now);
-    let is_member =
-        |id: &QueryId| coordinator.scheduler.get_statistics(*id, now).unwrap().shared_with_count > 0;
-    coordinator.abandon_query(query_ids.into_iter().find(is_member).unwrap(), now, &mut world.records);
-    world.check_final_state();
-    assert_eq!(world.records.values().filter(|record| record.response == Some(Ok(()))).count(), 3);
+    for cancelled_count in [1, 3] {
+        let mut world = start_world(1, 2);
+        submit_queries(&mut world, 5, "ann", Statement { table: Some(0), ..build_long_statement(60) });
+        world.run_for(Duration::from_secs(3));
+        let (coordinator, now) = (world.coordinators[0].as_mut().unwrap(), world.environment.now);
+        let is_member =
+            |id: &QueryId| coordinator.scheduler.get_statistics(*id, now).unwrap().shared_with_count > 0;
+        let member_ids = Vec::from_iter(world.records.keys().copied().filter(is_member));
+        assert_eq!(member_ids.len(), 4);
+        for &query_id in &member_ids[..cancelled_count] {
+            coordinator.abandon_query(query_id, now, &mut world.records);
+        }
+        world.check_final_state();
+        let successes = world.records.values().filter(|record| record.response == Some(Ok(())));
+        assert_eq!(successes.count(), 5 - cancelled_count);
+    }
 }
 
 #[test]
