@@ -31,4 +31,4 @@ VmHWM in MiB, from 77 when idle, after reading `scan_events` over Flight SQL (tw
 Memory was bounded already. But a large result filled the cache with its first parts, which saved little of its second read
 and left nothing for small results. The times differed by less than the noise. About 200 MiB of what remains is still resident
 afterwards, probably as freed part buffers in glibc's arenas. A fixed `M_MMAP_THRESHOLD` should return them at the price of
-page faults; it was not tried.
+page faults; it is [now set](bugs/arenas-keep-freed-memory.md).

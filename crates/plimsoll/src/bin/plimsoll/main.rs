@@ -63,8 +63,16 @@ const THREAD_STACK_BYTES: usize = 32 << 20;
 #[cfg(target_env = "gnu")]
 fn limit_malloc_arenas() {
     let cpu_count = std::thread::available_parallelism().map_or(1, usize::from);
-    // SAFETY: `mallopt` only sets a parameter, and no other thread exists yet.
-    unsafe { libc::mallopt(libc::M_ARENA_MAX, cpu_count as libc::c_int) };
+    // Unless they are fixed, the two thresholds grow until each arena keeps up to 64 MiB that it has freed.
+    let parameters = [
+        (libc::M_ARENA_MAX, cpu_count as libc::c_int),
+        (libc::M_MMAP_THRESHOLD, 4 << 20),
+        (libc::M_TRIM_THRESHOLD, 1 << 20),
+    ];
+    for (name, value) in parameters {
+        // SAFETY: `mallopt` only sets a parameter, and no other thread exists yet.
+        unsafe { libc::mallopt(name, value) };
+    }
 }
 
 fn main() -> anyhow::Result<()> {
