@@ -130,18 +130,20 @@ def test_detached_store_confirms_nothing_and_recovers(tmp_path, has_catalog):
         assert (tmp_path / "disk/store/exports/one.csv").read_text() == "1\n"
 
 
-def test_coordinator_creates_no_store_under_a_configured_mount_point(tmp_path):
+@pytest.mark.parametrize("subdirectory", ["store", ""], ids=["below", "at"])
+def test_coordinator_creates_no_store_under_a_configured_mount_point(tmp_path, subdirectory):
     require_mount_namespace()
     if not Path("/etc/fstab").exists():
         pytest.skip("needs /etc/fstab as a mount point")
     mount_point = tmp_path / "mount"
     mount_point.mkdir()
     (tmp_path / "fstab").write_text(f"server:/export {mount_point} nfs nofail 0 0\n")
-    config = ClusterConfig(store=mount_point / "store", worker_count=0)
+    config = ClusterConfig(store=mount_point / subdirectory, worker_count=0)
     with Cluster(config, tmp_path) as cluster:
         [coordinator] = cluster.coordinators
         coordinator.kill()
         shutil.rmtree(config.store)
+        mount_point.mkdir(exist_ok=True)
         start_in_namespace(coordinator, f"mount --bind {tmp_path}/fstab /etc/fstab")
         wait_until(lambda: not coordinator.is_running(), "the coordinator has exited", 30)
         assert "is not mounted" in coordinator.read_log()
@@ -151,7 +153,7 @@ def test_coordinator_creates_no_store_under_a_configured_mount_point(tmp_path):
         (config.store / "activity/1").touch()
         coordinator.start()
         wait_until(lambda: not coordinator.is_running(), "the coordinator has exited again", 30)
-        shutil.rmtree(config.store)
+        assert "is not mounted" in coordinator.read_log().strip().splitlines()[-1]
         (mount_point / "local").touch()
         coordinator.start()
         cluster.wait_until_whole()

@@ -19,7 +19,7 @@ use crate::resolver::{Purpose, Resolver};
 use crate::{Session, pg_catalog};
 
 const OPEN_CONCURRENCY: usize = 8;
-/// A statement gives up its permit while it waits longer for storage, which may hang.
+/// A statement gives up its permit if one relation takes longer to open, since its storage may hang.
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// PostgreSQL's first object id for users' objects.
 const FIRST_OBJECT_ID: u32 = 16_384;
@@ -118,7 +118,7 @@ impl Session {
         });
         let (infos, resolver): (Vec<_>, _) = (infos.collect(), &resolver);
         let selection = select_relations(&infos, patterns).await;
-        let permit = match selection.iter().filter(|&&is_selected| is_selected).count() {
+        let mut permit = match selection.iter().filter(|&&is_selected| is_selected).count() {
             0..=OPEN_CONCURRENCY => None,
             _ => DESCRIPTION_PERMITS.acquire().await.ok(),
         };
@@ -140,13 +140,18 @@ impl Session {
             Ok(info)
         };
         let infos = stream::iter(infos.into_iter().zip(selection)).map(add_schema).buffered(OPEN_CONCURRENCY);
-        let mut description = pin!(infos.try_collect());
-        if let Ok(infos) = timeout(PERMIT_TIMEOUT, &mut description).await {
-            return Ok((infos?, permit));
+        let (mut infos, mut described, needs_permit) = (pin!(infos), Vec::new(), permit.is_some());
+        loop {
+            match timeout(PERMIT_TIMEOUT, infos.try_next()).await {
+                Ok(Ok(Some(info))) => described.push(info),
+                Ok(outcome) => break outcome.map(drop)?,
+                Err(_) => permit = None,
+            }
         }
-        let needs_permit = permit.map(drop).is_some();
-        let infos = description.await?;
-        Ok((infos, if needs_permit { DESCRIPTION_PERMITS.acquire().await.ok() } else { None }))
+        if needs_permit && permit.is_none() {
+            permit = DESCRIPTION_PERMITS.acquire().await.ok();
+        }
+        Ok((described, permit))
     }
 
     /// Returns the relations of `information_schema`, with their schemas.

@@ -53,27 +53,34 @@ pub(crate) fn record_mount_points() {
     }
 }
 
-/// Whether a visible file is in `directory` at any depth, other than below `excluded`. A write that races with an
-/// unmount leaves directories and hidden files, so those show no intent to use the local disk.
-fn has_visible_file(directory: &Path, excluded: Option<&Path>) -> bool {
+/// Whether a visible file is in `directory` at any depth, other than at or below an excluded path. A write that races
+/// with an unmount leaves directories and hidden files, so those show no intent to use the local disk.
+fn has_visible_file(directory: &Path, is_excluded: &dyn Fn(&Path) -> bool) -> bool {
     let is_match = |entry: DirEntry| match entry.file_type() {
-        Ok(file_type) if file_type.is_dir() => has_visible_file(&entry.path(), excluded),
+        _ if is_excluded(&entry.path()) => false,
+        Ok(file_type) if file_type.is_dir() => has_visible_file(&entry.path(), is_excluded),
         _ => !entry.file_name().as_encoded_bytes().starts_with(b"."),
     };
-    Some(directory) != excluded && directory.read_dir().is_ok_and(|entries| entries.flatten().any(is_match))
+    directory.read_dir().is_ok_and(|entries| entries.flatten().any(is_match))
 }
 
 /// Fails if `path` is at or below a detached directory. It may block on the file system of `path`.
 pub fn check_mount(path: &Path) -> Result<()> {
-    check_ancestors(path, false)
+    check_ancestors(path, &|_| false)
 }
 
-/// Like [`check_mount`], for a store that has yet to be created. Any files at `path` are left from such a race.
-pub fn check_new_store_mount(path: &Path) -> Result<()> {
-    check_ancestors(path, true)
+/// Like [`check_mount`], for a store that has yet to be created. Its entries that start with one of `own_names` are
+/// left from such a race.
+pub fn check_new_store_mount(path: &Path, own_names: &[&str]) -> Result<()> {
+    let store = path.canonicalize().unwrap_or_else(|_| path.into());
+    check_ancestors(path, &|entry| {
+        entry
+            .strip_prefix(&store)
+            .is_ok_and(|key| own_names.iter().any(|name| key.to_string_lossy().starts_with(name)))
+    })
 }
 
-fn check_ancestors(path: &Path, excludes_path: bool) -> Result<()> {
+fn check_ancestors(path: &Path, is_excluded: &dyn Fn(&Path) -> bool) -> Result<()> {
     let Some(existing) = path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok()) else {
         return Ok(());
     };
@@ -88,10 +95,7 @@ fn check_ancestors(path: &Path, excludes_path: bool) -> Result<()> {
         && !existing
             .ancestors()
             .any(|ancestor| ancestor.starts_with(directory) && mount_points.contains(ancestor))
-        && !has_visible_file(
-            directory,
-            path.canonicalize().ok().filter(|path| excludes_path && path != directory).as_deref(),
-        )
+        && !has_visible_file(directory, is_excluded)
     {
         bail!(
             Io,

@@ -23,7 +23,7 @@ use tokio::time::Instant;
 
 use crate::claims::Claim;
 use crate::document::{Document, FORMAT_VERSION};
-use crate::layout::{FORMAT_KEY, PROBE_KEY, RESULT_PREFIX, TABLE_PREFIX};
+use crate::layout::{EXPORT_PREFIX, FORMAT_KEY, PROBE_KEY, RESULT_PREFIX, TABLE_PREFIX, list_reserved_names};
 use crate::part_upload::UploadQueue;
 use crate::reserve::is_store_full;
 use crate::{Catalog, commit_content};
@@ -101,7 +101,9 @@ impl Store {
         let key = FORMAT_KEY;
         if let Some(directory) = &self.directory {
             if !directory.join(key).exists() {
-                check_new_store_mount(directory).map_err(|source| self.build_error(key, source))?;
+                let own_names = Vec::from_iter(list_reserved_names().chain([EXPORT_PREFIX]));
+                check_new_store_mount(directory, &own_names)
+                    .map_err(|source| self.build_error(key, source))?;
             }
             // It holds every user's results, and the password hashes.
             for prefix in [RESULT_PREFIX, TABLE_PREFIX] {
