@@ -153,7 +153,7 @@ def test_coordinator_creates_no_store_under_a_configured_mount_point(tmp_path, s
         (config.store / "activity/1").touch()
         coordinator.start()
         wait_until(lambda: not coordinator.is_running(), "the coordinator has exited again", 30)
-        assert "is not mounted" in coordinator.read_log().strip().splitlines()[-1]
+        assert coordinator.read_log().count("is not mounted") == 2
         (mount_point / "local").touch()
         coordinator.start()
         cluster.wait_until_whole()
