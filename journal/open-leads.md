@@ -23,9 +23,7 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - Queued queries fail if workers that answer heartbeats cannot reach each other for 40 s.
 - Many queries that are planned again after one crash could together exceed the 40 s in which a retry must start.
 - If `--data` itself hangs, `CREATE`, table functions and listings of relations fail too.
-- Dictionary-encoded Flight SQL parameters fail with 22023, and `plimsoll sql` cannot run `COPY TO STDOUT`.
 - `CASE WHEN random() < 2 AND a > 0 THEN (SELECT 10 / a) END` fails with 22012, and `x::text COLLATE "C"` is a syntax error.
-- A client that stops reading and is cut off later is noticed only after minutes.
 - One table's loop of links, or a file that is replaced meanwhile, fails a query of all tables' columns.
 - 60 readers of all columns of 300 tables of 1,000 columns, on S3 with 30 ms of latency, stay within the budget, but none had finished after 110 s.
 - Any visible file under a bare mount point, even one that a write to the store left during the unmount, disables the check for the exports and tables below it.

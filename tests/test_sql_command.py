@@ -46,6 +46,12 @@ def test_csv_distinguishes_null_from_the_empty_string(run_sql):
     ]
 
 
+def test_copy_to_stdout_names_the_alternative(run_sql):
+    result = run_sql("copy (SELECT 1) TO STDOUT WITH (FORMAT csv)", check=False)
+    assert (result.returncode, result.stdout) == (1, "")
+    assert "--format csv" in result.stderr
+
+
 def test_json_keeps_types_and_digits(run_sql):
     row = json.loads(run_sql("--format=json", VALUES_SQL).stdout, parse_float=Decimal)
     assert list(row.values())[:7] == [1, 'a,"b"', "", None, True, Decimal("12345678901234567890.10"), "NaN"]

@@ -45,13 +45,6 @@ def test_date_style_sets_the_field_order(cluster):
         assert connection.execute("SELECT '01/02/03'::date::text").fetchall() == [("2001-02-03",)]
 
 
-@mark_known_issue(AssertionError)
-def test_syntax_error_is_listed(cluster):
-    with raises_sqlstate("42601"):
-        cluster.execute("SELEC 1")
-    assert cluster.fetch_rows("SELECT 1 FROM system.queries WHERE sql = 'SELEC 1'")
-
-
 @mark_known_issue(pytest.fail.Exception)
 def test_unknown_regtype_is_an_error(cluster):
     with raises_sqlstate("42704"):

@@ -1,9 +1,11 @@
 """The history has the outcome that a query's client saw, whenever its coordinator is lost."""
 
 import socket
+import struct
 import threading
 from contextlib import closing, suppress
 
+import psycopg
 import pytest
 from pyarrow import flight
 
@@ -11,7 +13,7 @@ from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
 from harness.proxy import Proxy, forward_bytes, start_thread
 from harness.session import Store, fetch_with_id, run_in_background
-from harness.wire import RawSession, build_flight_descriptor, build_message
+from harness.wire import SYNC, RawSession, build_flight_descriptor, build_message
 
 LARGE_QUERY = "SELECT repeat(md5(value::text), 8) FROM numbers"
 OUTCOME_SQL = f"SELECT state, sqlstate FROM system.queries WHERE sql LIKE '%{LARGE_QUERY}'"
@@ -89,6 +91,42 @@ def test_ended_cursor_is_recorded_as_finished(cluster, store, ending):
         wait_until(lambda: store.is_claimed(LARGE_QUERY), "the query is listed as live")
         connection.execute(ending)
         assert fetch_outcome_after_kill(cluster) == [("finished", None)]
+
+
+def build_execution(sql, row_limit):
+    parse, bind = build_message(b"P", b"\0" + sql.encode() + bytes(3)), build_message(b"B", bytes(8))
+    return parse + bind + build_message(b"E", b"\0" + struct.pack("!i", row_limit))
+
+
+@pytest.mark.parametrize(
+    "replacement",
+    [build_execution("COMMIT", 0) + SYNC, build_message(b"Q", b"COMMIT\0"), build_message(b"Q", b"\0")],
+    ids=["bind", "query", "empty_query"],
+)
+def test_replaced_unnamed_portal_is_recorded_as_finished(cluster, store, replacement):
+    with closing(RawSession(cluster.port)) as session:
+        session.socket.sendall(build_execution(LARGE_QUERY, 5) + build_message(b"H", b""))
+        assert any(tag == b"s" for tag, _ in session.read_replies())
+        wait_until(lambda: store.is_claimed(LARGE_QUERY), "the query is listed as live")
+        assert session.exchange_messages(replacement) == []
+        assert fetch_outcome_after_kill(cluster) == [("finished", None)]
+
+
+def test_syntax_error_is_recorded_unless_it_may_contain_a_password(cluster, store):
+    for sql in [
+        "CREATE USER bob PASWORD 'secret'",
+        "CREAT USR bob PASSWORD 'secret",
+        "alter role bob 'secret'",
+        "SELEC user_name",
+    ]:
+        with pytest.raises(psycopg.Error):
+            cluster.execute(sql)
+    flush_history(cluster, store)
+    cluster.coordinators[0].kill()
+    failures = cluster.add_coordinator().fetch_rows(
+        "SELECT sql, sqlstate FROM system.queries WHERE state = 'failed'"
+    )
+    assert failures == [("SELEC user_name", "42601")]
 
 
 def test_lost_delivery_replaces_a_restored_record(cluster, store):

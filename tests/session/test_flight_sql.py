@@ -117,6 +117,13 @@ def test_list_parameter(flight_client, list_type):
         assert cursor.fetchall() == [(False, True)]
 
 
+@pytest.mark.parametrize(("values", "expected"), [(["a", "b"], "b"), ([1, 2], 2), (["a", None], None)])
+def test_dictionary_parameter(flight_client, values, expected):
+    with flight_client.cursor() as cursor:
+        cursor.execute("SELECT $1", pa.record_batch([pa.array(values).dictionary_encode()[1:]], ["1"]))
+        assert cursor.fetchall() == [(expected,)]
+
+
 @pytest.mark.parametrize(
     ("value", "value_type", "sqlstate"),
     [

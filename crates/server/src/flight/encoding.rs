@@ -6,9 +6,10 @@ use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator};
-use arrow_flight::utils::flight_data_to_batches;
+use arrow_flight::decode::FlightRecordBatchStream;
 use arrow_flight::{FlightData, IpcMessage, SchemaAsIpc};
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use plimsoll_protocol::{Error, Result, bail, error};
 use plimsoll_session::{Delivery, RowStream, Service};
 use prost::Message;
@@ -69,7 +70,7 @@ fn encode_batch(batch: &RecordBatch, schema: &SchemaRef) -> Result<FlightData> {
     Ok(message.into())
 }
 
-pub fn decode_parameters(mut messages: Vec<FlightData>) -> Result<Vec<RecordBatch>> {
+pub async fn decode_parameters(mut messages: Vec<FlightData>) -> Result<Vec<RecordBatch>> {
     messages.retain(|message| !message.data_header.is_empty());
     if messages.is_empty() {
         return Ok(Vec::new());
@@ -77,11 +78,13 @@ pub fn decode_parameters(mut messages: Vec<FlightData>) -> Result<Vec<RecordBatc
     for message in &messages {
         let header = arrow::ipc::root_as_message(&message.data_header).map_err(build_parameter_error)?;
         // Decompression would allocate whatever size the client states.
-        if header.header_as_record_batch().is_some_and(|batch| batch.compression().is_some()) {
+        let batch = header.header_as_record_batch().or_else(|| header.header_as_dictionary_batch()?.data());
+        if batch.is_some_and(|batch| batch.compression().is_some()) {
             bail!(Unsupported, "compressed parameters are not supported");
         }
     }
-    flight_data_to_batches(&messages).map_err(build_parameter_error)
+    let batches = FlightRecordBatchStream::new_from_flight_data(stream::iter(messages).map(Ok));
+    batches.try_collect().await.map_err(build_parameter_error)
 }
 
 fn build_parameter_error(cause: impl std::fmt::Display) -> Error {

@@ -199,7 +199,7 @@ impl FlightService for FlightServer {
             if messages.len() > MAX_PUT_MESSAGE_COUNT {
                 bail!(Unsupported, "a statement takes one row of parameters");
             }
-            handle.bind_parameters(&decode_parameters(messages)?)?;
+            handle.bind_parameters(&decode_parameters(messages).await?)?;
             let result = match command {
                 Command::CommandPreparedStatementQuery(_) => {
                     let prepared_statement_handle = Some(handle.encode_to_vec().into());

@@ -188,6 +188,7 @@ impl Connection {
     async fn run_simple_query(&mut self, sql: &str) -> Result<()> {
         self.statements.remove("");
         let (statements, _charge) = self.parse_statements(sql).await?;
+        self.close_portal("").await;
         if statements.is_empty() {
             self.writer.queue_message(EmptyQueryResponse::new())?;
         }

@@ -55,11 +55,7 @@ impl Connection {
                 let name = close.name.unwrap_or_default();
                 match close.target_type {
                     TARGET_TYPE_BYTE_STATEMENT => _ = self.statements.remove(&name),
-                    TARGET_TYPE_BYTE_PORTAL => {
-                        if let Some(portal) = self.portals.remove(&name) {
-                            portal.close_rows().await;
-                        }
-                    }
+                    TARGET_TYPE_BYTE_PORTAL => self.close_portal(&name).await,
                     other => bail!(ProtocolViolation, "invalid Close target {other}"),
                 }
                 self.writer.queue_message(CloseComplete::new())
@@ -173,6 +169,7 @@ impl Connection {
         let mut portal = self.create_portal(&name, state, bind.result_column_format_codes)?;
         portal.charges.push(prepared.charge);
         portal.described_columns = prepared.described_columns.derive_for_portal();
+        self.close_portal(&name).await;
         self.portals.insert(name, portal);
         self.writer.queue_message(BindComplete::new())
     }

@@ -55,7 +55,7 @@ impl Portal {
     }
 
     /// Ends the delivery of its rows. Unlike a drop, this waits until the store has the query's outcome.
-    pub async fn close_rows(self) {
+    async fn close_rows(self) {
         if let PortalState::Open { mut rows, .. } = self.state {
             rows.skip_rows(None).await;
         }
@@ -96,6 +96,13 @@ impl Connection {
         let byte_count = name.len() + size_of_val(&format_codes[..]) + size_of_val(parameters) + text_bytes;
         let charges = vec![Arc::new(self.session.account.charge_bytes(byte_count)?)];
         self.check_headroom(name).map(|()| Portal { charges, ..Portal::new(state, format_codes) })
+    }
+
+    /// Does nothing if no portal has this name.
+    pub async fn close_portal(&mut self, name: &str) {
+        if let Some(portal) = self.portals.remove(name) {
+            portal.close_rows().await;
+        }
     }
 
     pub async fn close_expired_portals(&mut self) {

@@ -12,13 +12,13 @@ use datafusion::sql::parser::Statement as PlannerStatement;
 use datafusion::sql::sqlparser::ast;
 use plimsoll_budget::{Charge, PlanningBudget, check_budget};
 use plimsoll_planner::parse_sql;
-use plimsoll_protocol::{Result, bail};
+use plimsoll_protocol::{Error, ErrorKind, Result, bail};
 
 use self::tokens::Tokens;
-use crate::Session;
 use crate::binding::count_parameters;
 use crate::command::{Command, Query, Statement};
 use crate::settings::parse_boolean;
+use crate::{Identity, Session};
 
 impl Session {
     /// Parses all statements in `sql`, so that a syntax error in one prevents all from running.
@@ -29,8 +29,22 @@ impl Session {
         let text = Arc::<str>::from(sql);
         // The task must not free `text`, which would be subtracted from the size of the statements.
         let task_text = text.clone();
-        let statements = budget.run_parsing_task(text.len(), move || parse_statements(&task_text)).await?;
+        let outcome = budget.run_parsing_task(text.len(), move || parse_statements(&task_text)).await;
+        let statements = outcome.inspect_err(|error| self.record_syntax_error(sql, error))?;
         charge.resize(budget.get_heap_bytes()).map(|()| (statements, charge))
+    }
+
+    /// Lists `sql` as a failed query, unless it may be a statement about a user, which can contain a password.
+    fn record_syntax_error(&self, sql: &str, error: &Error) {
+        let mut words = sql.split(|character: char| !character.is_alphanumeric() && character != '_');
+        let is_user_keyword = |word: &str| {
+            ["user", "role", "password"].iter().any(|keyword| word.eq_ignore_ascii_case(keyword))
+        };
+        if error.kind == ErrorKind::Syntax && !words.any(is_user_keyword) {
+            let Identity { user_name, created_at, .. } = &self.identity;
+            let handle = self.service.cluster.register_query(user_name, *created_at, sql);
+            self.service.record_query(handle.finish(Err(error)));
+        }
     }
 }
 

@@ -127,6 +127,10 @@ impl Client {
             previous_state != Lost || ends_transaction,
             "the transaction lost its connection or failed to begin; statements are refused until ROLLBACK"
         );
+        ensure!(
+            kind != StatementKind::CopyToClient,
+            "plimsoll sql cannot run COPY TO STDOUT; run its query with --format csv, or use psql"
+        );
         let outcome = self.run_statement(sql, kind, writer, interrupt).await;
         self.has_changed_settings |= kind == StatementKind::Set && outcome.is_ok();
         self.transaction_state = match (kind, &outcome) {

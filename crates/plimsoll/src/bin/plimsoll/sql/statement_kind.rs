@@ -12,16 +12,18 @@ pub enum StatementKind {
     Rollback,
     RollbackToSavepoint,
     Set,
+    CopyToClient,
     Other,
 }
 
 pub fn classify_statement(sql: &str) -> StatementKind {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize().unwrap_or_default();
     let tokens = tokens.iter().filter(|token| !matches!(token, Token::Whitespace(_)));
-    let words: Vec<_> = tokens.take(5).map(|token| token.to_string().to_lowercase()).collect();
+    let words: Vec<_> = tokens.map(|token| token.to_string().to_lowercase()).collect();
     match Vec::from_iter(words.iter().map(String::as_str))[..] {
+        ["copy", ..] if words.windows(2).any(|pair| pair == ["to", "stdout"]) => StatementKind::CopyToClient,
         ["select", "pg_cancel_backend" | "pg_terminate_backend", "(", ..]
-        | ["select", "pg_catalog", ".", "pg_cancel_backend" | "pg_terminate_backend", "("] => {
+        | ["select", "pg_catalog", ".", "pg_cancel_backend" | "pg_terminate_backend", "(", ..] => {
             StatementKind::Other
         }
         ["select" | "with" | "values" | "table" | "from" | "(", ..] => StatementKind::Query,
