@@ -1,17 +1,47 @@
 """A log that cannot be written changes nothing else."""
 
 import os
+from contextlib import closing
 
 from harness.cluster import Cluster, ClusterConfig
 from harness.process import wait_until
+from harness.wire import RawSession, build_message
+
+
+def create_log_pipes(directory):
+    paths = [directory / f"{name}.log" for name in ["coordinator-0", "worker-0", "worker-1"]]
+    for path in paths:
+        os.mkfifo(path)
+    return paths, [os.open(path, os.O_RDONLY | os.O_NONBLOCK) for path in paths]
+
+
+def fill_pipe(path):
+    with open(os.open(path, os.O_WRONLY | os.O_NONBLOCK), "wb", buffering=0) as pipe:
+        while pipe.write(b"\n"):
+            pass
+
+
+def test_cluster_works_and_stops_while_its_logs_are_blocked(tmp_path):
+    paths, readers = create_log_pipes(tmp_path)
+    with Cluster(ClusterConfig(), tmp_path) as cluster:
+        for path in paths:
+            fill_pipe(path)
+            path.unlink()
+            path.touch()
+        # More lines than the coordinator's queue holds.
+        with closing(RawSession(cluster.port)) as session:
+            for _ in range(17_000):
+                assert session.exchange_messages(build_message(b"Q", b"SELEC\0")) == ["42601"]
+        cluster.execute("CREATE TABLE numbers AS SELECT n FROM generate_series(1, 100) series(n)")
+        assert cluster.workers[0].stop() == 0
+        assert cluster.fetch_value("SELECT sum(n) FROM numbers") == 5050
+        assert cluster.coordinators[0].stop() == 0
+    for reader in readers:
+        os.close(reader)
 
 
 def test_cluster_works_after_its_logs_are_closed(tmp_path):
-    paths = [tmp_path / f"{name}.log" for name in ["coordinator-0", "worker-0", "worker-1"]]
-    readers = []
-    for path in paths:
-        os.mkfifo(path)
-        readers.append(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
+    paths, readers = create_log_pipes(tmp_path)
     with Cluster(ClusterConfig(), tmp_path) as cluster:
         for path, reader in zip(paths, readers, strict=True):
             os.close(reader)

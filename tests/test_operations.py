@@ -29,7 +29,9 @@ def test_json_log_has_one_record_for_each_query(freight, tmp_path):
             connection.execute("SELECT sum(price) FROM parcels")
             with pytest.raises(psycopg.errors.DivisionByZero):
                 connection.execute("SELECT 1 / (route_id - 1) FROM routes")
-        records = map(json.loads, cluster.coordinators[0].read_log().splitlines())
+        read_log = cluster.coordinators[0].read_log
+        wait_until(lambda: '"sqlstate":"22012"' in read_log(), "the last line is written")
+        records = map(json.loads, read_log().splitlines())
         outcomes = [
             (record["query_id"], record["state"], record.get("sqlstate"))
             for record in records

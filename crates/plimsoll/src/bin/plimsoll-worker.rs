@@ -1,7 +1,7 @@
 //! One worker. It is a separate binary because mapped code counts against the memory cap.
 
 use clap::{CommandFactory, FromArgMatches, Parser};
-use plimsoll::logging::LogConfig;
+use plimsoll::logging::{LogConfig, WORKER_QUEUE_LENGTH};
 use plimsoll::options::parse_options;
 use plimsoll_worker::{WorkerConfig, run_worker};
 
@@ -18,6 +18,6 @@ struct Options {
 
 fn main() -> anyhow::Result<()> {
     let options = Options::from_arg_matches(&parse_options(Options::command())?)?;
-    options.logging.install_subscriber()?;
+    let _log_queue = options.logging.install_subscriber(WORKER_QUEUE_LENGTH)?;
     Ok(run_worker(options.worker)?)
 }

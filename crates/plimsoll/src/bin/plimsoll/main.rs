@@ -10,7 +10,7 @@ mod progress;
 mod sql;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
-use plimsoll::logging::LogConfig;
+use plimsoll::logging::{COORDINATOR_QUEUE_LENGTH, LogConfig};
 use plimsoll::options::parse_options;
 use plimsoll_budget::CountingAllocator;
 use plimsoll_server::{Coordinator, CoordinatorConfig};
@@ -88,13 +88,13 @@ async fn run_subcommand() -> anyhow::Result<()> {
     match Subcommand::from_arg_matches(&matches)? {
         Subcommand::Demo(config) => demo::run_demo(config).await,
         Subcommand::Cluster { logging, .. } => {
-            logging.install_subscriber()?;
+            let _log_queue = logging.install_subscriber(COORDINATOR_QUEUE_LENGTH)?;
             let matches = matches.subcommand_matches("cluster").expect("it is the selected subcommand");
             let shutdown = listen_for_shutdown()?;
             cluster::LocalCluster::bind(matches).await?.run(shutdown).await
         }
         Subcommand::Coordinator { config, logging } => {
-            logging.install_subscriber()?;
+            let _log_queue = logging.install_subscriber(COORDINATOR_QUEUE_LENGTH)?;
             let shutdown = listen_for_shutdown()?;
             Ok(Coordinator::bind(config).await?.serve(shutdown).await?)
         }
