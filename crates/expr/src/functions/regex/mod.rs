@@ -3,6 +3,7 @@
 //! Each thread keeps its last few compiled patterns, so their memory does not grow with queries or calls.
 //! The rows of a batch are grouped by pattern, so that each is compiled at most once for the batch.
 
+mod case;
 mod pattern;
 mod simulation;
 mod syntax;

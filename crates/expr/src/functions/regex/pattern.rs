@@ -19,6 +19,7 @@ use regex_syntax::ast::parse::ParserBuilder;
 use regex_syntax::ast::{Ast, Repetition, RepetitionKind, RepetitionRange};
 use regex_syntax::hir::{Hir, HirKind};
 
+use super::case::expand_cases;
 use super::simulation::{Selection, simulate_search};
 use super::syntax::{MAX_GROUP_COUNT, MAX_NESTING_DEPTH, translate_pattern};
 use crate::values::text::quote_input;
@@ -90,13 +91,19 @@ fn build_pattern_error(pattern: &str, reason: impl std::fmt::Display) -> Error {
 impl Pattern {
     pub fn compile(pattern: &str, flags: &str, letter_blocks: u64) -> Result<Self> {
         let translation = translate_pattern(pattern, flags, letter_blocks)?;
-        let (source, syntax) = (translation.source, translation.config);
-        let ast = ParserBuilder::new()
-            .nest_limit(MAX_NESTING_DEPTH)
-            .ignore_whitespace(syntax.get_ignore_whitespace())
-            .build()
-            .parse(&source)
-            .map_err(|cause| build_pattern_error(pattern, cause.kind()))?;
+        let (mut source, syntax) = (translation.source, translation.config);
+        let parse_source = |source: &str| {
+            ParserBuilder::new()
+                .nest_limit(MAX_NESTING_DEPTH)
+                .ignore_whitespace(syntax.get_ignore_whitespace())
+                .build()
+                .parse(source)
+                .map_err(|cause| build_pattern_error(pattern, cause.kind()))
+        };
+        if translation.ignores_case {
+            source = expand_cases(&source, &parse_source(&source)?)?;
+        }
+        let ast = parse_source(&source)?;
         let config = Config::new().hybrid_cache_capacity(MAX_PROGRAM_BYTES);
         let regex =
             build_program(&source, syntax, config).map_err(|reason| build_pattern_error(pattern, reason))?;

@@ -25,6 +25,8 @@ pub fn find_letter_blocks(text: &str) -> u64 {
 pub struct Translation {
     pub source: String,
     pub config: Config,
+    /// If it is set, `source` still needs [`super::case::expand_cases`].
+    pub ignores_case: bool,
     /// The blocks that `source` is valid for, unless it is valid for every text.
     pub letter_blocks: Option<u64>,
 }
@@ -48,22 +50,24 @@ pub fn translate_pattern(pattern: &str, flags: &str, letter_blocks: u64) -> Resu
     let get_last_flag = |choices: &str| flags.chars().rfind(|flag| choices.contains(*flag));
     let newline_flag = get_last_flag("mnpsw").unwrap_or('s');
     let dot_matches_newline = "sw".contains(newline_flag);
-    let mut translator = Translator { letter_blocks, has_letter_class: false };
+    let ignores_case = get_last_flag("ci") == Some('i');
+    let mut translator = Translator { letter_blocks, ignores_case, has_letter_class: false };
     let source = match flags.contains('q') {
         true => regex_syntax::escape(pattern),
         false => translator.translate_symbols(pattern, dot_matches_newline)?,
     };
     let config = Config::new()
-        .case_insensitive(get_last_flag("ci") == Some('i'))
         .dot_matches_new_line(dot_matches_newline)
         .multi_line("mnw".contains(newline_flag))
         .ignore_whitespace(get_last_flag("qtx") == Some('x'))
         .nest_limit(MAX_NESTING_DEPTH);
-    Ok(Translation { source, config, letter_blocks: translator.has_letter_class.then_some(letter_blocks) })
+    let letter_blocks = translator.has_letter_class.then_some(letter_blocks);
+    Ok(Translation { source, config, ignores_case, letter_blocks })
 }
 
 struct Translator {
     letter_blocks: u64,
+    ignores_case: bool,
     has_letter_class: bool,
 }
 
@@ -88,6 +92,7 @@ impl Translator {
     fn translate_class(&mut self, name: &str) -> Result<String> {
         Ok(match name {
             "alpha" | "alnum" | "word" => self.build_letter_class(name, r"\p{Alphabetic}\p{Nd}"),
+            "upper" | "lower" if self.ignores_case => self.translate_class("alpha")?,
             "upper" => self.build_letter_class(name, r"\p{Uppercase}\p{Lt}"),
             "lower" => self.build_letter_class(name, r"\p{Lowercase}"),
             "space" => format!("[{BLANK}{LINE_BREAK}]"),
