@@ -33,7 +33,7 @@ pub use functions::numeric_cast::relax_operand_cast;
 pub use kernels::bits::{pack_bits, retain_rows};
 pub use projection::{CompiledExpr, Projection, RequireScratch, evaluate_constant};
 pub use properties::{is_deterministic, is_infallible, is_partial, is_volatile_name};
-pub use ranking::{find_tile, interpolate_percentile};
+pub use ranking::{find_tile, interpolate_interval, interpolate_percentile};
 pub use scalar::{build_array, get_scalar};
 pub use text_writer::BATCH_BUDGET_BYTES;
 pub use types::{

@@ -66,7 +66,7 @@ pub enum WindowFunction<Column = usize> {
 /// All ignore NULL values. Except for `StringAgg`, the value is the only order key, which puts NULLs last.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum OrderedAggregate<Column = usize> {
-    /// Interpolates `Float64` values. `fraction` is from 0 to 1.
+    /// Interpolates `Float64` values or intervals. `fraction` is from 0 to 1.
     PercentileContinuous {
         fraction: f64,
     },

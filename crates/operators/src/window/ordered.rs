@@ -3,10 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, BinaryViewBuilder, Float64Array};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, BinaryViewBuilder, PrimitiveArray};
 use arrow::buffer::NullBuffer;
-use arrow::datatypes::{Float64Type, Int64Type};
-use plimsoll_expr::{MAX_ROW_BYTES, interpolate_percentile};
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Float64Type, Int64Type, IntervalMonthDayNanoType};
+use plimsoll_expr::{MAX_ROW_BYTES, interpolate_interval, interpolate_percentile};
 use plimsoll_page::Strings;
 use plimsoll_protocol::{Result, bail};
 
@@ -58,17 +58,36 @@ pub(super) fn interpolate_percentiles(
     rows: &Rows,
     loader: &mut Loader,
 ) -> Result<ArrayRef> {
-    let mut reader =
-        ColumnReader::new(column, |array: &dyn Array| array.as_primitive::<Float64Type>().clone());
+    match rows.block.batch.columns[column].data_type() {
+        DataType::Interval(_) => interpolate_values::<IntervalMonthDayNanoType>(
+            column,
+            fraction,
+            rows,
+            loader,
+            interpolate_interval,
+        ),
+        _ => interpolate_values::<Float64Type>(column, fraction, rows, loader, |lower, upper, offset| {
+            Ok(interpolate_percentile(lower, upper, offset))
+        }),
+    }
+}
+
+fn interpolate_values<T: ArrowPrimitiveType>(
+    column: usize,
+    fraction: f64,
+    rows: &Rows,
+    loader: &mut Loader,
+    interpolate: impl Fn(T::Native, T::Native, f64) -> Result<T::Native>,
+) -> Result<ArrayRef> {
+    let mut reader = ColumnReader::new(column, |array: &dyn Array| array.as_primitive::<T>().clone());
     let percentiles = map_partitions(column, rows, loader, |values, loader| {
         let mut read = |offset: f64| {
             reader.read(loader, values.start + offset as usize).map(|(array, row)| array.value(row))
         };
         let offset = fraction * (values.len() - 1) as f64;
-        let (lower, upper) = (read(offset.floor())?, read(offset.ceil())?);
-        Ok(interpolate_percentile(lower, upper, offset))
+        interpolate(read(offset.floor())?, read(offset.ceil())?, offset)
     })?;
-    Ok(Arc::new(Float64Array::from(percentiles)))
+    Ok(Arc::new(PrimitiveArray::<T>::from_iter(percentiles)))
 }
 
 pub(super) fn find_percentiles(

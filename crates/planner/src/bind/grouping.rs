@@ -17,13 +17,13 @@ use plimsoll_protocol::plan::{self, AggregateFunction};
 use plimsoll_protocol::{Result, bail};
 
 use super::aggregate::{compose_aggregate, get_distinct_argument, ignores_duplicates};
-use super::ordered::{finish_ordered_aggregate, is_ordered_aggregate};
+use super::ordered::is_ordered_aggregate;
 use super::subquery::has_subquery;
 use super::window::Window;
 use super::{Binder, Bound, Scope};
 use crate::convert_error;
 use crate::expression::{
-    build_bigint, build_boolean, build_conditional, build_null, build_predicate, rename_columns,
+    build_bigint, build_boolean, build_cast, build_conditional, build_null, build_predicate, rename_columns,
 };
 use crate::relation::{
     Aggregate, ColumnId, ColumnMap, ColumnSet, ColumnTypes, Expr, Operator, Relation, SortKey,
@@ -188,7 +188,7 @@ impl Binder<'_> {
             calls
                 .window_results
                 .push((output, Aggregate { function: AggregateFunction::Min, column: Some(column) }));
-            return Ok(finish_ordered_aggregate(Expr::Column(output), result_type, &self.types));
+            return Ok(build_cast(Expr::Column(output), result_type, &self.types));
         }
         let mut arguments =
             self.bind_aggregate_arguments(name, &call.args, call.filter.as_deref(), scope, input)?;

@@ -10,30 +10,14 @@ use plimsoll_protocol::{Result, bail};
 
 use super::expression::build_sort_keys;
 use super::{Binder, Scope};
-use crate::expression::{build_bigint, build_boolean, build_cast, build_conditional, build_named_call};
+use crate::expression::{build_boolean, build_cast, build_conditional};
 use crate::guard::{apply_guard, build_truth_test};
 use crate::relation::{Expr, Frame, FrameBound, OrderedAggregate, Relation, SortKey, WindowFunction};
 use crate::simplify::simplify_expr;
 use crate::sql::is_volatile;
 
-/// Intervals are interpolated as their lengths in microseconds.
-const LENGTH_TYPE: DataType = DataType::Decimal128(38, 0);
-
 pub fn is_ordered_aggregate(name: &str) -> bool {
     matches!(name, "median" | "mode" | "nth_value" | "percentile_cont" | "percentile_disc" | "string_agg")
-}
-
-/// Converts the window function's result to the aggregate's.
-pub fn finish_ordered_aggregate(value: Expr, result_type: &DataType, types: &[DataType]) -> Expr {
-    match (value.get_type(types), result_type) {
-        (DataType::Float64, DataType::Interval(_)) => {
-            let [zero, length] = [build_bigint(0), value].map(|field| build_cast(field, &LENGTH_TYPE, types));
-            let interval =
-                build_named_call("build_interval", [zero.clone(), zero, length], result_type.clone());
-            build_named_call("justify_hours", [interval], result_type.clone())
-        }
-        _ => build_cast(value, result_type, types),
-    }
 }
 
 impl Binder<'_> {
@@ -92,11 +76,7 @@ impl Binder<'_> {
         let value =
             self.bind_filtered_arguments(name, &call.args[..1], filter.clone(), scope, input)?.remove(0);
         let value = match (name, value.get_type(&self.types)) {
-            ("median" | "percentile_cont", DataType::Interval(_)) => build_cast(
-                plimsoll_expr::build_equality_key(value, &self.types),
-                &DataType::Float64,
-                &self.types,
-            ),
+            ("median" | "percentile_cont", DataType::Interval(_)) => value,
             ("median" | "percentile_cont", _) => build_cast(value, &DataType::Float64, &self.types),
             ("string_agg", _) => build_cast(value, &DataType::Utf8View, &self.types),
             _ => value,

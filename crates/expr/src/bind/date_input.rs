@@ -1,0 +1,59 @@
+//! The input of dates and times that depends on the session: `today`, `now`, and the order of `01/02/03`.
+
+use arrow::datatypes::DataType::{self, *};
+use plimsoll_protocol::Result;
+use plimsoll_protocol::expr::{ColumnReference, Expr, Scalar};
+
+use super::{Binder, build_named_call, build_text_literal};
+use crate::projection::evaluate_constant;
+use crate::types::build_timestamptz_type;
+use crate::values::datetime_input::FieldOrder;
+
+const RELATIVE_DAYS: [(&str, i128); 3] = [("yesterday", -1), ("today", 0), ("tomorrow", 1)];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct DateInput {
+    pub field_order: FieldOrder,
+    /// The value of `now()`. Without it, the words for relative times are invalid.
+    pub now: Option<i64>,
+}
+
+impl Binder<'_> {
+    /// Returns an expression for the quoted literal `text`, whose cast to `target` does not depend on the clock.
+    pub(super) fn resolve_relative_time<C: ColumnReference>(
+        &self,
+        text: &str,
+        target: &DataType,
+    ) -> Result<Expr<C>> {
+        let (Some(now), Date32 | Timestamp(..) | Time64(_)) = (self.date_input.now, target) else {
+            return Ok(build_text_literal(text));
+        };
+        let now = Expr::Literal(Scalar::Integer(now.into()), build_timestamptz_type());
+        if text.trim_ascii().eq_ignore_ascii_case("now") {
+            return Ok(now);
+        }
+        let mut words = text.split(|character: char| !character.is_ascii_alphabetic());
+        let Some((word, day_count)) = words.find_map(|word| {
+            let (_, day_count) = RELATIVE_DAYS.iter().find(|(name, _)| name.eq_ignore_ascii_case(word))?;
+            Some((word, Expr::Literal(Scalar::Integer(*day_count), Int32)))
+        }) else {
+            return Ok(build_text_literal(text));
+        };
+        let date = self.bind_call("+", vec![self.cast(now, &Date32)?, day_count])?;
+        let Scalar::Text(date) = evaluate_constant(&self.cast(date, &Utf8View)?)? else {
+            unreachable!("the cast of a date that is not NULL is text")
+        };
+        Ok(build_text_literal(&text.replacen(word, &format!(" {date} "), 1)))
+    }
+
+    /// Returns `text` with the fields of its date in the order in which a cast reads them.
+    pub(super) fn reorder_date<C: ColumnReference>(&self, text: Expr<C>) -> Expr<C> {
+        match self.date_input.field_order {
+            FieldOrder::MonthFirst => text,
+            order => {
+                let is_year_first = Expr::Literal(Scalar::Boolean(order == FieldOrder::YearFirst), Boolean);
+                build_named_call("reorder date", vec![text, is_year_first], Utf8View)
+            }
+        }
+    }
+}
