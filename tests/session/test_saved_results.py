@@ -160,3 +160,24 @@ def test_saved_quotient_is_rounded_as_in_its_query(connection, row_count):
         for source in (f"query_result('{query_id}')", f"({daily_sql})")
     )
     assert saved == inline
+
+
+def test_exported_quotient_is_rounded_as_in_its_query(cluster, connection):
+    fees = "SELECT (100 + value * 0.37)::numeric(12,2) AS fee FROM numbers WHERE value < 1000"
+    daily_sql = f"SELECT fee / 30 AS daily FROM ({fees}) AS fees"
+    declared_sql = f"SELECT daily::numeric(38,20) FROM ({daily_sql}) AS days"
+    query_id, _ = fetch_with_id(connection, daily_sql)
+    connection.execute(f"COPY ({daily_sql}) TO 'daily/query.parquet'")
+    connection.execute(f"COPY (SELECT * FROM query_result('{query_id}')) TO 'daily/saved.parquet'")
+
+    def fetch_totals(source):
+        sql = f"SELECT DISTINCT daily, round(daily / 8 * 120, 2) FROM {source} AS days ORDER BY 1"
+        return connection.execute(sql).fetchall()
+
+    location = f"LOCATION '{cluster.state_directory}/store/exports/daily'"
+    connection.execute(f"CREATE EXTERNAL TABLE daily {location}")
+    connection.execute(f"CREATE EXTERNAL TABLE declared_daily (daily numeric(38,20)) {location}")
+    assert fetch_totals("daily") == fetch_totals(f"({daily_sql})")
+    assert fetch_totals("declared_daily") == fetch_totals(f"({declared_sql})") != fetch_totals("daily")
+    connection.execute(f"COPY ({declared_sql}) TO 'daily/declared.parquet'")
+    assert fetch_totals("daily") == fetch_totals(f"({declared_sql})")

@@ -20,6 +20,6 @@ pub use read::{
 };
 pub use table::{
     ColumnStatistics, CombinedScans, DataDirectory, File, FileList, ManagedFiles, NameUsage, ScanEstimate,
-    ScanFiles, Table,
+    ScanFiles, Table, VARIABLE_SCALE_PREFIX,
 };
 pub use table_storage::TableStorage;

@@ -1,10 +1,14 @@
 //! Writes rows as one file, through the coordinator and in bounded memory.
 
+use std::collections::BTreeMap;
+
 use arrow::datatypes::{DataType, Schema};
 use futures::TryStreamExt;
 use plimsoll_page::Batch;
 use plimsoll_pgformat::{RowEncoder, RowFormat};
+use plimsoll_planner::list_variable_scales;
 use plimsoll_protocol::{Error, Result, bail, error};
+use plimsoll_scan::VARIABLE_SCALE_PREFIX;
 use plimsoll_store::{FileUpload, ParquetEncoder, SpanKind};
 
 use crate::command::Query;
@@ -46,18 +50,21 @@ impl Execution<'_> {
             Some(_) => Ok(()),
         };
         let query = self.bind_query(query).await?;
-        let rows = if let Some(query_id) = query.whole_result_id {
+        let (rows, variable_scales) = if let Some(query_id) = query.whole_result_id {
             let manifest = self.session.read_manifest(query_id).await?;
             let schema = make_names_unique(&manifest.schema);
             check_schema(&schema)?;
             self.handle.begin_span(SpanKind::Verification);
+            let variable_scales = manifest.variable_scales.clone();
             let mut rows = RowStream::read_result(service, manifest).await?;
             rows.schema = schema;
-            rows
+            (rows, variable_scales)
         } else {
             let plan = self.resolver.plan_query(query).await?;
             check_schema(&*self.describe_plan(&plan).await?)?;
-            self.fetch_rows(&plan).await?
+            let rows = self.fetch_rows(&plan).await?;
+            let names = Vec::from_iter(rows.schema.fields().iter().map(|field| field.name().clone()));
+            (rows, list_variable_scales(&plan, &names))
         };
         self.handle.begin_span(SpanKind::Delivery);
         let time_zone = self.session.get_settings().get_time_zone();
@@ -79,7 +86,7 @@ impl Execution<'_> {
                     )
                     .await
                 }
-                None => write_parquet(&mut upload, rows, reservation).await,
+                None => write_parquet(&mut upload, rows, &variable_scales, reservation).await,
             }
         };
         let row_count = writing.await?;
@@ -114,6 +121,7 @@ pub fn estimate_footer_bytes(rows: &RowStream) -> usize {
 pub async fn write_parquet(
     upload: &mut FileUpload,
     rows: RowStream,
+    variable_scales: &BTreeMap<String, String>,
     mut reservation: FileWriterMemory,
 ) -> Result<u64> {
     let mut encoder = ParquetEncoder::new(Vec::new(), rows.schema.clone()).map_err(build_error)?;
@@ -128,7 +136,11 @@ pub async fn write_parquet(
         (encoder, reservation) = encoding.await.map_err(build_error)?.map_err(build_error)?;
         upload.write(std::mem::take(encoder.get_sink())).await?;
     }
-    let encoding = tokio::task::spawn_blocking(move || encoder.finish_rows());
+    let properties = variable_scales
+        .iter()
+        .map(|(name, scale)| (format!("{VARIABLE_SCALE_PREFIX}{name}"), scale.clone()))
+        .collect();
+    let encoding = tokio::task::spawn_blocking(move || encoder.finish_rows(properties));
     let (bytes, footer_pieces) = encoding.await.map_err(build_error)?.map_err(build_error)?;
     for piece in [bytes].into_iter().chain(footer_pieces) {
         upload.write(piece).await?;

@@ -252,7 +252,7 @@ impl<'a> Resolver<'a> {
     async fn open_table(&self, url: &str, columns: &[Field]) -> Result<Arc<dyn TableProvider>> {
         let time_zone = &get_time_zone(self.state.config_options());
         let table = Table::open_with_columns(&self.session.service.storage, url, columns, time_zone).await?;
-        Ok(Arc::new(ParquetTable::new(table)))
+        Ok(Arc::new(ParquetTable::new(table.clone()).with_variable_scales(table.get_variable_scales())))
     }
 
     async fn build_field(&self, name: &str, sql_type: &str) -> Result<Field> {

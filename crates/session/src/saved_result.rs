@@ -153,7 +153,7 @@ impl Session {
         check_parquet_types(&rows.schema)?;
         let reservation = service.memory.reserve_file_writer(estimate_footer_bytes(&rows)).await?;
         let mut table = service.store.start_temporary_table(reader).await?;
-        write_parquet(&mut table.upload, rows, reservation).await?;
+        write_parquet(&mut table.upload, rows, &Default::default(), reservation).await?;
         let (url, files) = (table.finish().await?, ManagedFiles { sizes: None, has_checksums: true });
         let table = Table::open_with_files(&service.storage, &url, "temporary copy", files).await?;
         Ok(ParquetTable::new(table))

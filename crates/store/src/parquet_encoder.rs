@@ -12,7 +12,7 @@ use parquet::arrow::ArrowSchemaConverter;
 use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowRowGroupWriterFactory, compute_leaves};
 use parquet::basic::Compression;
 use parquet::errors::{ParquetError, Result};
-use parquet::file::metadata::ColumnChunkMetaData;
+use parquet::file::metadata::{ColumnChunkMetaData, KeyValue};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::statistics::Statistics;
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter, TrackedWrite};
@@ -183,17 +183,19 @@ impl<W: Write + Send> ParquetEncoder<W> {
 
     /// Writes the remaining rows and the footer.
     pub fn finish(self) -> Result<W> {
-        let (mut sink, footer_pieces) = self.finish_rows()?;
+        let (mut sink, footer_pieces) = self.finish_rows(Vec::new())?;
         footer_pieces.into_iter().try_for_each(|piece| sink.write_all(&piece))?;
         Ok(sink)
     }
 
-    /// Writes the remaining rows. Also returns the pieces of the footer, which must follow them.
-    pub fn finish_rows(mut self) -> Result<(W, Vec<Vec<u8>>)> {
+    /// Writes the remaining rows. Also returns the pieces of the footer, which must follow them. It has the
+    /// keys and values in `properties`.
+    pub fn finish_rows(mut self, properties: Vec<(String, String)>) -> Result<(W, Vec<Vec<u8>>)> {
         self.end_row_group()?;
         // Unlike `into_inner`, this keeps the type of the sink's error.
         self.file.flush()?;
-        Ok((self.file.into_inner()?, self.footer.finish(self.parquet_schema)?))
+        let properties = properties.into_iter().map(|(key, value)| KeyValue::new(key, value)).collect();
+        Ok((self.file.into_inner()?, self.footer.finish(self.parquet_schema, properties)?))
     }
 
     fn add_arrays(&mut self, batch: Batch) {

@@ -6,7 +6,9 @@
 use std::sync::Arc;
 
 use parquet::errors::{ParquetError, Result};
-use parquet::file::metadata::{FileMetaData, ParquetMetaData, ParquetMetaDataWriter, RowGroupMetaData};
+use parquet::file::metadata::{
+    FileMetaData, KeyValue, ParquetMetaData, ParquetMetaDataWriter, RowGroupMetaData,
+};
 use parquet::file::properties::DEFAULT_CREATED_BY;
 use parquet::schema::types::{SchemaDescPtr, SchemaDescriptor, Type};
 
@@ -40,13 +42,18 @@ fn encode_row_count(row_count: u64) -> Vec<u8> {
     encode_varint(2 * row_count)
 }
 
-/// Returns the bytes of a footer up to the end of its row groups, and the remaining ones without the trailer.
-fn encode_footer(schema: SchemaDescPtr, row_groups: Vec<RowGroupMetaData>) -> Result<(Vec<u8>, Vec<u8>)> {
-    let metadata = FileMetaData::new(1, 0, Some(DEFAULT_CREATED_BY.into()), None, schema, None);
+/// Returns the bytes of a footer up to the end of its row groups and `properties`, and the remaining ones without the trailer.
+fn encode_footer(
+    schema: SchemaDescPtr,
+    row_groups: Vec<RowGroupMetaData>,
+    properties: Vec<KeyValue>,
+) -> Result<(Vec<u8>, Vec<u8>)> {
+    let properties = Some(properties).filter(|properties| !properties.is_empty());
+    let metadata = FileMetaData::new(1, 0, Some(DEFAULT_CREATED_BY.into()), properties, schema, None);
     let mut bytes = Vec::new();
     ParquetMetaDataWriter::new(&mut bytes, &ParquetMetaData::new(metadata, row_groups)).finish()?;
     bytes.truncate(bytes.len() - TRAILER_BYTES);
-    // This field follows the row groups, and no later one has text.
+    // This field follows those, and no later one has text.
     let created_by = DEFAULT_CREATED_BY.as_bytes();
     let offset = bytes.windows(created_by.len()).rposition(|window| window == created_by);
     let suffix = bytes.split_off(offset.expect("the footer has created_by") - CREATED_BY_HEADER_BYTES);
@@ -54,8 +61,10 @@ fn encode_footer(schema: SchemaDescPtr, row_groups: Vec<RowGroupMetaData>) -> Re
 }
 
 /// Returns the bytes of a footer before the value of `num_rows`, and those after its row groups.
-fn encode_schema(schema: SchemaDescPtr) -> Result<(Vec<u8>, Vec<u8>)> {
-    let (mut prefix, suffix) = encode_footer(schema, Vec::new())?;
+fn encode_schema(schema: SchemaDescPtr, properties: Vec<KeyValue>) -> Result<(Vec<u8>, Vec<u8>)> {
+    let row_groups_end = encode_footer(schema.clone(), Vec::new(), Vec::new())?.0.len();
+    let (mut prefix, suffix) = encode_footer(schema, Vec::new(), properties)?;
+    let suffix = [prefix.split_off(row_groups_end), suffix].concat();
     prefix.truncate(prefix.len() - encode_row_count(0).len() - ROW_GROUPS_HEADER.len());
     Ok((prefix, suffix))
 }
@@ -72,10 +81,10 @@ impl ParquetFooter {
     pub fn add_row_group(&mut self, metadata: RowGroupMetaData) -> Result<()> {
         let empty_schema = Arc::new(SchemaDescriptor::new(Type::group_type_builder("").build()?.into()));
         let row_count = metadata.num_rows() as u64;
-        let offset = encode_schema(empty_schema.clone())?.0.len()
+        let offset = encode_schema(empty_schema.clone(), Vec::new())?.0.len()
             + encode_row_count(row_count).len()
             + ROW_GROUPS_HEADER.len();
-        let bytes = encode_footer(empty_schema, vec![metadata])?.0[offset..].to_vec();
+        let bytes = encode_footer(empty_schema, vec![metadata], Vec::new())?.0[offset..].to_vec();
         self.row_count += row_count;
         self.row_group_bytes += bytes.len();
         self.row_groups.push(bytes);
@@ -83,8 +92,8 @@ impl ParquetFooter {
     }
 
     /// Returns the consecutive pieces of the footer and the trailer.
-    pub fn finish(self, schema: SchemaDescPtr) -> Result<Vec<Vec<u8>>> {
-        let (mut prefix, mut suffix) = encode_schema(schema)?;
+    pub fn finish(self, schema: SchemaDescPtr, properties: Vec<KeyValue>) -> Result<Vec<Vec<u8>>> {
+        let (mut prefix, mut suffix) = encode_schema(schema, properties)?;
         prefix.extend(encode_row_count(self.row_count));
         match self.row_groups.len() {
             // A short list has its length in the upper bits of its header.
@@ -111,7 +120,10 @@ mod tests {
     fn joined_row_groups_equal_a_footer_that_is_encoded_at_once() {
         let column: ArrayRef = Arc::new(StringArray::from(vec![DEFAULT_CREATED_BY; 100]));
         let batch = RecordBatch::try_from_iter([(DEFAULT_CREATED_BY, column)]).unwrap();
-        for row_group_count in [1, 14, 15, 128] {
+        let cases = [1, 14, 15, 128].into_iter().flat_map(|count| [(count, 0), (count, 2)]);
+        for (row_group_count, property_count) in cases {
+            let property = KeyValue::new(DEFAULT_CREATED_BY.into(), DEFAULT_CREATED_BY.to_owned());
+            let properties = vec![property; property_count];
             let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
             for _ in 0..row_group_count {
                 writer.write(&batch).and_then(|()| writer.flush()).unwrap();
@@ -122,10 +134,11 @@ mod tests {
                 .iter()
                 .for_each(|row_group| footer.add_row_group(row_group.clone()).unwrap());
             let schema = metadata.file_metadata().schema_descr_ptr();
-            let (prefix, suffix) = encode_footer(schema.clone(), metadata.row_groups().to_vec()).unwrap();
+            let (prefix, suffix) =
+                encode_footer(schema.clone(), metadata.row_groups().to_vec(), properties.clone()).unwrap();
             let footer_bytes = ((prefix.len() + suffix.len()) as u32).to_le_bytes();
             assert_eq!(
-                footer.finish(schema).unwrap().concat(),
+                footer.finish(schema, properties).unwrap().concat(),
                 [&prefix, &suffix, &footer_bytes[..], MAGIC].concat()
             );
         }

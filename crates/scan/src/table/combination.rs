@@ -74,6 +74,7 @@ impl<'a> CombinedScans<'a> {
         directories.sort_by(|left, right| left.compare_url(&right.url));
         let first = &self.scans[0].table;
         let table = Table {
+            variable_scales: Default::default(),
             storage: first.storage.clone(),
             root: first.root.clone(),
             snapshot: Snapshot::from_directories(first.root.clone(), directories).into(),

@@ -78,8 +78,12 @@ impl quick_cache::Weighter<FooterKey, Arc<Footer>> for FooterWeighter {
         });
         let row_group_bytes = footer.row_groups.len() * (size_of::<RowGroupSummary>() + ALLOCATION_BYTES);
         let checksum_bytes = footer.checksums.as_ref().map_or(0, |checksums| size_of_val(&*checksums.values));
-        (ENTRY_BYTES + url.len() + row_group_bytes + checksum_bytes + columns.chain(chunks).sum::<usize>())
-            as u64
+        let scales = footer
+            .variable_scales
+            .iter()
+            .map(|(name, scale)| 2 * (size_of::<String>() + ALLOCATION_BYTES) + name.len() + scale.len());
+        let element_bytes: usize = columns.chain(chunks).chain(scales).sum();
+        (ENTRY_BYTES + url.len() + row_group_bytes + checksum_bytes + element_bytes) as u64
     }
 }
 

@@ -25,6 +25,7 @@ mod statistics;
 mod stream_log;
 mod summary;
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 
@@ -56,6 +57,7 @@ use self::selector::Selector;
 use self::snapshot::Snapshot;
 use self::splits::group_into_splits;
 pub use self::statistics::ColumnStatistics;
+pub use self::summary::VARIABLE_SCALE_PREFIX;
 use crate::TableStorage;
 
 pub struct Table {
@@ -64,6 +66,7 @@ pub struct Table {
     root: Arc<Directory>,
     snapshot: OnceCell<Snapshot>,
     schema: SchemaRef,
+    variable_scales: BTreeMap<String, String>,
     rules: Arc<ColumnRules>,
     /// The declared columns that no sampled file has.
     unseen_names: Vec<String>,
@@ -156,6 +159,7 @@ impl Table {
             snapshot: OnceCell::new(),
             rules: Arc::new(ColumnRules::new(&sample, &fields, columns, time_zone)),
             schema: Arc::new(Schema::new(fields)),
+            variable_scales: schema::infer_variable_scales(&sample, columns),
             unseen_names,
             may_lack_columns: is_inferred && is_partial,
             name_usage: Mutex::default(),
@@ -165,6 +169,11 @@ impl Table {
     /// Returns the columns in engine types. An unreadable column appears as text, and scanning it is refused.
     pub fn get_schema(&self) -> &SchemaRef {
         &self.schema
+    }
+
+    /// Returns the variable scales of the columns that `COPY` computed, by name.
+    pub fn get_variable_scales(&self) -> &BTreeMap<String, String> {
+        &self.variable_scales
     }
 
     /// Returns the approximate rows of all partitions.

@@ -1,6 +1,6 @@
 //! Infers a table's columns from its files and partition directories, and finds them in each file.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, IntervalUnit, Schema, TimeUnit};
@@ -85,6 +85,16 @@ pub fn choose_fields(
         }
     }
     Ok((fields, true))
+}
+
+/// Returns the variable scales that all `files` record, except those of `declared` columns.
+pub fn infer_variable_scales(files: &[SampledFile], declared: &[Field]) -> BTreeMap<String, String> {
+    let mut scales = files.first().map(|(_, footer)| footer.variable_scales.clone()).unwrap_or_default();
+    scales.retain(|name, scale| {
+        files.iter().all(|(_, footer)| footer.variable_scales.get(name) == Some(scale))
+            && !declared.iter().any(|field| field.name() == name)
+    });
+    scales
 }
 
 /// Returns columns in order of first appearance. A column whose files disagree keeps the first type, so that only

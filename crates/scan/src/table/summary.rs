@@ -1,7 +1,7 @@
 //! Reduces a file's metadata to what planning and scanning need.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, TimeUnit};
@@ -18,6 +18,8 @@ use crate::temporal::{TemporalFormat, convert_integer_bounds};
 use crate::types::{describe_column, parse_decimal};
 use crate::writer::{Statistic, Writer};
 
+/// With a column's name, it is the key of the footer's property that has the column's variable scale.
+pub const VARIABLE_SCALE_PREFIX: &str = "plimsoll.variable_scale.";
 /// A longer minimum or maximum is not kept.
 const MAX_BOUND_BYTES: usize = 128;
 /// Writers stop adding to a dictionary at about this size.
@@ -30,6 +32,8 @@ pub struct Footer {
     pub columns: Vec<FileColumn>,
     pub row_groups: Vec<RowGroupSummary>,
     pub checksums: Option<BlockChecksums>,
+    /// By column name. The planner interprets the values.
+    pub variable_scales: BTreeMap<String, String>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -138,7 +142,13 @@ pub fn summarize_file(
         }
         summaries.push(RowGroupSummary { row_count, chunks });
     }
-    Ok(Footer { version, columns, row_groups: summaries, checksums: None })
+    let variable_scales = metadata.properties.iter().filter_map(parse_variable_scale).collect();
+    Ok(Footer { version, columns, row_groups: summaries, checksums: None, variable_scales })
+}
+
+fn parse_variable_scale(&(key, value): &(&[u8], &[u8])) -> Option<(String, String)> {
+    let name = str::from_utf8(key).ok()?.strip_prefix(VARIABLE_SCALE_PREFIX)?;
+    Some((name.into(), str::from_utf8(value).ok()?.into()))
 }
 
 /// A top-level column, and the index of its first leaf.
