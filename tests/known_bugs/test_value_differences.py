@@ -20,10 +20,6 @@ import pytest
             GROUP BY GROUPING SETS ((s), (strpos(s, 'b'))) HAVING grouping(s) = 0""",
         "SELECT sum(x)::text FROM (VALUES (0.1::real), (0.2::real)) AS v (x)",
         "SELECT var_samp(x)::text FROM (VALUES (1), (2), (4)) AS v (x)",
-        """SELECT (DATE '2021-02-01' + percentile_cont(0.5) WITHIN GROUP (ORDER BY x))::text
-            FROM (VALUES (INTERVAL '1 month')) AS v (x)""",
-        "SELECT day::text FROM generate_series(DATE '2021-02-01', DATE '2021-02-01', INTERVAL '1 day') AS day",
-        "SELECT '\N{LATIN SMALL LETTER LONG S}' ~* 's'",
     ],
 )
 def test_value_matches_postgres(empty_cluster, postgres, sql):

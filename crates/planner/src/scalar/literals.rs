@@ -122,7 +122,7 @@ pub fn type_integer(expr: &mut Expr) {
 }
 
 /// Returns whether `expr` is a literal of type `integer`.
-pub fn is_integer_literal(expr: &Expr) -> bool {
+fn is_integer_literal(expr: &Expr) -> bool {
     let unsigned = match remove_parentheses(expr) {
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } => expr,
         other => other,

@@ -30,7 +30,7 @@ use datafusion::common::DataFusionError;
 use datafusion::execution::SessionStateBuilder;
 pub use dialect::SqlDialect;
 pub use function::{COUNT_OFFSETS, RANGE_OFFSETS, build_call as build_logical_call};
-pub use literals::{is_integer_literal, type_integer};
+pub use literals::type_integer;
 pub use lower::{convert_argument, lower_expr};
 pub use operators::build_cast as build_logical_cast;
 pub use parameters::infer_parameter_types;

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, TimestampMicrosecondArray};
-use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
+use arrow::datatypes::{DataType, IntervalUnit};
 use datafusion::catalog::{MemTable, TableFunction, TableFunctionArgs, TableFunctionImpl, TableProvider};
 use datafusion::common::{DFSchema, Result, ScalarValue, TableReference};
 use datafusion::datasource::provider_as_source;
@@ -21,7 +21,7 @@ use plimsoll_expr::{
 use plimsoll_protocol::expr::Scalar;
 use plimsoll_protocol::{bail, error};
 
-use super::common_type::{Candidate, describe_expr, find_common_type};
+use super::common_type::{Candidate, convert_columns, describe_expr, find_common_type};
 use super::operators::build_cast;
 use super::parameters::has_parameter;
 use super::{convert_argument, get_time_zone, wrap_error};
@@ -48,19 +48,31 @@ pub fn scan_table_function(
     let provider = function.create_table_provider_with_args(TableFunctionArgs::new(&values, state))?;
     // Equality of scans ignores their sources, so the name has the values.
     let name = TableReference::partial(format!("{values:?}"), format!("{}()", function.name()));
-    let scan = LogicalPlanBuilder::scan(name, provider_as_source(provider), None)?;
+    let mut scan = LogicalPlanBuilder::scan(name, provider_as_source(provider), None)?;
+    let is_integer_series = function.name() == NAME && has_integer_type(&arguments)?;
     // A plan with parameters is never run. It keeps them so that their types can be inferred.
-    match conjunction(arguments.into_iter().filter(has_parameter).map(Expr::is_not_null)) {
-        Some(predicate) => scan.filter(predicate)?.build(),
-        None => scan.build(),
+    if let Some(predicate) = conjunction(arguments.into_iter().filter(has_parameter).map(Expr::is_not_null)) {
+        scan = scan.filter(predicate)?;
     }
+    match is_integer_series {
+        true => convert_columns(Arc::new(scan.build()?), &[DataType::Int32]).map(Arc::unwrap_or_clone),
+        false => scan.build(),
+    }
+}
+
+/// Returns whether the series of `arguments` is of `integer`. DataFusion's is always of `bigint`.
+fn has_integer_type(arguments: &[Expr]) -> Result<bool> {
+    let common_type = find_common_type(&describe_arguments(arguments)?, NAME);
+    Ok(matches!(common_type, Ok(DataType::Int16 | DataType::Int32)))
+}
+
+fn describe_arguments(arguments: &[Expr]) -> Result<Vec<Candidate<'_>>> {
+    arguments.iter().map(|argument| describe_expr(argument, &DFSchema::empty())).collect()
 }
 
 /// Types the quoted literals and the parameters among `arguments`, which are the bounds and the step.
 fn type_series_arguments(arguments: &mut [Expr]) -> Result<()> {
-    let schema = DFSchema::empty();
-    let candidates =
-        arguments.iter().map(|argument| describe_expr(argument, &schema)).collect::<Result<Vec<_>>>()?;
+    let candidates = describe_arguments(arguments)?;
     let is_untyped = |(data_type, _): &Candidate| matches!(data_type, DataType::Utf8 | DataType::Null);
     let typed: Vec<_> = candidates.iter().filter(|candidate| !is_untyped(candidate)).cloned().collect();
     let (bound_type, step_type) = match &typed[..] {
@@ -112,12 +124,12 @@ impl TableFunctionImpl for SeriesFunction {
             _ => None,
         };
         let batch = match bound_type {
-            Some(Date32 | Timestamp(_, None)) => {
-                build_series(&values, Timestamp(TimeUnit::Microsecond, None), "UTC")
-            }
-            Some(data_type @ Timestamp(..)) => {
-                build_series(&values, data_type, &get_time_zone(call.session().config_options()))
-            }
+            Some(data_type @ Timestamp(_, None)) => build_series(&values, data_type, "UTC"),
+            Some(Date32 | Timestamp(..)) => build_series(
+                &values,
+                build_timestamptz_type(),
+                &get_time_zone(call.session().config_options()),
+            ),
             _ => {
                 let names = types.iter().map(get_type_name).collect::<Vec<_>>().join(", ");
                 Err(error!(UndefinedFunction, "function {NAME}({names}) does not exist"))

@@ -4,7 +4,7 @@ use datafusion::sql::sqlparser::ast::{self, Expr, FunctionArguments, TableFactor
 use plimsoll_protocol::{Result, bail};
 
 use super::syntax::{build_alias, fill_template, normalize_name, quote_name, visit_own_exprs};
-use crate::scalar::{is_integer_literal, list_arguments};
+use crate::scalar::list_arguments;
 
 const SERIES_NAME: &str = "generate_series";
 const FUNCTION_NAMES: [&str; 2] = [SERIES_NAME, "unnest"];
@@ -78,7 +78,7 @@ fn get_positional_argument(argument: &ast::FunctionArg) -> Option<&Expr> {
     }
 }
 
-/// DataFusion's series is of `bigint`. With `integer` literals as arguments, it is of `integer`.
+/// Checks the arguments of `generate_series`, and names its column.
 pub fn rewrite_series(factor: &mut TableFactor) -> Result<()> {
     let TableFactor::Table { name, alias, args: Some(arguments), .. } = factor else { return Ok(()) };
     if !name.to_string().eq_ignore_ascii_case(SERIES_NAME) {
@@ -88,16 +88,6 @@ pub fn rewrite_series(factor: &mut TableFactor) -> Result<()> {
         bail!(Unsupported, "generate_series is not supported with a column or a subquery as an argument");
     }
     name_only_column(alias, SERIES_NAME);
-    let get_literal =
-        |argument| get_positional_argument(argument).filter(|expr| is_integer_literal(expr)).cloned();
-    let Some(literals) = arguments.args.iter().map(get_literal).collect::<Option<Vec<_>>>() else {
-        return Ok(());
-    };
-    let placeholders = format_placeholders(literals.len(), ", ");
-    let template =
-        format!("SELECT CAST(n AS integer) AS n FROM generate_series({placeholders}) AS series (n)");
-    let subquery = fill_template(&template, |parser| parser.parse_query(), &literals)?;
-    *factor = TableFactor::Derived { lateral: false, subquery, alias: alias.take(), sample: None };
     Ok(())
 }
 

@@ -1,0 +1,45 @@
+//! The types in which `IN` compares a value with the elements of a list.
+//!
+//! PostgreSQL gives a common type only to the value and the *constants*: the elements that read no column of their own
+//! query, which can be subqueries and outer columns. It compares each other element as `=` would.
+
+use arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::expr::InList;
+
+use super::common_type::{convert_expr, describe_expr, find_common_type};
+use super::function::build_call;
+
+/// The columns of `in_list` are references that carry their types.
+pub fn type_in_list(in_list: InList, is_constant: impl Fn(&Expr) -> bool) -> Result<Expr> {
+    if in_list.list.len() < 2 || in_list.list.iter().all(&is_constant) {
+        return Ok(Expr::InList(in_list));
+    }
+    let InList { expr: value, mut list, negated } = in_list;
+    convert_constants(&value, list.iter_mut().filter(|element| is_constant(element)).collect())?;
+    let call = build_call("in each", [*value].into_iter().chain(list).collect());
+    Ok(if negated { Expr::Not(Box::new(call)) } else { call })
+}
+
+fn convert_constants(value: &Expr, constants: Vec<&mut Expr>) -> Result<()> {
+    let schema = DFSchema::empty();
+    let operands = [value].into_iter().chain(constants.iter().map(|constant| &**constant));
+    let candidates = operands.map(|operand| describe_expr(operand, &schema)).collect::<Result<Vec<_>>>()?;
+    let common_type = find_common_type(&candidates, "IN").ok();
+    let Some(common_type) = common_type.filter(|data_type| constants.len() > 1 && !data_type.is_string())
+    else {
+        return Ok(());
+    };
+    for constant in constants {
+        // Integers and decimals compare exactly without a cast, which could overflow.
+        let data_type = describe_expr(constant, &schema)?.0;
+        if common_type.is_floating() || !data_type.is_numeric() {
+            *constant = match data_type {
+                DataType::Utf8 if common_type.is_decimal() => build_call("numeric", vec![constant.clone()]),
+                _ => convert_expr(std::mem::take(constant), &schema, &common_type)?,
+            };
+        }
+    }
+    Ok(())
+}
