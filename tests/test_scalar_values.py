@@ -2,6 +2,7 @@
 
 from decimal import Decimal
 
+import duckdb
 import psycopg
 import pytest
 
@@ -85,3 +86,11 @@ def test_value_that_would_differ_is_refused(empty_cluster, expression, sqlstate)
     with pytest.raises(psycopg.Error) as error:
         empty_cluster.execute(f"SELECT {expression}")
     assert error.value.sqlstate == sqlstate
+
+
+@pytest.mark.parametrize("function", ["round", "trunc"])
+def test_float_with_a_digit_count_equals_duckdb(empty_cluster, function):
+    sql = f"""SELECT n, digit_count, {function}(n::float8 / 1000, digit_count::int)
+        FROM generate_series(-3000, 3000, 5) AS a (n), generate_series(-1, 3) AS b (digit_count)
+        ORDER BY 1, 2"""
+    assert empty_cluster.fetch_rows(sql) == duckdb.execute(sql).fetchall()

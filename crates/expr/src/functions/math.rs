@@ -72,7 +72,8 @@ pub(super) const OVERLOADS: &[Overload] = &[
     define_vectorized("round", &[Numeric, Integer], Rounded, round_decimals)
         .with_optional(1)
         .mark_overflowing(),
-    define_float("round", &[OnlyFloat, Integer], |row| Ok(round_float(row, f64::round))).mark_overflowing(),
+    define_float("round", &[OnlyFloat, Integer], |row| Ok(round_float(row, round_product)))
+        .mark_overflowing(),
     define_total!("trunc", f64::trunc),
     define_decimal("trunc", &[Numeric, Integer], |row| {
         Ok(row.get_decimal(0).truncate(row.get_or(1, Row::get_integer, 0)))
@@ -80,7 +81,10 @@ pub(super) const OVERLOADS: &[Overload] = &[
     .with_optional(1)
     .with_result(Rounded)
     .mark_overflowing(),
-    define_float("trunc", &[OnlyFloat, Integer], |row| Ok(round_float(row, f64::trunc))).mark_overflowing(),
+    define_float("trunc", &[OnlyFloat, Integer], |row| {
+        Ok(round_float(row, |value, factor| (value * factor).trunc()))
+    })
+    .mark_overflowing(),
     define_total!("floor", f64::floor),
     define_decimal("floor", &[Numeric], |row| Ok(row.get_decimal(0).round_down()))
         .with_result(Rounded)
@@ -206,12 +210,20 @@ fn shift_bits(row: &Row, shift: fn(i64, u32) -> i64) -> i64 {
     shifted << (64 - bit_count) >> (64 - bit_count)
 }
 
-fn round_float(row: &Row, round: fn(f64) -> f64) -> f64 {
+/// `round` returns the integer for the product of its arguments. PostgreSQL has no such function, so this follows DuckDB.
+fn round_float(row: &Row, round: fn(f64, f64) -> f64) -> f64 {
     let (value, digit_count) = (row.get_float(0), row.get_integer(1));
-    let factor = 10f64.powi(digit_count.unsigned_abs().min(308) as i32);
+    let factor = 10f64.powf(digit_count.unsigned_abs().min(308) as f64);
     let rounded =
-        if digit_count < 0 { round(value / factor) * factor } else { round(value * factor) / factor };
+        if digit_count < 0 { round(value / factor, 1.0) * factor } else { round(value, factor) / factor };
     if rounded.is_finite() { rounded } else { value }
+}
+
+/// Rounds half away from zero, unless only the multiplication's own rounding made the product a tie.
+fn round_product(value: f64, factor: f64) -> f64 {
+    let product = value * factor;
+    let is_below_tie = product.fract().abs() == 0.5 && value.mul_add(factor, -product) * product < 0.0;
+    if is_below_tie { product.trunc() } else { product.round() }
 }
 
 fn compute_power(base: f64, exponent: f64) -> Result<f64> {
