@@ -2,11 +2,17 @@
 
 # ruff: noqa: RUF001
 
+from datetime import date
+
 import pytest
+
+from harness.session import raises_sqlstate
 
 INTERVALS = """(VALUES (1, INTERVAL '1 month'), (2, '1 month'), (2, '1 year 2 days'), (2, NULL),
     (3, '36 hours'), (3, '50 hours 0.000001 seconds'), (3, '-1 month 3 days'), (4, NULL),
     (5, '9000 years 0.000001 seconds')) AS v (key, x)"""
+MIXED_ROW = """(VALUES (date '2024-03-01', timestamp '2020-01-01', timestamptz '2020-01-09', 2,
+    9007199254740993, 0.1::real)) AS v (day, at, instant, small, large, weight)"""
 
 
 def fetch_result(connection, sql, parameters=None):
@@ -83,3 +89,133 @@ def test_every_letter_matches_the_cases_that_postgres_does(assert_same_result):
         FROM letters, (SELECT string_agg(letter, '' ORDER BY letter) FROM letters) AS a (alphabet)
         ORDER BY 1"""
     )
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "day IN ('2024-03-01 10:00', at)",
+        "day NOT IN ('2024-03-01 10:00', '2024-03-02', at)",
+        "day IN ('2024-03-01 10:00', (SELECT timestamp '2021-01-01'), at)",
+        "day IN ('2024-03-01 10:00', (SELECT at))",
+        "day IN ('2024-03-01 10:00', NULL, at)",
+        "(SELECT d IN ('2024-03-01 10:00', at, d + 1) FROM (SELECT day) AS i (d))",
+        "at IN ('2020-01-01 00:00+05', instant)",
+        "'2024-03-01 10:00' IN (at, day)",
+        "'01' IN ('1', small)",
+        "'01' IN ('1', 5, small)",
+        "small IN ('2.0', 2.5, large)",
+        "large IN (9007199254740992, weight)",
+        "large NOT IN (large - 1, weight, NULL)",
+        "weight IN (0.1, small)",
+        "weight IN (0.1, 0.2, small)",
+        "weight IN (0.1, (SELECT 0.2))",
+        "weight IN (0.1, small::numeric / 20)",
+        "at - day IN ('-36528 hours', instant - at)",
+        "random() + 5 IN (small, weight, (SELECT small / 2::float8))",
+    ],
+)
+def test_in_list(assert_same_result, condition):
+    assert_same_result(f"SELECT {condition}, count(*) FROM {MIXED_ROW} GROUP BY 1")
+
+
+@pytest.mark.parametrize("function", ["var_samp", "var_pop", "stddev_samp", "stddev_pop"])
+@pytest.mark.parametrize("argument", ["n", "n::bigint", "n * 0.01", "(n * 0.01)::numeric(38,9)"])
+def test_variance_of_exact_numbers_is_rounded_as_a_numeric(assert_same_result, function, argument):
+    pairs = "(SELECT key, 100 + key * side AS n FROM generate_series(1, 200) key, generate_series(0, 1) side)"
+    for value, clause in [
+        (f"{function}({argument})", "GROUP BY key"),
+        (f"{function}({argument}) OVER (PARTITION BY key)", ""),
+    ]:
+        outputs = "round({0})::float8, round({0}, 2)::float8, round({0} * 100)::float8, {0}::int"
+        assert_same_result(f"SELECT key, {outputs.format(f'({value})')} FROM {pairs} p {clause} ORDER BY 1")
+        source = f"(SELECT key, {value} AS x FROM {pairs} p {clause}) AS s"
+        assert_same_result(f"SELECT key, {outputs.format('x')} FROM {source} ORDER BY 1")
+
+
+def test_variance_of_floats_is_rounded_as_a_float(assert_same_result):
+    assert_same_result(
+        """SELECT round(x) FROM (SELECT var_samp(n) FROM generate_series(1, 2) AS n
+            UNION ALL SELECT var_samp(n::float8) FROM generate_series(1, 5) AS n
+            UNION ALL SELECT 'NaN') AS s (x) ORDER BY 1"""
+    )
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "current_date = 'today' AND 'Yesterday' < current_date AND current_date + 1 = ' tomorrow '",
+        "now() = 'now' AND localtimestamp = 'now' AND localtime = 'now' AND current_date = 'now'",
+        "now() BETWEEN 'today' AND 'tomorrow' AND current_date IN ('yesterday', 'today')",
+        "current_date + time '10:30' = 'today 10:30' AND timestamptz '10:30 today' = 'today 10:30'",
+        "CASE current_date WHEN 'today' THEN 'today' END",
+        "coalesce(NULL::date, 'today') - current_date",
+        "current_date IN (SELECT date '2020-01-01' UNION SELECT 'today')",
+        "(SELECT max(day) - current_date FROM (VALUES (date '2020-01-01'), ('tomorrow')) AS v (day))",
+        "(SELECT count(*) FROM generate_series(current_date - 3, 'today', '1 day'))",
+    ],
+)
+def test_relative_time_needs_no_cast(assert_same_result, condition):
+    assert_same_result(f"SELECT {condition}", "SET TIME ZONE 'Pacific/Kiritimati'")
+
+
+@pytest.mark.parametrize(
+    ("style", "texts"),
+    [
+        ("'ISO, YMD'", ["01/02/03", "99-1-8 10:00+03", "99-Jan-08", "8 Jan 1999", "2026-03-01", "20260301"]),
+        ("ISO, European", ["01/02/03", "13.02.2024 10:00", "08-Jan-99", "Jan 8, 1999", "2026-03-01"]),
+        ("dmy; SET DateStyle = iso", ["31/12/2024"]),
+        ("dmy; SET DateStyle = 'US'", ["12/31/2024"]),
+    ],
+)
+def test_date_style_sets_the_field_order(assert_same_result, style, texts):
+    setup_sql = f"SET TIME ZONE 'Europe/Berlin'; SET DateStyle = {style}"
+    assert_same_result("SHOW DateStyle", setup_sql)
+    for text in texts:
+        assert_same_result(
+            f"""SELECT '{text}'::date, timestamp '{text}', x::date, x::timestamp, x::timestamptz, x,
+                x::date IN ('{text}', '2020-01-01'), x::timestamptz BETWEEN '{text}' AND '{text}', day
+            FROM (SELECT '{text}' || repeat(' ', n) FROM generate_series(0, 0) AS n) AS v (x),
+                generate_series('{text}'::date, '{text}', '1 day') AS day""",
+            setup_sql,
+        )
+
+
+def test_view_never_reads_a_date_in_another_order(empty_cluster):
+    with empty_cluster.connect() as connection:
+        connection.execute("CREATE VIEW ambiguous AS SELECT date '01/02/2024'")
+        with raises_sqlstate("22008"):
+            connection.execute("CREATE VIEW refused AS SELECT 1 WHERE current_date > '13/02/2024'")
+        connection.execute("SET DateStyle = 'ISO, DMY'; CREATE VIEW iso AS SELECT date '2024-01-02'")
+        assert connection.execute("TABLE iso").fetchall() == [(date(2024, 1, 2),)]
+        for sql in ["TABLE ambiguous", "CREATE VIEW refused AS SELECT '01/02/2024'::date"]:
+            with raises_sqlstate("0A000"):
+                connection.execute(sql)
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_clock_is_fixed_for_a_transaction(empty_cluster, is_prepared):
+    sql = """SELECT now(), transaction_timestamp(), current_timestamp, localtimestamp::timestamptz,
+        'now'::timestamptz, series, viewed, statement_timestamp(), clock_timestamp()
+        FROM generate_series(now(), now(), '1 day') AS series, clock"""
+    with empty_cluster.connect() as connection:
+
+        def fetch_times():
+            *transaction_times, statement_time, clock_time = connection.execute(
+                sql, prepare=is_prepared
+            ).fetchone()
+            assert len(set(transaction_times)) == 1
+            assert transaction_times[0] <= statement_time <= clock_time
+            return transaction_times[0], statement_time
+
+        connection.execute("CREATE OR REPLACE VIEW clock AS SELECT now() AS viewed")
+        before = fetch_times()
+        with connection.transaction():
+            first = fetch_times()
+            connection.execute("SAVEPOINT start; ROLLBACK TO start; BEGIN")
+            second = fetch_times()
+        after = fetch_times()
+        assert before[0] == before[1] < first[0] == second[0] < first[1] < second[1] < after[0] == after[1]
+        cursor = connection.execute("SELECT now(); SELECT now(); COMMIT; SELECT now()")
+        times = [result.fetchone() for result in cursor.results() if result.description]
+        assert times[0] == times[1] < times[2]

@@ -90,6 +90,8 @@ Only a scale for each value can, in every page, hash table, sort and stored tabl
   `4e18 / 1.7`. One column of both needs 39 digits, and a smaller quotient needs more. Its type must be known before any row is read, for
   drivers and for Parquet. The same holds for `float8::numeric`. So a result from 10^18 is still an error, unless the query
   rounds or casts it, and one below 0.0001 keeps 20 decimals.
+- **A product** of two `numeric(38,18)` values has 36 decimals, which would leave two digits before the point. `100 * 100` and `1e-18 * 1e-18` cannot both be exact in one
+  column, so it keeps 20 decimals.
 - **`exp` and `power`** stay `double precision`. `exp(-10)` already needs 20 decimals and `exp(42)` 19 digits, so `numeric` would refuse ordinary weights
   that work today.
 - **Text** has its type's trailing zeros, as in 73f8706, except for a value that derives from a cast of text or a float. In a column that has none.

@@ -4,5 +4,6 @@
 - **Symptom.** `round(daily / 8 * 120, 2)` over `query_result` differed by a cent from the same expression over a subquery, in 180 of 1,000 rows.
 - **Cause.** Only a created table stored which of its columns have a variable scale.
 - **Fix.** A manifest stores that too, in an optional field.
-- **Open.** An exported file does not, so its columns count as declared ones.
-- **Test.** `test_saved_quotient_is_rounded_as_in_its_query` in `tests/session/test_saved_results.py`.
+- **Exports** had the same fault. A Parquet file now has a footer property for each such column. An external table uses it if all its sampled files agree and the
+  column's type is not declared.
+- **Test.** `test_saved_quotient_is_rounded_as_in_its_query` and the test after it, in `tests/session/test_saved_results.py`.

@@ -37,7 +37,7 @@ fn main() -> Result<()> {
         build_array(&Vec::from_iter((0..MAX_BATCH_ROWS).map(|_| draw())), data_type)
     });
     let batch = Batch::new(arrays.collect::<Result<_>>()?, MAX_BATCH_ROWS);
-    let binder = Binder { input_types: &types, time_zone: "UTC" };
+    let binder = Binder::new(&types, "UTC");
     let call = |name: &str, arguments: &[&Expr]| {
         binder.bind_call(name, arguments.iter().copied().cloned().collect())
     };

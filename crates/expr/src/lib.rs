@@ -25,7 +25,8 @@ mod types;
 mod values;
 
 pub use bind::{
-    Binder, Forms, LARGE_NUMBER, ScaleOperand, VariableScale, build_equality_key, list_function_names,
+    Binder, DateInput, Forms, LARGE_NUMBER, ScaleOperand, VariableScale, build_equality_key,
+    list_function_names,
 };
 pub use exact_sum::{CompactSum, ExactSum, UNIT_EXPONENT};
 pub use functions::clear_pattern_cache;
@@ -41,6 +42,7 @@ pub use types::{
     is_lossless_cast,
 };
 pub use values::calendar::{CivilDate, MICROSECONDS_PER_DAY};
+pub use values::datetime_input::FieldOrder;
 pub use values::interval::generate_timestamps;
 pub use values::zone::Zone;
 

@@ -184,8 +184,7 @@ fn calls_agree_on_columns_and_literals() {
             ];
             let draw_type = |_| pool.choose(&mut random).unwrap().unwrap().clone();
             let types: Vec<_> = (0..attempt % 8).map(draw_type).collect();
-            let binder =
-                Binder { input_types: &types, time_zone: ["UTC", "America/New_York"][attempt / 8 % 2] };
+            let binder = Binder::new(&types, ["UTC", "America/New_York"][attempt / 8 % 2]);
             match binder.bind_call(name, (0..types.len()).map(Expr::Column).collect()) {
                 Ok(expr) if !is_deterministic(&expr) => value_count += 1,
                 Ok(expr) if bound_count < 150 => {
@@ -210,7 +209,7 @@ fn constant_months_agree_with_a_column_of_them() {
             vec![build_array(&timestamps, &types[0]).unwrap(), build_array(&intervals, &types[1]).unwrap()];
         let [actual, expected] =
             [Expr::Literal(interval, types[1].clone()), Expr::Column(1)].map(|interval| {
-                let binder = Binder { input_types: &types, time_zone: "UTC" };
+                let binder = Binder::new(&types, "UTC");
                 let expr = binder.bind_call(operator, vec![Expr::Column(0), interval]).unwrap();
                 CompiledExpr::compile(&expr, &types)
                     .unwrap()
@@ -231,7 +230,7 @@ fn casts_agree_on_columns_and_literals() {
     {
         let types = [source];
         for time_zone in ["UTC", "Asia/Kolkata"].repeat(5) {
-            if let Ok(expr) = (Binder { input_types: &types, time_zone }).cast(Expr::Column(0), &target) {
+            if let Ok(expr) = Binder::new(&types, time_zone).cast(Expr::Column(0), &target) {
                 value_count += check_expr(&expr, &types, &mut random);
             }
         }

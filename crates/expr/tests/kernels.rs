@@ -25,7 +25,7 @@ fn evaluate_rows(expr: &Expr, types: &[DataType], rows: &[Vec<Scalar>]) -> Resul
 }
 
 fn bind_call(types: &[DataType], name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
-    Binder { input_types: types, time_zone: "UTC" }.bind_call(name, arguments.into_iter().collect()).unwrap()
+    Binder::new(types, "UTC").bind_call(name, arguments.into_iter().collect()).unwrap()
 }
 
 /// Often draws a value next to a power of 2 or 10.
@@ -322,7 +322,7 @@ fn timestamps_of_a_batch_are_formatted_like_single_ones() {
         for (zone, time_zone) in [(None, "UTC"), (Some("UTC"), "UTC"), (Some("UTC"), "Africa/Monrovia")] {
             let types = [Timestamp(TimeUnit::Microsecond, zone.map(Into::into))];
             let arguments = vec![Expr::Column(0), Expr::Literal(Scalar::Text(template.into()), Utf8View)];
-            let expr = Binder { input_types: &types, time_zone }.bind_call("to_char", arguments).unwrap();
+            let expr = Binder::new(&types, time_zone).bind_call("to_char", arguments).unwrap();
             let draw_row = |index| {
                 vec![if index % 9 == 0 { Scalar::Null } else { Scalar::Integer(draw_integer(random, 38)) }]
             };

@@ -43,7 +43,7 @@ static ALLOCATOR: CountingAllocator = CountingAllocator;
 const INPUT_TYPES: &[DataType] = &[DataType::Int64];
 
 fn call<const N: usize>(name: &str, arguments: [Expr; N]) -> Expr {
-    Binder { input_types: INPUT_TYPES, time_zone: "UTC" }.bind_call(name, arguments.into()).unwrap()
+    Binder::new(INPUT_TYPES, "UTC").bind_call(name, arguments.into()).unwrap()
 }
 
 fn build_text(text: &str) -> Expr {

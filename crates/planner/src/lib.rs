@@ -35,12 +35,13 @@ pub use error::convert_error;
 pub use explain::format_plan;
 pub use merge::{MergeableQuery, merge_queries};
 use plimsoll_budget::{PLANNING_STACK_BYTES, PlanningBudget};
+pub use plimsoll_expr::FieldOrder;
 use plimsoll_protocol::control::ClusterShape;
 use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_scan::Table;
 pub use scalar::{
-    SqlDialect, get_time_zone, infer_parameter_types, list_arguments, list_variable_scales,
+    SessionTimes, SqlDialect, get_time_zone, infer_parameter_types, list_arguments, list_variable_scales,
     restore_variable_scales,
 };
 pub use sql::{MAX_SQL_BYTES, build_number, convert_to_flow, create_logical_plan, normalize_name, parse_sql};

@@ -33,6 +33,7 @@ mod transaction;
 mod view_columns;
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use arrow::datatypes::SchemaRef;
 use parking_lot::Mutex;
@@ -95,6 +96,8 @@ pub struct Session {
     catalog_transaction: Arc<Mutex<CatalogTransaction>>,
     /// That of the running statement.
     interrupt: Interrupt,
+    /// When the latest statement began to execute.
+    statement_start: SystemTime,
     /// The files that `COPY` has written so far.
     export_count: u64,
     notices: mpsc::UnboundedSender<Notice>,
@@ -120,6 +123,7 @@ impl Session {
             transaction: None,
             catalog_transaction: Arc::default(),
             interrupt: Interrupt::default(),
+            statement_start: SystemTime::now(),
             export_count: 0,
             notices,
         };
@@ -159,7 +163,7 @@ impl Session {
         parameters: &[Parameter],
         interrupt: &Interrupt,
     ) -> Result<Response> {
-        self.interrupt = interrupt.clone();
+        (self.interrupt, self.statement_start) = (interrupt.clone(), SystemTime::now());
         if !matches!(statement.command, Command::Transaction(_)) {
             interrupt.check()?;
             self.check_transaction()?;

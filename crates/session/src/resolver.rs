@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::catalog::{
@@ -17,7 +18,7 @@ use futures::future::{BoxFuture, try_join_all};
 use plimsoll_budget::PlanningBudget;
 use plimsoll_pgformat::Parameter;
 use plimsoll_planner::{
-    ListingObserver, ParquetTable, compute_result_schema, convert_error, create_logical_plan,
+    ListingObserver, ParquetTable, SessionTimes, compute_result_schema, convert_error, create_logical_plan,
     get_planning_budget, get_result_schema, get_time_zone, observe_listing, run_planning_task,
     set_forced_distribution, set_forced_filters, set_forced_routing,
 };
@@ -67,7 +68,15 @@ impl<'a> Resolver<'a> {
         set_forced_routing(&mut state, session.get_settings().get_entry("force_routing")?.1);
         set_forced_filters(&mut state, session.get_settings().get_entry("force_runtime_filters")?.1);
         state.config_mut().set_extension(Arc::new(PlanningBudget::new(&session.service.memory.statements)));
-        state.mark_start_execution();
+        let statement_start = match purpose {
+            Purpose::Describe => SystemTime::now(),
+            Purpose::Run(_) => session.statement_start,
+        };
+        state.config_mut().set_extension(Arc::new(SessionTimes {
+            transaction_start: session.get_transaction_start().unwrap_or(statement_start),
+            statement_start,
+            field_order: session.get_settings().get_field_order(),
+        }));
         let described_relations = Mutex::new(vec![RelationPattern::Any]);
         Ok(Self {
             session,

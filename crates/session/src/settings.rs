@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use plimsoll_coordinator::SharingMode;
 use plimsoll_pgformat::Zone;
+use plimsoll_planner::FieldOrder;
 use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{Result, bail, error};
 
@@ -23,6 +24,7 @@ enum Kind {
     Boolean,
     Count,
     Duration,
+    DateStyle,
     TimeZone,
     SearchPath,
     Priority,
@@ -49,7 +51,7 @@ const DEFINITIONS: &[Definition] = &[
     define("bytea_output", "hex", Kind::Fixed(&["hex"]), false),
     define("client_encoding", "UTF8", Kind::Fixed(&["utf8", "unicode", "sqlascii"]), true),
     define("client_min_messages", "notice", Kind::Choice(MESSAGE_LEVELS), false),
-    define("DateStyle", "ISO, MDY", Kind::Fixed(&["iso", "mdy", "isomdy", "mdyiso", "isous"]), true),
+    define("DateStyle", "ISO, MDY", Kind::DateStyle, true),
     define("default_table_access_method", "parquet", Kind::ReadOnly, false),
     define("default_transaction_isolation", "read committed", ISOLATION, false),
     define("default_transaction_read_only", "off", Kind::Boolean, true),
@@ -111,7 +113,7 @@ impl Settings {
 
     pub fn set_value(&mut self, name: &str, value: &str) -> Result<()> {
         let definition = find_definition(name)?;
-        let value = definition.normalize_value(value)?;
+        let value = definition.normalize_value(value, self.get_value(definition))?;
         if matches!(definition.kind, Kind::Priority) && self.user_priority < value.parse()? {
             let limit = self.user_priority.get_name();
             bail!(
@@ -141,6 +143,14 @@ impl Settings {
 
     pub fn get_time_zone(&self) -> Zone {
         Zone::parse_setting(self.get_time_zone_name()).expect("set_value accepts only valid time zones")
+    }
+
+    pub fn get_field_order(&self) -> FieldOrder {
+        match self.values.get("DateStyle").map(String::as_str) {
+            Some("ISO, DMY") => FieldOrder::DayFirst,
+            Some("ISO, YMD") => FieldOrder::YearFirst,
+            _ => FieldOrder::MonthFirst,
+        }
     }
 
     /// Returns the first schema of `search_path`.
@@ -198,7 +208,7 @@ impl Settings {
 }
 
 impl Definition {
-    fn normalize_value(&self, value: &str) -> Result<String> {
+    fn normalize_value(&self, value: &str, current_value: &str) -> Result<String> {
         let name = self.name;
         let letters: String = value.to_lowercase().chars().filter(char::is_ascii_alphanumeric).collect();
         let normalized = match self.kind {
@@ -216,6 +226,7 @@ impl Definition {
             Kind::Boolean => Some(format_boolean(parse_boolean(name, value)?).into()),
             Kind::Count => value.parse::<u8>().ok().map(|count| count.to_string()),
             Kind::Duration => parse_duration(value).map(format_duration),
+            Kind::DateStyle => normalize_date_style(value, current_value)?,
             Kind::TimeZone => normalize_time_zone(value),
             Kind::SearchPath => match letters.as_str() {
                 "public" | "userpublic" | "publicpgcatalog" => Some(self.default.into()),
@@ -273,6 +284,27 @@ fn format_duration(duration: Duration) -> String {
         Some((unit, unit_ms)) => format!("{}{unit}", milliseconds / unit_ms),
         None => "0".into(),
     }
+}
+
+/// Returns `None` if `value` is invalid. If it names no field order, that of `current_value` stays.
+fn normalize_date_style(value: &str, current_value: &str) -> Result<Option<String>> {
+    let mut style = None;
+    for word in value.to_lowercase().split([',', ' ']).filter(|word| !word.is_empty()) {
+        let named_style = match word {
+            "iso" => continue,
+            "mdy" | "us" | "noneuro" | "noneuropean" => "ISO, MDY",
+            "dmy" | "euro" | "european" => "ISO, DMY",
+            "ymd" => "ISO, YMD",
+            "sql" | "postgres" | "german" => {
+                bail!(Unsupported, "DateStyle \"{value}\" is not supported, only the output format ISO")
+            }
+            _ => return Ok(None),
+        };
+        if *style.get_or_insert(named_style) != named_style {
+            return Ok(None);
+        }
+    }
+    Ok(Some(style.unwrap_or(current_value).into()))
 }
 
 /// Accepts a name from the IANA database in any case, a number of hours east, or a POSIX offset (west).

@@ -1,5 +1,7 @@
 //! Transaction blocks. They scope settings, cursors and changes to the catalog, which commit as one version.
 
+use std::time::SystemTime;
+
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_store::{Catalog, Change};
 
@@ -48,6 +50,8 @@ pub(crate) struct Transaction {
     has_failed: bool,
     scope: TransactionScope,
     statement_count: u64,
+    /// When its first statement began. A driver can prepare a statement, and so open a pipeline, long before that.
+    start_time: Option<SystemTime>,
     /// Whether a statement has read or written data.
     has_queried: bool,
 }
@@ -59,6 +63,11 @@ impl Session {
             Some(transaction) if transaction.has_failed => TransactionStatus::Failed,
             Some(_) => TransactionStatus::Open,
         }
+    }
+
+    /// Returns `None` unless a transaction is open and has begun a statement.
+    pub(crate) fn get_transaction_start(&self) -> Option<SystemTime> {
+        self.transaction.as_ref()?.start_time
     }
 
     /// Makes an open transaction refuse statements until it ends. The protocol calls this for every error.
@@ -79,6 +88,7 @@ impl Session {
             has_failed: false,
             scope,
             statement_count: 0,
+            start_time: None,
             has_queried: false,
         });
         self.settings.current.set_read_only(self.settings.current.is_read_only());
@@ -117,6 +127,7 @@ impl Session {
         match &mut self.transaction {
             Some(transaction) => {
                 transaction.statement_count += 1;
+                transaction.start_time.get_or_insert(self.statement_start);
                 transaction.has_queried |= !matches!(
                     command,
                     Command::Transaction(_) | Command::Set { .. } | Command::Reset(_) | Command::Show(_)
@@ -260,7 +271,9 @@ impl Session {
             RollbackTo(name) => self.roll_back(name).map(|()| "ROLLBACK"),
             _ if has_failed => self.check_transaction().map(|()| ""),
             Begin { assignments, tag } => {
+                let start_time = self.get_transaction_start().or(Some(self.statement_start));
                 self.begin_transaction(TransactionScope::Explicit);
+                self.transaction.iter_mut().for_each(|transaction| transaction.start_time = start_time);
                 self.assign_settings(assignments, true).map(|()| *tag)
             }
             Savepoint(name) => {

@@ -18,13 +18,6 @@ use crate::values::zone::Zone;
 /// The scale of `NULL::numeric`.
 const NULL_SCALE: i8 = 16;
 
-fn is_constant<C: ColumnReference>(expr: &Expr<C>) -> bool {
-    match expr {
-        Expr::Call { arguments, .. } => arguments.iter().all(is_constant),
-        _ => matches!(expr, Expr::Literal(..)),
-    }
-}
-
 impl Binder<'_> {
     /// Binds `CAST(expr AS target)`. A quoted literal is parsed now.
     pub fn cast<C: ColumnReference>(&self, expr: Expr<C>, target: &DataType) -> Result<Expr<C>> {
@@ -33,8 +26,8 @@ impl Binder<'_> {
             _ if &source == target => Ok(expr),
             Expr::Literal(Scalar::Null, _) => Ok(Expr::Literal(Scalar::Null, target.clone())),
             Expr::Literal(scalar, Utf8) if target == &Utf8View => Ok(Expr::Literal(scalar, Utf8View)),
-            Expr::Literal(scalar, Utf8) => {
-                let call = self.build_cast::<C>(Expr::Literal(scalar, Utf8View), &Utf8View, target)?;
+            Expr::Literal(Scalar::Text(text), Utf8) => {
+                let call = self.cast(self.resolve_relative_time::<C>(&text, target)?, target)?;
                 Ok(Expr::Literal(evaluate_constant(&call)?, target.clone()))
             }
             Expr::Literal(..) => {
@@ -56,6 +49,10 @@ impl Binder<'_> {
         if !source.is_null() && &source != target {
             drop(cast::build_kernel(&source, target)?);
         }
+        let expr = match (&source, target) {
+            (Utf8View, Date32 | Timestamp(..)) => self.reorder_date(expr),
+            _ => expr,
+        };
         let [from_instant, to_instant] =
             [&source, target].map(|data_type| matches!(data_type, Timestamp(_, Some(_))));
         if from_instant == to_instant || source.is_null() || Zone::parse(self.time_zone)? == Zone::UTC {
@@ -153,26 +150,18 @@ impl Binder<'_> {
     }
 
     /// `operands` are a value and the list that it is compared with. The elements first get their common type,
-    /// in which `real` beats `numeric`. In an IN list only constants do, if there are several, and the value's
-    /// type counts too.
+    /// in which `real` beats `numeric`. In an IN list, the value's type counts too.
     pub(super) fn round_list_to_real<C: ColumnReference>(
         &self,
-        operands: Vec<Expr<C>>,
+        mut operands: Vec<Expr<C>>,
         is_in_list: bool,
     ) -> Result<Vec<Expr<C>>> {
-        let is_converted =
-            |index: usize, operand: &Expr<C>| index > 0 && (!is_in_list || is_constant(operand));
-        let elements = operands.iter().enumerate().filter(|(index, operand)| is_converted(*index, operand));
-        let mut candidates: Vec<_> = elements.map(|(_, operand)| operand.clone()).collect();
-        let element_count = candidates.len();
-        candidates.extend(is_in_list.then(|| operands[0].clone()));
-        if element_count < 2 || self.find_common_type(&candidates, "IN") != Ok(Float32) {
+        let candidates = &operands[usize::from(!is_in_list)..];
+        if operands.len() < 3 || self.find_common_type(candidates, "IN") != Ok(Float32) {
             return Ok(operands);
         }
-        let convert = |(index, operand)| {
-            if is_converted(index, &operand) { self.cast(operand, &Float32) } else { Ok(operand) }
-        };
-        operands.into_iter().enumerate().map(convert).collect()
+        let elements = self.convert_all(operands.split_off(1), &Float32)?;
+        Ok(operands.into_iter().chain(elements).collect())
     }
 
     /// Converts the operands of a comparison to one type. Where the literals fit the type of the other

@@ -43,7 +43,7 @@ impl Binder<'_> {
         let Scalar::Text(date) = evaluate_constant(&self.cast(date, &Utf8View)?)? else {
             unreachable!("the cast of a date that is not NULL is text")
         };
-        Ok(build_text_literal(&text.replacen(word, &format!(" {date} "), 1)))
+        Ok(build_text_literal(&format!("{date} {}", text.replacen(word, " ", 1))))
     }
 
     /// Returns `text` with the fields of its date in the order in which a cast reads them.

@@ -5,6 +5,7 @@
 //! does not depend on the session: each use of the session's time zone has become an argument.
 
 mod conversion;
+mod date_input;
 mod operators;
 mod variable_scale;
 mod wide;
@@ -13,6 +14,7 @@ use arrow::datatypes::DataType;
 use plimsoll_protocol::expr::{ColumnReference, Expr, Function, Scalar};
 use plimsoll_protocol::{Result, bail};
 
+pub use self::date_input::DateInput;
 pub use self::variable_scale::{ScaleOperand, VariableScale};
 pub use self::wide::Forms;
 use crate::functions::fields::get_field_scale;
@@ -60,6 +62,14 @@ pub struct Binder<'a> {
     pub input_types: &'a [DataType],
     /// The session's time zone.
     pub time_zone: &'a str,
+    pub date_input: DateInput,
+}
+
+impl<'a> Binder<'a> {
+    /// Returns a binder with the default [`DateInput`].
+    pub fn new(input_types: &'a [DataType], time_zone: &'a str) -> Self {
+        Self { input_types, time_zone, date_input: DateInput::default() }
+    }
 }
 
 fn build_text_literal<C: ColumnReference>(text: &str) -> Expr<C> {

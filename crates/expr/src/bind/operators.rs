@@ -27,6 +27,7 @@ const COMPARISONS: &[(&str, Function)] = &[
     ("is not distinct from", Function::IsNotDistinctFrom),
     ("in", Function::In),
     ("in array", Function::In),
+    ("in each", Function::In),
 ];
 const ARITHMETIC: &[(&str, Function)] = &[
     ("+", Function::Add),
@@ -57,19 +58,13 @@ impl Binder<'_> {
         if let Some(function) = find_function(COMPARISONS, name)
             && (arguments.len() == 2 || function == Function::In && arguments.len() > 2)
         {
-            if function == Function::In {
-                arguments = self.round_list_to_real(arguments, name == "in")?;
-            }
-            let mut operands =
-                self.unify_operands(arguments, if function == Function::In { "=" } else { name })?;
-            // An optimizer can turn each of these, or its negation, into a join key.
-            if !name.starts_with(['<', '>']) || function == Function::NotEqual {
-                operands = operands
-                    .into_iter()
-                    .map(|operand| build_equality_key(operand, self.input_types))
-                    .collect();
-            }
-            return Ok(build_predicate(function, operands));
+            return match name {
+                "in each" => self.bind_pairwise_membership(arguments.remove(0), arguments),
+                "in" | "in array" => {
+                    self.bind_comparison(function, "=", self.round_list_to_real(arguments, name == "in")?)
+                }
+                _ => self.bind_comparison(function, name, arguments),
+            };
         }
         if let (Some(function), 2) = (find_function(ARITHMETIC, name), arguments.len()) {
             return self.bind_arithmetic(function, name, arguments);
@@ -167,6 +162,42 @@ impl Binder<'_> {
             }
             _ => self.bind_overload(name, arguments),
         }
+    }
+
+    fn bind_comparison<C: ColumnReference>(
+        &self,
+        function: Function,
+        operator: &str,
+        operands: Vec<Expr<C>>,
+    ) -> Result<Expr<C>> {
+        let mut operands = self.unify_operands(operands, operator)?;
+        // An optimizer can turn each of these, or its negation, into a join key.
+        if !operator.starts_with(['<', '>']) || function == Function::NotEqual {
+            operands =
+                operands.into_iter().map(|operand| build_equality_key(operand, self.input_types)).collect();
+        }
+        Ok(build_predicate(function, operands))
+    }
+
+    /// Compares `value` with each of `elements` in the type that `=` would. Those that share it form one IN list.
+    fn bind_pairwise_membership<C: ColumnReference>(
+        &self,
+        value: Expr<C>,
+        elements: Vec<Expr<C>>,
+    ) -> Result<Expr<C>> {
+        let (value_type, mut lists) = (self.get_known_type(&value)?, Vec::<(_, Vec<_>)>::new());
+        for element in elements {
+            // All exact types give the same comparison.
+            let key = get_common_type(&value_type, &self.get_known_type(&element)?)
+                .map(|common_type| get_exact_digits(&common_type).map_or(common_type, |_| Int64));
+            match lists.iter_mut().find(|(list_key, _)| *list_key == key) {
+                Some((_, operands)) => operands.push(element),
+                None => lists.push((key, vec![value.clone(), element])),
+            }
+        }
+        let tests = lists.into_iter().map(|(_, operands)| self.bind_comparison(Function::In, "=", operands));
+        let mut tests = tests.collect::<Result<Vec<_>>>()?;
+        Ok(if tests.len() == 1 { tests.remove(0) } else { build_predicate(Function::Or, tests) })
     }
 
     /// Gives the quoted literals and NULLs among `arguments` the type `target`.

@@ -21,13 +21,16 @@ pub(super) enum Origin {
     Float,
     /// It derives from text or floats. Its text has no padding, but its source may have had trailing zeros.
     Parsed,
+    /// A variance or standard deviation of exact numbers. Its range needs a float, whose shortest digits are its value.
+    Variance,
 }
 
-const ORIGIN_NAMES: [(Origin, &str); 4] = [
+const ORIGIN_NAMES: [(Origin, &str); 5] = [
     (Origin::Quotient, "quotient"),
     (Origin::Rounded, "rounded"),
     (Origin::Float, "float"),
     (Origin::Parsed, "parsed"),
+    (Origin::Variance, "variance"),
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,6 +81,12 @@ pub(super) fn is_result_argument(name: &str, index: usize, argument_count: usize
 impl VariableScale {
     /// Returns the variable scale of a call of `name`, which is a scalar, aggregate or window function.
     pub fn derive(name: &str, arguments: &[ScaleOperand], result_type: &DataType) -> Option<Self> {
+        if let ("variance" | "var_samp" | "var_pop" | "stddev" | "stddev_samp" | "stddev_pop", [value]) =
+            (name, arguments)
+        {
+            return get_exact_digits(&value.data_type)
+                .map(|_| Self { origin: Origin::Variance, min_scale: 0 });
+        }
         let &Decimal128(_, result_scale) = result_type else { return None };
         let derived = match (resolve_alias(name), arguments) {
             ("numeric", [source]) if get_exact_digits(&source.data_type).is_none() => {

@@ -41,6 +41,19 @@ impl<C> From<Expr<C>> for Forms<C> {
 }
 
 impl<C: ColumnReference> Forms<C> {
+    /// Returns the forms of `column`, which has `data_type` and `variable_scale`.
+    pub fn from_column(column: Expr<C>, data_type: &DataType, variable_scale: Option<VariableScale>) -> Self {
+        match (data_type, variable_scale.map(|scale| scale.origin)) {
+            (Float64, Some(Origin::Variance)) => {
+                let digits = Expr::build_call(Function::Cast, vec![column.clone()], Utf8View);
+                let wide = WideForm { expr: build_wide_call("input", vec![digits]), is_parsed: false };
+                Self { fixed: column, wide: Some(wide), variable_scale: None }
+            }
+            (Decimal128(..), _) => Self { fixed: column, wide: None, variable_scale },
+            _ => column.into(),
+        }
+    }
+
     /// Applies `convert` to the fixed form, and then to the wide form.
     pub fn try_map<D>(self, mut convert: impl FnMut(Expr<C>) -> Result<Expr<D>>) -> Result<Forms<D>> {
         let fixed = convert(self.fixed)?;

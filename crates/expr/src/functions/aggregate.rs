@@ -45,21 +45,22 @@ pub(super) const OVERLOADS: &[Overload] = &[
         finish_float_covariance(row, [1, 2, 3, 4])
     })
     .mark_overflowing(),
-    define_float("finish_decimal_variance", &[Bigint, Numeric, Numeric, Boolean], |row| {
+    define_float("finish_decimal_variance", &[Bigint, Numeric, Numeric, Boolean, Boolean], |row| {
         finish_decimal_variance(row, row.get_decimal(2).unscaled.into())
     })
     .mark_overflowing(),
-    define_float("finish_decimal_variance", &[Bigint, Numeric, Numeric, Numeric, Boolean], |row| {
+    define_float("finish_decimal_variance", &[Bigint, Numeric, Numeric, Numeric, Boolean, Boolean], |row| {
         finish_decimal_variance(row, join_words(row, 2..4))
     })
     .mark_overflowing(),
-    // The arguments are the count, the scale, the sums of the values' 2 words and of their squares' 4, and `is_sample`.
+    // The arguments are the count, the scale, the sums of the values' 2 words and of their squares' 4, and the flags
+    // of `finish_exact_variance`.
     define_float(
         "finish_split_variance",
-        &[Bigint, Bigint, Numeric, Numeric, Numeric, Numeric, Numeric, Numeric, Boolean],
+        &[Bigint, Bigint, Numeric, Numeric, Numeric, Numeric, Numeric, Numeric, Boolean, Boolean],
         |row| {
             let unit = BigInt::from(10).pow(2 * row.get_integer(1) as u32);
-            finish_covariance(row, join_words(row, 2..4).pow(2), join_words(row, 4..8), unit)
+            finish_exact_variance(row, join_words(row, 2..4), join_words(row, 4..8), unit)
         },
     )
     .mark_overflowing(),
@@ -230,7 +231,20 @@ fn join_words(row: &Row, arguments: Range<usize>) -> BigInt {
 fn finish_decimal_variance(row: &Row, squares: BigInt) -> Result<f64> {
     let sum = row.get_decimal(1);
     let unit = BigInt::from(10).pow(2 * sum.scale as u32);
-    finish_covariance(row, BigInt::from(sum.unscaled).pow(2), squares, unit)
+    finish_exact_variance(row, sum.unscaled.into(), squares, unit)
+}
+
+/// Like [`finish_covariance`]. The argument before the last selects the square root, which is rounded only once, so that
+/// a root with few decimals is the float nearest to them.
+fn finish_exact_variance(row: &Row, sum: BigInt, squares: BigInt, unit: BigInt) -> Result<f64> {
+    const ROOT_BITS: i64 = 96;
+    let (count, degrees_of_freedom) = (row.get_integer(0), count_degrees_of_freedom(row));
+    if !row.get_boolean(row.get_argument_count() - 2) || degrees_of_freedom < 1 {
+        return finish_covariance(row, sum.pow(2), squares, unit);
+    }
+    let (numerator, denominator) = (squares * count - sum.pow(2), unit * count * degrees_of_freedom);
+    let root = ((numerator * &denominator) << (2 * ROOT_BITS)).sqrt();
+    Ok(round_ratio(&root, &denominator, -ROOT_BITS))
 }
 
 /// The row's first argument is the count, and its last tells whether the values are a sample.

@@ -9,7 +9,7 @@ use crate::row::Row;
 use crate::values::calendar::{
     CivilDate, MICROSECONDS_PER_SECOND, build_timestamp, check_timestamp, is_valid_timestamp,
 };
-use crate::values::datetime_input::{build_time_of_day, parse_timestamp};
+use crate::values::datetime_input::{FieldOrder, build_time_of_day, parse_timestamp};
 use crate::values::interval::Interval;
 use crate::values::zone::{Zone, parse_offset};
 
@@ -57,6 +57,12 @@ pub(super) const OVERLOADS: &[Overload] = &[
     })
     .with_result(TimestampTz)
     .mark_partial(),
+    // The second argument is whether the year is first, and not the day.
+    define_text("reorder date", &[Text, Type::Boolean], |row, output| {
+        let order = if row.get_boolean(1) { FieldOrder::YearFirst } else { FieldOrder::DayFirst };
+        output.push_bytes(order.reorder_fields(row.get_text(0)).as_bytes())
+    })
+    .mark_overflowing(),
     define_text("timestamptz_out", &[SessionZone, TimestampTz], |row, output| {
         let zone = row.get_zone(0)?;
         output.push_formatted(|text| write_timestamp(text, row.get_integer(1), Some(zone)))

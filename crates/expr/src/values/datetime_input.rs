@@ -1,5 +1,7 @@
 //! Dates, times and timestamps from text: ISO 8601, month names, and numeric dates in month-day-year order.
 
+use std::borrow::Cow;
+
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::calendar::{
@@ -8,6 +10,36 @@ use super::calendar::{
 };
 use super::text::quote_input;
 use super::zone::{Zone, parse_offset};
+
+/// The order of a date's numbers, unless the first has over two digits and so is the year. `DateStyle` sets it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum FieldOrder {
+    #[default]
+    MonthFirst,
+    DayFirst,
+    YearFirst,
+}
+
+impl FieldOrder {
+    /// Returns `text`, whose date has this order, with its numbers in the default order. Any other text is unchanged.
+    pub fn reorder_fields(self, text: &str) -> Cow<'_, str> {
+        let Ok(Fields { numbers, named_month, .. }) = Fields::parse(text, "date") else { return text.into() };
+        let reordered = match (self, named_month, &numbers[..]) {
+            (_, _, [first, ..]) if first.len() > 2 => return text.into(),
+            (Self::DayFirst, None, &[day, month, year]) => vec![month, day, year],
+            (Self::YearFirst, None, &[year, month, day]) => vec![month, day, year],
+            (Self::YearFirst, Some(_), &[year, day]) if day.len() <= 2 => vec![day, year],
+            _ => return text.into(),
+        };
+        let (mut output, mut offset) = (String::new(), 0);
+        for (number, replacement) in numbers.iter().zip(reordered) {
+            let start = number.as_ptr().addr() - text.as_ptr().addr();
+            output.extend([&text[offset..start], replacement]);
+            offset = start + number.len();
+        }
+        (output + &text[offset..]).into()
+    }
+}
 
 pub(crate) fn build_datetime_syntax_error(type_name: &str, text: &str) -> Error {
     error!(InvalidDatetime, "invalid input syntax for type {type_name}: {}", quote_input(text))

@@ -223,12 +223,9 @@ pub fn compose_aggregate(
             [apply(ExactFloatSum, &float), apply(Count, &value)],
             DataType::Float64,
         ),
-        "variance" | "var_samp" | "var_pop" => compose_variance(&value, name != "var_pop", types, accumulate),
-        "stddev" | "stddev_samp" | "stddev_pop" => build_named_call(
-            "sqrt",
-            [compose_variance(&value, name != "stddev_pop", types, accumulate)],
-            DataType::Float64,
-        ),
+        "variance" | "var_samp" | "var_pop" | "stddev" | "stddev_samp" | "stddev_pop" => {
+            compose_variance(name, &value, types, accumulate)
+        }
         _ => bail!(Unsupported, "aggregate function {name} is not supported"),
     };
     Ok(build_cast(result, result_type, types))
@@ -250,15 +247,12 @@ pub fn split_product(factors: [&Expr; 2]) -> [Expr; 2] {
         .map(|name| build_named_call(name, factors.map(Expr::clone), DataType::Float64))
 }
 
-/// Computes the variance from exact sums, so that it depends on neither the order nor the split of the rows.
-fn compose_variance(
-    value: &Expr,
-    is_sample: bool,
-    types: &mut ColumnTypes,
-    accumulate: &mut Accumulate,
-) -> Expr {
+/// Computes the variance or standard deviation `name` from exact sums, so that it depends on neither the order nor the split of the rows.
+fn compose_variance(name: &str, value: &Expr, types: &mut ColumnTypes, accumulate: &mut Accumulate) -> Expr {
     let mut arguments = vec![accumulate(types, AggregateFunction::Count, Some(value.clone()))];
-    let (name, function, terms) = match get_exact_digits(&value.get_type(types)) {
+    let (is_root, is_sample) = (name.starts_with("stddev"), !name.ends_with("_pop"));
+    let exact_digits = get_exact_digits(&value.get_type(types));
+    let (name, function, terms) = match exact_digits {
         Some((digits, scale)) if digits + i32::from(scale) > MAX_SQUARED_DIGITS => {
             let get_word = |index| {
                 build_named_call(
@@ -288,8 +282,13 @@ fn compose_variance(
         }
     };
     arguments.extend(terms.into_iter().map(|term| accumulate(types, function, Some(term))));
+    arguments.extend(exact_digits.map(|_| build_boolean(is_root)));
     arguments.push(build_boolean(is_sample));
-    build_named_call(name, arguments, DataType::Float64)
+    let result = build_named_call(name, arguments, DataType::Float64);
+    match exact_digits {
+        None if is_root => build_named_call("sqrt", [result], DataType::Float64),
+        _ => result,
+    }
 }
 
 /// Sums the months, days and microseconds of intervals separately, as PostgreSQL does.
@@ -309,5 +308,5 @@ fn compose_interval_aggregate(
         return Ok(sum);
     }
     let count = accumulate(types, AggregateFunction::Count, Some(value));
-    plimsoll_expr::Binder { input_types: types, time_zone: "UTC" }.bind_call("/", vec![sum, count])
+    plimsoll_expr::Binder::new(types, "UTC").bind_call("/", vec![sum, count])
 }

@@ -16,7 +16,9 @@ use crate::convert_error;
 use crate::expression::{build_boolean, build_cast, build_predicate, reads_any};
 use crate::guard::build_truth_test;
 use crate::relation::{ColumnId, Expr, PositionalExpr, Relation, SortKey};
-use crate::scalar::{get_engine_type, get_variable_scale, lower_expr, set_variable_scale};
+use crate::scalar::{
+    can_have_variable_scale, get_engine_type, get_variable_scale, lower_expr, set_variable_scale,
+};
 use crate::simplify::simplify_expr;
 use crate::sql::get_subquery;
 
@@ -73,7 +75,7 @@ impl Binder<'_> {
             plimsoll_budget::check_budget();
             let name = leaves.len().to_string();
             let data_type = expr.get_type(&scope.schema)?;
-            let scale = match data_type.is_decimal() {
+            let scale = match can_have_variable_scale(&data_type) {
                 true => get_variable_scale(&expr.to_field(&scope.schema)?.1),
                 false => None,
             };
@@ -205,8 +207,7 @@ impl Binder<'_> {
         inputs: &mut [&mut Relation],
     ) -> Result<Expr> {
         let predicate = self.bind_expr(expr, scope, inputs)?;
-        plimsoll_expr::Binder { input_types: &self.types, time_zone: "UTC" }
-            .coerce_to_boolean(predicate, "a condition")
+        plimsoll_expr::Binder::new(&self.types, "UTC").coerce_to_boolean(predicate, "a condition")
     }
 
     /// Extends `input` with the values of `exprs`, and returns their columns.

@@ -126,6 +126,6 @@ impl Binder<'_> {
     }
 
     fn create_scalar_binder(&self) -> plimsoll_expr::Binder<'_> {
-        plimsoll_expr::Binder { input_types: &self.types, time_zone: &self.time_zone }
+        plimsoll_expr::Binder::new(&self.types, &self.time_zone)
     }
 }

@@ -55,7 +55,7 @@ pub fn compose_pair_aggregate(
     let mean_x = compose_aggregate("avg", &[x], &DataType::Float64, types, accumulate)?;
     let mean_y = compose_aggregate("avg", &[y], &DataType::Float64, types, accumulate)?;
 
-    let binder = plimsoll_expr::Binder { input_types: types, time_zone: "UTC" };
+    let binder = plimsoll_expr::Binder::new(types, "UTC");
     let call =
         |name, arguments: &[&Expr]| binder.bind_call(name, arguments.iter().copied().cloned().collect());
     let zero = build_bigint(0);

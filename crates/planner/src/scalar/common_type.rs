@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Values};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Values, lit};
 use plimsoll_expr::{Binder, VariableScale, get_engine_type};
 use plimsoll_protocol::expr::Expr as EngineExpr;
 
@@ -48,9 +48,7 @@ pub(super) fn find_common_type(candidates: &[Candidate], construct: &str) -> Res
     let exprs: Vec<_> =
         candidates.iter().enumerate().map(convert).collect::<Result<_, _>>().map_err(wrap_error)?;
     // No type depends on the time zone.
-    Binder { input_types: &input_types, time_zone: "UTC" }
-        .find_common_type(&exprs, construct)
-        .map_err(wrap_error)
+    Binder::new(&input_types, "UTC").find_common_type(&exprs, construct).map_err(wrap_error)
 }
 
 /// A column of only NULLs stays untyped.
@@ -71,12 +69,15 @@ pub(super) fn convert_columns(plan: Arc<LogicalPlan>, types: &[DataType]) -> Res
     if schema.fields().iter().map(|field| field.data_type()).eq(types) {
         return Ok(plan);
     }
-    let convert = |(index, (column, target)): (usize, (Column, _))| {
-        // The cast gives a parameter its type only if it is the operand.
-        let value = match &*plan {
-            LogicalPlan::Projection(projection) if get_placeholder(&projection.expr[index]).is_some() => {
+    let convert = |(index, (column, target)): (usize, (Column, &DataType))| {
+        // The cast gives a parameter its type, and reads `'today'`, only if it is the operand.
+        let value = match (&*plan, describe_column(&plan, index).1) {
+            (LogicalPlan::Projection(projection), _)
+                if get_placeholder(&projection.expr[index]).is_some() =>
+            {
                 projection.expr[index].clone().unalias()
             }
+            (_, Some(text @ ScalarValue::Utf8(_))) if target.is_temporal() => lit(text.clone()),
             _ => Expr::Column(column.clone()),
         };
         Ok(convert_expr(value, schema, target)?.alias_qualified(column.relation, column.name))

@@ -5,19 +5,20 @@ use std::sync::{Arc, LazyLock};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Result as DataFusionResult, ScalarValue, internal_err};
-use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
     ColumnarValue, Expr as LogicalExpr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
     Signature, TypeSignature, Volatility,
 };
-use plimsoll_expr::{Binder, CompiledExpr, VariableScale, get_engine_type, list_function_names};
+use plimsoll_expr::{
+    Binder, CompiledExpr, DateInput, FieldOrder, VariableScale, get_engine_type, list_function_names,
+};
 use plimsoll_page::Batch;
 use plimsoll_protocol::expr::{Expr, Scalar};
-use plimsoll_protocol::{Result, error};
+use plimsoll_protocol::{ErrorKind, Result, error};
 
 use super::lower::{check_node_count, convert_argument, count_nodes};
 use super::parameters::PARAMETER;
-use super::resolve::{build_timestamp_literal, get_time_zone};
+use super::resolve::get_time_zone;
 use super::variable_scale::{describe_field, set_variable_scale};
 use super::wrap_error;
 
@@ -33,6 +34,7 @@ const SYNTAX_NAMES: &[&str] = &[
     "case",
     "cast",
     "in array",
+    "in each",
     "is distinct from",
     "is false",
     "is not distinct from",
@@ -46,6 +48,7 @@ const SYNTAX_NAMES: &[&str] = &[
     "numeric",
     "overlaps",
     "simple case",
+    "statement now",
     "variable",
     COUNT_OFFSETS,
     PARAMETER,
@@ -54,10 +57,12 @@ const SYNTAX_NAMES: &[&str] = &[
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct SqlFunction {
-    /// A name for `Binder::bind_call`; or `now`; or `numeric`, the cast that keeps a value's scale; or
+    /// A name for `Binder::bind_call`; or a clock, `now` or `statement now`; or `numeric`, the cast that keeps a value's scale; or
     /// `cast`, whose second argument is the text of an Arrow type.
     pub name: String,
     pub time_zone: String,
+    /// `None` until the session's settings are applied.
+    pub date_input: Option<DateInput>,
 }
 
 pub(super) fn list_functions() -> Vec<Arc<ScalarUDF>> {
@@ -74,14 +79,25 @@ pub fn build_call(name: &str, arguments: Vec<LogicalExpr>) -> LogicalExpr {
 
 impl SqlFunction {
     fn new(name: &str) -> Self {
-        Self { name: name.to_owned(), time_zone: "UTC".to_owned() }
+        Self { name: name.to_owned(), time_zone: "UTC".to_owned(), date_input: None }
+    }
+
+    /// A clock is not evaluated, but replaced when the session's settings are applied.
+    pub fn is_clock(&self) -> bool {
+        matches!(self.name.as_str(), "now" | "statement now")
     }
 
     pub fn bind(&self, mut arguments: Vec<Expr>, input_types: &[DataType]) -> Result<Expr> {
         plimsoll_budget::check_budget();
-        let binder = Binder { input_types, time_zone: &self.time_zone };
+        let binder = Binder {
+            input_types,
+            time_zone: &self.time_zone,
+            date_input: self.date_input.unwrap_or_default(),
+        };
         match (self.name.as_str(), arguments.as_slice()) {
-            ("now", []) => Ok(Expr::Literal(Scalar::Null, plimsoll_expr::build_timestamptz_type())),
+            (_, []) if self.is_clock() => {
+                Ok(Expr::Literal(Scalar::Null, plimsoll_expr::build_timestamptz_type()))
+            }
             (PARAMETER, _) => Ok(Expr::Literal(Scalar::Null, DataType::Null)),
             (RANGE_OFFSETS | COUNT_OFFSETS, _) => Ok(Expr::Literal(Scalar::Null, DataType::Boolean)),
             ("numeric", [_]) => binder.cast_to_numeric(arguments.remove(0)),
@@ -113,6 +129,26 @@ impl SqlFunction {
         self.bind(arguments.collect::<Result<_>>()?, argument_types)
     }
 
+    /// Like [`Self::bind_template`], for a caller that reads only types. These do not depend on the session's settings, so
+    /// before those are applied, this accepts the dates that any session would.
+    pub fn bind_for_types(
+        &self,
+        literals: &[Option<&ScalarValue>],
+        argument_types: &[DataType],
+    ) -> Result<Expr> {
+        let bind_with_order = |field_order| {
+            let date_input = Some(DateInput { field_order, now: Some(0) });
+            Self { date_input, ..self.clone() }.bind_template(literals, argument_types)
+        };
+        self.bind_template(literals, argument_types).or_else(|error| {
+            let is_date_error =
+                matches!(error.kind, ErrorKind::InvalidDatetime | ErrorKind::DatetimeOverflow);
+            let orders = [FieldOrder::MonthFirst, FieldOrder::DayFirst, FieldOrder::YearFirst];
+            let mut orders = orders.into_iter().filter(|_| is_date_error && self.date_input.is_none());
+            orders.find_map(|order| bind_with_order(order).ok()).ok_or(error)
+        })
+    }
+
     fn evaluate(&self, call: &ScalarFunctionArgs) -> Result<ColumnarValue> {
         let (mut literals, mut columns) = (Vec::new(), Vec::new());
         for argument in &call.args {
@@ -122,7 +158,7 @@ impl SqlFunction {
         }
         let types: Vec<_> = columns.iter().map(|column| column.data_type().clone()).collect();
         let function = Self { time_zone: get_time_zone(&call.config_options), ..self.clone() };
-        let binder = Binder { input_types: &types, time_zone: &function.time_zone };
+        let binder = Binder::new(&types, &function.time_zone);
         let expr = binder.cast(function.bind_template(&literals, &types)?, call.return_type())?;
         Ok(CompiledExpr::compile(&expr, &types)?.evaluate(&Batch::new(columns, call.number_rows))?.into())
     }
@@ -140,8 +176,7 @@ impl ScalarUDFImpl for SqlFunction {
                 Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], volatility)
             })
         });
-        // `now` is not evaluated but replaced: by `simplify`, or when types are resolved.
-        &SIGNATURES[usize::from(self.name == "now" || plimsoll_expr::is_volatile_name(&self.name))]
+        &SIGNATURES[usize::from(self.is_clock() || plimsoll_expr::is_volatile_name(&self.name))]
     }
 
     fn return_type(&self, _argument_types: &[DataType]) -> DataFusionResult<DataType> {
@@ -150,25 +185,12 @@ impl ScalarUDFImpl for SqlFunction {
 
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> DataFusionResult<FieldRef> {
         let types: Vec<_> = call.arg_fields.iter().map(|field| field.data_type().clone()).collect();
-        let expr = self.bind_template(call.scalar_arguments, &types).map_err(wrap_error)?;
+        let expr = self.bind_for_types(call.scalar_arguments, &types).map_err(wrap_error)?;
         let field = Field::new(&self.name, expr.get_type(&types), true);
         let arguments = call.arg_fields.iter().zip(call.scalar_arguments);
         let operands = Vec::from_iter(arguments.map(|(field, literal)| describe_field(field, *literal)));
         let scale = VariableScale::derive(&self.name, &operands, field.data_type());
         Ok(Arc::new(set_variable_scale(field, scale)))
-    }
-
-    fn simplify(
-        &self,
-        arguments: Vec<LogicalExpr>,
-        context: &SimplifyContext,
-    ) -> DataFusionResult<ExprSimplifyResult> {
-        Ok(match context.query_execution_start_time().filter(|_| self.name == "now") {
-            Some(start_time) => {
-                ExprSimplifyResult::Simplified(build_timestamp_literal(start_time.timestamp_micros()))
-            }
-            None => ExprSimplifyResult::Original(arguments),
-        })
     }
 
     /// DataFusion evaluates the few expressions that it needs while planning, such as a table function's arguments.

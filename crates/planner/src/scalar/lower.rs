@@ -22,7 +22,7 @@ use crate::convert_error;
 
 /// BETWEEN, NULLIF and simple CASE repeat an operand, so nesting them grows an expression exponentially.
 const MAX_EXPRESSION_NODES: usize = 1 << 18;
-const COMPARISONS: &[&str] = &["=", "<>", "<", "<=", ">", ">=", "between", "in"];
+const COMPARISONS: &[&str] = &["=", "<>", "<", "<=", ">", ">=", "between", "in", "in each"];
 
 /// Binds `expr`, which has no subquery, aggregate or window function, to the columns of `schema`.
 /// These have distinct names and no qualifiers.
@@ -74,9 +74,8 @@ impl Lowering<'_> {
             LogicalExpr::Alias(alias) => self.lower(&alias.expr),
             LogicalExpr::Column(column) => {
                 let index = self.column_indexes[column.name()];
-                let mut forms = Forms::from(Expr::Column(index));
-                forms.variable_scale = get_variable_scale(self.schema.field(index));
-                Ok(forms)
+                let scale = get_variable_scale(self.schema.field(index));
+                Ok(Forms::from_column(Expr::Column(index), &self.input_types[index], scale))
             }
             LogicalExpr::Literal(value, _) => convert_literal(value).map(Forms::from),
             LogicalExpr::Not(operand) => self.lower_logic("not", &[operand]),
@@ -84,8 +83,7 @@ impl Lowering<'_> {
                 self.lower_logic("and", &[left, right])
             }
             LogicalExpr::ScalarFunction(ScalarFunction { func: function, args: arguments }) => {
-                match function.inner().downcast_ref::<SqlFunction>().filter(|function| function.name != "now")
-                {
+                match function.inner().downcast_ref::<SqlFunction>().filter(|function| !function.is_clock()) {
                     Some(function) => self.lower_call(function, arguments),
                     None => bail!(Unsupported, "function {} is not supported in this query", function.name()),
                 }
@@ -97,7 +95,7 @@ impl Lowering<'_> {
     fn lower_logic(&self, name: &str, operands: &[&LogicalExpr]) -> Result<Forms<usize>> {
         let operands =
             operands.iter().map(|operand| Ok(self.lower(operand)?.fixed)).collect::<Result<_>>()?;
-        Binder { input_types: self.input_types, time_zone: "UTC" }.bind_call(name, operands).map(Forms::from)
+        Binder::new(self.input_types, "UTC").bind_call(name, operands).map(Forms::from)
     }
 
     fn lower_call(&self, function: &SqlFunction, arguments: &[LogicalExpr]) -> Result<Forms<usize>> {
@@ -106,7 +104,7 @@ impl Lowering<'_> {
             None => self.lower(argument),
         };
         let forms = arguments.iter().map(lower_argument).collect::<Result<Vec<_>>>()?;
-        let binder = Binder { input_types: self.input_types, time_zone: &function.time_zone };
+        let binder = Binder::new(self.input_types, &function.time_zone);
         let mut result = binder.bind_forms(&function.name, &forms, &|lowered| {
             let get_literal =
                 |index: usize| arguments[index].as_literal().filter(|_| lowered[index] == forms[index].fixed);

@@ -11,6 +11,7 @@ mod coercion;
 mod common_type;
 mod dialect;
 mod function;
+mod in_list;
 mod literals;
 mod lower;
 mod operators;
@@ -30,17 +31,18 @@ use datafusion::common::DataFusionError;
 use datafusion::execution::SessionStateBuilder;
 pub use dialect::SqlDialect;
 pub use function::{COUNT_OFFSETS, RANGE_OFFSETS, build_call as build_logical_call};
+pub use in_list::type_in_list;
 pub use literals::type_integer;
 pub use lower::{convert_argument, lower_expr};
 pub use operators::build_cast as build_logical_cast;
 pub use parameters::infer_parameter_types;
 pub use plimsoll_expr::get_engine_type;
-pub use resolve::{get_time_zone, resolve_types};
+pub use resolve::{SessionTimes, get_time_zone, resolve_types};
 pub use series::scan_table_function;
 pub use syntax::{build_call, list_arguments, rewrite_statement};
 pub use variable_scale::{
-    build_scale_metadata, derive_field, get_variable_scale, list_variable_scales, restore_variable_scales,
-    set_variable_scale,
+    build_scale_metadata, can_have_variable_scale, derive_field, get_variable_scale, list_variable_scales,
+    restore_variable_scales, set_variable_scale,
 };
 
 /// Replaces DataFusion's scalar functions, operators and literal rules.

@@ -13,7 +13,6 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use plimsoll_protocol::expr::{Expr as EngineExpr, Function};
 
-use super::common_type::find_common_type;
 use super::function::{RANGE_OFFSETS, SqlFunction};
 use super::operators::convert_operator;
 use super::wrap_error;
@@ -139,12 +138,7 @@ impl Inference {
         let Some(function) = call.func.inner().downcast_ref::<SqlFunction>() else { return Ok(()) };
         let literals: Vec<Option<&ScalarValue>> = call.args.iter().map(Expr::as_literal).collect();
         let types = call.args.iter().map(|argument| argument.get_type(schema)).collect::<Result<Vec<_>>>()?;
-        // The binder rounds the constants of such a list, but here a parameter is a column to it.
-        let candidates: Vec<_> = types.iter().cloned().zip(literals.iter().copied()).collect();
-        if function.name == "in" && matches!(find_common_type(&candidates, "IN"), Ok(DataType::Float32)) {
-            self.record_type(&call.args, &DataType::Float32);
-        }
-        self.record_casts(&function.bind_template(&literals, &types).map_err(wrap_error)?, &call.args);
+        self.record_casts(&function.bind_for_types(&literals, &types).map_err(wrap_error)?, &call.args);
         Ok(())
     }
 

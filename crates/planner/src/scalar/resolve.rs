@@ -5,6 +5,7 @@
 //! have PostgreSQL's common type, so that it finds nothing to convert in them.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use arrow::datatypes::DataType;
 use datafusion::common::config::ConfigOptions;
@@ -15,7 +16,7 @@ use datafusion::logical_expr::expr::{InSubquery, ScalarFunction, SetComparison};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan, ScalarUDF, Subquery, lit};
-use plimsoll_expr::{get_common_type, get_engine_type, get_type_name};
+use plimsoll_expr::{DateInput, FieldOrder, get_common_type, get_engine_type, get_type_name};
 use plimsoll_protocol::error;
 
 use super::common_type::{convert_columns, convert_expr, describe_column, describe_expr, find_common_type};
@@ -24,16 +25,15 @@ use super::operators::convert_operator;
 use super::wrap_error;
 use crate::projection::recompute_schema;
 
+/// What a statement's dates and times depend on, besides the time zone. It is an extension of a state's configuration.
+pub struct SessionTimes {
+    pub transaction_start: SystemTime,
+    pub statement_start: SystemTime,
+    pub field_order: FieldOrder,
+}
+
 pub fn resolve_types(state: &SessionState, plan: LogicalPlan) -> Result<LogicalPlan> {
-    let options = state.config_options();
-    let start_time = state
-        .execution_props()
-        .query_execution_start_time
-        .unwrap_or_else(|| std::time::SystemTime::now().into());
-    let resolver = Resolver {
-        time_zone: get_time_zone(options),
-        now: build_timestamp_literal(start_time.timestamp_micros()),
-    };
+    let resolver = Resolver::new(state);
     let resolve_node = |node| resolver.resolve_expressions(node).map(Transformed::yes);
     super::coercion::coerce_plan(plan.transform_up_with_subqueries(resolve_node).data()?)
 }
@@ -49,16 +49,31 @@ pub fn get_time_zone(options: &ConfigOptions) -> String {
     }
 }
 
-pub(super) fn build_timestamp_literal(microseconds: i64) -> Expr {
-    lit(ScalarValue::TimestampMicrosecond(Some(microseconds), Some("UTC".into())))
+fn build_timestamp_literal(time: SystemTime) -> Expr {
+    lit(ScalarValue::TimestampMicrosecond(Some(convert_to_microseconds(time)), Some("UTC".into())))
+}
+
+fn convert_to_microseconds(time: SystemTime) -> i64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as i64
+}
+
+/// Like [`resolve_types`], for an expression that has no column or subquery.
+pub(super) fn resolve_constant(state: &SessionState, expr: Expr) -> Result<Expr> {
+    let resolver = Resolver::new(state);
+    expr.transform_down(|expr| Ok(Transformed::yes(resolver.apply_session(convert_operator(expr))))).data()
 }
 
 struct Resolver {
     time_zone: String,
-    now: Expr,
+    times: Arc<SessionTimes>,
 }
 
 impl Resolver {
+    fn new(state: &SessionState) -> Self {
+        let times = state.config().get_extension().expect("the state of a statement has SessionTimes");
+        Self { time_zone: get_time_zone(state.config_options()), times }
+    }
+
     fn resolve_expressions(&self, node: LogicalPlan) -> Result<LogicalPlan> {
         plimsoll_budget::check_budget();
         let (names, schema) = (NamePreserver::new(&node), merge_schema(&node.inputs()));
@@ -77,14 +92,16 @@ impl Resolver {
         if let Expr::ScalarFunction(ScalarFunction { func: function, args: arguments }) = &mut expr
             && let Some(current) = function.inner().downcast_ref::<SqlFunction>()
         {
-            if current.name == "now" && arguments.is_empty() {
-                return self.now.clone();
+            let SessionTimes { transaction_start, statement_start, field_order } = *self.times;
+            match (current.name.as_str(), &arguments[..]) {
+                ("now", []) => return build_timestamp_literal(transaction_start),
+                ("statement now", []) => return build_timestamp_literal(statement_start),
+                _ => {}
             }
-            if current.time_zone != self.time_zone {
-                *function =
-                    ScalarUDF::from(SqlFunction { time_zone: self.time_zone.clone(), ..current.clone() })
-                        .into();
-            }
+            let now = Some(convert_to_microseconds(transaction_start));
+            let (name, time_zone) = (current.name.clone(), self.time_zone.clone());
+            let date_input = Some(DateInput { field_order, now });
+            *function = ScalarUDF::from(SqlFunction { name, time_zone, date_input }).into();
         }
         expr
     }

@@ -24,6 +24,7 @@ use plimsoll_protocol::{bail, error};
 use super::common_type::{Candidate, convert_columns, describe_expr, find_common_type};
 use super::operators::build_cast;
 use super::parameters::has_parameter;
+use super::resolve::resolve_constant;
 use super::{convert_argument, get_time_zone, wrap_error};
 
 const NAME: &str = "generate_series";
@@ -38,12 +39,12 @@ pub fn scan_table_function(
     if function.name() == NAME {
         type_series_arguments(&mut arguments)?;
     }
-    let context = SimplifyContext::builder()
-        .with_config_options(state.config_options().clone())
-        .with_query_execution_start_time(state.execution_props().query_execution_start_time);
+    let context = SimplifyContext::builder().with_config_options(state.config_options().clone());
     let simplifier = ExprSimplifier::new(context.build());
-    let evaluate =
-        |argument: &Expr| simplifier.simplify(simplifier.coerce(argument.clone(), &DFSchema::empty())?);
+    let evaluate = |argument: &Expr| {
+        simplifier
+            .simplify(simplifier.coerce(resolve_constant(state, argument.clone())?, &DFSchema::empty())?)
+    };
     let values = arguments.iter().map(evaluate).collect::<Result<Vec<_>>>()?;
     let provider = function.create_table_provider_with_args(TableFunctionArgs::new(&values, state))?;
     // Equality of scans ignores their sources, so the name has the values.
@@ -146,7 +147,7 @@ fn build_series(
     data_type: DataType,
     time_zone: &str,
 ) -> plimsoll_protocol::Result<RecordBatch> {
-    let binder = Binder { input_types: &[], time_zone };
+    let binder = Binder::new(&[], time_zone);
     let convert_bound =
         |value| evaluate_constant(&binder.cast(convert_argument::<usize>(value)?, &data_type)?);
     let timestamps = match (convert_bound(values[0])?, convert_bound(values[1])?, values[2]) {

@@ -3,7 +3,6 @@
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use datafusion::sql::sqlparser::ast::{
     Array, ArrayElemTypeDef, CharacterLength, DataType as SqlType, ExactNumberInfo, Expr, TimezoneInfo,
-    Value, ValueWithSpan,
 };
 use plimsoll_expr::build_timestamptz_type;
 use plimsoll_protocol::{Result, bail};
@@ -29,14 +28,6 @@ pub(super) fn build_cast(expr: Expr, sql_type: SqlType) -> Result<Expr> {
     }
     check_padded_cast(&expr, &sql_type)?;
     let target = convert_type(&sql_type)?;
-    let expr = match expr {
-        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(ref word), .. })
-            if target.is_temporal() =>
-        {
-            build_relative_time(word).unwrap_or(expr)
-        }
-        _ => expr,
-    };
     let cast = |expr| build_named_cast(expr, &target.to_string());
     Ok(match sql_type {
         SqlType::Numeric(ExactNumberInfo::None)
@@ -60,18 +51,6 @@ pub(super) fn get_length(length: CharacterLength) -> u64 {
         CharacterLength::IntegerLength { length, .. } => length.min(i32::MAX as u64),
         CharacterLength::Max => i32::MAX as u64,
     }
-}
-
-fn build_relative_time(word: &str) -> Option<Expr> {
-    let now = build_call("now", []);
-    if word.eq_ignore_ascii_case("now") {
-        return Some(now);
-    }
-    let index = ["yesterday", "today", "tomorrow"].iter().position(|name| name.eq_ignore_ascii_case(word))?;
-    Some(build_call(
-        "+",
-        [build_call("-", [build_named_cast(now, "Date32"), build_number(1)]), build_number(index)],
-    ))
 }
 
 fn convert_type(sql_type: &SqlType) -> Result<DataType> {

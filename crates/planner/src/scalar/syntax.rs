@@ -351,9 +351,8 @@ fn rewrite_function(mut function: Function) -> Result<Expr> {
         {
             bail!(UndefinedFunction, "function {name} does not exist with these arguments")
         }
-        "current_timestamp" | "transaction_timestamp" | "statement_timestamp" | "clock_timestamp" => {
-            build_call("now", [])
-        }
+        "current_timestamp" | "transaction_timestamp" => build_call("now", []),
+        "statement_timestamp" | "clock_timestamp" => build_call("statement now", []),
         COUNT_OFFSETS => {
             build_call(&name, list_values()?.into_iter().map(|count| build_named_cast(count, "Int64")))
         }

@@ -10,6 +10,10 @@ use plimsoll_expr::{ScaleOperand, VariableScale};
 
 const METADATA_KEY: &str = "plimsoll.variable_scale";
 
+pub fn can_have_variable_scale(data_type: &DataType) -> bool {
+    data_type.is_decimal() || *data_type == DataType::Float64
+}
+
 pub fn get_variable_scale(field: &Field) -> Option<VariableScale> {
     VariableScale::parse(field.metadata().get(METADATA_KEY)?)
 }
@@ -59,7 +63,7 @@ pub(super) fn describe_operand(expr: &Expr) -> Result<ScaleOperand> {
 pub fn derive_field(value: &Expr) -> Result<Field> {
     let field = value.to_field(&DFSchema::empty())?.1.as_ref().clone();
     let (name, arguments) = match value {
-        _ if !field.data_type().is_decimal() => return Ok(field),
+        _ if !can_have_variable_scale(field.data_type()) => return Ok(field),
         Expr::AggregateFunction(call) => (call.func.name(), &call.params.args),
         Expr::WindowFunction(call) => (call.fun.name(), &call.params.args),
         _ => return Ok(field),

@@ -18,7 +18,7 @@ use super::scope::{
 };
 use super::syntax::{convert_to_flow, normalize_name, quote_name};
 use crate::convert_error;
-use crate::scalar::{unify_default, wrap_error};
+use crate::scalar::{type_in_list, unify_default, wrap_error};
 
 impl Planner<'_> {
     /// Plans `expr` for `clause`, which precedes grouping, as an expression of an operator over `inputs`.
@@ -61,12 +61,17 @@ impl Planner<'_> {
                     leaf.clone()
                 }
                 Expr::Alias(alias) => *alias.expr,
+                Expr::InList(in_list) => type_in_list(in_list, |element| !self.reads_own_column(element))?,
                 Expr::AggregateFunction(_) => self.add_aggregate(expr).map_err(wrap_error)?,
                 Expr::WindowFunction(_) => self.add_window(expr).map_err(wrap_error)?,
                 _ => expr,
             }))
         };
         converted.and_then(|expr| expr.transform_up(complete).data()).map_err(convert_error)
+    }
+
+    fn reads_own_column(&self, expr: &Expr) -> bool {
+        list_references(expr).into_iter().any(|reference| get_depth(reference) == Some(self.get_depth()))
     }
 
     /// An aggregate belongs to the innermost query whose columns it reads.

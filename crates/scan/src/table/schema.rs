@@ -179,7 +179,7 @@ fn parse_canonical(text: &str, data_type: &DataType) -> Option<Scalar> {
 /// Parses `text` as a cast in SQL does, unless that drops decimals or guesses at an escape.
 fn parse_exactly(text: &str, data_type: &DataType, time_zone: &str) -> Option<Scalar> {
     const MICROSECOND_DIGITS: usize = 6;
-    let binder = Binder { input_types: &[], time_zone };
+    let binder = Binder::new(&[], time_zone);
     let literal: Expr = Expr::Literal(Scalar::Text(text.into()), DataType::Utf8);
     let value = binder.cast(literal.clone(), data_type).ok()?;
     let is_exact = match data_type {

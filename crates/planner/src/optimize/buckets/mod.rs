@@ -278,7 +278,7 @@ impl Rewriter<'_> {
     }
 
     fn bind_call<const N: usize>(&self, name: &str, arguments: [&Expr; N]) -> Result<Expr> {
-        let binder = plimsoll_expr::Binder { input_types: self.types, time_zone: "UTC" };
+        let binder = plimsoll_expr::Binder::new(self.types, "UTC");
         binder.bind_call(name, arguments.map(Expr::clone).into())
     }
 
