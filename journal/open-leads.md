@@ -6,7 +6,6 @@ Suspicions without a test. Most come from reading the code, and were not reprodu
 
 No fix is possible for [lost claims, or the loss of a store's newest objects](store-limits.md).
 
-- An exported Parquet file does not record which `numeric` columns are quotients, so dividing one again can round differently than in its query.
 - `estimate_time` writes `probe` before the lineage's version is committed, so a kill between the two may skip that version.
 - Only a coordinator whose collector finds a lost delivery replaces the `finished` record that it restored at its start. A third coordinator may keep it.
 

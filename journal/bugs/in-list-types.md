@@ -7,5 +7,5 @@
 - **Fix.** The list is divided where names are resolved, which can tell own columns from outer ones and sees those of subqueries. The first attempt was in
   the expression binder, which cannot. Elements with the same type of comparison still form one list.
 - **Check.** Of 3,000 random lists of times, numbers and text, with subqueries and outer columns, 64 differed from PostgreSQL before, and none afterwards.
-  In 15 of them a quoted literal is now invalid for its type, as in PostgreSQL.
+  15 others are now errors, as in PostgreSQL.
 - **Test.** `test_in_list` in `tests/test_postgres_values.py`.

@@ -15,7 +15,9 @@ counts subqueries and outer columns, which the expression binder cannot tell fro
 
 That tester also found that a volatile `FILTER` did not guard its aggregate's sort keys, and that a nested `UNION` still shared `random()`. Both are fixed.
 
-**Open.** The `IN` list above. `random()` below a `LIMIT` in such a lateral `UNION`. `IS UNKNOWN` matches a grouping key `IS NULL`.
+The `IN` list is [fixed too](in-list-types.md).
+
+**Open.** `random()` below a `LIMIT` in such a lateral `UNION`. `IS UNKNOWN` matches a grouping key `IS NULL`.
 `<> ALL (array)` still matches a grouping key `= ANY (array)`, and `position` a key `strpos`. It shows only if their operands are keys of
 the same `ROLLUP` too.
 

@@ -1,5 +1,6 @@
-"""Documented behaviour that gives another value than PostgreSQL, with no error. Each test is expected to fail."""
+"""Documented behaviour that differs from PostgreSQL. Each test is expected to fail."""
 
+import psycopg
 import pytest
 
 
@@ -13,8 +14,15 @@ import pytest
         """SELECT position('b' IN s) FROM (VALUES ('ab')) AS v (s)
             GROUP BY GROUPING SETS ((s), (strpos(s, 'b'))) HAVING grouping(s) = 0""",
         "SELECT sum(x)::text FROM (VALUES (0.1::real), (0.2::real)) AS v (x)",
+        "SELECT current_time::text LIKE '%+%' OR current_time::text LIKE '%-%'",
+        "SELECT round(max(x)) FROM (SELECT var_samp(n) FROM generate_series(1, 5) AS n) AS v (x)",
         "SELECT var_samp(x)::text FROM (VALUES (1), (2), (4)) AS v (x)",
     ],
 )
 def test_value_matches_postgres(empty_cluster, postgres, sql):
     assert empty_cluster.fetch_rows(sql) == postgres.execute(sql).fetchall()
+
+
+@pytest.mark.xfail(raises=psycopg.errors.InvalidDatetimeFormat, strict=True, reason="a known issue")
+def test_text_value_can_be_a_relative_date(empty_cluster):
+    assert empty_cluster.fetch_value("SELECT x::date = current_date FROM (VALUES ('today')) AS v (x)")
