@@ -15,10 +15,6 @@ counts subqueries and outer columns, which the expression binder cannot tell fro
 
 That tester also found that a volatile `FILTER` did not guard its aggregate's sort keys, and that a nested `UNION` still shared `random()`. Both are fixed.
 
-The `IN` list is [fixed too](in-list-types.md).
+The [`IN` list](in-list-types.md), [lateral set operations](lateral-set-operation-shares-random.md) and [other grouping keys](grouping-key-spellings.md) were fixed later.
 
-**Open.** `random()` below a `LIMIT` in such a lateral `UNION`. `IS UNKNOWN` matches a grouping key `IS NULL`.
-`<> ALL (array)` still matches a grouping key `= ANY (array)`, and `position` a key `strpos`. It shows only if their operands are keys of
-the same `ROLLUP` too.
-
-**Tests.** `tests/test_rare_forms.py`, and `tests/known_bugs/test_value_differences.py` for the rest.
+**Tests.** `tests/test_rare_forms.py`.

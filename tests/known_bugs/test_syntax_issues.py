@@ -16,10 +16,19 @@ def test_relative_date_needs_no_cast(freight_cluster, sql):
     assert freight_cluster.fetch_value(sql) is True
 
 
+@pytest.mark.xfail(raises=psycopg.errors.DivisionByZero, strict=True, reason="a known issue")
+def test_volatile_comparison_guards_a_subquery_inside_a_subquery(empty_cluster):
+    sql = """SELECT (SELECT sum(CASE WHEN m * (1 + random()) > 0 THEN (SELECT 10 / m) END)
+        FROM generate_series(0, 2) AS m WHERE m < n) FROM generate_series(2, 2) AS n"""
+    assert empty_cluster.fetch_value(sql) == 10
+
+
 @pytest.mark.xfail(raises=psycopg.errors.FeatureNotSupported, strict=True, reason="a known issue")
-def test_volatile_subquery_is_a_symmetric_bound_in_a_correlated_subquery(empty_cluster):
-    sql = """SELECT (SELECT count(*) FROM generate_series(1, 3) AS m
-        WHERE m < n AND m BETWEEN SYMMETRIC 0 AND
-            (SELECT max(9 / k) + random() FROM generate_series(1, 3) AS k WHERE k <= m)
-        ) FROM generate_series(2, 2) AS n"""
-    assert empty_cluster.fetch_value(sql) == 1
+def test_recursive_query_finds_the_element_of_an_array_type(empty_cluster):
+    """asyncpg sends a larger query of this form before it encodes an array parameter."""
+    sql = """WITH RECURSIVE types AS (
+            SELECT oid, typelem FROM pg_type WHERE oid = 1007
+            UNION ALL SELECT element.oid, element.typelem FROM pg_type element, types
+            WHERE element.oid = types.typelem
+        ) SELECT oid FROM types ORDER BY 1"""
+    assert empty_cluster.fetch_rows(sql) == [(23,), (1007,)]

@@ -9,10 +9,8 @@ import pytest
     "sql",
     [
         "SELECT INTERVAL '1' WEEK",
-        """SELECT count(DISTINCT x) FROM generate_series(1, 9) AS id,
-            LATERAL ((SELECT random() LIMIT 1) UNION ALL SELECT id) AS v (x)""",
-        """SELECT position('b' IN s) FROM (VALUES ('ab')) AS v (s)
-            GROUP BY GROUPING SETS ((s), (strpos(s, 'b'))) HAVING grouping(s) = 0""",
+        """SELECT a BETWEEN 1 AND 2 FROM (VALUES (1)) AS v (a)
+            GROUP BY GROUPING SETS ((a), (a >= 1)) HAVING grouping(a) = 0""",
         "SELECT sum(x)::text FROM (VALUES (0.1::real), (0.2::real)) AS v (x)",
         "SELECT current_time::text LIKE '%+%' OR current_time::text LIKE '%-%'",
         "SELECT round(max(x)) FROM (SELECT var_samp(n) FROM generate_series(1, 5) AS n) AS v (x)",

@@ -171,6 +171,26 @@ fn match_parameters(function: &Function, left: &[ColumnId], right: &[ColumnId]) 
     left.iter().zip(right).map(|(&left, &right)| build_comparison(function.clone(), left, right)).collect()
 }
 
+/// Whether `operator` is a UNION, or has the form of an INTERSECT or EXCEPT.
+fn is_set_operation(operator: &Operator) -> bool {
+    match operator {
+        Operator::Union(_) => true,
+        Operator::Join { kind: JoinKind::Semi | JoinKind::Anti, conditions } => {
+            let compares_nulls = |condition| matches!(get_equality(condition), Some((_, _, true)));
+            !conditions.is_empty() && conditions.iter().all(compares_nulls)
+        }
+        _ => false,
+    }
+}
+
+/// Whether `relation` has a volatile expression outside the right inputs of its joins. Such an input may be an
+/// uncorrelated subquery, which is evaluated once.
+fn has_volatile_rows(relation: &Relation) -> bool {
+    let input_count = if is_set_operation(&relation.operator) { usize::MAX } else { 1 };
+    !relation.operator.has_deterministic_exprs()
+        || relation.inputs.iter().take(input_count).any(has_volatile_rows)
+}
+
 struct Decorrelator<'a, 'b> {
     binder: &'a mut Binder<'b>,
     outer: &'a mut Relation,
@@ -178,6 +198,8 @@ struct Decorrelator<'a, 'b> {
     parameters: ColumnSet,
     needs_domain: bool,
     has_read_domain: bool,
+    /// Whether the relation being rewritten is part of an operand of a correlated set operation.
+    is_in_set_operation: bool,
 }
 
 impl<'a, 'b> Decorrelator<'a, 'b> {
@@ -207,7 +229,14 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
             parameters.extend(collect_columns([&add_row_number(outer, &keys, vec![], &mut binder.types)]));
         }
         let needs_domain = !subquery.has_only(&|operator| !operator.has_partial_exprs(&binder.types));
-        Some(Self { binder, outer, parameters, needs_domain, has_read_domain: false })
+        Some(Self {
+            binder,
+            outer,
+            parameters,
+            needs_domain,
+            has_read_domain: false,
+            is_in_set_operation: false,
+        })
     }
 
     fn build_conditions(&self, columns: &[ColumnId]) -> Vec<Expr> {
@@ -218,6 +247,12 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
 
     fn is_correlated(&self, relation: &Relation) -> bool {
         !relation.collect_outer_columns().is_disjoint(&self.parameters)
+    }
+
+    /// An operand of a set operation has volatile values of its own for each outer row, even if only other operands
+    /// are correlated.
+    fn needs_parameters(&self, relation: &Relation) -> bool {
+        self.is_correlated(relation) || self.is_in_set_operation && has_volatile_rows(relation)
     }
 
     fn read_domain(&mut self) -> Result<(Relation, Vec<ColumnId>)> {
@@ -235,7 +270,7 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
     /// Rewrites `relation` to emit its rows for every value in the domain, and perhaps for other values.
     /// Returns the column that holds each parameter.
     fn add_parameters(&mut self, relation: &mut Relation) -> Result<Vec<ColumnId>> {
-        if !self.is_correlated(relation) {
+        if !self.needs_parameters(relation) {
             let (domain, columns) = self.read_domain()?;
             relation.add_join(JoinKind::Inner, domain, vec![]);
             return Ok(columns);
@@ -253,8 +288,8 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
                 return Ok(columns);
             }
             Operator::Aggregate { .. } => return self.group_by_parameters(relation),
+            operator if is_set_operation(operator) => return self.add_to_set_operation(relation),
             Operator::Join { .. } => return self.add_to_join(relation),
-            Operator::Union(_) => return self.add_to_union(relation),
             _ => match self.derive_parameters(relation) {
                 Some(columns) => columns,
                 None => self.add_parameters(&mut relation.inputs[0])?,
@@ -313,8 +348,10 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
 
     fn add_to_join(&mut self, join: &mut Relation) -> Result<Vec<ColumnId>> {
         let Operator::Join { kind, .. } = join.operator else { unreachable!("the caller matched a join") };
-        let needs_right = kind == JoinKind::Full || self.is_correlated(&join.inputs[1]);
-        let needs_left = !needs_right || kind != JoinKind::Inner || self.is_correlated(&join.inputs[0]);
+        let needs_right = kind == JoinKind::Full
+            || self.is_correlated(&join.inputs[1])
+            || is_set_operation(&join.operator) && self.needs_parameters(&join.inputs[1]);
+        let needs_left = !needs_right || kind != JoinKind::Inner || self.needs_parameters(&join.inputs[0]);
         let mut columns = self.add_parameters(&mut join.inputs[usize::from(!needs_left)])?;
         self.replace_parameters(&mut join.operator, &columns);
         if needs_left && needs_right {
@@ -338,22 +375,19 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
         Ok(columns)
     }
 
-    /// The volatile outputs of an `input` have a value for each outer row, even if only other inputs are correlated.
-    fn add_to_union_input(&mut self, input: &mut Relation) -> Result<Vec<ColumnId>> {
-        let is_volatile = !self.is_correlated(input) && !input.has_only(&Operator::has_deterministic_exprs);
-        match input.operator {
-            Operator::Map(_) if is_volatile => self.add_to_union_input(&mut input.inputs[0]),
-            Operator::Union(_) if is_volatile => self.add_to_union(input),
-            _ => self.add_parameters(input),
-        }
+    fn add_to_set_operation(&mut self, relation: &mut Relation) -> Result<Vec<ColumnId>> {
+        let was_in_set_operation = std::mem::replace(&mut self.is_in_set_operation, true);
+        let columns = match relation.operator {
+            Operator::Union(_) => self.add_to_union(relation),
+            _ => self.add_to_join(relation),
+        };
+        self.is_in_set_operation = was_in_set_operation;
+        columns
     }
 
     fn add_to_union(&mut self, union: &mut Relation) -> Result<Vec<ColumnId>> {
-        let sources = union
-            .inputs
-            .iter_mut()
-            .map(|input| self.add_to_union_input(input))
-            .collect::<Result<Vec<_>>>()?;
+        let sources =
+            union.inputs.iter_mut().map(|input| self.add_parameters(input)).collect::<Result<Vec<_>>>()?;
         let columns: Vec<_> =
             self.parameters.iter().map(|&parameter| self.binder.types.copy_column(parameter)).collect();
         if let Operator::Union(definitions) = &mut union.operator {

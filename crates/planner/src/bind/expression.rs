@@ -7,14 +7,14 @@ use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::{self as logical, ExprSchemable, SortExpr};
-use plimsoll_expr::Forms;
+use plimsoll_expr::{Forms, is_deterministic};
 use plimsoll_protocol::expr::Function;
 use plimsoll_protocol::{Result, bail};
 
 use super::{Binder, Scope};
 use crate::convert_error;
-use crate::expression::{build_boolean, build_cast, build_predicate, reads_any};
-use crate::guard::build_truth_test;
+use crate::expression::{build_boolean, build_cast, build_predicate, get_call, reads_any};
+use crate::guard::{apply_guard, build_truth_test};
 use crate::relation::{ColumnId, Expr, PositionalExpr, Relation, SortKey};
 use crate::scalar::{
     can_have_variable_scale, get_engine_type, get_variable_scale, lower_expr, set_variable_scale,
@@ -34,6 +34,15 @@ struct Leaf {
     data_type: DataType,
     /// Each with the guard that it was bound under.
     values: Vec<(Vec<Expr>, Expr)>,
+}
+
+/// Binds the leaf with an index, joining a subquery to one of the given inputs.
+type LeafBinder<'a, B> = dyn FnMut(&mut B, usize, &mut [&mut Relation]) -> Result<Expr> + 'a;
+
+fn has_variable(expr: &Expr) -> bool {
+    get_call(expr).is_some_and(|(function, arguments)| {
+        matches!(function, Function::Variable(_)) || arguments.iter().any(has_variable)
+    })
 }
 
 impl Binder<'_> {
@@ -93,7 +102,7 @@ impl Binder<'_> {
         let subqueries =
             (0..leaves.len()).filter(|&index| get_subquery(&leaves[index].expr).is_some()).collect();
         bind_selected(lowered, &mut |lowered| {
-            let bound = self.bind_leaves(lowered, &subqueries, &mut |binder, index| {
+            let bound = self.bind_leaves(lowered, &subqueries, inputs, &mut |binder, index, inputs| {
                 // BETWEEN and NULLIF repeat an operand. A subquery has a value only for the rows that passed its guard.
                 let leaf = &mut leaves[index];
                 if let Some((_, value)) =
@@ -116,10 +125,11 @@ impl Binder<'_> {
         &mut self,
         expr: PositionalExpr,
         subqueries: &BTreeSet<usize>,
-        bind_leaf: &mut dyn FnMut(&mut Self, usize) -> Result<Expr>,
+        inputs: &mut [&mut Relation],
+        bind_leaf: &mut LeafBinder<Self>,
     ) -> Result<Expr> {
         match expr {
-            PositionalExpr::Column(index) => bind_leaf(self, index),
+            PositionalExpr::Column(index) => bind_leaf(self, index, inputs),
             PositionalExpr::Literal(value, data_type) => Ok(Expr::Literal(value, data_type)),
             PositionalExpr::Call { function, arguments, data_type } => {
                 let has_subquery =
@@ -128,13 +138,35 @@ impl Binder<'_> {
                 let guard_length = self.guard.len();
                 let mut bound_arguments = Vec::with_capacity(arguments.len());
                 for (index, argument) in arguments.into_iter().enumerate() {
-                    bound_arguments.push(self.bind_leaves(argument, subqueries, bind_leaf)?);
+                    bound_arguments.push(self.bind_leaves(argument, subqueries, inputs, bind_leaf)?);
                     if index < last_guarded_index {
+                        if matches!(function, Function::And | Function::Or | Function::Coalesce)
+                            || function == Function::Case && index % 2 == 0
+                        {
+                            self.compute_volatile_condition(&mut bound_arguments[index], inputs);
+                        }
                         self.advance_guard(&function, &bound_arguments);
                     }
                 }
                 self.guard.truncate(guard_length);
                 Ok(Expr::build_call(function, bound_arguments, data_type))
+            }
+        }
+    }
+
+    /// Makes a volatile `condition` a column, so that a guard can read its value without evaluating it again.
+    /// Inside a subquery, all outer rows would share that column.
+    fn compute_volatile_condition(&mut self, condition: &mut Expr, inputs: &mut [&mut Relation]) {
+        if let [input] = inputs
+            && self.outer_scopes.is_empty()
+            && !is_deterministic(condition)
+            && !has_variable(condition)
+            && self.guard.iter().all(is_deterministic)
+        {
+            let mut value = simplify_expr(condition.clone(), &self.types);
+            if !is_deterministic(&value) {
+                apply_guard(&mut value, &self.guard, &self.types);
+                *condition = Expr::Column(self.types.compute_column(input, value));
             }
         }
     }

@@ -3,11 +3,15 @@
 
 use plimsoll_expr::is_deterministic;
 use plimsoll_protocol::Result;
+use plimsoll_protocol::expr::{Function, Scalar};
 
 use super::subquery::is_single_row;
 use super::window::break_ties;
 use super::{Binder, add_copied_operators};
-use crate::expression::{collect_columns, get_equality, is_speculatable, reads_any, rename_columns};
+use crate::expression::{
+    build_predicate, collect_columns, get_call, get_equality, is_speculatable, reads_any, rename_columns,
+    split_terms,
+};
 use crate::guard::is_partial;
 use crate::relation::{ColumnId, ColumnSet, Expr, JoinKind, Operator, Relation};
 
@@ -16,6 +20,20 @@ fn is_possible_key(predicate: &Expr) -> bool {
     get_equality(predicate).is_some_and(|(left, right, _)| {
         [left, right].into_iter().all(|operand| !collect_columns([operand]).is_empty())
     })
+}
+
+/// Returns terms whose conjunction is `term`, if that tests the value of an AND or an OR.
+fn split_guard_term(term: Expr) -> Vec<Expr> {
+    let Some((test, [operand, value @ Expr::Literal(Scalar::Boolean(is_true), _)])) = get_call(&term) else {
+        return vec![term];
+    };
+    let connective = match (test, is_true) {
+        (Function::IsNotDistinctFrom, true) | (Function::IsDistinctFrom, false) => Function::And,
+        (Function::IsDistinctFrom, true) => Function::Or,
+        _ => return vec![term],
+    };
+    let operands = split_terms(&connective, operand.clone()).into_iter();
+    operands.map(|operand| build_predicate(test.clone(), [operand, value.clone()])).collect()
 }
 
 /// Skips the last operators of `relation` that drop no row and define none of `required`.
@@ -36,9 +54,12 @@ fn skip_extensions<'r>(relation: &'r mut Relation, required: &ColumnSet) -> &'r 
 impl Binder<'_> {
     /// Keeps the terms of the guard that can be evaluated again, without the columns in `hidden`.
     pub(super) fn restrict_guard(&mut self, hidden: &ColumnSet) {
+        let is_usable = |term: &Expr| is_deterministic(term) && !reads_any(term, hidden);
+        let split = |term| if is_usable(&term) { vec![term] } else { split_guard_term(term) };
+        self.guard = std::mem::take(&mut self.guard).into_iter().flat_map(split).collect();
         let mut is_complete = true;
         self.guard.retain(|term| {
-            let is_usable = is_deterministic(term) && !reads_any(term, hidden);
+            let is_usable = is_usable(term);
             is_complete &= is_usable;
             is_usable && (is_complete || is_speculatable(term, &self.types))
         });

@@ -122,6 +122,9 @@ impl SqlDialect {
             } else if is_next_isnull(parser) {
                 parser.advance_token();
                 Expr::IsNull(clone_left()?)
+            } else if parser.parse_keyword(Keyword::COLLATE) {
+                // sqlparser takes COLLATE only directly after an operand, and not after its cast.
+                Expr::Collate { expr: clone_left()?, collation: parser.parse_object_name(false)? }
             } else if is_next_escape_expression(parser) {
                 parser.advance_token();
                 let op = BinaryOperator::Custom(ESCAPE_OPERATOR.into());

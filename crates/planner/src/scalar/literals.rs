@@ -78,7 +78,7 @@ pub(super) fn rewrite_interval(interval: Interval) -> Result<Expr> {
         }
         count => build_call("||", [count, build_text(format!(" {unit}"))]),
     };
-    Ok(match unit.starts_with("second") || unit.starts_with("week") {
+    Ok(match ["second", "millisecond", "week"].iter().any(|exact_unit| unit.starts_with(exact_unit)) {
         true => cast(text),
         false => build_call("date_trunc", [build_text(unit), cast(text)]),
     })

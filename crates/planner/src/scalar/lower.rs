@@ -142,6 +142,17 @@ impl Lowering<'_> {
             }
             false => function.bind_template(literals, &types)?,
         };
+        // Every row evaluates the second bound, but first under a condition. A term that simplification removes reads
+        // it before that, so that a subquery there is joined once, for all rows.
+        let template = match (function.name.as_str(), literals) {
+            ("between symmetric", [_, _, None]) => {
+                let build_test = |function, operands| Expr::build_call(function, operands, DataType::Boolean);
+                let is_null = build_test(Function::IsNull, vec![Expr::Column(2)]);
+                let never = Expr::Literal(Scalar::Boolean(false), DataType::Boolean);
+                build_test(Function::Or, vec![build_test(Function::And, vec![is_null, never]), template])
+            }
+            _ => template,
+        };
         let mut node_count = count_nodes(&template);
         let mut use_counts = vec![0; lowered.len()];
         template.visit_columns(&mut |index| {

@@ -15,7 +15,8 @@ pub fn name_item(item: &mut SelectItem) {
     }
 }
 
-fn choose_name(expr: &Expr) -> String {
+/// Returns the name of an output column that has no alias.
+pub fn choose_name(expr: &Expr) -> String {
     derive_name(expr).unwrap_or_else(|| match expr {
         Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => choose_name(inner),
         Expr::Cast { data_type, .. } => derive_type_name(data_type),
@@ -73,7 +74,7 @@ fn derive_name(expr: &Expr) -> Option<String> {
     Some(name.into())
 }
 
-fn derive_type_name(data_type: &ast::DataType) -> String {
+pub fn derive_type_name(data_type: &ast::DataType) -> String {
     let text = data_type.to_string().to_ascii_lowercase();
     match text.split('(').next().unwrap_or_default() {
         "smallint" => "int2",

@@ -6,7 +6,7 @@ use datafusion::sql::sqlparser::ast::{self, SetExpr, TableFactor, VisitMut, Visi
 use plimsoll_protocol::{Error, Result};
 
 use super::syntax::{convert_to_flow, remove_parentheses};
-use super::{clauses, outputs, set_functions, windows};
+use super::{clauses, key_identity, outputs, set_functions, windows};
 use crate::scalar;
 
 pub fn rewrite_statement(statement: &mut ast::Statement) -> Result<()> {
@@ -16,12 +16,16 @@ pub fn rewrite_statement(statement: &mut ast::Statement) -> Result<()> {
 
 struct Rewriter;
 
-/// Inlines the named windows of each SELECT in `body` that is not in parentheses.
-fn inline_windows(body: &mut SetExpr, order_by: &mut Option<ast::OrderBy>) -> Result<()> {
+/// Rewrites each SELECT in `body` that is not in parentheses, together with its ORDER BY.
+fn rewrite_selects(body: &mut SetExpr, order_by: &mut Option<ast::OrderBy>) -> Result<()> {
     match body {
-        SetExpr::Select(select) => windows::inline_named_windows(select, order_by),
+        SetExpr::Select(select) => {
+            windows::inline_named_windows(select, order_by)?;
+            key_identity::rewrite_select(select, order_by);
+            Ok(())
+        }
         SetExpr::SetOperation { left, right, .. } => {
-            [left, right].into_iter().try_for_each(|operand| inline_windows(operand, &mut None))
+            [left, right].into_iter().try_for_each(|operand| rewrite_selects(operand, &mut None))
         }
         _ => Ok(()),
     }
@@ -35,7 +39,7 @@ impl VisitorMut for Rewriter {
     }
 
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
-        convert_to_flow(inline_windows(&mut query.body, &mut query.order_by))
+        convert_to_flow(rewrite_selects(&mut query.body, &mut query.order_by))
     }
 
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
