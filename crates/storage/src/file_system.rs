@@ -125,6 +125,10 @@ pub(crate) fn list_directory(path: &Path, examines_links: bool) -> Result<Option
 fn add_entry(entries: &mut Entries, entry: &fs::DirEntry, examines_links: bool) -> Result<bool> {
     let Some(file_type) = allow_missing(entry.file_type())? else { return Ok(false) };
     let name = entry.file_name();
+    // An invalid name is listed with replacement characters, and fails when it is opened unless that name exists too.
+    if name.to_str().is_none() && entry.path().with_file_name(&*name.to_string_lossy()).exists() {
+        bail!(InvalidEncoding, "the name {name:?} is not valid UTF-8");
+    }
     if file_type.is_symlink() {
         entries.links.push(name.to_string_lossy().into());
         if !examines_links {
