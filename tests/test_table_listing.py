@@ -242,6 +242,14 @@ def test_unreadable_partition_fails_only_the_queries_that_select_it(cluster, dat
             cluster.fetch_value(f"SELECT count(*) FROM mixed WHERE day IN (1, {day})")
 
 
+@pytest.mark.parametrize(("table", "path"), [("twin_partitions", "city=caf{}/a"), ("twin_files", "caf{}")])
+def test_invalid_name_is_not_taken_for_its_replacement(cluster, data, table, path):
+    paths = [path.format(character) for character in (os.fsdecode(b"\xe9"), "\N{REPLACEMENT CHARACTER}")]
+    write_files(data / table, dict.fromkeys(paths, ONE_ROW))
+    with raises_sqlstate("22021"):
+        cluster.fetch_value(f"SELECT count(*) FROM {table}")
+
+
 def test_any_file_name_is_read_except_that_of_a_staged_upload(cluster, data):
     write_files(data / "names", dict.fromkeys(["batch#1", "a\nb", "50% é", "c.parquet#1"], ONE_ROW))
     assert cluster.fetch_value("SELECT sum(v) FROM names") == 3
@@ -267,6 +275,16 @@ def test_version_depends_on_the_content_and_not_on_the_inode(cluster, data):
     for value in (3, 4):
         write_version(value, path)
         assert cluster.fetch_value(f"{sql} WHERE v = {value}") == value
+
+
+@pytest.mark.parametrize(
+    ("declaration", "expected"),
+    [("(day text)", ("7",)), ("PARTITIONED BY (day text)", (1, "7")), ("PARTITIONED BY (v int)", (1, 7))],
+)
+def test_only_a_column_list_fixes_the_columns(cluster, data, declaration, expected):
+    write_files(data / "one_day", {"day=7/a": ONE_ROW})
+    cluster.execute(f"CREATE OR REPLACE EXTERNAL TABLE listed {declaration} LOCATION 'one_day'")
+    assert cluster.fetch_rows("TABLE listed") == [expected]
 
 
 def test_declared_column_must_be_in_some_file(cluster, data):

@@ -1,11 +1,13 @@
-# A view of 7eb0671 has other names for unaliased casts (open)
+# A view of 7eb0671 has other names for unaliased casts (fixed in part)
 
 **Found by:** the clients tester (a model).
 
-**Symptom.** The column `CAST(CASE ... END AS int)` of a stored view was `case`, and is `int4` since 73f8706. If that name then repeats, the view fails with 42701. No value is wrong.
+**Symptom.** The column `CAST(CASE ... END AS int)` of a stored view was `case`, and is `int4` since 73f8706. If that name then repeated, or the view itself used the old one, the view failed. No value is wrong.
 
 **Cause.** A view stores only its text, and 73f8706 adopted PostgreSQL's default names.
 
-**Not fixed.** A definition that 7eb0671 wrote can be recognized, because it lacks `renamed_columns`. But 73f8706 has served the same definitions under the new names, so restoring the old ones would break its users instead. `CREATE OR REPLACE VIEW` with aliases repairs such a view.
+**Fix.** A stored view that fails for a repeated, ambiguous or missing column is planned again with the names of 7eb0671. 73f8706 could not serve such a view, so nobody has seen other names.
 
-**Test.** `tests/known_bugs/P13_upgrade_renames_view_columns.py`, which is expected to fail.
+**No fix is possible for the rest.** 73f8706 has served the other views under the new names, and the catalog does not record which release their users have seen. `CREATE OR REPLACE VIEW` with aliases repairs such a view.
+
+**Tests.** `test_view_that_needs_the_names_of_7eb0671_has_them` in `tests/session/test_store_upgrade.py`, and `tests/known_bugs/P13_upgrade_renames_view_columns.py`, which is expected to fail.

@@ -1,9 +1,11 @@
 # A nested `regclass` showed its id
 
 - **Found by** the clients tester (a model).
-- **Symptom.** `'t'::regclass` gave a number inside `UNION`, `CASE`, `coalesce` or a subquery.
+- **Symptom.** `'t'::regclass` gave a number inside `UNION`, `CASE`, `coalesce`, a subquery or a CTE. An unknown name cast to `regtype` was NULL.
 - **Cause.** The engine has no such type. An id becomes a name by syntax, and only a whole output column was recognized.
-- **Fix.** Those forms pass the property on, except a subquery in `FROM` and a CTE.
-- **Failed attempt.** A set operation first followed its first operand. The numeric tester (a model) showed that it then compared names with ids, so now all operands must agree.
-- **Open.** An operand of a set operation beside an `oid` or NULL shows its id. A column of a subquery can be compared with ids and be returned by `*` in one query, so it needs a type of its own in the planner.
-- **Tests.** `test_catalog_expression` in `tests/session/test_clients.py`, and `tests/known_bugs/test_client_issues.py` for the rest.
+- **Fix.** Expressions pass the property on, and so do the columns of subqueries, CTEs and set operations, whose names are resolved for that. An enclosing query converts the outputs, so
+  the query itself compares and sorts ids. The planner checks the type in a literal that is cast to `regtype`.
+- **Failed attempt.** A set operation first converted each operand as its first one. The numeric tester (a model) showed that it then compared names with ids.
+- **Deliberate.** In a test for equality, an unknown type equals no other. Clients compare with types such as `json`, which only PostgreSQL has.
+- **Open.** A column that `FULL JOIN ... USING` merges shows its id under `*`, and so does one that passes through a function such as `lag`. That needs a type in the planner.
+- **Tests.** `tests/session/test_clients.py`, and `tests/known_bugs/test_client_issues.py` for the rest.

@@ -1,4 +1,4 @@
-"""A view that 7eb0671 stored has other names for its unaliased casts of CASE, and fails if a name then repeats.
+"""A view that 7eb0671 stored has other names for its unaliased casts of CASE.
 
 A view stores only its text. 73f8706 adopted PostgreSQL's names, and the catalog does not record which names
 a view's users have seen.
@@ -27,12 +27,12 @@ def write_store(directory, sql):
 def main():
     alias = ' AS "case"' if "--control" in sys.argv else ""
     with tempfile.TemporaryDirectory() as name:
-        write_store(store := Path(name, "released"), f"SELECT CASE WHEN true THEN 1 END::int{alias}, 2::int")
+        write_store(store := Path(name, "released"), f"SELECT CASE WHEN true THEN 1 END::int{alias}")
         config = ClusterConfig(store=str(store), admin_password="admin-password", worker_count=1)
         with Cluster(config, Path(name, "state")) as cluster:
             try:
-                return int(cluster.fetch_rows('SELECT "case", int4 FROM v') != [(1, 2)])
-            except (psycopg.errors.DuplicateColumn, psycopg.errors.UndefinedColumn) as error:
+                return int(cluster.fetch_rows('SELECT "case" FROM v') != [(1,)])
+            except psycopg.errors.UndefinedColumn as error:
                 print(error)
                 return 1
 

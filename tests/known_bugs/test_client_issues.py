@@ -5,7 +5,6 @@ import pytest
 from pyarrow import flight
 
 from harness.cluster import Cluster, ClusterConfig
-from harness.session import raises_sqlstate
 from harness.wire import build_flight_descriptor
 
 LARGE_QUERY = "SELECT repeat(md5((a * b)::text), 8) FROM generate_series(1, 500) a, generate_series(1, 600) b"
@@ -23,8 +22,9 @@ def cluster(tmp_path_factory):
 
 
 @mark_known_issue(AssertionError)
-def test_regclass_of_a_derived_table_shows_its_name(cluster):
-    assert cluster.fetch_value("SELECT * FROM (SELECT 'items'::regclass) AS inner_query") == "items"
+def test_regclass_that_a_full_join_merges_shows_its_name(cluster):
+    sql = "WITH ids AS (SELECT 'items'::regclass AS id) SELECT * FROM ids a FULL JOIN ids b USING (id)"
+    assert cluster.fetch_value(sql) == "items"
 
 
 @mark_known_issue((psycopg.errors.UndefinedObject, pytest.fail.Exception))
@@ -36,16 +36,3 @@ def test_delivery_from_another_coordinator_is_cancellable(cluster):
         connection.execute(f"CANCEL QUERY '{info.app_metadata.decode()}'")
     with pytest.raises(flight.FlightCancelledError):
         list(reader)
-
-
-@mark_known_issue(psycopg.errors.FeatureNotSupported)
-def test_date_style_sets_the_field_order(cluster):
-    with cluster.connect() as connection:
-        connection.execute("SET DateStyle = 'ISO, YMD'")
-        assert connection.execute("SELECT '01/02/03'::date::text").fetchall() == [("2001-02-03",)]
-
-
-@mark_known_issue(pytest.fail.Exception)
-def test_unknown_regtype_is_an_error(cluster):
-    with raises_sqlstate("42704"):
-        cluster.execute("SELECT 'missing'::regtype")

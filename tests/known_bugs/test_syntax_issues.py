@@ -4,18 +4,6 @@ import psycopg
 import pytest
 
 
-@pytest.mark.xfail(raises=psycopg.DatabaseError, strict=True, reason="a known issue")
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT DATE '2020-01-01' < 'today'",
-        "SELECT count(*) > 0 FROM generate_series(DATE '2020-01-01', 'today', INTERVAL '1 year')",
-    ],
-)
-def test_relative_date_needs_no_cast(freight_cluster, sql):
-    assert freight_cluster.fetch_value(sql) is True
-
-
 @pytest.mark.xfail(raises=psycopg.errors.DivisionByZero, strict=True, reason="a known issue")
 def test_volatile_comparison_guards_a_subquery_inside_a_subquery(empty_cluster):
     sql = """SELECT (SELECT sum(CASE WHEN m * (1 + random()) > 0 THEN (SELECT 10 / m) END)

@@ -11,6 +11,7 @@ import pytest
 import sqlalchemy
 
 from harness.programs import require_program
+from harness.session import raises_sqlstate
 
 FIRST_SHIPMENT = (
     1,
@@ -100,6 +101,38 @@ def test_catalog_answers_correlated_subqueries(connection):
 )
 def test_catalog_expression(connection, expression, expected):
     assert connection.execute(f"SELECT {expression}").fetchall() == [(expected,)]
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT * FROM (SELECT 'pg_class'::regclass, 'int'::pg_catalog.regtype, 1) AS ids",
+        "SELECT id, id::text, 'a' || ids.id, concat(id, 1) FROM (SELECT to_regclass('pg_class')) AS ids (id)",
+        "WITH a AS (SELECT 'pg_class'::regclass AS id), b AS (TABLE a) SELECT id FROM b GROUP BY id",
+        """WITH ids (id) AS (VALUES (NULL), ('bigint'::regtype))
+            SELECT ids.*, typname, (SELECT id::text) FROM pg_type JOIN ids ON oid = id""",
+        "SELECT * FROM (SELECT 'int8'::regtype AS id) AS ids, generate_series(1, 1) AS n",
+        "SELECT * FROM (SELECT 1 AS k) AS a JOIN (SELECT 'date'::regtype, 1 AS k) AS b USING (k)",
+        "SELECT NULL UNION ALL SELECT 'pg_class'::regclass ORDER BY 1",
+        "SELECT 'text'::regtype UNION SELECT oid FROM pg_type WHERE typname = 'bool' ORDER BY 1",
+        "VALUES ('text'::regtype) UNION SELECT 'int2'::regtype ORDER BY 1",
+        "SELECT (SELECT id + 0 FROM (SELECT 5 AS id) AS b) FROM (SELECT 'text'::regtype AS id) AS a",
+        "SELECT 'varchar(10)'::regtype, 'pg_catalog.int4'::regtype, '23'::regtype, to_regtype('missing')",
+        "SELECT 'float(10)'::regtype, 'float(30)'::regtype, 'char'::regtype",
+        "SELECT 'text'::regtype, * FROM generate_series(1, 1) AS n UNION SELECT 'text'::regtype, 1",
+        "SELECT oid::regtype, oid::regtype::text FROM pg_type WHERE typname = 'int4'",
+        "SELECT typname FROM pg_type WHERE oid = 23 AND oid <> 'json'::regtype",
+    ],
+)
+def test_object_ids_are_shown_as_in_postgres(connection, postgres, sql):
+    actual, expected = (server.execute(sql) for server in (connection, postgres))
+    assert [column.name for column in actual.description] == [column.name for column in expected.description]
+    assert actual.fetchall() == expected.fetchall()
+
+
+def test_unknown_regtype_is_an_error(connection):
+    with raises_sqlstate("42704"):
+        connection.execute("SELECT 'missing'::regtype")
 
 
 def test_regclass_and_oid_are_operands_of_one_set_operation(connection):

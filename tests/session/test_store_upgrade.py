@@ -60,6 +60,30 @@ def test_released_store_opens_whole(start_cluster, store, name, priorities):
             assert b"summary" in store.read_object("checkpoint")
 
 
+@pytest.mark.parametrize(
+    ("sql", "names"),
+    [
+        ("SELECT CASE WHEN true THEN 1 END::int, 2::int", ["case", "int4"]),
+        (
+            "SELECT \"case\", date FROM (SELECT CASE WHEN true THEN 1 END::int, DATE '2020-01-01'::text) t",
+            ["case", "date"],
+        ),
+        # 73f8706 has served this view, under its own names.
+        ("SELECT CASE WHEN true THEN 1 END::int, 2::bigint", ["int4", "int8"]),
+    ],
+)
+def test_view_that_needs_the_names_of_7eb0671_has_them(start_cluster, store, sql, names):
+    copy_released_store("released_store", store, None)
+    definition = {"kind": "view", "sql": sql, "column_names": [], "dependencies": []}
+    change = {"change": "set_relation", "name": "v", "relation": {"owner": "admin", "definition": definition}}
+    store.write_object(f"catalog/{13:020}", encode_document("catalog", {"nonce": 1, "changes": [change]}))
+    with (
+        start_cluster(admin_password="admin-password", worker_count=1) as cluster,
+        cluster.connect() as connection,
+    ):
+        assert [column.name for column in connection.execute("TABLE v").description] == names
+
+
 def copy_released_store(name, store, omitted_prefix):
     """Return the key of the file of the table `series`."""
     for path in filter(Path.is_file, (DIRECTORY / name).rglob("*")):

@@ -41,10 +41,13 @@ use plimsoll_protocol::plan::QueryPlan;
 use plimsoll_protocol::{ErrorKind, Result};
 use plimsoll_scan::Table;
 pub use scalar::{
-    SessionTimes, SqlDialect, get_time_zone, infer_parameter_types, list_arguments, list_variable_scales,
-    restore_variable_scales,
+    SessionTimes, SqlDialect, build_call, get_time_zone, infer_parameter_types, list_arguments,
+    list_variable_scales, restore_variable_scales,
 };
-pub use sql::{MAX_SQL_BYTES, build_number, convert_to_flow, create_logical_plan, normalize_name, parse_sql};
+pub use sql::{
+    MAX_SQL_BYTES, build_number, choose_name, convert_to_flow, create_logical_plan, derive_type_name,
+    normalize_name, parse_sql,
+};
 pub use table::{ListingObserver, ParquetTable, observe_listing};
 use tokio::runtime::Handle;
 

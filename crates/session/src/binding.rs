@@ -24,6 +24,7 @@ use plimsoll_protocol::{Error, Result, bail, error};
 use crate::command::Statement;
 use crate::namespace::{CATALOG_NAME, INFORMATION_SCHEMA};
 use crate::parser::parse_tree;
+use crate::released_names::apply_released_names;
 use crate::saved_result::{bind_result_call, find_whole_result};
 use crate::{RelationPattern, SERVER_VERSION, Session, Settings, pg_catalog};
 
@@ -70,6 +71,8 @@ pub enum BindingMode {
     TypeInference,
     /// The names in a view do not depend on the session's `search_path`.
     View,
+    /// A view whose outputs have the default names of release 7eb0671.
+    ReleasedView,
 }
 
 /// A copy of what binding needs from a session, for a planning thread.
@@ -114,7 +117,9 @@ impl Session {
 
 impl BindingContext {
     fn bind_tree(&self, mut tree: Box<ast::Query>) -> Result<BoundQuery> {
-        if self.mode != BindingMode::View && self.settings.get_current_schema() == INFORMATION_SCHEMA {
+        if self.mode == BindingMode::ReleasedView {
+            apply_released_names(&mut tree);
+        } else if self.mode != BindingMode::View && self.settings.get_current_schema() == INFORMATION_SCHEMA {
             pg_catalog::qualify_information_schema(&mut tree)?;
         }
         let mut binder = Binder {
@@ -264,6 +269,7 @@ impl VisitorMut for Binder<'_> {
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         check_budget();
         restore_qualified_column(expr);
+        self.reads_catalog |= pg_catalog::is_lookup(expr);
         convert_to_flow(self.bind_array_comparison(expr))
     }
 
@@ -462,7 +468,7 @@ fn find_direct_type(array_type: &Type, target: &DataType) -> Option<Type> {
     })
 }
 
-fn build_cast(operand: Expr, data_type: DataType) -> Expr {
+pub fn build_cast(operand: Expr, data_type: DataType) -> Expr {
     Expr::Cast { kind: CastKind::Cast, expr: Box::new(operand), data_type, array: false, format: None }
 }
 

@@ -41,6 +41,7 @@ pub enum Command {
         target: NewRelation,
         location: String,
         columns: Vec<(String, String)>,
+        has_column_list: bool,
     },
     Drop(DropRelations),
     User(UserCommand),

@@ -76,10 +76,14 @@ impl Execution<'_> {
         match command {
             Command::CreateTable { target, query } => self.create_table(target, query).await,
             Command::CreateView { target, query } => self.create_view(target, query).await,
-            Command::CreateExternalTable { target, location, columns } => {
+            Command::CreateExternalTable { target, location, columns, has_column_list } => {
                 if self.check_new_name(target, false).await? {
                     let location = self.session.service.locations.resolve_readable(location).await?;
-                    let definition = Definition::External { location, columns: columns.clone() };
+                    let definition = Definition::External {
+                        location,
+                        columns: columns.clone(),
+                        has_column_list: Some(*has_column_list),
+                    };
                     self.resolver.open_definition(&target.name, &definition, 0).await?;
                     self.add_relation(target, definition).await?;
                 }

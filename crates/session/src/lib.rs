@@ -21,6 +21,7 @@ mod pg_catalog;
 mod plans;
 mod query;
 mod relations;
+mod released_names;
 mod resolver;
 mod rows;
 mod saved_result;

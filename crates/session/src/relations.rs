@@ -105,7 +105,11 @@ impl Session {
         let resolver = Resolver::new(self, Purpose::Describe)?;
         let namespace = resolver.get_namespace().await?;
         let data_tables = namespace.list_data_tables(None).await?.into_iter().map(|(name, urls)| {
-            let definition = Definition::External { location: urls[0].clone(), columns: Vec::new() };
+            let definition = Definition::External {
+                location: urls[0].clone(),
+                columns: Vec::new(),
+                has_column_list: Some(false),
+            };
             (name, Relation { owner: CATALOG_NAME.into(), definition })
         });
         let defined =

@@ -23,7 +23,7 @@ use plimsoll_planner::{
     set_forced_distribution, set_forced_filters, set_forced_routing,
 };
 use plimsoll_protocol::execution::QueryId;
-use plimsoll_protocol::{Result, bail, error};
+use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use plimsoll_scan::{ManagedFiles, Table};
 use plimsoll_store::{Definition, SpanKind};
 use tokio::sync::{Mutex, OnceCell};
@@ -139,10 +139,46 @@ impl<'a> Resolver<'a> {
         column_names: &[String],
         depth: usize,
     ) -> Result<Arc<LogicalPlan>> {
+        self.plan_bound_view(self.bind_sql(sql, &[], BindingMode::View).await?, column_names, depth).await
+    }
+
+    /// A view that is invalid under today's default names of outputs gets those of 7eb0671, which may have stored it.
+    async fn plan_stored_view(
+        &self,
+        sql: &str,
+        column_names: &[String],
+        depth: usize,
+    ) -> Result<Arc<LogicalPlan>> {
+        use ErrorKind::{AmbiguousColumn, DuplicateColumn, UndefinedColumn};
+        match self.plan_view(sql, column_names, depth).await {
+            Err(error) if matches!(error.kind, AmbiguousColumn | DuplicateColumn | UndefinedColumn) => {
+                let query = self.bind_sql(sql, &[], BindingMode::ReleasedView).await?;
+                // If a view that it reads has failed, each level would double the attempts.
+                if !query.references.iter().all(|reference| self.is_open(reference)) {
+                    return Err(error);
+                }
+                self.plan_bound_view(query, column_names, depth).await.or(Err(error))
+            }
+            result => result,
+        }
+    }
+
+    fn is_open(&self, reference: &TableReference) -> bool {
+        let schema = self.schemas.schema(reference.schema().unwrap_or(USER_SCHEMA));
+        schema.is_some_and(|schema| schema.table_exist(reference.table()))
+            || self.state.table_functions().contains_key(reference.table())
+    }
+
+    async fn plan_bound_view(
+        &self,
+        query: BoundQuery,
+        column_names: &[String],
+        depth: usize,
+    ) -> Result<Arc<LogicalPlan>> {
         if depth > MAX_VIEW_DEPTH {
             bail!(StatementTooComplex, "views are nested more than {MAX_VIEW_DEPTH} deep");
         }
-        let plan = self.plan_at_depth(self.bind_sql(sql, &[], BindingMode::View).await?, depth).await?;
+        let plan = self.plan_at_depth(query, depth).await?;
         let column_names = column_names.to_vec();
         run_planning_task(&self.state, move |state, _| {
             let names = get_column_names(&*compute_result_schema(state, &plan)?, &column_names)?;
@@ -168,7 +204,7 @@ impl<'a> Resolver<'a> {
             bail!(DuplicateTable, "relation \"{name}\" is ambiguous; rename one of {}", urls.join(" and "))
         };
         self.session.service.locations.check_data_table(url).await?;
-        self.open_table(url, &[]).await
+        self.open_table(url, &[], None).await
     }
 
     pub async fn open_definition(
@@ -185,11 +221,16 @@ impl<'a> Resolver<'a> {
                 let table = Table::open_with_files(&service.storage, &url, name, files).await?;
                 Ok(Arc::new(ParquetTable::new(table).with_variable_scales(variable_scales)))
             }
-            Definition::External { location, columns } => {
+            Definition::External { location, columns, has_column_list } => {
                 let fields =
                     try_join_all(columns.iter().map(|(name, sql_type)| self.build_field(name, sql_type)))
                         .await?;
-                self.open_table(&service.locations.resolve_readable(location).await?, &fields).await
+                self.open_table(
+                    &service.locations.resolve_readable(location).await?,
+                    &fields,
+                    *has_column_list,
+                )
+                .await
             }
             Definition::View { sql, column_names, renamed_columns, .. } => {
                 let view = self.open_view(sql, column_names, depth).await?;
@@ -204,7 +245,7 @@ impl<'a> Resolver<'a> {
         column_names: &[String],
         depth: usize,
     ) -> Result<Arc<dyn TableProvider>> {
-        let plan = self.plan_view(sql, column_names, depth + 1).await?;
+        let plan = self.plan_stored_view(sql, column_names, depth + 1).await?;
         Ok(Arc::new(ViewTable::new(Arc::unwrap_or_clone(plan), None)))
     }
 
@@ -258,9 +299,16 @@ impl<'a> Resolver<'a> {
             && !self.get_namespace().await?.has_relation(name).await?)
     }
 
-    async fn open_table(&self, url: &str, columns: &[Field]) -> Result<Arc<dyn TableProvider>> {
+    async fn open_table(
+        &self,
+        url: &str,
+        columns: &[Field],
+        has_column_list: Option<bool>,
+    ) -> Result<Arc<dyn TableProvider>> {
         let time_zone = &get_time_zone(self.state.config_options());
-        let table = Table::open_with_columns(&self.session.service.storage, url, columns, time_zone).await?;
+        let table =
+            Table::open_with_columns(&self.session.service.storage, url, columns, has_column_list, time_zone)
+                .await?;
         Ok(Arc::new(ParquetTable::new(table.clone()).with_variable_scales(table.get_variable_scales())))
     }
 

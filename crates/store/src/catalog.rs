@@ -31,7 +31,13 @@ pub struct Relation {
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Definition {
     /// `columns` holds names and SQL types. If it is empty, the files decide.
-    External { location: String, columns: Vec<(String, String)> },
+    External {
+        location: String,
+        columns: Vec<(String, String)>,
+        /// Whether `columns` are all columns, and not only those of `PARTITIONED BY`. Earlier builds did not record it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        has_column_list: Option<bool>,
+    },
     /// `directory` is relative to the store, so that a copy of the store is complete.
     Managed {
         directory: String,

@@ -9,7 +9,7 @@ use plimsoll_protocol::{Result, bail};
 use super::from::{FromItem, convert_name};
 use super::limits::{check_lookup_cost, check_output_count};
 use super::query::{NamedPlan, Planner};
-use super::scope::{NamedValue, count_references, reads_definition};
+use super::scope::{NamedValue, count_references, list_references, reads_definition};
 use crate::convert_error;
 
 impl Planner<'_> {
@@ -64,8 +64,14 @@ impl Planner<'_> {
     }
 
     /// Returns the output columns of `item`, which [`super::outputs::name_item`] has named.
-    fn plan_item(&mut self, item: SelectItem) -> Result<Vec<NamedValue>> {
+    fn plan_item(&mut self, mut item: SelectItem) -> Result<Vec<NamedValue>> {
         let is_plain = |options: &ast::WildcardAdditionalOptions| *options == Default::default();
+        if let SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) = &mut item
+            && let Some(replacements) = options.opt_replace.take()
+        {
+            let columns = self.plan_item(item)?;
+            return self.replace_columns(columns, replacements);
+        }
         let (value, name) = match item {
             SelectItem::ExprWithAlias { expr, alias } => {
                 (self.plan_expr(expr)?, super::normalize_name(&alias))
@@ -83,5 +89,21 @@ impl Planner<'_> {
             _ => bail!(Unsupported, "{item} is not supported in a SELECT list"),
         };
         Ok(vec![NamedValue { name, value }])
+    }
+
+    /// Replaces each of `columns` that one of `replacements` reads. Only rewritten queries have those, since the
+    /// dialect does not parse `* REPLACE`.
+    fn replace_columns(
+        &mut self,
+        mut columns: Vec<NamedValue>,
+        replacements: ast::ReplaceSelectItem,
+    ) -> Result<Vec<NamedValue>> {
+        for replacement in replacements.items {
+            let value = self.plan_expr(replacement.expr)?;
+            let references = list_references(&value);
+            let replaced = columns.iter_mut().filter(|column| references.contains(&&column.value));
+            replaced.for_each(|column| column.value = value.clone());
+        }
+        Ok(columns)
     }
 }

@@ -85,20 +85,27 @@ impl std::fmt::Debug for Table {
 impl Table {
     /// Opens a directory or a single file, and infers its columns.
     pub async fn open(storage: &TableStorage, url: &str) -> Result<Arc<Self>> {
-        Self::open_with_columns(storage, url, &[], "UTC").await
+        Self::open_with_columns(storage, url, &[], None, "UTC").await
     }
 
-    /// Like [`Self::open`], but with declared `columns`. If all are partition columns, the rest are inferred.
-    /// `time_zone` is that of partition values.
+    /// Like [`Self::open`], but with declared `columns`. Other columns are inferred unless `has_column_list`,
+    /// which by default holds unless all are partition columns. `time_zone` is that of partition values.
     pub async fn open_with_columns(
         storage: &TableStorage,
         url: &str,
         columns: &[Field],
+        has_column_list: Option<bool>,
         time_zone: &str,
     ) -> Result<Arc<Self>> {
-        Self::open_directory(storage, Directory::open_root(storage, url).await?, columns, time_zone)
-            .await
-            .map(Arc::new)
+        Self::open_directory(
+            storage,
+            Directory::open_root(storage, url).await?,
+            columns,
+            has_column_list,
+            time_zone,
+        )
+        .await
+        .map(Arc::new)
     }
 
     /// Like [`Self::open`], for a managed table. It fails unless the directory has exactly `files`.
@@ -116,13 +123,14 @@ impl Table {
                 differences.len()
             );
         }
-        Self::open_directory(storage, root, &[], "UTC").await.map(Arc::new)
+        Self::open_directory(storage, root, &[], None, "UTC").await.map(Arc::new)
     }
 
     async fn open_directory(
         storage: &TableStorage,
         root: Arc<Directory>,
         columns: &[Field],
+        has_column_list: Option<bool>,
         time_zone: &str,
     ) -> Result<Self> {
         let (mut sample, mut omissions) = (Vec::new(), sample::Omissions::default());
@@ -145,7 +153,7 @@ impl Table {
             }
             _ => {}
         }
-        let (fields, is_inferred) = schema::choose_fields(&root, &sample, columns)?;
+        let (fields, is_inferred) = schema::choose_fields(&root, &sample, columns, has_column_list)?;
         let mut unseen_names: Vec<_> = columns.iter().map(|column| column.name().clone()).collect();
         unseen_names
             .retain(|name| !sample.iter().any(|(file, footer)| schema::has_column(file, footer, name)));

@@ -60,28 +60,32 @@ pub struct NameUsage {
     pub has_natural_join: bool,
 }
 
-/// Returns the declared columns, unless they are all partition columns. Otherwise returns the files' columns and
+/// Returns the declared columns, if they are a complete list. Otherwise returns the files' columns and
 /// then the partition columns, each with its declared type if it has one. The flag is set in the second case.
 pub fn choose_fields(
     root: &Directory,
     files: &[SampledFile],
     declared: &[Field],
+    has_column_list: Option<bool>,
 ) -> Result<(Vec<Field>, bool)> {
     let convert = |field: &Field| Ok(Field::new(field.name(), get_engine_type(field.data_type())?, true));
     let declared: Vec<_> = declared.iter().map(convert).collect::<Result<_>>()?;
     let mut partitions = Vec::new();
     collect_partition_values(root, &mut partitions);
-    if !declared.iter().all(|field| partitions.iter().any(|(key, _)| is_same_name(key, field.name()))) {
+    let is_partition = |field: &Field| partitions.iter().any(|(key, _)| is_same_name(key, field.name()));
+    if has_column_list.unwrap_or_else(|| !declared.iter().all(is_partition)) {
         return Ok((declared, false));
     }
     let mut fields = infer_file_fields(files);
     for (key, values) in partitions {
-        let index = fields.iter().position(|field| is_same_name(field.name(), key)).unwrap_or_else(|| {
+        if !fields.iter().any(|field| is_same_name(field.name(), key)) {
             fields.push(Field::new(key, infer_partition_type(&values), true));
-            fields.len() - 1
-        });
-        if let Some(field) = declared.iter().find(|field| is_same_name(field.name(), key)) {
-            fields[index] = field.clone();
+        }
+    }
+    for declaration in declared {
+        match fields.iter_mut().find(|field| is_same_name(field.name(), declaration.name())) {
+            Some(field) => *field = declaration,
+            None => fields.push(declaration),
         }
     }
     Ok((fields, true))

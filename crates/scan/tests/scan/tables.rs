@@ -115,7 +115,7 @@ fn declared_columns_override_inference() {
     let columns = columns.map(|(name, data_type)| Field::new(name, data_type, true));
     let table = fixture
         .runtime
-        .block_on(Table::open_with_columns(&fixture.storage, fixture.get_url(), &columns, "UTC"))
+        .block_on(Table::open_with_columns(&fixture.storage, fixture.get_url(), &columns, Some(true), "UTC"))
         .unwrap();
     assert_eq!(
         format_rows(&fixture.scan_table(&table, &select_all(&table)).unwrap()),
@@ -123,7 +123,7 @@ fn declared_columns_override_inference() {
     );
 
     let partition_columns =
-        Table::open_with_columns(&fixture.storage, fixture.get_url(), &columns[..1], "UTC");
+        Table::open_with_columns(&fixture.storage, fixture.get_url(), &columns[..1], None, "UTC");
     assert_eq!(
         list_types(&fixture.runtime.block_on(partition_columns).unwrap()),
         [DataType::Int32, DataType::Utf8View, DataType::Int32]
@@ -295,7 +295,7 @@ fn missing_directory_and_link_loop_are_errors() {
     let fixture = Fixture::new();
     let columns = [Field::new("id", DataType::Int32, true)];
     let open_table = |url: &str| {
-        fixture.runtime.block_on(Table::open_with_columns(&fixture.storage, url, &columns, "UTC"))
+        fixture.runtime.block_on(Table::open_with_columns(&fixture.storage, url, &columns, Some(true), "UTC"))
     };
     let empty = open_table(fixture.get_url()).unwrap();
     assert_eq!(fixture.scan_table(&empty, &select_all(&empty)).unwrap().row_count, 0);

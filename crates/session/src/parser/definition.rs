@@ -53,6 +53,7 @@ fn parse_create(tokens: &mut Tokens) -> Result<Option<Command>> {
 
 fn parse_external_table(tokens: &mut Tokens, target: NewRelation) -> Result<Command> {
     let (mut columns, mut location) = (tokens.parse_list(Tokens::parse_column)?, None);
+    let has_column_list = !columns.is_empty();
     while let Some(clause) = tokens.take_any(&["stored as", "partitioned by", "location"]) {
         match clause {
             "location" => check_not_repeated(clause, location.replace(tokens.parse_string()?))?,
@@ -67,7 +68,7 @@ fn parse_external_table(tokens: &mut Tokens, target: NewRelation) -> Result<Comm
         }
     }
     let location = location.ok_or_else(|| tokens.build_error("LOCATION"))?;
-    Ok(Command::CreateExternalTable { target, location, columns })
+    Ok(Command::CreateExternalTable { target, location, columns, has_column_list })
 }
 
 fn parse_user(tokens: &mut Tokens, is_new: bool) -> Result<UserCommand> {

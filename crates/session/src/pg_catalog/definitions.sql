@@ -174,7 +174,7 @@ CASE $1 WHEN 16 THEN 'boolean' WHEN 17 THEN 'bytea' WHEN 19 THEN 'name' WHEN 20 
     WHEN 21 THEN 'smallint' WHEN 23 THEN 'integer' WHEN 25 THEN 'text' WHEN 26 THEN 'oid' WHEN 700 THEN 'real'
     WHEN 701 THEN 'double precision' WHEN 1043 THEN 'character varying' WHEN 1082 THEN 'date'
     WHEN 1083 THEN 'time without time zone' WHEN 1114 THEN 'timestamp without time zone'
-    WHEN 1184 THEN 'timestamp with time zone' WHEN 1186 THEN 'interval'
+    WHEN 1042 THEN 'character' WHEN 1184 THEN 'timestamp with time zone' WHEN 1186 THEN 'interval'
     WHEN 1700 THEN 'numeric' || CASE WHEN $2::int >= 4
         THEN '(' || (($2::int - 4) / 65536)::text || ',' || (($2::int - 4) % 65536)::text || ')' ELSE '' END
 END;
@@ -206,11 +206,20 @@ CREATE FUNCTION to_regclass RETURN (
         OR "$parse_name"($1::text) IN ("$name", CASE WHEN "$is_folded" THEN lower("$name") END)
         AND "$parse_schema"($1::text) IN ("$schema", CASE WHEN "$schema" <> 'information_schema' THEN '' END)
 );
+-- A type's name without its schema and modifiers. That of float decides the type.
+CREATE FUNCTION "$parse_type" RETURN
+CASE WHEN $1::text ~* '^\s*float\s*\(\s*(1?\d|2[0-4])\s*\)' THEN 'real'
+    ELSE trim(regexp_replace(lower($1::text), '^\s*pg_catalog\.|\s*\([0-9, ]*\)', '', 'g'))
+END;
 CREATE FUNCTION to_regtype RETURN (
-    SELECT max("$id") FROM (SELECT oid, typname FROM pg_catalog.pg_type) AS "$t" ("$id", "$name")
-    WHERE lower($1::text) IN ("$name", format_type("$id", -1), "$id"::text,
-        CASE "$name" WHEN 'int4' THEN 'int' WHEN 'numeric' THEN 'decimal' WHEN 'float8' THEN 'float' END)
+    SELECT max("$id") FROM (SELECT oid, typname FROM pg_catalog.pg_type UNION ALL SELECT 1042, 'bpchar')
+        AS "$t" ("$id", "$name")
+    WHERE "$parse_type"($1) IN ("$name", format_type("$id", -1), "$id"::text,
+        CASE "$name" WHEN 'int4' THEN 'int' WHEN 'numeric' THEN 'decimal' WHEN 'float8' THEN 'float'
+            WHEN 'bpchar' THEN 'char' END)
 );
+-- These mark a column as holding ids.
+CREATE FUNCTION "$regclass", "$regtype" RETURN $1;
 CREATE FUNCTION array_to_string RETURN $1::text;
 -- $2 is half of the unit.
 CREATE FUNCTION "$format_size" RETURN (($1::bigint / $2 + CASE WHEN $1::bigint < 0 THEN -1 ELSE 1 END) / 2)::text || $3;

@@ -4,33 +4,39 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
-    self, AccessExpr, BinaryOperator, CaseWhen, DataType, Expr, Ident, Select, SelectItem, Subscript, Value,
-    VisitMut, VisitorMut,
+    self, AccessExpr, BinaryOperator, CaseWhen, DataType, Expr, FunctionArg, FunctionArgExpr,
+    FunctionArguments, Ident, Select, SelectItem, Subscript, Value, VisitMut, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
-use plimsoll_planner::{build_number, convert_to_flow, list_arguments};
+use datafusion::sql::sqlparser::tokenizer::Token;
+use plimsoll_planner::{build_call, build_number, convert_to_flow, list_arguments};
 use plimsoll_protocol::{Error, Result, bail, error};
 
 use super::object_ids::{convert_id_to_name, convert_output_ids};
 use super::{DEFINITIONS, get_base_name, get_column_name};
 use crate::USER_SCHEMA;
-use crate::binding::{get_parameter_number, get_string_literal};
+use crate::binding::{build_cast, get_parameter_number, get_string_literal};
 use crate::namespace::get_relation_name;
 use crate::parser::tokens::split_statements;
 
 /// A macro may repeat its arguments, so nested calls could grow without this limit.
 const MAX_EXPANDED_BYTES: usize = 256 << 10;
+/// Bounds the parser's recursion in a type.
+const MAX_TYPE_NAME_BYTES: usize = 128;
+const UNUSED_TYPE_ID: u32 = i32::MAX as u32;
 
 /// Returns the names of the users' relations that the query casts to `regclass`, which must exist.
 pub fn expand_query(query: &mut ast::Query) -> Result<Vec<String>> {
-    convert_output_ids(&mut query.body)?;
-    let mut expander = Expander { expanded_bytes: 0, required_relations: Vec::new() };
+    convert_output_ids(query)?;
+    let mut expander = Expander { expanded_bytes: 0, comparison_depth: 0, required_relations: Vec::new() };
     query.visit(&mut expander).break_value().map_or(Ok(expander.required_relations), Err)
 }
 
 struct Expander {
     expanded_bytes: usize,
+    /// The number of tests for equality that enclose the current expression.
+    comparison_depth: usize,
     required_relations: Vec<String>,
 }
 
@@ -45,6 +51,26 @@ pub(super) fn get_type_name(data_type: &DataType) -> Option<String> {
 /// A column holds an id, and is cast to `regclass` or `regtype` to show its name. Anything else is a name to look up.
 pub(super) fn is_column(expr: &Expr) -> bool {
     matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
+}
+
+/// Whether `expr` casts a column to `regclass` or `regtype`, and perhaps further.
+fn is_shown_id(expr: &Expr) -> bool {
+    let Expr::Cast { expr: operand, data_type, .. } = expr else { return false };
+    is_shown_id(operand)
+        || is_column(operand) && matches!(get_type_name(data_type).as_deref(), Some("regclass" | "regtype"))
+}
+
+fn is_equality_test(expr: &Expr) -> bool {
+    matches!(
+        expr,
+        Expr::BinaryOp { op: BinaryOperator::Eq | BinaryOperator::NotEq, .. }
+            | Expr::IsDistinctFrom(..)
+            | Expr::IsNotDistinctFrom(..)
+            | Expr::Case { operand: Some(_), .. }
+            | Expr::InList { .. }
+            | Expr::AnyOp { .. }
+            | Expr::AllOp { .. }
+    )
 }
 
 /// Returns the relation that the text of a `regclass` names, unless that is an id or a built-in relation.
@@ -63,11 +89,13 @@ pub(super) fn parse_user_relation(text: &str) -> Result<Option<String>> {
 impl VisitorMut for Expander {
     type Break = Error;
 
-    /// A column that a macro replaces keeps the function's name.
+    /// A column that a macro replaces keeps the name of its function or operand.
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         for item in &mut select.projection {
-            if let SelectItem::UnnamedExpr(expr @ Expr::Function(_)) = item
-                && DEFINITIONS.macros.contains_key(&get_column_name(expr))
+            if let SelectItem::UnnamedExpr(expr) = item
+                && (matches!(expr, Expr::Function(_))
+                    && DEFINITIONS.macros.contains_key(&get_column_name(expr))
+                    || is_shown_id(expr))
             {
                 let alias = Ident::with_quote('"', get_column_name(expr));
                 *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
@@ -77,6 +105,7 @@ impl VisitorMut for Expander {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        self.comparison_depth += usize::from(is_equality_test(expr));
         match expr {
             Expr::Cast { expr: operand, data_type, .. }
                 if matches!(
@@ -84,16 +113,27 @@ impl VisitorMut for Expander {
                     DataType::Text | DataType::Varchar(_) | DataType::CharacterVarying(_)
                 ) || get_type_name(data_type).is_some_and(|name| name == "name") =>
             {
-                convert_to_flow(convert_id_to_name(operand))
+                convert_id_to_name(operand)
             }
             Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
-                convert_to_flow(convert_id_to_name(left).and_then(|()| convert_id_to_name(right)))
+                [left, right].into_iter().for_each(|operand| convert_id_to_name(operand))
             }
-            _ => ControlFlow::Continue(()),
+            Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. })
+                if ["concat", "concat_ws", "format"].contains(&get_base_name(name).as_str()) =>
+            {
+                for argument in &mut list.args {
+                    if let FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) = argument {
+                        convert_id_to_name(value);
+                    }
+                }
+            }
+            _ => {}
         }
+        ControlFlow::Continue(())
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        self.comparison_depth -= usize::from(is_equality_test(expr));
         convert_to_flow(self.translate_expr(expr).map(|replacement| {
             if let Some(replacement) = replacement {
                 *expr = replacement;
@@ -158,6 +198,9 @@ impl Expander {
                 }
                 return self.expand_macro(if is_column { "regclassout" } else { "to_regclass" }, arguments);
             }
+            "regtype" if let Some(text) = get_string_literal(operand) => {
+                return self.expand_type_name(operand, text);
+            }
             "regtype" => {
                 return self.expand_macro(if is_column { "format_type" } else { "to_regtype" }, arguments);
             }
@@ -171,6 +214,30 @@ impl Expander {
             *data_type = parsed;
         }
         Ok(None)
+    }
+
+    /// Expands the cast of the literal `operand`, whose value is `text`, to `regtype`. An unknown type is an error,
+    /// except in a test for equality: clients compare with types that only PostgreSQL has, and no column has those.
+    fn expand_type_name(&mut self, operand: &Expr, text: &str) -> Result<Option<Expr>> {
+        let Some(id) = self.expand_macro("to_regtype", std::slice::from_ref(operand))? else {
+            return Ok(None);
+        };
+        if self.comparison_depth > 0 || text.parse::<u32>().is_ok() {
+            return Ok(Some(build_call(
+                "coalesce",
+                [id, build_number(text.parse().unwrap_or(UNUSED_TYPE_ID))],
+            )));
+        }
+        let parse_type = || {
+            let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(text).ok()?;
+            parser.parse_data_type().ok().filter(|_| parser.consume_token(&Token::EOF))
+        };
+        let Some(data_type) = (text.len() <= MAX_TYPE_NAME_BYTES).then(parse_type).flatten() else {
+            bail!(Syntax, "invalid type name \"{text}\"")
+        };
+        // The planner refuses this cast if it does not know the type.
+        let test = Expr::IsNull(Box::new(build_cast(Expr::value(Value::Null), data_type)));
+        Ok(Some(build_call("case", [test, id, Expr::value(Value::Null)])))
     }
 
     /// An argument that the call omits is NULL.

@@ -6,6 +6,7 @@
 
 mod column_filter;
 mod expand;
+mod id_columns;
 mod object_ids;
 mod prune;
 
@@ -22,6 +23,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use plimsoll_planner::{convert_error, normalize_name};
 use plimsoll_protocol::{Result, error};
 
+pub use self::object_ids::is_lookup;
 use crate::RelationPattern;
 use crate::namespace::{INFORMATION_SCHEMA, SYSTEM_SCHEMA};
 use crate::parser::tokens::{Tokens, split_statements};

@@ -2,83 +2,121 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{self, Expr, Ident, Select, SelectItem, SetExpr};
-use plimsoll_planner::list_arguments;
+use datafusion::sql::sqlparser::ast::{self, Expr, Ident, Select, SelectItem, SetExpr, TableFactor, Value};
+use plimsoll_planner::{build_call, list_arguments};
 use plimsoll_protocol::Result;
 
 use super::expand::{get_type_name, is_column};
-use super::{get_base_name, get_column_name, parse_expr};
-use crate::binding::get_parameter_number;
+use super::get_base_name;
+use super::id_columns::{Column, Columns, Scope, list_expanded_relations, mark_id_columns};
+use crate::parser::parse_tree;
 
-/// Turns the ids that `body` returns into names.
-pub fn convert_output_ids(body: &mut SetExpr) -> Result<()> {
-    match body {
-        SetExpr::Select(select) => convert_select(select),
-        SetExpr::Query(query) => convert_output_ids(&mut query.body),
-        SetExpr::SetOperation { left, right, .. } if has_equal_outputs(left, right) => {
-            convert_output_ids(left).and_then(|()| convert_output_ids(right))
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum IdType {
+    Relation,
+    Type,
+}
+
+impl IdType {
+    fn parse(name: &str) -> Option<Self> {
+        match name {
+            "regclass" => Some(Self::Relation),
+            "regtype" => Some(Self::Type),
+            _ => None,
         }
-        SetExpr::Values(values) => {
-            values.rows.iter_mut().flat_map(|row| row.iter_mut()).try_for_each(convert_id_to_name)
-        }
-        _ => Ok(()),
+    }
+
+    pub fn mark_column(self, column: Expr) -> Expr {
+        build_call(if self == Self::Relation { "$regclass" } else { "$regtype" }, [column])
+    }
+
+    fn build_name(self, id: Expr) -> Expr {
+        build_call(if self == Self::Relation { "regclassout" } else { "format_type" }, [id])
     }
 }
 
-fn convert_select(select: &mut Select) -> Result<()> {
-    for item in &mut select.projection {
-        if let SelectItem::UnnamedExpr(expr) = item
-            && has_output_function(expr)
-        {
-            let alias =
-                Ident::with_quote('"', get_object_type_name(expr).unwrap_or_else(|| get_column_name(expr)));
-            *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
-        }
-        if let SelectItem::ExprWithAlias { expr, .. } = item {
-            let id_expr = has_output_function(expr).then(|| expr.clone());
-            convert_id_to_name(expr)?;
-            // The name depends only on the id, so the groups are the same.
-            if let ast::GroupByExpr::Expressions(keys, _) = &mut select.group_by
-                && id_expr.is_some_and(|id_expr| keys.contains(&id_expr))
-            {
-                keys.push(expr.clone());
-            }
-        }
+/// Turns the ids that `query` returns into names, and marks its references to columns of ids.
+pub fn convert_output_ids(query: &mut ast::Query) -> Result<()> {
+    let stop_at_id =
+        |expr: &Expr| if is_lookup(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    if ast::visit_expressions(query, stop_at_id).is_continue() {
+        return Ok(());
+    }
+    let (columns, scope) = mark_id_columns(query);
+    if columns.list.iter().all(|column| column.id_type.is_none()) {
+        return Ok(());
+    }
+    match &mut *query.body {
+        SetExpr::Select(select) if !columns.is_complete => convert_select(select, &scope),
+        _ => enclose_query(query, columns)?,
     }
     Ok(())
 }
 
-/// Whether all operands have the same kinds of id in the same columns, so that their names compare as the ids do.
-fn has_equal_outputs(left: &SetExpr, right: &SetExpr) -> bool {
-    fn is_uniform(body: &SetExpr) -> bool {
-        match body {
-            SetExpr::Query(query) => is_uniform(&query.body),
-            SetExpr::SetOperation { left, right, .. } => has_equal_outputs(left, right),
-            _ => body.as_select().is_some(),
+/// Converts the ids in an enclosing query, so that `query` sorts, groups and compares the ids themselves.
+fn enclose_query(query: &mut ast::Query, columns: Columns) -> Result<()> {
+    let mut outer = parse_tree("SELECT * FROM (SELECT 1) AS ids")?;
+    let SetExpr::Select(select) = &mut *outer.body else { unreachable!("the template is a SELECT") };
+    let TableFactor::Derived { subquery, alias: Some(alias), .. } = &mut select.from[0].relation else {
+        unreachable!("the template has a subquery")
+    };
+    std::mem::swap(&mut **subquery, query);
+    if columns.is_complete {
+        // The names of `columns` may repeat.
+        select.projection.clear();
+        for (index, column) in columns.list.into_iter().enumerate() {
+            alias.columns.push(ast::TableAliasColumnDef::from_name(format!("c{index}")));
+            let value = Expr::Identifier(Ident::new(format!("c{index}")));
+            let expr = column.id_type.into_iter().fold(value, |id, id_type| id_type.build_name(id));
+            select
+                .projection
+                .push(SelectItem::ExprWithAlias { expr, alias: Ident::with_quote('"', column.name) });
         }
+    } else {
+        convert_select(select, &vec![(None, columns)]);
     }
-    let [left_kinds, right_kinds] =
-        [left, right].map(|body| list_first_outputs(body).map(find_output_function));
-    left_kinds.eq(right_kinds) && is_uniform(left) && is_uniform(right)
+    *query = *outer;
+    Ok(())
 }
 
-/// Returns the expressions of the first SELECT in `body`.
-fn list_first_outputs(mut body: &SetExpr) -> impl Iterator<Item = &Expr> {
-    loop {
-        body = match body {
-            SetExpr::Query(query) => &query.body,
-            SetExpr::SetOperation { left, .. } => left,
-            _ => break,
-        };
+/// Converts the ids in place, for a `select` whose wildcards have unknown columns.
+fn convert_select(select: &mut Select, scope: &Scope) {
+    for item in &mut select.projection {
+        let relations = list_expanded_relations(item, scope);
+        match item {
+            SelectItem::ExprWithAlias { expr, .. } | SelectItem::UnnamedExpr(expr) => {
+                let id_expr = find_id_type(expr).map(|_| expr.clone());
+                convert_id_to_name(expr);
+                // The name depends only on the id, so the groups are the same.
+                if let ast::GroupByExpr::Expressions(keys, _) = &mut select.group_by
+                    && id_expr.is_some_and(|id_expr| keys.contains(&id_expr))
+                {
+                    keys.push(expr.clone());
+                }
+            }
+            SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) => {
+                let mut items = Vec::new();
+                for (relation, columns) in relations {
+                    for Column { name, id_type, .. } in &columns.list {
+                        let parts = relation.iter().chain([name]).map(|part| Ident::with_quote('"', part));
+                        items.extend(id_type.map(|id_type| {
+                            Box::new(ast::ReplaceSelectElement {
+                                expr: id_type.build_name(Expr::CompoundIdentifier(parts.collect())),
+                                column_name: Ident::with_quote('"', name),
+                                as_keyword: true,
+                            })
+                        }));
+                    }
+                }
+                options.opt_replace = (!items.is_empty()).then_some(ast::ReplaceSelectItem { items });
+            }
+            _ => {}
+        }
     }
-    body.as_select().into_iter().flat_map(|select| &select.projection).filter_map(|item| match item {
-        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
-        _ => None,
-    })
 }
 
 /// Returns the type of a cast that looks up a name.
-fn get_object_type_name(expr: &Expr) -> Option<String> {
+pub fn get_object_type_name(expr: &Expr) -> Option<String> {
     match expr {
         Expr::Nested(inner) => get_object_type_name(inner),
         Expr::Cast { expr: operand, data_type, .. } if !is_column(operand) => get_type_name(data_type),
@@ -86,42 +124,56 @@ fn get_object_type_name(expr: &Expr) -> Option<String> {
     }
 }
 
-fn has_output_function(expr: &Expr) -> bool {
-    find_output_function(expr).is_some()
+/// Whether `expr` is a cast or a call that looks up the id of a relation or a type.
+pub fn is_lookup(expr: &Expr) -> bool {
+    match expr {
+        Expr::Function(function) => {
+            ["to_regclass", "to_regtype"].contains(&get_base_name(&function.name).as_str())
+        }
+        Expr::Cast { .. } => find_id_type(expr).is_some(),
+        _ => false,
+    }
 }
 
-/// Returns the macro that gives the text of `expr`, if that is the id of a relation or type that was looked up.
-fn find_output_function(expr: &Expr) -> Option<&'static str> {
-    let name = match expr {
-        Expr::Nested(inner) => return find_output_function(inner),
-        Expr::Subquery(query) => return list_first_outputs(&query.body).find_map(find_output_function),
+/// Whether `expr` is a literal that takes the type of an id beside it.
+pub fn is_untyped(expr: &Expr) -> bool {
+    matches!(expr, Expr::Value(literal) if matches!(literal.value, Value::Null | Value::Number(..)))
+}
+
+/// Returns the first output of the first SELECT in `body`.
+fn get_first_output(body: &SetExpr) -> Option<&Expr> {
+    match body {
+        SetExpr::Query(query) => get_first_output(&query.body),
+        SetExpr::SetOperation { left, .. } => get_first_output(left),
+        _ => match body.as_select()?.projection.first()? {
+            SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+            _ => None,
+        },
+    }
+}
+
+/// Returns the type of `expr`, if that is the id of a relation or type that was looked up.
+pub fn find_id_type(expr: &Expr) -> Option<IdType> {
+    match expr {
+        Expr::Nested(inner) => find_id_type(inner),
+        Expr::Subquery(query) => find_id_type(get_first_output(&query.body)?),
         Expr::Case { conditions, else_result, .. } => {
             let results = conditions.iter().map(|branch| &branch.result);
-            return results.chain(else_result.as_deref()).find_map(find_output_function);
+            results.chain(else_result.as_deref()).find_map(find_id_type)
         }
-        Expr::Function(function) if get_base_name(&function.name) == "coalesce" => {
-            let mut arguments = list_arguments(function)?.into_iter();
-            return find_output_function(
-                &arguments.find(|argument| *argument != Expr::value(ast::Value::Null))?,
-            );
-        }
-        Expr::Function(function) => get_base_name(&function.name).strip_prefix("to_")?.into(),
-        _ => get_object_type_name(expr)?,
-    };
-    [("regclass", "regclassout"), ("regtype", "format_type")]
-        .into_iter()
-        .find_map(|(type_name, function_name)| (type_name == name).then_some(function_name))
+        Expr::Function(function) => match get_base_name(&function.name).as_str() {
+            "coalesce" | "greatest" | "least" => {
+                let mut arguments = list_arguments(function)?.into_iter();
+                find_id_type(&arguments.find(|argument| *argument != Expr::value(Value::Null))?)
+            }
+            name => IdType::parse(name.strip_prefix("to_").or(name.strip_prefix('$'))?),
+        },
+        _ => IdType::parse(&get_object_type_name(expr)?),
+    }
 }
 
-pub fn convert_id_to_name(expr: &mut Expr) -> Result<()> {
-    let Some(function_name) = find_output_function(expr) else { return Ok(()) };
-    let mut call = parse_expr(&format!("{function_name}($1)"))?;
-    _ = ast::visit_expressions_mut(&mut call, |argument| {
-        if get_parameter_number(argument).is_some() {
-            std::mem::swap(argument, expr);
-        }
-        ControlFlow::<()>::Continue(())
-    });
-    *expr = call;
-    Ok(())
+pub fn convert_id_to_name(expr: &mut Expr) {
+    if let Some(id_type) = find_id_type(expr) {
+        *expr = id_type.build_name(std::mem::replace(expr, Expr::value(Value::Null)));
+    }
 }

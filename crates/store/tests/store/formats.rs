@@ -40,6 +40,7 @@ async fn format_1_is_readable() {
         Definition::External {
             location: "s3://lake/sites".into(),
             columns: vec![("id".into(), "bigint".into())],
+            has_column_list: None,
         },
         Definition::Managed {
             directory: get_table_directory(&store, &*read_manifest(&store, 3).await).await,
