@@ -22,13 +22,11 @@ No fix is possible for [lost claims, or the loss of a store's newest objects](st
 - Queued queries fail if workers that answer heartbeats cannot reach each other for 40 s.
 - Many queries that are planned again after one crash could together exceed the 40 s in which a retry must start.
 - If `--data` itself hangs, `CREATE`, table functions and listings of relations fail too.
-- `CASE WHEN random() < 2 AND a > 0 THEN (SELECT 10 / a) END` fails with 22012, and `x::text COLLATE "C"` is a syntax error.
 - One table's loop of links, or a file that is replaced meanwhile, fails a query of all tables' columns.
 - 60 readers of all columns of 300 tables of 1,000 columns, on S3 with 30 ms of latency, stay within the budget, but none had finished after 110 s.
 - Any visible file under a bare mount point, even one that a write to the store left during the unmount, disables the check for the exports and tables below it.
 - 4,096 different hung paths exhaust the threads that plan tables in directories.
 - The parts that a worker stages for S3 are outside `--spill-quota`. Charging them would fail results under a small quota; a full disk restarts the query.
-- asyncpg's array parameters fail, because its catalog query needs `WITH RECURSIVE`. Seen once.
 - With one worker that has bad credentials, a replaced file often gives 42501 instead of 40001.
 
 ## Checks
