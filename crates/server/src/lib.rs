@@ -5,6 +5,7 @@ mod connection_limits;
 mod credentials;
 mod flight;
 mod http;
+mod peer_monitor;
 mod postgres;
 mod response_memory;
 mod tls;

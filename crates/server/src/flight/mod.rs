@@ -31,7 +31,6 @@ use crate::connection_limits::ConnectionLimits;
 
 /// gRPC clients refuse headers of more than 8 KiB, and percent-encoding can triple a message.
 const MAX_ERROR_BYTES: usize = 2 << 10;
-const KEEPALIVE_INTERVAL: std::time::Duration = std::time::Duration::from_secs(15);
 
 struct FlightServer {
     service: Arc<Service>,
@@ -49,7 +48,8 @@ pub fn build_server(
     listener: TcpListener,
     draining: CancellationToken,
 ) -> Result<impl Future<Output = Result<()>> + use<>> {
-    let mut builder = Server::builder().http2_keepalive_interval(Some(KEEPALIVE_INTERVAL));
+    // An HTTP/2 keepalive would time out behind the rows that a slow client has yet to read.
+    let mut builder = Server::builder();
     if let Some((certificate, key)) = config.tls_certificate.as_ref().zip(config.tls_key.as_ref()) {
         let read_file = |path| std::fs::read(path).map_err(build_server_error);
         let identity = Identity::from_pem(read_file(certificate)?, read_file(key)?);

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -20,6 +21,7 @@ use hyper::body::Frame;
 use parking_lot::Mutex;
 use plimsoll_protocol::{Result, bail, error};
 use plimsoll_session::{Interrupt, SendingGuard};
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -29,6 +31,7 @@ use tonic::transport::server::Connected;
 
 use super::encoding::EncodedRows;
 use super::{FlightServer, convert_error};
+use crate::peer_monitor::{KEEPALIVE, PeerMonitor};
 use crate::response_memory::charge_response;
 
 /// A request is held as its gRPC message, its command, its handle and twice in its parsed statement.
@@ -143,7 +146,9 @@ pub fn accept_connections(
                 match permits.clone().try_acquire_owned() {
                     Ok(_permit) => {
                         _ = socket.set_nodelay(true);
-                        return Some((Ok(Connection { socket, _permit }), (listener, permits)));
+                        _ = SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE);
+                        let monitor = PeerMonitor::new(socket.as_raw_fd());
+                        return Some((Ok(Connection { socket, monitor, _permit }), (listener, permits)));
                     }
                     Err(_) => tracing::warn!("refused a Flight SQL connection: {max_count} are open"),
                 }
@@ -154,6 +159,7 @@ pub fn accept_connections(
 
 pub struct Connection {
     socket: TcpStream,
+    monitor: PeerMonitor,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -169,13 +175,15 @@ impl AsyncRead for Connection {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_read(context, buffer)
+        let poll = Pin::new(&mut self.socket).poll_read(context, buffer);
+        self.monitor.check_poll(context, poll)
     }
 }
 
 impl AsyncWrite for Connection {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(context, bytes)
+        let poll = Pin::new(&mut self.socket).poll_write(context, bytes);
+        self.monitor.check_poll(context, poll)
     }
 
     fn poll_write_vectored(
@@ -183,7 +191,8 @@ impl AsyncWrite for Connection {
         context: &mut Context,
         slices: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        let poll = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
+        self.monitor.check_poll(context, poll)
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -7,7 +7,6 @@ mod connection;
 mod delivery;
 mod described_columns;
 mod extended;
-mod peer_monitor;
 mod portals;
 mod startup;
 mod wire;

@@ -20,20 +20,16 @@ use plimsoll_protocol::execution::UserPriority;
 use plimsoll_protocol::{ErrorKind, Result, bail, error};
 use plimsoll_session::{Identity, SCRAM_ITERATION_COUNT, Service, Settings};
 use plimsoll_store::Role;
-use socket2::{SockRef, TcpKeepalive};
+use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
 
 use super::connection::Connection;
 use super::wire::{Reader, Writer, split_socket};
 use super::{FINAL_MESSAGE_TIMEOUT, PostgresServer, Registration};
+use crate::peer_monitor::KEEPALIVE;
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
-/// Detects a client whose machine has gone within about 30 seconds, which cancels its statement.
-const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
-    .with_time(Duration::from_secs(15))
-    .with_interval(Duration::from_secs(5))
-    .with_retries(3);
 const MAX_USER_NAME_BYTES: usize = 256;
 const PROTOCOL_VERSION_3_0: i32 = 3 << 16;
 

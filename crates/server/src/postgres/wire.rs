@@ -14,7 +14,7 @@ use plimsoll_protocol::{Error, Result, bail, error};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 
 use super::described_columns::CHANGED_RESULT_MESSAGE;
-use super::peer_monitor::PeerMonitor;
+use crate::peer_monitor::PeerMonitor;
 
 const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// The limit until the client has authenticated.

@@ -1,13 +1,21 @@
-//! Detects a client that is cut off while data is unacknowledged, in which state TCP sends no keepalive.
+//! Detects a client that is cut off, also while data is unacknowledged, in which state TCP sends no keepalive.
 //!
 //! `TCP_USER_TIMEOUT` would also disconnect a live client that does not read for that long.
 
+use std::future::poll_fn;
 use std::io;
 use std::os::fd::RawFd;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use socket2::TcpKeepalive;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
+/// Detects a client whose machine has gone within about 30 seconds, which cancels its statement.
+pub const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(15))
+    .with_interval(Duration::from_secs(5))
+    .with_retries(3);
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Retransmissions or window probes. A live client answers each probe, but they can be two minutes apart.
@@ -28,18 +36,24 @@ impl PeerMonitor {
 
     /// Fails if the client is lost before `operation` completes. It is cancel-safe if `operation` is.
     pub async fn run_io<T>(&mut self, operation: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-        let wait_for_loss = async {
-            loop {
-                self.checks.tick().await;
-                if is_peer_lost(self.descriptor) {
-                    return Err(io::ErrorKind::TimedOut.into());
-                }
-            }
-        };
         tokio::select! {
             biased;
             outcome = operation => outcome,
-            outcome = wait_for_loss => outcome,
+            error = poll_fn(|context| self.poll_loss(context)) => Err(error),
+        }
+    }
+
+    /// Like [`Self::run_io`], for an operation that has just been polled with `context`.
+    pub fn check_poll<T>(&mut self, context: &mut Context, poll: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
+        if poll.is_ready() { poll } else { self.poll_loss(context).map(Err) }
+    }
+
+    fn poll_loss(&mut self, context: &mut Context) -> Poll<io::Error> {
+        loop {
+            ready!(self.checks.poll_tick(context));
+            if is_peer_lost(self.descriptor) {
+                return Poll::Ready(io::ErrorKind::TimedOut.into());
+            }
         }
     }
 }
